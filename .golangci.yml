@@ -1,0 +1,39 @@
+version: "2"
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nolintlint, unconvert, usestdlibvars]
+  exclusions:
+    presets: [std-error-handling]
+  settings:
+    depguard:
+      # Imports point down the package list in docs/contributing.md.
+      rules:
+        api:
+          files: ["**/internal/api/**", "!$test"]
+          deny:
+            - pkg: github.com/beacon-ledger/lamina/internal/bench
+            - pkg: github.com/beacon-ledger/lamina/internal/store
+        table:
+          files: ["**/internal/table/**", "!$test"]
+          deny:
+            - pkg: github.com/beacon-ledger/lamina/internal/api
+            - pkg: github.com/beacon-ledger/lamina/internal/bench
+            - pkg: github.com/beacon-ledger/lamina/internal/store
+            - pkg: github.com/beacon-ledger/lamina/internal/kv/fdb
+        pure:
+          files: ["**/internal/expr/**", "**/internal/item/**", "**/internal/keys/**", "!$test"]
+          deny:
+            - pkg: github.com/beacon-ledger/lamina/internal/api
+            - pkg: github.com/beacon-ledger/lamina/internal/table
+            - pkg: github.com/beacon-ledger/lamina/internal/store
+            - pkg: github.com/beacon-ledger/lamina/internal/rpc
+        store:
+          files: ["**/internal/store/**", "**/internal/kv/**", "**/internal/rpc/**", "!$test"]
+          deny:
+            - pkg: github.com/beacon-ledger/lamina/internal/api
+            - pkg: github.com/beacon-ledger/lamina/internal/table
+            - pkg: github.com/beacon-ledger/lamina/internal/expr
+            - pkg: github.com/beacon-ledger/lamina/internal/item
+            - pkg: github.com/beacon-ledger/lamina/internal/keys
+formatters:
+  enable: [gofmt]

@@ -1,0 +1,160 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// MutationKind selects what a Mutation does. The values are stored on disk.
+type MutationKind uint8
+
+// The mutation kinds.
+const (
+	KindSet MutationKind = iota
+	KindClear
+	KindClearRange
+	KindSetVersionstampedKey
+)
+
+// Mutation is one write.
+type Mutation struct {
+	Key []byte
+	// Value is the new value, or the exclusive end key of KindClearRange.
+	Value []byte
+	Kind  MutationKind
+	// SkipConflict keeps the write out of the write conflict set.
+	SkipConflict bool
+	// StampOffset is the index in Key of the bytes that the versionstamp replaces.
+	StampOffset uint16
+}
+
+// Set returns a mutation that stores value under key.
+func Set(key, value []byte) Mutation {
+	return Mutation{Kind: KindSet, Key: key, Value: value}
+}
+
+// Clear returns a mutation that deletes key.
+func Clear(key []byte) Mutation {
+	return Mutation{Kind: KindClear, Key: key}
+}
+
+// ClearRange returns a mutation that deletes every key in r.
+func ClearRange(r Range) Mutation {
+	return Mutation{Kind: KindClearRange, Key: r.Begin, Value: r.End}
+}
+
+// SetVersionstampedKey returns a mutation that stores value under key, with
+// key[offset:offset+VersionstampSize] replaced by the commit's versionstamp.
+// Unless it opts out, the write may conflict with any read under key[:offset].
+func SetVersionstampedKey(key []byte, offset int, value []byte) Mutation {
+	return Mutation{Kind: KindSetVersionstampedKey, Key: key, Value: value, StampOffset: uint16(offset)}
+}
+
+// WithoutConflict returns m excluded from the write conflict set.
+func (m Mutation) WithoutConflict() Mutation {
+	m.SkipConflict = true
+	return m
+}
+
+// entryOverhead bounds the bytes that a Store adds to each mutation and each
+// conflict range when it checks MaxTransactionSize.
+const entryOverhead = 48
+
+// ConflictKeySize returns what one key of a conflict set adds to
+// CommitRequest.Size. FoundationDB counts it as the range [key, key+"\x00").
+func ConflictKeySize(key []byte) int {
+	return 2*len(key) + 1 + entryOverhead
+}
+
+// Size returns what m adds to CommitRequest.Size.
+func (m Mutation) Size() int {
+	size := len(m.Key) + len(m.Value) + entryOverhead
+	switch {
+	case m.SkipConflict:
+		return size
+	case m.Kind == KindClearRange:
+		return 2 * size
+	default:
+		return size + ConflictKeySize(m.Key)
+	}
+}
+
+// Priority tells admission control what to refuse first.
+type Priority uint8
+
+const (
+	// PriorityDefault is for a user's call.
+	PriorityDefault Priority = iota
+	// PriorityBackground is refused before PriorityDefault under load.
+	PriorityBackground
+	// PriorityCleanup is for small transactions that free space or keep
+	// leases. It is admitted under overload and when disks are full.
+	PriorityCleanup
+)
+
+// CommitRequest is the input of Store.Commit.
+type CommitRequest struct {
+	// ReadVersion is the version at which the read set was read. It is
+	// required even if the read set is empty: a request can commit only within
+	// TransactionLifetime of it.
+	ReadVersion Version
+	ReadKeys    [][]byte
+	ReadRanges  []Range
+	// WriteKeys are write conflict keys in addition to those of Mutations.
+	WriteKeys [][]byte
+	Mutations []Mutation
+	// ChangesMetadata advances ReadVersion.MetadataVersion.
+	ChangesMetadata bool
+	Priority        Priority
+	// ReservationID, if not 0, is a hint against starvation: when this request
+	// conflicts, a Store may briefly abort other writers of the conflicting
+	// keys until a request with the same random ReservationID commits.
+	ReservationID uint64
+}
+
+// Size returns the byte count that is compared with MaxTransactionSize.
+func (r *CommitRequest) Size() int {
+	size := 0
+	for _, key := range r.ReadKeys {
+		size += ConflictKeySize(key)
+	}
+	for _, key := range r.WriteKeys {
+		size += ConflictKeySize(key)
+	}
+	for _, readRange := range r.ReadRanges {
+		size += len(readRange.Begin) + len(readRange.End) + entryOverhead
+	}
+	for i := range r.Mutations {
+		size += r.Mutations[i].Size()
+	}
+	return size
+}
+
+// Validate returns an error that matches ErrInvalidRequest if r breaks a limit.
+func (r *CommitRequest) Validate() error {
+	for i := range r.Mutations {
+		if err := r.Mutations[i].validate(); err != nil {
+			return fmt.Errorf("%w: mutation %d: %w", ErrInvalidRequest, i, err)
+		}
+	}
+	if size := r.Size(); size > MaxTransactionSize {
+		return fmt.Errorf("%w: transaction size %d exceeds %d", ErrInvalidRequest, size, MaxTransactionSize)
+	}
+	return nil
+}
+
+func (m Mutation) validate() error {
+	switch {
+	case len(m.Key) > MaxKeySize:
+		return fmt.Errorf("key size %d exceeds %d", len(m.Key), MaxKeySize)
+	case len(m.Value) > MaxValueSize:
+		return fmt.Errorf("value size %d exceeds %d", len(m.Value), MaxValueSize)
+	case bytes.Compare(m.Key, MaxKey) >= 0:
+		return fmt.Errorf("key %x is not below MaxKey", m.Key)
+	case m.Kind == KindClearRange && (bytes.Compare(m.Key, m.Value) > 0 || bytes.Compare(m.Value, MaxKey) > 0):
+		return fmt.Errorf("range [%x, %x) is inverted or ends above MaxKey", m.Key, m.Value)
+	case m.Kind == KindSetVersionstampedKey && int(m.StampOffset)+VersionstampSize > len(m.Key):
+		return fmt.Errorf("versionstamp offset %d is outside the %d-byte key", m.StampOffset, len(m.Key))
+	}
+	return nil
+}
