@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const formatVersion = 1
+
+// ErrValueTooLarge means that an encoded value exceeds kv.MaxValueSize.
+var ErrValueTooLarge = errors.New("catalog: value too large")
+
+// DecodeValue parses a value that WriteValue stored.
+func DecodeValue[T any](encoded []byte) (*T, error) {
+	value := new(T)
+	if len(encoded) == 0 || encoded[0] != formatVersion {
+		return nil, fmt.Errorf("catalog: stored %T does not have format version %d", value, formatVersion)
+	}
+	if err := json.Unmarshal(encoded[1:], value); err != nil {
+		return nil, fmt.Errorf("catalog: decode %T: %w", value, err)
+	}
+	return value, nil
+}
+
+// EncodeValue returns the stored form of value.
+func EncodeValue(value any) ([]byte, error) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return nil, fmt.Errorf("catalog: encode %T: %w", value, err)
+	}
+	if len(body) >= kv.MaxValueSize {
+		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrValueTooLarge, len(body)+1, kv.MaxValueSize)
+	}
+	return append([]byte{formatVersion}, body...), nil
+}
+
+// ReadValue reads and decodes key. It returns nil if key is absent.
+func ReadValue[T any](ctx context.Context, transaction *kv.Transaction, key []byte) (*T, error) {
+	values, err := transaction.Get(ctx, key)
+	if err != nil || values[0] == nil {
+		return nil, err
+	}
+	return DecodeValue[T](values[0])
+}
+
+// ReadValues scans a range and decodes its values.
+func ReadValues[T any](ctx context.Context, transaction *kv.Transaction, read kv.RangeRead) ([]*T, error) {
+	result, err := transaction.GetRange(ctx, read)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]*T, len(result.Rows))
+	for i, row := range result.Rows {
+		if values[i], err = DecodeValue[T](row.Value); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// WriteValue encodes value and stores it under key.
+func WriteValue(transaction *kv.Transaction, key []byte, value any) error {
+	encoded, err := EncodeValue(value)
+	if err == nil {
+		transaction.Write(kv.Set(key, encoded))
+	}
+	return err
+}
