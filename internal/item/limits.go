@@ -66,3 +66,14 @@ func (v Value) CheckDepth(level int) error {
 func newDepthError() error {
 	return &ValidationError{"Nesting Levels have exceeded supported limits: Attributes in the item have nested levels beyond supported limit"}
 }
+
+// CheckName returns a *ValidationError if name is not a legal attribute name.
+func CheckName(name string) error {
+	switch {
+	case name == "":
+		return &ValidationError{InvalidParameterPrefix + "Empty attribute name"}
+	case len(name) > MaxNameLength:
+		return &ValidationError{InvalidParameterPrefix + "Attribute name is too large, must be less than 65536 bytes"}
+	}
+	return nil
+}

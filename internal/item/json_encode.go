@@ -1,0 +1,74 @@
+package item
+
+import (
+	"encoding/base64"
+	"strconv"
+
+	"github.com/go-faster/jx"
+)
+
+// AppendJSON appends it as a DynamoDB JSON object to dst.
+func AppendJSON(dst []byte, it Item) []byte {
+	dst = append(dst, '{')
+	for i := range it {
+		dst = appendAttributeJSON(dst, it[i])
+	}
+	return closeJSON(dst, '}')
+}
+
+// appendAttributeJSON appends an object member and a comma.
+func appendAttributeJSON(dst []byte, attribute Attribute) []byte {
+	dst = append(AppendJSONString(dst, attribute.Name), ':')
+	return append(AppendValueJSON(dst, attribute.Value), ',')
+}
+
+// closeJSON ends an object or array whose members each end with a comma.
+func closeJSON(dst []byte, delimiter byte) []byte {
+	if dst[len(dst)-1] == ',' {
+		dst = dst[:len(dst)-1]
+	}
+	return append(dst, delimiter)
+}
+
+// AppendValueJSON appends v as DynamoDB JSON, such as {"N":"1.5"}, to dst.
+func AppendValueJSON(dst []byte, v Value) []byte {
+	dst = append(append(append(dst, `{"`...), v.dataType.String()...), `":`...)
+	return append(appendContentJSON(dst, v), '}')
+}
+
+func appendContentJSON(dst []byte, v Value) []byte {
+	switch v.dataType {
+	case TypeString:
+		return AppendJSONString(dst, v.payload)
+	case TypeNumber:
+		return append(appendNumberText(append(dst, '"'), v.payload), '"')
+	case TypeBinary:
+		return append(base64.StdEncoding.AppendEncode(append(dst, '"'), viewBytes(v.payload)), '"')
+	case TypeBool:
+		return strconv.AppendBool(dst, v.Bool())
+	case TypeNull:
+		return append(dst, "true"...)
+	case TypeMap:
+		dst = append(dst, '{')
+		for entry := range v.Entries() {
+			dst = appendAttributeJSON(dst, entry)
+		}
+		return closeJSON(dst, '}')
+	}
+	dst = append(dst, '[')
+	for element := range v.Elements() {
+		if v.dataType == TypeList {
+			dst = append(AppendValueJSON(dst, element), ',')
+		} else {
+			dst = append(appendContentJSON(dst, element), ',')
+		}
+	}
+	return closeJSON(dst, ']')
+}
+
+// AppendJSONString appends UTF-8 text as a quoted JSON string to dst.
+func AppendJSONString(dst []byte, text string) []byte {
+	writer := jx.Writer{Buf: dst}
+	writer.Str(text)
+	return writer.Buf
+}
