@@ -25,7 +25,8 @@ const (
 	TransactionLifetime = 5 * time.Second
 )
 
-// Version orders commits. Callers must not derive time from it.
+// Version orders commits. Callers must not derive time from it, and may read
+// only at a version that came from a ReadVersion.
 type Version uint64
 
 // ReadVersion identifies a snapshot of the whole store.

@@ -1,0 +1,107 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"sync"
+)
+
+// Dialer opens an authenticated connection to address.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// Callback receives the outcome of a call, exactly once. It runs on the
+// connection's reader goroutine, or inside the method that starts the call if
+// the request cannot be queued, and must not block. Any error leaves it unknown
+// whether the handler ran.
+type Callback func(response []byte, err error)
+
+// Client keeps one connection per address, dialed on first use. A connection
+// whose peer stops answering is closed after silenceTimeout, which fails its
+// calls. Requests to one address arrive in order while its connection lasts.
+type Client struct {
+	dial    Dialer
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	mu          sync.RWMutex
+	connections map[string]*clientConnection
+}
+
+// NewClient returns a Client that connects with dial.
+func NewClient(dial Dialer) *Client {
+	c := &Client{dial: dial, connections: map[string]*clientConnection{}}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c
+}
+
+// Close fails all calls in progress and closes all connections.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.cancel(ErrClosed)
+	c.mu.Unlock()
+	c.workers.Wait()
+}
+
+// Send queues a one-way message. A nil error does not imply delivery.
+func (c *Client) Send(address string, method Method, payload []byte) error {
+	return c.getConnection(address).send(method, payload)
+}
+
+// Start begins a call and returns at once.
+func (c *Client) Start(address string, method Method, request []byte, done Callback) {
+	c.StartStream(address, method, request, nil, done)
+}
+
+// StartStream is Start for a streamed reply: onPartial receives each part, in
+// order and before done, and must not block.
+func (c *Client) StartStream(address string, method Method, request []byte, onPartial func([]byte), done Callback) {
+	if err := c.getConnection(address).startCall(method, request, pendingCall{onPartial, done}); err != nil {
+		done(nil, err)
+	}
+}
+
+// Call makes a call and waits for its reply or for the end of ctx.
+func (c *Client) Call(ctx context.Context, address string, method Method, request []byte) ([]byte, error) {
+	type outcome struct {
+		response []byte
+		err      error
+	}
+	finished := make(chan outcome, 1)
+	c.Start(address, method, request, func(response []byte, err error) { finished <- outcome{response, err} })
+	select {
+	case result := <-finished:
+		return result.response, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Client) getConnection(address string) *clientConnection {
+	c.mu.RLock()
+	connection := c.connections[address]
+	c.mu.RUnlock()
+	if connection != nil {
+		return connection
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if connection = c.connections[address]; connection != nil {
+		return connection
+	}
+	connection = &clientConnection{queue: newSendQueue(), calls: map[uint64]pendingCall{}}
+	if c.ctx.Err() != nil {
+		connection.queue.close(ErrClosed)
+		return connection
+	}
+	c.connections[address] = connection
+	c.workers.Go(func() {
+		connection.run(c.ctx, c.dial, address)
+		// The failed connection refuses calls at once until the next dial is due.
+		Sleep(c.ctx, redialDelay)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.connections, address)
+	})
+	return connection
+}

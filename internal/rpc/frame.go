@@ -1,0 +1,144 @@
+// Package rpc multiplexes calls, streamed replies and one-way messages over one
+// connection per peer.
+//
+// A connection starts with the preface "LMNR" and a format version byte. Each
+// frame is a 4-byte payload length, a kind byte, a method byte and an 8-byte call
+// id, little-endian, followed by the payload. Frames that are queued while a
+// write is in progress share the next write.
+//
+// Sending copies the payload and never blocks. A received payload is freshly
+// allocated and belongs to the receiver. Authentication is the job of the
+// Dialer and the net.Listener.
+package rpc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+)
+
+// Method selects a handler. The store uses the values below 128.
+type Method uint8
+
+type frameKind uint8
+
+const (
+	kindRequest frameKind = iota // call id 0 expects no reply
+	kindReply
+	kindPartialReply
+	kindError
+	kindPing
+)
+
+const (
+	preface    = "LMNR\x01"
+	headerSize = 14
+
+	// MaxPayloadSize bounds one request or reply.
+	MaxPayloadSize = 64 << 20
+	// maxQueuedBytes is the send queue size from which new frames are refused.
+	maxQueuedBytes    = 32 << 20
+	maxRetainedBuffer = 1 << 20
+	readBufferSize    = 16 << 10
+)
+
+// ErrQueueFull means that the frame was not sent because the peer reads too slowly.
+var ErrQueueFull = errors.New("rpc: send queue full")
+
+// ErrClosed means that the local Client or Server was closed.
+var ErrClosed = errors.New("rpc: closed")
+
+// RemoteError is an error that the peer's handler returned.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+type frame struct {
+	kind    frameKind
+	method  Method
+	callID  uint64
+	payload []byte
+}
+
+func readFrame(reader *bufio.Reader) (frame, error) {
+	header, err := reader.Peek(headerSize)
+	if err != nil {
+		return frame{}, err
+	}
+	size := binary.LittleEndian.Uint32(header)
+	if size > MaxPayloadSize {
+		return frame{}, fmt.Errorf("rpc: payload size %d exceeds %d", size, MaxPayloadSize)
+	}
+	received := frame{frameKind(header[4]), Method(header[5]), binary.LittleEndian.Uint64(header[6:]), make([]byte, size)}
+	_, _ = reader.Discard(headerSize) // cannot fail after Peek
+	_, err = io.ReadFull(reader, received.payload)
+	return received, err
+}
+
+// sendQueue holds encoded frames until the connection's writer takes them.
+type sendQueue struct {
+	wakeup chan struct{}
+
+	mu     sync.Mutex
+	buffer []byte
+	err    error // set once, by close
+}
+
+func newSendQueue() *sendQueue {
+	return &sendQueue{wakeup: make(chan struct{}, 1)}
+}
+
+func (q *sendQueue) push(f frame) error {
+	if len(f.payload) > MaxPayloadSize {
+		return fmt.Errorf("rpc: payload size %d exceeds %d", len(f.payload), MaxPayloadSize)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.err != nil {
+		return q.err
+	}
+	if len(q.buffer) >= maxQueuedBytes {
+		return ErrQueueFull
+	}
+	q.buffer = binary.LittleEndian.AppendUint32(q.buffer, uint32(len(f.payload)))
+	q.buffer = append(q.buffer, byte(f.kind), byte(f.method))
+	q.buffer = binary.LittleEndian.AppendUint64(q.buffer, f.callID)
+	q.buffer = append(q.buffer, f.payload...)
+	select {
+	case q.wakeup <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (q *sendQueue) close(err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.err == nil {
+		q.err, q.buffer = err, nil
+		close(q.wakeup)
+	}
+}
+
+// writeFrames writes queued frames until the queue is closed or a write fails.
+func (q *sendQueue) writeFrames(writer io.Writer) error {
+	var pending []byte
+	for range q.wakeup {
+		q.mu.Lock()
+		pending, q.buffer = q.buffer, pending[:0]
+		q.mu.Unlock()
+		if len(pending) == 0 {
+			continue
+		}
+		if _, err := writer.Write(pending); err != nil {
+			return err
+		}
+		if cap(pending) > maxRetainedBuffer {
+			pending = nil
+		}
+	}
+	return ErrClosed
+}

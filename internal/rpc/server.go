@@ -1,0 +1,159 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	prefaceTimeout     = 10 * time.Second
+	acceptRetryDelay   = 50 * time.Millisecond
+	maxConcurrentCalls = 16384 // per method registered with HandleBlocking
+)
+
+// Handler serves one request on the connection's reader goroutine, so it must
+// not block. It, or a goroutine that it passes reply to, must finish every call
+// with exactly one Reply.Send or Reply.Fail. For a one-way message they do nothing.
+type Handler func(request []byte, reply Reply)
+
+// Reply is the response side of one call.
+type Reply struct {
+	connection *serverConnection
+	callID     uint64
+}
+
+// Send finishes the call with payload.
+func (r Reply) Send(payload []byte) { r.sendFrame(kindReply, payload) }
+
+// Fail finishes the call with a RemoteError that has the text of err.
+func (r Reply) Fail(err error) { r.sendFrame(kindError, []byte(err.Error())) }
+
+// SendPartial sends one part of a streamed reply. It returns false if the
+// connection has ended, in which case the call needs no Send or Fail.
+func (r Reply) SendPartial(payload []byte) bool { return r.sendFrame(kindPartialReply, payload) }
+
+func (r Reply) sendFrame(kind frameKind, payload []byte) bool {
+	if r.callID == 0 {
+		return false
+	}
+	err := r.connection.queue.push(frame{kind: kind, callID: r.callID, payload: payload})
+	if err != nil {
+		// The caller would wait forever for a dropped reply.
+		r.connection.queue.close(err)
+		r.connection.cancel()
+	}
+	return err == nil
+}
+
+type serverConnection struct {
+	queue  *sendQueue
+	cancel context.CancelFunc
+}
+
+// Server dispatches the requests that arrive on a listener.
+type Server struct {
+	ctx      context.Context
+	cancel   context.CancelFunc
+	listener net.Listener
+	handlers [256]atomic.Pointer[Handler]
+	workers  sync.WaitGroup
+}
+
+// NewServer starts serving listener. Calls to a method fail until it has a handler.
+func NewServer(listener net.Listener) *Server {
+	s := &Server{listener: listener}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.workers.Go(s.acceptConnections)
+	return s
+}
+
+// Handle sets or replaces the handler of method.
+func (s *Server) Handle(method Method, handler Handler) {
+	s.handlers[method].Store(&handler)
+}
+
+// HandleBlocking serves each call of method on its own goroutine. The context
+// ends when the Server is closed.
+func (s *Server) HandleBlocking(method Method, serve func(ctx context.Context, request []byte) ([]byte, error)) {
+	var callCount atomic.Int32
+	s.Handle(method, func(request []byte, reply Reply) {
+		if callCount.Load() >= maxConcurrentCalls {
+			reply.Fail(fmt.Errorf("rpc: method %d has %d calls in progress", method, maxConcurrentCalls))
+			return
+		}
+		callCount.Add(1)
+		s.workers.Go(func() {
+			defer callCount.Add(-1)
+			if response, err := serve(s.ctx, request); err != nil {
+				reply.Fail(err)
+			} else {
+				reply.Send(response)
+			}
+		})
+	})
+}
+
+// Close closes the listener and all connections, and waits for running handlers.
+func (s *Server) Close() {
+	s.cancel()
+	_ = s.listener.Close()
+	s.workers.Wait()
+}
+
+func (s *Server) acceptConnections() {
+	for s.ctx.Err() == nil {
+		socket, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		s.workers.Go(func() { s.serveConnection(socket) })
+	}
+}
+
+func (s *Server) serveConnection(socket net.Conn) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	connection := &serverConnection{queue: newSendQueue(), cancel: cancel}
+	context.AfterFunc(ctx, func() {
+		connection.queue.close(ErrClosed)
+		_ = socket.Close()
+	})
+
+	reader := bufio.NewReaderSize(socket, readBufferSize)
+	timeout := time.AfterFunc(prefaceTimeout, cancel)
+	var received [len(preface)]byte
+	_, err := io.ReadFull(reader, received[:])
+	timeout.Stop()
+	if err != nil || string(received[:]) != preface {
+		return
+	}
+	s.workers.Go(func() {
+		defer cancel()
+		_ = connection.queue.writeFrames(socket) // the client reports the broken connection
+	})
+	for {
+		request, err := readFrame(reader)
+		if err != nil {
+			return
+		}
+		reply := Reply{connection, request.callID}
+		if request.kind == kindPing {
+			_ = connection.queue.push(request) // a full queue already has frames for the client
+		} else if handler := s.handlers[request.method].Load(); handler != nil {
+			(*handler)(request.payload, reply)
+		} else {
+			reply.Fail(fmt.Errorf("rpc: method %d is not served by this node", request.method))
+		}
+	}
+}

@@ -1,0 +1,163 @@
+// Package locator tracks the topology, the sequencer's voters and its leader
+// for one process. Everything that it returns is a hint and may be stale.
+package locator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// RetryInterval is the time between probes for a new leader.
+	RetryInterval = 20 * time.Millisecond
+	// suspicionTimeout is how long CallLeader waits before it looks for another leader.
+	suspicionTimeout = 100 * time.Millisecond
+)
+
+// Locator is safe for concurrent use.
+type Locator struct {
+	client   *rpc.Client
+	seeds    []string
+	topology atomic.Pointer[wire.Topology]
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+
+	mu     sync.Mutex
+	term   uint64
+	leader string
+	voters []string
+	// cancelWatch interrupts the WatchTopology call in progress.
+	cancelWatch   context.CancelFunc
+	lastProbeTime time.Time
+	lastError     error
+}
+
+// New starts following the cluster that the store nodes at seeds belong to.
+func New(client *rpc.Client, seeds []string) *Locator {
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &Locator{client: client, seeds: seeds, cancel: cancel, cancelWatch: func() {}, lastError: errors.New("no sequencer has answered")}
+	l.topology.Store(&wire.Topology{})
+	l.workers.Go(func() { l.watchTopology(ctx) })
+	return l
+}
+
+// Close stops following the cluster.
+func (l *Locator) Close() {
+	l.cancel()
+	l.workers.Wait()
+}
+
+// GetTopology returns the newest known topology. Its epoch is 0 before first contact.
+func (l *Locator) GetTopology() *wire.Topology { return l.topology.Load() }
+
+// GetLeader returns the leader's address, or "" before first contact.
+func (l *Locator) GetLeader() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.leader
+}
+
+// GetVoters returns the voters' addresses. The slice is read-only.
+func (l *Locator) GetVoters() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.voters
+}
+
+// ObserveLeader records the leader of term, and its voters if any are given.
+func (l *Locator) ObserveLeader(term uint64, leader string, voters []wire.Voter) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if term < l.term || leader == "" {
+		return
+	}
+	if leader != l.leader {
+		l.cancelWatch() // it may be waiting on the failed leader
+	}
+	l.term, l.leader = term, leader
+	hasAddress := func(address string, voter wire.Voter) bool { return address == voter.Address }
+	if len(voters) > 0 && !slices.EqualFunc(l.voters, voters, hasAddress) {
+		l.voters = make([]string, len(voters))
+		for i, voter := range voters {
+			l.voters[i] = voter.Address
+		}
+	}
+}
+
+// ProbeLeader asks every voter for the leader, at most once per RetryInterval,
+// and does not wait. Call it when the leader has failed a call or is slow.
+func (l *Locator) ProbeLeader() {
+	l.mu.Lock()
+	voters := l.voters
+	if time.Since(l.lastProbeTime) < RetryInterval {
+		voters = nil
+	} else {
+		l.lastProbeTime = time.Now()
+	}
+	l.mu.Unlock()
+	for _, address := range voters {
+		l.client.Start(address, wire.MethodGetTerm, nil, func(payload []byte, err error) {
+			if err != nil {
+				return
+			}
+			if response, err := wire.DecodeTermResponse(payload); err == nil {
+				l.ObserveLeader(response.Term, response.Leader, nil)
+			}
+		})
+	}
+}
+
+// RetryOnLeader runs call against the leader until it succeeds or ctx ends. The
+// context of an attempt is cancelled when another node becomes the leader.
+func (l *Locator) RetryOnLeader(ctx context.Context, call func(ctx context.Context, leader string) error) error {
+	var lastError error
+	for {
+		l.mu.Lock()
+		leader, err := l.leader, l.lastError
+		l.mu.Unlock()
+		if leader != "" {
+			if err = l.attemptCall(ctx, leader, call); err == nil {
+				return nil
+			}
+		}
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		l.ProbeLeader()
+		if ctx.Err() != nil || (l.GetLeader() == leader && !rpc.Sleep(ctx, RetryInterval)) {
+			return fmt.Errorf("call to the sequencer leader: %w", lastError)
+		}
+	}
+}
+
+func (l *Locator) attemptCall(ctx context.Context, leader string, call func(context.Context, string) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	monitor := time.AfterFunc(suspicionTimeout, func() {
+		defer cancel()
+		for ctx.Err() == nil && l.GetLeader() == leader {
+			l.ProbeLeader()
+			rpc.Sleep(ctx, RetryInterval)
+		}
+	})
+	defer monitor.Stop()
+	return call(ctx, leader)
+}
+
+// CallLeader calls an idempotent method on the leader until it succeeds or ctx ends.
+func CallLeader[Request, Response any](ctx context.Context, l *Locator, method rpc.JSONMethod[Request, Response], request Request) (Response, error) {
+	var response Response
+	err := l.RetryOnLeader(ctx, func(ctx context.Context, leader string) (err error) {
+		response, err = method.Call(ctx, l.client, leader, request)
+		return err
+	})
+	return response, err
+}

@@ -1,0 +1,118 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// BatchID identifies a batch: a random id of the client process, and a counter.
+type BatchID struct {
+	Client, Sequence uint64
+}
+
+func appendBatchID(buffer []byte, id BatchID) []byte {
+	return appendUint(appendUint(buffer, id.Client), id.Sequence)
+}
+
+func (d *decoder) readBatchID() BatchID { return BatchID{d.readUint(), d.readUint()} }
+
+// Mutations is an encoded sequence of mutations, each with the position of its
+// transaction in the batch. Any subsequence of its entries is also valid.
+type Mutations []byte
+
+// Append returns m with mutation added for the transaction at position.
+func (m Mutations) Append(position int, mutation *kv.Mutation) Mutations {
+	buffer := append(appendUint(m, position), byte(mutation.Kind))
+	if mutation.Kind == kv.KindSetVersionstampedKey {
+		buffer = appendUint(buffer, mutation.StampOffset)
+	}
+	return appendBytes(appendBytes(buffer, mutation.Key), mutation.Value)
+}
+
+// DecodeNext decodes the first entry of m into mutation, and returns the
+// position of its transaction and the remaining entries.
+func (m Mutations) DecodeNext(mutation *kv.Mutation) (position int, remaining Mutations, err error) {
+	d := decoder{input: m}
+	position = int(d.readUint())
+	*mutation = kv.Mutation{Kind: kv.MutationKind(d.readUint())}
+	if mutation.Kind == kv.KindSetVersionstampedKey {
+		mutation.StampOffset = uint16(d.readUint())
+	}
+	mutation.Key, mutation.Value = d.readBytes(), d.readBytes()
+	if d.hasFailed {
+		return 0, nil, ErrMalformed
+	}
+	return position, d.input, nil
+}
+
+// Batch holds the mutations of a client's concurrent transactions. It can be
+// ordered only at a version in (MinVersion, Expiry].
+type Batch struct {
+	ID                 BatchID
+	MinVersion, Expiry kv.Version
+	Mutations          Mutations
+}
+
+// ErrChecksum means that an encoded Batch is corrupt.
+var ErrChecksum = errors.New("wire: batch checksum mismatch")
+
+const checksumSize = 8
+
+// Encode returns the fields of b, preceded by their XXH3 checksum.
+func (b *Batch) Encode() []byte {
+	buffer := make([]byte, checksumSize, len(b.Mutations)+64)
+	buffer = appendUint(appendUint(appendBatchID(buffer, b.ID), b.MinVersion), b.Expiry)
+	buffer = appendBytes(buffer, b.Mutations)
+	binary.LittleEndian.PutUint64(buffer, xxh3.Hash(buffer[checksumSize:]))
+	return buffer
+}
+
+// DecodeBatch verifies and decodes the output of Batch.Encode.
+func DecodeBatch(input []byte) (Batch, error) {
+	if len(input) < checksumSize || binary.LittleEndian.Uint64(input) != xxh3.Hash(input[checksumSize:]) {
+		return Batch{}, ErrChecksum
+	}
+	d := decoder{input: input[checksumSize:]}
+	batch := Batch{d.readBatchID(), d.readVersion(), d.readVersion(), d.readBytes()}
+	return batch, d.finish()
+}
+
+// Routing names the storage nodes that a batch touches in the topology of Epoch.
+type Routing struct {
+	Epoch   Epoch
+	Touched Bitmap // of NodeID
+}
+
+// MayTouch reports whether node needs a slice of the batch: it is named, or has
+// gained keys since the routing was computed.
+func (r Routing) MayTouch(node *Node) bool {
+	return r.Touched.Contains(int(node.ID)) || r.Epoch < node.GrownEpoch
+}
+
+func appendRouting(buffer []byte, routing Routing) []byte {
+	return appendBytes(appendUint(buffer, routing.Epoch), routing.Touched)
+}
+
+func (d *decoder) readRouting() Routing { return Routing{Epoch(d.readUint()), d.readBytes()} }
+
+// AppendResponse confirms that Holder has synced a batch to disk.
+type AppendResponse struct {
+	Holder  NodeID
+	Routing Routing // only from MethodAppendAndPush
+}
+
+// Encode returns the binary form of r.
+func (r *AppendResponse) Encode() []byte {
+	return appendRouting(appendUint(make([]byte, 0, 32), r.Holder), r.Routing)
+}
+
+// DecodeAppendResponse reverses AppendResponse.Encode.
+func DecodeAppendResponse(input []byte) (AppendResponse, error) {
+	d := decoder{input: input}
+	response := AppendResponse{NodeID(d.readUint()), d.readRouting()}
+	return response, d.finish()
+}

@@ -1,0 +1,103 @@
+package wire
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Change is one edit of a Topology. Exactly one field is set.
+type Change struct {
+	// Initialize sets the replication factor and creates one unassigned range.
+	// The first Assign of that range needs no copy, because it is empty.
+	Initialize int `json:"initialize,omitempty"`
+	// PutNode adds or replaces the node with its ID.
+	PutNode *Node `json:"put_node,omitempty"`
+	// RemoveNode deletes a node that is a member of no range.
+	RemoveNode NodeID `json:"remove_node,omitempty"`
+	// Split adds a range boundary. Both halves keep the members.
+	Split []byte `json:"split,omitempty"`
+	// Merge removes a boundary between two ranges with equal replicas and no learners.
+	Merge []byte `json:"merge,omitempty"`
+	// Assign replaces the members of the range that starts at its Begin.
+	Assign *KeyRange `json:"assign,omitempty"`
+}
+
+// Apply returns the topology that follows t after the changes of one order
+// record. A change whose precondition does not hold has no effect.
+func (t *Topology) Apply(changes []Change) *Topology {
+	if len(changes) == 0 {
+		return t
+	}
+	next := *t
+	next.Epoch++
+	next.Nodes, next.Ranges = slices.Clone(t.Nodes), slices.Clone(t.Ranges)
+	for _, change := range changes {
+		switch {
+		case len(next.Ranges) == 0:
+			if change.Initialize > 0 {
+				next.ReplicationFactor, next.Ranges = change.Initialize, []KeyRange{{Begin: []byte{}}}
+			}
+		case change.PutNode != nil:
+			next.putNode(*change.PutNode)
+		case change.RemoveNode != 0:
+			next.removeNode(change.RemoveNode)
+		case len(change.Split) > 0:
+			next.splitRange(change.Split)
+		case len(change.Merge) > 0:
+			next.mergeRanges(change.Merge)
+		case change.Assign != nil:
+			next.assignRange(*change.Assign)
+		}
+	}
+	return &next
+}
+
+func (t *Topology) putNode(node Node) {
+	t.LastNodeID = max(t.LastNodeID, node.ID)
+	if index, isFound := t.searchNodes(node.ID); isFound {
+		node.GrownEpoch = t.Nodes[index].GrownEpoch
+		t.Nodes[index] = node
+	} else {
+		t.Nodes = slices.Insert(t.Nodes, index, node)
+	}
+}
+
+func (t *Topology) removeNode(id NodeID) {
+	if index, isFound := t.searchNodes(id); isFound && len(t.GetSpans(id)) == 0 {
+		t.Nodes = slices.Delete(t.Nodes, index, index+1)
+	}
+}
+
+func (t *Topology) splitRange(key []byte) {
+	index := t.FindRange(key)
+	if upper := t.Ranges[index]; !bytes.Equal(upper.Begin, key) && t.GetBounds(index).Contains(key) {
+		upper.Begin = key
+		t.Ranges = slices.Insert(t.Ranges, index+1, upper)
+	}
+}
+
+func (t *Topology) mergeRanges(key []byte) {
+	index := t.FindRange(key)
+	if !bytes.Equal(t.Ranges[index].Begin, key) {
+		return
+	}
+	lower, upper := &t.Ranges[index-1], &t.Ranges[index]
+	hasEqualReplicas := slices.Equal(slices.Sorted(slices.Values(lower.Replicas)), slices.Sorted(slices.Values(upper.Replicas)))
+	if hasEqualReplicas && len(lower.Learners)+len(upper.Learners) == 0 {
+		lower.AssignedEpoch = max(lower.AssignedEpoch, upper.AssignedEpoch)
+		t.Ranges = slices.Delete(t.Ranges, index, index+1)
+	}
+}
+
+func (t *Topology) assignRange(assigned KeyRange) {
+	current := &t.Ranges[t.FindRange(assigned.Begin)]
+	if !bytes.Equal(current.Begin, assigned.Begin) {
+		return
+	}
+	for _, id := range slices.Concat(assigned.Replicas, assigned.Learners) {
+		if node := t.FindNode(id); node != nil && !current.HasMember(id) {
+			node.GrownEpoch = t.Epoch
+		}
+	}
+	current.Replicas, current.Learners, current.AssignedEpoch = assigned.Replicas, assigned.Learners, t.Epoch
+}

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// NodeDescription is a store node's own account of itself.
+type NodeDescription struct {
+	Node Node `json:"node"`
+	// IsInitialized means that the node has, or knows of, cluster state.
+	IsInitialized bool `json:"initialized"`
+	// Sequencers are the addresses of the voters, as far as the node knows.
+	Sequencers []string `json:"sequencers"`
+}
+
+// BootstrapRequest creates a cluster.
+type BootstrapRequest struct {
+	// Voters are the first voters, the receiver among them. Their count is the
+	// count that the sequencer maintains.
+	Voters []Node `json:"voters"`
+	// Genesis holds the changes of the first order record.
+	Genesis []Change `json:"genesis"`
+}
+
+// WatchTimeout is the longest time that a sequencer holds a WatchTopology call.
+const WatchTimeout = time.Second
+
+// WatchRequest names the epoch that the caller has.
+type WatchRequest struct {
+	Epoch Epoch `json:"epoch"`
+}
+
+// WatchResponse brings a caller to the sequencer's epoch, with either the
+// changes of each following epoch or the whole topology. Both are empty if the
+// sequencer has nothing newer.
+type WatchResponse struct {
+	Changes  [][]Change `json:"changes,omitempty"`
+	Topology *Topology  `json:"topology,omitempty"`
+	Term     uint64     `json:"term"`
+	Leader   string     `json:"leader"`
+	Voters   []Voter    `json:"voters"`
+}
+
+// OrderPosition is a point from which a storage node with no ranges can follow the order.
+type OrderPosition struct {
+	Version  kv.Version `json:"version"`
+	Topology *Topology  `json:"topology"`
+}
+
+// SequencerState is the applied state of one sequencer.
+type SequencerState struct {
+	// IsLeader is true once a leader has applied an entry of its own term.
+	IsLeader bool
+	Term     uint64
+	OrderPosition
+	TrimVersion kv.Version
+	Voters      []Voter
+	// ActiveVoterCount is the count of voters in contact with the leader.
+	ActiveVoterCount int
+	TargetVoterCount int
+}
+
+// Proposal is a decision of placement. It takes effect only in Term and only
+// on top of the topology of Epoch.
+type Proposal struct {
+	Term        uint64
+	Epoch       Epoch
+	Changes     []Change
+	TrimVersion kv.Version
+}
+
+// Sequencer is what placement needs from the sequencer in its process.
+type Sequencer interface {
+	GetState() SequencerState
+	// Propose returns nil once proposal is committed and visible in GetState.
+	Propose(ctx context.Context, proposal Proposal) error
+	// SetAdmission sets the budget that the leader returns to clients.
+	SetAdmission(admission Admission)
+}

@@ -1,0 +1,61 @@
+// Package wire defines the messages between the roles of the built-in store,
+// and the replicated topology that they share. It does no I/O.
+//
+// A commit takes four steps:
+//
+//  1. The client appends a Batch to log nodes (MethodAppend).
+//  2. One of them cuts it into a Slice per storage node (MethodPushSlices).
+//  3. The client submits the conflict sets to the sequencer's leader
+//     (MethodSubmit), which commits an OrderRecord through Raft.
+//  4. Storage nodes receive the order records (MethodSubscribeOrder) and apply
+//     their slices, pulling any that are missing (MethodPullSlices).
+//
+// Messages on that path are binary: unsigned varints and length-prefixed byte
+// strings in field order. Decoded messages alias their input. Other messages
+// are JSON. The connection preface and each file that stores a message carry
+// the format version.
+package wire
+
+import "github.com/beacon-ledger/lamina/internal/rpc"
+
+// Methods with binary payloads. Values from 64 to 95 are private to the
+// sequencer, and from 96 to 127 to storage.
+const (
+	MethodAppend         rpc.Method = 1 // log: Batch -> AppendResponse
+	MethodAppendAndPush  rpc.Method = 2 // log: as MethodAppend, and pushes the slices
+	MethodPullSlices     rpc.Method = 3 // log: PullRequest -> Slices
+	MethodPushSlices     rpc.Method = 4 // storage: Slices -> empty; usually one-way
+	MethodRead           rpc.Method = 5 // storage: ReadOperations -> ReadResults
+	MethodSubmit         rpc.Method = 6 // leader: SubmitRequest -> SubmitResponse
+	MethodGetReadVersion rpc.Method = 7 // leader: empty -> ReadVersionResponse
+	MethodGetTerm        rpc.Method = 8 // any sequencer: empty -> TermResponse
+	MethodSubscribeOrder rpc.Method = 9 // any sequencer: SubscribeRequest -> stream of OrderRecords, then SubscribeEnd
+)
+
+// Methods that every store node serves.
+const (
+	DescribeNode rpc.JSONMethod[struct{}, NodeDescription] = 16
+	// Bootstrap creates the cluster. It is sent to one node with the sequencer role.
+	Bootstrap rpc.JSONMethod[BootstrapRequest, struct{}] = 17
+)
+
+// Methods that a sequencer serves while it is in contact with a leader.
+const (
+	// WatchTopology returns when the epoch passes the request's, or after WatchTimeout.
+	WatchTopology rpc.JSONMethod[WatchRequest, WatchResponse] = 20
+	// GetOrderPosition returns the newest applied version and the topology at it.
+	GetOrderPosition rpc.JSONMethod[struct{}, OrderPosition] = 21
+)
+
+// Methods that placement serves on the sequencer's leader.
+const (
+	// Register adds or updates the node with the given name, and returns its id.
+	Register rpc.JSONMethod[Node, NodeID] = 32
+	// SendReport is each node's heartbeat, sent every ReportInterval.
+	SendReport rpc.JSONMethod[Report, ReportResponse] = 33
+	// SplitAt implements kv.Splitter.
+	SplitAt rpc.JSONMethod[[][]byte, struct{}] = 34
+	// Drain moves everything off the named node, then removes it from the topology.
+	Drain     rpc.JSONMethod[string, struct{}]        = 35
+	GetStatus rpc.JSONMethod[struct{}, ClusterStatus] = 36
+)

@@ -1,0 +1,112 @@
+package wire
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// IdleTickInterval is the longest time between the order records of a leader.
+const IdleTickInterval = 50 * time.Millisecond
+
+// OrderedBatch is the replicated verdict on one batch.
+type OrderedBatch struct {
+	ID        BatchID
+	Version   kv.Version
+	Holders   []NodeID // empty if the batch has no mutations
+	Routing   Routing
+	Committed Bitmap // of transaction positions
+}
+
+// OrderRecord is one step of the commit order. Reads happen only at the Version
+// of a record. The order starts at version 0 with the zero Topology.
+type OrderRecord struct {
+	// PreviousVersion < Batches[0].Version < Batches[1].Version ... <= Version.
+	PreviousVersion, Version kv.Version
+	MetadataVersion          kv.Version
+	// TrimVersion is durable on every replica in the range map. Batches and
+	// records up to it may be deleted. It never decreases.
+	TrimVersion kv.Version
+	Batches     []OrderedBatch
+	// Changes, if any, make the next topology epoch. They apply after Batches.
+	Changes []Change
+}
+
+// Append adds r to an encoded list of records.
+func (r *OrderRecord) Append(buffer []byte) []byte {
+	buffer = appendUint(appendUint(buffer, r.PreviousVersion), r.Version)
+	buffer = appendUint(appendUint(buffer, r.MetadataVersion), r.TrimVersion)
+	buffer = appendUint(buffer, len(r.Batches))
+	for i := range r.Batches {
+		batch := &r.Batches[i]
+		buffer = appendUint(appendBatchID(buffer, batch.ID), r.Version-batch.Version)
+		buffer = appendBytes(appendRouting(appendUints(buffer, batch.Holders), batch.Routing), batch.Committed)
+	}
+	var changes []byte
+	if len(r.Changes) > 0 {
+		changes, _ = json.Marshal(r.Changes) // Change has no field that can fail
+	}
+	return appendBytes(buffer, changes)
+}
+
+// DecodeOrderRecords decodes a list built with OrderRecord.Append.
+func DecodeOrderRecords(input []byte) ([]OrderRecord, error) {
+	d := decoder{input: input}
+	var records []OrderRecord
+	for d.hasMore() {
+		record := OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
+		record.Batches = make([]OrderedBatch, d.readCount())
+		for i := range record.Batches {
+			record.Batches[i] = OrderedBatch{d.readBatchID(), record.Version - d.readVersion(), readUints[NodeID](&d), d.readRouting(), d.readBytes()}
+		}
+		if encoded := d.readBytes(); len(encoded) > 0 {
+			var changes []Change
+			if err := json.Unmarshal(encoded, &changes); err != nil {
+				return nil, err
+			}
+			record.Changes = changes
+		}
+		records = append(records, record)
+	}
+	return records, d.finish()
+}
+
+// A subscription ends after this time or size, whichever comes first. The
+// subscriber renews it when it has room for more, which is the flow control.
+const (
+	SubscriptionDuration = 5 * time.Second
+	SubscriptionBytes    = 4 << 20
+)
+
+// SubscribeRequest asks for the committed order records that follow After.
+type SubscribeRequest struct {
+	After kv.Version
+}
+
+// Encode returns the binary form of r.
+func (r SubscribeRequest) Encode() []byte { return appendUint(nil, r.After) }
+
+// DecodeSubscribeRequest reverses SubscribeRequest.Encode.
+func DecodeSubscribeRequest(input []byte) (SubscribeRequest, error) {
+	d := decoder{input: input}
+	request := SubscribeRequest{d.readVersion()}
+	return request, d.finish()
+}
+
+// SubscribeEnd is the final reply to a SubscribeRequest.
+type SubscribeEnd struct {
+	// IsTrimmed means that After is below the trim version, so the subscriber
+	// cannot catch up from the log.
+	IsTrimmed bool
+}
+
+// Encode returns the binary form of e.
+func (e SubscribeEnd) Encode() []byte { return appendBool(nil, e.IsTrimmed) }
+
+// DecodeSubscribeEnd reverses SubscribeEnd.Encode.
+func DecodeSubscribeEnd(input []byte) (SubscribeEnd, error) {
+	d := decoder{input: input}
+	end := SubscribeEnd{d.readBool()}
+	return end, d.finish()
+}

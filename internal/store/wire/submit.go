@@ -1,0 +1,136 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// VersionsIn returns how far versions advance in duration. They count
+// microseconds of the leader's monotonic clock, and are also the store time.
+func VersionsIn(duration time.Duration) kv.Version {
+	return kv.Version(duration.Microseconds())
+}
+
+// Conflicts is an encoded list of keys and key ranges.
+type Conflicts []byte
+
+// Append returns c with the range [begin, end) added, or the key begin if end is empty.
+func (c Conflicts) Append(begin, end []byte) Conflicts {
+	return appendBytes(appendBytes(c, begin), end)
+}
+
+// DecodeNext returns the first entry of c and the remaining entries. The list
+// must come from Append or from DecodeSubmitRequest, which validates it.
+func (c Conflicts) DecodeNext() (begin, end []byte, remaining Conflicts) {
+	d := decoder{input: c}
+	begin, end = d.readBytes(), d.readBytes()
+	return begin, end, d.input
+}
+
+func (d *decoder) readConflicts() Conflicts {
+	conflicts := d.readBytes()
+	entries := decoder{input: conflicts}
+	for entries.hasMore() {
+		entries.readBytes()
+		entries.readBytes()
+	}
+	if entries.hasFailed {
+		d.fail()
+	}
+	return conflicts
+}
+
+// Transaction is what the sequencer needs to decide one kv.CommitRequest.
+type Transaction struct {
+	ReadVersion     kv.Version
+	ReservationID   uint64
+	ChangesMetadata bool
+	Reads, Writes   Conflicts
+}
+
+// SubmitRequest asks the leader to order a batch that is durable on Holders.
+// It is idempotent. A sequencer that cannot decide it now (not the leader, or
+// overloaded) fails the call, and the client submits it again.
+type SubmitRequest struct {
+	ID           BatchID
+	Expiry       kv.Version
+	Holders      []NodeID // empty if the batch has no mutations
+	Routing      Routing
+	Transactions []Transaction
+}
+
+// Append adds the binary form of r to buffer.
+func (r *SubmitRequest) Append(buffer []byte) []byte {
+	buffer = appendUint(appendBatchID(buffer, r.ID), r.Expiry)
+	buffer = appendRouting(appendUints(buffer, r.Holders), r.Routing)
+	buffer = appendUint(buffer, len(r.Transactions))
+	for i := range r.Transactions {
+		t := &r.Transactions[i]
+		buffer = appendBool(appendUint(appendUint(buffer, t.ReadVersion), t.ReservationID), t.ChangesMetadata)
+		buffer = appendBytes(appendBytes(buffer, t.Reads), t.Writes)
+	}
+	return buffer
+}
+
+// DecodeSubmitRequest reverses SubmitRequest.Append.
+func DecodeSubmitRequest(input []byte) (SubmitRequest, error) {
+	d := decoder{input: input}
+	request := SubmitRequest{ID: d.readBatchID(), Expiry: d.readVersion(), Holders: readUints[NodeID](&d), Routing: d.readRouting()}
+	request.Transactions = make([]Transaction, d.readCount())
+	for i := range request.Transactions {
+		request.Transactions[i] = Transaction{d.readVersion(), d.readUint(), d.readBool(), d.readConflicts(), d.readConflicts()}
+	}
+	return request, d.finish()
+}
+
+// Outcome is the final state of a batch.
+type Outcome uint8
+
+const (
+	// OutcomeOrdered means that the batch is in a committed order record.
+	OutcomeOrdered Outcome = iota
+	// OutcomeExpired means that the committed order has passed the batch's expiry without it.
+	OutcomeExpired
+	// OutcomeUnknown means that the verdicts of that period were dropped.
+	OutcomeUnknown
+)
+
+// Abort gives the cause of one transaction's conflict.
+type Abort struct {
+	Position int
+	// ReadIndexes are the indexes of the conflicting entries of Transaction.Reads.
+	ReadIndexes []int
+}
+
+// SubmitResponse holds the verdicts on a batch.
+type SubmitResponse struct {
+	Outcome Outcome
+	// State is at or after the order record that holds the batch.
+	State     LeaderState
+	Version   kv.Version
+	Committed Bitmap // of transaction positions
+	// Aborts is not replicated. A transaction that is in neither Committed nor
+	// Aborts fails with kv.ErrVersionTooOld.
+	Aborts []Abort
+}
+
+// Append adds the binary form of r to buffer.
+func (r *SubmitResponse) Append(buffer []byte) []byte {
+	buffer = appendLeaderState(appendUint(buffer, r.Outcome), &r.State)
+	buffer = appendBytes(appendUint(buffer, r.Version), r.Committed)
+	for _, abort := range r.Aborts {
+		buffer = appendUints(appendUint(buffer, abort.Position), abort.ReadIndexes)
+	}
+	return buffer
+}
+
+// DecodeSubmitResponse reverses SubmitResponse.Append.
+func DecodeSubmitResponse(input []byte) (SubmitResponse, error) {
+	d := decoder{input: input}
+	response := SubmitResponse{Outcome: Outcome(d.readUint()), State: d.readLeaderState(), Version: d.readVersion(), Committed: d.readBytes()}
+	for d.hasMore() {
+		response.Aborts = append(response.Aborts, Abort{int(d.readUint()), readUints[int](&d)})
+	}
+	return response, d.finish()
+}

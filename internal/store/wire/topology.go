@@ -1,0 +1,124 @@
+package wire
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// NodeID identifies a store node by its name. Ids start at 1 and are never reused.
+type NodeID uint32
+
+// Epoch counts the order records that changed the topology.
+type Epoch uint64
+
+// Role is a job that a store node does.
+type Role string
+
+// The roles. Nodes with RoleSequencer are the preferred voters; any other store
+// node replaces one that stays down.
+const (
+	RoleSequencer Role = "sequencer"
+	RoleLog       Role = "log"
+	RoleStorage   Role = "storage"
+)
+
+// Node is a member of the store.
+type Node struct {
+	ID      NodeID `json:"id"`
+	Name    string `json:"name"`
+	Zone    string `json:"zone"`
+	Address string `json:"address"`
+	Roles   []Role `json:"roles"`
+	// IsDown means that the node has stopped reporting. It is only a hint.
+	IsDown     bool `json:"down,omitempty"`
+	IsDraining bool `json:"draining,omitempty"`
+	// GrownEpoch is the last epoch that gave the node new keys. Apply maintains it.
+	GrownEpoch Epoch `json:"grown_epoch,omitempty"`
+}
+
+// HasRole reports whether n has role.
+func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
+
+// KeyRange assigns the keys from Begin up to the next range's Begin.
+type KeyRange struct {
+	Begin []byte `json:"begin"`
+	// Replicas hold the whole range and serve reads.
+	Replicas []NodeID `json:"replicas"`
+	// Learners receive the range's mutations while they copy it.
+	Learners []NodeID `json:"learners,omitempty"`
+	// AssignedEpoch is the epoch of the last Change.Assign. Apply maintains it.
+	AssignedEpoch Epoch `json:"assigned_epoch,omitempty"`
+}
+
+// HasMember reports whether id is a replica or a learner of r.
+func (r *KeyRange) HasMember(id NodeID) bool {
+	return slices.Contains(r.Replicas, id) || slices.Contains(r.Learners, id)
+}
+
+// Topology is the membership and range map at one epoch. It is immutable.
+type Topology struct {
+	Epoch Epoch `json:"epoch"`
+	// ReplicationFactor is the copy count of each batch and each range.
+	ReplicationFactor int    `json:"replication_factor"`
+	LastNodeID        NodeID `json:"last_node_id"`
+	// Nodes is sorted by ID.
+	Nodes []Node `json:"nodes"`
+	// Ranges is sorted by Begin. From epoch 1 it covers the whole key space.
+	Ranges []KeyRange `json:"ranges"`
+}
+
+func (t *Topology) searchNodes(id NodeID) (index int, isFound bool) {
+	return sort.Find(len(t.Nodes), func(i int) int { return cmp.Compare(id, t.Nodes[i].ID) })
+}
+
+// FindNode returns the node with id, or nil.
+func (t *Topology) FindNode(id NodeID) *Node {
+	if index, isFound := t.searchNodes(id); isFound {
+		return &t.Nodes[index]
+	}
+	return nil
+}
+
+// FindNodeByName returns the node with name, or nil.
+func (t *Topology) FindNodeByName(name string) *Node {
+	for i := range t.Nodes {
+		if t.Nodes[i].Name == name {
+			return &t.Nodes[i]
+		}
+	}
+	return nil
+}
+
+// FindRange returns the index of the range that contains key.
+func (t *Topology) FindRange(key []byte) int {
+	return sort.Search(len(t.Ranges), func(i int) bool { return bytes.Compare(t.Ranges[i].Begin, key) > 0 }) - 1
+}
+
+// GetBounds returns the keys of the range at index.
+func (t *Topology) GetBounds(index int) kv.Range {
+	if index+1 == len(t.Ranges) {
+		return kv.Range{Begin: t.Ranges[index].Begin, End: kv.MaxKey}
+	}
+	return kv.Range{Begin: t.Ranges[index].Begin, End: t.Ranges[index+1].Begin}
+}
+
+// GetSpans returns the keys of which id is a replica or a learner, with
+// adjacent ranges merged.
+func (t *Topology) GetSpans(id NodeID) []kv.Range {
+	var spans []kv.Range
+	for i := range t.Ranges {
+		if !t.Ranges[i].HasMember(id) {
+			continue
+		}
+		if bounds := t.GetBounds(i); i > 0 && t.Ranges[i-1].HasMember(id) {
+			spans[len(spans)-1].End = bounds.End
+		} else {
+			spans = append(spans, bounds)
+		}
+	}
+	return spans
+}

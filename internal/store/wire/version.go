@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// Admission is the write budget that clients enforce. Its zero value admits everything.
+type Admission struct {
+	// ShedPercent is the share of kv.PriorityDefault commits to refuse.
+	ShedPercent uint8 `json:"shed_percent"`
+	// ShedsBackground refuses every kv.PriorityBackground commit.
+	ShedsBackground bool `json:"sheds_background"`
+}
+
+// LeaderState accompanies each reply of the leader.
+type LeaderState struct {
+	// Version is that of a committed order record.
+	Version         kv.Version
+	MetadataVersion kv.Version // at Version
+	WallTime        time.Time
+	Admission       Admission
+}
+
+// ReadVersion returns the snapshot that s describes.
+func (s *LeaderState) ReadVersion() kv.ReadVersion {
+	return kv.ReadVersion{
+		Version:         s.Version,
+		MetadataVersion: s.MetadataVersion,
+		WallTime:        s.WallTime,
+		StoreTime:       time.Duration(s.Version) * time.Microsecond,
+	}
+}
+
+func appendLeaderState(buffer []byte, s *LeaderState) []byte {
+	buffer = appendUint(appendUint(appendUint(buffer, s.Version), s.MetadataVersion), s.WallTime.UnixMicro())
+	return appendBool(appendUint(buffer, s.Admission.ShedPercent), s.Admission.ShedsBackground)
+}
+
+func (d *decoder) readLeaderState() LeaderState {
+	return LeaderState{d.readVersion(), d.readVersion(), time.UnixMicro(int64(d.readUint())), Admission{uint8(d.readUint()), d.readBool()}}
+}
+
+// Voter is a voting member of the sequencer's Raft group.
+type Voter struct {
+	RaftID  uint64 `json:"raft_id"`
+	Address string `json:"address"`
+}
+
+// ReadVersionResponse is the leader's newest committed version. It is a valid
+// read version for a call once a majority of each of VoterSets, asked after the
+// call began, has reported a term of at most Term. The leader counts as one.
+type ReadVersionResponse struct {
+	State  LeaderState
+	Term   uint64
+	RaftID uint64
+	// VoterSets has one set, or two during a joint configuration.
+	VoterSets [][]Voter
+}
+
+// Append adds the binary form of r to buffer.
+func (r *ReadVersionResponse) Append(buffer []byte) []byte {
+	buffer = appendUint(appendUint(appendLeaderState(buffer, &r.State), r.Term), r.RaftID)
+	for _, voters := range r.VoterSets {
+		buffer = appendUint(buffer, len(voters))
+		for _, voter := range voters {
+			buffer = appendBytes(appendUint(buffer, voter.RaftID), voter.Address)
+		}
+	}
+	return buffer
+}
+
+// DecodeReadVersionResponse reverses ReadVersionResponse.Append.
+func DecodeReadVersionResponse(input []byte) (ReadVersionResponse, error) {
+	d := decoder{input: input}
+	response := ReadVersionResponse{State: d.readLeaderState(), Term: d.readUint(), RaftID: d.readUint()}
+	for d.hasMore() {
+		voters := make([]Voter, d.readCount())
+		for i := range voters {
+			voters[i] = Voter{d.readUint(), string(d.readBytes())}
+		}
+		response.VoterSets = append(response.VoterSets, voters)
+	}
+	if len(response.VoterSets) == 0 {
+		d.fail()
+	}
+	return response, d.finish()
+}
+
+// TermResponse is a sequencer's current term.
+type TermResponse struct {
+	// RaftID is 0 while the sequencer may not vote, so that it confirms nothing.
+	RaftID uint64
+	Term   uint64
+	// Leader is the address of the leader of Term, or empty if it is unknown.
+	Leader string
+}
+
+// Append adds the binary form of r to buffer.
+func (r *TermResponse) Append(buffer []byte) []byte {
+	return appendBytes(appendUint(appendUint(buffer, r.RaftID), r.Term), r.Leader)
+}
+
+// DecodeTermResponse reverses TermResponse.Append.
+func DecodeTermResponse(input []byte) (TermResponse, error) {
+	d := decoder{input: input}
+	response := TermResponse{d.readUint(), d.readUint(), string(d.readBytes())}
+	return response, d.finish()
+}
