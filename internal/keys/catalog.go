@@ -12,6 +12,7 @@ const (
 	catalogTags       = 'g'
 	catalogStatistics = 'c'
 	catalogStream     = 's'
+	catalogShard      = 'h'
 )
 
 // LastID returns the key of the counter for table, index and stream ids.

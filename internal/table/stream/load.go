@@ -1,0 +1,142 @@
+package stream
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// One record in recordsPerSample also appends a load sample to a log shared by
+// all streams. One small read of that log gives the rate of every shard and hot
+// partition, whatever the number of API nodes.
+const recordsPerSample = 128
+
+const (
+	// TargetShardRate is the rate in records a second for which new shards are sized.
+	TargetShardRate = 600
+	// maxShardRate is the rate that a shard must significantly exceed to be split.
+	// The Kinesis adapter reads at most 1,000 records a second from a shard.
+	maxShardRate = 800
+	// MaxOpenShards bounds the open shards of one stream.
+	MaxOpenShards = 1024
+
+	hashSpaceSize = 1 << 16
+)
+
+type loadSample struct {
+	streamID      uint32
+	partitionHash uint16
+}
+
+const loadSampleSize = 1 + 4 + 2
+
+func (s loadSample) encode() []byte {
+	encoded := append(make([]byte, 0, loadSampleSize), formatVersion)
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(encoded, s.streamID), s.partitionHash)
+}
+
+// GetLoadSampleRange returns the samples committed in the versions (after, through].
+func GetLoadSampleRange(after, through kv.Version) kv.Range {
+	return kv.Range{Begin: keys.LoadSample(getPositionAfter(after)), End: keys.LoadSample(getPositionAfter(through))}
+}
+
+// maxSamplesPerRead bounds the memory of one read. A truncated read
+// underestimates the load, which only delays a split.
+const maxSamplesPerRead = 200_000
+
+// ReadLoadSamples returns, by stream id, the sampled partition hashes of the
+// records committed in the versions (after, through].
+func ReadLoadSamples(ctx context.Context, store kv.Store, after, through kv.Version) (map[uint32][]uint16, error) {
+	results, err := store.GetRanges(ctx, through, []kv.RangeRead{{Range: GetLoadSampleRange(after, through), RowLimit: maxSamplesPerRead}})
+	if err != nil {
+		return nil, err
+	}
+	hashes := map[uint32][]uint16{}
+	for _, row := range results[0].Rows {
+		if len(row.Value) != loadSampleSize || row.Value[0] != formatVersion {
+			return nil, fmt.Errorf("%w: load sample %x", errCorruptRow, row.Key)
+		}
+		streamID := binary.BigEndian.Uint32(row.Value[1:])
+		hashes[streamID] = append(hashes[streamID], binary.BigEndian.Uint16(row.Value[5:]))
+	}
+	return hashes, nil
+}
+
+// PlanSplits returns the hashes at which new shards should start, given the
+// partition hashes sampled during window. An overloaded shard is divided into as
+// many children as its load needs at once, since each split aborts writes.
+func PlanSplits(shardStarts, sampledHashes []uint16, window time.Duration) []uint16 {
+	samplesPerRate := window.Seconds() / recordsPerSample
+	// Sample counts are Poisson distributed. Shards never merge, so the threshold
+	// is four standard deviations above the count expected at maxShardRate.
+	threshold := maxShardRate*samplesPerRate + 4*math.Sqrt(maxShardRate*samplesPerRate)
+	targetCount := TargetShardRate * samplesPerRate
+
+	countByHash := map[uint16]float64{}
+	for _, hash := range sampledHashes {
+		countByHash[hash]++
+	}
+	// One partition cannot be divided, so it counts for at most one child.
+	loads := make([]struct{ total, hottest, divisible float64 }, len(shardStarts))
+	for hash, count := range countByHash {
+		load := &loads[findShardIndex(shardStarts, hash)]
+		load.total += count
+		load.hottest = max(load.hottest, count)
+		load.divisible += min(count, targetCount)
+	}
+	var newStarts []uint16
+	for i, load := range loads {
+		if load.total <= threshold || load.total-load.hottest <= threshold/4 {
+			continue
+		}
+		childCount := max(2, int(math.Ceil(load.divisible/targetCount)))
+		childCount = min(childCount, 1+MaxOpenShards-len(shardStarts)-len(newStarts))
+		newStarts = append(newStarts, divideHashRange(int(shardStarts[i]), getShardEnd(shardStarts, i), childCount)[1:]...)
+	}
+	return newStarts
+}
+
+// getShardEnd returns the exclusive upper hash bound of the shard at index.
+func getShardEnd(shardStarts []uint16, index int) int {
+	if index+1 < len(shardStarts) {
+		return int(shardStarts[index+1])
+	}
+	return hashSpaceSize
+}
+
+// divideHashRange returns the starts of up to partCount equal parts of [begin, end).
+func divideHashRange(begin, end, partCount int) []uint16 {
+	starts := make([]uint16, max(1, partCount))
+	for i := range starts {
+		starts[i] = uint16(begin + (end-begin)*i/len(starts))
+	}
+	return slices.Compact(starts)
+}
+
+// maxStoreRanges bounds the store ranges requested for one stream.
+const maxStoreRanges = 64
+
+// ListSplitKeys returns range boundaries that spread the tails of shardCount
+// shards over the storage nodes. The boundaries for a higher count include those
+// for a lower one.
+func ListSplitKeys(streamID uint32, shardCount int) [][]byte {
+	rangeCount := 1
+	for 2*rangeCount <= min(shardCount, maxStoreRanges) {
+		rangeCount *= 2
+	}
+	var splitKeys [][]byte
+	for _, start := range divideHashRange(0, hashSpaceSize, rangeCount) {
+		splitKeys = append(splitKeys, getLogPrefix(streamID, start))
+	}
+	return splitKeys
+}
+
+func getLogPrefix(streamID uint32, shardStart uint16) []byte {
+	return keys.AppendStreamLogKey(nil, streamID, shardStart, Position{})[:keys.StreamLogKeySize-keys.StreamPositionSize]
+}

@@ -1,0 +1,94 @@
+package stream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strconv"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// Position is a commit's versionstamp and an ordinal within that commit. It is
+// the suffix of a log key, and sorts in commit order.
+type Position [keys.StreamPositionSize]byte
+
+// getPositionAfter returns the lowest position above all commits up to version.
+func getPositionAfter(version kv.Version) Position {
+	var position Position
+	binary.BigEndian.PutUint64(position[:], uint64(version)+1)
+	return position
+}
+
+// getKeyPosition returns the position that ends key.
+func getKeyPosition(key []byte) Position {
+	return Position(key[len(key)-len(Position{}):])
+}
+
+// newUnstampedPosition returns a position whose versionstamp the commit fills in.
+func newUnstampedPosition(ordinal uint16) Position {
+	var position Position
+	binary.BigEndian.PutUint16(position[kv.VersionstampSize:], ordinal)
+	return position
+}
+
+// setStampedKey returns the write of a key that ends in an unstamped position.
+func setStampedKey(key, value []byte) kv.Mutation {
+	return kv.SetVersionstampedKey(key, len(key)-len(Position{}), value).WithoutConflict()
+}
+
+func (p Position) getVersion() kv.Version {
+	return kv.Version(binary.BigEndian.Uint64(p[:]))
+}
+
+func (p Position) isBefore(other Position) bool {
+	return bytes.Compare(p[:], other[:]) < 0
+}
+
+func (p Position) getSuccessor() Position {
+	for i := len(p) - 1; i >= 0; i-- {
+		if p[i]++; p[i] != 0 {
+			break
+		}
+	}
+	return p
+}
+
+// A sequence number is "1", the version in 20 digits, and the rest of the
+// position in 10 digits. It sorts the same as text and as an integer.
+const (
+	sequenceNumberZero = "1" + "00000000000000000000" + "0000000000"
+	versionDigitsEnd   = 21
+)
+
+// AppendSequenceNumber appends the protocol's decimal form of p to dst.
+func (p Position) AppendSequenceNumber(dst []byte) []byte {
+	dst = append(dst, sequenceNumberZero...)
+	digits := dst[len(dst)-len(sequenceNumberZero):]
+	putTrailingDigits(digits[:versionDigitsEnd], uint64(p.getVersion()))
+	putTrailingDigits(digits, uint64(binary.BigEndian.Uint32(p[8:])))
+	return dst
+}
+
+func putTrailingDigits(digits []byte, number uint64) {
+	for i := len(digits) - 1; number > 0; i, number = i-1, number/10 {
+		digits[i] = '0' + byte(number%10)
+	}
+}
+
+// String returns the sequence number of p.
+func (p Position) String() string {
+	return string(p.AppendSequenceNumber(nil))
+}
+
+// ParseSequenceNumber is the inverse of Position.String.
+func ParseSequenceNumber(text string) (position Position, ok bool) {
+	if len(text) != len(sequenceNumberZero) || text[0] != '1' {
+		return position, false
+	}
+	version, versionErr := strconv.ParseUint(text[1:versionDigitsEnd], 10, 63)
+	rest, restErr := strconv.ParseUint(text[versionDigitsEnd:], 10, 32)
+	binary.BigEndian.PutUint64(position[:], version)
+	binary.BigEndian.PutUint32(position[8:], uint32(rest))
+	return position, versionErr == nil && restErr == nil
+}
