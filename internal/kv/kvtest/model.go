@@ -1,0 +1,177 @@
+// Package kvtest holds the test tools of the kv contract: Model, a naive
+// in-memory reference store; FaultStore, which injects errors into any store;
+// and the suites that every kv.Store must pass.
+//
+// Everything here works in real time and inside a testing/synctest bubble.
+// Model and FaultStore are safe for concurrent use and start no goroutines.
+package kvtest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// Model is the reference kv.Store. Its own GetRecentReadVersion is never stale;
+// NewClient returns a handle whose recent version is.
+type Model struct {
+	startTime time.Time
+
+	mutex          sync.Mutex
+	elapsedOffset  time.Duration
+	wallTimeOffset time.Duration
+	// history holds one snapshot per version, in version order. It is never empty.
+	history []*snapshot
+}
+
+// NewModel returns an empty store.
+func NewModel() *Model {
+	now := time.Now()
+	first := &snapshot{at: kv.ReadVersion{Version: 1, WallTime: now}, rows: newRowTree()}
+	return &Model{startTime: now, history: []*snapshot{first}}
+}
+
+// AdvanceStoreTime acts as if duration had elapsed: store time and wall time
+// move forward, and versions older than kv.TransactionLifetime expire.
+func (m *Model) AdvanceStoreTime(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.elapsedOffset += duration
+}
+
+// ShiftWallTime moves only the wall time of later versions, in either direction.
+func (m *Model) ShiftWallTime(offset time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.wallTimeOffset += offset
+}
+
+// ListRows returns the current rows in keyRange.
+func (m *Model) ListRows(keyRange kv.Range) []kv.Row {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.history[len(m.history)-1].scanRange(kv.RangeRead{Range: keyRange}).Rows
+}
+
+// GetReadVersion implements kv.Store.
+func (m *Model) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	if err := checkContext(ctx); err != nil {
+		return kv.ReadVersion{}, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.appendSnapshot().at, nil
+}
+
+// GetRecentReadVersion implements kv.Store.
+func (m *Model) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	return m.GetReadVersion(ctx)
+}
+
+// Get implements kv.Store.
+func (m *Model) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	return readEach(ctx, m, version, keys, (*snapshot).getValue)
+}
+
+// GetRanges implements kv.Store.
+func (m *Model) GetRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
+	return readEach(ctx, m, version, reads, (*snapshot).scanRange)
+}
+
+func readEach[Input, Output any](ctx context.Context, m *Model, version kv.Version, inputs []Input, read func(*snapshot, Input) Output) ([]Output, error) {
+	if err := checkContext(ctx); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	index, err := m.findSnapshot(version)
+	if err != nil {
+		return nil, err
+	}
+	outputs := make([]Output, len(inputs))
+	for i, input := range inputs {
+		outputs[i] = read(m.history[index], input)
+	}
+	return outputs, nil
+}
+
+// Commit implements kv.Store.
+func (m *Model) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	return m.commit(ctx, request, new(kv.ReadVersion))
+}
+
+// commit advances recent, which m.mutex guards, to the commit's own version or
+// to that of the newest conflicting write.
+func (m *Model) commit(ctx context.Context, request *kv.CommitRequest, recent *kv.ReadVersion) (kv.Versionstamp, error) {
+	if err := cmp.Or(request.Validate(), checkContext(ctx)); err != nil {
+		return kv.Versionstamp{}, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	index, err := m.findSnapshot(request.ReadVersion)
+	if err != nil {
+		return kv.Versionstamp{}, err
+	}
+	var conflictKeys [][]byte
+	for _, readRange := range append(convertKeysToRanges(request.ReadKeys), request.ReadRanges...) {
+		for _, later := range slices.Backward(m.history[index+1:]) {
+			if later.hasWriteIn(readRange) {
+				conflictKeys = append(conflictKeys, readRange.Begin)
+				if later.at.Version > recent.Version {
+					*recent = later.at
+				}
+				break
+			}
+		}
+	}
+	if len(conflictKeys) > 0 {
+		return kv.Versionstamp{}, &kv.ConflictError{Keys: conflictKeys}
+	}
+	next := m.appendSnapshot()
+	stamp := next.applyRequest(request)
+	*recent = next.at
+	return stamp, nil
+}
+
+func (m *Model) getStoreTime() time.Duration {
+	return time.Since(m.startTime) + m.elapsedOffset
+}
+
+// appendSnapshot adds a version with unchanged rows and drops expired versions.
+func (m *Model) appendSnapshot() *snapshot {
+	last := m.history[len(m.history)-1]
+	next := &snapshot{at: last.at, rows: last.rows}
+	next.at.Version++
+	next.at.StoreTime = m.getStoreTime()
+	next.at.WallTime = m.startTime.Add(next.at.StoreTime + m.wallTimeOffset)
+	m.history = append(m.history, next)
+	for next.at.StoreTime-m.history[0].at.StoreTime > kv.TransactionLifetime {
+		m.history[0] = nil
+		m.history = m.history[1:]
+	}
+	return next
+}
+
+// findSnapshot returns the index of version in m.history.
+func (m *Model) findSnapshot(version kv.Version) (int, error) {
+	oldest := m.history[0].at.Version
+	if version == 0 || version >= oldest+kv.Version(len(m.history)) {
+		return 0, fmt.Errorf("%w: version %d did not come from a ReadVersion", kv.ErrInvalidRequest, version)
+	}
+	if version < oldest || m.getStoreTime()-m.history[version-oldest].at.StoreTime > kv.TransactionLifetime {
+		return 0, kv.ErrVersionTooOld
+	}
+	return int(version - oldest), nil
+}
+
+func checkContext(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
+	}
+	return nil
+}
