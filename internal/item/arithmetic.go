@@ -75,6 +75,9 @@ func addLarge(a, b Value, sign int64) (Value, error) {
 	if _, err := apd.BaseContext.Add(left, left, right); err != nil {
 		return Value{}, err
 	}
+	if left.IsZero() {
+		return Int(0), nil // Its exponent may be out of range.
+	}
 	return ParseNumber(left.Text('e'))
 }
 

@@ -24,20 +24,18 @@ func Map(entries Item) Value {
 	return Value{viewString(appendAttributes(make([]byte, 0, entries.EncodedSize()), entries)), TypeMap}
 }
 
-// NewSet returns a value of setType, and sorts members in place. Each member
-// must have setType's member type. An empty set or a duplicate member is a
-// *ValidationError.
+// NewSet returns a value of setType. Each member must have setType's member
+// type. An empty set or a duplicate member is a *ValidationError.
 func NewSet(setType Type, members ...Value) (Value, error) {
 	if len(members) == 0 {
 		return Value{}, newEmptySetError(setType)
 	}
-	slices.SortFunc(members, comparePayloads)
-	for i := 1; i < len(members); i++ {
-		if members[i] == members[i-1] {
-			return Value{}, newDuplicateMemberError(setType, members)
-		}
+	sorted := slices.Clone(members)
+	slices.SortFunc(sorted, comparePayloads)
+	if len(slices.Compact(sorted)) < len(members) {
+		return Value{}, newDuplicateMemberError(setType, members)
 	}
-	return encodeSet(setType, members), nil
+	return encodeSet(setType, sorted), nil
 }
 
 func comparePayloads(a, b Value) int { return strings.Compare(a.payload, b.payload) }
@@ -52,14 +50,25 @@ func newEmptySetError(setType Type) error {
 	return &ValidationError{InvalidParameterPrefix + "Binary sets should not be empty"}
 }
 
+// newDuplicateMemberError lists members as DynamoDB does: sorted up to the first
+// duplicate, and in the request's order from there.
 func newDuplicateMemberError(setType Type, members []Value) error {
 	const maxListedMembers = 100
-	if setType != TypeStringSet || len(members) > maxListedMembers {
+	if setType == TypeNumberSet || len(members) > maxListedMembers {
 		return &ValidationError{InvalidParameterPrefix + "Input collection contains duplicates."}
 	}
+	distinctCount := 1
+	for !slices.Contains(members[:distinctCount], members[distinctCount]) {
+		distinctCount++
+	}
+	members = slices.Clone(members)
+	slices.SortFunc(members[:distinctCount], comparePayloads)
 	texts := make([]string, len(members))
 	for i, member := range members {
-		texts[i] = member.payload
+		texts[i] = string(appendContentJSON(nil, member))
+	}
+	if setType == TypeBinarySet {
+		return ValidationErrorf(InvalidParameterPrefix+"Input collection [%s]of type BS contains duplicates.", strings.Join(texts, ","))
 	}
 	return ValidationErrorf(InvalidParameterPrefix+"Input collection [%s] contains duplicates.", strings.Join(texts, ", "))
 }
@@ -156,3 +165,6 @@ func SubtractSets(a, b Value) Value {
 		return found
 	}))
 }
+
+// ConcatLists returns the elements of the list a followed by those of the list b.
+func ConcatLists(a, b Value) Value { return Value{a.payload + b.payload, TypeList} }

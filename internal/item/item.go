@@ -32,23 +32,31 @@ func New(attributes ...Attribute) Item {
 	return attributes[:last+1]
 }
 
-func (it Item) findIndex(name string) (index int, found bool) {
+func (it Item) searchName(name string) (index int, found bool) {
 	return slices.BinarySearchFunc(it, name, func(a Attribute, name string) int { return strings.Compare(a.Name, name) })
 }
 
-// linearSearchLimit is the largest item that Get scans: testing names for
+// linearSearchLimit is the largest item that Index scans: testing names for
 // equality mostly compares lengths, which is cheaper than ordering them.
 const linearSearchLimit = 32
 
-// Get returns the named attribute's value, or the zero Value and false.
-func (it Item) Get(name string) (Value, bool) {
+// Index returns the index of the named attribute, or -1.
+func (it Item) Index(name string) int {
 	if len(it) <= linearSearchLimit {
 		for i := range it {
 			if it[i].Name == name {
-				return it[i].Value, true
+				return i
 			}
 		}
-	} else if index, found := it.findIndex(name); found {
+	} else if index, found := it.searchName(name); found {
+		return index
+	}
+	return -1
+}
+
+// Get returns the named attribute's value, or the zero Value and false.
+func (it Item) Get(name string) (Value, bool) {
+	if index := it.Index(name); index >= 0 {
 		return it[index].Value, true
 	}
 	return Value{}, false
@@ -56,7 +64,7 @@ func (it Item) Get(name string) (Value, bool) {
 
 // With returns a copy of the item in which name has the given value.
 func (it Item) With(name string, value Value) Item {
-	start, found := it.findIndex(name)
+	start, found := it.searchName(name)
 	end := start
 	if found {
 		end++
@@ -66,7 +74,7 @@ func (it Item) With(name string, value Value) Item {
 
 // Without returns the item without the named attribute.
 func (it Item) Without(name string) Item {
-	index, found := it.findIndex(name)
+	index, found := it.searchName(name)
 	if !found {
 		return it
 	}

@@ -23,31 +23,28 @@ type JSONDecoder struct {
 	attributes   []Attribute // The members of all open objects.
 	elements     []Value     // The elements of all open arrays.
 	invalidError error       // The first *ValidationError of the current call.
-	invalidName  string      // The top-level attribute that caused invalidError.
 }
 
 // DecodeItem reads an object of attribute values. JSON null gives a nil Item.
 // It checks names, values and depth, but not the item's size.
-func (d *JSONDecoder) DecodeItem(input *jx.Decoder) (Item, error) {
+func (d *JSONDecoder) DecodeItem(input *jx.Decoder) (Item, error) { return d.decodeObject(input, 1) }
+
+// DecodeExpressionValues is DecodeItem for ExpressionAttributeValues, which
+// DynamoDB allows one level more than an item.
+func (d *JSONDecoder) DecodeExpressionValues(input *jx.Decoder) (Item, error) {
+	return d.decodeObject(input, 0)
+}
+
+func (d *JSONDecoder) decodeObject(input *jx.Decoder, level int) (Item, error) {
 	if input.Next() == jx.Null {
 		return nil, TranslateJSONError(input.Null())
 	}
 	d.resetState()
-	attributes, err := d.readAttributes(input, 1)
+	attributes, err := d.readAttributes(input, level)
 	if err = d.selectError(err); err != nil {
 		return nil, err
 	}
 	return append(make(Item, 0, len(attributes)), attributes...), nil
-}
-
-// DecodeExpressionValues is DecodeItem with the messages that DynamoDB gives
-// for ExpressionAttributeValues.
-func (d *JSONDecoder) DecodeExpressionValues(input *jx.Decoder) (Item, error) {
-	values, err := d.DecodeItem(input)
-	if invalid, ok := errors.AsType[*ValidationError](err); ok {
-		return nil, ValidationErrorf("ExpressionAttributeValues contains invalid value: %s for key %.255s", invalid.Message, d.invalidName)
-	}
-	return values, err
 }
 
 // DecodeValue reads one attribute value.
@@ -127,9 +124,6 @@ func (d *JSONDecoder) readAttributes(input *jx.Decoder, level int) (Item, error)
 		name, err := d.copyText(key)
 		if err != nil {
 			return err
-		}
-		if level == 1 && d.invalidError == nil {
-			d.invalidName = name
 		}
 		d.recordInvalid(CheckName(name))
 		value, err := d.readValue(input, level)

@@ -71,7 +71,7 @@ func newDepthError() error {
 func CheckName(name string) error {
 	switch {
 	case name == "":
-		return &ValidationError{InvalidParameterPrefix + "Empty attribute name"}
+		return &ValidationError{"Empty attribute name"}
 	case len(name) > MaxNameLength:
 		return &ValidationError{InvalidParameterPrefix + "Attribute name is too large, must be less than 65536 bytes"}
 	}

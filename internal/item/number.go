@@ -58,17 +58,34 @@ func appendParsedNumber(dst []byte, text string) ([]byte, error) {
 // out of range, so checkLimits must follow.
 func (d *decimal) parseText(text string) bool {
 	text, d.negative = cutSign(text)
-	sawDigit, sawPoint := false, false
+	text, hasDigits := d.parseSignificand(text)
+	if d.digitCount == 0 {
+		d.point = 1 // DynamoDB checks the range of zero by its written exponent.
+	}
+	if text == "" {
+		return hasDigits
+	}
+	// The exponent saturates far above the length of any request, so that no run
+	// of zeros can bring it back into range.
+	const saturation = 1 << 30
+	exponent, err := strconv.ParseInt(text[1:], 10, 64)
+	d.point += int(min(max(exponent, -saturation), saturation))
+	return hasDigits && err == nil && (text[0] == 'e' || text[0] == 'E')
+}
+
+// parseSignificand consumes digits and at most one decimal point.
+func (d *decimal) parseSignificand(text string) (rest string, hasDigits bool) {
+	inFraction := false
 	position := 0 // Digits since the first that is not zero.
 	for i := range len(text) {
 		switch character := text[i]; {
 		case character == '0' && position == 0:
-			sawDigit = true
-			if sawPoint {
+			hasDigits = true
+			if inFraction {
 				d.point--
 			}
-		case isDigit(character):
-			sawDigit = true
+		case '0' <= character && character <= '9':
+			hasDigits = true
 			if position < maxDigits {
 				d.digits[position] = character
 			}
@@ -76,37 +93,16 @@ func (d *decimal) parseText(text string) bool {
 			if character != '0' {
 				d.digitCount = position
 			}
-			if !sawPoint {
+			if !inFraction {
 				d.point++
 			}
-		case character == '.' && !sawPoint:
-			sawPoint = true
-		case character == 'e' || character == 'E':
-			exponent, ok := parseExponent(text[i+1:])
-			d.point += exponent
-			return ok && sawDigit
+		case character == '.' && !inFraction:
+			inFraction = true
 		default:
-			return false
+			return text[i:], hasDigits
 		}
 	}
-	return sawDigit
-}
-
-// parseExponent saturates far above the length of any request, so that no run
-// of zeros can bring a saturated exponent back into range.
-func parseExponent(text string) (exponent int, ok bool) {
-	const saturation = 1 << 40
-	text, negative := cutSign(text)
-	for i := range len(text) {
-		if !isDigit(text[i]) {
-			return 0, false
-		}
-		exponent = min(exponent*10+int(text[i]-'0'), saturation)
-	}
-	if negative {
-		exponent = -exponent
-	}
-	return exponent, text != ""
+	return "", hasDigits
 }
 
 func cutSign(text string) (rest string, negative bool) {
@@ -116,12 +112,8 @@ func cutSign(text string) (rest string, negative bool) {
 	return text, false
 }
 
-func isDigit(character byte) bool { return character-'0' <= 9 }
-
 func (d *decimal) checkLimits() error {
 	switch {
-	case d.digitCount == 0:
-		return nil
 	case d.point > maxPoint:
 		return &ValidationError{"Number overflow. Attempting to store a number with magnitude larger than supported range"}
 	case d.point < minPoint:
@@ -134,6 +126,10 @@ func (d *decimal) checkLimits() error {
 
 // setScaled sets d to coefficient × 10^exponent.
 func (d *decimal) setScaled(coefficient int64, exponent int) {
+	if coefficient == 0 {
+		*d = decimal{}
+		return
+	}
 	magnitude := uint64(coefficient)
 	if d.negative = coefficient < 0; d.negative {
 		magnitude = -magnitude

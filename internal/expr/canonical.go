@@ -1,0 +1,74 @@
+package expr
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+)
+
+// The canonical form is self-delimiting input for a request fingerprint. It does
+// not depend on placeholder names, spacing, keyword case, the order of update
+// actions or the spelling of values. Fingerprints are stored, so a change to this
+// form makes a retry across an upgrade look like a different request.
+const (
+	tagAbsent = iota
+	tagExpression
+	tagValue
+	tagRepeatedValue
+)
+
+// A value of at least minRepeatedSize bytes is written once, however often it is
+// used, so that the canonical form is never much larger than the request.
+const minRepeatedSize = 128
+
+// AppendCanonical appends bytes that identify the condition's meaning to dst.
+func (c *Condition) AppendCanonical(dst []byte) []byte {
+	if c == nil {
+		return append(dst, tagAbsent)
+	}
+	return c.template.appendCanonical(dst, c.values)
+}
+
+// AppendCanonical appends bytes that identify the update's meaning to dst.
+func (u *Update) AppendCanonical(dst []byte) []byte {
+	if u == nil {
+		return append(dst, tagAbsent)
+	}
+	return u.template.appendCanonical(dst, u.values)
+}
+
+func (t *template) appendCanonical(dst []byte, values []item.Value) []byte {
+	dst = append(append(dst, tagExpression), t.digest[:]...)
+	var largeValues []item.Value
+	for _, slot := range t.canonicalSlots {
+		value := values[slot]
+		if value.EncodedSize() >= minRepeatedSize {
+			if index := slices.Index(largeValues, value); index >= 0 {
+				dst = binary.AppendUvarint(append(dst, tagRepeatedValue), uint64(index))
+				continue
+			}
+			largeValues = append(largeValues, value)
+		}
+		dst = item.AppendValue(append(dst, tagValue), value)
+	}
+	return dst
+}
+
+func digestTrees(roots []*node) [sha256.Size]byte {
+	hash := sha256.New()
+	var encoded []byte
+	for _, root := range roots {
+		root.visitNodes(func(n *node) {
+			encoded = item.AppendName(encoded[:0], n.operator.String())
+			encoded = binary.AppendUvarint(encoded, uint64(len(n.operands)))
+			encoded = binary.AppendUvarint(encoded, uint64(len(n.path)))
+			for _, step := range n.path {
+				encoded = binary.AppendUvarint(item.AppendName(encoded, step.name), uint64(step.index))
+			}
+			hash.Write(encoded)
+		})
+	}
+	return [sha256.Size]byte(hash.Sum(nil))
+}

@@ -1,0 +1,131 @@
+package expr
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// Operator is the operation of a node of an expression tree. The exported ones
+// are those that a KeyTerm can have.
+type Operator uint8
+
+const (
+	// Conditions.
+	Equal Operator = iota
+	Less
+	LessOrEqual
+	Greater
+	GreaterOrEqual
+	opNotEqual
+	Between
+	opIn
+	opAnd
+	opOr
+	opNot
+	BeginsWith
+	opContains
+	opExists
+	opNotExists
+	opHasType
+
+	// Operands.
+	opSize
+	opIfNotExists
+	opListAppend
+	opPlus
+	opMinus
+	opPath
+	opValue
+
+	// Update actions.
+	opSet
+	opRemove
+	opAdd
+	opDelete
+)
+
+// operatorNames holds each operator's spelling. Stored fingerprints depend on it.
+var operatorNames = [...]string{
+	Equal: "=", Less: "<", LessOrEqual: "<=", Greater: ">", GreaterOrEqual: ">=", opNotEqual: "<>",
+	Between: "BETWEEN", opIn: "IN", opAnd: "AND", opOr: "OR", opNot: "NOT",
+	BeginsWith: "begins_with", opContains: "contains", opExists: "attribute_exists",
+	opNotExists: "attribute_not_exists", opHasType: "attribute_type",
+	opSize: "size", opIfNotExists: "if_not_exists", opListAppend: "list_append",
+	opPlus: "+", opMinus: "-", opPath: "path", opValue: "value",
+	opSet: "SET", opRemove: "REMOVE", opAdd: "ADD", opDelete: "DELETE",
+}
+
+// String returns the operator as an expression spells it.
+func (o Operator) String() string { return operatorNames[o] }
+
+// findOperator returns the operator from first to last that is spelled name.
+func findOperator(name string, first, last Operator) (Operator, bool) {
+	index := slices.Index(operatorNames[first:last+1], name)
+	return first + Operator(max(index, 0)), index >= 0
+}
+
+func (o Operator) isCondition() bool { return o <= opHasType }
+func (o Operator) isFunction() bool  { return BeginsWith <= o && o <= opListAppend }
+
+// node is a condition, an operand or an update action.
+type node struct {
+	operator      Operator
+	parenthesized bool
+	slot          int  // For opValue: the index in the bound values.
+	path          path // For opPath, and the target of an action.
+	operands      []*node
+}
+
+// visitNodes calls visit for n and its descendants, parents first.
+func (n *node) visitNodes(visit func(*node)) {
+	visit(n)
+	for _, operand := range n.operands {
+		operand.visitNodes(visit)
+	}
+}
+
+// template is an immutable expression with its names resolved and a slot for
+// each occurrence of a value.
+type template struct {
+	condition *node    // For a condition, filter or key condition.
+	targets   pathTree // For an update or projection.
+
+	placeholders []string // By slot.
+	bindOrder    []*node  // Values and operators in text order, operands first.
+
+	// Derived by analyzeTree.
+	attributeNames []string          // Top-level names, sorted: of a condition's paths, or of the targets.
+	digest         [sha256.Size]byte // Identifies the tree without its values.
+	canonicalSlots []int             // All slots, in the order that digest has them.
+	storedSlots    []int             // The slots in SET and ADD actions.
+	storedNameSize int               // The bytes of the names in SET and ADD targets.
+}
+
+func (t *template) analyzeTree() {
+	roots := []*node{t.condition}
+	if t.condition == nil {
+		roots = t.targets.appendLeaves(nil)
+	}
+	for _, root := range roots {
+		storesValue := root.operator == opSet || root.operator == opAdd
+		if storesValue {
+			for _, step := range root.path {
+				t.storedNameSize += len(step.name)
+			}
+		}
+		root.visitNodes(func(n *node) {
+			if n.path != nil && (t.condition != nil || n == root) {
+				t.attributeNames = append(t.attributeNames, n.path[0].name)
+			}
+			if n.operator == opValue {
+				t.canonicalSlots = append(t.canonicalSlots, n.slot)
+				if storesValue {
+					t.storedSlots = append(t.storedSlots, n.slot)
+				}
+			}
+		})
+	}
+	slices.Sort(t.attributeNames)
+	t.attributeNames = slices.Clip(slices.Compact(t.attributeNames))
+	t.digest = digestTrees(roots)
+}
