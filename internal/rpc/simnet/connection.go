@@ -1,0 +1,140 @@
+package simnet
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+type segment struct {
+	data         []byte
+	deliveryTime time.Time
+}
+
+// pipe is one direction of a connection.
+type pipe struct {
+	writer, reader                 *Host
+	changed                        *sync.Cond
+	segments                       []segment
+	isWriterClosed, isReaderClosed bool
+}
+
+func (n *Network) newPipe(writer, reader *Host) *pipe {
+	p := &pipe{writer: writer, reader: reader, changed: sync.NewCond(&n.mu)}
+	n.pipes[p] = struct{}{}
+	return p
+}
+
+func (p *pipe) closeReader() {
+	p.isReaderClosed, p.segments = true, nil
+	delete(p.reader.network.pipes, p)
+	p.changed.Broadcast()
+}
+
+type connection struct {
+	input, output *pipe
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	p, n := c.input, c.input.reader.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for {
+		switch {
+		case p.isReaderClosed:
+			return 0, net.ErrClosed
+		case n.isBlocked(p.writer.name, p.reader.name), len(p.segments) == 0 && !p.isWriterClosed:
+			p.changed.Wait()
+		case len(p.segments) == 0:
+			return 0, io.EOF
+		case time.Now().Before(p.segments[0].deliveryTime):
+			delay := time.Until(p.segments[0].deliveryTime)
+			n.mu.Unlock()
+			time.Sleep(delay)
+			n.mu.Lock()
+		default:
+			head := &p.segments[0]
+			byteCount := copy(buffer, head.data)
+			if head.data = head.data[byteCount:]; len(head.data) == 0 {
+				p.segments = p.segments[1:]
+			}
+			return byteCount, nil
+		}
+	}
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	p, n := c.output, c.output.writer.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p.isWriterClosed || p.writer.isDisconnected {
+		return 0, net.ErrClosed
+	}
+	if !p.isReaderClosed {
+		latency := minLatency + time.Duration(n.random.Int64N(int64(minLatency))) + n.delays[p.writer.name]
+		p.segments = append(p.segments, segment{bytes.Clone(data), time.Now().Add(latency)})
+		p.changed.Signal()
+	}
+	return len(data), nil
+}
+
+func (c *connection) Close() error {
+	n := c.input.reader.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c.input.closeReader()
+	c.output.isWriterClosed = true
+	c.output.changed.Broadcast()
+	return nil
+}
+
+func (c *connection) LocalAddr() net.Addr              { return address(c.input.reader.name) }
+func (c *connection) RemoteAddr() net.Addr             { return address(c.input.writer.name) }
+func (c *connection) SetDeadline(time.Time) error      { return errors.ErrUnsupported }
+func (c *connection) SetReadDeadline(time.Time) error  { return errors.ErrUnsupported }
+func (c *connection) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported }
+
+type address string
+
+func (a address) Network() string { return "simnet" }
+func (a address) String() string  { return string(a) }
+
+type listener struct {
+	host     *Host
+	address  string
+	changed  *sync.Cond
+	backlog  []net.Conn
+	isClosed bool
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	l.host.network.mu.Lock()
+	defer l.host.network.mu.Unlock()
+	for len(l.backlog) == 0 && !l.isClosed {
+		l.changed.Wait()
+	}
+	if l.isClosed {
+		return nil, net.ErrClosed
+	}
+	socket := l.backlog[0]
+	l.backlog = l.backlog[1:]
+	return socket, nil
+}
+
+func (l *listener) Close() error {
+	l.host.network.update(l.closeLocked)
+	return nil
+}
+
+func (l *listener) closeLocked() {
+	if l.host.network.listeners[l.address] == l {
+		delete(l.host.network.listeners, l.address)
+	}
+	l.isClosed = true
+	l.changed.Broadcast()
+}
+
+func (l *listener) Addr() net.Addr { return address(l.address) }

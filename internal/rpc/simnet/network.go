@@ -1,0 +1,168 @@
+// Package simnet is an in-memory stream network with injected faults, for tests
+// in testing/synctest bubbles. An address is "host:port". As with TCP, a blocked
+// link delays data until it is unblocked, and never reorders or drops part of it.
+package simnet
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// minLatency is the one-way latency of every link. Jitter adds up to as much again.
+const minLatency = 200 * time.Microsecond
+
+type link struct{ source, destination string }
+
+// Network connects Hosts. It is safe for concurrent use.
+type Network struct {
+	mu        sync.Mutex // also guards every Host, listener and pipe
+	random    *rand.Rand
+	listeners map[string]*listener
+	pipes     map[*pipe]struct{}
+	blocked   map[link]bool
+	isolated  map[string]bool
+	delays    map[string]time.Duration
+}
+
+// New returns a fault-free network whose jitter follows seed.
+func New(seed uint64) *Network {
+	return &Network{
+		random:    rand.New(rand.NewPCG(seed, 0)),
+		listeners: map[string]*listener{},
+		pipes:     map[*pipe]struct{}{},
+		blocked:   map[link]bool{},
+		isolated:  map[string]bool{},
+		delays:    map[string]time.Duration{},
+	}
+}
+
+// Block holds back the data that host source sends to host destination.
+func (n *Network) Block(source, destination string) {
+	n.update(func() { n.blocked[link{source, destination}] = true })
+}
+
+// SetIsolated blocks or unblocks all traffic between host and other hosts.
+func (n *Network) SetIsolated(host string, isIsolated bool) {
+	n.update(func() { n.isolated[host] = isIsolated })
+}
+
+// SetDelay adds delay to everything that host sends.
+func (n *Network) SetDelay(host string, delay time.Duration) {
+	n.update(func() { n.delays[host] = delay })
+}
+
+// Heal removes every block, isolation and delay.
+func (n *Network) Heal() {
+	n.update(func() {
+		clear(n.blocked)
+		clear(n.isolated)
+		clear(n.delays)
+	})
+}
+
+// ResetConnections breaks the connections of host and drops their undelivered data.
+func (n *Network) ResetConnections(host string) {
+	n.update(func() {
+		for p := range n.pipes {
+			if p.writer.name == host || p.reader.name == host {
+				p.closeReader()
+			}
+		}
+	})
+}
+
+func (n *Network) update(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	for p := range n.pipes {
+		p.changed.Broadcast()
+	}
+}
+
+func (n *Network) isBlocked(source, destination string) bool {
+	return source != destination && (n.blocked[link{source, destination}] || n.isolated[source] || n.isolated[destination])
+}
+
+// Host is the network interface of one process.
+type Host struct {
+	network        *Network
+	name           string
+	isDisconnected bool
+}
+
+// NewHost returns an interface for a new process on the named host.
+func (n *Network) NewHost(name string) *Host { return &Host{network: n, name: name} }
+
+// Disconnect closes the listeners and connections of h for good, like a killed process.
+func (h *Host) Disconnect() {
+	h.network.update(func() {
+		h.isDisconnected = true
+		for _, l := range h.network.listeners {
+			if l.host == h {
+				l.closeLocked()
+			}
+		}
+		for p := range h.network.pipes {
+			p.isWriterClosed = p.isWriterClosed || p.writer == h
+			if p.reader == h {
+				p.closeReader()
+			}
+		}
+	})
+}
+
+// Listen accepts connections to address, replacing any earlier listener.
+func (h *Host) Listen(address string) net.Listener {
+	n := h.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l := &listener{host: h, address: address, changed: sync.NewCond(&n.mu), isClosed: h.isDisconnected}
+	if !l.isClosed {
+		n.listeners[address] = l
+	}
+	return l
+}
+
+// Dial implements rpc.Dialer.
+func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
+	const retransmitInterval = 200 * time.Millisecond
+	for delay := 2 * minLatency; ; delay = retransmitInterval {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if socket, err := h.connect(address); socket != nil || err != nil {
+			return socket, err
+		}
+	}
+}
+
+// connect returns neither a connection nor an error while the link is blocked.
+func (h *Host) connect(address string) (net.Conn, error) {
+	peer, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	n := h.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l := n.listeners[address]
+	switch {
+	case h.isDisconnected:
+		return nil, net.ErrClosed
+	case n.isBlocked(h.name, peer) || n.isBlocked(peer, h.name):
+		return nil, nil
+	case l == nil:
+		return nil, syscall.ECONNREFUSED
+	}
+	outbound, inbound := n.newPipe(h, l.host), n.newPipe(l.host, h)
+	l.backlog = append(l.backlog, &connection{input: outbound, output: inbound})
+	l.changed.Signal()
+	return &connection{input: inbound, output: outbound}, nil
+}
