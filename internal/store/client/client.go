@@ -1,0 +1,114 @@
+// Package client implements kv.Store on the built-in store.
+//
+// Messages cost more than bytes, so a Client gathers the work of its concurrent
+// callers and flushes it on one tick: one read version request, one read message
+// per storage node, and one commit batch. With few callers it flushes at once.
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// batchingThreshold is the count of concurrent calls above which flushes wait for a tick.
+	batchingThreshold = 4
+	// The tick is half of the read latency within these bounds, so a slower
+	// network or a busier store gets larger messages.
+	minTick = time.Millisecond
+	maxTick = 3 * time.Millisecond
+)
+
+// Client is a connection to the built-in store.
+type Client struct {
+	transport *rpc.Client
+	locator   *locator.Locator
+	zone      string
+	id        uint64
+
+	versions versionQueue
+	reads    readQueue
+	commits  commitQueue
+
+	activeCallCount atomic.Int32
+	wakeup          chan struct{}
+	ctx             context.Context
+	cancel          context.CancelFunc
+	workers         sync.WaitGroup
+}
+
+var (
+	_ kv.Store    = (*Client)(nil)
+	_ kv.Splitter = (*Client)(nil)
+)
+
+// New returns a Client that prefers the replicas in zone. It does not wait for the store.
+func New(transport *rpc.Client, cluster *locator.Locator, zone string) *Client {
+	c := &Client{transport: transport, locator: cluster, zone: zone, id: rand.Uint64(), wakeup: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.workers.Go(c.runFlushLoop)
+	return c
+}
+
+// Close stops the Client. Calls in progress return when their contexts end.
+func (c *Client) Close() {
+	c.cancel()
+	c.workers.Wait()
+}
+
+// SplitAt implements kv.Splitter.
+func (c *Client) SplitAt(ctx context.Context, keys [][]byte) error {
+	if _, err := locator.CallLeader(ctx, c.locator, wire.SplitAt, keys); err != nil {
+		return wrapUnavailable(err)
+	}
+	return nil
+}
+
+func (c *Client) requestFlush() {
+	select {
+	case c.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// waitForFlush waits for queued work to finish, and returns false if ctx ends first.
+func (c *Client) waitForFlush(ctx context.Context, done <-chan struct{}) bool {
+	c.activeCallCount.Add(1)
+	defer c.activeCallCount.Add(-1)
+	c.requestFlush()
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Client) runFlushLoop() {
+	for {
+		select {
+		case <-c.wakeup:
+		case <-c.ctx.Done():
+			return
+		}
+		c.flushVersionRound()
+		c.flushBatch()
+		c.flushReads()
+		if c.activeCallCount.Load() > batchingThreshold {
+			time.Sleep(min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick))
+		}
+	}
+}
+
+func wrapUnavailable(cause error) error {
+	return fmt.Errorf("%w: %w", kv.ErrUnavailable, cause)
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// A transaction of largeTransactionBytes travels in its own batch.
+	largeTransactionBytes = 64 << 10
+	maxBatchBytes         = 192 << 10
+	maxBatchTransactions  = 1024
+	maxPendingCommitBytes = 128 << 20
+)
+
+type commitQueue struct {
+	pendingBytes atomic.Int64
+	lastSequence atomic.Uint64
+	peers        peerSet
+
+	mu   sync.Mutex
+	open *batch
+	// lastBatchSize is the capacity hint for the next batch's mutations.
+	lastBatchSize int
+}
+
+// Commit implements kv.Store.
+func (c *Client) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	if err := request.Validate(); err != nil {
+		return kv.Versionstamp{}, err
+	}
+	if err := ctx.Err(); err != nil {
+		return kv.Versionstamp{}, wrapUnavailable(err)
+	}
+	if !c.isAdmitted(request.Priority) {
+		return kv.Versionstamp{}, kv.ErrOverloaded
+	}
+	size := int64(request.Size())
+	c.commits.pendingBytes.Add(size)
+	defer c.commits.pendingBytes.Add(-size)
+
+	b, position := c.enqueueCommit(request, int(size))
+	if !c.waitForFlush(ctx, b.done) {
+		if isWithdrawn := b.abandonTransaction(position); isWithdrawn {
+			return kv.Versionstamp{}, wrapUnavailable(ctx.Err())
+		}
+		return kv.Versionstamp{}, fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, ctx.Err())
+	}
+	if b.err != nil {
+		return kv.Versionstamp{}, b.err
+	}
+	return decodeVerdict(&b.response, position, request)
+}
+
+func (c *Client) isAdmitted(priority kv.Priority) bool {
+	if priority == kv.PriorityCleanup {
+		return true
+	}
+	if c.commits.pendingBytes.Load() >= maxPendingCommitBytes {
+		return false
+	}
+	var admission wire.Admission
+	if state := c.versions.newest.Load(); state != nil {
+		admission = state.Admission
+	}
+	if priority == kv.PriorityBackground {
+		return admission == wire.Admission{}
+	}
+	return admission.ShedPercent == 0 || rand.IntN(100) >= int(admission.ShedPercent)
+}
+
+func (c *Client) enqueueCommit(request *kv.CommitRequest, size int) (b *batch, position int) {
+	transaction := encodeConflicts(request)
+	if size >= largeTransactionBytes {
+		b = c.newBatch(size)
+		position = b.addTransaction(transaction, request.Mutations)
+		c.startBatch(b)
+		return b, position
+	}
+	q := &c.commits
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.open == nil {
+		q.open = c.newBatch(max(size, q.lastBatchSize))
+	}
+	b = q.open
+	position = b.addTransaction(transaction, request.Mutations)
+	if len(b.content.Mutations) >= maxBatchBytes || position+1 == maxBatchTransactions {
+		c.startOpenBatchLocked()
+	}
+	return b, position
+}
+
+func (c *Client) flushBatch() {
+	c.commits.mu.Lock()
+	defer c.commits.mu.Unlock()
+	c.startOpenBatchLocked()
+}
+
+func (c *Client) startOpenBatchLocked() {
+	if q := &c.commits; q.open != nil {
+		q.lastBatchSize = len(q.open.content.Mutations)
+		c.startBatch(q.open)
+		q.open = nil
+	}
+}
+
+func encodeConflicts(request *kv.CommitRequest) wire.Transaction {
+	const typicalEntrySize = 48
+	conflicts := make(wire.Conflicts, 0, 2*typicalEntrySize*len(request.ReadKeys))
+	for _, key := range request.ReadKeys {
+		conflicts = conflicts.Append(key, nil)
+	}
+	for _, readRange := range request.ReadRanges {
+		if readRange.IsEmpty() { // keeps its index, as a key that nothing writes
+			readRange = kv.Range{Begin: kv.MaxKey}
+		}
+		conflicts = conflicts.Append(readRange.Begin, readRange.End)
+	}
+	readsSize := len(conflicts)
+	for _, key := range request.WriteKeys {
+		conflicts = conflicts.Append(key, nil)
+	}
+	for i := range request.Mutations {
+		switch mutation := &request.Mutations[i]; {
+		case mutation.SkipConflict:
+		case mutation.Kind == kv.KindSetVersionstampedKey:
+			prefix := mutation.Key[:mutation.StampOffset]
+			conflicts = conflicts.Append(prefix, kv.PrefixEnd(prefix))
+		case mutation.Kind != kv.KindClearRange:
+			conflicts = conflicts.Append(mutation.Key, nil)
+		case !(kv.Range{Begin: mutation.Key, End: mutation.Value}).IsEmpty():
+			conflicts = conflicts.Append(mutation.Key, mutation.Value)
+		}
+	}
+	return wire.Transaction{
+		ReadVersion:     request.ReadVersion,
+		ReservationID:   request.ReservationID,
+		ChangesMetadata: request.ChangesMetadata,
+		Reads:           conflicts[:readsSize],
+		Writes:          conflicts[readsSize:],
+	}
+}
+
+func decodeVerdict(response *wire.SubmitResponse, position int, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	if response.Outcome == wire.OutcomeUnknown {
+		return kv.Versionstamp{}, kv.ErrUnknownOutcome
+	}
+	if response.Outcome == wire.OutcomeOrdered && response.Committed.Contains(position) {
+		return kv.NewVersionstamp(response.Version, uint16(position)), nil
+	}
+	for _, abort := range response.Aborts {
+		if abort.Position != position {
+			continue
+		}
+		conflict := &kv.ConflictError{}
+		for _, index := range abort.ReadIndexes {
+			if index < len(request.ReadKeys) {
+				conflict.Keys = append(conflict.Keys, request.ReadKeys[index])
+			} else {
+				conflict.Keys = append(conflict.Keys, request.ReadRanges[index-len(request.ReadKeys)].Begin)
+			}
+		}
+		return kv.Versionstamp{}, conflict
+	}
+	return kv.Versionstamp{}, kv.ErrVersionTooOld
+}

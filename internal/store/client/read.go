@@ -1,0 +1,188 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// readCall is a set of operations that one caller waits for.
+type readCall struct {
+	pendingCount atomic.Int32
+	done         chan struct{}
+}
+
+// readOperation is in at most one queue or unhedged message at a time, whose
+// owner may touch attempts. A late reply to a hedged message may still finish it.
+type readOperation struct {
+	wire.ReadOperation
+	call       *readCall
+	attempts   *readAttempts // nil until the first attempt has failed
+	isFinished atomic.Bool
+	result     wire.ReadResult // written by whoever sets isFinished
+}
+
+func (o *readOperation) finish(result wire.ReadResult) {
+	if o.isFinished.CompareAndSwap(false, true) {
+		o.result = result
+		if o.call.pendingCount.Add(-1) == 0 {
+			close(o.call.done)
+		}
+	}
+}
+
+// executeReads returns once each of operations has a result with data.
+func (c *Client) executeReads(ctx context.Context, operations []readOperation) error {
+	if len(operations) == 0 {
+		return nil
+	}
+	call := &readCall{done: make(chan struct{})}
+	call.pendingCount.Store(int32(len(operations)))
+	c.reads.mu.Lock()
+	for i := range operations {
+		operations[i].call = call
+		c.reads.pending = append(c.reads.pending, &operations[i])
+	}
+	c.reads.mu.Unlock()
+	if !c.waitForFlush(ctx, call.done) {
+		for i := range operations {
+			operations[i].isFinished.Store(true)
+		}
+		return wrapUnavailable(ctx.Err())
+	}
+	for i := range operations {
+		switch operations[i].result.Status {
+		case wire.ReadTooOld:
+			return kv.ErrVersionTooOld
+		case wire.ReadBusy:
+			return kv.ErrOverloaded
+		}
+	}
+	return nil
+}
+
+// getTopology waits for the first range map, which a read version implies.
+func (c *Client) getTopology(ctx context.Context) (*wire.Topology, error) {
+	for {
+		if topology := c.locator.GetTopology(); topology.Epoch > 0 {
+			return topology, nil
+		}
+		if _, err := c.GetReadVersion(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Get implements kv.Store.
+func (c *Client) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	if _, err := c.getTopology(ctx); err != nil {
+		return nil, err
+	}
+	operations := make([]readOperation, len(keys))
+	for i, key := range keys {
+		operations[i].Version, operations[i].Begin = version, key
+	}
+	if err := c.executeReads(ctx, operations); err != nil {
+		return nil, err
+	}
+	values := make([][]byte, len(keys))
+	for i := range operations {
+		values[i] = operations[i].result.Value
+	}
+	return values, nil
+}
+
+// scanCursor is the unread part of one kv.RangeRead, with its remaining limits.
+type scanCursor struct {
+	kv.RangeRead
+	result *kv.RangeResult
+}
+
+// GetRanges implements kv.Store. Each round reads the next page of every scan.
+func (c *Client) GetRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
+	results := make([]kv.RangeResult, len(reads))
+	cursors := make([]scanCursor, 0, len(reads))
+	for i, read := range reads {
+		if read.Range = read.Intersect(kv.Range{End: kv.MaxKey}); !read.IsEmpty() {
+			cursors = append(cursors, scanCursor{read, &results[i]})
+		}
+	}
+	for len(cursors) > 0 {
+		topology, err := c.getTopology(ctx)
+		if err != nil {
+			return nil, err
+		}
+		pages := make([]readOperation, len(cursors))
+		for i := range cursors {
+			pages[i].ReadOperation = wire.ReadOperation{Version: version, IsScan: true, RangeRead: cursors[i].getNextPage(topology)}
+		}
+		if err := c.executeReads(ctx, pages); err != nil {
+			return nil, err
+		}
+		unfinished := cursors[:0]
+		for i, cursor := range cursors {
+			if isComplete := cursor.consumePage(&pages[i]); !isComplete {
+				unfinished = append(unfinished, cursor)
+			}
+		}
+		cursors = unfinished
+	}
+	return results, nil
+}
+
+// getNextPage narrows the scan to its first range in scan order.
+func (s *scanCursor) getNextPage(topology *wire.Topology) kv.RangeRead {
+	var index int
+	if !s.Reverse {
+		index = topology.FindRange(s.Begin)
+	} else if index = topology.FindRange(s.End); bytes.Equal(topology.Ranges[index].Begin, s.End) {
+		index--
+	}
+	page := s.RangeRead
+	page.Range = s.Intersect(topology.GetBounds(index))
+	if page.ByteLimit == 0 || page.ByteLimit > wire.MaxScanBytes {
+		page.ByteLimit = wire.MaxScanBytes
+	}
+	return page
+}
+
+func (s *scanCursor) consumePage(page *readOperation) (isComplete bool) {
+	if page.result.Status == wire.ReadNotOwner {
+		return false // the page's range was split
+	}
+	rows := page.result.Rows
+	if s.result.Rows == nil {
+		s.result.Rows = rows
+	} else {
+		s.result.Rows = append(s.result.Rows, rows...)
+	}
+	byteCount := 0
+	for _, row := range rows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	if consumeLimit(&s.RowLimit, len(rows)) || consumeLimit(&s.ByteLimit, byteCount) {
+		s.result.More = true
+		return true
+	}
+	switch {
+	case page.result.More:
+		s.RangeRead = s.ResumeAfter(rows[len(rows)-1].Key)
+	case s.Reverse:
+		s.End = page.Begin
+	default:
+		s.Begin = page.End
+	}
+	return s.IsEmpty()
+}
+
+// consumeLimit subtracts amount from a limit, unless the limit is 0 (unbounded).
+func consumeLimit(limit *int, amount int) (isReached bool) {
+	if *limit == 0 {
+		return false
+	}
+	*limit -= amount
+	return *limit <= 0
+}

@@ -1,0 +1,155 @@
+package commitlog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// A flush costs a message per storage node, so larger clusters flush less
+	// often. A batch's order record follows it by three round trips and two syncs.
+	flushIntervalPerNode = 200 * time.Microsecond
+	maxFlushInterval     = 4 * time.Millisecond
+
+	// A batch of largeBatchBytes is acknowledged only once its slices have
+	// arrived, or after deliveryTimeout. Otherwise every read would wait for them.
+	largeBatchBytes = 256 << 10
+	deliveryTimeout = 40 * time.Millisecond
+)
+
+// outbox holds the slices for one storage node.
+type outbox struct {
+	// mutations is the slice being cut. lastEntry keeps a mutation that spans
+	// several of the node's ranges from being added twice.
+	mutations wire.Mutations
+	lastEntry uint64
+	slices    []byte
+}
+
+// pusher cuts batches into slices and sends them. Delivery is best effort.
+type pusher struct {
+	client      *rpc.Client
+	getTopology func() *wire.Topology
+	wakeup      chan struct{}
+
+	mu         sync.Mutex
+	outboxes   []outbox // by NodeID
+	entryCount uint64
+	touched    []wire.NodeID
+}
+
+func newPusher(client *rpc.Client, getTopology func() *wire.Topology) *pusher {
+	return &pusher{client: client, getTopology: getTopology, wakeup: make(chan struct{}, 1)}
+}
+
+// pushBatch queues the slices of batch. For a large batch it sends them at
+// once, and delivery ends when they have arrived.
+func (p *pusher) pushBatch(batch *wire.Batch) (routing wire.Routing, delivery context.Context, err error) {
+	topology := p.getTopology()
+	if topology.Epoch == 0 {
+		return routing, nil, errors.New("the log node has no range map yet")
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.cutBatch(topology, batch); err != nil {
+		return routing, nil, err
+	}
+	routing.Epoch = topology.Epoch
+	for _, id := range p.touched {
+		routing.Touched.Add(int(id))
+		box := &p.outboxes[id]
+		box.slices = (&wire.Slice{ID: batch.ID, Epoch: topology.Epoch, Mutations: box.mutations}).Append(box.slices)
+	}
+	if len(batch.Mutations) >= largeBatchBytes {
+		return routing, p.sendAcknowledged(topology), nil
+	}
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+	return routing, nil, nil
+}
+
+// cutBatch fills p.touched and the mutations of those outboxes.
+func (p *pusher) cutBatch(topology *wire.Topology, batch *wire.Batch) error {
+	if missing := int(topology.LastNodeID) + 1 - len(p.outboxes); missing > 0 {
+		p.outboxes = append(p.outboxes, make([]outbox, missing)...)
+	}
+	p.touched = p.touched[:0]
+	entryCountBefore := p.entryCount
+	addEntry := func(members []wire.NodeID, entry []byte) {
+		for _, id := range members {
+			box := &p.outboxes[id]
+			if box.lastEntry <= entryCountBefore {
+				box.mutations, p.touched = box.mutations[:0], append(p.touched, id)
+			}
+			if box.lastEntry != p.entryCount {
+				box.mutations, box.lastEntry = append(box.mutations, entry...), p.entryCount
+			}
+		}
+	}
+	return visitEntries(batch, func(entry []byte, extent kv.Range) {
+		p.entryCount++
+		ranges := topology.Ranges[topology.FindRange(extent.Begin):]
+		for i := 0; i < len(ranges) && (i == 0 || bytes.Compare(ranges[i].Begin, extent.End) < 0); i++ {
+			addEntry(ranges[i].Replicas, entry)
+			addEntry(ranges[i].Learners, entry)
+		}
+	})
+}
+
+// drainOutboxes empties every outbox, and passes those of live nodes to send.
+func (p *pusher) drainOutboxes(topology *wire.Topology, send func(address string, slices []byte)) {
+	for id := range p.outboxes {
+		box := &p.outboxes[id]
+		if len(box.slices) == 0 {
+			continue
+		}
+		if node := topology.FindNode(wire.NodeID(id)); node != nil && !node.IsDown {
+			send(node.Address, box.slices)
+		}
+		box.slices = box.slices[:0]
+	}
+}
+
+func (p *pusher) sendAcknowledged(topology *wire.Topology) context.Context {
+	delivery, finish := context.WithTimeout(context.Background(), deliveryTimeout)
+	var pendingCount atomic.Int32
+	acknowledge := func([]byte, error) {
+		if pendingCount.Add(-1) == 0 {
+			finish()
+		}
+	}
+	pendingCount.Add(1)
+	defer acknowledge(nil, nil)
+	p.drainOutboxes(topology, func(address string, slices []byte) {
+		pendingCount.Add(1)
+		p.client.Start(address, wire.MethodPushSlices, slices, acknowledge)
+	})
+	return delivery
+}
+
+func (p *pusher) run(ctx context.Context) {
+	for {
+		select {
+		case <-p.wakeup:
+		case <-ctx.Done():
+			return
+		}
+		topology := p.getTopology()
+		p.mu.Lock()
+		p.drainOutboxes(topology, func(address string, slices []byte) {
+			_ = p.client.Send(address, wire.MethodPushSlices, slices) // storage pulls what it misses
+		})
+		p.mu.Unlock()
+		time.Sleep(min(time.Duration(len(topology.Nodes)-1)*flushIntervalPerNode, maxFlushInterval))
+	}
+}

@@ -1,0 +1,99 @@
+package commitlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// A segment file is a header and a sequence of records, little-endian:
+//
+//	header: "LMNL", format version (4), salt (8), CRC-32 of these (4)
+//	record: salt (8), length (4), checksummed wire.Batch
+//
+// Files are recycled, because overwriting syncs faster than appending. The
+// random salt separates a segment's records from those of the file's last use.
+const (
+	segmentMagic      = "LMNL"
+	formatVersion     = 1
+	segmentHeaderSize = 20
+	recordHeaderSize  = 12
+)
+
+type segment struct {
+	path string
+	file vfs.File
+	salt uint64
+	size int64
+	// maxExpiry bounds the version at which any batch in the file can be ordered.
+	maxExpiry kv.Version
+	batchIDs  []wire.BatchID
+}
+
+// location is the position of an encoded batch.
+type location struct {
+	segment *segment
+	offset  int64
+	size    int
+}
+
+func appendSegmentHeader(buffer []byte, salt uint64) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, segmentMagic...), formatVersion)
+	buffer = binary.LittleEndian.AppendUint64(buffer, salt)
+	return binary.LittleEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer[start:]))
+}
+
+func appendRecord(buffer []byte, salt uint64, encodedBatch []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, salt)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(encodedBatch)))
+	return append(buffer, encodedBatch...)
+}
+
+// scanRecords calls visit for each intact batch. It skips torn and corrupt
+// records: an acknowledged batch has copies on other nodes.
+func (s *segment) scanRecords(visit func(*wire.Batch, location)) error {
+	content, err := io.ReadAll(s.file)
+	if err != nil {
+		return err
+	}
+	if len(content) < segmentHeaderSize || binary.LittleEndian.Uint32(content[16:]) != crc32.ChecksumIEEE(content[:16]) {
+		return nil
+	}
+	if version := binary.LittleEndian.Uint32(content[4:]); version != formatVersion {
+		return fmt.Errorf("format version %d is not the supported version %d; run a newer release", version, formatVersion)
+	}
+	s.salt = binary.LittleEndian.Uint64(content[8:])
+	for offset := segmentHeaderSize; offset+recordHeaderSize <= len(content); {
+		salt, size := binary.LittleEndian.Uint64(content[offset:]), int(binary.LittleEndian.Uint32(content[offset+8:]))
+		offset += recordHeaderSize
+		if salt != s.salt || size > len(content)-offset {
+			break
+		}
+		if batch, err := wire.DecodeBatch(content[offset : offset+size]); err == nil {
+			visit(&batch, location{s, int64(offset), size})
+		}
+		offset += size
+	}
+	return nil
+}
+
+// readBatch fails if the record is corrupt or its segment was trimmed meanwhile.
+func (l location) readBatch(id wire.BatchID) (wire.Batch, error) {
+	encoded := make([]byte, l.size)
+	if _, err := l.segment.file.ReadAt(encoded, l.offset); err != nil {
+		return wire.Batch{}, err
+	}
+	batch, err := wire.DecodeBatch(encoded)
+	if err == nil && batch.ID != id {
+		err = errors.New("the record holds another batch")
+	}
+	return batch, err
+}
