@@ -61,13 +61,6 @@ func (c *Client) replicateBatch(ctx context.Context, encoded []byte) ([]wire.Nod
 		select {
 		case result := <-r.results:
 			r.recordResult(result)
-			if holders := r.getHolders(); r.routing.Epoch > 0 && isSafePlacement(topology, holders) {
-				ids := make([]wire.NodeID, len(holders))
-				for i, holder := range holders {
-					ids[i] = holder.ID
-				}
-				return ids, r.routing, nil
-			}
 		case <-hedge.C:
 			r.expireAttempts()
 			topology = c.locator.GetTopology()
@@ -76,24 +69,40 @@ func (c *Client) replicateBatch(ctx context.Context, encoded []byte) ([]wire.Nod
 		case <-ctx.Done():
 			return nil, wire.Routing{}, wrapUnavailable(ctx.Err())
 		}
+		if holders := r.getFinalHolders(topology); holders != nil {
+			return holders, r.routing, nil
+		}
 	}
 }
 
-// isSafePlacement reports whether copies on holders survive the loss of any one
-// zone, and of all but one of the replication factor's nodes.
-func isSafePlacement(topology *wire.Topology, holders []*wire.Node) bool {
-	if len(holders) < topology.ReplicationFactor {
+// isSafePlacement reports whether holders are at least copyCount nodes, and
+// survive the loss of any one zone if the cluster has log nodes in two.
+func isSafePlacement(topology *wire.Topology, holders []*wire.Node, copyCount int) bool {
+	if len(holders) < copyCount {
 		return false
 	}
 	zone := holders[0].Zone
-	return topology.ReplicationFactor == 1 ||
+	return copyCount == 1 ||
 		slices.ContainsFunc(holders, func(holder *wire.Node) bool { return holder.Zone != zone }) ||
-		!slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool {
-			return node.HasRole(wire.RoleLog) && !node.IsDraining && node.Zone != zone
-		})
+		!slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.AcceptsBatches() && node.Zone != zone })
 }
 
-func (r *replication) getHolders() []*wire.Node { return r.selectNodes(appendDurable) }
+// getFinalHolders returns nil until the batch may be submitted. If no holder
+// has pushed, the zero Routing makes every storage node pull.
+func (r *replication) getFinalHolders(topology *wire.Topology) []wire.NodeID {
+	holders, copyCount := r.selectNodes(appendDurable), topology.ReplicationFactor
+	if len(holders) < copyCount && len(r.selectNodes(appendPending)) == 0 {
+		copyCount = topology.GetMinBatchCopies()
+	}
+	if !isSafePlacement(topology, holders, copyCount) {
+		return nil
+	}
+	ids := make([]wire.NodeID, len(holders))
+	for i, holder := range holders {
+		ids[i] = holder.ID
+	}
+	return ids
+}
 
 func (r *replication) selectNodes(states ...appendState) []*wire.Node {
 	nodes := make([]*wire.Node, 0, 4)
@@ -112,7 +121,7 @@ func (r *replication) findAttempt(id wire.NodeID) int {
 // startAppends adds log nodes until those expected to answer are a safe placement.
 func (r *replication) startAppends(topology *wire.Topology, isFirstRound bool) {
 	expected := r.selectNodes(appendPending, appendDurable)
-	for !isSafePlacement(topology, expected) && len(r.attempts) < maxAppendAttempts {
+	for !isSafePlacement(topology, expected, topology.ReplicationFactor) && len(r.attempts) < maxAppendAttempts {
 		node := r.chooseLogNode(topology, expected)
 		if node == nil {
 			return
@@ -142,7 +151,7 @@ func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.No
 	now := time.Now()
 	for i := range topology.Nodes {
 		node := &topology.Nodes[i]
-		if !node.HasRole(wire.RoleLog) || node.IsDraining || r.findAttempt(node.ID) >= 0 {
+		if !node.AcceptsBatches() || r.findAttempt(node.ID) >= 0 {
 			continue
 		}
 		sharesZone := slices.ContainsFunc(expected, func(other *wire.Node) bool { return other.Zone == node.Zone })

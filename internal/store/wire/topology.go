@@ -43,6 +43,9 @@ type Node struct {
 // HasRole reports whether n has role.
 func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
 
+// AcceptsBatches reports whether clients may append new batches to n.
+func (n *Node) AcceptsBatches() bool { return !n.IsDraining && n.HasRole(RoleLog) }
+
 // KeyRange assigns the keys from Begin up to the next range's Begin.
 type KeyRange struct {
 	Begin []byte `json:"begin"`
@@ -91,6 +94,22 @@ func (t *Topology) FindNodeByName(name string) *Node {
 		}
 	}
 	return nil
+}
+
+// GetMinBatchCopies returns the copy count that suffices for a batch when no
+// further log node answers. With fewer than five log nodes, the loss of one
+// zone can leave only two, and the cluster tolerates only one failure anyway.
+func (t *Topology) GetMinBatchCopies() int {
+	logNodeCount := 0
+	for i := range t.Nodes {
+		if t.Nodes[i].AcceptsBatches() {
+			logNodeCount++
+		}
+	}
+	if logNodeCount < 5 {
+		return min(t.ReplicationFactor, 2)
+	}
+	return t.ReplicationFactor
 }
 
 // FindRange returns the index of the range that contains key.
