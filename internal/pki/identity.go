@@ -1,0 +1,78 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+)
+
+// Identity is a node's membership of a cluster. It reads its directory at each
+// handshake, so replaced certificates take effect without a restart.
+type Identity struct {
+	ClusterID string
+	directory string
+}
+
+// Load returns the identity in a certificate directory.
+func Load(directory string) (*Identity, error) {
+	identity := &Identity{directory: directory}
+	config, err := identity.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	certificate := config.Certificates[0].Leaf
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: config.RootCAs}); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, nodeFile), err)
+	}
+	identity.ClusterID = certificate.Subject.CommonName
+	return identity, nil
+}
+
+// Listen accepts connections from the cluster's nodes on a TCP address.
+func (i *Identity) Listen(address string) (net.Listener, error) {
+	return tls.Listen("tcp", address, &tls.Config{
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return i.loadConfig() },
+	})
+}
+
+// Dial connects to a node of the cluster. It implements rpc.Dialer.
+func (i *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
+	config, err := i.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+}
+
+func (i *Identity) loadConfig() (*tls.Config, error) {
+	certificate, err := loadKeyPair(i.directory, nodeFile)
+	if err != nil {
+		return nil, err
+	}
+	trustPath := filepath.Join(i.directory, trustFile)
+	trusted, err := os.ReadFile(trustPath)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(trusted) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", trustPath)
+	}
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{certificate},
+		RootCAs:                     authorities,
+		ClientCAs:                   authorities,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		ServerName:                  i.ClusterID,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return state.PeerCertificates[0].VerifyHostname(i.ClusterID)
+		},
+	}, nil
+}
