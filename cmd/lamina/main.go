@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
 	}
-	root.AddCommand()
+	root.AddCommand(newBenchCommand())
 	return root
 }
 

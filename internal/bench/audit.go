@@ -1,0 +1,184 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/internal/bench/digest"
+	"github.com/beacon-ledger/lamina/internal/bench/wire"
+)
+
+const (
+	segmentsPerGenerator = 16
+	scanConcurrency      = 24
+	maxListedDifferences = 10
+)
+
+// tableSummary condenses any part of the tables and indexes into constant space.
+type tableSummary struct {
+	Items           [tableCount]digest.Digest
+	ItemBytes       int64
+	Balances        digest.Digest // the multiplicity of an account is its balance
+	Declined        digest.Digest // payments with an amount that no balance covers
+	ExpectedEntries [indexCount]digest.Digest
+	Entries         [indexCount]digest.Digest
+}
+
+func (s *tableSummary) addItem(data *dataset, table tableID, item *image) {
+	element := data.newElement(table, item)
+	s.Items[table].Add(element, 1)
+	s.ItemBytes += int64(item.size)
+	if table == accountsTable {
+		s.Balances.Add(digest.Element{ID: element.ID}, item.getInteger(attributeBalance))
+		return
+	}
+	if item.getInteger(attributeAmount) >= declinedAmount {
+		s.Declined.Add(element, 1)
+	}
+	for index := range paymentIndexes {
+		element.Hash = paymentIndexes[index].hashProjection(item, data.workload)
+		s.ExpectedEntries[index].Add(element, 1)
+	}
+}
+
+func (s *tableSummary) merge(other *tableSummary) {
+	for table := range s.Items {
+		s.Items[table].Merge(&other.Items[table])
+	}
+	s.ItemBytes += other.ItemBytes
+	s.Balances.Merge(&other.Balances)
+	s.Declined.Merge(&other.Declined)
+	for index := range s.Entries {
+		s.ExpectedEntries[index].Merge(&other.ExpectedEntries[index])
+		s.Entries[index].Merge(&other.Entries[index])
+	}
+}
+
+// scanSource is a table, or an index of the payments table.
+type scanSource struct {
+	table tableID
+	index int // into paymentIndexes, or noIndex
+}
+
+const noIndex = -1
+
+func listScanSources() []scanSource {
+	var sources []scanSource
+	// Indexes come first because their segments are the least even.
+	for index := range paymentIndexes {
+		sources = append(sources, scanSource{paymentsTable, index})
+	}
+	return append(sources, scanSource{paymentsTable, noIndex}, scanSource{accountsTable, noIndex})
+}
+
+// scanSources summarizes this generator's segments of each source.
+func (g *generator) scanSources(ctx context.Context, sources ...scanSource) (*tableSummary, error) {
+	var (
+		mutex sync.Mutex // guards total
+		total tableSummary
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(scanConcurrency)
+	for _, source := range sources {
+		for segment := range segmentsPerGenerator {
+			group.Go(func() error {
+				summary, err := g.scanSegment(ctx, source, segment*g.config.GeneratorCount+g.config.GeneratorIndex)
+				if err != nil {
+					return fmt.Errorf("scan %s: %w", g.tableNames[source.table], err)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				total.merge(summary)
+				return nil
+			})
+		}
+	}
+	return &total, group.Wait()
+}
+
+func (g *generator) scanSegment(ctx context.Context, source scanSource, segment int) (*tableSummary, error) {
+	caller := g.client.AcquireCaller()
+	defer caller.Release()
+	var (
+		summary tableSummary
+		item    image
+	)
+	prefix := fmt.Sprintf(`{"TableName":%q,"Segment":%d,"TotalSegments":%d`, g.tableNames[source.table], segment, segmentsPerGenerator*g.config.GeneratorCount)
+	visit := func() { summary.addItem(g.data, source.table, &item) }
+	if source.index != noIndex {
+		prefix += fmt.Sprintf(`,"IndexName":%q`, paymentIndexes[source.index].name)
+		visit = func() { summary.Entries[source.index].Add(g.data.newElement(source.table, &item), 1) }
+	}
+	for body := []byte(prefix + "}"); ; {
+		response, err := caller.Call(ctx, wire.NewRequest(wire.Scan, body))
+		if err != nil {
+			return nil, err
+		}
+		decoder := wire.NewDecoder(response.Body)
+		lastEvaluatedKey := decodePage(decoder, &item, visit)
+		if lastEvaluatedKey == nil || decoder.Err() != nil {
+			return &summary, decoder.Err()
+		}
+		body = fmt.Appendf(body[:0], `%s,"ExclusiveStartKey":%s}`, prefix, lastEvaluatedKey)
+	}
+}
+
+// auditInput is what the final checks compare. The inputs of all generators must be merged first.
+type auditInput struct {
+	Before, After        tableSummary
+	AcknowledgedPayments digest.Digest
+	BalanceChanges       digest.Digest
+	StreamChanges        [tableCount]digest.Digest
+}
+
+func (a *auditInput) merge(other *auditInput) {
+	a.Before.merge(&other.Before)
+	a.After.merge(&other.After)
+	a.AcknowledgedPayments.Merge(&other.AcknowledgedPayments)
+	a.BalanceChanges.Merge(&other.BalanceChanges)
+	for table := range a.StreamChanges {
+		a.StreamChanges[table].Merge(&other.StreamChanges[table])
+	}
+}
+
+// auditTables adds a violation for each final check that fails.
+func (g *generator) auditTables(input *auditInput) {
+	before, after := &input.Before, &input.After
+	if expected, actual := before.Balances.Count(), after.Balances.Count(); actual != expected {
+		g.violations.addf(CheckMoneyConserved, "the balances sum to %d cents, expected %d (%+d)", actual, expected, actual-expected)
+	}
+	expectedBalances := before.Balances
+	expectedBalances.Merge(&input.BalanceChanges)
+	g.compareDigests(CheckAppliedOnce, "cents in the accounts, against the acknowledged payments", accountsTable, &expectedBalances, &after.Balances)
+	g.compareDigests(CheckAppliedOnce, "payment items, against the acknowledged writes", paymentsTable, &input.AcknowledgedPayments, &after.Items[paymentsTable])
+	g.compareDigests(CheckDeclined, "items of declined payments", paymentsTable, &digest.Digest{}, &after.Declined)
+	for index, definition := range paymentIndexes {
+		g.compareDigests(CheckIndex, "entries of "+definition.name+", against the table", paymentsTable, &after.ExpectedEntries[index], &after.Entries[index])
+	}
+	// In an unbroken chain each old image cancels the previous new image, which leaves the final item.
+	for table := range tableCount {
+		replayed := before.Items[table]
+		replayed.Merge(&input.StreamChanges[table])
+		g.compareDigests(CheckStreamChain, "items replayed from the stream of "+g.tableNames[table]+", against the table", table, &after.Items[table], &replayed)
+	}
+}
+
+func (g *generator) compareDigests(check Check, subject string, table tableID, expected, actual *digest.Digest) {
+	differences, equal := digest.Compare(expected, actual)
+	if equal {
+		return
+	}
+	var listed []string
+	for _, difference := range differences[:min(len(differences), maxListedDifferences)] {
+		listed = append(listed, fmt.Sprintf("%s %+d", g.data.formatID(table, difference.ID), difference.Excess))
+	}
+	detail := "too many differences to list"
+	if len(listed) > 0 {
+		detail = fmt.Sprintf("at least %d differences (+ excess, - missing): %s", len(differences), strings.Join(listed, ", "))
+	}
+	g.violations.addf(check, "%s: count %d, expected %d; %s", subject, actual.Count(), expected.Count(), detail)
+}

@@ -1,0 +1,150 @@
+// Package bench runs the payment workloads against a cluster and checks every answer.
+//
+// It uses only the DynamoDB and DynamoDB Streams protocols. A run creates and
+// loads the tables (tables.go), sends calls in an open loop (driver.go, writes.go,
+// reads.go) while it consumes both streams (consumer.go, chain.go), then scans the
+// tables and indexes and compares them with what was acknowledged (audit.go).
+// Memory does not grow with the number of payments. Several generator processes
+// share a run through a table on the cluster (coordinator.go).
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Workload names a variant of the payment workload.
+type Workload string
+
+// The payment workloads; docs/benchmark.md describes them.
+const (
+	Peak              Workload = "peak"
+	Uniform           Workload = "uniform"
+	TokenOnly         Workload = "token-only"
+	HotAccount        Workload = "hot-account"
+	LargeItems        Workload = "large-items"
+	HighVarietyStatus Workload = "high-variety-status"
+)
+
+// Workloads lists every payment workload.
+var Workloads = []Workload{Peak, Uniform, TokenOnly, HotAccount, LargeItems, HighVarietyStatus}
+
+// Step is a period of constant offered load.
+type Step struct {
+	Rate     float64 // calls per second, over all generators
+	Duration time.Duration
+}
+
+// ParseStep parses RATE:DURATION, such as 5000:30s.
+func ParseStep(text string) (Step, error) {
+	rateText, durationText, _ := strings.Cut(strings.TrimSpace(text), ":")
+	rate, rateErr := strconv.ParseFloat(rateText, 64)
+	duration, durationErr := time.ParseDuration(durationText)
+	if rateErr != nil || durationErr != nil {
+		return Step{}, fmt.Errorf("schedule step %q must have the form RATE:DURATION, such as 5000:30s", text)
+	}
+	return Step{rate, duration}, nil
+}
+
+// Plan is the part of the configuration on which all generators of a run must agree.
+type Plan struct {
+	Workload       Workload
+	AccountCount   int64
+	Steps          []Step
+	Warmup         time.Duration // precedes Steps; checked but not measured
+	SettleDelay    time.Duration
+	Seed           uint64 // 0 selects a random seed
+	TablePrefix    string
+	ReuseAccounts  bool
+	Timeline       bool
+	GeneratorCount int
+}
+
+// Config configures one generator process.
+type Config struct {
+	Plan
+	GeneratorIndex int
+	RunID          string // identifies a run with several generators
+	MaxInFlight    int
+	AttemptTimeout time.Duration
+	Gates          string // a key of gateProfiles
+	NodesFile      string // optional nodes.json of a cluster on this machine
+}
+
+// NewConfig returns the default configuration.
+func NewConfig() Config {
+	return Config{
+		Plan: Plan{
+			Workload:       Peak,
+			AccountCount:   100_000,
+			Steps:          []Step{{Rate: 5000, Duration: time.Minute}},
+			Warmup:         5 * time.Second,
+			SettleDelay:    2 * time.Second,
+			TablePrefix:    "lamina-bench",
+			GeneratorCount: 1,
+		},
+		MaxInFlight:    4096,
+		AttemptTimeout: 2 * time.Second,
+		Gates:          "one-machine",
+	}
+}
+
+func (c *Config) validate() error {
+	for _, step := range c.Steps {
+		if !(step.Rate >= 1) || math.IsInf(step.Rate, 0) || step.Duration <= 0 {
+			return fmt.Errorf("the rate must be at least 1 and the duration positive, got rate %g and duration %s", step.Rate, step.Duration)
+		}
+	}
+	_, knownGates := gateProfiles[c.Gates]
+	switch {
+	case !slices.Contains(Workloads, c.Workload):
+		return fmt.Errorf("--workload must be breadth or one of %v, got %q", Workloads, c.Workload)
+	case len(c.Steps) == 0:
+		return errors.New("--schedule needs at least one step")
+	case c.AccountCount < 2*accountsPerMerchant:
+		return fmt.Errorf("--accounts must be at least %d, got %d", 2*accountsPerMerchant, c.AccountCount)
+	case c.countOfferedCalls()/float64(c.AccountCount) > maxCallsPerAccount:
+		return fmt.Errorf("%.0f calls would exhaust the balances of %d accounts; raise --accounts", c.countOfferedCalls(), c.AccountCount)
+	case c.Warmup < 0 || c.SettleDelay < 0:
+		return errors.New("--warmup and --settle-delay must not be negative")
+	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:
+		return fmt.Errorf("--generator-index must be at least 0 and below --generator-count %d, got %d", c.GeneratorCount, c.GeneratorIndex)
+	case c.GeneratorCount > 1 && c.RunID == "":
+		return errors.New("--generator-count above 1 needs --run-id, the same for all generators and new for each run")
+	case c.MaxInFlight < 1 || c.AttemptTimeout <= 0:
+		return errors.New("--max-in-flight and --attempt-timeout must be positive")
+	case !knownGates:
+		return fmt.Errorf("--gates must be one-machine or many-machines, got %q", c.Gates)
+	}
+	return nil
+}
+
+// listPeriods returns the warm-up, which is period 0, followed by the steps.
+func (p *Plan) listPeriods() []Step {
+	return append([]Step{{p.Steps[0].Rate, p.Warmup}}, p.Steps...)
+}
+
+// listPeriodEnds returns the run time at which each period ends.
+func (p *Plan) listPeriodEnds() []time.Duration {
+	var ends []time.Duration
+	var end time.Duration
+	for _, period := range p.listPeriods() {
+		end += period.Duration
+		ends = append(ends, end)
+	}
+	return ends
+}
+
+// countOfferedCalls returns the expected number of calls after the warm-up.
+func (p *Plan) countOfferedCalls() float64 {
+	var total float64
+	for _, step := range p.Steps {
+		total += step.Rate * step.Duration.Seconds()
+	}
+	return total
+}

@@ -1,0 +1,190 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/bench/wire"
+)
+
+type callKind int
+
+const (
+	callPay callKind = iota
+	callSettle
+	callGetAccount
+	callGetPayment
+	callQueryPayer
+	callQueryMerchant
+	callQueryOrder
+	callOldestPending // not counted as throughput
+	callKindCount
+)
+
+var callKindNames = [callKindCount]string{
+	"pay", "settle", "get_account", "get_payment", "query_payer", "query_merchant", "query_order", "oldest_pending",
+}
+
+// arrivalMix holds the calls that arrive independently. Each committed Pay adds one Settle.
+var arrivalMix = [...]callKind{
+	callPay, callPay, callPay,
+	callGetAccount, callGetAccount, callGetAccount, callGetAccount, callGetAccount, callGetAccount, callGetAccount, callGetAccount,
+	callGetPayment, callGetPayment, callGetPayment, callGetPayment, callGetPayment,
+	callQueryPayer, callQueryMerchant, callQueryOrder,
+}
+
+const (
+	callsPerMix    = 22
+	paymentsPerMix = 3
+
+	oldestPendingInterval = time.Second / 20
+	// The scheduler sleeps this long between dispatches. The delay counts as latency.
+	schedulerTick = 250 * time.Microsecond
+	// A call that waited this long for a worker fails without being sent.
+	maxQueueDelay = 2 * time.Second
+	queueCapacity = 1 << 18
+
+	// These match the retry budget of the AWS SDKs for throttling, and outlast a failover.
+	maxThrottledAttempts = 4
+	refusalTimeout       = 10 * time.Second
+)
+
+// scheduledCall is a call and the run time at which it should be sent.
+type scheduledCall struct {
+	kind       callKind
+	intendedAt time.Duration
+	payment    payment // for callPay and callSettle
+}
+
+// driver sends calls at their intended times, whether or not earlier calls have returned.
+type driver struct {
+	*generator
+	queue       chan scheduledCall
+	pending     atomic.Int64 // calls queued or running
+	workerCount int64
+	workers     sync.WaitGroup
+}
+
+// worker runs one call at a time with its own buffers.
+type worker struct {
+	*generator
+	caller *wire.Caller
+	policy wire.RetryPolicy
+	random *rand.Rand
+	body   []byte
+	token  []byte
+	item   image
+}
+
+// driveLoad runs the warm-up and all steps, and returns when every call has ended.
+func (g *generator) driveLoad(ctx context.Context) {
+	d := &driver{generator: g, queue: make(chan scheduledCall, queueCapacity)}
+	defer d.workers.Wait()
+	defer close(d.queue)
+
+	generatorIndex, generatorCount := int64(g.config.GeneratorIndex), int64(g.config.GeneratorCount)
+	random := rand.New(rand.NewPCG(g.data.seed, uint64(1+generatorIndex)))
+	periods, end := g.config.listPeriods(), g.recorder.getEndTime()
+	arrivalShare := float64(len(arrivalMix)) / (callsPerMix - paymentsPerMix*g.data.getDeclinedFraction()) / float64(generatorCount)
+
+	var nextArrival time.Duration
+	nextNumber := generatorIndex
+	nextOldestPending := oldestPendingInterval * time.Duration(generatorIndex)
+	for now := time.Duration(0); now < end && ctx.Err() == nil; time.Sleep(schedulerTick) {
+		now = min(g.getRunTime(), end)
+		for nextArrival < now {
+			call := scheduledCall{kind: arrivalMix[random.IntN(len(arrivalMix))], intendedAt: nextArrival}
+			if call.kind == callPay {
+				call.payment = g.data.samplePayment(random, nextNumber, nextArrival)
+				nextNumber += generatorCount
+			}
+			d.dispatchCall(ctx, call)
+			rate := periods[g.recorder.findPeriod(nextArrival)].Rate * arrivalShare
+			if ramp := g.config.Warmup / 2; nextArrival < ramp {
+				rate *= 0.1 + 0.9*nextArrival.Seconds()/ramp.Seconds()
+			}
+			nextArrival += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		}
+		for ; nextOldestPending < now; nextOldestPending += oldestPendingInterval * time.Duration(generatorCount) {
+			d.dispatchCall(ctx, scheduledCall{kind: callOldestPending, intendedAt: nextOldestPending})
+		}
+		for _, call := range g.ledger.dequeueSettlements(now) {
+			d.dispatchCall(ctx, call)
+		}
+	}
+}
+
+// dispatchCall never blocks. It adds a worker when all are busy, up to MaxInFlight.
+func (d *driver) dispatchCall(ctx context.Context, call scheduledCall) {
+	period := d.recorder.getPeriod(call.intendedAt)
+	period.SchedulerDelay.Record(d.getRunTime() - call.intendedAt)
+	if d.pending.Add(1) > d.workerCount {
+		if d.workerCount < int64(d.config.MaxInFlight) {
+			d.workerCount++
+			random := rand.New(rand.NewPCG(d.data.seed, uint64(d.workerCount<<32)+uint64(d.config.GeneratorIndex)))
+			d.workers.Go(func() { d.runWorker(ctx, random) })
+		} else {
+			period.addCount(counterQueuedCalls, 1)
+		}
+	}
+	select {
+	case d.queue <- call:
+	default:
+		d.pending.Add(-1)
+		period.addCount(counterDroppedCalls, 1)
+	}
+}
+
+func (d *driver) runWorker(ctx context.Context, random *rand.Rand) {
+	w := &worker{
+		generator: d.generator,
+		caller:    d.client.AcquireCaller(),
+		policy:    wire.RetryPolicy{AttemptTimeout: d.config.AttemptTimeout, RefusalTimeout: refusalTimeout, MaxThrottledAttempts: maxThrottledAttempts},
+		random:    random,
+	}
+	defer w.caller.Release()
+	var call scheduledCall
+	for call = range d.queue {
+		switch {
+		case ctx.Err() != nil:
+		case d.getRunTime()-call.intendedAt > maxQueueDelay:
+			d.recorder.getPeriod(call.intendedAt).addCount(counterDroppedCalls, 1)
+			d.recorder.recordLatency(&call, d.getRunTime())
+		case call.kind == callPay:
+			w.sendPay(ctx, &call)
+		case call.kind == callSettle:
+			w.sendSettle(ctx, &call)
+		default:
+			w.sendRead(ctx, &call)
+		}
+		d.pending.Add(-1)
+	}
+}
+
+// sendMeasured sends the request of a scheduled call and records its latency and attempts.
+func (w *worker) sendMeasured(ctx context.Context, call *scheduledCall, request wire.Request) (wire.Response, error) {
+	request.Policy = &w.policy
+	response, err := w.caller.Call(ctx, request)
+	now := w.getRunTime()
+	w.recorder.recordAttempts(call, &response, now)
+	w.recorder.recordCall(call, isFinalAnswer(err), now)
+	return response, err
+}
+
+// isFinalAnswer reports whether a call ended with a success or a non-retryable error response.
+func isFinalAnswer(err error) bool {
+	_, isAPIError := errors.AsType[*wire.APIError](err)
+	return err == nil || isAPIError
+}
+
+func formatResult(err error) string {
+	if err == nil {
+		return "success"
+	}
+	return fmt.Sprintf("error (%v)", err)
+}

@@ -1,0 +1,234 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/internal/bench/usage"
+	"github.com/beacon-ledger/lamina/internal/bench/wire"
+)
+
+// generator is one process's part of a run.
+type generator struct {
+	config      Config
+	client      *wire.Client
+	coordinator *coordinator
+	monitor     *usage.Monitor
+	progress    io.Writer
+	abort       context.CancelCauseFunc
+	tableNames  [tableCount]string
+
+	data           *dataset
+	ledger         *ledger
+	recorder       *recorder
+	violations     violationLog
+	start          time.Time   // run time 0, the start of the warm-up
+	writesFinished atomic.Bool // set when every write of every generator has ended
+}
+
+// runSetup is what generator 0 announces once the tables exist.
+type runSetup struct {
+	Plan Plan
+	Seed uint64
+}
+
+// runStart is what generator 0 announces once the accounts are loaded.
+type runStart struct {
+	Epoch   time.Time
+	Streams [tableCount]streamPosition
+}
+
+// generatorResult is what each generator sends to generator 0 at the end.
+type generatorResult struct {
+	Measurements measurements
+	Usage        []usage.Interval
+	Audit        auditInput
+	Violations   map[Check]Violations
+}
+
+// Run executes one generator's part of a run and writes progress messages to progress.
+// Every generator returns the same merged report. Wrong answers are in the report;
+// an error means that the run could not be completed.
+func Run(ctx context.Context, client *wire.Client, config Config, progress io.Writer) (*Report, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	monitor, err := usage.NewMonitor(config.NodesFile)
+	if err != nil {
+		return nil, err
+	}
+	if err := client.CheckReachable(); err != nil {
+		return nil, err
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	g := &generator{
+		config:      config,
+		client:      client,
+		coordinator: &coordinator{client, &config},
+		monitor:     monitor,
+		progress:    progress,
+		abort:       abort,
+		tableNames:  [tableCount]string{config.TablePrefix + "-accounts", config.TablePrefix + "-payments"},
+		recorder:    newRecorder(&config.Plan),
+	}
+	report, err := g.runPhases(ctx)
+	if err != nil {
+		g.coordinator.publishFailure(err)
+		writeViolations(progress, g.violations.byCheck)
+	}
+	return report, err
+}
+
+// ResolveSeed replaces seed 0 with a random one that every JSON parser reads exactly.
+func ResolveSeed(seed uint64) uint64 { return cmp.Or(seed, 1+rand.Uint64N(1<<48)) }
+
+func (g *generator) getRunTime() time.Duration { return time.Since(g.start) }
+
+func (g *generator) isLeader() bool { return g.config.GeneratorIndex == 0 }
+
+func (g *generator) runPhases(ctx context.Context) (*Report, error) {
+	if err := g.setUpRun(ctx); err != nil {
+		return nil, err
+	}
+	result := &generatorResult{}
+	start, err := g.prepareAccounts(ctx, result)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.runWorkload(ctx, start, result); err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(g.progress, "Checking tables, indexes and streams")
+	after, err := g.scanSources(ctx, listScanSources()...)
+	if err != nil {
+		return nil, err
+	}
+	result.Audit.After = *after
+	return g.mergeResults(ctx, result)
+}
+
+// setUpRun creates the tables and agrees on the seed.
+func (g *generator) setUpRun(ctx context.Context) error {
+	if err := g.coordinator.createTable(ctx); err != nil {
+		return err
+	}
+	// This barrier rejects a reused run id before any table is deleted.
+	if err := g.coordinator.waitAtBarrier(ctx, "joined"); err != nil {
+		return err
+	}
+	if g.isLeader() {
+		if err := g.createTables(ctx); err != nil {
+			return err
+		}
+	}
+	setup, err := broadcastValue(ctx, g.coordinator, "created", &runSetup{g.config.Plan, ResolveSeed(g.config.Seed)})
+	if err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(setup.Plan, g.config.Plan) {
+		return fmt.Errorf("the options %+v differ from those of generator 0, %+v", g.config.Plan, setup.Plan)
+	}
+	g.config.Seed = setup.Seed
+	g.data = newDataset(&g.config.Plan)
+	g.ledger = newLedger(g.data, g.config.GeneratorCount)
+	fmt.Fprintf(g.progress, "Workload %s, seed %d\n", g.config.Workload, g.config.Seed)
+	return nil
+}
+
+// prepareAccounts loads or scans the accounts into result.Audit.Before, and finds the end of each stream.
+func (g *generator) prepareAccounts(ctx context.Context, result *generatorResult) (*runStart, error) {
+	var before *tableSummary
+	var err error
+	if g.config.ReuseAccounts {
+		fmt.Fprintln(g.progress, "Scanning the existing accounts")
+		before, err = g.scanSources(ctx, scanSource{accountsTable, noIndex})
+	} else {
+		before, err = g.loadAccounts(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.Audit.Before = *before
+	accountCount := before.Items[accountsTable].Count()
+	if err := gatherValues(ctx, g.coordinator, "loaded", &accountCount, func(other *int64) { accountCount += *other }); err != nil {
+		return nil, err
+	}
+	var start runStart
+	if g.isLeader() {
+		if accountCount != g.config.AccountCount {
+			return nil, fmt.Errorf("--reuse-accounts: table %s has %d accounts, but --accounts is %d", g.tableNames[accountsTable], accountCount, g.config.AccountCount)
+		}
+		for table := range tableCount {
+			if start.Streams[table], err = g.getStreamPosition(ctx, table); err != nil {
+				return nil, err
+			}
+		}
+		start.Epoch = time.Now().Truncate(time.Microsecond)
+	}
+	return broadcastValue(ctx, g.coordinator, "positioned", &start)
+}
+
+// runWorkload drives the load and consumes both streams to their ends.
+func (g *generator) runWorkload(ctx context.Context, start *runStart, result *generatorResult) error {
+	if err := g.coordinator.waitAtBarrier(ctx, "started"); err != nil {
+		return err
+	}
+	// Timestamps are the shared epoch plus the local run time, so the generators' wall clocks need not agree.
+	g.data.epoch, g.start = start.Epoch, time.Now()
+	fmt.Fprintf(g.progress, "Running: %s of warm-up, then %s measured\n", g.config.Warmup, g.recorder.getEndTime()-g.config.Warmup)
+
+	group, ctx := errgroup.WithContext(ctx)
+	for table := range tableCount {
+		group.Go(func() error {
+			changes, err := g.consumeStream(ctx, table, start.Streams[table])
+			if err == nil {
+				result.Audit.StreamChanges[table] = *changes
+			}
+			return err
+		})
+	}
+	group.Go(func() (err error) {
+		result.Usage, err = g.monitor.MeasurePeriods(ctx, g.start, g.recorder.periodEnds)
+		return err
+	})
+	group.Go(func() error {
+		defer g.writesFinished.Store(true)
+		g.driveLoad(ctx)
+		return g.coordinator.waitAtBarrier(ctx, "written")
+	})
+	err := group.Wait()
+	result.Measurements, result.Violations = g.recorder.measurements, g.violations.byCheck
+	result.Audit.AcknowledgedPayments, result.Audit.BalanceChanges = g.ledger.payments, g.ledger.balanceChanges
+	return err
+}
+
+func (g *generator) mergeResults(ctx context.Context, result *generatorResult) (*Report, error) {
+	err := gatherValues(ctx, g.coordinator, "scanned", result, func(other *generatorResult) {
+		result.Measurements.merge(&other.Measurements)
+		result.Audit.merge(&other.Audit)
+		for index, interval := range other.Usage {
+			result.Usage[index].AddGeneratorUsage(interval)
+		}
+		for check, violations := range other.Violations {
+			g.violations.merge(check, violations)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var report *Report
+	if g.isLeader() {
+		g.auditTables(&result.Audit)
+		report = g.buildReport(result)
+	}
+	return broadcastValue(ctx, g.coordinator, "reported", report)
+}

@@ -1,0 +1,179 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/internal/bench/wire"
+)
+
+type tableID int
+
+const (
+	accountsTable tableID = iota
+	paymentsTable
+	tableCount
+)
+
+const (
+	loadBatchSize   = 25
+	loadConcurrency = 128
+)
+
+// indexDefinition describes a secondary index of the payments table.
+type indexDefinition struct {
+	name     string
+	local    bool
+	key      []attribute
+	included []attribute
+}
+
+const (
+	payerIndex = iota
+	statusIndex
+	orderIndex
+	deviceIndex
+	merchantIndex
+	indexCount
+)
+
+var paymentIndexes = [indexCount]indexDefinition{
+	payerIndex:    {name: "by_payer", local: true, key: []attribute{attributePayerID, attributeCreatedAt}},
+	statusIndex:   {name: "by_status", key: []attribute{attributeStatus, attributeCreatedAt}},
+	orderIndex:    {name: "by_order", key: []attribute{attributeOrderID}},
+	deviceIndex:   {name: "by_device", key: []attribute{attributeDeviceID, attributeCreatedAt}},
+	merchantIndex: {name: "by_merchant", key: []attribute{attributeMerchantID, attributeCreatedAt}, included: []attribute{attributeAmount, attributeStatus}},
+}
+
+// hashProjection returns the hash of the entry that item must have in the index.
+func (d *indexDefinition) hashProjection(item *image, workload Workload) uint64 {
+	if workload == LargeItems {
+		return item.hash
+	}
+	hash := item.hashes[attributePayerID] + item.hashes[attributePaymentID]
+	for _, name := range d.key {
+		if name != attributePayerID {
+			hash += item.hashes[name]
+		}
+	}
+	for _, name := range d.included {
+		hash += item.hashes[name]
+	}
+	return hash
+}
+
+func listAttributeNames(attributes []attribute) []string {
+	var names []string
+	for _, name := range attributes {
+		names = append(names, attributeNames[name])
+	}
+	return names
+}
+
+// createTables replaces the tables of an earlier run.
+func (g *generator) createTables(ctx context.Context) error {
+	var peakRate float64
+	for _, step := range g.config.Steps {
+		peakRate = max(peakRate, step.Rate)
+	}
+	// The arguments are capacity units per callsPerMix calls; a transactional write costs two.
+	newWarmThroughput := func(readUnits, writeUnits float64) wire.Object {
+		return wire.Object{
+			"ReadUnitsPerSecond":  max(int64(peakRate*readUnits/callsPerMix), 12_000),
+			"WriteUnitsPerSecond": max(int64(peakRate*writeUnits/callsPerMix), 4_000),
+		}
+	}
+	stream := wire.Object{"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}
+
+	if !g.config.ReuseAccounts {
+		accounts := wire.NewTableDefinition(g.tableNames[accountsTable], "account_id")
+		accounts["StreamSpecification"] = stream
+		accounts["WarmThroughput"] = newWarmThroughput(8, 12)
+		if err := g.client.RecreateTable(ctx, accounts); err != nil {
+			return err
+		}
+	}
+
+	var localIndexes, globalIndexes []wire.Object
+	for _, index := range paymentIndexes {
+		projection := wire.Object{"ProjectionType": "KEYS_ONLY"}
+		if g.config.Workload == LargeItems {
+			projection = wire.Object{"ProjectionType": "ALL"}
+		} else if len(index.included) > 0 {
+			projection = wire.Object{"ProjectionType": "INCLUDE", "NonKeyAttributes": listAttributeNames(index.included)}
+		}
+		definition := wire.Object{"IndexName": index.name, "KeySchema": wire.NewKeySchema(listAttributeNames(index.key)...), "Projection": projection}
+		if index.local {
+			localIndexes = append(localIndexes, definition)
+		} else {
+			definition["WarmThroughput"] = newWarmThroughput(1, 6)
+			globalIndexes = append(globalIndexes, definition)
+		}
+	}
+	payments := wire.NewTableDefinition(g.tableNames[paymentsTable], "payer_id", "payment_id")
+	payments["AttributeDefinitions"] = wire.DefineStringAttributes("payer_id", "payment_id", "created_at", "status", "order_id", "device_id", "merchant_id")
+	payments["LocalSecondaryIndexes"] = localIndexes
+	payments["GlobalSecondaryIndexes"] = globalIndexes
+	payments["StreamSpecification"] = stream
+	payments["WarmThroughput"] = newWarmThroughput(6, 12)
+	return g.client.RecreateTable(ctx, payments)
+}
+
+// loadAccounts writes this generator's share of the accounts and returns their summary.
+func (g *generator) loadAccounts(ctx context.Context) (*tableSummary, error) {
+	first := g.config.AccountCount * int64(g.config.GeneratorIndex) / int64(g.config.GeneratorCount)
+	end := g.config.AccountCount * int64(g.config.GeneratorIndex+1) / int64(g.config.GeneratorCount)
+	bar := progressbar.NewOptions64(end-first, progressbar.OptionSetWriter(g.progress), progressbar.OptionSetDescription("Loading accounts"),
+		progressbar.OptionThrottle(500*time.Millisecond), progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("items"))
+	defer fmt.Fprintln(g.progress)
+
+	var (
+		batchCount atomic.Int64
+		mutex      sync.Mutex // guards total
+		total      tableSummary
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	for range loadConcurrency {
+		group.Go(func() error {
+			caller := g.client.AcquireCaller()
+			defer caller.Release()
+			var (
+				summary tableSummary
+				body    []byte
+				item    image
+			)
+			for {
+				start := first + (batchCount.Add(1)-1)*loadBatchSize
+				if start >= end {
+					break
+				}
+				itemCount := min(loadBatchSize, end-start)
+				body = wire.Append(body[:0], `{"RequestItems":{"`, g.tableNames[accountsTable], `":[`)
+				for offset := range itemCount {
+					body = append(body, `{"PutRequest":{"Item":`...)
+					itemOffset := len(body)
+					body = g.data.appendAccountItem(body, start+offset)
+					item.decode(wire.NewDecoder(body[itemOffset:]))
+					summary.addItem(g.data, accountsTable, &item)
+					body = append(body, "}},"...)
+				}
+				body = append(body[:len(body)-1], "]}}"...)
+				if err := caller.WriteBatch(ctx, body); err != nil {
+					return fmt.Errorf("load accounts: %w", err)
+				}
+				_ = bar.Add64(itemCount) // A failure to show progress does not fail the run.
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.merge(&summary)
+			return nil
+		})
+	}
+	return &total, group.Wait()
+}

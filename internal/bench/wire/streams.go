@@ -1,0 +1,69 @@
+package wire
+
+import "context"
+
+// Shard is one entry of a DescribeStream response.
+type Shard struct {
+	ID                  string `json:"ShardId"`
+	ParentID            string `json:"ParentShardId"`
+	SequenceNumberRange struct{ EndingSequenceNumber string }
+}
+
+// ListShards returns every shard of a stream in ascending id order.
+func (c *Client) ListShards(ctx context.Context, streamARN string) ([]Shard, error) {
+	var shards []Shard
+	for input := (Object{"StreamArn": streamARN}); ; {
+		var output struct {
+			StreamDescription struct {
+				Shards               []Shard
+				LastEvaluatedShardID string `json:"LastEvaluatedShardId"`
+			}
+		}
+		if err := c.CallJSON(ctx, DescribeStream, input, &output); err != nil {
+			return nil, err
+		}
+		shards = append(shards, output.StreamDescription.Shards...)
+		if output.StreamDescription.LastEvaluatedShardID == "" {
+			return shards, nil
+		}
+		input["ExclusiveStartShardId"] = output.StreamDescription.LastEvaluatedShardID
+	}
+}
+
+// GetShardIterator returns an iterator of type TRIM_HORIZON or LATEST.
+func (c *Client) GetShardIterator(ctx context.Context, streamARN, shardID, iteratorType string) (string, error) {
+	var output struct{ ShardIterator string }
+	err := c.CallJSON(ctx, GetShardIterator, Object{"StreamArn": streamARN, "ShardId": shardID, "ShardIteratorType": iteratorType}, &output)
+	return output.ShardIterator, err
+}
+
+// RecordPage describes a GetRecords response.
+type RecordPage struct {
+	RecordCount  int
+	Size         int    // bytes of the response body
+	NextIterator string // empty at the end of a closed shard
+}
+
+// GetRecords fetches one page and calls decodeRecord, which must consume one value, for each record.
+func (c *Caller) GetRecords(ctx context.Context, iterator string, policy *RetryPolicy, decodeRecord func(*Decoder)) (RecordPage, error) {
+	response, err := c.Call(ctx, Request{Operation: GetRecords, Body: []byte(`{"ShardIterator":"` + iterator + `"}`), Policy: policy})
+	if err != nil {
+		return RecordPage{}, err
+	}
+	page := RecordPage{Size: len(response.Body)}
+	decoder := NewDecoder(response.Body)
+	for member := range decoder.Members() {
+		switch string(member) {
+		case "Records":
+			for range decoder.Elements() {
+				decodeRecord(decoder)
+				page.RecordCount++
+			}
+		case "NextShardIterator":
+			page.NextIterator = string(decoder.ReadString())
+		default:
+			decoder.SkipValue()
+		}
+	}
+	return page, decoder.Err()
+}
