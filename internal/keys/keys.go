@@ -1,0 +1,42 @@
+// Package keys defines the layout of every store key. It does no I/O.
+//
+// The first byte of a key is its class, so a store can treat data with
+// different lifetimes separately. A new layout takes a new class byte, which
+// makes that byte the format version too. docs/key-layout.md lists the layouts.
+package keys
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+const (
+	classItem          = 0x10
+	classIndexEntry    = 0x11
+	classChunk         = 0x12
+	classDroppedChunks = 0x13
+	classToken         = 0x14
+	classTokenConflict = 0x15
+	classHeartbeat     = 0x16
+)
+
+// ErrCorrupt means that a stored key does not have the layout of its class.
+var ErrCorrupt = errors.New("keys: corrupt key")
+
+// hashSize is the length of the hash that follows a table or index prefix.
+const hashSize = 4
+
+// appendPrefix appends a class and an id. No uvarint is a prefix of another.
+func appendPrefix(dst []byte, class byte, id uint32) []byte {
+	return binary.AppendUvarint(append(dst, class), uint64(id))
+}
+
+// skipHash returns the bytes of key after its class, id and hash.
+func skipHash(key []byte) ([]byte, error) {
+	if len(key) > 0 {
+		if _, idSize := binary.Uvarint(key[1:]); idSize > 0 && len(key) >= 1+idSize+hashSize {
+			return key[1+idSize+hashSize:], nil
+		}
+	}
+	return nil, ErrCorrupt
+}

@@ -1,0 +1,32 @@
+package keys
+
+import (
+	"encoding/binary"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// TokenDigest identifies an idempotency token.
+type TokenDigest [16]byte
+
+// TokenShardCount is the number of values of a digest's first byte.
+const TokenShardCount = 256
+
+// TokenShardPrefix returns the prefix of the tokens whose digest starts with shard.
+func TokenShardPrefix(shard uint8) []byte { return []byte{classToken, shard} }
+
+// AppendToken appends the key of a token's record in one time bucket.
+func AppendToken(dst []byte, digest TokenDigest, timeBucket uint32) []byte {
+	return append(binary.BigEndian.AppendUint32(append(dst, classToken, digest[0]), timeBucket), digest[1:]...)
+}
+
+// AppendTokenConflict appends a token's conflict key, which holds no data and
+// names no time bucket. Half the digest suffices: a collision costs one retry.
+func AppendTokenConflict(dst []byte, digest TokenDigest) []byte {
+	return append(append(dst, classTokenConflict), digest[:8]...)
+}
+
+// TokensBefore returns the range of a shard's tokens in buckets below timeBucket.
+func TokensBefore(shard uint8, timeBucket uint32) kv.Range {
+	return kv.Range{Begin: TokenShardPrefix(shard), End: binary.BigEndian.AppendUint32(TokenShardPrefix(shard), timeBucket)}
+}

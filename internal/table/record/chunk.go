@@ -1,0 +1,132 @@
+package record
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// ChunkSize is the largest chunk that a writer creates, in bytes. The other
+// size thresholds are fractions of it. Readers do not depend on any of them.
+type ChunkSize int
+
+// DefaultChunkSize lets each of 100 updates in a transaction rewrite five chunks.
+const DefaultChunkSize ChunkSize = 16 << 10
+
+// getMaxUnchunkedSize returns the largest encoded item that has no chunks.
+func (s ChunkSize) getMaxUnchunkedSize() int { return int(s) / 2 }
+
+// GetMaxProjectionSize returns the largest projection that an index entry copies.
+func (s ChunkSize) GetMaxProjectionSize() int { return int(s) / 8 }
+
+// getInlineBudget returns the bytes of non-key attributes in a chunked item's head.
+func (s ChunkSize) getInlineBudget() int { return int(s) / 16 }
+
+// BuildImage returns the image of it, the new content of the item at itemKey,
+// and appends a mutation for each chunk that the loaded image previous lacks.
+func (s ChunkSize) BuildImage(mutations []kv.Mutation, table *catalog.Table, itemKey []byte, previous *Image, it item.Item) (Image, []kv.Mutation) {
+	if it.EncodedSize() <= s.getMaxUnchunkedSize() {
+		return NewInlineImage(it), mutations
+	}
+	inline, chunked := s.partitionAttributes(table, it)
+	if len(chunked) == 0 {
+		return NewInlineImage(it), mutations
+	}
+	writer := chunkWriter{
+		chunkSize: int(s),
+		encoded:   item.Append(make([]byte, 0, chunked.EncodedSize()), chunked),
+		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey)},
+		mutations: mutations,
+	}
+	if previous.chunks != nil {
+		writer.reuseChunks(previous.chunks)
+	}
+	writer.createChunks(len(writer.encoded))
+	return Image{Item: it, Inline: inline, chunks: writer.chunks}, writer.mutations
+}
+
+// partitionAttributes keeps small attributes in the head, so that an update of
+// a counter or a status rewrites no chunk.
+func (s ChunkSize) partitionAttributes(table *catalog.Table, it item.Item) (inline, chunked item.Item) {
+	budget := s.getInlineBudget()
+	maxAttributeSize := budget / 4
+	for _, attribute := range it {
+		switch size := len(attribute.Name) + attribute.Value.EncodedSize(); {
+		case table.KeySchema.Contains(attribute.Name):
+			inline = append(inline, attribute)
+		case size <= min(budget, maxAttributeSize):
+			inline, budget = append(inline, attribute), budget-size
+		default:
+			chunked = append(chunked, attribute)
+		}
+	}
+	return inline, chunked
+}
+
+// chunkWriter covers encoded with chunks, from left to right.
+type chunkWriter struct {
+	chunkSize int
+	encoded   []byte
+	offset    int // encoded[:offset] is covered.
+	chunks    *chunkList
+	mutations []kv.Mutation
+}
+
+func (w *chunkWriter) addChunk(id uint64, size int) []byte {
+	content := w.encoded[w.offset : w.offset+size]
+	w.chunks.ids, w.chunks.contents = append(w.chunks.ids, id), append(w.chunks.contents, content)
+	w.offset += size
+	return content
+}
+
+// createChunks covers encoded[offset:end] with new chunks of equal size.
+func (w *chunkWriter) createChunks(end int) {
+	for count := (end - w.offset + w.chunkSize - 1) / w.chunkSize; count > 0; count-- {
+		id := rand.Uint64()
+		w.mutations = append(w.mutations, kv.Set(keys.Chunk(w.chunks.keyPrefix, id), w.addChunk(id, (end-w.offset)/count)).WithoutConflict())
+	}
+}
+
+// reuseChunks keeps each previous chunk whose content is still in encoded.
+func (w *chunkWriter) reuseChunks(previous *chunkList) {
+	growth := len(w.encoded)
+	for _, content := range previous.contents {
+		growth -= len(content)
+	}
+	previousOffset, shift := 0, 0
+	for i, content := range previous.contents {
+		// When the length changes, small chunks are rewritten with the adjacent
+		// new bytes. Otherwise repeated appends would fragment the item.
+		if growth == 0 || len(content) >= w.chunkSize/4 {
+			if start := w.findContent(content, previousOffset+shift, previousOffset+growth); start >= 0 {
+				w.createChunks(start)
+				w.addChunk(previous.ids[i], len(content))
+				shift = start - previousOffset
+			}
+		}
+		previousOffset += len(content)
+	}
+}
+
+// findContent returns an offset of content in the uncovered bytes, or -1. It
+// tries the offset that follows from the edits so far, the offset that content
+// has if no edit follows it, and the offsets near the former.
+func (w *chunkWriter) findContent(content []byte, expectedOffset, offsetAfterAllEdits int) int {
+	for _, start := range [...]int{expectedOffset, offsetAfterAllEdits} {
+		if start >= w.offset && start <= len(w.encoded) && bytes.HasPrefix(w.encoded[start:], content) {
+			return start
+		}
+	}
+	radius := w.chunkSize / 8
+	start, end := max(w.offset, expectedOffset-radius), min(len(w.encoded), expectedOffset+len(content)+radius)
+	if start < end {
+		if index := bytes.Index(w.encoded[start:end], content); index >= 0 {
+			return start + index
+		}
+	}
+	return -1
+}

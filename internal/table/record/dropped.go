@@ -1,0 +1,50 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// DroppedChunks is an entry of the queue under keys.DroppedChunksPrefix.
+//
+//	value = format version, 8-byte store time, chunk-list
+type DroppedChunks struct {
+	// StoreTime is that of the dropping transaction's read version.
+	StoreTime time.Duration
+	ChunkKeys [][]byte
+}
+
+// AppendDroppedChunks appends a queue entry for the chunks of before that after
+// does not use, if there are any. ordinal is unique within the transaction.
+func AppendDroppedChunks(mutations []kv.Mutation, tableID uint32, before, after *Image, storeTime time.Duration, ordinal uint16) []kv.Mutation {
+	if before.chunks == nil {
+		return mutations
+	}
+	ids := slices.DeleteFunc(slices.Clone(before.chunks.ids), func(id uint64) bool {
+		return after.chunks != nil && slices.Contains(after.chunks.ids, id)
+	})
+	if len(ids) == 0 {
+		return mutations
+	}
+	dropped := Image{chunks: &chunkList{keyPrefix: before.chunks.keyPrefix, ids: ids}}
+	value := dropped.appendChunkList(binary.BigEndian.AppendUint64([]byte{formatVersion}, uint64(storeTime)))
+	key, stampOffset := keys.DroppedChunks(tableID, ordinal)
+	return append(mutations, kv.SetVersionstampedKey(key, stampOffset, value).WithoutConflict())
+}
+
+// DecodeDroppedChunks parses the value of a queue entry.
+func DecodeDroppedChunks(value []byte) (DroppedChunks, error) {
+	const headerSize = 9
+	if len(value) < headerSize || value[0] != formatVersion {
+		return DroppedChunks{}, ErrCorrupt
+	}
+	dropped, rest, err := decodeChunkList(nil, value[headerSize:])
+	if err != nil || len(rest) > 0 {
+		return DroppedChunks{}, ErrCorrupt
+	}
+	return DroppedChunks{time.Duration(binary.BigEndian.Uint64(value[1:])), dropped.AppendChunkKeys(nil)}, nil
+}

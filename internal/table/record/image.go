@@ -1,0 +1,150 @@
+package record
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// ErrMissingChunk means that an image refers to a chunk that is not stored.
+var ErrMissingChunk = errors.New("record: missing chunk")
+
+// Image is one version of an item. The zero Image is an item that does not exist.
+//
+//	image      = item chunk-list
+//	chunk-list = uvarint(chunk count) [prefix length, key prefix, 8-byte chunk id*]
+type Image struct {
+	// Item is the whole item. For a decoded image with chunks it is nil until Load.
+	Item item.Item
+	// Inline holds the attributes outside the chunks, including the key attributes.
+	Inline item.Item
+	// chunks is nil if Inline is the whole item.
+	chunks *chunkList
+}
+
+// chunkList names the chunks whose concatenation encodes the other attributes.
+type chunkList struct {
+	keyPrefix []byte
+	ids       []uint64
+	contents  [][]byte // nil until loaded.
+}
+
+// NewInlineImage returns an image of it with no chunks.
+func NewInlineImage(it item.Item) Image { return Image{Item: it, Inline: it} }
+
+// Exists reports whether m is an image of an existing item.
+func (m *Image) Exists() bool { return m.Inline != nil }
+
+// HasChunks reports whether part of the item is stored in chunks.
+func (m *Image) HasChunks() bool { return m.chunks != nil }
+
+// AppendChunkKeys appends the store key of each of m's chunks to dst.
+func (m *Image) AppendChunkKeys(dst [][]byte) [][]byte {
+	if m.chunks != nil {
+		for _, id := range m.chunks.ids {
+			dst = append(dst, keys.Chunk(m.chunks.keyPrefix, id))
+		}
+	}
+	return dst
+}
+
+// AppendImage appends the self-delimiting encoding of an existing image. It can
+// be decoded and loaded without the table's descriptor.
+func AppendImage(dst []byte, image *Image) []byte {
+	return image.appendChunkList(item.Append(dst, image.Inline))
+}
+
+// DecodeImage parses the image at the start of data and returns the bytes after it.
+func DecodeImage(data []byte) (image Image, rest []byte, err error) {
+	inline, rest, err := item.DecodePrefix(data)
+	if err != nil {
+		return Image{}, nil, err
+	}
+	return decodeChunkList(inline, rest)
+}
+
+// AppendImageDifference appends target, encoded as a difference from base.
+func AppendImageDifference(dst []byte, base, target *Image) []byte {
+	return target.appendChunkList(item.AppendDifference(dst, base.Inline, target.Inline))
+}
+
+// ApplyImageDifference parses what AppendImageDifference appended for base.
+func ApplyImageDifference(base *Image, data []byte) (target Image, rest []byte, err error) {
+	inline, rest, err := item.ApplyDifference(base.Inline, data)
+	if err != nil {
+		return Image{}, nil, err
+	}
+	return decodeChunkList(inline, rest)
+}
+
+const chunkIDSize = 8
+
+func (m *Image) appendChunkList(dst []byte) []byte {
+	if m.chunks == nil {
+		return append(dst, 0)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(m.chunks.ids)))
+	dst = append(append(dst, byte(len(m.chunks.keyPrefix))), m.chunks.keyPrefix...)
+	for _, id := range m.chunks.ids {
+		dst = binary.BigEndian.AppendUint64(dst, id)
+	}
+	return dst
+}
+
+func decodeChunkList(inline item.Item, data []byte) (image Image, rest []byte, err error) {
+	count, size := binary.Uvarint(data)
+	if size <= 0 {
+		return Image{}, nil, ErrCorrupt
+	}
+	if data = data[size:]; count == 0 {
+		return NewInlineImage(inline), data, nil
+	}
+	if count > uint64(len(data)) || 1+int(data[0])+int(count)*chunkIDSize > len(data) {
+		return Image{}, nil, ErrCorrupt
+	}
+	prefixEnd := 1 + int(data[0])
+	chunks := &chunkList{keyPrefix: data[1:prefixEnd], ids: make([]uint64, count)}
+	data = data[prefixEnd:]
+	for i := range chunks.ids {
+		chunks.ids[i], data = binary.BigEndian.Uint64(data), data[chunkIDSize:]
+	}
+	return Image{Inline: inline, chunks: chunks}, data, nil
+}
+
+// Load sets Item in each of images that lacks it, with at most one store read.
+func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Image) error {
+	var chunkKeys [][]byte
+	var incomplete []int
+	for i, image := range images {
+		if image.Item == nil && image.chunks != nil {
+			chunkKeys, incomplete = image.AppendChunkKeys(chunkKeys), append(incomplete, i)
+		}
+	}
+	if len(chunkKeys) == 0 {
+		return nil
+	}
+	contents, err := store.Get(ctx, version, chunkKeys)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(contents, func(content []byte) bool { return content == nil }); i >= 0 {
+		return fmt.Errorf("%w: key %x", ErrMissingChunk, chunkKeys[i])
+	}
+	for _, i := range incomplete {
+		image := images[i]
+		count := len(image.chunks.ids)
+		image.chunks.contents, contents = contents[:count], contents[count:]
+		chunked, err := item.Decode(slices.Concat(image.chunks.contents...))
+		if err != nil {
+			return err
+		}
+		image.Item = Merge(image.Inline, chunked)
+	}
+	return nil
+}
