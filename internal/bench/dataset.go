@@ -230,7 +230,7 @@ func (d *dataset) appendAccountItem(buffer []byte, account int64) []byte {
 	buffer = wire.Append(buffer, `"},"currency":{"S":"USD"},"holder_name":{"S":"`, givenName, " ", familyName, `"},"email":{"S":"`, givenName, ".", familyName)
 	buffer = strconv.AppendUint(buffer, bits>>48, 10)
 	buffer = appendAddress(append(buffer, `@mail.example"},"billing_address":{"S":"`...), digest.Mix(bits))
-	buffer = d.appendText(append(buffer, `"},"interests":{"S":"`...), bits>>16, 56)
+	buffer = d.appendText(append(buffer, `"},"interests":{"S":"`...), bits>>16, 74)
 	buffer = d.appendTimestamp(append(buffer, `"},"updated_at":{"S":"`...), -time.Duration(bits>>12))
 	return append(buffer, `"}}`...)
 }
