@@ -196,7 +196,12 @@ func (r *reader) readValue() Value {
 	case header&2 == 0:
 		return Value{r.readString(header >> 2), TypeNumber}
 	}
-	return Value{r.readString(header >> 6), Type(header >> 2 & 15)}
+	dataType := Type(header >> 2 & 15)
+	if dataType <= TypeNumber {
+		*r = reader{failed: true}
+		return Value{}
+	}
+	return Value{r.readString(header >> 6), dataType}
 }
 
 // viewString returns data as a string without copying. data must not change.
