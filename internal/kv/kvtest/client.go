@@ -2,6 +2,7 @@ package kvtest
 
 import (
 	"context"
+	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -41,4 +42,14 @@ func (c *Client) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, erro
 // Commit implements kv.Store.
 func (c *Client) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
 	return c.commit(ctx, request, &c.recent)
+}
+
+// OpenModelClients returns clientCount clients of a new Model.
+func OpenModelClients(_ testing.TB, clientCount int) []kv.Store {
+	model := NewModel()
+	clients := make([]kv.Store, clientCount)
+	for i := range clients {
+		clients[i] = model.NewClient()
+	}
+	return clients
 }

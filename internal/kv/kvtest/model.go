@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -117,23 +116,18 @@ func (m *Model) commit(ctx context.Context, request *kv.CommitRequest, recent *k
 	if err != nil {
 		return kv.Versionstamp{}, err
 	}
-	var conflictKeys [][]byte
-	for _, readRange := range append(convertKeysToRanges(request.ReadKeys), request.ReadRanges...) {
-		for _, later := range slices.Backward(m.history[index+1:]) {
-			if later.hasWriteIn(readRange) {
-				conflictKeys = append(conflictKeys, readRange.Begin)
-				if later.at.Version > recent.Version {
-					*recent = later.at
-				}
-				break
-			}
+	if conflictKeys, newest := findConflicts(request, m.history[index+1:]); len(conflictKeys) > 0 {
+		if newest.Version > recent.Version {
+			*recent = newest
 		}
-	}
-	if len(conflictKeys) > 0 {
 		return kv.Versionstamp{}, &kv.ConflictError{Keys: conflictKeys}
 	}
 	next := m.appendSnapshot()
-	stamp := next.applyRequest(request)
+	stamp := kv.NewVersionstamp(next.at.Version, 0)
+	next.applyRequest(request, stamp)
+	if request.ChangesMetadata {
+		next.at.MetadataVersion = next.at.Version
+	}
 	*recent = next.at
 	return stamp, nil
 }

@@ -57,9 +57,25 @@ func (s *snapshot) hasWriteIn(readRange kv.Range) bool {
 	})
 }
 
+// findConflicts returns the members of request's read set that laterSnapshots
+// wrote, and the version of the newest such write.
+func findConflicts(request *kv.CommitRequest, laterSnapshots []*snapshot) (keys [][]byte, newest kv.ReadVersion) {
+	for _, readRange := range append(convertKeysToRanges(request.ReadKeys), request.ReadRanges...) {
+		for _, later := range slices.Backward(laterSnapshots) {
+			if later.hasWriteIn(readRange) {
+				keys = append(keys, readRange.Begin)
+				if later.at.Version > newest.Version {
+					newest = later.at
+				}
+				break
+			}
+		}
+	}
+	return keys, newest
+}
+
 // applyRequest makes s the result of committing request.
-func (s *snapshot) applyRequest(request *kv.CommitRequest) kv.Versionstamp {
-	stamp := kv.NewVersionstamp(s.at.Version, 0)
+func (s *snapshot) applyRequest(request *kv.CommitRequest, stamp kv.Versionstamp) {
 	s.rows = s.rows.Clone()
 	s.writeRanges = convertKeysToRanges(request.WriteKeys)
 	for _, mutation := range request.Mutations {
@@ -68,10 +84,6 @@ func (s *snapshot) applyRequest(request *kv.CommitRequest) kv.Versionstamp {
 			s.writeRanges = append(s.writeRanges, writeRange)
 		}
 	}
-	if request.ChangesMetadata {
-		s.at.MetadataVersion = s.at.Version
-	}
-	return stamp
 }
 
 // applyMutation returns the widest conflict range that the contract allows.

@@ -10,11 +10,6 @@ import (
 )
 
 // OpenClients returns clientCount independent clients of one empty store.
-func OpenClients(_ testing.TB, clientCount int) []kv.Store {
-	model := kvtest.NewModel()
-	clients := make([]kv.Store, clientCount)
-	for i := range clients {
-		clients[i] = model.NewClient()
-	}
-	return clients
+func OpenClients(t testing.TB, clientCount int) []kv.Store {
+	return kvtest.OpenModelClients(t, clientCount)
 }

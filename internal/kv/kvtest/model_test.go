@@ -1,0 +1,43 @@
+package kvtest
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+var modelSuite = Suite{OpenClients: OpenModelClients, UseSynctest: true}
+
+func TestModelConformance(t *testing.T) {
+	modelSuite.RunConformance(t)
+}
+
+func TestModelComparison(t *testing.T) {
+	modelSuite.RunModelComparison(t, 1, 2000)
+}
+
+func TestClientRecentVersionOmitsOtherClientsCommits(t *testing.T) {
+	modelSuite.runCase(t, "model", func(first, second *tester) {
+		second.commitMutations(newSet("k", "1"))
+		first.requireContents(first.getReadVersion(), "k", "1")
+		first.requireContents(first.getRecentReadVersion())
+	})
+}
+
+func TestModelClockControls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := NewModel()
+		client := &tester{t, t.Context(), model}
+		before := client.getReadVersion()
+		model.AdvanceStoreTime(time.Minute)
+		model.ShiftWallTime(-time.Hour)
+		after := client.getReadVersion()
+		if after.StoreTime-before.StoreTime != time.Minute || after.WallTime.Sub(before.WallTime) != time.Minute-time.Hour {
+			t.Fatalf("clocks moved from %+v to %+v, expected store time +1m and wall time -59m", before, after)
+		}
+		_, err := model.Get(t.Context(), before.Version, newKeys("k"))
+		client.requireError("Get at the earlier version", err, kv.ErrVersionTooOld)
+	})
+}
