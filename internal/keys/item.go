@@ -16,7 +16,7 @@ func ItemPrefix(tableID uint32) []byte { return appendPrefix(nil, classItem, tab
 // AppendItemPartition appends the prefix of the items with one partition value,
 // and returns that value's hash. The top 32 bits of the hash are in the key.
 func AppendItemPartition(dst []byte, tableID uint32, partition item.Value) (prefix []byte, partitionHash uint64) {
-	return appendPartition(appendPrefix(dst, classItem, tableID), []item.Value{partition}, 0)
+	return appendPartition(appendPrefix(dst, classItem, tableID), []item.Value{partition})
 }
 
 // AppendItem appends an item's key. sort is missing if the table has no sort key.
@@ -28,22 +28,22 @@ func AppendItem(dst []byte, tableID uint32, partition, sort item.Value) (key []b
 	return key, partitionHash
 }
 
-// appendPartition appends the hash of values plus hashOffset, then values.
-func appendPartition(dst []byte, values []item.Value, hashOffset uint32) (prefix []byte, valueHash uint64) {
+// appendPartition appends the hash of values, then values.
+func appendPartition(dst []byte, values []item.Value) (prefix []byte, valueHash uint64) {
 	start := len(dst)
 	dst = append(dst, 0, 0, 0, 0)
 	for _, value := range values {
 		dst = item.AppendValue(dst, value)
 	}
 	valueHash = xxh3.Hash(dst[start+hashSize:])
-	binary.BigEndian.PutUint32(dst[start:], uint32(valueHash>>32)+hashOffset)
+	binary.BigEndian.PutUint32(dst[start:], uint32(valueHash>>32))
 	return dst, valueHash
 }
 
 // DecodeItem returns the values in an item's key, which they refer to.
 // sortType is item.TypeMissing if the table has no sort key.
 func DecodeItem(key []byte, sortType item.Type) (partition, sort item.Value, err error) {
-	rest, err := skipHash(key)
+	rest, err := skipPrefix(key, hashSize)
 	if err == nil {
 		partition, rest, err = item.DecodeValue(rest)
 	}
@@ -57,7 +57,7 @@ func DecodeItem(key []byte, sortType item.Type) (partition, sort item.Value, err
 }
 
 // SegmentRange returns one of segmentCount equal parts of the hash space under
-// an item, index or chunk prefix.
+// an ItemPrefix, IndexBucketPrefix or ChunkPrefix.
 func SegmentRange(prefix []byte, segment, segmentCount int) kv.Range {
 	getBoundary := func(segment int) []byte {
 		return binary.BigEndian.AppendUint32(slices.Clip(prefix), uint32(uint64(segment)<<32/uint64(segmentCount)))

@@ -23,7 +23,7 @@ const (
 // ErrCorrupt means that a stored key does not have the layout of its class.
 var ErrCorrupt = errors.New("keys: corrupt key")
 
-// hashSize is the length of the hash that follows a table or index prefix.
+// hashSize is the length of the hash that precedes partition values.
 const hashSize = 4
 
 // appendPrefix appends a class and an id. No uvarint is a prefix of another.
@@ -31,11 +31,11 @@ func appendPrefix(dst []byte, class byte, id uint32) []byte {
 	return binary.AppendUvarint(append(dst, class), uint64(id))
 }
 
-// skipHash returns the bytes of key after its class, id and hash.
-func skipHash(key []byte) ([]byte, error) {
+// skipPrefix returns the bytes of key after its class, its id and fixedSize more bytes.
+func skipPrefix(key []byte, fixedSize int) ([]byte, error) {
 	if len(key) > 0 {
-		if _, idSize := binary.Uvarint(key[1:]); idSize > 0 && len(key) >= 1+idSize+hashSize {
-			return key[1+idSize+hashSize:], nil
+		if _, idSize := binary.Uvarint(key[1:]); idSize > 0 && len(key) >= 1+idSize+fixedSize {
+			return key[1+idSize+fixedSize:], nil
 		}
 	}
 	return nil, ErrCorrupt

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -18,6 +19,12 @@ func TokenShardPrefix(shard uint8) []byte { return []byte{classToken, shard} }
 // AppendToken appends the key of a token's record in one time bucket.
 func AppendToken(dst []byte, digest TokenDigest, timeBucket uint32) []byte {
 	return append(binary.BigEndian.AppendUint32(append(dst, classToken, digest[0]), timeBucket), digest[1:]...)
+}
+
+// TokenPart returns the key of one part of a result that is too large for the
+// record at recordKey. It is in the record's time bucket, and expires with it.
+func TokenPart(recordKey []byte, partIndex uint8) []byte {
+	return append(slices.Clip(recordKey), partIndex)
 }
 
 // AppendTokenConflict appends a token's conflict key, which holds no data and

@@ -44,6 +44,14 @@ func (m *Image) Exists() bool { return m.Inline != nil }
 // HasChunks reports whether part of the item is stored in chunks.
 func (m *Image) HasChunks() bool { return m.chunks != nil }
 
+// GetChunkCount returns the number of chunks that Load reads for m.
+func (m *Image) GetChunkCount() int {
+	if m.chunks == nil {
+		return 0
+	}
+	return len(m.chunks.ids)
+}
+
 // AppendChunkKeys appends the store key of each of m's chunks to dst.
 func (m *Image) AppendChunkKeys(dst [][]byte) [][]byte {
 	if m.chunks != nil {
