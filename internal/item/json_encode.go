@@ -2,6 +2,7 @@ package item
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"strconv"
 
 	"github.com/go-faster/jx"
@@ -68,7 +69,30 @@ func appendContentJSON(dst []byte, v Value) []byte {
 
 // AppendJSONString appends UTF-8 text as a quoted JSON string to dst.
 func AppendJSONString(dst []byte, text string) []byte {
-	writer := jx.Writer{Buf: dst}
+	if !needsJSONEscape(text) {
+		return append(append(append(dst, '"'), text...), '"')
+	}
+	writer := jx.Writer{Buf: dst} // Escapes to the heap.
 	writer.Str(text)
 	return writer.Buf
+}
+
+// needsJSONEscape reports whether text has a control character, quote or backslash.
+func needsJSONEscape(text string) bool {
+	const ones = 0x0101010101010101
+	data := viewBytes(text)
+	for ; len(data) >= 8; data = data[8:] {
+		// A subtraction sets the high bit of an ASCII byte only if some byte borrows.
+		word := binary.LittleEndian.Uint64(data)
+		borrows := (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)
+		if borrows&^word&(ones*0x80) != 0 {
+			return true
+		}
+	}
+	for _, character := range data {
+		if character < ' ' || character == '"' || character == '\\' {
+			return true
+		}
+	}
+	return false
 }

@@ -27,6 +27,19 @@ func TestJSONOutputIsCanonical(t *testing.T) {
 	}
 }
 
+func TestEscapeDetectionForEveryByteAndOffset(t *testing.T) {
+	for character := range 256 {
+		for offset := range 19 {
+			text := []byte("a é!#[]~ 😀 tail.")
+			text[offset] = byte(character)
+			expected := character < ' ' || character == '"' || character == '\\'
+			if actual := needsJSONEscape(string(text)); actual != expected {
+				t.Fatalf("needsJSONEscape(%q) = %t", text, actual)
+			}
+		}
+	}
+}
+
 func TestJSONResultsSurviveDecoderAndBufferReuse(t *testing.T) {
 	random := newRandom()
 	var decoder JSONDecoder
