@@ -1,0 +1,147 @@
+// Package index derives and decodes the entries of secondary indexes, and gives
+// hot partition values more buckets.
+//
+// An entry's key holds the index key and the table key. Its value is empty if
+// nothing else is projected, formatInline and the other projected attributes,
+// or formatPointer if those are large and must be read from the item.
+//
+// Entries are a blind difference of the old and new item and are in no conflict
+// set, so items that share an index value cannot conflict.
+package index
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// The first byte of a non-empty entry value: the format version, then the kind.
+const (
+	formatInline  = 0x10
+	formatPointer = 0x11
+)
+
+// ErrCorrupt means that a stored entry is malformed or has an unknown version.
+var ErrCorrupt = errors.New("index: corrupt entry")
+
+// Entry is the stored form of one item in one index.
+type Entry = kv.Row
+
+// BuildEntry returns the entry of a loaded record, or false if it has none.
+func BuildEntry(table *catalog.Table, index *catalog.Index, stored *record.Record, chunkSize record.ChunkSize) (Entry, bool) {
+	var key keyValues
+	if !key.extract(index, stored.Item) {
+		return Entry{}, false
+	}
+	entryKey, _ := key.appendEntryKey(nil, table, index, stored.Item, stored.GetBucket(index.ID))
+	return Entry{Key: entryKey, Value: appendEntryValue([]byte{}, appendNonKey(nil, table, index, stored.Item), chunkSize)}, true
+}
+
+// IsProjected reports whether the entries of index hold the named attribute.
+func IsProjected(table *catalog.Table, index *catalog.Index, name string) bool {
+	return index.Projection == catalog.ProjectAll || slices.Contains(index.NonKeyAttributes, name) || isKey(table, index, name)
+}
+
+func isKey(table *catalog.Table, index *catalog.Index, name string) bool {
+	return index.KeySchema.Contains(name) || table.KeySchema.Contains(name)
+}
+
+// Project returns the attributes of it that index holds, or nil if it has no entry.
+func Project(table *catalog.Table, index *catalog.Index, it item.Item) item.Item {
+	if !new(keyValues).extract(index, it) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(it), func(attribute item.Attribute) bool {
+		return !IsProjected(table, index, attribute.Name)
+	})
+}
+
+// appendNonKey appends the projected attributes that the entry's key lacks.
+func appendNonKey(dst item.Item, table *catalog.Table, index *catalog.Index, it item.Item) item.Item {
+	projectsAll := index.Projection == catalog.ProjectAll
+	for _, attribute := range it {
+		if (projectsAll || slices.Contains(index.NonKeyAttributes, attribute.Name)) && !isKey(table, index, attribute.Name) {
+			dst = append(dst, attribute)
+		}
+	}
+	return dst
+}
+
+func appendEntryValue(dst []byte, nonKey item.Item, chunkSize record.ChunkSize) []byte {
+	switch {
+	case len(nonKey) == 0:
+		return dst
+	case nonKey.EncodedSize() > chunkSize.GetMaxProjectionSize():
+		return append(dst, formatPointer)
+	default:
+		return item.Append(append(dst, formatInline), nonKey)
+	}
+}
+
+// Decoder parses the entries of one index.
+type Decoder struct {
+	partitionCount, sortCount, keyCount int
+
+	sortTypes [maxKeyAttributes]item.Type
+	// keyNames holds the key attributes' names in the order of an entry's key.
+	keyNames [maxEntryKeyAttributes]string
+	// nameOrder holds the indexes of keyNames in ascending order of name.
+	nameOrder [maxEntryKeyAttributes]uint8
+}
+
+// NewDecoder returns a Decoder for index.
+func NewDecoder(table *catalog.Table, index *catalog.Index) *Decoder {
+	decoder := &Decoder{partitionCount: len(index.KeySchema.Partition), sortCount: len(index.KeySchema.Sort)}
+	for i, attribute := range index.KeySchema.Sort {
+		decoder.sortTypes[i] = record.GetValueType(attribute)
+	}
+	names := decoder.keyNames[:0]
+	for _, attributes := range [...][]catalog.KeyAttribute{index.KeySchema.Partition, index.KeySchema.Sort, table.KeySchema.Partition, table.KeySchema.Sort} {
+		for _, attribute := range attributes {
+			if !slices.Contains(names, attribute.Name) {
+				names = append(names, attribute.Name)
+			}
+		}
+	}
+	decoder.keyCount = len(names)
+	for i, name := range names {
+		rank := 0
+		for _, other := range names {
+			if other < name {
+				rank++
+			}
+		}
+		decoder.nameOrder[rank] = uint8(i)
+	}
+	return decoder
+}
+
+// DecodeEntry returns the attributes in entry, which they refer to. If isPointer
+// is true they are only the keys, and the others must be read from the item.
+func (d *Decoder) DecodeEntry(entry Entry) (attributes item.Item, isPointer bool, err error) {
+	var valueBuffer [maxEntryKeyAttributes]item.Value
+	values, err := keys.DecodeIndexEntry(valueBuffer[:0], entry.Key, d.partitionCount, d.sortTypes[:d.sortCount])
+	if err != nil || len(values) != d.keyCount {
+		return nil, false, ErrCorrupt
+	}
+	var keyBuffer [maxEntryKeyAttributes]item.Attribute
+	for rank, i := range d.nameOrder[:d.keyCount] {
+		keyBuffer[rank] = item.Attribute{Name: d.keyNames[i], Value: values[i]}
+	}
+	var nonKey item.Item
+	switch {
+	case len(entry.Value) == 0:
+	case entry.Value[0] == formatPointer:
+		isPointer = true
+	case entry.Value[0] == formatInline:
+		nonKey, err = item.Decode(entry.Value[1:])
+	default:
+		err = ErrCorrupt
+	}
+	return record.Merge(keyBuffer[:d.keyCount], nonKey), isPointer, err
+}

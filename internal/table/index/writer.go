@@ -1,0 +1,71 @@
+package index
+
+import (
+	"math/rand/v2"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// Writer derives index mutations. It does no I/O.
+type Writer struct {
+	Arena     *keys.Arena
+	ChunkSize record.ChunkSize
+	// Monitor receives a sample of the entry writes.
+	Monitor *Monitor
+}
+
+// AppendMutations appends the writes that take every index of table from before
+// to after, both loaded, and sets after.Buckets.
+func (w Writer) AppendMutations(mutations []kv.Mutation, table *catalog.Table, before, after *record.Record) []kv.Mutation {
+	var oldKey, newKey keyValues
+	for _, index := range table.Indexes {
+		hadEntry, hasEntry := oldKey.extract(index, before.Item), newKey.extract(index, after.Item)
+		hasSameKey := hadEntry && hasEntry && oldKey.equals(&newKey)
+		bucket := before.GetBucket(index.ID)
+		if hadEntry && !hasSameKey {
+			key, valueHash := oldKey.appendEntryKey(w.Arena.Reserve(0), table, index, before.Item, bucket)
+			mutations = append(mutations, kv.Clear(w.Arena.Retain(key)).WithoutConflict())
+			w.Monitor.sampleWrite(table, index, valueHash, &oldKey)
+		}
+		if !hasEntry {
+			continue
+		}
+		// A backfill skips items that change, so their entry is set even if it is the same.
+		var previous item.Item
+		if hasSameKey && index.State == catalog.IndexActive {
+			previous = before.Item
+		}
+		if value, hasChanged := w.buildValue(table, index, previous, after.Item); hasChanged {
+			key, valueHash := newKey.appendEntryKey(w.Arena.Reserve(0), table, index, after.Item, bucket)
+			if !hasSameKey {
+				bucket = uint8(rand.IntN(index.GetBucketCount(valueHash)))
+				key[keys.GetIndexBucketOffset(index.ID)] = bucket
+			}
+			mutations = append(mutations, kv.Set(w.Arena.Retain(key), value).WithoutConflict())
+			w.Monitor.sampleWrite(table, index, valueHash, &newKey)
+		}
+		if bucket != 0 {
+			after.Buckets = append(after.Buckets, record.IndexBucket{IndexID: index.ID, Bucket: bucket})
+		}
+	}
+	return mutations
+}
+
+// buildValue returns the entry value of current, unless previous, which may be
+// nil, has the same.
+func (w Writer) buildValue(table *catalog.Table, index *catalog.Index, previous, current item.Item) (value []byte, hasChanged bool) {
+	if index.Projection == catalog.ProjectKeysOnly {
+		return []byte{}, previous == nil
+	}
+	var oldBuffer, newBuffer [16]item.Attribute
+	nonKey := appendNonKey(newBuffer[:0], table, index, current)
+	if previous != nil && nonKey.Equal(appendNonKey(oldBuffer[:0], table, index, previous)) {
+		return nil, false
+	}
+	sizeHint := 1 + min(nonKey.EncodedSize(), w.ChunkSize.GetMaxProjectionSize())
+	return w.Arena.Retain(appendEntryValue(w.Arena.Reserve(sizeHint), nonKey, w.ChunkSize)), true
+}
