@@ -9,6 +9,9 @@ import (
 // ReportInterval is the time between a node's reports.
 const ReportInterval = 200 * time.Millisecond
 
+// FlushInterval is the longest time between the flushes of a healthy storage node.
+const FlushInterval = 10 * time.Second
+
 // Report is a store node's heartbeat.
 type Report struct {
 	Node           NodeID         `json:"node"`
@@ -24,6 +27,8 @@ type LogReport struct {
 	RetainedBytes int64 `json:"retained_bytes"`
 	// QueuedBytes is the size of the batches that wait for the disk.
 	QueuedBytes int64 `json:"queued_bytes"`
+	// MaxExpiry is the highest Batch.Expiry in the log.
+	MaxExpiry kv.Version `json:"max_expiry"`
 }
 
 // StorageReport describes a node's replicas.
@@ -32,6 +37,54 @@ type StorageReport struct {
 	Epoch          Epoch      `json:"epoch"`
 	AppliedVersion kv.Version `json:"applied_version"`
 	DurableVersion kv.Version `json:"durable_version"`
+	// IsOpening means that the node has not read its versions from disk yet.
+	IsOpening bool `json:"opening,omitempty"`
+	// NeedsReset means that the node cannot catch up. It serves nothing, and
+	// deletes its data once it is a member of no range.
+	NeedsReset bool `json:"needs_reset,omitempty"`
+	// Incomplete holds the keys assigned at Epoch whose copy is not flushed yet.
+	Incomplete []kv.Range `json:"incomplete,omitempty"`
+	// BacklogPercent is the flush and compaction backlog. Writes stall at 100.
+	BacklogPercent int `json:"backlog_percent,omitempty"`
+	// Load is in one report per measurement period.
+	Load *LoadReport `json:"load,omitempty"`
+}
+
+// LoadReport describes a node's ranges, with the bounds that they have at Epoch.
+type LoadReport struct {
+	Epoch  Epoch         `json:"epoch"`
+	Ranges []RangeReport `json:"ranges"`
+}
+
+// Load is the size on disk and the rates per second of a replica or a node.
+type Load struct {
+	Bytes      int64 `json:"bytes,omitempty"`
+	WriteKeys  int64 `json:"write_keys,omitempty"`
+	WriteBytes int64 `json:"write_bytes,omitempty"`
+	Reads      int64 `json:"reads,omitempty"`
+}
+
+// Add adds each field of other to l.
+func (l *Load) Add(other Load) {
+	l.Bytes += other.Bytes
+	l.WriteKeys += other.WriteKeys
+	l.WriteBytes += other.WriteBytes
+	l.Reads += other.Reads
+}
+
+// Divide returns l with each field divided by divisor.
+func (l Load) Divide(divisor int64) Load {
+	return Load{l.Bytes / divisor, l.WriteKeys / divisor, l.WriteBytes / divisor, l.Reads / divisor}
+}
+
+// RangeReport describes one replica.
+type RangeReport struct {
+	Begin []byte `json:"begin"`
+	Load
+	// SizeSplitKey, if set, divides the bytes about evenly.
+	SizeSplitKey []byte `json:"size_split,omitempty"`
+	// LoadSplitKey, if set, has divided the operations about evenly for several periods.
+	LoadSplitKey []byte `json:"load_split,omitempty"`
 }
 
 // ReportResponse answers a Report.
@@ -42,5 +95,54 @@ type ReportResponse struct {
 
 // ClusterStatus is the leader's view of the cluster.
 type ClusterStatus struct {
-	IsHealthy bool `json:"healthy"`
+	// IsHealthy means that Problems is empty.
+	IsHealthy bool     `json:"healthy"`
+	Problems  []string `json:"problems"`
+	// FailureTolerance is how many more nodes, whichever they are, can fail
+	// without loss of data or service. It is -1 if service is already affected.
+	FailureTolerance int `json:"failure_tolerance"`
+
+	Leader           string     `json:"leader"` // a node name
+	Term             uint64     `json:"term"`
+	ActiveVoterCount int        `json:"active_voter_count"`
+	TargetVoterCount int        `json:"target_voter_count"`
+	Epoch            Epoch      `json:"epoch"`
+	Version          kv.Version `json:"version"`
+	TrimVersion      kv.Version `json:"trim_version"`
+
+	Admission Admission `json:"admission"`
+	// ThrottleReason is empty unless Admission refuses something.
+	ThrottleReason string `json:"throttle_reason,omitempty"`
+
+	ReplicationFactor         int `json:"replication_factor"`
+	RangeCount                int `json:"range_count"`
+	MovingRangeCount          int `json:"moving_range_count"`
+	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
+	UnavailableRangeCount     int `json:"unavailable_range_count"`
+
+	Nodes []NodeStatus `json:"nodes"`
+	// HotRanges holds the busiest ranges, busiest first.
+	HotRanges []RangeStatus `json:"hot_ranges"`
+}
+
+// NodeStatus describes one store node, as of its last report.
+type NodeStatus struct {
+	Node
+	Load
+	IsVoter          bool   `json:"voter"`
+	NeedsReset       bool   `json:"needs_reset"`
+	ReplicaCount     int    `json:"replica_count"`
+	LearnerCount     int    `json:"learner_count"`
+	LagMilliseconds  int64  `json:"lag_ms"`
+	DiskTotalBytes   uint64 `json:"disk_total_bytes"`
+	DiskFreeBytes    uint64 `json:"disk_free_bytes"`
+	LogRetainedBytes int64  `json:"log_retained_bytes"`
+}
+
+// RangeStatus describes one range. Its Load is the mean of its replicas.
+type RangeStatus struct {
+	// BeginPrefix is the start of the first key in hexadecimal, too short to hold item data.
+	BeginPrefix string   `json:"begin_prefix"`
+	Replicas    []string `json:"replicas"` // node names
+	Load
 }

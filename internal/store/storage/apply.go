@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// maxStepsPerTurn keeps pulls, copies and flushes going during a catch-up.
+const maxStepsPerTurn = 64
+
+// applier is the only writer of an open database. Its fields belong to the
+// goroutine that calls run.
+type applier struct {
+	*Storage
+	appliedState
+	database        *engine
+	fail            func(error)
+	owned, readable spanSet
+
+	subscriber *subscriber
+	pipeline   *pipeline
+	history    snapshotHistory
+	load       loadTracker
+	emptySpans emptySpanIndex
+	copier     copier
+	flusher    flusher
+	workers    sync.WaitGroup
+
+	batch     *pebble.Batch
+	mutations []kv.Mutation // a reused buffer
+	// isSnapshotStale means that the data has changed since the newest snapshot.
+	isSnapshotStale bool
+}
+
+func newApplier(s *Storage, database *engine, resetPosition *wire.OrderPosition, fail func(error)) (*applier, error) {
+	state, err := loadState(database)
+	if err != nil {
+		return nil, err
+	}
+	a := &applier{
+		Storage: s, appliedState: state, database: database, fail: fail, batch: database.NewBatch(),
+		emptySpans: newEmptySpanIndex(), copier: newCopier(), isSnapshotStale: true,
+		flusher: flusher{durableVersion: state.version, incomplete: state.missing},
+	}
+	a.flusher.dueTime = time.Now().Add(getFirstFlushDelay(s.config.ID))
+	writeJSON(a.batch, formatKey, formatVersion)
+	if resetPosition != nil {
+		a.version, a.topology = resetPosition.Version, resetPosition.Topology
+		writeJSON(a.batch, topologyKey, a.topology)
+		a.flusher.requestFlush(0)
+	}
+	current := newAssignment(a.topology, s.config.ID)
+	a.owned, a.readable = current.owned, current.owned.subtractSpans(a.missing)
+	a.subscriber, a.pipeline = newSubscriber(s, a.version, fail), newPipeline(s, current)
+	a.load.setRanges(a.topology, s.config.ID)
+	if err := a.commitBatch(); err != nil {
+		return nil, err
+	}
+	a.publishVersion()
+	a.publishProgress()
+	return a, nil
+}
+
+// run serves reads and applies the order until ctx ends or a write fails.
+func (a *applier) run(ctx context.Context) error {
+	a.reader.Store(newReader(ctx, a))
+	a.workers.Go(func() { a.subscriber.run(ctx) })
+	a.workers.Go(func() { a.load.runMeasurements(ctx, a.Storage, a.database) })
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		var err error
+		select {
+		case <-a.subscriber.arrived:
+		case <-a.pushed.arrived:
+		case <-a.pipeline.pullFinished:
+		case <-timer.C:
+		case page := <-a.copier.fetched:
+			err = a.applyPage(page)
+		case found := <-a.emptySpans.searchFinished:
+			a.emptySpans.finishSearch(found)
+			a.isSnapshotStale = a.isSnapshotStale || len(found) > 0
+		case <-a.flusher.finished:
+			a.flusher.finishFlush()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if err == nil {
+			err = a.runTurn(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		timer.Reset(a.pipeline.startPulls(wire.ReportInterval))
+	}
+}
+
+// runTurn applies the steps that are complete, and starts the background work that is due.
+func (a *applier) runTurn(ctx context.Context) error {
+	a.pipeline.addRecords(a.subscriber.takeRecords(maxPendingSteps - len(a.pipeline.steps)))
+	a.pipeline.collectPulls()
+	for range maxStepsPerTurn {
+		if err := a.waitForBacklog(ctx); err != nil {
+			return err
+		}
+		next := a.pipeline.takeStep()
+		if next == nil {
+			break
+		}
+		if err := a.applyStep(next); err != nil {
+			return err
+		}
+	}
+	a.startEmptySpanSearch()
+	a.startPageFetch(ctx)
+	err := a.startFlushIfDue()
+	a.publishProgress()
+	return err
+}
+
+// stopWorkers waits for every other user of the database. The context of run must have ended.
+func (a *applier) stopWorkers() {
+	a.reader.Swap(nil).waitForReads()
+	a.workers.Wait()
+	a.history.expireBefore(math.MaxUint64)
+}
+
+func (a *applier) applyStep(s *step) error {
+	mutations, err := s.appendCommitted(a.mutations[:0])
+	if err != nil {
+		return err
+	}
+	a.metrics.appliedKeys.Add(float64(len(mutations)))
+	a.metrics.appliedBytes.Add(float64(a.load.recordWrites(mutations)))
+	a.copier.recordMutations(mutations)
+	a.writeMutations(mutations)
+	clear(mutations)
+	a.mutations, a.version = mutations, s.record.Version
+	if s.after != s.before {
+		a.changeAssignment(s.after, s.record.Changes)
+	}
+	if !a.batch.Empty() {
+		if err := a.commitBatch(); err != nil {
+			return err
+		}
+	}
+	a.publishVersion()
+	return nil
+}
+
+// appendCommitted appends the committed mutations of owned keys, with their versionstamps filled in.
+func (s *step) appendCommitted(mutations []kv.Mutation) ([]kv.Mutation, error) {
+	var mutation kv.Mutation
+	for i := range s.slices {
+		batch := s.slices[i].batch
+		for entries := s.slices[i].mutations; len(entries) > 0; {
+			position, remaining, err := entries.DecodeNext(&mutation)
+			if err != nil {
+				return nil, err
+			}
+			if entries = remaining; !batch.Committed.Contains(position) {
+				continue
+			}
+			if mutation.Kind == kv.KindSetVersionstampedKey {
+				stamp := kv.NewVersionstamp(batch.Version, uint16(position))
+				copy(mutation.Key[mutation.StampOffset:], stamp[:])
+				mutation.Kind = kv.KindSet
+			}
+			mutations = s.before.owned.appendClipped(mutations, &mutation)
+		}
+	}
+	return mutations, nil
+}
+
+// changeAssignment deletes the keys that the node loses, and marks those that it gains as missing.
+func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
+	lost, gained := a.owned.subtractSpans(next.owned), next.owned.subtractSpans(a.owned)
+	if a.topology.Epoch == 0 {
+		gained = nil // the first assignment is of an empty store
+	}
+	a.topology, a.owned = next.topology, next.owned
+	a.writeTopology(a.batch, changes)
+	for _, span := range lost {
+		a.writeMutations([]kv.Mutation{kv.ClearRange(span)})
+	}
+	a.copier.discardPageIn(lost)
+	a.setMissing(a.missing.subtractSpans(lost).addRanges(gained))
+	a.flusher.changeIncomplete(lost, gained)
+	a.load.setRanges(a.topology, a.config.ID)
+	if losesLogNode(changes) {
+		a.flusher.requestFlush(0)
+	}
+}
+
+func (a *applier) setMissing(missing spanSet) {
+	a.missing, a.readable, a.isSnapshotStale = missing, a.owned.subtractSpans(missing), true
+	writeJSON(a.batch, missingKey, missing)
+}
+
+// writeMutations is the only path by which rows change.
+func (a *applier) writeMutations(mutations []kv.Mutation) {
+	a.emptySpans.recordMutations(mutations)
+	addMutations(a.batch, mutations)
+	a.isSnapshotStale = a.isSnapshotStale || len(mutations) > 0
+}
+
+func (a *applier) commitBatch() error {
+	a.writeVersion(a.batch)
+	a.flusher.uncheckedBytes += uint64(a.batch.Len())
+	err := a.batch.Commit(pebble.NoSync)
+	_ = a.batch.Close() // fails only if it is already closed
+	a.batch = a.database.NewBatch()
+	return err
+}
+
+func (a *applier) publishVersion() {
+	var next *snapshot
+	if a.isSnapshotStale {
+		next = &snapshot{data: a.database.NewSnapshot(), owned: a.owned, readable: a.readable, empty: a.emptySpans.spans}
+	}
+	a.history.publishVersion(a.version, next)
+	a.isSnapshotStale = false
+}
+
+func (a *applier) publishProgress() {
+	a.setProgress(wire.StorageReport{
+		Epoch: a.topology.Epoch, AppliedVersion: a.version, DurableVersion: a.flusher.durableVersion,
+		Incomplete: a.flusher.incomplete, BacklogPercent: a.flusher.backlogPercent,
+	})
+}

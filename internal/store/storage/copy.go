@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// A page is small enough that writing it delays the next step by about a millisecond.
+	pageBytes          = 256 << 10
+	pageRows           = 4096
+	copyBytesPerSecond = 32 << 20
+	pageRetryInterval  = 25 * time.Millisecond
+	// Copying pauses at maxCopyBacklogPercent, before admission control sheds commits.
+	maxCopyBacklogPercent = 35
+	// copyFlushDelay lets the ranges that finish close together share a flush.
+	copyFlushDelay = time.Second
+)
+
+// copier fills the missing spans from other replicas, one page at a time. A page
+// is an ordinary scan at the version that this node had applied when it asked.
+// Writing its rows and then repeating the mutations applied since gives the
+// current state, so no snapshot is pinned and a copy resumes after any failure.
+type copier struct {
+	// fetched receives exactly one page for each fetch.
+	fetched    chan page
+	isFetching bool
+	// requested holds the keys of the fetch in progress. It is nil if the page must be discarded.
+	requested      spanSet
+	laterMutations []kv.Mutation
+	// cursor rotates over the missing ranges, so that none waits for a large or unavailable one.
+	cursor       []byte
+	failureTimes map[wire.NodeID]time.Time
+}
+
+type page struct {
+	kv.RangeResult
+	source wire.NodeID
+	err    error
+}
+
+func newCopier() copier {
+	return copier{fetched: make(chan page, 1), failureTimes: map[wire.NodeID]time.Time{}}
+}
+
+func (c *copier) recordMutations(mutations []kv.Mutation) {
+	for i := 0; c.requested != nil && i < len(mutations); i++ {
+		c.laterMutations = c.requested.appendClipped(c.laterMutations, &mutations[i])
+	}
+}
+
+// discardPageIn invalidates a fetch of lost keys, whose mutations no longer arrive.
+func (c *copier) discardPageIn(lost spanSet) {
+	if c.requested != nil && len(lost.getOverlapping(c.requested[0])) > 0 {
+		c.requested = nil
+	}
+}
+
+func (a *applier) startPageFetch(ctx context.Context) {
+	c := &a.copier
+	if len(a.missing) == 0 || c.isFetching || a.flusher.backlogPercent >= maxCopyBacklogPercent {
+		return
+	}
+	if a.missing.searchKey(c.cursor) == len(a.missing) {
+		c.cursor = nil
+	}
+	span := a.missing[a.missing.searchKey(c.cursor)].Intersect(kv.Range{Begin: c.cursor, End: kv.MaxKey})
+	topology := a.getNewestTopology(a.topology)
+	index := topology.FindRange(span.Begin)
+	span = span.Intersect(topology.GetBounds(index))
+	c.cursor = span.End
+	source := a.choosePeer(topology, topology.Ranges[index].Replicas, []wire.NodeID{a.config.ID}, c.failureTimes)
+	if source == nil {
+		return
+	}
+	c.isFetching, c.requested = true, spanSet{span}
+	scan := wire.ReadOperation{Version: a.version, IsScan: true, RangeRead: kv.RangeRead{Range: span, RowLimit: pageRows, ByteLimit: pageBytes}}
+	a.workers.Go(func() {
+		startTime := time.Now()
+		result, err := callScan(ctx, a.config.Client, source, wire.MethodRead, &scan)
+		byteCount := 0
+		for _, row := range result.Rows {
+			byteCount += len(row.Key) + len(row.Value)
+		}
+		a.metrics.copiedBytes.Add(float64(byteCount))
+		if err != nil {
+			rpc.Sleep(ctx, pageRetryInterval)
+		} else {
+			rpc.Sleep(ctx, time.Duration(byteCount)*time.Second/copyBytesPerSecond-time.Since(startTime))
+		}
+		c.fetched <- page{result, source.ID, err}
+	})
+}
+
+func (a *applier) applyPage(fetched page) error {
+	c := &a.copier
+	copied, laterMutations := c.requested, c.laterMutations
+	c.isFetching, c.requested, c.laterMutations = false, nil, nil
+	if fetched.err != nil {
+		c.failureTimes[fetched.source] = time.Now()
+		return nil
+	}
+	delete(c.failureTimes, fetched.source)
+	if copied == nil {
+		return nil
+	}
+	if fetched.More {
+		copied = spanSet{{Begin: copied[0].Begin, End: kv.KeyAfter(fetched.Rows[len(fetched.Rows)-1].Key)}}
+	}
+	mutations := make([]kv.Mutation, 0, len(fetched.Rows))
+	for _, row := range fetched.Rows {
+		mutations = append(mutations, kv.Set(row.Key, row.Value))
+	}
+	for i := range laterMutations {
+		mutations = copied.appendClipped(mutations, &laterMutations[i])
+	}
+	a.writeMutations(mutations)
+	if a.setMissing(a.missing.subtractSpans(copied)); len(a.missing) == 0 {
+		a.flusher.requestFlush(0)
+	} else if !fetched.More {
+		a.flusher.requestFlush(copyFlushDelay)
+	}
+	return a.commitBatch()
+}

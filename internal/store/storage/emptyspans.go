@@ -1,0 +1,164 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const (
+	// minSkippedEntries is the count of dead entries that costs more than a seek.
+	minSkippedEntries = 64
+	maxEmptySpans     = 4096
+	maxQueuedProbes   = 256
+	searchInterval    = 10 * time.Millisecond
+	// One clear in clearsPerProbe extends the empty span below it, up to
+	// extensionRowLimit rows further. It is prime to avoid periodic workloads.
+	clearsPerProbe    = 61
+	extensionRowLimit = 8
+	// splitsPerSearch bounds fragmentation. After that many, a set truncates its span.
+	splitsPerSearch = 8
+)
+
+// probe asks for the runs of dead entries in a range, up to its rowLimit-th row.
+type probe struct {
+	kv.Range
+	rowLimit int
+}
+
+// emptySpanIndex remembers spans that hold tombstones but no row, such as the
+// head of a queue, so that scans seek past them. Slow scans reveal such spans, a
+// background search delimits them, clears extend them and sets cut them. Except
+// for its channels it belongs to the applier.
+type emptySpanIndex struct {
+	// spans holds no row in the newest state. Each snapshot keeps the value of its time.
+	spans          spanSet
+	probes         chan probe
+	searchFinished chan []kv.Range
+
+	isSearching bool
+	searchTime  time.Time
+	// laterKeys were set after the snapshot of the search in progress.
+	laterKeys              [][]byte
+	clearCount, splitCount int
+}
+
+func newEmptySpanIndex() emptySpanIndex {
+	return emptySpanIndex{probes: make(chan probe, maxQueuedProbes), searchFinished: make(chan []kv.Range, 1)}
+}
+
+func (e *emptySpanIndex) recordMutations(mutations []kv.Mutation) {
+	for i := range mutations {
+		key := mutations[i].Key
+		if mutations[i].Kind == kv.KindSet {
+			if e.excludeKey(key); e.isSearching {
+				e.laterKeys = append(e.laterKeys, key)
+			}
+		} else if e.clearCount++; e.clearCount%clearsPerProbe == 0 {
+			if index := e.spans.searchKey(key); index > 0 {
+				trySend(e.probes, probe{kv.Range{Begin: e.spans[index-1].End, End: kv.MaxKey}, extensionRowLimit})
+			}
+		}
+	}
+}
+
+func (e *emptySpanIndex) excludeKey(key []byte) {
+	index, isFound := e.spans.findKey(key)
+	if !isFound {
+		return
+	}
+	excluded := kv.Range{Begin: bytes.Clone(key), End: e.spans[index].End}
+	if e.splitCount++; e.splitCount <= splitsPerSearch {
+		excluded.End = kv.KeyAfter(key)
+	}
+	e.spans = slices.Concat(e.spans[:index], spanSet{excluded}.appendUncovered(nil, e.spans[index]), e.spans[index+1:])
+}
+
+func (e *emptySpanIndex) finishSearch(found []kv.Range) {
+	if len(e.spans) > maxEmptySpans {
+		// Scans rediscover the spans that still matter.
+		var retained spanSet
+		for i := 0; i < len(e.spans); i += 2 {
+			retained = append(retained, e.spans[i])
+		}
+		e.spans = retained
+	}
+	if len(found) > 0 {
+		e.spans, e.splitCount = e.spans.addRanges(found), 0
+		for _, key := range e.laterKeys {
+			e.excludeKey(key)
+		}
+	}
+	e.isSearching, e.searchTime, e.laterKeys = false, time.Now(), nil
+}
+
+// startEmptySpanSearch runs the queued probes on a snapshot of the newest state.
+func (a *applier) startEmptySpanSearch() {
+	e := &a.emptySpans
+	if len(e.probes) == 0 || e.isSearching || a.isSnapshotStale || time.Since(e.searchTime) < searchInterval {
+		return
+	}
+	probes := map[string]probe{}
+	for range len(e.probes) {
+		if next := <-e.probes; next.rowLimit >= probes[string(next.Begin)].rowLimit {
+			probes[string(next.Begin)] = next
+		}
+	}
+	e.isSearching = true
+	at, _ := a.history.acquireSnapshot(a.version)
+	a.workers.Go(func() {
+		defer at.releaseReference()
+		e.searchFinished <- findEmptySpans(at, probes)
+	})
+}
+
+// findEmptySpans returns ranges with dead entries and no row, or nil after a read error.
+func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
+	iterator, err := at.data.NewIter(nil)
+	if err != nil {
+		return nil
+	}
+	defer iterator.Close()
+	var found []kv.Range
+	for _, next := range probes {
+		for _, part := range at.empty.appendUncovered(nil, next.Range) {
+			index := at.empty.searchKey(part.Begin)
+			isExtension := index > 0 && bytes.Equal(at.empty[index-1].End, part.Begin)
+			if found = appendDeadRuns(found, iterator, part, isExtension, &next.rowLimit); iterator.Error() != nil {
+				return nil
+			}
+			if next.rowLimit <= 0 {
+				break
+			}
+		}
+	}
+	return found
+}
+
+// appendDeadRuns appends the long runs of dead entries between the rows of part,
+// and decrements rowLimit for each row. With isExtension, a run at the start of
+// part adjoins a known span and may have any length.
+func appendDeadRuns(runs []kv.Range, iterator *pebble.Iterator, part kv.Range, isExtension bool, rowLimit *int) []kv.Range {
+	iterator.SetBounds(part.Begin, part.End)
+	iterator.ResetStats()
+	for hasRow := iterator.First(); ; hasRow = iterator.Next() {
+		run, skippedCount := part, int(iterator.Stats().InternalStats.PointCount)
+		if hasRow {
+			run.End = bytes.Clone(iterator.Key())
+			skippedCount--
+		}
+		if skippedCount >= minSkippedEntries || (isExtension && (skippedCount > 0 || !hasRow)) {
+			runs = append(runs, run)
+		}
+		if !hasRow || *rowLimit <= 0 {
+			return runs
+		}
+		*rowLimit--
+		part.Begin, isExtension = kv.KeyAfter(run.End), false
+		iterator.ResetStats()
+	}
+}

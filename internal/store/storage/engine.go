@@ -1,0 +1,156 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const (
+	minMemtableBytes = 256 << 10
+	maxMemtableBytes = 256 << 20
+	// Writes stall at either of these limits.
+	maxMemtableCount = 4
+	maxSublevelCount = 40
+)
+
+// engine is a Pebble database with this package's options.
+type engine struct {
+	*pebble.DB
+	memtableBytes uint64
+}
+
+// newEngineOptions returns the tuning that journal/pebble-tuning.md explains.
+func newEngineOptions(cacheBytes int64) *pebble.Options {
+	memtableBytes := min(max(cacheBytes/8, minMemtableBytes), maxMemtableBytes)
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		CacheSize:          cacheBytes, // Pebble charges the memtables to it
+		MemTableSize:       uint64(memtableBytes),
+		MaxOpenFiles:       16384,
+		// Pebble's own write stalls cannot be cancelled, so the applier stalls instead.
+		MemTableStopWritesThreshold: 1 << 20,
+		L0StopWritesThreshold:       1 << 20,
+		L0CompactionThreshold:       8,
+		LBaseMaxBytes:               8 * memtableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
+		IndexBlockSize: 64 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	options.Experimental.ReadSamplingMultiplier = -1
+	return options
+}
+
+// openEngine opens the database. It calls fail when Pebble finds corrupt data
+// or the disk fails.
+func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, error) {
+	options := newEngineOptions(config.CacheBytes)
+	options.FS, options.Logger = disk, engineLogger{config.Logger, disk, fail}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			fail(fmt.Errorf("file %s is corrupt", info.Path)) // the details may hold keys
+		},
+		BackgroundError: func(err error) {
+			if errors.Is(err, syscall.EIO) {
+				fail(err)
+			} else if disk.filterError(err) != nil && !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err) {
+				config.Logger.Error("a flush or compaction failed", "error", err)
+			}
+		},
+	}
+	database, err := pebble.Open(config.Directory, options)
+	return &engine{database, options.MemTableSize}, err
+}
+
+// isEnvironmentError reports whether err, such as a missing permission, is no evidence of damaged data.
+func isEnvironmentError(err error) bool {
+	var code syscall.Errno
+	return errors.Is(err, errUnknownFormat) || (errors.As(err, &code) && code != syscall.ENOENT && code != syscall.EIO)
+}
+
+// getBacklogPercent returns wire.StorageReport.BacklogPercent.
+func (e *engine) getBacklogPercent() int {
+	current := e.Metrics()
+	// One memtable that fills while another is flushed is no backlog.
+	const normalCount = 2
+	queuedPercent := int(100*current.MemTable.Size/e.memtableBytes) - 100*normalCount
+	return max(queuedPercent/(maxMemtableCount+1-normalCount), 100*int(current.Levels[0].Sublevels)/maxSublevelCount)
+}
+
+// addMutations adds sets, clears and range clears to batch.
+func addMutations(batch *pebble.Batch, mutations []kv.Mutation) {
+	for len(mutations) > 0 {
+		pointCount := slices.IndexFunc(mutations, func(m kv.Mutation) bool { return m.Kind == kv.KindClearRange })
+		if pointCount < 0 {
+			addPointMutations(batch, mutations)
+			return
+		}
+		addPointMutations(batch, mutations[:pointCount])
+		_ = batch.DeleteRange(mutations[pointCount].Key, mutations[pointCount].Value, nil) // only an indexed batch can fail
+		mutations = mutations[pointCount+1:]
+	}
+}
+
+// addPointMutations adds the last mutation of each key in key order, in which
+// the memtable reuses its search path.
+func addPointMutations(batch *pebble.Batch, mutations []kv.Mutation) {
+	order := make([]int32, len(mutations))
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(a, b int32) int {
+		if comparison := bytes.Compare(mutations[a].Key, mutations[b].Key); comparison != 0 {
+			return comparison
+		}
+		return int(a - b)
+	})
+	for i, index := range order {
+		switch mutation := &mutations[index]; {
+		case i+1 < len(order) && bytes.Equal(mutation.Key, mutations[order[i+1]].Key):
+		case mutation.Kind == kv.KindClear:
+			_ = batch.Delete(mutation.Key, nil)
+		default:
+			_ = batch.Set(mutation.Key, mutation.Value, nil)
+		}
+	}
+}
+
+type engineLogger struct {
+	logger *slog.Logger
+	disk   *retryingFS
+	fail   func(error)
+}
+
+func (engineLogger) Infof(string, ...any) {}
+
+func (l engineLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage engine error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf stops all changes to the directory, as the exit that Pebble expects
+// would, but leaves the node's other roles running.
+func (l engineLogger) Fatalf(format string, arguments ...any) {
+	l.disk.isAbandoned.Store(true)
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			l.fail(fmt.Errorf("storage engine failure: %w", err))
+			return
+		}
+	}
+	panic(fmt.Sprintf(format, arguments...)) // a broken invariant of Pebble
+}

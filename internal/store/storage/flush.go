@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// minFlushInterval spaces early flushes, each of which adds a level-0 sublevel.
+	minFlushInterval     = 250 * time.Millisecond
+	backlogCheckInterval = 500 * time.Millisecond
+	stallPollInterval    = 10 * time.Millisecond
+)
+
+// flusher tracks what a crash would preserve.
+type flusher struct {
+	durableVersion kv.Version
+	// incomplete holds the owned keys whose copy is not flushed.
+	incomplete spanSet
+
+	// finished is not nil during a flush, which makes the next two fields current.
+	finished           <-chan struct{}
+	nextDurableVersion kv.Version
+	nextIncomplete     spanSet
+	startTime, dueTime time.Time
+
+	backlogPercent   int
+	backlogCheckTime time.Time
+	uncheckedBytes   uint64
+}
+
+// getFirstFlushDelay staggers the flushes of nodes that start together.
+func getFirstFlushDelay(id wire.NodeID) time.Duration {
+	const phaseCount = 16
+	return wire.FlushInterval * time.Duration(1+id*7%phaseCount) / phaseCount
+}
+
+// requestFlush schedules a flush to start within delay.
+func (f *flusher) requestFlush(delay time.Duration) {
+	if dueTime := time.Now().Add(delay); dueTime.Before(f.dueTime) {
+		f.dueTime = dueTime
+	}
+}
+
+func (f *flusher) changeIncomplete(lost, gained spanSet) {
+	f.incomplete = f.incomplete.subtractSpans(lost).addRanges(gained)
+	f.nextIncomplete = f.nextIncomplete.subtractSpans(lost).addRanges(gained)
+}
+
+func (f *flusher) finishFlush() {
+	f.finished, f.durableVersion, f.incomplete = nil, f.nextDurableVersion, f.nextIncomplete
+}
+
+func (a *applier) startFlushIfDue() error {
+	if f := &a.flusher; f.finished != nil || time.Now().Before(f.dueTime) || time.Since(f.startTime) < minFlushInterval {
+		return nil
+	}
+	return a.startFlush()
+}
+
+func (a *applier) startFlush() error {
+	err := a.commitBatch() // steps without mutations have not stored their version
+	if err != nil {
+		return err
+	}
+	f := &a.flusher
+	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
+	f.startTime, f.dueTime = time.Now(), time.Now().Add(wire.FlushInterval)
+	f.finished, err = a.database.AsyncFlush()
+	return err
+}
+
+// flushBeforeClose flushes, unless the disk is full. The commit log has the unflushed data.
+func (a *applier) flushBeforeClose(disk *retryingFS) error {
+	if err := a.startFlush(); err != nil {
+		return err
+	}
+	for !disk.isAbandoned.Load() {
+		select {
+		case <-a.flusher.finished:
+			return nil
+		case <-time.After(stallPollInterval):
+		}
+	}
+	return nil
+}
+
+// waitForBacklog stalls the applier while flushes or compactions are too far behind.
+func (a *applier) waitForBacklog(ctx context.Context) error {
+	f := &a.flusher
+	if f.uncheckedBytes < a.database.memtableBytes/2 && time.Since(f.backlogCheckTime) < backlogCheckInterval {
+		return nil
+	}
+	for {
+		f.backlogPercent, f.backlogCheckTime, f.uncheckedBytes = a.database.getBacklogPercent(), time.Now(), 0
+		if f.backlogPercent < 100 {
+			return nil
+		}
+		a.publishProgress()
+		if !rpc.Sleep(ctx, stallPollInterval) {
+			return context.Cause(ctx)
+		}
+		a.metrics.stallSeconds.Add(stallPollInterval.Seconds())
+	}
+}

@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	measurementPeriod = 2 * time.Second
+	// One operation in samplingInterval is counted.
+	samplingInterval = 8
+	maxSampledKeys   = 64
+	// smoothingWeight is the share of the last period in a rate.
+	smoothingWeight = 0.3
+	// A load split key must divide the operations for stablePeriodCount periods
+	// after it was chosen. No key of an append tail or a single hot row does.
+	stablePeriodCount = 3
+)
+
+// periodCounts holds the sampled operations on a range in one period.
+type periodCounts struct {
+	wire.Load
+	sampleCount int
+	keys        [][]byte // a uniform sample
+}
+
+// rangeLoad describes one replica.
+type rangeLoad struct {
+	bounds kv.Range
+	counts periodCounts // guarded by loadTracker.mu
+
+	// The measurement goroutine owns the remaining fields.
+	periodStart        time.Time
+	periodCount        int
+	report             wire.RangeReport
+	splitCandidate     []byte
+	candidateAge       int
+	bytesAtSplitSearch int64
+}
+
+// loadTracker measures the node's replicas. It is safe for concurrent use.
+type loadTracker struct {
+	mu     sync.Mutex
+	epoch  wire.Epoch
+	ranges []*rangeLoad // sorted; replaced, never modified
+}
+
+// setRanges tracks the replicas of id, keeping the history of unchanged ranges.
+func (t *loadTracker) setRanges(topology *wire.Topology, id wire.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var ranges []*rangeLoad
+	for i := range topology.Ranges {
+		if !slices.Contains(topology.Ranges[i].Replicas, id) {
+			continue
+		}
+		bounds := topology.GetBounds(i)
+		r := t.findRange(bounds.Begin)
+		if r == nil || !bytes.Equal(r.bounds.Begin, bounds.Begin) || !bytes.Equal(r.bounds.End, bounds.End) {
+			r = &rangeLoad{bounds: bounds, periodStart: time.Now(), report: wire.RangeReport{Begin: bounds.Begin}}
+		}
+		ranges = append(ranges, r)
+	}
+	t.epoch, t.ranges = topology.Epoch, ranges
+}
+
+func (t *loadTracker) findRange(key []byte) *rangeLoad {
+	index := sort.Search(len(t.ranges), func(i int) bool { return bytes.Compare(t.ranges[i].bounds.End, key) > 0 })
+	if index == len(t.ranges) || !t.ranges[index].bounds.Contains(key) {
+		return nil
+	}
+	return t.ranges[index]
+}
+
+func (t *loadTracker) recordWrites(mutations []kv.Mutation) (byteCount int) {
+	for i := range mutations {
+		size := len(mutations[i].Key) + len(mutations[i].Value)
+		if byteCount += size; rand.N(samplingInterval) == 0 {
+			t.addSample(mutations[i].Key, wire.Load{WriteKeys: 1, WriteBytes: int64(size)})
+		}
+	}
+	return byteCount
+}
+
+func (t *loadTracker) recordRead(key []byte) {
+	if rand.N(samplingInterval) == 0 {
+		t.addSample(key, wire.Load{Reads: 1})
+	}
+}
+
+func (t *loadTracker) addSample(key []byte, load wire.Load) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.findRange(key)
+	if r == nil {
+		return
+	}
+	counts := &r.counts
+	counts.Add(load)
+	if counts.sampleCount++; len(counts.keys) < maxSampledKeys {
+		counts.keys = append(counts.keys, bytes.Clone(key))
+	} else if index := rand.N(counts.sampleCount); index < maxSampledKeys {
+		counts.keys[index] = append(counts.keys[index][:0], key...)
+	}
+}
+
+func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine) {
+	for rpc.Sleep(ctx, measurementPeriod) {
+		s.unsentLoad.Store(t.measureRanges(ctx, database))
+		current := database.Metrics()
+		total := current.Total()
+		s.metrics.diskBytes.Set(float64(current.DiskSpaceUsage()))
+		s.metrics.readAmplification.Set(float64(current.ReadAmp()))
+		if flushedBytes := current.Levels[0].TableBytesFlushed + current.Levels[0].BlobBytesFlushed; flushedBytes > 0 {
+			s.metrics.writeAmplification.Set(1 + float64(total.TableBytesCompacted+total.BlobBytesCompacted)/float64(flushedBytes))
+		}
+	}
+}
+
+func (t *loadTracker) measureRanges(ctx context.Context, database *engine) *wire.LoadReport {
+	t.mu.Lock()
+	report, ranges := &wire.LoadReport{Epoch: t.epoch}, t.ranges
+	t.mu.Unlock()
+	for _, r := range ranges {
+		if time.Since(r.periodStart) < measurementPeriod/2 || ctx.Err() != nil {
+			continue
+		}
+		t.mu.Lock()
+		counts := r.counts
+		r.counts = periodCounts{}
+		t.mu.Unlock()
+		r.updateRates(counts.Load)
+		r.updateLoadSplitKey(counts.keys)
+		r.updateSize(database)
+		report.Ranges = append(report.Ranges, r.report)
+	}
+	return report
+}
+
+func (r *rangeLoad) updateRates(sampled wire.Load) {
+	r.periodCount++
+	weight, scale := max(smoothingWeight, 1/float64(r.periodCount)), samplingInterval/time.Since(r.periodStart).Seconds()
+	updateRate := func(rate *int64, count int64) { *rate = int64((1-weight)*float64(*rate) + weight*scale*float64(count)) }
+	updateRate(&r.report.WriteKeys, sampled.WriteKeys)
+	updateRate(&r.report.WriteBytes, sampled.WriteBytes)
+	updateRate(&r.report.Reads, sampled.Reads)
+	r.periodStart = time.Now()
+}
+
+// updateLoadSplitKey tests the candidate against the keys of one period, and replaces it if it fails.
+func (r *rangeLoad) updateLoadSplitKey(keys [][]byte) {
+	r.report.LoadSplitKey = nil
+	slices.SortFunc(keys, bytes.Compare)
+	lowerCount, _ := slices.BinarySearchFunc(keys, r.splitCandidate, bytes.Compare)
+	switch {
+	case len(keys) < maxSampledKeys:
+		r.splitCandidate, r.candidateAge = nil, 0
+	case min(lowerCount, len(keys)-lowerCount) < len(keys)/6:
+		// The median itself would always fall into the larger of two append tails.
+		r.splitCandidate, r.candidateAge = keys[len(keys)/4+rand.N(len(keys)/2)], 0
+	default:
+		if r.candidateAge++; r.candidateAge >= stablePeriodCount {
+			r.report.LoadSplitKey = r.splitCandidate
+		}
+	}
+}

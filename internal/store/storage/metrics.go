@@ -1,0 +1,38 @@
+package storage
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	appliedKeys, appliedBytes, pulledSlices, sourceSwitches prometheus.Counter
+	reads, refusedReads, skippedEntries                     prometheus.Counter
+	copiedBytes, stallSeconds, resets                       prometheus.Counter
+	diskBytes, readAmplification, writeAmplification        prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "lamina_storage_" + name + "_total", Help: help})
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: "lamina_storage_" + name, Help: help})
+	}
+	return &metrics{
+		appliedKeys:        newCounter("applied_keys", "Committed mutations applied to this node's ranges."),
+		appliedBytes:       newCounter("applied_bytes", "Key and value bytes of the applied mutations."),
+		pulledSlices:       newCounter("pulled_slices", "Slices fetched from a log node because no usable push arrived."),
+		sourceSwitches:     newCounter("order_source_switches", "Changes of sequencer after a failure or a delay."),
+		reads:              newCounter("reads", "Point reads and scans answered with data."),
+		refusedReads:       newCounter("refused_reads", "Point reads and scans answered as busy, too old or not owned."),
+		skippedEntries:     newCounter("scan_skipped_entries", "Tombstones and overwritten values that scans stepped over."),
+		copiedBytes:        newCounter("copied_bytes", "Bytes copied from other replicas."),
+		stallSeconds:       newCounter("write_stall_seconds", "Time that writes waited for flushes or compactions."),
+		resets:             newCounter("resets", "Restarts from an empty database because the node could not catch up."),
+		diskBytes:          newGauge("disk_bytes", "Size of the database files."),
+		readAmplification:  newGauge("read_amplification", "Sorted runs that a read may consult."),
+		writeAmplification: newGauge("write_amplification", "Bytes flushed and compacted per byte flushed."),
+	}
+}

@@ -1,0 +1,181 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// readWorker executes the operations of one call at a time.
+type readWorker struct {
+	*reader
+	operations []wire.ReadOperation
+	parts      []kv.Range
+	response   []byte
+
+	// Consecutive operations at one version share a snapshot and an iterator.
+	version  kv.Version
+	snapshot *snapshot
+	iterator *pebble.Iterator
+	// isBounded means that a scan has set the bounds of iterator.
+	isBounded bool
+}
+
+func (w *readWorker) serveCall(call readCall) {
+	if err := w.executeRequest(call.request); err != nil {
+		if errors.Is(err, syscall.EIO) {
+			w.fail(err)
+		}
+		call.reply.Fail(err)
+	} else if call.isChecksum {
+		call.reply.Send(summarizeScan(w.response))
+	} else {
+		call.reply.Send(w.response)
+	}
+	if cap(w.response) > maxRetainedBytes {
+		w.response = nil
+	}
+}
+
+// executeRequest sets w.response.
+func (w *readWorker) executeRequest(request []byte) (err error) {
+	if w.operations, err = wire.DecodeReadOperations(w.operations[:0], request); err != nil {
+		return err
+	}
+	var maxVersion kv.Version
+	for i := range w.operations {
+		maxVersion = max(maxVersion, w.operations[i].Version)
+	}
+	w.waitForVersion(maxVersion)
+	defer w.releaseSnapshot()
+	w.response = w.response[:0]
+	servedCount := 0
+	for i := 0; i < len(w.operations) && err == nil; i++ {
+		operation := &w.operations[i]
+		if refusal, isReadable := w.selectSnapshot(operation); isReadable {
+			servedCount++
+			err = w.executeOperation(operation)
+		} else {
+			w.metrics.refusedReads.Inc()
+			w.response = wire.AppendReadStatus(w.response, refusal)
+		}
+	}
+	w.metrics.reads.Add(float64(servedCount))
+	return err
+}
+
+// selectSnapshot sets w.snapshot to one that holds exactly the state that operation reads.
+func (w *readWorker) selectSnapshot(operation *wire.ReadOperation) (refusal wire.ReadStatus, isReadable bool) {
+	if len(w.response) >= maxResponseBytes {
+		return wire.ReadBusy, false
+	}
+	if w.snapshot == nil || w.version != operation.Version {
+		w.releaseSnapshot()
+		w.version = operation.Version
+		if w.snapshot, refusal = w.history.acquireSnapshot(w.version); w.snapshot == nil {
+			return refusal, false
+		}
+	}
+	switch {
+	case w.snapshot.readable.containsRange(operation.Range):
+		return 0, true
+	case w.snapshot.owned.containsRange(operation.Range):
+		return wire.ReadTooOld, false // the copy is of a later version
+	default:
+		return wire.ReadNotOwner, false
+	}
+}
+
+func (w *readWorker) releaseSnapshot() {
+	if w.iterator != nil {
+		_ = w.iterator.Close() // each operation has checked its error
+	}
+	if w.snapshot != nil {
+		w.snapshot.releaseReference()
+	}
+	w.snapshot, w.iterator, w.isBounded = nil, nil, false
+}
+
+func (w *readWorker) executeOperation(operation *wire.ReadOperation) (err error) {
+	w.load.recordRead(operation.Begin)
+	if w.iterator == nil {
+		if w.iterator, err = w.snapshot.data.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return err
+		}
+	}
+	if operation.IsScan {
+		return w.scanRange(&operation.RangeRead)
+	}
+	return w.getValue(operation.Begin)
+}
+
+func (w *readWorker) getValue(key []byte) error {
+	if w.isBounded {
+		w.iterator.SetBounds(nil, nil)
+		w.isBounded = false
+	}
+	if !w.iterator.SeekPrefixGE(key) {
+		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+		return w.iterator.Error()
+	}
+	value, err := w.iterator.ValueAndErr()
+	w.response = wire.AppendReadValue(w.response, value)
+	return err
+}
+
+// scanRange reads the parts of scan that are not known to be empty.
+func (w *readWorker) scanRange(scan *kv.RangeRead) error {
+	iterator := w.iterator
+	w.parts = w.snapshot.empty.appendUncovered(w.parts[:0], scan.Range)
+	seekFirst, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	if scan.Reverse {
+		slices.Reverse(w.parts)
+		seekFirst, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+	}
+	iterator.ResetStats()
+	w.response, w.isBounded = wire.AppendReadStatus(w.response, wire.ReadRows), true
+	rowCount, byteCount := 0, 0
+	for _, part := range w.parts {
+		iterator.SetBounds(part.Begin, part.End)
+		for hasRow := seekFirst(iterator); hasRow; hasRow = advance(iterator) {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			w.response = wire.AppendReadRow(w.response, iterator.Key(), value)
+			rowCount++
+			if byteCount += len(iterator.Key()) + len(value); rowCount == scan.RowLimit || byteCount >= min(scan.ByteLimit, wire.MaxScanBytes) {
+				w.finishScan(scan, rowCount, true)
+				return nil
+			}
+		}
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+	}
+	w.finishScan(scan, rowCount, false)
+	return nil
+}
+
+// finishScan ends the result, and requests a probe if the scan met many dead entries.
+func (w *readWorker) finishScan(scan *kv.RangeRead, rowCount int, hasReachedLimit bool) {
+	w.response = wire.AppendReadRowsEnd(w.response, hasReachedLimit)
+	skippedCount := int(w.iterator.Stats().InternalStats.PointCount) - rowCount
+	if skippedCount <= 0 {
+		return
+	}
+	w.metrics.skippedEntries.Add(float64(skippedCount))
+	if skippedCount >= 2*minSkippedEntries+rowCount {
+		scanned := scan.Range
+		if hasReachedLimit && scan.Reverse {
+			scanned.Begin = w.iterator.Key()
+		}
+		trySend(w.probes, probe{kv.Range{Begin: bytes.Clone(scanned.Begin), End: bytes.Clone(scanned.End)}, rowCount + 1})
+	}
+}

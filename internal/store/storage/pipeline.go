@@ -1,0 +1,256 @@
+package storage
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// maxPendingSteps bounds how far ahead of the applier slices are collected.
+	maxPendingSteps = 512
+	// pushTimeout is how long after its order record a push may arrive before the slice is pulled.
+	pushTimeout = 3 * time.Millisecond
+	// A pull is hedged after minPullTimeout plus pullTimeoutPerSlice for each
+	// slice, doubled for each round in which every holder was tried.
+	minPullTimeout      = 20 * time.Millisecond
+	pullTimeoutPerSlice = 400 * time.Microsecond
+	maxTimeoutDoublings = 6
+	pullRetryInterval   = 25 * time.Millisecond
+	maxSlicesPerPull    = 512
+	// From maxCollectedBytes of unapplied slices, only those of the next step are pulled.
+	maxCollectedBytes = 32 << 20
+)
+
+// assignment is a topology and this node's keys in it.
+type assignment struct {
+	topology *wire.Topology
+	node     *wire.Node // not nil if owned is not empty
+	owned    spanSet
+}
+
+func newAssignment(topology *wire.Topology, id wire.NodeID) *assignment {
+	return &assignment{topology, topology.FindNode(id), topology.GetSpans(id)}
+}
+
+// step is an order record with this node's slices of its batches.
+type step struct {
+	record *wire.OrderRecord
+	// before applies to the batches, and after follows the record's changes.
+	before, after *assignment
+	slices        []pendingSlice
+}
+
+type pendingSlice struct {
+	batch       *wire.OrderedBatch
+	mutations   wire.Mutations
+	isCollected bool
+	isRequested bool
+	pullTime    time.Time     // the earliest time of the next pull
+	tried       []wire.NodeID // holders that have failed in this round
+	roundCount  int
+}
+
+// pull is one MethodPullSlices call.
+type pull struct {
+	holder     *wire.Node
+	assignment *assignment
+	slices     []*pendingSlice
+	deadline   time.Time // zero until the call starts
+	response   []wire.Slice
+}
+
+// pipeline turns order records into complete steps. It belongs to the applier's
+// goroutine, except for finishedPulls.
+type pipeline struct {
+	*Storage
+	assignment     *assignment // after the last of steps
+	steps          []*step
+	collectedBytes int
+	activePulls    map[wire.NodeID]*pull
+	failureTimes   map[wire.NodeID]time.Time
+	pullFinished   chan struct{}
+
+	mu            sync.Mutex
+	finishedPulls []*pull
+}
+
+func newPipeline(s *Storage, current *assignment) *pipeline {
+	return &pipeline{
+		Storage: s, assignment: current, pullFinished: make(chan struct{}, 1),
+		activePulls: map[wire.NodeID]*pull{}, failureTimes: map[wire.NodeID]time.Time{},
+	}
+}
+
+func (p *pipeline) addRecords(records []wire.OrderRecord) {
+	pullTime := time.Now().Add(pushTimeout)
+	for i := range records {
+		record, before := &records[i], p.assignment
+		if len(record.Changes) > 0 {
+			p.assignment = newAssignment(before.topology.Apply(record.Changes), p.config.ID)
+		}
+		next := &step{record, before, p.assignment, make([]pendingSlice, 0, len(record.Batches))}
+		for j := range record.Batches {
+			batch := &record.Batches[j]
+			hasCommits := slices.ContainsFunc(batch.Committed, func(bits byte) bool { return bits != 0 })
+			if hasCommits && len(batch.Holders) > 0 && len(before.owned) > 0 && batch.Routing.MayTouch(before.node) {
+				next.slices = append(next.slices, pendingSlice{batch: batch, pullTime: pullTime})
+			}
+		}
+		p.steps = append(p.steps, next)
+	}
+}
+
+// takeStep removes and returns the next step, or returns nil if it is not complete.
+func (p *pipeline) takeStep() *step {
+	if len(p.steps) == 0 || !p.collectPushes(p.steps[0]) {
+		return nil
+	}
+	next := p.steps[0]
+	p.steps[0], p.steps = nil, p.steps[1:]
+	for i := range next.slices {
+		p.collectedBytes -= len(next.slices[i].mutations)
+	}
+	return next
+}
+
+// collectPushes moves the pushed slices of s out of the buffer.
+func (p *pipeline) collectPushes(s *step) (isComplete bool) {
+	isComplete = true
+	for i := range s.slices {
+		pending := &s.slices[i]
+		if pending.isCollected {
+			continue
+		}
+		slice, isFound := p.pushed.takeSlice(pending.batch.ID, isComplete && s == p.steps[0])
+		// A slice that was cut for another epoch may lack some of this node's keys.
+		if isFound && s.before.node.GrownEpoch <= slice.Epoch && slice.Epoch <= s.before.topology.Epoch {
+			p.collectSlice(pending, slice.Mutations)
+		} else {
+			isComplete = false
+		}
+	}
+	return isComplete
+}
+
+func (p *pipeline) collectSlice(pending *pendingSlice, mutations wire.Mutations) {
+	if !pending.isCollected {
+		pending.mutations, pending.isCollected = mutations, true
+		p.collectedBytes += len(mutations)
+	}
+}
+
+// collectPulls processes the pulls that have finished or timed out.
+func (p *pipeline) collectPulls() {
+	p.mu.Lock()
+	finished := p.finishedPulls
+	p.finishedPulls = nil
+	p.mu.Unlock()
+	for _, call := range finished {
+		remaining := call.response // a subsequence of call.slices
+		for _, pending := range call.slices {
+			if len(remaining) > 0 && remaining[0].ID == pending.batch.ID {
+				p.collectSlice(pending, remaining[0].Mutations)
+				remaining = remaining[1:]
+			}
+		}
+		p.metrics.pulledSlices.Add(float64(len(call.response)))
+		if p.activePulls[call.holder.ID] == call {
+			p.endPull(call, len(call.response) > 0)
+		}
+	}
+	for _, call := range p.activePulls {
+		if !time.Now().Before(call.deadline) {
+			p.endPull(call, false) // a late response still counts
+		}
+	}
+}
+
+// endPull lets the slices that call has not delivered be requested again.
+func (p *pipeline) endPull(call *pull, hasSucceeded bool) {
+	delete(p.activePulls, call.holder.ID)
+	delete(p.failureTimes, call.holder.ID)
+	if !hasSucceeded {
+		p.failureTimes[call.holder.ID] = time.Now()
+	}
+	for _, pending := range call.slices {
+		if pending.isRequested = false; !hasSucceeded {
+			pending.tried = append(pending.tried, call.holder.ID)
+		}
+	}
+}
+
+// startPulls requests overdue slices, with one call per holder at a time. It
+// returns the delay until the pipeline next has work, at most maxDelay.
+func (p *pipeline) startPulls(maxDelay time.Duration) time.Duration {
+	now, delay := time.Now(), maxDelay
+	for index, s := range p.steps {
+		if index > 0 && p.collectedBytes >= maxCollectedBytes {
+			break
+		}
+		if p.collectPushes(s) && index == 0 {
+			delay = 0
+		}
+		for i := range s.slices {
+			pending := &s.slices[i]
+			if pending.isCollected || pending.isRequested {
+				continue
+			}
+			if !pending.pullTime.After(now) {
+				p.addToPull(pending, s.before)
+			}
+			if pending.pullTime.After(now) {
+				delay = min(delay, pending.pullTime.Sub(now))
+			}
+		}
+	}
+	for _, call := range p.activePulls {
+		if call.deadline.IsZero() {
+			p.sendPull(call)
+		}
+		delay = min(delay, call.deadline.Sub(now))
+	}
+	return delay
+}
+
+func (p *pipeline) addToPull(pending *pendingSlice, at *assignment) {
+	holder := p.chooseHolder(pending)
+	if holder == nil {
+		pending.tried, pending.pullTime = nil, time.Now().Add(pullRetryInterval)
+		pending.roundCount++
+		return
+	}
+	call := p.activePulls[holder.ID]
+	if call == nil {
+		call = &pull{holder: holder, assignment: at}
+		p.activePulls[holder.ID] = call
+	}
+	if call.deadline.IsZero() && call.assignment == at && len(call.slices) < maxSlicesPerPull {
+		call.slices, pending.isRequested = append(call.slices, pending), true
+	}
+}
+
+// chooseHolder returns the best holder that has not failed in this round, or nil.
+func (p *pipeline) chooseHolder(pending *pendingSlice) *wire.Node {
+	return p.choosePeer(p.getNewestTopology(p.assignment.topology), pending.batch.Holders, pending.tried, p.failureTimes)
+}
+
+func (p *pipeline) sendPull(call *pull) {
+	request := wire.PullRequest{Spans: call.assignment.owned}
+	for _, pending := range call.slices {
+		request.IDs = append(request.IDs, pending.batch.ID)
+	}
+	timeout := minPullTimeout + time.Duration(len(call.slices))*pullTimeoutPerSlice
+	call.deadline = time.Now().Add(timeout << min(call.slices[0].roundCount, maxTimeoutDoublings))
+	p.config.Client.Start(call.holder.Address, wire.MethodPullSlices, request.Encode(), func(payload []byte, err error) {
+		if err == nil {
+			call.response, _ = wire.DecodeSlices(payload) // a malformed response delivers nothing
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.finishedPulls = append(p.finishedPulls, call)
+		trySend(p.pullFinished, struct{}{})
+	})
+}

@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// expiryGranularity groups snapshot expiry, because Pebble runs its compaction
+// picker whenever the oldest snapshot closes.
+const expiryGranularity = 100 * time.Millisecond
+
+// snapshot is the state of the readable keys at each version from firstVersion
+// to lastVersion.
+type snapshot struct {
+	data         *pebble.Snapshot
+	firstVersion kv.Version
+	lastVersion  kv.Version // guarded by snapshotHistory.mu
+	// readable is owned without the keys that are not copied yet.
+	owned, readable spanSet
+	// empty holds no row of data.
+	empty          spanSet
+	referenceCount atomic.Int32
+}
+
+func (s *snapshot) releaseReference() {
+	if s.referenceCount.Add(-1) == 0 {
+		_ = s.data.Close() // always nil
+	}
+}
+
+// snapshotHistory holds the snapshots of the last kv.TransactionLifetime. Only
+// the applier changes it.
+type snapshotHistory struct {
+	mu        sync.Mutex
+	snapshots []*snapshot // by version
+	version   kv.Version
+	// advanced, if not nil, is closed when version increases.
+	advanced chan struct{}
+}
+
+// publishVersion makes version readable from next, or from the newest snapshot if next is nil.
+func (h *snapshotHistory) publishVersion(version kv.Version, next *snapshot) {
+	h.mu.Lock()
+	if next != nil {
+		next.firstVersion = version
+		next.referenceCount.Store(1)
+		h.snapshots = append(h.snapshots, next)
+	}
+	h.version, h.snapshots[len(h.snapshots)-1].lastVersion = version, version
+	advanced := h.advanced
+	h.advanced = nil
+	hasExpired := h.snapshots[0].lastVersion+wire.VersionsIn(kv.TransactionLifetime+expiryGranularity) < version
+	h.mu.Unlock()
+	if advanced != nil {
+		close(advanced)
+	}
+	if hasExpired {
+		h.expireBefore(version - wire.VersionsIn(kv.TransactionLifetime))
+	}
+}
+
+func (h *snapshotHistory) searchVersion(version kv.Version) int {
+	return sort.Search(len(h.snapshots), func(i int) bool { return h.snapshots[i].lastVersion >= version })
+}
+
+func (h *snapshotHistory) expireBefore(version kv.Version) {
+	h.mu.Lock()
+	expired := h.snapshots[:h.searchVersion(version)]
+	h.snapshots = h.snapshots[len(expired):]
+	h.mu.Unlock()
+	for _, s := range slices.Backward(expired) {
+		s.releaseReference()
+	}
+	clear(expired)
+}
+
+// acquireSnapshot returns a reference to the snapshot at version, or nil and the reason.
+func (h *snapshotHistory) acquireSnapshot(version kv.Version) (*snapshot, wire.ReadStatus) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	index := h.searchVersion(version)
+	if index == len(h.snapshots) {
+		return nil, wire.ReadBusy
+	}
+	s := h.snapshots[index]
+	if version < s.firstVersion {
+		return nil, wire.ReadTooOld
+	}
+	s.referenceCount.Add(1)
+	return s, wire.ReadValue
+}
+
+// watchVersion returns the distance to version and, if that is not 0, a channel
+// that is closed at the next advance.
+func (h *snapshotHistory) watchVersion(version kv.Version) (distance kv.Version, advanced <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if version <= h.version {
+		return 0, nil
+	}
+	if h.advanced == nil {
+		h.advanced = make(chan struct{})
+	}
+	return version - h.version, h.advanced
+}

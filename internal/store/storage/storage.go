@@ -1,0 +1,232 @@
+// Package storage keeps a node's replicas in Pebble and serves snapshot reads.
+//
+// One goroutine, the applier, does every write. It applies each order record as
+// one Pebble batch that also holds the record's version, and keeps a snapshot of
+// the result for kv.TransactionLifetime. Pebble's WAL is off: after a crash the
+// node replays the commit log from its last flush. Range copies and drops are
+// ordinary batches too, so a flush always holds the exact state at one version.
+//
+// A read at a version is answered only from a snapshot that holds exactly the
+// state of its keys at that version. A stale node is slow, never wrong.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	removalCheckInterval = time.Second
+	reopenDelay          = time.Second
+	positionTimeout      = time.Second
+)
+
+var (
+	errTrimmed = errors.New("the commit log is trimmed past the applied version")
+	errRemoved = errors.New("the node is behind and was removed from all its ranges")
+)
+
+// Config describes the storage role of one node.
+type Config struct {
+	ID        wire.NodeID
+	Zone      string
+	FS        vfs.FS
+	Directory string
+	// CacheBytes is the memory budget for the block cache and the memtables.
+	CacheBytes int64
+	Server     *rpc.Server
+	Client     *rpc.Client
+	Locator    *locator.Locator
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Storage is the running storage role. It is safe for concurrent use.
+type Storage struct {
+	config  Config
+	metrics *metrics
+	pushed  *sliceBuffer
+	// reader is nil while the database is not open.
+	reader atomic.Pointer[reader]
+	// unsentLoad is the measurement that the next report carries.
+	unsentLoad atomic.Pointer[wire.LoadReport]
+	cancel     context.CancelFunc
+	workers    sync.WaitGroup
+	closeError error
+
+	mu     sync.Mutex
+	report wire.StorageReport
+}
+
+// Open starts the storage role. Corrupt data and a full disk are not errors:
+// the node reports them and recovers in the background.
+func Open(config Config) (*Storage, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Storage{
+		config: config, metrics: newMetrics(config.Registerer), cancel: cancel,
+		pushed: newSliceBuffer(), report: wire.StorageReport{IsOpening: true},
+	}
+	started := make(chan error, 1)
+	s.workers.Go(func() { s.runUntilClosed(ctx, started) })
+	if err := <-started; isEnvironmentError(err) {
+		_ = s.Close() // nothing is open
+		return nil, fmt.Errorf("opening storage directory %s: %w", config.Directory, err)
+	}
+	config.Server.Handle(wire.MethodPushSlices, s.pushed.handlePush)
+	config.Server.Handle(wire.MethodRead, func(request []byte, reply rpc.Reply) { s.handleRead(readCall{request, reply, false}) })
+	config.Server.Handle(methodChecksum, func(request []byte, reply rpc.Reply) { s.handleRead(readCall{request, reply, true}) })
+	return s, nil
+}
+
+// Close flushes the applied state and stops the role.
+func (s *Storage) Close() error {
+	s.cancel()
+	s.workers.Wait()
+	return s.closeError
+}
+
+// GetReport returns the node's next report to placement.
+func (s *Storage) GetReport() *wire.StorageReport {
+	report := s.getProgress()
+	report.Load = s.unsentLoad.Swap(nil)
+	return &report
+}
+
+func (s *Storage) getProgress() wire.StorageReport {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.report
+}
+
+func (s *Storage) setProgress(report wire.StorageReport) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report = report
+}
+
+func (s *Storage) handleRead(call readCall) {
+	if r := s.reader.Load(); r == nil || !r.startRead(call) {
+		s.metrics.refusedReads.Add(float64(refuseRead(call.request, call.reply)))
+	}
+}
+
+// runUntilClosed serves the database, and resets it whenever it cannot catch up.
+func (s *Storage) runUntilClosed(ctx context.Context, started chan<- error) {
+	var resetPosition *wire.OrderPosition
+	for {
+		err := s.runDatabase(ctx, resetPosition, started)
+		if ctx.Err() != nil {
+			return
+		}
+		trySend(started, err)
+		if isEnvironmentError(err) {
+			s.config.Logger.Error("storage failed and reopens its database", "error", err)
+			if resetPosition = nil; !rpc.Sleep(ctx, reopenDelay) {
+				return
+			}
+			continue
+		}
+		s.setProgress(wire.StorageReport{NeedsReset: true, Epoch: s.getProgress().Epoch})
+		s.config.Logger.Warn("storage cannot catch up; it restarts empty once it is a member of no range", "error", err)
+		if resetPosition = s.waitForRemoval(ctx); resetPosition == nil {
+			return
+		}
+		s.metrics.resets.Inc()
+	}
+}
+
+// runDatabase serves the database until ctx ends or the database fails. With a
+// resetPosition it deletes the data first.
+func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderPosition, started chan<- error) error {
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	s.workers.Go(func() { s.detectRemoval(ctx, fail) })
+	if resetPosition != nil {
+		if err := s.config.FS.RemoveAll(s.config.Directory); err != nil {
+			return err
+		}
+	}
+	disk := &retryingFS{FS: s.config.FS, ctx: ctx, onDiskFull: func() {
+		s.config.Logger.Error("the disk is full; storage waits for free space", "directory", s.config.Directory)
+		trySend(started, nil)
+	}}
+	database, err := openEngine(disk, &s.config, fail)
+	if err != nil {
+		if disk.isAbandoned.Load() {
+			return context.Cause(ctx)
+		}
+		return err
+	}
+	a, err := newApplier(s, database, resetPosition, fail)
+	if err != nil {
+		return errors.Join(err, database.Close())
+	}
+	trySend(started, nil)
+	fail(a.run(ctx))
+	a.stopWorkers()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		_ = database.Close() // err is the cause of any failure
+		return err
+	}
+	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(disk), database.Close()))
+	return nil
+}
+
+// detectRemoval fails a database that stays behind a topology in which it has
+// no range. That frees a full disk, and ends a wait for trimmed batches.
+func (s *Storage) detectRemoval(ctx context.Context, fail context.CancelCauseFunc) {
+	var removalEpoch wire.Epoch
+	for rpc.Sleep(ctx, removalCheckInterval) {
+		topology, appliedEpoch := s.config.Locator.GetTopology(), s.getProgress().Epoch
+		switch {
+		case topology.Epoch <= appliedEpoch || len(topology.GetSpans(s.config.ID)) > 0:
+			removalEpoch = 0
+		case appliedEpoch < removalEpoch:
+			fail(errRemoved)
+		default:
+			removalEpoch = topology.Epoch
+		}
+	}
+}
+
+// waitForRemoval returns a position at which the node is a member of no range,
+// or nil when ctx ends. Until then its data may be the last copy of a range.
+func (s *Storage) waitForRemoval(ctx context.Context) *wire.OrderPosition {
+	isRemoved := func(topology *wire.Topology) bool {
+		return topology.Epoch >= max(1, s.getProgress().Epoch) && len(topology.GetSpans(s.config.ID)) == 0
+	}
+	for rpc.Sleep(ctx, wire.ReportInterval) {
+		if !isRemoved(s.config.Locator.GetTopology()) {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, positionTimeout)
+		position, err := locator.CallLeader(callContext, s.config.Locator, wire.GetOrderPosition, struct{}{})
+		cancel()
+		if err == nil && isRemoved(position.Topology) {
+			return &position
+		}
+	}
+	return nil
+}
+
+// trySend sends value unless that would block.
+func trySend[T any](channel chan<- T, value T) bool {
+	select {
+	case channel <- value:
+		return true
+	default:
+		return false
+	}
+}
