@@ -1,0 +1,132 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// A signal at its target has pressure 1, above which commits are shed.
+const (
+	targetLag            = 250 * time.Millisecond
+	targetBacklogPercent = 70
+	targetLogQueueBytes  = 16 << 20
+)
+
+const (
+	// Background commits are shed from backgroundPressure.
+	backgroundPressure = 0.6
+	// The admitted share changes by these steps in each round.
+	decreaseFactor   = 0.85
+	slowIncrease     = 0.02
+	fastIncrease     = 0.08
+	minAdmittedShare = 0.05
+)
+
+// signal is the measure of one overloaded resource.
+type signal struct {
+	pressure float64
+	node     *nodeState
+	// cause is a predicate of node, for the status.
+	cause string
+}
+
+func compareSignals(a, b signal) int { return cmp.Compare(a.pressure, b.pressure) }
+
+func newDiskFullSignal(node *nodeState) signal {
+	return signal{math.Inf(1), node, "has less free disk space than the reserve"}
+}
+
+type admissionState struct {
+	wire.Admission
+	admittedShare float64
+	lastPressure  float64
+	reason        string
+}
+
+// updateAdmission decreases the admitted share multiplicatively while a queue is
+// too long and not shrinking, and increases it additively otherwise.
+func (c *cluster) updateAdmission() wire.Admission {
+	worst, a := slices.MaxFunc([]signal{c.getStorageSignal(), c.getLogSignal()}, compareSignals), &c.admission
+	switch {
+	case worst.pressure < backgroundPressure:
+		a.admittedShare += fastIncrease
+	case worst.pressure <= 1:
+		a.admittedShare += slowIncrease
+	case worst.pressure >= a.lastPressure:
+		a.admittedShare *= decreaseFactor
+	}
+	a.admittedShare, a.lastPressure = min(max(a.admittedShare, minAdmittedShare), 1), worst.pressure
+	a.ShedPercent = uint8(math.Round(100 * (1 - a.admittedShare)))
+	if math.IsInf(worst.pressure, 1) {
+		a.ShedPercent = 100
+	}
+	a.ShedsBackground = a.ShedPercent > 0 || worst.pressure >= backgroundPressure
+	if worst.pressure >= backgroundPressure {
+		a.reason = fmt.Sprintf("node %s %s", worst.node.Name, worst.cause)
+	} else if !a.ShedsBackground {
+		a.reason = ""
+	}
+	return a.Admission
+}
+
+func (c *cluster) getReplicaSignal(node *nodeState) signal {
+	lagPressure := float64(node.lag) / float64(targetLag)
+	switch backlogPressure := float64(node.getStorage().BacklogPercent) / targetBacklogPercent; {
+	case c.isDiskFull(node):
+		return newDiskFullSignal(node)
+	case backlogPressure > lagPressure:
+		return signal{backlogPressure, node, "is behind with flushes or compactions"}
+	default:
+		return signal{lagPressure, node, "is behind with applying commits"}
+	}
+}
+
+// getStorageSignal returns the worst signal of any range. A range that has
+// another replica ignores its worst one, and those that catch up after a failure.
+func (c *cluster) getStorageSignal() signal {
+	var worst signal
+	var signals []signal
+	isRecovering := func(s signal) bool { return !s.node.hasCaughtUp && !math.IsInf(s.pressure, 1) }
+	for _, r := range c.ranges {
+		signals = signals[:0]
+		for _, id := range r.Replicas {
+			if node := c.findNode(id); c.isLive(node) && node.getStorage() != nil {
+				signals = append(signals, c.getReplicaSignal(node))
+			}
+		}
+		slices.SortFunc(signals, compareSignals)
+		index := max(0, len(signals)-2)
+		for index > 0 && isRecovering(signals[index]) {
+			index--
+		}
+		if len(signals) > 0 && signals[index].pressure > worst.pressure {
+			worst = signals[index]
+		}
+	}
+	return worst
+}
+
+// getLogSignal returns the worst signal of the best log nodes that a batch
+// needs, since clients avoid the slow ones.
+func (c *cluster) getLogSignal() signal {
+	var signals []signal
+	for _, node := range c.nodes {
+		switch log := node.report.Log; {
+		case log == nil || !c.isLive(node) || node.IsDraining:
+		case c.isDiskFull(node):
+			signals = append(signals, newDiskFullSignal(node))
+		default:
+			signals = append(signals, signal{float64(log.QueuedBytes) / targetLogQueueBytes, node, "has a long commit log queue"})
+		}
+	}
+	if len(signals) == 0 {
+		return signal{}
+	}
+	slices.SortFunc(signals, compareSignals)
+	return signals[min(max(c.Topology.GetMinBatchCopies(), len(signals)/2), len(signals))-1]
+}

@@ -1,0 +1,132 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// A node gives ranges away when it is this far above the mean in some dimension.
+	imbalanceThreshold = 1.08
+	// bytesPerKey is the count of written bytes that costs as much CPU as one more key.
+	bytesPerKey = 512
+	// moveInterval is the least time between balancing moves of one range.
+	moveInterval = 15 * time.Second
+	// A move must exceed the noise of the measurements by this share of the mean load.
+	minGainShare       = 0.04
+	maxSourcesPerPlan  = 16
+	maxRangesPerSource = 64
+)
+
+// The dimensions of a cost.
+const (
+	writeDimension = iota
+	readDimension
+	byteDimension
+	countDimension
+	dimensionCount
+)
+
+// cost is the load of a replica, or the sum over a node's replicas.
+type cost [dimensionCount]float64
+
+func (c *cost) addScaled(other cost, factor float64) {
+	for i := range c {
+		c[i] += factor * other[i]
+	}
+}
+
+func (r *rangeState) getCost() cost {
+	return cost{
+		writeDimension: float64(r.load.WriteKeys + r.load.WriteBytes/bytesPerKey),
+		readDimension:  float64(r.load.Reads),
+		byteDimension:  float64(r.load.Bytes),
+		countDimension: 1,
+	}
+}
+
+// getScale returns the mean cost of a node, raised to the level below which differences do not matter.
+func (p *planner) getScale() cost {
+	rate := float64(p.policy.MinSplitRate)
+	scale := cost{writeDimension: rate, readDimension: rate, byteDimension: float64(p.policy.MaxRangeBytes), countDimension: 2}
+	for i := range scale {
+		scale[i] = max(scale[i], p.meanCost[i])
+	}
+	return scale
+}
+
+// multiplyCosts returns the weighted inner product of a and b, relative to the
+// mean. The imbalance of the cluster is the sum over its nodes of cost times cost.
+func (p *planner) multiplyCosts(a, b cost) float64 {
+	weights := cost{writeDimension: 1, readDimension: 0.3, byteDimension: 0.3, countDimension: 0.03}
+	product := 0.0
+	for i, scale := range p.getScale() {
+		product += weights[i] * a[i] * b[i] / (scale * scale)
+	}
+	return product
+}
+
+// getPlacementScore returns, up to a constant, the imbalance that r causes on node.
+func (p *planner) getPlacementScore(r *rangeState, node *nodeState) float64 {
+	remaining := node.cost
+	if r.HasMember(node.ID) && !slices.Contains(r.leaving, node.ID) {
+		remaining.addScaled(r.getCost(), -1)
+	}
+	return p.multiplyCosts(r.getCost(), remaining)
+}
+
+// getExcess returns the largest ratio of the node's cost to the mean.
+func (p *planner) getExcess(node *nodeState) float64 {
+	excess := 0.0
+	for i, scale := range p.getScale() {
+		excess = max(excess, node.cost[i]/scale)
+	}
+	return excess
+}
+
+// planBalance moves one replica off each of several overloaded nodes. Every move
+// lowers the imbalance, so a steady load causes no cycle of moves.
+func (p *planner) planBalance() {
+	if 4*countMatches(p.ranges, func(r *rangeState) bool { return r.reports == nil }) > len(p.ranges) {
+		return // too much of the load is unknown
+	}
+	p.balanceRound++
+	sources := selectMatches(p.targets, func(node *nodeState) bool { return p.getExcess(node) > imbalanceThreshold })
+	sources = selectWindow(sources, p.balanceRound, maxSourcesPerPlan)
+	slices.SortFunc(sources, func(a, b *nodeState) int { return cmp.Compare(p.getExcess(b), p.getExcess(a)) })
+	for _, source := range sources {
+		if r, target := p.chooseMove(source); r != nil {
+			p.startMove(r, []wire.NodeID{target.ID}, []wire.NodeID{source.ID})
+		}
+	}
+}
+
+// chooseMove returns the move off source that lowers the imbalance most, or nil.
+func (p *planner) chooseMove(source *nodeState) (best *rangeState, bestTarget *nodeState) {
+	bestGain := 0.0
+	source.balanceRound++
+	for _, r := range selectWindow(source.memberOf, source.balanceRound, maxRangesPerSource) {
+		if !p.isSettled(r) || r.reports == nil || p.now.Sub(r.moveTime) < moveInterval || p.countCurrentCopies(r, r.Replicas) < len(r.Replicas) {
+			continue
+		}
+		target := p.chooseLeastLoaded(r, subtractIDs(r.Replicas, []wire.NodeID{source.ID}))
+		if target == nil {
+			continue
+		}
+		gain := p.getPlacementScore(r, source) - p.getPlacementScore(r, target) - minGainShare*p.multiplyCosts(r.getCost(), p.getScale())
+		if gain > bestGain {
+			best, bestTarget, bestGain = r, target, gain
+		}
+	}
+	return best, bestTarget
+}
+
+// selectWindow returns up to size of values. Successive rounds cover them all.
+func selectWindow[T any](values []T, round, size int) []T {
+	windowCount := max(1, (len(values)+size-1)/size)
+	start := round % windowCount * size
+	return values[start:min(start+size, len(values))]
+}

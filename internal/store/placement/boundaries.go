@@ -1,0 +1,108 @@
+package placement
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// A range is split when it has this share of the mean load of a node.
+	maxLoadShare = 1.0 / 8
+	// A range of at most Policy.MaxRangeBytes / smallRangeDivisor is cheap to move.
+	smallRangeDivisor = 16
+	// A range is emptied when it has shrunk to less than 1 / emptiedDivisor of its peak.
+	emptiedDivisor = 4
+	// Above this count of replicas per node, even ranges that never held data are merged.
+	maxReplicasPerNode = 1000
+)
+
+// planRequestedSplits splits at keys, and queues the new ranges for scattering.
+func (c *cluster) planRequestedSplits(keys [][]byte) []wire.Change {
+	var changes []wire.Change
+	for _, key := range keys {
+		if bytes.Compare(key, kv.MaxKey) < 0 && c.findRange(key) == nil {
+			changes = append(changes, wire.Change{Split: key})
+			c.scatterKeys[string(key)] = true
+		}
+	}
+	return changes
+}
+
+// planScatter assigns requested ranges to the nodes in turn. Their future load
+// is unknown, but ranges that are adjacent will have similar loads.
+func (p *planner) planScatter(r *rangeState) {
+	if !p.scatterKeys[string(r.Begin)] || !p.isSettled(r) {
+		return
+	}
+	var replicas []wire.NodeID
+	for r.load.Bytes <= p.policy.MaxRangeBytes/smallRangeDivisor && len(replicas) < len(r.Replicas) {
+		target := p.chooseTarget(r, replicas, func(node *nodeState) float64 { return float64(node.scatterIndex) })
+		if target == nil {
+			return
+		}
+		replicas = append(replicas, target.ID)
+	}
+	delete(p.scatterKeys, string(r.Begin))
+	for _, id := range replicas {
+		p.scatterCount++
+		p.findNode(id).scatterIndex = p.scatterCount
+	}
+	p.moveToReplicas(r, replicas)
+}
+
+// planSplit splits a range that is too large, or too busy to be balanced.
+func (p *planner) planSplit(r *rangeState) {
+	rangeCost, isBusy := r.getCost(), false
+	for _, i := range [...]int{writeDimension, readDimension} {
+		isBusy = isBusy || rangeCost[i] > max(float64(p.policy.MinSplitRate), maxLoadShare*p.meanCost[i])
+	}
+	isBusy = isBusy && len(p.targets) > p.Topology.ReplicationFactor
+	for _, id := range r.Replicas {
+		var key []byte
+		if r.load.Bytes > p.policy.MaxRangeBytes {
+			key = r.reports[id].SizeSplitKey
+		} else if isBusy {
+			key = r.reports[id].LoadSplitKey
+		}
+		if bytes.Compare(r.Begin, key) < 0 && bytes.Compare(key, r.end) < 0 {
+			p.changes, r.isChanged = append(p.changes, wire.Change{Split: key}), true
+			return
+		}
+	}
+}
+
+func (c *cluster) isIdle(r *rangeState) bool {
+	return r.load.Bytes <= c.policy.MaxRangeBytes/smallRangeDivisor && r.load.WriteKeys == 0 && r.load.Reads < c.policy.MinSplitRate/smallRangeDivisor
+}
+
+// planMerges merges each emptied range into its predecessor, after moving it to
+// the same nodes. A range that was split off ahead of its data stays.
+func (p *planner) planMerges() {
+	hasTooManyRanges := len(p.ranges)*p.Topology.ReplicationFactor > maxReplicasPerNode*len(p.targets)
+	for i := 1; i < len(p.ranges) && len(p.changes) < maxChangesPerPlan; i++ {
+		lower, upper := p.ranges[i-1], p.ranges[i]
+		wasEmptied := upper.peakBytes > max(emptiedDivisor*upper.load.Bytes, p.policy.MaxRangeBytes/smallRangeDivisor)
+		if p.now.Sub(upper.activeTime) < p.policy.MergeDelay || (!wasEmptied && !hasTooManyRanges) {
+			continue
+		}
+		if !p.isMergeable(lower) || !p.isMergeable(upper) || lower.load.Bytes+upper.load.Bytes > p.policy.MaxRangeBytes*3/4 {
+			continue
+		}
+		added := subtractIDs(lower.Replicas, upper.Replicas)
+		if len(added) == 0 {
+			p.changes, lower.isChanged, upper.isChanged = append(p.changes, wire.Change{Merge: upper.Begin}), true, true
+		} else if !slices.ContainsFunc(added, func(id wire.NodeID) bool { return !p.canReceive(p.findNode(id), upper) }) {
+			p.moveToReplicas(upper, lower.Replicas)
+			lower.moveTime = p.now
+		}
+	}
+}
+
+func (p *planner) isMergeable(r *rangeState) bool {
+	return p.isSettled(r) && r.reports != nil && !slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool {
+		return !p.hasCurrentCopy(r, id) || p.needsEvacuation(p.findNode(id))
+	})
+}

@@ -1,0 +1,276 @@
+package placement
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// downTimeout is the time without a report after which a node is down.
+	downTimeout = 2 * time.Second
+	// maxCurrentLag is the largest lag of a replica that counts as current.
+	maxCurrentLag = kv.TransactionLifetime
+)
+
+// cluster is what the leader of one term knows. It does no I/O and reads no clock.
+type cluster struct {
+	wire.SequencerState
+	policy Policy
+	now    time.Time
+	// nodes parallels Topology.Nodes, and ranges parallels Topology.Ranges.
+	nodes     []*nodeState
+	nodesByID []*nodeState
+	ranges    []*rangeState
+	// scatterKeys holds the first keys of the ranges that SplitAt has asked to spread.
+	scatterKeys  map[string]bool
+	scatterCount int
+	balanceRound int
+	admission    admissionState
+	// events are logged when the proposal in progress commits.
+	events []event
+}
+
+type event struct{ message, nodeName string }
+
+type nodeState struct {
+	*wire.Node
+	// report.Node is 0 until the node has reported in this term.
+	report wire.Report
+	// contactTime is that of the last report, or the start of a grace period.
+	contactTime time.Time
+	// lag is the age of the node's applied version at its last report.
+	lag time.Duration
+	// hasCaughtUp is false from a failure of the node until its lag is small.
+	hasCaughtUp bool
+	// drainVersion is the version at which this leader first saw the node draining.
+	drainVersion kv.Version
+	// scatterIndex is cluster.scatterCount when the node last received a scattered range.
+	scatterIndex int
+	balanceRound int
+
+	// Each plan recomputes the remaining fields, as if every move had finished.
+	cost          cost
+	memberOf      []*rangeState
+	learnerCount  int
+	incomingBytes int64
+}
+
+type rangeState struct {
+	*wire.KeyRange
+	end []byte
+	// boundsEpoch is the first epoch at which this leader saw these bounds.
+	boundsEpoch wire.Epoch
+	reports     map[wire.NodeID]wire.RangeReport
+	// load is the mean of the replicas. Without reports it is an estimate.
+	load wire.Load
+	// peakBytes is the largest size that a replica has reported.
+	peakBytes int64
+	// activeTime is when the range last held data or received writes.
+	activeTime time.Time
+	// leaving holds the replicas that the learners are meant to replace.
+	leaving  []wire.NodeID
+	moveTime time.Time
+	// isChanged means that the plan in progress already has a change of the range.
+	isChanged bool
+}
+
+func newCluster(policy Policy) *cluster {
+	return &cluster{policy: policy.applyDefaults(), scatterKeys: map[string]bool{}, admission: admissionState{admittedShare: 1}}
+}
+
+func (c *cluster) observeState(state wire.SequencerState, now time.Time) {
+	isNewEpoch := c.Topology == nil || c.Topology.Epoch != state.Topology.Epoch
+	// After a pause of this process, silence is no evidence against a node.
+	wasPaused := now.Sub(c.now) >= downTimeout/2
+	c.SequencerState, c.now = state, now
+	if isNewEpoch {
+		c.updateNodes()
+		c.updateRanges()
+	}
+	for i := 0; wasPaused && i < len(c.nodes); i++ {
+		if !c.nodes[i].IsDown {
+			c.nodes[i].contactTime = now
+		}
+	}
+}
+
+func (c *cluster) updateNodes() {
+	nodesByID := make([]*nodeState, c.Topology.LastNodeID+1)
+	c.nodes = nil
+	for i := range c.Topology.Nodes {
+		node := c.findNode(c.Topology.Nodes[i].ID)
+		if node == nil {
+			node = &nodeState{contactTime: c.now}
+		}
+		if node.Node = &c.Topology.Nodes[i]; node.IsDraining && node.drainVersion == 0 {
+			node.drainVersion = c.Version
+		}
+		node.hasCaughtUp = node.hasCaughtUp && !node.IsDown
+		c.nodes, nodesByID[node.ID] = append(c.nodes, node), node
+	}
+	c.nodesByID = nodesByID
+}
+
+func (c *cluster) findNode(id wire.NodeID) *nodeState {
+	if int(id) >= len(c.nodesByID) {
+		return nil
+	}
+	return c.nodesByID[id]
+}
+
+// updateRanges keeps the state of unchanged ranges. A new range inherits a share
+// of the range that held its first key.
+func (c *cluster) updateRanges() {
+	previous := c.ranges
+	c.ranges = make([]*rangeState, len(c.Topology.Ranges))
+	for i := range c.ranges {
+		bounds := c.Topology.GetBounds(i)
+		for len(previous) > 0 && bytes.Compare(previous[0].end, bounds.Begin) <= 0 {
+			previous = previous[1:]
+		}
+		if len(previous) > 0 && bytes.Equal(previous[0].Begin, bounds.Begin) && bytes.Equal(previous[0].end, bounds.End) {
+			c.ranges[i] = previous[0]
+		} else if c.ranges[i] = (&rangeState{end: bounds.End, boundsEpoch: c.Topology.Epoch, activeTime: c.now}); len(previous) > 0 {
+			parent := previous[0]
+			partCount := max(1, c.Topology.FindRange(parent.end)-c.Topology.FindRange(parent.Begin))
+			c.ranges[i].load, c.ranges[i].leaving = parent.load.Divide(int64(partCount)), parent.leaving
+		}
+		c.ranges[i].KeyRange = &c.Topology.Ranges[i]
+	}
+}
+
+// findRange returns the range that starts at begin, or nil.
+func (c *cluster) findRange(begin []byte) *rangeState {
+	if r := c.ranges[c.Topology.FindRange(begin)]; bytes.Equal(r.Begin, begin) {
+		return r
+	}
+	return nil
+}
+
+func (c *cluster) observeReport(report wire.Report) error {
+	node := c.findNode(report.Node)
+	if node == nil {
+		return fmt.Errorf("node id %d was removed from the cluster; stop the node", report.Node)
+	}
+	node.report, node.contactTime = report, c.now
+	storage := node.getStorage()
+	if storage == nil {
+		node.hasCaughtUp = false
+		return nil
+	}
+	previousLag := node.lag
+	node.lag = c.getAge(storage.AppliedVersion)
+	hasRestarted := node.lag > previousLag+downTimeout/2
+	node.hasCaughtUp = node.lag < targetLag || (node.hasCaughtUp && !hasRestarted)
+	if storage.Load != nil {
+		for _, measured := range storage.Load.Ranges {
+			if r := c.findRange(measured.Begin); r != nil && r.boundsEpoch <= storage.Load.Epoch && node.hasCaughtUp {
+				c.observeRange(r, node.ID, measured)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) observeRange(r *rangeState, id wire.NodeID, measured wire.RangeReport) {
+	if r.reports == nil {
+		r.reports = map[wire.NodeID]wire.RangeReport{}
+	}
+	r.reports[id], r.peakBytes = measured, max(r.peakBytes, measured.Bytes)
+	var sum wire.Load
+	for replica, report := range r.reports {
+		if replica == id || (slices.Contains(r.Replicas, replica) && !c.findNode(replica).IsDown) {
+			sum.Add(report.Load)
+		} else {
+			delete(r.reports, replica)
+		}
+	}
+	if r.load = sum.Divide(int64(len(r.reports))); !c.isIdle(r) {
+		r.activeTime = c.now
+	}
+}
+
+// getAge returns the store time since version.
+func (c *cluster) getAge(version kv.Version) time.Duration {
+	return time.Duration(c.Version-min(version, c.Version)) * time.Microsecond
+}
+
+func (c *cluster) recordEvent(message, nodeName string) {
+	if e := (event{message, nodeName}); !slices.Contains(c.events, e) {
+		c.events = append(c.events, e)
+	}
+}
+
+// isLive reports whether the node has reported recently to this leader.
+func (c *cluster) isLive(node *nodeState) bool {
+	return node.report.Node != 0 && c.now.Sub(node.contactTime) < downTimeout
+}
+
+// getStorage returns the last report of an open, usable database, or nil.
+func (n *nodeState) getStorage() *wire.StorageReport {
+	if storage := n.report.Storage; storage != nil && !storage.IsOpening && !storage.NeedsReset {
+		return storage
+	}
+	return nil
+}
+
+// isLost reports whether the node's storage can never catch up.
+func (c *cluster) isLost(node *nodeState) bool {
+	if storage := node.getStorage(); storage != nil {
+		return storage.AppliedVersion < c.TrimVersion && !(node.hasCaughtUp && c.isLive(node) && node.lag <= maxCurrentLag)
+	}
+	return !node.HasRole(wire.RoleStorage) || (node.report.Storage != nil && node.report.Storage.NeedsReset)
+}
+
+// isFollowing reports whether the node's storage is applying recent versions.
+func (c *cluster) isFollowing(node *nodeState) bool {
+	return c.isLive(node) && node.getStorage() != nil && node.lag <= maxCurrentLag && !c.isLost(node)
+}
+
+// hasCurrentCopy reports whether a member of r follows the order and has flushed all of r.
+func (c *cluster) hasCurrentCopy(r *rangeState, id wire.NodeID) bool {
+	node := c.findNode(id)
+	if !c.isFollowing(node) {
+		return false
+	}
+	storage := node.getStorage()
+	if storage.Epoch < r.AssignedEpoch && !slices.Contains(r.Replicas, id) {
+		return false // the report may precede the assignment, and so omit r from Incomplete
+	}
+	return !slices.ContainsFunc(storage.Incomplete, func(span kv.Range) bool {
+		return !span.Intersect(kv.Range{Begin: r.Begin, End: r.end}).IsEmpty()
+	})
+}
+
+func (c *cluster) countCurrentCopies(r *rangeState, ids []wire.NodeID) int {
+	return countMatches(ids, func(id wire.NodeID) bool { return c.hasCurrentCopy(r, id) })
+}
+
+// getSpareBytes returns the node's free space above reserveCount reserves. It
+// is 0 if the node has not reported.
+func (c *cluster) getSpareBytes(node *nodeState, reserveCount float64) int64 {
+	reserve := min(c.policy.DiskReserveBytes, node.report.DiskTotalBytes/10)
+	return int64(node.report.DiskFreeBytes) - int64(reserveCount*float64(reserve))
+}
+
+func (c *cluster) isDiskFull(node *nodeState) bool { return c.getSpareBytes(node, 1) < 0 }
+
+func countMatches[T any](values []T, matches func(T) bool) int {
+	count := 0
+	for _, value := range values {
+		if matches(value) {
+			count++
+		}
+	}
+	return count
+}
+
+// selectMatches returns a new slice of the values that match.
+func selectMatches[T any](values []T, matches func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(values), func(value T) bool { return !matches(value) })
+}

@@ -1,0 +1,129 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// NewGenesis returns the first changes of a cluster. They number nodes from 1
+// and assign the whole key space to replicationFactor of their storage nodes.
+func NewGenesis(nodes []wire.Node, replicationFactor int) []wire.Change {
+	changes := []wire.Change{{Initialize: replicationFactor}}
+	var candidates []wire.NodeID
+	rankInZone, countByZone := map[wire.NodeID]int{}, map[string]int{}
+	for i, node := range nodes {
+		node.ID = wire.NodeID(i + 1)
+		changes = append(changes, wire.Change{PutNode: &node})
+		if node.HasRole(wire.RoleStorage) {
+			candidates, rankInZone[node.ID] = append(candidates, node.ID), countByZone[node.Zone]
+			countByZone[node.Zone]++
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b wire.NodeID) int { return rankInZone[a] - rankInZone[b] })
+	replicas := candidates[:min(replicationFactor, len(candidates))]
+	return append(changes, wire.Change{Assign: &wire.KeyRange{Begin: []byte{}, Replicas: replicas}})
+}
+
+func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, error) {
+	if node.Name == "" || node.Address == "" {
+		return 0, nil, errors.New("a node needs a name and an address")
+	}
+	node.ID, node.IsDown, node.IsDraining, node.GrownEpoch = c.Topology.LastNodeID+1, false, false, 0
+	for _, other := range c.nodes {
+		hasName, hasAddress := other.Name == node.Name, other.Address == node.Address
+		if hasName != hasAddress && !other.IsDown {
+			return 0, nil, fmt.Errorf("node %q at %s conflicts with live node %q at %s; give each node its own name and address",
+				node.Name, node.Address, other.Name, other.Address)
+		}
+	}
+	if known := c.Topology.FindNodeByName(node.Name); known != nil {
+		if known.Address == node.Address && known.Zone == node.Zone && slices.Equal(known.Roles, node.Roles) {
+			return known.ID, nil, nil
+		}
+		node.ID, node.IsDown, node.IsDraining = known.ID, known.IsDown, known.IsDraining
+	}
+	c.recordEvent("a node registered", node.Name)
+	return node.ID, []wire.Change{{PutNode: &node}}, nil
+}
+
+func (c *cluster) planDrain(name string) ([]wire.Change, error) {
+	known := c.Topology.FindNodeByName(name)
+	if known == nil {
+		return nil, fmt.Errorf("no store node is named %q", name)
+	}
+	if known.IsDraining {
+		return nil, nil
+	}
+	remaining := selectMatches(c.nodes, func(node *nodeState) bool { return !node.IsDraining && node.ID != known.ID })
+	if len(remaining) < c.TargetVoterCount {
+		return nil, fmt.Errorf("draining %q would leave %d store nodes for %d voters; add a node first", name, len(remaining), c.TargetVoterCount)
+	}
+	for _, role := range []wire.Role{wire.RoleLog, wire.RoleStorage} {
+		count := countMatches(remaining, func(node *nodeState) bool { return node.HasRole(role) })
+		if known.HasRole(role) && count < c.Topology.ReplicationFactor {
+			return nil, fmt.Errorf("draining %q would leave %d %s nodes for %d copies; add a node first", name, count, role, c.Topology.ReplicationFactor)
+		}
+	}
+	node := *known
+	node.IsDraining = true
+	c.recordEvent("a node started draining", name)
+	return []wire.Change{{PutNode: &node}}, nil
+}
+
+// planNodes updates Node.IsDown and removes drained nodes.
+func (p *planner) planNodes() {
+	for _, state := range p.nodes {
+		node := *state.Node
+		switch {
+		case p.isDrained(state):
+			p.changes = append(p.changes, wire.Change{RemoveNode: node.ID})
+			p.recordEvent("a drained node was removed", node.Name)
+			continue
+		case node.IsDown && p.isLive(state):
+			p.recordEvent("a node is up", node.Name)
+		case !node.IsDown && p.now.Sub(state.contactTime) >= downTimeout:
+			p.recordEvent("a node is down", node.Name)
+		default:
+			continue
+		}
+		node.IsDown = !node.IsDown
+		p.changes = append(p.changes, wire.Change{PutNode: &node})
+	}
+}
+
+// isDrained reports whether nothing depends on a draining node any more.
+func (p *planner) isDrained(node *nodeState) bool {
+	if !node.IsDraining || len(node.memberOf) > 0 || p.isVoter(node) {
+		return false
+	}
+	lastBatchVersion := node.drainVersion + wire.VersionsIn(kv.TransactionLifetime)
+	if log := node.report.Log; log != nil {
+		lastBatchVersion = max(lastBatchVersion, log.MaxExpiry)
+	}
+	return !node.HasRole(wire.RoleLog) || p.TrimVersion >= lastBatchVersion
+}
+
+func (c *cluster) isVoter(node *nodeState) bool {
+	return slices.ContainsFunc(c.Voters, func(voter wire.Voter) bool { return voter.Address == node.Address })
+}
+
+// getTrimVersion returns the highest version that every member of a range has flushed.
+func (c *cluster) getTrimVersion() kv.Version {
+	trimVersion := c.Version
+	for _, r := range c.ranges {
+		for _, members := range [...][]wire.NodeID{r.Replicas, r.Learners} {
+			for _, id := range members {
+				storage := c.findNode(id).getStorage()
+				if storage == nil {
+					return c.TrimVersion
+				}
+				trimVersion = min(trimVersion, storage.DurableVersion)
+			}
+		}
+	}
+	return max(trimVersion, c.TrimVersion)
+}

@@ -1,0 +1,169 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// maxChangesPerPlan bounds the size of an order record.
+	maxChangesPerPlan = 512
+	// A node gets no further range while it has this many ranges, or
+	// Policy.MaxRangeBytes, to copy. Storage paces the copy itself.
+	maxLearnersPerNode = 64
+	// A node receives ranges above targetReserveCount disk reserves of free
+	// space, and gives them away below evacuationReserveCount.
+	targetReserveCount     = 2
+	evacuationReserveCount = 1.5
+)
+
+// planner builds the changes of one proposal, with at most one for each range.
+type planner struct {
+	*cluster
+	changes []wire.Change
+	// targets are the storage nodes that may keep and receive ranges.
+	targets   []*nodeState
+	zoneCount int // of targets
+	meanCost  cost
+}
+
+// planChanges returns the next changes, most urgent first.
+func (c *cluster) planChanges() []wire.Change {
+	p := newPlanner(c)
+	p.planNodes()
+	p.planEvictions()
+	p.forEachRange(p.planPromotion)
+	for replicaCount := 1; replicaCount < c.Topology.ReplicationFactor; replicaCount++ {
+		p.forEachRange(func(r *rangeState) {
+			if len(r.Replicas) == replicaCount {
+				p.planRebuild(r)
+			}
+		})
+	}
+	p.forEachRange(p.planScatter)
+	p.forEachRange(p.planReplacement)
+	p.forEachRange(p.planSplit)
+	p.planMerges()
+	p.planBalance()
+	return p.changes
+}
+
+func newPlanner(c *cluster) *planner {
+	p := &planner{cluster: c}
+	zones := map[string]bool{}
+	for _, node := range c.nodes {
+		node.cost, node.memberOf, node.learnerCount, node.incomingBytes = cost{}, node.memberOf[:0], 0, 0
+		if c.isFollowing(node) && !c.needsEvacuation(node) {
+			p.targets, zones[node.Zone] = append(p.targets, node), true
+		}
+	}
+	p.zoneCount = len(zones)
+	for _, r := range c.ranges {
+		r.isChanged = false
+		if len(r.Learners) == 0 && len(r.Replicas) <= c.Topology.ReplicationFactor {
+			r.leaving = nil
+		}
+		for _, id := range r.Replicas {
+			node := c.findNode(id)
+			if node.memberOf = append(node.memberOf, r); !slices.Contains(r.leaving, id) {
+				node.cost.addScaled(r.getCost(), 1)
+			}
+		}
+		for _, id := range r.Learners {
+			c.findNode(id).addLearner(r)
+		}
+	}
+	for _, node := range p.targets {
+		p.meanCost.addScaled(node.cost, 1/float64(len(p.targets)))
+	}
+	return p
+}
+
+func (c *cluster) needsEvacuation(node *nodeState) bool {
+	return node.IsDraining || c.getSpareBytes(node, evacuationReserveCount) < 0
+}
+
+func (n *nodeState) addLearner(r *rangeState) {
+	n.memberOf = append(n.memberOf, r)
+	n.cost.addScaled(r.getCost(), 1)
+	n.learnerCount++
+	n.incomingBytes += r.load.Bytes
+}
+
+// forEachRange calls plan for each range that can still take a change.
+func (p *planner) forEachRange(plan func(*rangeState)) {
+	for _, r := range p.ranges {
+		if !r.isChanged && len(p.changes) < maxChangesPerPlan {
+			plan(r)
+		}
+	}
+}
+
+// isSettled reports whether r has its replicas, and no move is in progress or planned.
+func (p *planner) isSettled(r *rangeState) bool {
+	return !r.isChanged && len(r.Learners) == 0 && len(r.Replicas) == p.Topology.ReplicationFactor
+}
+
+func (p *planner) assignMembers(r *rangeState, replicas, learners []wire.NodeID) {
+	r.isChanged, r.moveTime = true, p.now
+	p.changes = append(p.changes, wire.Change{Assign: &wire.KeyRange{Begin: r.Begin, Replicas: replicas, Learners: learners}})
+}
+
+// startMove adds learners to r. As they are promoted, the replicas in leaving are removed.
+func (p *planner) startMove(r *rangeState, learners, leaving []wire.NodeID) {
+	for _, id := range learners {
+		p.findNode(id).addLearner(r)
+	}
+	for _, id := range leaving {
+		p.findNode(id).cost.addScaled(r.getCost(), -1)
+	}
+	r.leaving = leaving
+	p.assignMembers(r, r.Replicas, slices.Concat(r.Learners, learners))
+}
+
+// moveToReplicas starts the moves that give a settled range the given replicas.
+func (p *planner) moveToReplicas(r *rangeState, replicas []wire.NodeID) {
+	if learners := subtractIDs(replicas, r.Replicas); len(learners) > 0 {
+		p.startMove(r, learners, subtractIDs(r.Replicas, replicas))
+	}
+}
+
+// canReceive reports whether a node of p.targets has the capacity to copy r now.
+func (p *planner) canReceive(node *nodeState, r *rangeState) bool {
+	return node.learnerCount < maxLearnersPerNode && node.incomingBytes < p.policy.MaxRangeBytes &&
+		p.getSpareBytes(node, targetReserveCount) >= node.incomingBytes+r.load.Bytes
+}
+
+func (c *cluster) countInZone(ids []wire.NodeID, zone string) int {
+	return countMatches(ids, func(id wire.NodeID) bool { return c.findNode(id).Zone == zone })
+}
+
+// chooseTarget returns the node with the lowest score that may hold r beside
+// others. It returns nil rather than use a worse zone while the best ones are busy.
+func (p *planner) chooseTarget(r *rangeState, others []wire.NodeID, getScore func(*nodeState) float64) *nodeState {
+	var best *nodeState
+	bestScore, minZoneCount := 0.0, len(others)
+	for _, node := range p.targets {
+		zoneCount := p.countInZone(others, node.Zone)
+		if zoneCount > minZoneCount || slices.Contains(others, node.ID) {
+			continue
+		}
+		if zoneCount < minZoneCount {
+			best, minZoneCount = nil, zoneCount
+		}
+		if score := getScore(node); (r.HasMember(node.ID) || p.canReceive(node, r)) && (best == nil || score < bestScore) {
+			best, bestScore = node, score
+		}
+	}
+	return best
+}
+
+// chooseLeastLoaded is chooseTarget for the node on which r adds the least imbalance.
+func (p *planner) chooseLeastLoaded(r *rangeState, others []wire.NodeID) *nodeState {
+	return p.chooseTarget(r, others, func(node *nodeState) float64 { return p.getPlacementScore(r, node) })
+}
+
+func subtractIDs(ids, removed []wire.NodeID) []wire.NodeID {
+	return selectMatches(ids, func(id wire.NodeID) bool { return !slices.Contains(removed, id) })
+}

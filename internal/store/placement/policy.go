@@ -1,0 +1,33 @@
+package placement
+
+import (
+	"cmp"
+	"time"
+)
+
+// Policy holds the limits of placement. A zero field selects the default.
+type Policy struct {
+	// RebuildDelay is how long a storage node may be down or behind before its
+	// replicas are rebuilt elsewhere. A filling commit log shortens it. Default: 2 minutes.
+	RebuildDelay time.Duration
+	// MaxRangeBytes is the size at which a range is split. Default: 512 MiB.
+	MaxRangeBytes int64
+	// MinSplitRate is the operations per second below which no range is split
+	// for its load. Default: 1,000.
+	MinSplitRate int64
+	// MergeDelay is how long an emptied range stays idle before it is merged. Default: 10 minutes.
+	MergeDelay time.Duration
+	// DiskReserveBytes is the free space below which a disk counts as full. It is
+	// capped at a tenth of the disk. Default: 4 GiB.
+	DiskReserveBytes uint64
+}
+
+func (p Policy) applyDefaults() Policy {
+	return Policy{
+		RebuildDelay:     cmp.Or(p.RebuildDelay, 2*time.Minute),
+		MaxRangeBytes:    cmp.Or(p.MaxRangeBytes, 512<<20),
+		MinSplitRate:     cmp.Or(p.MinSplitRate, 1000),
+		MergeDelay:       cmp.Or(p.MergeDelay, 10*time.Minute),
+		DiskReserveBytes: cmp.Or(p.DiskReserveBytes, 4<<30),
+	}
+}
