@@ -38,7 +38,8 @@ type ReadVersion struct {
 	// WallTime is the calendar time near Version. It may jump in either direction.
 	WallTime time.Time
 	// StoreTime is a persistent elapsed time. It never decreases as Version
-	// increases and never runs faster than real time, but it may stall.
+	// increases, and may stall. Between any two versions it gains at most one
+	// second on real time.
 	StoreTime time.Duration
 }
 

@@ -113,7 +113,9 @@ func (l *Log) Trim(trimVersion kv.Version) {
 
 // GetReport returns the log's part of the node's heartbeat.
 func (l *Log) GetReport() *wire.LogReport {
-	return &wire.LogReport{RetainedBytes: l.segments.getRetainedBytes(), QueuedBytes: l.queuedBytes.Load()}
+	report := l.segments.describeRetained()
+	report.QueuedBytes = l.queuedBytes.Load()
+	return report
 }
 
 func (l *Log) handleAppend(request []byte, reply rpc.Reply, shouldPush bool) {

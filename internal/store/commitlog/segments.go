@@ -89,16 +89,17 @@ func (s *segmentSet) findBatch(id wire.BatchID) (location, bool) {
 	return at, isFound
 }
 
-func (s *segmentSet) getRetainedBytes() int64 {
+func (s *segmentSet) describeRetained() *wire.LogReport {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	var total int64
+	report := &wire.LogReport{}
 	for _, retained := range s.segments {
 		if retained.maxExpiry > s.trimVersion {
-			total += retained.size
+			report.RetainedBytes += retained.size
+			report.MaxExpiry = max(report.MaxExpiry, retained.maxExpiry)
 		}
 	}
-	return total
+	return report
 }
 
 // writeBatches makes appends durable with one write and one sync.
