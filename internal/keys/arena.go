@@ -9,6 +9,12 @@ const (
 	arenaMinFreeSize = 128
 )
 
+// NewArena returns an Arena whose first allocation suits keyCount short keys.
+func NewArena(keyCount int) Arena {
+	const typicalKeySize = 64
+	return Arena{free: make([]byte, 0, arenaMinFreeSize+typicalKeySize*max(0, keyCount-1))}
+}
+
 // Reserve returns an empty slice to append about sizeHint bytes to.
 func (a *Arena) Reserve(sizeHint int) []byte {
 	if cap(a.free) < max(sizeHint, arenaMinFreeSize) {

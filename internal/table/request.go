@@ -27,6 +27,8 @@ const (
 	ActionUpdate
 	ActionDelete
 	ActionConditionCheck
+	// actionExpire deletes an item if its time to live has passed.
+	actionExpire
 )
 
 // Action is a write to, or a check of, one item.

@@ -13,11 +13,16 @@ package table
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
@@ -44,6 +49,14 @@ type Service struct {
 	store   kv.Store
 	logger  *slog.Logger
 	catalog *catalog.Cache
+
+	writeMetrics *writeMetrics
+	indexMonitor index.Monitor
+	contention   hotkey.Tracker
+	lanes        *hotkey.Lanes[*writeCall]
+	peers        *hotkey.Peers
+	// reservationSalt makes the reservation ids of this node's lanes its own.
+	reservationSalt uint64
 }
 
 // NewService returns a Service. It starts no goroutine; see Run.
@@ -54,5 +67,63 @@ func NewService(config Config) *Service {
 	if config.ChunkSize == 0 {
 		config.ChunkSize = record.DefaultChunkSize
 	}
-	return &Service{config: config, store: config.Store, logger: config.Logger, catalog: catalog.NewCache(config.Store)}
+	s := &Service{
+		config:          config,
+		store:           config.Store,
+		logger:          config.Logger,
+		catalog:         catalog.NewCache(config.Store),
+		writeMetrics:    newWriteMetrics(config.Registerer),
+		peers:           hotkey.NewPeers(config.Store, config.PeerAddress),
+		reservationSalt: rand.Uint64(),
+	}
+	s.lanes = hotkey.NewLanes(s.runGroup)
+	return s
+}
+
+const (
+	bucketGrowthInterval = time.Second
+	withdrawalTimeout    = 500 * time.Millisecond
+)
+
+// Run does the node's periodic work until ctx ends. Calls are correct without
+// it, but hot items and hot index values are then slow.
+func (s *Service) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.growBuckets(ctx) })
+	if s.config.PeerAddress != "" {
+		tasks.Go(func() { s.sendHeartbeats(ctx) })
+	}
+}
+
+func (s *Service) growBuckets(ctx context.Context) {
+	previous := time.Now().Add(-bucketGrowthInterval)
+	s.repeatTask(ctx, "grow index buckets", bucketGrowthInterval, func(ctx context.Context) error {
+		elapsed := time.Since(previous)
+		previous = previous.Add(elapsed)
+		return s.indexMonitor.GrowBuckets(ctx, s.store, elapsed, s.peers.CountNodes())
+	})
+}
+
+func (s *Service) sendHeartbeats(ctx context.Context) {
+	s.repeatTask(ctx, "send heartbeat", hotkey.HeartbeatInterval, s.peers.Refresh)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
+	defer cancel()
+	_ = s.peers.ClearHeartbeat(ctx) // Otherwise the heartbeat times out.
+}
+
+// repeatTask runs task now and then about once per interval. The jitter keeps
+// nodes from acting on the same observation at the same moment.
+func (s *Service) repeatTask(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
+	for ctx.Err() == nil {
+		taskContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+		if err := task(taskContext); err != nil && ctx.Err() == nil {
+			s.logger.Warn("periodic task failed", "task", name, "error", err)
+		}
+		cancel()
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval*3/4 + rand.N(interval/2)):
+		}
+	}
 }

@@ -1,0 +1,158 @@
+package hotkey
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const (
+	// maxGroupWeight bounds the serial work, and so the duration, of one group.
+	maxGroupWeight = 2048
+	// maxLaneWeight bounds a call's wait to a few groups.
+	maxLaneWeight = 3 * maxGroupWeight
+)
+
+var errLaneFull = fmt.Errorf("%w: the write queue of a contended item is full", kv.ErrOverloaded)
+
+// Call is a write that can be part of a group.
+type Call interface {
+	// IsDone reports whether the call has its final answer.
+	IsDone() bool
+	// GetWeight returns the number of items that the call touches.
+	GetWeight() int
+}
+
+// Lanes runs at most one group of calls at a time in each lane. It starts no
+// goroutine: the oldest call of a lane is its leader, and runs the groups until
+// it is done itself.
+type Lanes[C Call] struct {
+	runGroup func(ctx context.Context, laneID uint64, calls []C)
+	mutex    sync.Mutex
+	lanes    map[uint64]*lane[C] // Only lanes that have calls.
+}
+
+type lane[C Call] struct {
+	// members is in arrival order. members[0] is the leader, and
+	// members[:runningCount] are in the running group.
+	members      []*member[C]
+	runningCount int
+	weight       int
+}
+
+type member[C Call] struct {
+	ctx  context.Context
+	call C
+	// signal receives true if the member becomes the leader, or false if the
+	// leader has removed it. It is nil for a member that starts as the leader.
+	signal chan bool
+}
+
+// NewLanes returns empty lanes. runGroup makes one attempt for calls, under the
+// context of calls[0]; those that are not done afterwards are in the next group.
+func NewLanes[C Call](runGroup func(ctx context.Context, laneID uint64, calls []C)) *Lanes[C] {
+	return &Lanes[C]{runGroup: runGroup, lanes: map[uint64]*lane[C]{}}
+}
+
+// Execute returns when call is done, or with an error when the lane is full or
+// ctx has ended. No group refers to call afterwards. wasQueued is true if the
+// lane was busy.
+func (l *Lanes[C]) Execute(ctx context.Context, laneID uint64, call C) (wasQueued bool, err error) {
+	self := &member[C]{ctx: ctx, call: call}
+	queue := l.addMember(laneID, self)
+	if queue == nil {
+		return true, errLaneFull
+	}
+	wasQueued = self.signal != nil
+	for isLeader := !wasQueued || l.awaitLeadership(queue, self); isLeader; isLeader = l.finishGroup(laneID, queue) {
+		if ctx.Err() == nil {
+			l.runGroup(ctx, laneID, l.startGroup(queue))
+		}
+	}
+	if call.IsDone() {
+		return wasQueued, nil
+	}
+	return wasQueued, ctx.Err()
+}
+
+// addMember returns the lane that self has joined, or nil if it is full.
+func (l *Lanes[C]) addMember(laneID uint64, self *member[C]) *lane[C] {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := l.lanes[laneID]
+	switch {
+	case queue == nil:
+		queue = &lane[C]{}
+		l.lanes[laneID] = queue
+	case queue.weight >= maxLaneWeight:
+		return nil
+	default:
+		self.signal = make(chan bool, 1)
+	}
+	queue.members = append(queue.members, self)
+	queue.weight += self.call.GetWeight()
+	return queue
+}
+
+// awaitLeadership returns true when self leads the lane, or false when it has left it.
+func (l *Lanes[C]) awaitLeadership(queue *lane[C], self *member[C]) bool {
+	select {
+	case isLeader := <-self.signal:
+		return isLeader
+	case <-self.ctx.Done():
+	}
+	l.mutex.Lock()
+	// The leader, a running member and a removed one all get a signal.
+	if i := slices.Index(queue.members, self); i >= max(1, queue.runningCount) {
+		queue.members = slices.Delete(queue.members, i, i+1)
+		queue.weight -= self.call.GetWeight()
+		self.signal <- false
+	}
+	l.mutex.Unlock()
+	return <-self.signal
+}
+
+func (l *Lanes[C]) startGroup(queue *lane[C]) []C {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	calls := make([]C, 0, len(queue.members))
+	for weight := 0; len(calls) < len(queue.members) && weight < maxGroupWeight; {
+		call := queue.members[len(calls)].call
+		calls, weight = append(calls, call), weight+call.GetWeight()
+	}
+	queue.runningCount = len(calls)
+	return calls
+}
+
+// finishGroup removes the members that are done or whose context has ended, and
+// reports whether the leader remains. If not, the next member takes over.
+func (l *Lanes[C]) finishGroup(laneID uint64, queue *lane[C]) (isStillLeader bool) {
+	l.mutex.Lock()
+	leader, group := queue.members[0], queue.members[:max(1, queue.runningCount)]
+	remaining, removed := make([]*member[C], 0, len(queue.members)-1), group[:0]
+	for _, candidate := range group {
+		if candidate.call.IsDone() || candidate.ctx.Err() != nil {
+			removed = append(removed, candidate)
+			queue.weight -= candidate.call.GetWeight()
+		} else {
+			remaining = append(remaining, candidate)
+		}
+	}
+	queue.members, queue.runningCount = append(remaining, queue.members[len(group):]...), 0
+	if len(queue.members) == 0 {
+		delete(l.lanes, laneID)
+	} else if isStillLeader = queue.members[0] == leader; !isStillLeader {
+		queue.members[0].signal <- true
+	}
+	l.mutex.Unlock()
+	// The next leader was signaled first, so its group does not wait for these.
+	for _, follower := range removed {
+		if follower != leader {
+			follower.signal <- false
+		}
+	}
+	return isStillLeader
+}

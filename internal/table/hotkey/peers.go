@@ -1,0 +1,138 @@
+package hotkey
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// A heartbeat's value is heartbeatVersion and the 8-byte store time of its write.
+const (
+	heartbeatVersion = 1
+	heartbeatSize    = 9
+	// HeartbeatInterval is how often a node must call Peers.Refresh.
+	HeartbeatInterval  = time.Second
+	heartbeatTimeout   = 4 * HeartbeatInterval
+	heartbeatRetention = time.Minute
+)
+
+// A peer that does not answer is skipped for minSuspension, doubled for each
+// consecutive suspension up to maxSuspensionDoublings times.
+const (
+	minSuspension          = 2 * time.Second
+	maxSuspensionDoublings = 4
+)
+
+// Peer is another API node.
+type Peer struct {
+	Address         string
+	addressHash     uint64
+	suspendedUntil  atomic.Pointer[time.Time]
+	suspensionCount atomic.Int32
+}
+
+func (p *Peer) isSuspended() bool {
+	until := p.suspendedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// ReportFailure suspends the peer, so that its lanes go to their next owners. It
+// returns false if the peer was already suspended.
+func (p *Peer) ReportFailure() bool {
+	if p.isSuspended() {
+		return false
+	}
+	until := time.Now().Add(minSuspension << min(p.suspensionCount.Add(1)-1, maxSuspensionDoublings))
+	p.suspendedUntil.Store(&until)
+	return true
+}
+
+// ReportSuccess makes the peer's next suspension the shortest.
+func (p *Peer) ReportSuccess() {
+	if p.suspensionCount.Load() != 0 {
+		p.suspensionCount.Store(0)
+	}
+}
+
+// Peers is one node's view of the live API nodes, kept through heartbeat keys.
+type Peers struct {
+	store       kv.Store
+	address     string
+	addressHash uint64
+	others      atomic.Pointer[[]*Peer]
+}
+
+// NewPeers returns the view of the node at address, which is alone until Refresh.
+func NewPeers(store kv.Store, address string) *Peers {
+	peers := &Peers{store: store, address: address, addressHash: xxh3.HashString(address)}
+	peers.others.Store(new([]*Peer))
+	return peers
+}
+
+// CountNodes returns the number of live API nodes, this one included.
+func (p *Peers) CountNodes() int { return 1 + len(*p.others.Load()) }
+
+// FindOwner returns the owner of a lane by rendezvous hashing, or nil for this node.
+func (p *Peers) FindOwner(laneID uint64) *Peer {
+	var encodedID [8]byte
+	binary.BigEndian.PutUint64(encodedID[:], laneID)
+	var owner *Peer
+	highestScore := xxh3.HashSeed(encodedID[:], p.addressHash)
+	for _, peer := range *p.others.Load() {
+		if score := xxh3.HashSeed(encodedID[:], peer.addressHash); score > highestScore && !peer.isSuspended() {
+			owner, highestScore = peer, score
+		}
+	}
+	return owner
+}
+
+// Refresh reads the other nodes' heartbeats, writes this node's, and clears
+// those of nodes that are long gone.
+func (p *Peers) Refresh(ctx context.Context) error {
+	return kv.RunTransaction(ctx, p.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		prefix, now := keys.Heartbeat(""), transaction.At.StoreTime
+		// Outside the read set: heartbeats must not abort each other.
+		results, err := p.store.GetRanges(ctx, transaction.At.Version, []kv.RangeRead{{Range: kv.PrefixRange(prefix)}})
+		if err != nil {
+			return err
+		}
+		var others []*Peer
+		for _, row := range results[0].Rows {
+			address := string(row.Key[len(prefix):])
+			if address == p.address || len(row.Value) != heartbeatSize || row.Value[0] != heartbeatVersion {
+				continue
+			}
+			if age := now - time.Duration(binary.BigEndian.Uint64(row.Value[1:])); age < heartbeatTimeout {
+				others = append(others, p.getOrCreatePeer(address))
+			} else if age > heartbeatRetention {
+				transaction.Write(kv.Clear(row.Key).WithoutConflict())
+			}
+		}
+		p.others.Store(&others)
+		transaction.Write(kv.Set(keys.Heartbeat(p.address), binary.BigEndian.AppendUint64([]byte{heartbeatVersion}, uint64(now))).WithoutConflict())
+		return nil
+	})
+}
+
+func (p *Peers) getOrCreatePeer(address string) *Peer {
+	known := *p.others.Load()
+	if i := slices.IndexFunc(known, func(peer *Peer) bool { return peer.Address == address }); i >= 0 {
+		return known[i]
+	}
+	return &Peer{Address: address, addressHash: xxh3.HashString(address)}
+}
+
+// ClearHeartbeat withdraws this node, so that the others stop forwarding to it.
+func (p *Peers) ClearHeartbeat(ctx context.Context) error {
+	return kv.RunTransaction(ctx, p.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		transaction.Write(kv.Clear(keys.Heartbeat(p.address)).WithoutConflict())
+		return nil
+	})
+}

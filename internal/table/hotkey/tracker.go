@@ -1,0 +1,136 @@
+// Package hotkey schedules writes to contended items, so that they share store
+// transactions instead of aborting each other.
+//
+// A Tracker learns which items are contended and maps a call to a lane. Peers
+// maps a lane to the API node that owns it. Lanes queues a node's calls and
+// hands them out in groups. All three are hints: a wrong answer from any of
+// them costs a conflict, never correctness. All are safe for concurrent use.
+package hotkey
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// An item's score rises by contentionScore when a write meets another, and falls
+// by 1 when it does not. It therefore stays high while more than about one write
+// in 11 would conflict, whatever the number of API nodes and the commit latency.
+const (
+	contentionScore = 10
+	maxScore        = 60
+)
+
+const (
+	setCount    = 1 << 13
+	slotsPerSet = 4
+	// sharedLaneID is the lane of calls with several comparably hot items.
+	sharedLaneID = 1
+)
+
+// Tracker holds the contention scores of the most written items, by key hash, in
+// fixed memory. Concurrent updates may overwrite each other. The zero Tracker is
+// ready to use.
+type Tracker struct {
+	sets [setCount][slotsPerSet]atomic.Uint64
+}
+
+// itemStatistics is the content of one slot.
+type itemStatistics struct {
+	tag   uint32
+	score uint8
+	// writeCount is halved for every second after second.
+	writeCount uint16
+	second     uint8
+}
+
+func (s itemStatistics) pack() uint64 {
+	return uint64(s.tag)<<32 | uint64(s.score)<<24 | uint64(s.writeCount)<<8 | uint64(s.second)
+}
+
+// unpackStatistics returns a slot's content, aged to the present.
+func unpackStatistics(packed uint64) itemStatistics {
+	second := uint8(time.Now().Unix())
+	return itemStatistics{uint32(packed >> 32), uint8(packed >> 24), uint16(packed>>8) >> (second - uint8(packed)), second}
+}
+
+// findSlot returns the slot of keyHash and its content, or nil.
+func (t *Tracker) findSlot(keyHash uint64) (*atomic.Uint64, itemStatistics) {
+	set := &t.sets[keyHash%setCount]
+	for i := range set {
+		if packed := set[i].Load(); packed>>32 == keyHash>>32 {
+			return &set[i], unpackStatistics(packed)
+		}
+	}
+	return nil, itemStatistics{}
+}
+
+// findVictim returns the least valuable slot that keyHash can use.
+func (t *Tracker) findVictim(keyHash uint64) *atomic.Uint64 {
+	set := &t.sets[keyHash%setCount]
+	victim, lowestValue := 0, 0
+	for i := range set {
+		statistics := unpackStatistics(set[i].Load())
+		if value := maxScore*int(statistics.writeCount) + int(statistics.score); i == 0 || value < lowestValue {
+			victim, lowestValue = i, value
+		}
+	}
+	return &set[victim]
+}
+
+// RecordWrite records one write of an item, and whether it met another.
+func (t *Tracker) RecordWrite(keyHash uint64, wasContended bool) {
+	slot, statistics := t.findSlot(keyHash)
+	if slot == nil {
+		if !wasContended {
+			return
+		}
+		slot, statistics = t.findVictim(keyHash), unpackStatistics(keyHash>>32<<32)
+	}
+	if wasContended {
+		statistics.score = min(statistics.score+contentionScore, maxScore)
+	} else if statistics.score > 0 {
+		statistics.score--
+	}
+	statistics.writeCount = max(statistics.writeCount, statistics.writeCount+1) // Saturating.
+	slot.Store(statistics.pack())
+}
+
+// Route says where a call on contended items runs.
+type Route struct {
+	LaneID uint64
+	// KeyHashes holds the items for whose sake the lane was chosen.
+	KeyHashes []uint64
+}
+
+// ChooseRoute returns the route of a call that touches keyHashes, or false if it
+// should run by itself. conflictHashes holds those that have just aborted it.
+//
+// The lane is that of the call's most written contended item. If another is
+// written at least half as often, as in transfers among a few hot accounts, one
+// lane per item would conflict all the time, so such calls share one lane.
+func (t *Tracker) ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool) {
+	var route Route
+	topIndex, topCount, secondCount := 0, -1, -1
+	for _, keyHash := range keyHashes {
+		_, statistics := t.findSlot(keyHash)
+		if statistics.score <= contentionScore && !slices.Contains(conflictHashes, keyHash) {
+			continue
+		}
+		if count := int(statistics.writeCount); count > topCount {
+			topIndex, topCount, secondCount = len(route.KeyHashes), count, topCount
+		} else {
+			secondCount = max(secondCount, count)
+		}
+		route.KeyHashes = append(route.KeyHashes, keyHash)
+	}
+	switch {
+	case route.KeyHashes == nil:
+		return route, false
+	case topCount > 2*secondCount:
+		return Route{LaneID: route.KeyHashes[topIndex], KeyHashes: route.KeyHashes[topIndex : topIndex+1]}, true
+	default:
+		route.LaneID = sharedLaneID
+		return route, true
+	}
+}

@@ -1,0 +1,265 @@
+package table
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+const (
+	// maxPageSize ends a page after the item that brings the size read to it.
+	maxPageSize = 1 << 20
+	// maxRowsPerRead bounds one range read of a page.
+	maxRowsPerRead = 4096
+	// maxItemsPerFetch bounds the heads that index entries cause to be read at once.
+	maxItemsPerFetch = 256
+)
+
+// pageReader produces one page of a Query or Scan from one snapshot.
+type pageReader struct {
+	service *Service
+	version kv.Version
+	request *PageRequest
+	table   *catalog.Table
+	// index and decoder are nil when the table itself is read.
+	index   *catalog.Index
+	decoder *index.Decoder
+	// fetchesItems is true if a local index lacks attributes that the request needs.
+	fetchesItems bool
+	// hasFetched is true once a whole item has been read in place of an entry.
+	hasFetched bool
+
+	response PageResponse
+	// readSize is the size of the items or entries read. fetchedUnitCount is the
+	// number of read units of the items that fetchesItems caused to be read.
+	readSize, fetchedUnitCount int
+}
+
+// rangePlanner returns the range that a page reads in bucket 0, and the number of
+// buckets to merge.
+type rangePlanner func(*pageReader) (read kv.RangeRead, bucketCount int, err error)
+
+// Query returns one page of the items with one partition value, in sort order.
+func (s *Service) Query(ctx context.Context, request *PageRequest) (PageResponse, error) {
+	return s.readPage(ctx, request, (*pageReader).planQuery)
+}
+
+// Scan returns one page of a table or index, or of one segment of it, in hash order.
+func (s *Service) Scan(ctx context.Context, request *PageRequest) (PageResponse, error) {
+	return s.readPage(ctx, request, (*pageReader).planScan)
+}
+
+func (s *Service) readPage(ctx context.Context, request *PageRequest, planRange rangePlanner) (PageResponse, error) {
+	var reader pageReader
+	err := s.readSnapshot(ctx, func(at kv.ReadVersion) error {
+		table, err := s.catalog.Get(ctx, at, request.TableName)
+		if err != nil {
+			return err
+		}
+		reader = pageReader{service: s, version: at.Version, request: request, table: table}
+		bucketOffset := 0
+		if request.IndexName != "" {
+			if err := reader.selectIndex(); err != nil {
+				return err
+			}
+			bucketOffset = keys.GetIndexBucketOffset(reader.index.ID)
+		}
+		read, bucketCount, err := planRange(&reader)
+		if err != nil || read.IsEmpty() {
+			return err
+		}
+		merger := newRowMerger(s.store, at.Version, read, bucketOffset, bucketCount)
+		return reader.readItems(ctx, &merger)
+	})
+	if err != nil {
+		return PageResponse{}, ConvertError(err)
+	}
+	if request.ReturnCapacity != CapacityNone {
+		reader.reportCapacity()
+	}
+	return reader.response, nil
+}
+
+// selectIndex resolves the request's index and checks that it can serve the request.
+func (p *pageReader) selectIndex() error {
+	request := p.request
+	if p.index = p.table.FindIndex(request.IndexName); p.index == nil {
+		return item.ValidationErrorf("The table does not have the specified index: %s", request.IndexName)
+	}
+	if p.index.State != catalog.IndexActive {
+		return item.ValidationErrorf("Cannot read from backfilling global secondary index: %s", request.IndexName)
+	}
+	p.decoder = index.NewDecoder(p.table, p.index)
+	lacksAll := request.Select == SelectAllAttributes && p.index.Projection != catalog.ProjectAll
+	missingOutput, missingFilter := p.listUnprojected(request.Projection.AttributeNames()), p.listUnprojected(request.Filter.AttributeNames())
+	switch {
+	case p.index.IsLocal:
+		p.fetchesItems = lacksAll || missingOutput != nil || missingFilter != nil
+	case lacksAll:
+		return newInvalidParameterError("Select type ALL_ATTRIBUTES is not supported for global secondary index %s because its projection type is not ALL", p.index.Name)
+	case missingOutput != nil:
+		return newInvalidParameterError("Global secondary index %s does not project [%s]", p.index.Name, strings.Join(missingOutput, ", "))
+	case missingFilter != nil:
+		return newInvalidParameterError("Secondary index %s does not project one or more filter attributes: [%s]", p.index.Name, strings.Join(missingFilter, ", "))
+	}
+	return nil
+}
+
+func (p *pageReader) listUnprojected(names []string) (unprojected []string) {
+	for _, name := range names {
+		if !index.IsProjected(p.table, p.index, name) {
+			unprojected = append(unprojected, name)
+		}
+	}
+	return unprojected
+}
+
+// getKeySchema returns the key by which the page is ordered.
+func (p *pageReader) getKeySchema() catalog.KeySchema {
+	if p.index != nil {
+		return p.index.KeySchema
+	}
+	return p.table.KeySchema
+}
+
+// extractCursor returns the table and index key attributes of it.
+func (p *pageReader) extractCursor(it item.Item) item.Item {
+	cursor, keySchema := make(item.Item, 0, 4), p.getKeySchema()
+	for _, attribute := range it {
+		if keySchema.Contains(attribute.Name) || p.table.KeySchema.Contains(attribute.Name) {
+			cursor = append(cursor, attribute)
+		}
+	}
+	return cursor
+}
+
+func (p *pageReader) getRemainingSize() int {
+	return maxPageSize - p.readSize - p.fetchedUnitCount*readUnitSize
+}
+
+func (p *pageReader) readItems(ctx context.Context, merger *rowMerger) error {
+	for {
+		rowLimit := maxRowsPerRead
+		if p.request.Limit > 0 {
+			rowLimit = min(rowLimit, p.request.Limit-p.response.ScannedCount)
+		}
+		rows, err := merger.readRows(ctx, rowLimit, p.getRemainingSize())
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		if p.request.Select != SelectCount && p.request.Filter == nil {
+			p.response.Items = slices.Grow(p.response.Items, len(rows))
+		}
+		for batch := range slices.Chunk(rows, maxItemsPerFetch) {
+			if err := p.addRows(ctx, batch); err != nil || p.response.LastEvaluatedKey != nil {
+				return err
+			}
+		}
+	}
+}
+
+// addRows adds the items of rows to the page until it is full.
+func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
+	images, err := p.decodeRows(ctx, rows)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(images) && p.response.LastEvaluatedKey == nil; i++ {
+		it, err := p.service.loadFirstImage(ctx, p.version, images[i:])
+		if err != nil {
+			return err
+		}
+		p.addItem(it)
+	}
+	return nil
+}
+
+// decodeRows returns for each row its index entry, or else its item's head.
+func (p *pageReader) decodeRows(ctx context.Context, rows []kv.Row) ([]record.Image, error) {
+	images := make([]record.Image, len(rows))
+	var targets []target
+	for i, row := range rows {
+		if p.index == nil {
+			stored, err := record.Decode(p.table, row.Key, row.Value)
+			if err != nil {
+				return nil, err
+			}
+			images[i] = stored.Image
+			continue
+		}
+		entry, isPointer, err := p.decoder.DecodeEntry(row)
+		switch {
+		case err != nil:
+			return nil, err
+		case isPointer || p.fetchesItems:
+			key, _ := record.AppendKey(nil, p.table, entry)
+			targets = append(targets, target{table: p.table, key: key})
+		default:
+			images[i] = record.NewInlineImage(entry)
+		}
+	}
+	if targets == nil {
+		return images, nil
+	}
+	p.hasFetched = true
+	fetched, err := p.service.readHeads(ctx, p.version, targets)
+	if err != nil {
+		return nil, err
+	}
+	for i := range images {
+		if images[i].Exists() {
+			continue
+		}
+		if images[i], fetched = fetched[0], fetched[1:]; !images[i].Exists() {
+			return nil, index.ErrCorrupt
+		}
+	}
+	return images, nil
+}
+
+// addItem adds an item or an index entry, and ends the page at a limit.
+func (p *pageReader) addItem(it item.Item) {
+	request, response := p.request, &p.response
+	entry := it
+	if p.hasFetched {
+		entry = index.Project(p.table, p.index, it)
+	}
+	p.readSize += entry.Size()
+	if p.fetchesItems {
+		p.fetchedUnitCount += int(countUnits(it.Size(), readUnitSize))
+	}
+	response.ScannedCount++
+	if request.Filter.Matches(it) {
+		response.Count++
+		switch {
+		case request.Select == SelectCount:
+		case request.Projection != nil || request.Select == SelectAllAttributes:
+			response.Items = append(response.Items, request.Projection.Apply(it))
+		default:
+			response.Items = append(response.Items, entry)
+		}
+	}
+	if response.ScannedCount == request.Limit || p.getRemainingSize() <= 0 {
+		response.LastEvaluatedKey = p.extractCursor(it)
+	}
+}
+
+func (p *pageReader) reportCapacity() {
+	capacity := ensureCapacityEntry(&p.response.Capacity, p.table.Name, false)
+	units := countReadUnits(p.readSize, p.request.ConsistentRead)
+	if p.index == nil {
+		capacity.TableUnits = units
+		return
+	}
+	capacity.addIndexUnits(p.index, units)
+	if p.fetchedUnitCount > 0 {
+		capacity.TableUnits = countReadUnits(p.fetchedUnitCount*readUnitSize, p.request.ConsistentRead)
+	}
+}

@@ -1,0 +1,177 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/expr"
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// This file turns a Query or Scan into a key range. It does no I/O.
+
+// planScan is the rangePlanner of Scan.
+func (p *pageReader) planScan() (read kv.RangeRead, bucketCount int, err error) {
+	prefix, bucketCount := keys.ItemPrefix(p.table.ID), 1
+	if p.index != nil {
+		prefix = keys.IndexBucketPrefix(p.index.ID, 0)
+		for _, count := range p.index.BucketCounts {
+			bucketCount = max(bucketCount, count)
+		}
+	}
+	read.Range = keys.SegmentRange(prefix, p.request.Segment, max(1, p.request.TotalSegments))
+	startKey, err := p.encodeStartKey()
+	switch {
+	case startKey == nil:
+		return read, bucketCount, err
+	case !read.Contains(startKey):
+		return read, 0, item.ValidationErrorf(
+			"The provided starting key is invalid: Invalid ExclusiveStartKey. Please use ExclusiveStartKey with correct Segment. TotalSegments: %d Segment: %d",
+			p.request.TotalSegments, p.request.Segment)
+	}
+	return read.ResumeAfter(startKey), bucketCount, nil
+}
+
+// planQuery is the rangePlanner of Query.
+func (p *pageReader) planQuery() (read kv.RangeRead, bucketCount int, err error) {
+	startKey, err := p.encodeStartKey()
+	if err != nil {
+		return read, 0, err
+	}
+	keySchema := p.getKeySchema()
+	terms, err := orderKeyTerms(make([]expr.KeyTerm, 0, 2), keySchema, p.request.KeyCondition)
+	if err != nil {
+		return read, 0, err
+	}
+	for _, name := range p.request.Filter.AttributeNames() {
+		if keySchema.Contains(name) {
+			return read, 0, item.ValidationErrorf("Filter Expression can only contain non-primary key attributes: Primary key attribute: %s", name)
+		}
+	}
+	prefix, bucketCount := p.encodePartition(terms[:len(keySchema.Partition)])
+	read = kv.RangeRead{Range: buildSortRange(prefix, terms[len(keySchema.Partition):]), Reverse: p.request.Descending}
+	switch {
+	case startKey == nil:
+		return read, bucketCount, nil
+	case !bytes.HasPrefix(startKey, prefix):
+		return read, 0, item.ValidationErrorf("The provided starting key is outside query boundaries based on provided conditions")
+	case !read.Contains(startKey):
+		return read, 0, item.ValidationErrorf("The provided starting key does not match the range key predicate")
+	}
+	return read.ResumeAfter(startKey), bucketCount, nil
+}
+
+// encodeStartKey returns the key of ExclusiveStartKey in bucket 0, or nil.
+func (p *pageReader) encodeStartKey() ([]byte, error) {
+	cursor := p.request.ExclusiveStartKey
+	if cursor == nil {
+		return nil, nil
+	}
+	err := validateKeyAttributes(p.table.KeySchema, cursor, false)
+	if err == nil {
+		err = validateKeyAttributes(p.getKeySchema(), cursor, false)
+	}
+	if err != nil {
+		return nil, item.ValidationErrorf("The provided starting key is invalid: %v", err)
+	}
+	key, isValid := []byte(nil), len(p.extractCursor(cursor)) == len(cursor)
+	if p.index == nil {
+		key, _ = record.AppendKey(nil, p.table, cursor)
+	} else {
+		entry, hasEntry := index.BuildEntry(p.table, p.index, &record.Record{Image: record.NewInlineImage(cursor)}, p.service.config.ChunkSize)
+		key, isValid = entry.Key, isValid && hasEntry
+	}
+	if !isValid {
+		return nil, item.ValidationErrorf("The provided starting key is invalid: %s", keyMismatchMessage)
+	}
+	return key, nil
+}
+
+// encodePartition returns the key prefix of a partition value in bucket 0, and
+// the value's bucket count.
+func (p *pageReader) encodePartition(terms []expr.KeyTerm) (prefix []byte, bucketCount int) {
+	prefix = make([]byte, 0, 64)
+	if p.index == nil {
+		prefix, _ = keys.AppendItemPartition(prefix, p.table.ID, terms[0].Value)
+		return prefix, 1
+	}
+	values := make([]item.Value, 0, 4)
+	for _, term := range terms {
+		values = append(values, term.Value)
+	}
+	prefix, valueHash := keys.AppendIndexPartition(prefix, p.index.ID, 0, values)
+	return prefix, p.index.GetBucketCount(valueHash)
+}
+
+// orderKeyTerms checks a key condition, and appends its terms to dst in the
+// order of keySchema: all partition attributes, then a prefix of the sort attributes.
+func orderKeyTerms(dst []expr.KeyTerm, keySchema catalog.KeySchema, terms []expr.KeyTerm) ([]expr.KeyTerm, error) {
+	for _, part := range splitKeySchema(keySchema) {
+		for _, attribute := range part.attributes {
+			isSort := len(dst) >= len(keySchema.Partition)
+			if isSort && len(dst) == len(terms) {
+				return dst, nil
+			}
+			i := slices.IndexFunc(terms, func(term expr.KeyTerm) bool { return term.Name == attribute.Name })
+			if i < 0 {
+				return nil, item.ValidationErrorf("Query condition missed key schema element: %s", attribute.Name)
+			}
+			dst = append(dst, terms[i])
+			if err := part.validateTerm(attribute, terms[i], isSort && len(dst) == len(terms)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(dst) < len(terms) {
+		return nil, item.ValidationErrorf("Query key condition not supported")
+	}
+	return dst, nil
+}
+
+func (p keyPart) validateTerm(attribute catalog.KeyAttribute, term expr.KeyTerm, allowsRange bool) error {
+	switch {
+	case term.Value.Type() != record.GetValueType(attribute):
+		return newInvalidParameterError("Condition parameter type does not match schema type")
+	case term.Operator != expr.Equal && !allowsRange:
+		return item.ValidationErrorf("Query key condition not supported")
+	case term.Operator == expr.Between:
+		if err := p.validateSize(term.Name, term.Upper); err != nil {
+			return err
+		}
+	}
+	return p.validateSize(term.Name, term.Value)
+}
+
+// buildSortRange returns the keys under prefix whose sort values satisfy terms,
+// of which only the last may be other than an equality.
+func buildSortRange(prefix []byte, terms []expr.KeyTerm) kv.Range {
+	for ; len(terms) > 0 && terms[0].Operator == expr.Equal; terms = terms[1:] {
+		prefix = item.AppendKey(prefix, terms[0].Value)
+	}
+	prefix = slices.Clip(prefix)
+	keyRange := kv.PrefixRange(prefix)
+	if len(terms) == 0 {
+		return keyRange
+	}
+	term := terms[0]
+	switch bound := item.AppendKey(prefix, term.Value); term.Operator {
+	case expr.Less:
+		keyRange.End = bound
+	case expr.LessOrEqual:
+		keyRange.End = kv.PrefixEnd(bound)
+	case expr.Greater:
+		keyRange.Begin = kv.PrefixEnd(bound)
+	case expr.GreaterOrEqual:
+		keyRange.Begin = bound
+	case expr.Between:
+		keyRange = kv.Range{Begin: bound, End: kv.PrefixEnd(item.AppendKey(prefix, term.Upper))}
+	case expr.BeginsWith:
+		keyRange = kv.PrefixRange(item.AppendKeyPrefix(prefix, term.Value))
+	}
+	return keyRange
+}

@@ -1,0 +1,230 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+)
+
+// writeCall is the state of one write across its attempts.
+type writeCall struct {
+	request *WriteRequest
+	token   token.Token
+	// isForwarded is true if another node sent the call, and may also execute it.
+	isForwarded bool
+
+	// targets has one element per action, or per action before the one that
+	// caused bindErr. Both hold under the metadata version boundVersion.
+	targets      []target
+	bindErr      error
+	boundVersion kv.Version
+
+	// states and tokenKeys belong to the current attempt.
+	states    []*itemState
+	tokenKeys token.Keys
+
+	// The answer is result, unless err is set. It is tentative until isDone.
+	result   writeResult
+	err      error
+	isReplay bool
+	isDone   bool
+
+	// mayHaveCommitted is true once a commit or a forward had an unknown outcome.
+	mayHaveCommitted bool
+	failureCount     int
+	lastFailure      error
+	// conflictHashes holds the keyHash of each target that caused an abort.
+	conflictHashes []uint64
+	// wasQueued is true if the call found its lane busy.
+	wasQueued bool
+}
+
+// IsDone implements hotkey.Call.
+func (c *writeCall) IsDone() bool { return c.isDone }
+
+// GetWeight implements hotkey.Call.
+func (c *writeCall) GetWeight() int { return len(c.request.Actions) }
+
+func (c *writeCall) finish(err error) { c.isDone, c.err = true, err }
+
+// abandon finishes the call with a store error, after which the token is unsettled.
+func (c *writeCall) abandon(err error) {
+	if c.mayHaveCommitted {
+		err = fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err)
+	}
+	c.finish(err)
+}
+
+// mayHaveRecord is false for a token that no commit can have contained yet.
+func (c *writeCall) mayHaveRecord() bool {
+	return c.token.Source != token.SourceGenerated || c.mayHaveCommitted || c.isForwarded
+}
+
+// Write executes a PutItem, UpdateItem, DeleteItem, BatchWriteItem or
+// TransactWriteItems, which must have at least one action. It retries conflicts
+// and settles unknown commits until ctx ends.
+func (s *Service) Write(ctx context.Context, request *WriteRequest) (WriteResponse, error) {
+	fingerprint, err := fingerprintRequest(request)
+	if err != nil {
+		return WriteResponse{}, ConvertError(err)
+	}
+	call := &writeCall{request: request, token: token.New(request.Identity, fingerprint)}
+	if request.Identity.IsRetry {
+		s.checkEarlierAttempts(ctx, call)
+	}
+	s.executeCall(ctx, call)
+	s.writeMetrics.observeCall(call)
+	if call.err != nil {
+		return WriteResponse{}, ConvertError(call.err)
+	}
+	return call.result.buildResponse(request, call.isReplay)
+}
+
+// checkEarlierAttempts reads the token of an SDK's retry at a fresh version. An
+// SDK reports only its last attempt's error, so a refusal would hide an earlier
+// attempt's commit unless the token was read.
+func (s *Service) checkEarlierAttempts(ctx context.Context, call *writeCall) {
+	var err error
+	call.result, call.isReplay, err = s.findResult(ctx, call.token)
+	if err != nil && !errors.Is(err, token.ErrMismatch) {
+		call.mayHaveCommitted = true
+	}
+	if err != nil || call.isReplay {
+		call.abandon(err)
+	}
+}
+
+// executeCall finishes call: by itself while its items are uncontended, and
+// otherwise in a group.
+func (s *Service) executeCall(ctx context.Context, call *writeCall) {
+	calls := []*writeCall{call}
+	var reservationID uint64
+	for !call.isDone {
+		at, err := s.getWriteVersion(ctx, call.lastFailure)
+		if err == nil {
+			err = s.bindCall(ctx, at, call)
+		}
+		if err == nil {
+			if route, isContended := s.routeCall(call); isContended {
+				s.executeContendedCall(ctx, call, route)
+				return
+			}
+			if call.failureCount == kv.ReservationThreshold {
+				reservationID = rand.Uint64()
+			}
+			err = s.runAttempt(ctx, at, calls, reservationID)
+		}
+		s.handleAttemptError(ctx, calls, err)
+	}
+	s.recordContention(call, nil)
+}
+
+// getWriteVersion returns the version for an attempt that follows lastErr.
+func (s *Service) getWriteVersion(ctx context.Context, lastErr error) (kv.ReadVersion, error) {
+	if lastErr == nil || errors.Is(lastErr, kv.ErrConflict) {
+		return s.store.GetRecentReadVersion(ctx)
+	}
+	return s.store.GetReadVersion(ctx)
+}
+
+// maxRetryDelay bounds the random delay before an attempt that follows several failures.
+const maxRetryDelay = 20 * time.Millisecond
+
+// handleAttemptError finishes the calls that must not run again after err, which
+// may be nil, and delays the others if they keep failing. ctx is that of calls[0].
+func (s *Service) handleAttemptError(ctx context.Context, calls []*writeCall, err error) {
+	if err == nil {
+		return
+	}
+	s.writeMetrics.observeAttemptError(err)
+	if ctx.Err() != nil {
+		if !calls[0].isDone {
+			calls[0].abandon(err)
+		}
+		return
+	}
+	isRefusal := errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnavailable)
+	failureCount := 0
+	for _, call := range calls {
+		switch {
+		case call.isDone:
+		case kv.IsAborted(err), errors.Is(err, kv.ErrUnknownOutcome), isRefusal && call.mayHaveCommitted:
+			call.failureCount++
+			call.lastFailure = err
+			failureCount = max(failureCount, call.failureCount)
+		default:
+			call.abandon(err)
+		}
+	}
+	// The first retries are immediate, which lets a reservation take effect.
+	if excess := failureCount - 2*kv.ReservationThreshold; excess > 0 {
+		time.Sleep(rand.N(min(time.Duration(excess)*time.Millisecond, maxRetryDelay)))
+	}
+}
+
+// bindCall resolves the call's actions against the descriptors at the given
+// version. It returns only store errors; an invalid action sets call.bindErr.
+func (s *Service) bindCall(ctx context.Context, at kv.ReadVersion, call *writeCall) error {
+	if call.targets != nil && call.boundVersion == at.MetadataVersion {
+		return nil
+	}
+	request := call.request
+	targets := make([]target, 0, len(request.Actions))
+	arena := keys.NewArena(len(request.Actions))
+	var err error
+	for i := 0; i < len(request.Actions) && err == nil; i++ {
+		var table *catalog.Table
+		if table, err = s.catalog.Get(ctx, at, request.Actions[i].TableName); err == nil {
+			targets, err = call.bindAction(targets, &arena, table, &request.Actions[i])
+		} else if !errors.Is(err, catalog.ErrTableNotFound) {
+			return err
+		}
+	}
+	if err != nil && request.Operation == TransactWriteItems {
+		err = cancelOnKeyTypeError(err, len(targets), len(request.Actions))
+	}
+	call.targets, call.bindErr, call.boundVersion = targets, err, at.MetadataVersion
+	return nil
+}
+
+func (c *writeCall) bindAction(targets []target, arena *keys.Arena, table *catalog.Table, action *Action) ([]target, error) {
+	if table.RequiresToken && c.token.Source == token.SourceGenerated && action.Kind != actionExpire {
+		return targets, item.ValidationErrorf(
+			"Table %s has the tag %s, so a write needs a ClientRequestToken, an Idempotency-Key header or an amz-sdk-invocation-id header",
+			table.Name, catalog.RequireTokenTag)
+	}
+	if err := validateAction(table, c.request.Operation, action); err != nil {
+		return targets, err
+	}
+	return appendTarget(targets, arena, table, action.Item, c.request.Operation == TransactWriteItems)
+}
+
+// DeleteExpiredItems deletes those of up to 100 distinct items of table that are
+// still expired when the deletion commits.
+func (s *Service) DeleteExpiredItems(ctx context.Context, table *catalog.Table, itemKeys [][]byte) error {
+	actions := make([]Action, len(itemKeys))
+	for i, itemKey := range itemKeys {
+		key, err := record.DecodeKey(nil, table, itemKey)
+		if err != nil {
+			return err
+		}
+		actions[i] = Action{Kind: actionExpire, TableName: table.Name, Item: key}
+	}
+	for len(actions) > 0 {
+		call := &writeCall{request: &WriteRequest{Operation: BatchWriteItem, Actions: actions}, token: token.New(token.Identity{}, 0)}
+		if s.executeCall(ctx, call); call.err != nil {
+			return call.err
+		}
+		actions = actions[len(actions)-call.result.unprocessedCount:]
+	}
+	return nil
+}
