@@ -1,0 +1,221 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
+)
+
+const (
+	probeNode rpc.JSONMethod[probeRequest, probeResponse] = 65
+
+	coldStartInterval = 50 * time.Millisecond
+	// standbyInterval is the time between probes while another node knows a leader.
+	standbyInterval = 500 * time.Millisecond
+	reportTimeout   = 500 * time.Millisecond
+	// liveQuorumTimeout is how long running voters get to elect a leader unaided.
+	liveQuorumTimeout = 2 * time.Second
+	warningInterval   = 10 * time.Second
+)
+
+var errDiskStalled = errors.New("sequencer disk is stalled")
+
+type probeRequest struct {
+	// Sender is set in a cold start, when no leader can announce a new address.
+	Sender membership.Member `json:"sender,omitzero"`
+	// FenceTerm, if set, is made durable before the reply, and so is the reported log.
+	FenceTerm uint64 `json:"fence_term,omitempty"`
+}
+
+type probeResponse struct {
+	membership.Report
+	GroupID        uint64 `json:"group_id"`
+	HasState       bool   `json:"has_state"`
+	HasLeader      bool   `json:"has_leader"`
+	WallTimeMicros int64  `json:"wall_time_micros"`
+}
+
+func (s *Sequencer) handleProbe(ctx context.Context, request probeRequest) (probeResponse, error) {
+	var response probeResponse
+	err := s.runTask(ctx, func(r *replica, finish func(error)) {
+		if r.writer.isSlowerThan(diskStallTimeout) {
+			finish(errDiskStalled)
+			return
+		}
+		if request.Sender.Name != "" {
+			r.probeSources[request.Sender.Name] = request.Sender.Address
+		}
+		response = r.buildProbeResponse()
+		if request.FenceTerm == 0 || r.state.GroupID == 0 {
+			finish(nil)
+			return
+		}
+		r.raiseTerm(request.FenceTerm)
+		r.writer.isDirty = true // the next write has the raised term
+		r.writer.runAfterSync(finish)
+	})
+	if err != nil {
+		return probeResponse{}, err
+	}
+	return response, nil
+}
+
+func (r *replica) buildProbeResponse() probeResponse {
+	report := membership.Report{Member: r.self, Term: r.hardState.Term, LastEntry: r.getLastEntry(), AppliedIndex: r.state.Index}
+	if r.state.GroupID != 0 {
+		report.Configurations = []membership.Configuration{r.state.Configuration}
+	}
+	unapplied, _ := r.memory.Entries(r.state.Index+1, report.LastEntry.Index+1, math.MaxUint64) // fails only if there are none
+	for _, entry := range unapplied {
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			_, configuration, _ := decodeConfChange(entry) // an error is reported when it is applied
+			report.Configurations = append(report.Configurations, configuration)
+		}
+	}
+	return probeResponse{report, r.state.GroupID, r.HasState(), r.leaderID != 0, r.config.WallClock().UnixMicro()}
+}
+
+// probeAddresses returns the responses that arrive within timeout.
+func (s *Sequencer) probeAddresses(addresses []string, request probeRequest, timeout time.Duration) []probeResponse {
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	responses := make([]probeResponse, len(addresses))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() {
+			if address == s.config.Self.Address {
+				responses[i], _ = s.handleProbe(ctx, request)
+			} else if response, err := probeNode.Call(ctx, s.config.Client, address, request); err == nil {
+				responses[i] = response
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(responses, func(response probeResponse) bool { return response.Name == "" })
+}
+
+// reportRound holds at most one report for each node of one group.
+type reportRound struct {
+	groupID   uint64
+	reports   []membership.Report
+	hasLeader bool
+}
+
+func (r *reportRound) addResponses(responses ...probeResponse) {
+	for _, response := range responses {
+		isDuplicate := slices.ContainsFunc(r.reports, func(report membership.Report) bool { return report.Name == response.Name })
+		if !isDuplicate && (response.GroupID == 0 || response.GroupID == r.groupID) {
+			r.reports = append(r.reports, response.Report)
+			r.hasLeader = r.hasLeader || response.HasLeader
+		}
+	}
+}
+
+// collectReports probes addresses and, transitively, every member that a report names.
+func (s *Sequencer) collectReports(own probeResponse, addresses []string) reportRound {
+	round := reportRound{groupID: own.GroupID}
+	round.addResponses(own)
+	probed := []string{own.Address}
+	for !round.hasLeader {
+		for _, report := range round.reports {
+			for _, configuration := range report.Configurations {
+				for _, member := range configuration.GetMembers() {
+					addresses = append(addresses, member.Address)
+				}
+			}
+		}
+		slices.Sort(addresses)
+		addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return slices.Contains(probed, address) })
+		if len(addresses) == 0 {
+			break
+		}
+		probed = append(probed, addresses...)
+		round.addResponses(s.probeAddresses(addresses, probeRequest{Sender: own.Member}, reportTimeout)...)
+	}
+	return round
+}
+
+// runColdStarts lets this node vote from its disk when no leader can recruit it.
+func (s *Sequencer) runColdStarts() {
+	lastProgressTime, lastWarningTime := time.Now(), time.Now()
+	for interval := time.Duration(0); rpc.Sleep(s.ctx, interval); {
+		interval = coldStartInterval
+		if v := s.view.Load(); v.state.GroupID == 0 || v.leaderAddress != "" {
+			_ = s.waitForChange(s.ctx, v) // Sleep ends the loop
+			lastProgressTime = time.Now()
+			continue
+		}
+		var own probeResponse
+		var hints []string
+		var isLogBehind bool
+		err := s.runTask(s.ctx, func(r *replica, finish func(error)) {
+			own, hints, isLogBehind = r.buildProbeResponse(), slices.Collect(maps.Values(r.probeSources)), r.isLogBehind()
+			finish(nil)
+		})
+		if err != nil {
+			continue
+		}
+		round := s.collectReports(own, append(hints, s.config.Locator.GetVoters()...))
+		switch plan := membership.PlanColdStart(own.Name, round.reports); {
+		case round.hasLeader || plan.RaftID == 0:
+			interval, lastProgressTime = standbyInterval, time.Now()
+		case plan.RaftID == own.RaftID && !isLogBehind:
+		case plan.HasLiveQuorum && time.Since(lastProgressTime) < liveQuorumTimeout:
+		case plan.IsSafe:
+			if s.finishColdStart(own, round.reports, plan.FenceTerm) {
+				lastProgressTime = time.Now()
+			}
+		default:
+			if lastProgressTime = time.Now(); time.Since(lastWarningTime) >= warningInterval {
+				lastWarningTime = time.Now()
+				s.config.Logger.Warn("sequencer has no leader, and too few voters answer for a cold start", "answered", getAddresses(round.reports), "members", s.GetMemberAddresses())
+			}
+		}
+	}
+}
+
+func getAddresses(reports []membership.Report) []string {
+	addresses := make([]string, len(reports))
+	for i, report := range reports {
+		addresses[i] = report.Address
+	}
+	return addresses
+}
+
+// finishColdStart runs the second round, and reports whether this node now votes.
+func (s *Sequencer) finishColdStart(own probeResponse, firstRound []membership.Report, fenceTerm uint64) bool {
+	round := reportRound{groupID: own.GroupID}
+	round.addResponses(s.probeAddresses(getAddresses(firstRound), probeRequest{FenceTerm: fenceTerm}, diskStallTimeout)...)
+	plan := membership.PlanColdStart(own.Name, round.reports)
+	if !plan.IsSafe || plan.RaftID == 0 {
+		return false
+	}
+	var isVoting bool
+	err := s.runTask(s.ctx, func(r *replica, finish func(error)) {
+		defer finish(nil)
+		if isVoting = r.self.RaftID == own.RaftID && r.leaderID == 0 && r.hardState.Term >= fenceTerm; !isVoting {
+			return
+		}
+		s.config.Logger.Info("sequencer votes from its disk after a cold start", "term", r.hardState.Term)
+		// A vote for itself stands in for a vote in this term that the disk has lost.
+		r.hardState.Vote, r.minCandidateLog = plan.RaftID, plan.MinCandidateLog
+		for _, report := range round.reports {
+			for _, member := range r.state.Configuration.GetMembers() {
+				if member.Name == report.Name {
+					r.addresses[member.RaftID] = report.Address
+				}
+			}
+		}
+		r.startNode(plan.RaftID)
+	})
+	return err == nil && isVoting
+}

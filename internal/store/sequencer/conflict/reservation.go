@@ -1,0 +1,99 @@
+package conflict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// reservationDuration is how long an attempt reserves its conflicting keys.
+	reservationDuration = 100 * time.Millisecond
+	// priorityRetention is how long a reservation keeps its age without an attempt.
+	priorityRetention   = time.Second
+	maxReservationCount = 16384
+	maxReservedKeyCount = 256 // per reservation
+)
+
+// reservation protects the keys of one transaction across its attempts. Only an
+// older reservation can block it, and nothing waits, so there is no deadlock.
+type reservation struct {
+	id          uint64
+	sequence    uint64 // lower is older
+	lastAttempt kv.Version
+	keyHashes   []uint64
+}
+
+// reservationSet methods accept a nil owner: a transaction with no reservation.
+type reservationSet struct {
+	byID         map[uint64]*reservation
+	byKey        map[uint64]*reservation
+	lastSequence uint64
+	nextExpiry   kv.Version
+}
+
+func newReservationSet() reservationSet {
+	return reservationSet{byID: map[uint64]*reservation{}, byKey: map[uint64]*reservation{}}
+}
+
+func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation {
+	if id == 0 {
+		return nil
+	}
+	owner := s.byID[id]
+	if owner == nil {
+		if len(s.byID) >= maxReservationCount {
+			return nil
+		}
+		s.lastSequence++
+		owner = &reservation{id: id, sequence: s.lastSequence}
+		s.byID[id] = owner
+	}
+	owner.lastAttempt = version
+	return owner
+}
+
+func (s *reservationSet) isBlocked(owner *reservation, hash uint64, version kv.Version) bool {
+	holder := s.byKey[hash]
+	return holder != nil && version < holder.lastAttempt+wire.VersionsIn(reservationDuration) &&
+		(owner == nil || holder.sequence < owner.sequence)
+}
+
+func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.Version) {
+	if owner == nil || s.isBlocked(owner, hash, version) {
+		return
+	}
+	if !slices.Contains(owner.keyHashes, hash) {
+		if len(owner.keyHashes) == maxReservedKeyCount {
+			return
+		}
+		owner.keyHashes = append(owner.keyHashes, hash)
+	}
+	s.byKey[hash] = owner
+}
+
+func (s *reservationSet) release(owner *reservation) {
+	if owner == nil {
+		return
+	}
+	delete(s.byID, owner.id)
+	for _, hash := range owner.keyHashes {
+		if s.byKey[hash] == owner {
+			delete(s.byKey, hash)
+		}
+	}
+}
+
+func (s *reservationSet) expire(version kv.Version) {
+	if version < s.nextExpiry {
+		return
+	}
+	s.nextExpiry = version + wire.VersionsIn(reservationDuration)
+	for _, owner := range s.byID {
+		if version >= owner.lastAttempt+wire.VersionsIn(priorityRetention) {
+			s.release(owner)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+// Package conflict decides which transactions commit. It does no I/O and is
+// not safe for concurrent use.
+//
+// A Table remembers the write conflict sets of the last kv.TransactionLifetime.
+// Point keys are compared by a seeded 64-bit hash, so a collision can abort a
+// transaction but never commit one. Comparisons that involve a range are exact.
+// Memory is bounded: at a bound the oldest history is dropped, and transactions
+// that would need it are too old.
+package conflict
+
+import (
+	"bytes"
+	"hash/maphash"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// Verdict is the decision on one transaction.
+type Verdict uint8
+
+const (
+	// Committed means that the transaction's writes are now in the history.
+	Committed Verdict = iota
+	// Conflicted means that a read was overwritten, or a written key is reserved.
+	Conflicted
+	// TooOld means that the read version is outside the history.
+	TooOld
+)
+
+// Table is the conflict history of one leader.
+type Table struct {
+	seed maphash.Seed
+	// Every write with a version above horizon is in the history.
+	horizon      kv.Version
+	points       pointIndex
+	keys         keyLog
+	ranges       rangeLog
+	reservations reservationSet
+}
+
+// NewTable returns a Table that knows no write at or below horizon.
+func NewTable(horizon kv.Version) *Table {
+	return &Table{seed: maphash.MakeSeed(), horizon: horizon, reservations: newReservationSet()}
+}
+
+// Expire drops the history that no transaction at version or later can need,
+// and any history beyond the memory bounds.
+func (t *Table) Expire(version kv.Version) {
+	horizon := max(t.horizon, version-min(version, wire.VersionsIn(kv.TransactionLifetime)))
+	t.horizon = max(t.points.expire(horizon), t.keys.expire(horizon), t.ranges.expire(horizon))
+	t.reservations.expire(version)
+}
+
+// Decide validates transaction and, if it commits, records its writes at
+// version, which must not decrease between calls. For Conflicted it returns the
+// indexes of the conflicting entries of transaction.Reads.
+func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdict, []int) {
+	if transaction.ReadVersion < t.horizon || transaction.ReadVersion >= version {
+		return TooOld, nil
+	}
+	owner := t.reservations.getOrCreate(transaction.ReservationID, version)
+	blockedHash, isBlocked := t.findReservedWrite(transaction.Writes, owner, version)
+	var readIndexes []int
+	var begin, end []byte
+	for index, reads := 0, transaction.Reads; len(reads) > 0; index++ {
+		if begin, end, reads = reads.DecodeNext(); len(end) > 0 {
+			if t.isRangeWritten(kv.Range{Begin: begin, End: end}, transaction.ReadVersion) {
+				readIndexes = append(readIndexes, index)
+			}
+			continue
+		}
+		hash := maphash.Bytes(t.seed, begin)
+		if (isBlocked && hash == blockedHash) || t.points.contains(hash, transaction.ReadVersion) || t.ranges.containsKey(begin, transaction.ReadVersion) {
+			readIndexes = append(readIndexes, index)
+			t.reservations.reserveKey(owner, hash, version)
+		}
+	}
+	if isBlocked || len(readIndexes) > 0 {
+		return Conflicted, readIndexes
+	}
+	t.reservations.release(owner)
+	t.recordWrites(transaction.Writes, version)
+	return Committed, nil
+}
+
+func (t *Table) isRangeWritten(keyRange kv.Range, after kv.Version) bool {
+	return !keyRange.IsEmpty() && (t.ranges.intersects(keyRange, after) || t.keys.intersects(keyRange, after))
+}
+
+func (t *Table) findReservedWrite(writes wire.Conflicts, owner *reservation, version kv.Version) (hash uint64, isFound bool) {
+	var begin, end []byte
+	for len(t.reservations.byKey) > 0 && len(writes) > 0 {
+		if begin, end, writes = writes.DecodeNext(); len(end) == 0 {
+			if hash = maphash.Bytes(t.seed, begin); t.reservations.isBlocked(owner, hash, version) {
+				return hash, true
+			}
+		}
+	}
+	return 0, false
+}
+
+func (t *Table) recordWrites(writes wire.Conflicts, version kv.Version) {
+	var ranges []kv.Range
+	var begin, end []byte
+	for len(writes) > 0 {
+		if begin, end, writes = writes.DecodeNext(); len(end) == 0 {
+			t.points.add(maphash.Bytes(t.seed, begin), version)
+			t.keys.add(begin, version)
+		} else if bytes.Compare(begin, end) < 0 {
+			ranges = append(ranges, kv.Range{Begin: bytes.Clone(begin), End: bytes.Clone(end)})
+		}
+	}
+	if len(ranges) > 0 {
+		t.ranges.add(ranges, version)
+	}
+}

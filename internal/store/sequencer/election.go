@@ -1,0 +1,144 @@
+package sequencer
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
+)
+
+// Timeouts count ticks instead of elapsed time, so a pause of this process is
+// not a failure of its peers.
+const (
+	tickInterval   = 10 * time.Millisecond
+	heartbeatTicks = 5
+	// leaderTimeoutTicks is the silence after which a follower forgets its leader.
+	leaderTimeoutTicks = 35
+	// quorumTimeoutTicks is the silence of a majority after which a leader steps down.
+	quorumTimeoutTicks = 50
+
+	firstCampaignTicks = 2
+	preVoteRetryTicks  = 15
+	// rankTicks separates the campaigns of different voters.
+	rankTicks          = 3
+	electionTicks      = 20
+	maxBackoffExponent = 4
+)
+
+// electionTimer replaces the library's timer, whose random delay of up to one
+// more timeout would double the stall. Only a leader's Raft node is ticked.
+type electionTimer struct {
+	lastContactTick  int
+	previousLeaderID uint64
+	remainingTicks   int
+	// voteCount counts the votes cast since there last was a leader.
+	voteCount int
+}
+
+func (r *replica) handleTick() {
+	r.tickCount++
+	switch {
+	case r.leader != nil:
+		r.node.Tick()
+		r.leader.handleTick()
+	case r.leaderID != 0:
+		if r.tickCount-r.election.lastContactTick >= leaderTimeoutTicks {
+			_ = r.node.ForgetLeader() // cannot fail
+		}
+	case r.canCampaign() && !r.writer.isWriting:
+		if r.election.remainingTicks--; r.election.remainingTicks <= 0 {
+			r.scheduleCampaign(preVoteRetryTicks)
+			_ = r.node.Campaign() // cannot fail
+		}
+	}
+}
+
+func (r *replica) canCampaign() bool {
+	return r.state.Configuration.IsVoter(r.self.RaftID) && !r.isLogBehind()
+}
+
+// isLogBehind reports whether this node's log may still lack entries that it
+// acknowledged before a cold start.
+func (r *replica) isLogBehind() bool { return r.getLastEntry().Compare(r.minCandidateLog) < 0 }
+
+func (r *replica) scheduleCampaign(delayTicks int) {
+	rank := r.state.Configuration.Voters.CountMembers(func(voter membership.Member) bool {
+		return voter.Name < r.self.Name && voter.RaftID != r.election.previousLeaderID
+	})
+	r.election.remainingTicks = delayTicks + rank*rankTicks
+}
+
+// waitForElection lets the election that this node voted in finish. The delay
+// doubles after each failed one, so slow disks and links still elect a leader.
+func (r *replica) waitForElection() {
+	r.scheduleCampaign(electionTicks)
+	r.election.remainingTicks <<= min(r.election.voteCount, maxBackoffExponent)
+	r.election.voteCount++
+}
+
+// admitElectionMessage applies the rules that cold starts add to Raft elections.
+// It returns false if message must be dropped.
+func (r *replica) admitElectionMessage(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgVote && message.GetType() != raftpb.MsgPreVote {
+		return true
+	}
+	if (membership.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}).Compare(r.minCandidateLog) < 0 {
+		return false
+	}
+	if message.GetType() == raftpb.MsgPreVote {
+		// The library grants a pre-vote for any higher term. ColdStart.FenceTerm
+		// requires that no candidate is more than one term ahead of a majority.
+		r.raiseTerm(message.GetTerm() - 1)
+	}
+	return true
+}
+
+// raiseTerm makes this node a follower in term, unless its term is at least that.
+func (r *replica) raiseTerm(term uint64) {
+	if term > r.node.BasicStatus().GetTerm() {
+		r.stepLocalMessage(raftpb.MsgStorageAppendResp, term) // empty apart from its term
+	}
+}
+
+func (r *replica) stepLocalMessage(messageType raftpb.MessageType, term uint64) {
+	_ = r.node.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread), Term: &term}) // cannot fail
+}
+
+func (r *replica) recordContact(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetTerm() >= r.hardState.Term {
+			r.election.lastContactTick = r.tickCount
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.leader != nil {
+			r.leader.contactTicks[message.GetFrom()] = r.tickCount
+		}
+	}
+}
+
+// observeRole brings leaderID and leader up to date with the Raft node.
+func (r *replica) observeRole() {
+	status := r.node.BasicStatus()
+	if r.leader != nil && r.leader.term != status.GetTerm() {
+		r.setLeader(0)
+	}
+	if status.Lead != r.leaderID {
+		r.setLeader(status.Lead)
+	}
+	if r.leader == nil && status.RaftState == raft.StateLeader {
+		r.leader = newLeader(r, status.GetTerm())
+	}
+}
+
+func (r *replica) setLeader(leaderID uint64) {
+	if r.leader != nil {
+		r.leader.resign()
+		r.leader = nil
+	}
+	r.election.previousLeaderID, r.leaderID = r.leaderID, leaderID
+	r.election.voteCount = 0
+	r.scheduleCampaign(firstCampaignTicks)
+}

@@ -1,0 +1,84 @@
+package sequencer
+
+import (
+	"context"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+func (s *Sequencer) registerHandlers() {
+	server := s.config.Server
+	server.Handle(methodRaftMessage, s.handleRaftMessage)
+	server.Handle(wire.MethodSubmit, s.handleSubmit)
+	server.Handle(wire.MethodGetReadVersion, s.handleGetReadVersion)
+	server.Handle(wire.MethodGetTerm, s.handleGetTerm)
+	server.Handle(wire.MethodSubscribeOrder, s.handleSubscribe)
+	wire.WatchTopology.Handle(server, s.handleWatchTopology)
+	wire.GetOrderPosition.Handle(server, s.handleGetOrderPosition)
+	probeNode.Handle(server, s.handleProbe)
+}
+
+func (s *Sequencer) handleSubmit(payload []byte, reply rpc.Reply) {
+	if !s.view.Load().isElected {
+		reply.Fail(errNotLeader)
+		return
+	}
+	request, err := wire.DecodeSubmitRequest(payload)
+	if err != nil {
+		reply.Fail(err)
+		return
+	}
+	select {
+	case s.submissions <- &submission{request: request, byteCount: len(payload), reply: reply}:
+	default:
+		reply.Fail(errOverloaded)
+	}
+}
+
+func (s *Sequencer) handleGetReadVersion(_ []byte, reply rpc.Reply) {
+	v := s.view.Load()
+	if !v.isLeader {
+		reply.Fail(errNotLeader)
+		return
+	}
+	response := wire.ReadVersionResponse{State: s.getLeaderState(v), Term: v.term, RaftID: v.voterID, VoterSets: v.voterSets}
+	reply.Send(response.Append(make([]byte, 0, 256)))
+}
+
+func (s *Sequencer) handleGetTerm(_ []byte, reply rpc.Reply) {
+	v := s.view.Load()
+	response := wire.TermResponse{RaftID: v.voterID, Term: v.term, Leader: v.leaderAddress}
+	reply.Send(response.Append(make([]byte, 0, 64)))
+}
+
+func (s *Sequencer) handleGetOrderPosition(context.Context, struct{}) (wire.OrderPosition, error) {
+	v := s.view.Load()
+	if !v.isServing {
+		return wire.OrderPosition{}, errNoLeader
+	}
+	return wire.OrderPosition{Version: v.state.Version, Topology: v.state.Topology}, nil
+}
+
+// handleWatchTopology also returns early when the leader or the voters change.
+func (s *Sequencer) handleWatchTopology(ctx context.Context, request wire.WatchRequest) (wire.WatchResponse, error) {
+	v := s.view.Load()
+	if v.isServing && v.state.Topology.Epoch <= request.Epoch {
+		ctx, cancel := context.WithTimeout(ctx, wire.WatchTimeout)
+		defer cancel()
+		_ = s.waitForChange(ctx, v) // a timeout gives an empty response
+		v = s.view.Load()
+	}
+	if !v.isServing {
+		return wire.WatchResponse{}, errNoLeader
+	}
+	response := wire.WatchResponse{Term: v.term, Leader: v.leaderAddress, Voters: v.voterSets[0]}
+	switch epoch := v.state.Topology.Epoch; {
+	case epoch <= request.Epoch:
+	case request.Epoch > 0 && int(epoch-request.Epoch) <= len(v.recentChanges):
+		response.Changes = v.recentChanges[len(v.recentChanges)-int(epoch-request.Epoch):]
+	default:
+		response.Topology = v.state.Topology
+	}
+	return response, nil
+}

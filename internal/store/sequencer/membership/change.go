@@ -1,0 +1,80 @@
+package membership
+
+import "slices"
+
+// Node is the leader's knowledge of one store node.
+type Node struct {
+	// Member has the Raft id under which the node last answered.
+	Member
+	// IsReachable means that the node answered recently, with a working disk.
+	IsReachable bool
+	// NeedsReplacement means that the node is draining or has stayed down.
+	NeedsReplacement bool
+}
+
+// PlanChange returns the configuration that should follow current, if any.
+// A new voter is first a learner, and replaces its predecessor in a joint
+// configuration once isLearnerCurrent, so the voter count never decreases.
+func PlanChange(current Configuration, targetVoterCount int, nodes []Node, isLearnerCurrent bool) (next Configuration, hasChange bool) {
+	next = Configuration{Voters: current.Voters}
+	if len(current.Outgoing) > 0 {
+		return next, true
+	}
+	var candidates Set
+	for _, node := range nodes {
+		if node.IsReachable && !current.IsVoter(node.RaftID) && (len(current.Learners) == 0 || current.IsMember(node.RaftID)) {
+			candidates = append(candidates, node.Member)
+		}
+	}
+	voters, incoming := improveVoters(current.Voters, targetVoterCount, nodes, candidates)
+	switch {
+	case voters == nil:
+		return next, len(current.Learners) > 0
+	case len(current.Learners) == 0:
+		next.Learners = Set{incoming}
+		return next, true
+	default:
+		return Configuration{Voters: voters, Outgoing: current.Voters}, isLearnerCurrent
+	}
+}
+
+// improveVoters returns the best set that adds or substitutes one of
+// candidates, or nil if none is better than voters.
+func improveVoters(voters Set, targetVoterCount int, nodes []Node, candidates Set) (best Set, incoming Member) {
+	nodesByName := make(map[string]Node, len(nodes))
+	for _, node := range nodes {
+		nodesByName[node.Name] = node
+	}
+	lowestCost := computeCost(voters, nodesByName)
+	for _, candidate := range candidates {
+		ownIndex := voters.FindName(candidate.Name)
+		for index := range min(len(voters)+1, targetVoterCount) {
+			if ownIndex >= 0 && index != ownIndex {
+				continue
+			}
+			proposed := slices.Concat(voters[:index], Set{candidate}, voters[min(index+1, len(voters)):])
+			if cost := computeCost(proposed, nodesByName); slices.Compare(cost, lowestCost) < 0 {
+				best, incoming, lowestCost = proposed, candidate, cost
+			}
+		}
+	}
+	return best, incoming
+}
+
+// computeCost ranks a voter set. Earlier elements take precedence.
+func computeCost(voters Set, nodesByName map[string]Node) []int {
+	var failedCount, drainingCount, sameZoneCount, unpreferredCount int
+	for _, voter := range voters {
+		switch node := nodesByName[voter.Name]; {
+		case node.IsReachable && node.RaftID != voter.RaftID, !node.IsReachable && node.NeedsReplacement:
+			failedCount++
+		case node.NeedsReplacement:
+			drainingCount++
+		}
+		sameZoneCount += voters.CountMembers(func(other Member) bool { return other.Zone == voter.Zone })
+		if !voter.IsPreferred {
+			unpreferredCount++
+		}
+	}
+	return []int{failedCount, -len(voters), drainingCount, sameZoneCount, unpreferredCount}
+}

@@ -1,0 +1,98 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+)
+
+// LogPosition identifies the last entry of a log. It is zero for an empty disk.
+type LogPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// Compare orders logs as a Raft election does.
+func (p LogPosition) Compare(other LogPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// Report is a node's account of its Raft state.
+type Report struct {
+	Member
+	Term         uint64      `json:"term"`
+	LastEntry    LogPosition `json:"last_entry"`
+	AppliedIndex uint64      `json:"applied_index"`
+	// Configurations holds the applied configuration, then those later in the
+	// log. It is empty if the node has no state.
+	Configurations []Configuration `json:"configurations"`
+}
+
+// ColdStart is the state in which a restarted node may vote from its disk.
+//
+// It takes two rounds of reports, both requested after the restart. The first
+// gives FenceTerm. Each node raises its term to FenceTerm, durably, before its
+// second report, so that no earlier leader can still commit an entry with an
+// acknowledgement that this node has lost. The second round gives the rest.
+type ColdStart struct {
+	// RaftID is the id of the node in the most advanced log, or 0 if it is no voter.
+	RaftID uint64
+	// FenceTerm is at least every term in which the node may have voted. It
+	// votes only in later terms.
+	FenceTerm uint64
+	// MinCandidateLog is the least advanced log that the node may vote for, its own included.
+	MinCandidateLog LogPosition
+	// IsSafe means that every majority includes a reporter with an intact
+	// disk, provided that at most one disk was rolled back or erased.
+	IsSafe bool
+	// HasLiveQuorum means that the running voters can elect a leader unaided.
+	HasLiveQuorum bool
+}
+
+// PlanColdStart evaluates one round of reports for the node with name. Its own
+// report must be among them.
+func PlanColdStart(name string, reports []Report) ColdStart {
+	var plan ColdStart
+	var newest Report
+	for _, report := range reports {
+		plan.FenceTerm = max(plan.FenceTerm, report.Term+1)
+		if cmp.Or(report.LastEntry.Compare(newest.LastEntry), cmp.Compare(report.AppliedIndex, newest.AppliedIndex)) > 0 {
+			newest = report
+		}
+	}
+	if len(newest.Configurations) == 0 {
+		return plan
+	}
+	applied := newest.Configurations[0]
+	if voters := slices.Concat(applied.Voters, applied.Outgoing); voters.FindName(name) >= 0 {
+		plan.RaftID = voters[voters.FindName(name)].RaftID
+	}
+	plan.HasLiveQuorum = applied.HasQuorum(func(voter Member) bool {
+		return slices.ContainsFunc(reports, func(report Report) bool { return report.RaftID == voter.RaftID })
+	})
+	plan.IsSafe = true
+	for _, configuration := range newest.Configurations {
+		for _, voters := range configuration.GetVoterSets() {
+			plan.addVoterSet(voters, reports)
+		}
+	}
+	return plan
+}
+
+func (c *ColdStart) addVoterSet(voters Set, reports []Report) {
+	missingCount, rolledBackCount := len(voters), 1
+	for _, report := range reports {
+		switch {
+		case voters.FindName(report.Name) < 0:
+		case len(report.Configurations) == 0:
+			rolledBackCount = 0 // the faulty disk is identified, and counted as missing
+		default:
+			missingCount--
+			if report.LastEntry.Compare(c.MinCandidateLog) > 0 {
+				c.MinCandidateLog = report.LastEntry
+			}
+		}
+	}
+	if missingCount > 0 && missingCount+rolledBackCount > len(voters)/2 {
+		c.IsSafe = false
+	}
+}

@@ -1,0 +1,200 @@
+// Package raftlog stores a Raft snapshot, the entries after it and the hard state.
+//
+// The log is a series of numbered segment files. Each is filled with zeros
+// before use, so that a sync changes no file metadata. Every Write adds one
+// frame, which is atomic:
+//
+//	"LMNQ", xxh3 of the rest (8 bytes), payload length (4), format version (1),
+//	frame number (8), oldest needed frame number (8), payload
+//
+// Integers are little-endian, and the payload is a raftpb.Message. A damaged
+// last frame is an interrupted write. Any other needed frame that is damaged or
+// missing is ErrCorrupt. A Log is not safe for concurrent use.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/beacon-ledger/lamina/internal/durable"
+)
+
+const (
+	segmentSize   = 512 << 10
+	segmentSuffix = ".raft"
+)
+
+// ErrCorrupt means that data that was synced is damaged or missing.
+var ErrCorrupt = errors.New("sequencer log is corrupt")
+
+// HardState is raftpb.HardState as a comparable value.
+type HardState struct {
+	Term, Vote, Commit uint64
+}
+
+// Update is one atomic change of a Log, or its whole content.
+type Update struct {
+	HardState
+	// Snapshot, if not nil, replaces the entries up to its index.
+	Snapshot *raftpb.Snapshot
+	// IsReset makes Snapshot replace all earlier entries. The first Update sets it.
+	IsReset bool
+	// Each of Entries replaces the entries from its index upwards.
+	Entries []*raftpb.Entry
+}
+
+type segment struct {
+	number       uint64
+	lastFrame    uint64
+	highestIndex uint64
+}
+
+type preparedFile struct {
+	file vfs.File
+	err  error
+}
+
+// Log appends to the segment files of one directory.
+type Log struct {
+	fs        vfs.FS
+	directory string
+	// file is the last of segments. It is nil until a Log with no content is written.
+	file                  vfs.File
+	offset                int64
+	segments              []segment
+	nextFile              chan preparedFile // nil unless a file is being prepared
+	firstFrame, lastFrame uint64
+	buffer                []byte
+}
+
+// New returns an empty Log. Its first Write deletes the segments in directory.
+func New(fs vfs.FS, directory string) *Log {
+	return &Log{fs: fs, directory: directory}
+}
+
+// Write makes update durable. After an error the Log must be closed.
+func (l *Log) Write(update *Update) error {
+	if err := l.selectSegment(); err != nil {
+		return err
+	}
+	l.lastFrame++
+	current := &l.segments[len(l.segments)-1]
+	current.recordFrame(l.lastFrame, update.Entries)
+	if update.IsReset {
+		l.firstFrame = l.lastFrame
+	} else if update.Snapshot != nil {
+		for i := 0; i < len(l.segments)-1 && l.segments[i].highestIndex <= update.Snapshot.GetMetadata().GetIndex(); i++ {
+			l.firstFrame = max(l.firstFrame, l.segments[i].lastFrame+1)
+		}
+	}
+	var err error
+	if l.buffer, err = appendFrame(l.buffer[:0], l.lastFrame, l.firstFrame, update); err != nil {
+		return err
+	}
+	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
+		return err
+	}
+	l.offset += int64(len(l.buffer))
+	if err := l.file.SyncData(); err != nil {
+		return err
+	}
+	for ; l.segments[0].lastFrame < l.firstFrame; l.segments = l.segments[1:] {
+		if err := l.fs.Remove(l.getPath(l.segments[0].number)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close releases the files.
+func (l *Log) Close() error {
+	var err error
+	if l.nextFile != nil {
+		if prepared := <-l.nextFile; prepared.err == nil {
+			err = prepared.file.Close()
+		}
+	}
+	if l.file != nil {
+		err = errors.Join(err, l.file.Close())
+	}
+	return err
+}
+
+func (s *segment) recordFrame(number uint64, entries []*raftpb.Entry) {
+	s.lastFrame = number
+	for _, entry := range entries {
+		s.highestIndex = max(s.highestIndex, entry.GetIndex())
+	}
+}
+
+// selectSegment makes l.file a segment with free space, and prepares its
+// successor in the background once it is half full.
+func (l *Log) selectSegment() error {
+	if l.file == nil {
+		return l.createFirstSegment()
+	}
+	nextNumber := l.segments[len(l.segments)-1].number + 1
+	if l.nextFile == nil && l.offset >= segmentSize/2 {
+		nextFile := make(chan preparedFile, 1)
+		l.nextFile = nextFile
+		go func() {
+			file, err := l.createSegment(nextNumber)
+			nextFile <- preparedFile{file, err}
+		}()
+	}
+	if l.offset < segmentSize {
+		return nil
+	}
+	prepared := <-l.nextFile
+	if l.nextFile = nil; prepared.err != nil {
+		return prepared.err
+	}
+	previous := l.file
+	l.file, l.offset, l.segments = prepared.file, 0, append(l.segments, segment{number: nextNumber})
+	return previous.Close()
+}
+
+func (l *Log) createFirstSegment() error {
+	if err := durable.MakeDirectory(l.fs, l.directory); err != nil {
+		return err
+	}
+	numbers, err := l.listSegments()
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if err := l.fs.Remove(l.getPath(number)); err != nil {
+			return err
+		}
+	}
+	l.segments = []segment{{number: 1}}
+	l.file, err = l.createSegment(1)
+	return err
+}
+
+func (l *Log) createSegment(number uint64) (vfs.File, error) {
+	file, err := l.fs.Create(l.getPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	_, err = file.Write(make([]byte, segmentSize))
+	if err = errors.Join(err, file.Sync(), l.syncDirectory(l.directory)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (l *Log) syncDirectory(directory string) error {
+	file, err := l.fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (l *Log) getPath(number uint64) string {
+	return l.fs.PathJoin(l.directory, fmt.Sprintf("%012d%s", number, segmentSuffix))
+}

@@ -1,0 +1,117 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Open returns the Log in directory and its content, whose Snapshot is nil if
+// the Log is empty. With ErrCorrupt, the content is only the newest intact Snapshot.
+func Open(fs vfs.FS, directory string) (*Log, Update, error) {
+	l := New(fs, directory)
+	numbers, err := l.listSegments()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, Update{}, err
+	}
+	var updates []Update // of consecutive frames, up to l.lastFrame
+	var segments []segment
+	var intact Update
+	for _, number := range numbers {
+		frames, endOffset, err := l.readSegment(number)
+		if err != nil {
+			return nil, Update{}, fmt.Errorf("read %s: %w", l.getPath(number), err)
+		}
+		segments = append(segments, segment{number: number})
+		for _, frame := range frames {
+			update, err := frame.decodeUpdate()
+			if err != nil {
+				return nil, Update{}, fmt.Errorf("%w: frame %d in %s: %w", ErrCorrupt, frame.number, l.getPath(number), err)
+			}
+			if frame.number != l.lastFrame+1 {
+				updates = nil
+			}
+			updates, intact.Snapshot = append(updates, update), cmp.Or(update.Snapshot, intact.Snapshot)
+			segments[len(segments)-1].recordFrame(frame.number, update.Entries)
+			l.firstFrame, l.lastFrame, l.segments, l.offset = frame.firstNumber, frame.number, segments, int64(endOffset)
+		}
+	}
+	if len(updates) == 0 {
+		return l, Update{}, nil
+	}
+	neededCount := int(l.lastFrame - l.firstFrame + 1)
+	if neededCount > len(updates) {
+		return nil, intact, fmt.Errorf("%w: frame %d in %s is damaged or missing", ErrCorrupt, l.lastFrame-uint64(len(updates)), directory)
+	}
+	content, err := mergeUpdates(updates[len(updates)-neededCount:])
+	if err != nil {
+		return nil, Update{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, directory, err)
+	}
+	if l.file, err = fs.OpenReadWrite(l.getPath(l.segments[len(l.segments)-1].number), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, Update{}, err
+	}
+	// A killed process may have left its last frame in the page cache only.
+	if err := l.file.SyncData(); err != nil {
+		return nil, Update{}, errors.Join(err, l.Close())
+	}
+	return l, content, nil
+}
+
+func mergeUpdates(updates []Update) (Update, error) {
+	content := Update{HardState: updates[len(updates)-1].HardState, IsReset: true}
+	for _, update := range updates {
+		if update.Snapshot != nil {
+			content.Snapshot = update.Snapshot
+		}
+	}
+	if content.Snapshot == nil {
+		return Update{}, errors.New("no frame has a snapshot")
+	}
+	firstIndex := content.Snapshot.GetMetadata().GetIndex() + 1
+	for _, update := range updates {
+		for _, entry := range update.Entries {
+			switch index := entry.GetIndex(); {
+			case index < firstIndex:
+				content.Entries = nil
+			case index-firstIndex > uint64(len(content.Entries)):
+				return Update{}, fmt.Errorf("entry %d has no predecessor", index)
+			default:
+				content.Entries = append(content.Entries[:index-firstIndex], entry)
+			}
+		}
+	}
+	return content, nil
+}
+
+func (l *Log) listSegments() ([]uint64, error) {
+	names, err := l.fs.List(l.directory)
+	var numbers []uint64
+	for _, name := range names {
+		if digits, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
+			if number, err := strconv.ParseUint(digits, 10, 64); err == nil {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (l *Log) readSegment(number uint64) (frames []frame, endOffset int, err error) {
+	file, err := l.fs.Open(l.getPath(number))
+	if err != nil {
+		return nil, 0, err
+	}
+	content, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, 0, err
+	}
+	return scanFrames(content)
+}

@@ -1,0 +1,111 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// A recovered log is renumbered past any log of the old group, so a former
+	// member that is recruited again replaces its log with a snapshot.
+	recoveryIndexJump = 1 << 40
+	recoveryTermJump  = 1 << 24
+	// recoveryClockMargin is the clock error that the version jump allows for.
+	recoveryClockMargin = 10 * time.Second
+)
+
+// recoveryPoint describes the order record that the last forced recovery added.
+type recoveryPoint struct {
+	Version                kv.Version `json:"version"`
+	AcceptsDivergedStorage bool       `json:"accepts_diverged_storage"`
+}
+
+// RecoveryOptions are the inputs of ForceRecovery.
+type RecoveryOptions struct {
+	// NodeName is the name of the node that owns the directory.
+	NodeName string
+	// Now is the current wall time.
+	Now time.Time
+	// IsDryRun only returns the summary, to compare the surviving nodes.
+	IsDryRun bool
+	// AcceptsDivergedStorage lets storage nodes that have applied lost commits
+	// continue. Those transactions may then be partly visible, and replicas may differ.
+	AcceptsDivergedStorage bool
+}
+
+// RecoverySummary describes a log before its recovery. The best survivor has
+// the highest LastTerm and, among those, the highest LastVersion.
+type RecoverySummary struct {
+	LastTerm uint64
+	// Commits after LastVersion, which was assigned at LastWallTime, are lost.
+	LastVersion  kv.Version
+	LastWallTime time.Time
+}
+
+// ForceRecovery makes the stopped node that owns directory the only voter, and
+// commits every order record in its log. It is for the permanent loss of a
+// majority, and can lose acknowledged commits. Every process of the cluster must
+// be stopped, and only one node may be recovered.
+//
+// The version then jumps by the wall time since the last record, past every lost
+// version. A storage node that applied a lost record is therefore recognized by
+// its version and refused, and never reaches a new read version.
+func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summary RecoverySummary, err error) {
+	log, content, err := raftlog.Open(fs, directory)
+	if err != nil {
+		return summary, err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	if content.Snapshot == nil {
+		return summary, fmt.Errorf("%s holds no sequencer state; choose a node that was a voter", directory)
+	}
+	base, err := decodeState(content.Snapshot)
+	if err != nil {
+		return summary, err
+	}
+	last := base
+	base.Index, base.Term = base.Index+recoveryIndexJump, content.Term+recoveryTermJump
+	var entries []*raftpb.Entry
+	addEntry := func(data []byte) {
+		entries = append(entries, &raftpb.Entry{Term: &base.Term, Index: new(base.Index + uint64(len(entries)) + 1), Data: data})
+	}
+	for _, entry := range content.Entries {
+		applied, err := last.applyEntry(entry)
+		if err != nil {
+			return summary, err
+		}
+		if applied.record != nil {
+			addEntry(entry.GetData())
+		}
+	}
+	summary = RecoverySummary{last.Term, last.Version, time.UnixMicro(last.WallTimeMicros)}
+	members := membership.Set(last.Configuration.GetMembers())
+	ownIndex := members.FindName(options.NodeName)
+	switch {
+	case last.Version == 0:
+		return summary, fmt.Errorf("%s holds no order record; choose another node", directory)
+	case ownIndex < 0:
+		return summary, fmt.Errorf("node %q is not a member in the state in %s; choose a node that was a voter", options.NodeName, directory)
+	case options.Now.Before(summary.LastWallTime):
+		return summary, fmt.Errorf("the clock, at %v, is behind the last order record, at %v; correct it first", options.Now, summary.LastWallTime)
+	case options.IsDryRun:
+		return summary, nil
+	}
+	record := wire.OrderRecord{PreviousVersion: last.Version, MetadataVersion: last.MetadataVersion, TrimVersion: last.TrimVersion}
+	record.Version = last.Version + wire.VersionsIn(options.Now.Sub(summary.LastWallTime)+recoveryClockMargin)
+	addEntry(appendRecordEntry(nil, options.Now, &record))
+	base.Configuration = membership.Configuration{Voters: membership.Set{members[ownIndex]}}
+	base.Configuration.Voters[0].RaftID = generateID()
+	base.Recovery = recoveryPoint{record.Version, options.AcceptsDivergedStorage}
+	hardState := raftlog.HardState{Term: base.Term, Commit: base.Index + uint64(len(entries))}
+	return summary, log.Write(&raftlog.Update{HardState: hardState, Snapshot: base.buildSnapshot(), IsReset: true, Entries: entries})
+}

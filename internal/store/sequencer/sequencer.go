@@ -1,0 +1,210 @@
+// Package sequencer orders commits. A Raft group replicates order records; its
+// leader checks conflicts, assigns versions and serves read versions.
+//
+// Every store node runs a Sequencer. It starts under a new Raft id as a standby,
+// and votes only after the leader has recruited it or a cold start has shown
+// that its disk is safe to vote from (package membership).
+//
+// One goroutine owns the Raft node and all state (replica). RPC handlers either
+// read the immutable view that it publishes, or queue work for it. A second
+// goroutine writes the log, and a third runs cold starts.
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	queueCapacity = 4096
+	// reopenDelay is the time between a disk error and the next use of the disk.
+	reopenDelay = time.Second
+)
+
+var (
+	errNotLeader  = errors.New("sequencer is not the leader")
+	errNoLeader   = errors.New("sequencer is not in contact with a leader")
+	errOverloaded = errors.New("sequencer queue is full")
+	errStopped    = errors.New("sequencer is stopped")
+)
+
+// Config holds the dependencies of a Sequencer. Only Registerer may be nil.
+type Config struct {
+	// Self has no ID.
+	Self       wire.Node
+	FS         vfs.FS
+	Directory  string
+	Server     *rpc.Server
+	Client     *rpc.Client
+	Locator    *locator.Locator
+	WallClock  func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Sequencer is one node's part in the group. It is safe for concurrent use.
+type Sequencer struct {
+	config  Config
+	metrics *metrics
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	view      atomic.Pointer[view]
+	admission atomic.Pointer[wire.Admission]
+
+	messages    chan envelope
+	submissions chan *submission
+	tasks       chan func(*replica)
+}
+
+var _ wire.Sequencer = (*Sequencer)(nil)
+
+// Open loads the state in config.Directory, if any, and starts serving.
+func Open(config Config) (*Sequencer, error) {
+	s := &Sequencer{
+		config:      config,
+		metrics:     newMetrics(config.Registerer),
+		messages:    make(chan envelope, queueCapacity),
+		submissions: make(chan *submission, queueCapacity),
+		tasks:       make(chan func(*replica), queueCapacity),
+	}
+	s.admission.Store(&wire.Admission{})
+	s.view.Store(&view{state: newState(), changed: make(chan struct{})})
+	r, err := openReplica(s)
+	if err != nil {
+		return nil, fmt.Errorf("open sequencer: %w", err)
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.registerHandlers()
+	s.workers.Go(func() { s.runReplicas(r) })
+	s.workers.Go(s.runColdStarts)
+	return s, nil
+}
+
+// Close stops the Sequencer. Close the Server first, which ends the calls in progress.
+func (s *Sequencer) Close() error {
+	s.cancel()
+	s.workers.Wait()
+	return nil
+}
+
+// runReplicas treats a disk error as a crash: it discards the state in memory
+// and restarts from the disk under a new Raft id.
+func (s *Sequencer) runReplicas(r *replica) {
+	for err := r.run(); s.ctx.Err() == nil; {
+		s.config.Logger.Error("sequencer disk failed; retrying", "error", err)
+		s.metrics.diskErrors.Inc()
+		if !rpc.Sleep(s.ctx, reopenDelay) {
+			return
+		}
+		if r, err = openReplica(s); err == nil {
+			err = r.run()
+		}
+	}
+}
+
+// HasState reports whether this node is or was a member of a group.
+func (s *Sequencer) HasState() bool { return s.view.Load().hasState }
+
+// GetMemberAddresses returns the members in this node's state, or nil if it has none.
+func (s *Sequencer) GetMemberAddresses() []string {
+	var addresses []string
+	for _, member := range s.view.Load().state.Configuration.GetMembers() {
+		if member.Name == s.config.Self.Name {
+			member.Address = s.config.Self.Address
+		}
+		addresses = append(addresses, member.Address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// GetState implements wire.Sequencer.
+func (s *Sequencer) GetState() wire.SequencerState {
+	v := s.view.Load()
+	return wire.SequencerState{
+		IsLeader:         v.isLeader,
+		Term:             v.term,
+		OrderPosition:    wire.OrderPosition{Version: v.state.Version, Topology: v.state.Topology},
+		TrimVersion:      v.state.TrimVersion,
+		Voters:           v.voterSets[0],
+		ActiveVoterCount: v.activeVoterCount,
+		TargetVoterCount: v.state.TargetVoterCount,
+	}
+}
+
+// SetAdmission implements wire.Sequencer.
+func (s *Sequencer) SetAdmission(admission wire.Admission) { s.admission.Store(&admission) }
+
+// Propose implements wire.Sequencer. After an error the proposal may still take effect.
+func (s *Sequencer) Propose(ctx context.Context, proposal wire.Proposal) error {
+	return s.runTask(ctx, func(r *replica, finish func(error)) {
+		if r.leader == nil {
+			finish(errNotLeader)
+			return
+		}
+		r.leader.proposals = append(r.leader.proposals, pendingProposal{proposal, finish})
+	})
+}
+
+// TransferLeadership returns once another voter leads. It does nothing unless
+// this node is the leader and is in contact with another voter.
+func (s *Sequencer) TransferLeadership(ctx context.Context) error {
+	for isStarted := false; ; isStarted = true {
+		var isPending bool
+		err := s.runTask(ctx, func(r *replica, finish func(error)) {
+			// The successor may need this node's vote.
+			isPending = (r.leader != nil && r.leader.startTransfer()) || (isStarted && r.leaderID == 0)
+			finish(nil)
+		})
+		if err != nil || !isPending {
+			return err
+		}
+		if !rpc.Sleep(ctx, tickInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// runTask runs task on the replica's goroutine, and waits until task, or a
+// function that it schedules, calls finish.
+func (s *Sequencer) runTask(ctx context.Context, task func(r *replica, finish func(error))) error {
+	finished := make(chan error, 1)
+	if err := s.queueTask(func(r *replica) { task(r, func(err error) { finished <- err }) }); err != nil {
+		return err
+	}
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return errStopped
+	}
+}
+
+func (s *Sequencer) queueTask(task func(*replica)) error {
+	if s.view.Load().isStopped {
+		return errStopped
+	}
+	select {
+	case s.tasks <- task:
+		return nil
+	default:
+		return errOverloaded
+	}
+}

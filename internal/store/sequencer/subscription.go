@@ -1,0 +1,84 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	subscriptionTicks = int(wire.SubscriptionDuration / tickInterval)
+	maxPartBytes      = 256 << 10
+)
+
+type subscription struct {
+	reply rpc.Reply
+	// after is the version of the last record that the subscriber has.
+	after         kv.Version
+	sentByteCount int
+	endTick       int
+}
+
+func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
+	request, err := wire.DecodeSubscribeRequest(payload)
+	if err == nil {
+		err = s.queueTask(func(r *replica) {
+			added := &subscription{reply: reply, after: request.After, endTick: r.tickCount + subscriptionTicks}
+			if !r.serveSubscription(added) {
+				r.subscriptions = append(r.subscriptions, added)
+			}
+		})
+	}
+	if err != nil {
+		reply.Fail(err)
+	}
+}
+
+func (r *replica) serveSubscriptions() {
+	r.subscriptions = slices.DeleteFunc(r.subscriptions, r.serveSubscription)
+}
+
+// serveSubscription sends the records that s lacks, and reports whether s has ended.
+func (r *replica) serveSubscription(s *subscription) (hasEnded bool) {
+	if !r.view.Load().isServing {
+		s.reply.Fail(errNoLeader)
+		return true
+	}
+	isTrimmed := s.after < r.history.baseVersion
+	for !isTrimmed && s.after < r.state.Version && s.sentByteCount < wire.SubscriptionBytes {
+		records := r.history.getRecordsAfter(s.after)
+		r.buffer = r.buffer[:0]
+		for i := 0; i < len(records) && len(r.buffer) < maxPartBytes; i++ {
+			encoded, err := r.encodeSuccessor(s.after, &records[i])
+			if err != nil {
+				s.reply.Fail(err)
+				return true
+			}
+			r.buffer, s.after = append(r.buffer, encoded...), records[i].version
+		}
+		if s.sentByteCount += len(r.buffer); !s.reply.SendPartial(r.buffer) {
+			return true
+		}
+	}
+	if hasEnded = isTrimmed || s.sentByteCount >= wire.SubscriptionBytes || r.tickCount >= s.endTick; hasEnded {
+		s.reply.Send(wire.SubscribeEnd{IsTrimmed: isTrimmed}.Encode())
+	}
+	return hasEnded
+}
+
+// encodeSuccessor returns record for a subscriber at version after. If that is
+// not the preceding version, the subscriber has applied records that were lost.
+func (r *replica) encodeSuccessor(after kv.Version, record *storedRecord) ([]byte, error) {
+	if record.previousVersion == after {
+		return record.encoded, nil
+	}
+	if !r.state.Recovery.AcceptsDivergedStorage || record.version > r.state.Recovery.Version {
+		return nil, fmt.Errorf("version %d is not in the commit order, which goes from %d to %d: this storage node has applied commits that the sequencer has lost; see docs/sequencer.md", after, record.previousVersion, record.version)
+	}
+	decoded, _ := decodeRecord(record.encoded) // it was decoded when applied
+	decoded.PreviousVersion = after
+	return decoded.Append(nil), nil
+}

@@ -1,0 +1,269 @@
+package sequencer
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// Members that do not answer Raft messages are probed more often than other
+	// nodes, since a probe is how the leader learns a restarted node's id.
+	urgentProbeTicks  = 5
+	probeTicks        = 100
+	probeTimeoutTicks = 150
+	planningTicks     = 5 * urgentProbeTicks
+	// replacementTicks is how long a voter is down before another node replaces it.
+	replacementTicks = 500
+	// learnerTimeoutTicks is how long a learner may go without progress, and how
+	// long it is then excluded.
+	learnerTimeoutTicks = 1000
+	// maxLearnerLag is the count of entries by which a learner may trail at its promotion.
+	maxLearnerLag = 64
+)
+
+// supervision is what a leader knows about the other nodes.
+type supervision struct {
+	electionTick int
+	contactTicks map[uint64]int // of the last Raft response, by Raft id
+	peers        map[string]*peer
+	clock        clockSample
+
+	needsPlanning    bool
+	hasPendingChange bool
+	// configurationIndex is at or after the entry that added the learner.
+	configurationIndex uint64
+}
+
+type peer struct {
+	member     membership.Member
+	replyTick  int
+	clock      clockSample
+	matchIndex uint64
+	// stalledTicks counts the ticks as a learner since matchIndex last advanced.
+	stalledTicks      int
+	excludedUntilTick int
+}
+
+// clockSample extrapolates a wall clock with the local monotonic clock.
+type clockSample struct {
+	wallTime, sampleTime time.Time
+}
+
+func (c clockSample) isSet() bool { return !c.sampleTime.IsZero() }
+
+func (c clockSample) getTime() time.Time { return c.wallTime.Add(time.Since(c.sampleTime)) }
+
+func (l *leader) startSupervision() {
+	l.supervision = supervision{electionTick: l.tickCount, contactTicks: map[uint64]int{}, peers: map[string]*peer{}}
+	l.probeNodes()
+}
+
+func (l *leader) handleTick() {
+	l.needsPlanning = l.needsPlanning || len(l.state.Configuration.Learners) > 0
+	age := l.tickCount - l.electionTick
+	if age%urgentProbeTicks == 0 {
+		l.needsPlanning = l.needsPlanning || age%planningTicks == 0
+		l.probeNodes()
+	}
+	l.monitorLearner()
+	if age >= quorumTimeoutTicks && !l.state.Configuration.HasQuorum(l.isActive) {
+		// The library's own check takes up to two timeouts. Its first run marks
+		// every follower inactive, and the second steps down.
+		l.stepLocalMessage(raftpb.MsgCheckQuorum, 0)
+		l.stepLocalMessage(raftpb.MsgCheckQuorum, 0)
+	} else if l.writer.isSlowerThan(diskStallTimeout - time.Second) {
+		l.startTransfer()
+	}
+}
+
+func (l *leader) isActive(member membership.Member) bool {
+	return l.hasContactWithin(member.RaftID, quorumTimeoutTicks)
+}
+
+func (l *leader) hasContactWithin(raftID uint64, tickCount int) bool {
+	tick, isFound := l.contactTicks[raftID]
+	return raftID == l.self.RaftID || (isFound && l.tickCount-tick < tickCount)
+}
+
+// getNodes returns the nodes that may become voters.
+func (l *leader) getNodes() []wire.Node {
+	if l.state.Bootstrap != nil {
+		return l.state.Bootstrap.Voters
+	}
+	return l.state.Topology.Nodes
+}
+
+func (l *leader) probeNodes() {
+	const roundCount = probeTicks / urgentProbeTicks
+	round := (l.tickCount - l.electionTick) / urgentProbeTicks % roundCount
+	addresses := map[string]bool{}
+	for _, member := range l.state.Configuration.GetMembers() {
+		if round == 0 || l.peers[member.Name] == nil || !l.hasContactWithin(member.RaftID, 2*heartbeatTicks) {
+			addresses[l.addresses[member.RaftID]] = true
+		}
+	}
+	for i, node := range l.getNodes() {
+		if i%roundCount == round || l.state.Bootstrap != nil {
+			addresses[node.Address] = true
+		}
+	}
+	delete(addresses, l.self.Address)
+	request, _ := json.Marshal(probeRequest{}) // cannot fail
+	for address := range addresses {
+		l.config.Client.Start(address, rpc.Method(probeNode), request, func(payload []byte, err error) {
+			var response probeResponse
+			if err == nil && json.Unmarshal(payload, &response) == nil {
+				_ = l.queueTask(func(*replica) { l.recordProbe(&response) }) // the next probe replaces a dropped one
+			}
+		})
+	}
+	l.recordProbe(&probeResponse{Report: membership.Report{Member: l.self}, WallTimeMicros: l.config.WallClock().UnixMicro()})
+}
+
+func (l *leader) recordProbe(response *probeResponse) {
+	if response.GroupID != 0 && response.GroupID != l.state.GroupID {
+		return
+	}
+	sender := l.peers[response.Name]
+	if sender == nil {
+		sender = &peer{}
+		l.peers[response.Name] = sender
+	}
+	if sender.member.RaftID != response.RaftID {
+		delete(l.contactTicks, sender.member.RaftID)
+		l.needsPlanning = true
+	}
+	sender.member, sender.replyTick, sender.clock = response.Member, l.tickCount, clockSample{time.UnixMicro(response.WallTimeMicros), time.Now()}
+	l.updateClock()
+}
+
+// updateClock sets the median of the voters' clocks. A new leader waits briefly
+// for three of them, since two cannot outvote a faulty one.
+func (l *leader) updateClock() {
+	voters := l.state.Configuration.Voters
+	var samples []clockSample
+	for _, voter := range voters {
+		if sender := l.peers[voter.Name]; sender != nil {
+			samples = append(samples, sender.clock)
+		}
+	}
+	isEarly := l.tickCount-l.electionTick < urgentProbeTicks
+	if len(samples) <= len(voters)/2 || (len(samples) < min(len(voters), 3) && isEarly) {
+		return
+	}
+	slices.SortFunc(samples, func(a, b clockSample) int { return a.getTime().Compare(b.getTime()) })
+	// Of two middle clocks, take the one nearer to the last order record's time.
+	lastTime := time.UnixMicro(l.state.WallTimeMicros)
+	lower, upper := samples[(len(samples)-1)/2], samples[len(samples)/2]
+	if l.clock = lower; upper.getTime().Sub(lastTime).Abs() < lower.getTime().Sub(lastTime).Abs() {
+		l.clock = upper
+	}
+}
+
+// monitorLearner excludes a node that answers probes but cannot store the log,
+// so that it does not block the recruitment of others.
+func (l *leader) monitorLearner() {
+	for _, member := range l.state.Configuration.Learners {
+		learner := l.peers[member.Name]
+		if learner == nil {
+			continue
+		}
+		if matchIndex := l.getMatchIndex(member.RaftID); matchIndex > 0 && matchIndex != learner.matchIndex {
+			learner.matchIndex, learner.stalledTicks = matchIndex, 0
+		} else if learner.stalledTicks++; learner.stalledTicks >= learnerTimeoutTicks {
+			learner.stalledTicks, learner.excludedUntilTick = 0, l.tickCount+learnerTimeoutTicks
+		}
+	}
+}
+
+func (l *leader) observeConfiguration() {
+	l.configurationIndex, l.hasPendingChange, l.needsPlanning = l.state.Index, false, true
+	maps.DeleteFunc(l.contactTicks, func(raftID uint64, _ int) bool { return !l.state.Configuration.IsMember(raftID) })
+}
+
+func (l *leader) describeNodes() []membership.Node {
+	nodes := slices.Clip(l.getNodes())
+	members := membership.Set(l.state.Configuration.GetMembers())
+	for _, member := range members {
+		if !slices.ContainsFunc(nodes, func(node wire.Node) bool { return node.Name == member.Name }) {
+			nodes = append(nodes, wire.Node{Name: member.Name})
+		}
+	}
+	descriptions := make([]membership.Node, len(nodes))
+	for i, node := range nodes {
+		sender := l.peers[node.Name]
+		if sender == nil {
+			descriptions[i] = membership.Node{Member: membership.Member{Name: node.Name}, NeedsReplacement: l.tickCount-l.electionTick >= replacementTicks}
+			continue
+		}
+		silentTicks, isExcluded := l.tickCount-sender.replyTick, l.tickCount < sender.excludedUntilTick
+		descriptions[i] = membership.Node{
+			Member:           sender.member,
+			IsReachable:      silentTicks < probeTimeoutTicks && !isExcluded && (!node.IsDown || members.FindName(node.Name) >= 0),
+			NeedsReplacement: silentTicks >= replacementTicks || isExcluded || node.IsDraining,
+		}
+	}
+	return descriptions
+}
+
+func (l *leader) changeMembership() {
+	l.needsPlanning = false
+	current := l.state.Configuration
+	if l.hasPendingChange || (current.Voters.FindID(l.self.RaftID) < 0 && l.startTransfer()) {
+		return
+	}
+	isLearnerCurrent := slices.ContainsFunc(current.Learners, func(learner membership.Member) bool {
+		matchIndex := l.getMatchIndex(learner.RaftID)
+		return matchIndex >= l.configurationIndex && matchIndex+maxLearnerLag >= l.state.Index && l.hasContactWithin(learner.RaftID, 2*heartbeatTicks)
+	})
+	next, hasChange := membership.PlanChange(current, l.state.TargetVoterCount, l.describeNodes(), isLearnerCurrent)
+	if !hasChange {
+		return
+	}
+	change := current.BuildConfChange(next)
+	change.Context, _ = json.Marshal(next) // cannot fail
+	l.hasPendingChange = l.node.ProposeConfChange(change) == nil
+	if len(next.Outgoing) > 0 {
+		l.config.Logger.Info("sequencer is promoting a voter", "voter", current.Learners[0].Name)
+	}
+}
+
+func (l *leader) getMatchIndex(raftID uint64) (matchIndex uint64) {
+	l.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == raftID {
+			matchIndex = progress.Match
+		}
+	})
+	return matchIndex
+}
+
+func (l *leader) isTransferring() bool { return l.node.BasicStatus().LeadTransferee != raft.None }
+
+// startTransfer passes leadership to the responsive voter with the longest log.
+// It returns false if there is none.
+func (l *leader) startTransfer() bool {
+	if l.isTransferring() {
+		return true
+	}
+	var successorID, highestIndex uint64
+	for _, voter := range l.state.Configuration.Voters {
+		matchIndex := l.getMatchIndex(voter.RaftID)
+		if voter.RaftID != l.self.RaftID && l.hasContactWithin(voter.RaftID, leaderTimeoutTicks) && matchIndex > highestIndex {
+			successorID, highestIndex = voter.RaftID, matchIndex
+		}
+	}
+	if successorID != raft.None {
+		l.node.TransferLeader(successorID)
+	}
+	return successorID != raft.None
+}

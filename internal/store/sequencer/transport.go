@@ -1,0 +1,119 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// methodRaftMessage is one-way. Its payload is the group id (8 bytes), the length
+// of the sender's address (2 bytes), that address and a raftpb.Message.
+const (
+	methodRaftMessage  rpc.Method = 64
+	envelopeHeaderSize            = 10
+)
+
+type envelope struct {
+	groupID uint64
+	address []byte
+	message *raftpb.Message
+}
+
+func (s *Sequencer) handleRaftMessage(payload []byte, _ rpc.Reply) {
+	if len(payload) < envelopeHeaderSize {
+		return
+	}
+	messageOffset := envelopeHeaderSize + int(binary.LittleEndian.Uint16(payload[8:]))
+	message := &raftpb.Message{}
+	if len(payload) < messageOffset || proto.Unmarshal(payload[messageOffset:], message) != nil {
+		return
+	}
+	select {
+	case s.messages <- envelope{binary.LittleEndian.Uint64(payload), payload[envelopeHeaderSize:messageOffset], message}:
+	default: // Raft retransmits
+	}
+}
+
+func (r *replica) sendMessages() {
+	for _, message := range r.outbox {
+		r.buffer = binary.LittleEndian.AppendUint64(r.buffer[:0], r.state.GroupID)
+		r.buffer = append(binary.LittleEndian.AppendUint16(r.buffer, uint16(len(r.self.Address))), r.self.Address...)
+		r.buffer, _ = proto.MarshalOptions{}.MarshalAppend(r.buffer, message) // Message has no field that can fail
+		address, isKnown := r.addresses[message.GetTo()]
+		if !isKnown || r.config.Client.Send(address, methodRaftMessage, r.buffer) != nil {
+			r.node.ReportUnreachable(message.GetTo())
+		}
+		if message.GetType() == raftpb.MsgSnap {
+			// If it is lost, the follower rejects the next append and gets another.
+			r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+		}
+	}
+	clear(r.outbox)
+	r.outbox = r.outbox[:0]
+}
+
+func (r *replica) stepMessage(received envelope) error {
+	message := received.message
+	isForeign := r.state.GroupID != 0 && received.groupID != 0 && received.groupID != r.state.GroupID
+	if message.GetTo() != r.self.RaftID || isForeign || r.writer.isSlowerThan(diskStallTimeout) {
+		return nil
+	}
+	if message.GetType() == raftpb.MsgTimeoutNow {
+		// The library ignores it while a committed configuration change is unapplied.
+		if err := r.processReady(); err != nil {
+			return err
+		}
+	}
+	if r.addresses[message.GetFrom()] != string(received.address) {
+		r.addresses[message.GetFrom()] = string(received.address)
+		r.refreshVoterSets()
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		// The library refuses a snapshot that does not name the receiver, and
+		// snapshots are older than the entry that adds a new learner.
+		members := message.GetSnapshot().GetMetadata().GetConfState()
+		if !slices.Contains(slices.Concat(members.Voters, members.VotersOutgoing, members.Learners), r.self.RaftID) {
+			members.Learners = append(members.Learners, r.self.RaftID)
+		}
+	}
+	if r.admitElectionMessage(message) {
+		_ = r.node.Step(message) // fails only for a response of a removed member
+		r.recordContact(message)
+	}
+	return nil
+}
+
+// refreshAddresses forgets the ids that are not members. An address that a
+// member has sent from takes precedence over the replicated one.
+func (r *replica) refreshAddresses() {
+	addresses := map[uint64]string{}
+	for _, member := range r.state.Configuration.GetMembers() {
+		addresses[member.RaftID] = member.Address
+	}
+	for id, address := range r.addresses {
+		if id == r.leaderID || addresses[id] != "" {
+			addresses[id] = address
+		}
+	}
+	addresses[r.self.RaftID] = r.self.Address
+	delete(addresses, raft.None)
+	r.addresses = addresses
+	r.refreshVoterSets()
+}
+
+func (r *replica) refreshVoterSets() {
+	r.voterSets = nil
+	for _, members := range r.state.Configuration.GetVoterSets() {
+		var voters []wire.Voter
+		for _, member := range members {
+			voters = append(voters, wire.Voter{RaftID: member.RaftID, Address: r.addresses[member.RaftID]})
+		}
+		r.voterSets = append(r.voterSets, voters)
+	}
+}

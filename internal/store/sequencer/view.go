@@ -1,0 +1,81 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// maxRecentEpochCount bounds how far behind a watcher can be and still receive
+// changes instead of the whole topology.
+const maxRecentEpochCount = 64
+
+// view is the immutable state that the replica publishes to other goroutines.
+type view struct {
+	role
+	state            state
+	recentChanges    [][]wire.Change
+	voterSets        [][]wire.Voter
+	activeVoterCount int
+	clock            clockSample
+	// changed is closed when the role, the voters or the topology change.
+	changed chan struct{}
+}
+
+type role struct {
+	term uint64
+	// voterID is this node's Raft id, or 0 while it may not vote.
+	voterID       uint64
+	leaderAddress string
+	hasState      bool
+	isStopped     bool
+	// isServing means that this node is a voter in contact with a leader.
+	isServing bool
+	// isElected precedes isLeader, which needs an applied record of term.
+	isElected, isLeader bool
+}
+
+func (r *replica) buildView() *view {
+	v := &view{state: r.state, recentChanges: r.recentChanges, voterSets: r.voterSets}
+	v.term, v.leaderAddress, v.hasState = r.hardState.Term, r.addresses[r.leaderID], r.state.GroupID != 0 || r.isCorrupt
+	if r.canCampaign() {
+		v.voterID = r.self.RaftID
+		v.isServing = r.leaderID != 0 && r.state.Version > 0
+	}
+	if l := r.leader; l != nil {
+		v.isElected, v.isLeader, v.clock = true, l.isServing(), l.clock
+		v.activeVoterCount = r.state.Configuration.Voters.CountMembers(l.isActive)
+	}
+	return v
+}
+
+func (r *replica) publishView() { r.storeView(r.buildView()) }
+
+func (r *replica) storeView(next *view) {
+	previous := r.view.Load()
+	next.changed = previous.changed
+	if next.role != previous.role || next.state.Topology != previous.state.Topology || !slices.EqualFunc(next.voterSets, previous.voterSets, slices.Equal) {
+		next.changed = make(chan struct{})
+		defer close(previous.changed)
+	}
+	r.view.Store(next)
+	r.metrics.term.Set(float64(next.term))
+	r.metrics.activeVoters.Set(float64(next.activeVoterCount))
+	r.metrics.retainedRecords.Set(float64(len(r.history.records)))
+}
+
+func (s *Sequencer) waitForChange(ctx context.Context, v *view) error {
+	select {
+	case <-v.changed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return errStopped
+	}
+}
+
+func (s *Sequencer) getLeaderState(v *view) wire.LeaderState {
+	return wire.LeaderState{Version: v.state.Version, MetadataVersion: v.state.MetadataVersion, WallTime: v.clock.getTime(), Admission: *s.admission.Load()}
+}
