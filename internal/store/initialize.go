@@ -1,0 +1,101 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/placement"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// ErrInitialized means that a node already belongs to a cluster.
+var ErrInitialized = errors.New("the cluster is already initialized")
+
+// Initialize creates a cluster from the empty store nodes at addresses, waiting
+// until all of them answer. One node gives one copy of the data, and three or
+// more give three. Nodes never form a cluster without this call.
+func Initialize(ctx context.Context, client *rpc.Client, addresses []string) error {
+	var nodes []wire.Node
+	for _, address := range addresses {
+		description, err := wire.DescribeNode.Call(ctx, client, address, struct{}{})
+		for err != nil && rpc.Sleep(ctx, locator.RetryInterval) {
+			description, err = wire.DescribeNode.Call(ctx, client, address, struct{}{})
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("store node %s: %w", address, err)
+		case description.IsInitialized:
+			return ErrInitialized
+		case slices.ContainsFunc(nodes, func(node wire.Node) bool { return node.Name == description.Node.Name }):
+			return fmt.Errorf("two store nodes are named %q; give each its own --name", description.Node.Name)
+		}
+		nodes = append(nodes, description.Node)
+	}
+	request, err := planCluster(nodes)
+	if err != nil {
+		return err
+	}
+	_, err = wire.Bootstrap.Call(ctx, client, request.Voters[0].Address, request)
+	return err
+}
+
+func planCluster(nodes []wire.Node) (wire.BootstrapRequest, error) {
+	replicationFactor := 3
+	if len(nodes) == 1 {
+		replicationFactor = 1
+	}
+	nodesByRole := map[wire.Role][]wire.Node{}
+	for _, role := range []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage} {
+		nodesByRole[role] = slices.DeleteFunc(slices.Clone(nodes), func(node wire.Node) bool { return !node.HasRole(role) })
+		if count := len(nodesByRole[role]); count < replicationFactor {
+			return wire.BootstrapRequest{}, fmt.Errorf("%d of the listed store nodes have the %s role; list at least %d", count, role, replicationFactor)
+		}
+	}
+	voterCount := replicationFactor
+	if len(nodesByRole[wire.RoleSequencer]) >= 5 {
+		voterCount = 5
+	}
+	return wire.BootstrapRequest{
+		Voters:  chooseAcrossZones(nodesByRole[wire.RoleSequencer], voterCount),
+		Genesis: placement.NewGenesis(nodes, replicationFactor),
+	}, nil
+}
+
+// chooseAcrossZones takes count of candidates, each from the least used zone.
+func chooseAcrossZones(candidates []wire.Node, count int) []wire.Node {
+	countByZone := map[string]int{}
+	for i := range count {
+		slices.SortStableFunc(candidates[i:], func(a, b wire.Node) int { return countByZone[a.Zone] - countByZone[b.Zone] })
+		countByZone[candidates[i].Zone]++
+	}
+	return candidates[:count]
+}
+
+func (n *Node) isInitialized() bool {
+	return n.sequencer.HasState() || n.locator.GetTopology().Epoch > 0 || n.hasFiles(wire.RoleLog) || n.hasFiles(wire.RoleStorage)
+}
+
+// hasFiles keeps a node that was not a voter from joining a second cluster with the first one's data.
+func (n *Node) hasFiles(role wire.Role) bool {
+	names, err := n.config.FS.List(n.getRoleDirectory(role))
+	return err != nil || len(names) > 0
+}
+
+func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, error) {
+	return wire.NodeDescription{
+		Node:          n.config.Self,
+		IsInitialized: n.isInitialized(),
+		Sequencers:    slices.Concat(n.sequencer.GetMemberAddresses(), n.locator.GetVoters()),
+	}, nil
+}
+
+func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (struct{}, error) {
+	if n.isInitialized() {
+		return struct{}{}, ErrInitialized
+	}
+	return struct{}{}, n.sequencer.Bootstrap(ctx, request)
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/commitlog"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storage"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	registerTimeout = 10 * time.Second
+	reportTimeout   = time.Second
+)
+
+// runMembership registers the node, starts its roles, and reports until ctx ends.
+func (n *Node) runMembership(ctx context.Context) error {
+	id := n.registerNode(ctx)
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err := n.openRoles(id); err != nil {
+		return err
+	}
+	n.config.Logger.Info("joined the cluster", "node_id", id, "roles", n.config.Self.Roles)
+	for isRunning := true; isRunning; isRunning = rpc.Sleep(ctx, wire.ReportInterval) {
+		err := n.sendReport(ctx, id)
+		if wasMember := n.isMember.Swap(err == nil); wasMember && err != nil && ctx.Err() == nil {
+			n.config.Logger.Warn("reporting to the leader failed", "error", err)
+		}
+	}
+	return nil
+}
+
+// registerNode returns the node's id, or 0 when ctx ends.
+func (n *Node) registerNode(ctx context.Context) wire.NodeID {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, registerTimeout)
+		id, err := locator.CallLeader(attemptContext, n.locator, wire.Register, n.config.Self)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return id
+		}
+		n.config.Logger.Warn("waiting to join the cluster; a new cluster needs `lamina init`", "error", err)
+	}
+}
+
+func (n *Node) openRoles(id wire.NodeID) (err error) {
+	config := &n.config
+	if config.Self.HasRole(wire.RoleLog) {
+		n.log, err = commitlog.Open(commitlog.Config{
+			ID: id, FS: config.FS, Directory: n.getRoleDirectory(wire.RoleLog),
+			Server: n.server, Client: n.client, GetTopology: n.locator.GetTopology,
+			Logger: config.Logger, Registerer: config.Registerer,
+		})
+	}
+	if err == nil && config.Self.HasRole(wire.RoleStorage) {
+		n.storage, err = storage.Open(storage.Config{
+			ID: id, Zone: config.Self.Zone, FS: config.FS, Directory: n.getRoleDirectory(wire.RoleStorage), CacheBytes: config.CacheBytes,
+			Server: n.server, Client: n.client, Locator: n.locator,
+			Logger: config.Logger, Registerer: config.Registerer,
+		})
+	}
+	return err
+}
+
+func (n *Node) sendReport(ctx context.Context, id wire.NodeID) error {
+	usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
+	if err != nil {
+		return err
+	}
+	report := wire.Report{Node: id, DiskTotalBytes: usage.TotalBytes, DiskFreeBytes: usage.AvailBytes}
+	if n.log != nil {
+		report.Log = n.log.GetReport()
+	}
+	if n.storage != nil {
+		report.Storage = n.storage.GetReport()
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	response, err := locator.CallLeader(ctx, n.locator, wire.SendReport, report)
+	if err == nil && n.log != nil {
+		n.log.Trim(response.TrimVersion)
+	}
+	return err
+}

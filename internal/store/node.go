@@ -1,0 +1,140 @@
+// Package store assembles the roles of the built-in store into a node.
+//
+// Data is made durable first and ordered afterwards; package wire describes the
+// steps of a commit. The store knows nothing of tables.
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/commitlog"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/placement"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer"
+	"github.com/beacon-ledger/lamina/internal/store/storage"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const handoverTimeout = 2 * time.Second
+
+// Config describes one store node.
+type Config struct {
+	// Self has the node's name, zone, advertised address and roles.
+	Self      wire.Node
+	ClusterID string
+	// Seeds are the addresses of some store nodes of the cluster.
+	Seeds      []string
+	Listener   net.Listener
+	Dial       rpc.Dialer
+	FS         vfs.FS
+	Directory  string
+	CacheBytes int64
+	Policy     placement.Policy
+	WallClock  func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Node is a running store node.
+type Node struct {
+	config    Config
+	lock      io.Closer
+	server    *rpc.Server
+	client    *rpc.Client
+	locator   *locator.Locator
+	sequencer *sequencer.Sequencer
+	placement *placement.Controller
+	// log and storage belong to the membership goroutine until stopped is closed.
+	log     *commitlog.Log
+	storage *storage.Storage
+
+	isMember atomic.Bool
+	cancel   context.CancelFunc
+	stopped  chan struct{}
+	failure  error
+}
+
+// Open starts a node. The node joins its cluster in the background, and until
+// Initialize has created that cluster it only waits. It takes over config.Listener.
+func Open(config Config) (*Node, error) {
+	lock, err := claimDirectory(config.FS, config.Directory, identity{formatVersion, config.ClusterID, config.Self.Name})
+	if err != nil {
+		return nil, errors.Join(err, config.Listener.Close())
+	}
+	n := &Node{config: config, lock: lock, server: rpc.NewServer(config.Listener), client: rpc.NewClient(config.Dial), stopped: make(chan struct{})}
+	n.locator = locator.New(n.client, append([]string{config.Self.Address}, config.Seeds...))
+	n.sequencer, err = sequencer.Open(sequencer.Config{
+		Self: config.Self, FS: config.FS, Directory: n.getRoleDirectory(wire.RoleSequencer),
+		Server: n.server, Client: n.client, Locator: n.locator,
+		WallClock: config.WallClock, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err != nil {
+		n.closeNetwork()
+		return nil, errors.Join(err, lock.Close())
+	}
+	n.placement = placement.Start(placement.Config{
+		Sequencer: n.sequencer, Server: n.server, Policy: config.Policy, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	wire.DescribeNode.Handle(n.server, n.describeNode)
+	wire.Bootstrap.Handle(n.server, n.bootstrapCluster)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	n.cancel = cancel
+	go func() {
+		defer close(n.stopped)
+		n.failure = n.runMembership(ctx)
+	}()
+	return n, nil
+}
+
+// IsReady reports whether the leader has answered the node's last report.
+func (n *Node) IsReady() bool { return n.isMember.Load() }
+
+// Stopped is closed when the node cannot continue. Close then returns the cause.
+func (n *Node) Stopped() <-chan struct{} { return n.stopped }
+
+// Shutdown hands over the sequencer's leadership, then closes the node.
+func (n *Node) Shutdown() error {
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	if err := n.sequencer.TransferLeadership(ctx); err != nil {
+		n.config.Logger.Warn("leadership transfer failed", "error", err)
+	}
+	return n.Close()
+}
+
+// Close stops every role and releases the data directory.
+func (n *Node) Close() error {
+	n.cancel()
+	<-n.stopped
+	n.placement.Close()
+	n.closeNetwork()
+	err := errors.Join(n.failure, n.sequencer.Close())
+	if n.log != nil {
+		err = errors.Join(err, n.log.Close())
+	}
+	if n.storage != nil {
+		err = errors.Join(err, n.storage.Close())
+	}
+	return errors.Join(err, n.lock.Close())
+}
+
+func (n *Node) closeNetwork() {
+	n.server.Close()
+	n.locator.Close()
+	n.client.Close()
+}
+
+func (n *Node) getRoleDirectory(role wire.Role) string {
+	return n.config.FS.PathJoin(n.config.Directory, string(role))
+}
