@@ -48,6 +48,18 @@ type writeCall struct {
 	wasQueued bool
 }
 
+func newWriteCall(request *WriteRequest) (*writeCall, error) {
+	fingerprint, err := fingerprintRequest(request)
+	return &writeCall{request: request, token: token.New(request.Identity, fingerprint)}, err
+}
+
+func (c *writeCall) buildResponse() (WriteResponse, error) {
+	if c.err != nil {
+		return WriteResponse{}, ConvertError(c.err)
+	}
+	return c.result.buildResponse(c.request, c.isReplay)
+}
+
 // IsDone implements hotkey.Call.
 func (c *writeCall) IsDone() bool { return c.isDone }
 
@@ -73,20 +85,16 @@ func (c *writeCall) mayHaveRecord() bool {
 // TransactWriteItems, which must have at least one action. It retries conflicts
 // and settles unknown commits until ctx ends.
 func (s *Service) Write(ctx context.Context, request *WriteRequest) (WriteResponse, error) {
-	fingerprint, err := fingerprintRequest(request)
+	call, err := newWriteCall(request)
 	if err != nil {
 		return WriteResponse{}, ConvertError(err)
 	}
-	call := &writeCall{request: request, token: token.New(request.Identity, fingerprint)}
 	if request.Identity.IsRetry {
 		s.checkEarlierAttempts(ctx, call)
 	}
 	s.executeCall(ctx, call)
 	s.writeMetrics.observeCall(call)
-	if call.err != nil {
-		return WriteResponse{}, ConvertError(call.err)
-	}
-	return call.result.buildResponse(request, call.isReplay)
+	return call.buildResponse()
 }
 
 // checkEarlierAttempts reads the token of an SDK's retry at a fresh version. An

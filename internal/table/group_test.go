@@ -1,0 +1,230 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// The simulated store takes about 12 ms from a read to its commit's reply.
+const (
+	simulatedReadDelay   = 3 * time.Millisecond
+	simulatedLogDelay    = 5 * time.Millisecond
+	simulatedReplyDelay  = 4 * time.Millisecond
+	simulatedOneWayDelay = time.Millisecond
+)
+
+// simulatedCluster is several API nodes and a store with delays, in fake time.
+// The store ignores reservations, as FoundationDB does.
+type simulatedCluster struct {
+	*kvtest.Model
+	nodes                                     []*Service
+	requests                                  sync.Map // Body to *WriteRequest.
+	requestCount, conflictCount, forwardCount atomic.Int64
+	splitCount                                atomic.Int64
+	dropsReplies                              atomic.Bool
+}
+
+func sleepAbout(delay time.Duration) { time.Sleep(delay*3/4 + rand.N(delay/2)) }
+
+func (c *simulatedCluster) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	sleepAbout(simulatedReadDelay)
+	return c.Model.Get(ctx, version, keys)
+}
+
+func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	sleepAbout(simulatedLogDelay)
+	defer sleepAbout(simulatedReplyDelay)
+	stamp, err := c.Model.Commit(ctx, request)
+	if errors.Is(err, kv.ErrConflict) {
+		c.conflictCount.Add(1)
+	}
+	return stamp, err
+}
+
+func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) error {
+	c.splitCount.Add(int64(len(keys)))
+	return nil
+}
+
+func (c *simulatedCluster) forward(ctx context.Context, address string, message []byte) ([]byte, error) {
+	c.forwardCount.Add(1)
+	sleepAbout(simulatedOneWayDelay)
+	defer sleepAbout(simulatedOneWayDelay)
+	reply, err := c.nodes[must(strconv.Atoi(address))].HandleForward(context.WithoutCancel(ctx), message)
+	if c.dropsReplies.Load() {
+		<-ctx.Done()
+	}
+	return reply, errors.Join(err, ctx.Err())
+}
+
+func (c *simulatedCluster) decodeWrite(_ WriteOperation, body []byte) (*WriteRequest, error) {
+	request, _ := c.requests.Load(string(body))
+	return request.(*WriteRequest), nil
+}
+
+func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
+	cluster := &simulatedCluster{Model: kvtest.NewModel()}
+	storePaymentDescriptors(t, cluster)
+	for i := range nodeCount {
+		cluster.nodes = append(cluster.nodes, NewService(Config{Store: cluster, PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite}))
+	}
+	var tasks sync.WaitGroup
+	for _, node := range cluster.nodes {
+		tasks.Go(func() { node.sendHeartbeats(t.Context()) })
+		tasks.Go(func() { node.growBuckets(t.Context()) })
+	}
+	t.Cleanup(tasks.Wait)
+	time.Sleep(3 * time.Second)
+	return cluster
+}
+
+// sendWrites sends count writes in an open loop, and returns their sorted latencies.
+func (c *simulatedCluster) sendWrites(t *testing.T, count, perSecond int, makeRequest func(i int) *WriteRequest) []time.Duration {
+	latencies := make([]time.Duration, count)
+	var calls sync.WaitGroup
+	for i := range count {
+		request := makeRequest(i)
+		request.Body = strconv.AppendInt(nil, c.requestCount.Add(1), 10)
+		c.requests.Store(string(request.Body), request)
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			start := time.Now()
+			if _, err := c.nodes[i%len(c.nodes)].Write(ctx, request); err != nil && !t.Failed() {
+				t.Errorf("write %d: %v", i, err)
+			}
+			latencies[i] = time.Since(start)
+		})
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	calls.Wait()
+	slices.Sort(latencies)
+	t.Logf("%d writes: p50 %v, p99 %v, maximum %v; so far %d conflicts and %d forwards",
+		count, latencies[count/2], latencies[count*99/100], latencies[count-1], c.conflictCount.Load(), c.forwardCount.Load())
+	return latencies
+}
+
+func TestContendedItemsNeitherFailNorLoseUpdates(t *testing.T) {
+	for name, chooseAccounts := range map[string]func(i int, random *rand.Rand) []string{
+		"one hot item":      func(i int, _ *rand.Rand) []string { return []string{formatID("payer", i), "hot"} },
+		"changing hot item": func(i int, _ *rand.Rand) []string { return []string{formatID("payer", i), formatID("hot", i/500)} },
+		"fee account and hot merchants": func(i int, random *rand.Rand) []string {
+			return []string{formatID("payer", i), formatID("merchant", random.IntN(1+random.IntN(20))), "fees"}
+		},
+		"transfers among hot items": func(_ int, random *rand.Rand) []string {
+			order := random.Perm(5)
+			return []string{formatID("hot", order[0]), formatID("hot", order[1])}
+		},
+		"two hot items that rarely meet": func(i int, random *rand.Rand) []string {
+			if i%100 == 0 {
+				return []string{formatID("hot", 0), formatID("hot", 1)}
+			}
+			return []string{formatID("payer", i), formatID("hot", random.IntN(2))}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startSimulatedCluster(t, 4)
+				random, expected := rand.New(rand.NewPCG(1, 2)), map[string]int{}
+				latencies := cluster.sendWrites(t, 4000, 2000, func(i int) *WriteRequest {
+					request := &WriteRequest{Operation: TransactWriteItems}
+					for _, account := range chooseAccounts(i, random) {
+						request.Actions = append(request.Actions, makeCredit(account, 1))
+						expected[account]++
+					}
+					return request
+				})
+				if slowest := slices.Max(latencies); slowest > time.Second {
+					t.Errorf("a write starved for %v of simulated time", slowest)
+				}
+				for account, balance := range expected {
+					checkBalance(t, cluster.nodes[0], account, balance)
+				}
+			})
+		})
+	}
+}
+
+func TestUnansweredForwardAppliesOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 4)
+		cluster.sendWrites(t, 600, 1000, func(i int) *WriteRequest {
+			cluster.dropsReplies.Store(i >= 300)
+			return makeSingleWrite(makeCredit("hot", 1))
+		})
+		if count := cluster.forwardCount.Load(); count < 300 {
+			t.Errorf("only %d writes were forwarded", count)
+		}
+		checkBalance(t, cluster.nodes[0], "hot", 600)
+	})
+}
+
+func TestHotIndexValueGainsBuckets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 2)
+		cluster.sendWrites(t, 3000, 1000, func(i int) *WriteRequest {
+			return makeSingleWrite(makePayment(formatID("payment", i), formatID("payer", i), formatID("merchant", i), 1).Actions[0])
+		})
+		table := must(catalog.Read(t.Context(), kv.NewTransaction(cluster, must(cluster.GetReadVersion(t.Context()))), "payments"))
+		for _, index := range table.Indexes {
+			if isHot := len(index.BucketCounts) > 0; isHot != (index.Name == "by_stage") {
+				t.Errorf("index %s has bucket counts %v", index.Name, index.BucketCounts)
+			}
+		}
+		page := must(cluster.nodes[0].Query(t.Context(), &PageRequest{TableName: "payments", IndexName: "by_stage", KeyCondition: compileKeyCondition("stage = :0", "PENDING")}))
+		// Only a descriptor change aborts writes: the dozen in flight.
+		if page.Count != 3000 || cluster.splitCount.Load() == 0 || cluster.conflictCount.Load() > 60 {
+			t.Errorf("%d entries, %d split hints, %d conflicts", page.Count, cluster.splitCount.Load(), cluster.conflictCount.Load())
+		}
+	})
+}
+
+func TestGroupMembersSeeEarlierItemsAndTokens(t *testing.T) {
+	f := newPaymentFixture(t)
+	commit := captureCommits(f.faults)
+	var calls []*writeCall
+	for _, request := range []*WriteRequest{
+		makePayment("a", "payer", "shop", 60),
+		makePayment("a", "payer", "shop", 60), // A retry.
+		makePayment("a", "payer", "shop", 1),  // The same token for another request.
+		makeSingleWrite(Action{TableName: "missing", Item: makeItem("id", 1)}),
+		makePayment("b", "payer", "shop", 60), // Declined because of the first.
+		makePayment("c", "payer", "shop", 45), // Declined until the outside credit.
+	} {
+		calls = append(calls, must(newWriteCall(request)))
+	}
+	// This write aborts the first group, so every member is evaluated again.
+	mustWrite(t, f.otherNode, makeSingleWrite(makeCredit("payer", 10)))
+	f.service.runGroup(t.Context(), 1, calls)
+	if slices.ContainsFunc(calls, (*writeCall).IsDone) {
+		t.Fatal("a member of an aborted group is done")
+	}
+	f.service.runGroup(t.Context(), 1, calls)
+	for i, expected := range []ErrorCode{"", "", CodeTokenMismatch, CodeResourceNotFound, CodeTransactionCanceled, ""} {
+		response, err := calls[i].buildResponse()
+		if expected != "" {
+			_ = requireErrorCode(t, err, expected)
+		} else if err != nil || !calls[i].isDone || response.IsReplay != (i == 1) {
+			t.Errorf("call %d: response %+v, error %v", i, response, err)
+		}
+	}
+	checkBalance(t, f.service, "payer", 5)
+	checkBalance(t, f.service, "shop", 105)
+	heads := slices.DeleteFunc(slices.Clone(commit.Mutations), func(mutation kv.Mutation) bool { return mutation.SkipConflict })
+	if len(heads) != 4 {
+		t.Errorf("the group wrote %d heads, expected one for each of 4 items", len(heads))
+	}
+}
