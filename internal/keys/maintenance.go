@@ -11,28 +11,25 @@ const classMaintenance = 0x02
 
 // The second byte of a maintenance key.
 const (
-	maintenanceBackfill      = 'b'
 	maintenanceCheckpoint    = 'c'
 	maintenanceDeferredClear = 'd'
-	maintenanceLease         = 'l'
+	maintenanceJob           = 'j'
 	maintenanceLoadSample    = 's'
-	maintenanceTokenCursor   = 't'
 )
 
-// Lease returns the key of the named lease. With an empty name it is the prefix
-// of all leases.
-func Lease(name string) []byte {
-	return append([]byte{classMaintenance, maintenanceLease}, name...)
+// JobPrefix returns the prefix of all background jobs.
+func JobPrefix() []byte {
+	return []byte{classMaintenance, maintenanceJob}
 }
 
-// BackfillPrefix returns the prefix of the backfill cursors of an index.
-func BackfillPrefix(indexID uint32) []byte {
-	return binary.BigEndian.AppendUint32([]byte{classMaintenance, maintenanceBackfill}, indexID)
+// IndexJobPrefix returns the prefix of the jobs that work on one index.
+func IndexJobPrefix(indexID uint32) []byte {
+	return binary.BigEndian.AppendUint32(JobPrefix(), indexID)
 }
 
-// BackfillCursor returns the key of the cursor of one segment of a backfill.
-func BackfillCursor(indexID uint32, segment uint8) []byte {
-	return append(BackfillPrefix(indexID), segment)
+// Job returns the key of a job's cursor and lease.
+func Job(indexID uint32, kind, segment uint8) []byte {
+	return append(IndexJobPrefix(indexID), kind, segment)
 }
 
 // Checkpoint returns the key of the version that the store had at storeTime.
@@ -49,9 +46,4 @@ func DeferredClearPrefix() []byte {
 // LoadSample returns the key of the load sample of the stream record at position.
 func LoadSample(position [StreamPositionSize]byte) []byte {
 	return append([]byte{classMaintenance, maintenanceLoadSample}, position[:]...)
-}
-
-// TokenExpiryCursor returns the key of the cursor of token expiry.
-func TokenExpiryCursor() []byte {
-	return []byte{classMaintenance, maintenanceTokenCursor}
 }

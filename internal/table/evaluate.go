@@ -130,8 +130,8 @@ func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
 	mutations = index.Writer{Arena: &a.arena, ChunkSize: chunkSize, Monitor: &a.service.indexMonitor}.AppendMutations(mutations, table, before, after)
 	mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.key, before.Item, newItem)
 	mutations = stream.AppendMutations(mutations, table, &stream.Change{
-		Old: newStreamImage(&before.Image), New: newStreamImage(&after.Image),
-		PartitionHash: uint16(state.partitionHash >> 48), Ordinal: a.changeCount, Time: a.at.WallTime, IsExpiry: isExpiry,
+		Old: &before.Image, New: &after.Image,
+		PartitionHash: uint16(state.partitionHash >> 48), Ordinal: a.changeCount, Time: stream.GetChangeTime(a.at), IsExpiry: isExpiry,
 	})
 	head := kv.Clear(state.key)
 	if newItem != nil {
@@ -166,11 +166,4 @@ func (c *writeCall) describeSuccess(appliedCount int) {
 			result.addCollectionMetrics(state.table, request.Actions[i].Item)
 		}
 	}
-}
-
-func newStreamImage(image *record.Image) stream.Image {
-	if image.HasChunks() {
-		return stream.Image{Item: image.Item, Head: record.AppendImage(nil, image)}
-	}
-	return stream.Image{Item: image.Item}
 }

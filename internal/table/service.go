@@ -24,6 +24,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 // Config holds a Service's dependencies. Only Store is required.
@@ -49,6 +50,7 @@ type Service struct {
 	store   kv.Store
 	logger  *slog.Logger
 	catalog *catalog.Cache
+	streams *stream.Reader
 
 	writeMetrics *writeMetrics
 	indexMonitor index.Monitor
@@ -72,6 +74,7 @@ func NewService(config Config) *Service {
 		store:           config.Store,
 		logger:          config.Logger,
 		catalog:         catalog.NewCache(config.Store),
+		streams:         stream.NewReader(config.Store, config.Registerer),
 		writeMetrics:    newWriteMetrics(config.Registerer),
 		peers:           hotkey.NewPeers(config.Store, config.PeerAddress),
 		reservationSalt: rand.Uint64(),

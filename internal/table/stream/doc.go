@@ -15,6 +15,5 @@
 //
 // A log value starts with a byte that holds the format version (high 4 bits)
 // and the rowKind. A marker ends there. A record continues with a layout byte,
-// the time in Unix milliseconds as a uvarint, and then the parts that the layout
-// names: the key attributes, the new image, the old image.
+// the time in Unix milliseconds as a uvarint, and then the images or the key.
 package stream

@@ -1,12 +1,17 @@
 package stream
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
 var errCorruptRow = errors.New("stream: corrupt row or unknown format version")
@@ -28,16 +33,135 @@ type Record struct {
 // Page is the result of GetRecords.
 type Page struct {
 	StreamID uint32
-	View     catalog.StreamView
-	Records  []Record
+	// TableName comes from the stored stream, not from the iterator.
+	TableName string
+	View      catalog.StreamView
+	Records   []Record
 	// NextShardIterator is empty at the end of a closed shard.
 	NextShardIterator string
+	// Lag is the age of the first record, or 0 if there is none.
+	Lag time.Duration
 }
 
-// AppendEventID appends the eventID of record, 32 hexadecimal digits, to dst.
-func (p *Page) AppendEventID(dst []byte, record *Record) []byte {
+// AppendEventID appends the eventID of change, 32 hexadecimal digits, to dst.
+func (p *Page) AppendEventID(dst []byte, change *Record) []byte {
 	var id [16]byte
 	binary.BigEndian.PutUint32(id[:], p.StreamID)
-	copy(id[4:], record.Position[:])
+	copy(id[4:], change.Position[:])
 	return hex.AppendEncode(dst, id[:])
+}
+
+func getRowKind(row kv.Row) rowKind {
+	if len(row.Value) == 0 {
+		return 0
+	}
+	return rowKind(row.Value[0])
+}
+
+type recordHeader struct {
+	kind       rowKind
+	layout     byte
+	unixMillis int64
+}
+
+func decodeHeader(value []byte) (header recordHeader, rest []byte, err error) {
+	if len(value) < 3 || rowKind(value[0]) < rowInsert || rowKind(value[0]) > rowExpire {
+		return header, nil, errCorruptRow
+	}
+	unixMillis, rest, err := decodeUvarint(value[2:])
+	return recordHeader{rowKind(value[0]), value[1], int64(unixMillis)}, rest, err
+}
+
+func decodeUvarint(data []byte) (number uint64, rest []byte, err error) {
+	number, size := binary.Uvarint(data)
+	if size <= 0 {
+		return 0, nil, errCorruptRow
+	}
+	return number, data[size:], nil
+}
+
+// recordImages holds the images of the record at recordIndex in a page.
+type recordImages struct {
+	recordIndex        int
+	newImage, oldImage record.Image
+}
+
+// pageDecoder turns log rows into records.
+type pageDecoder struct {
+	keySchema catalog.KeySchema
+	records   []Record
+	// sizeBytes is the size of records, estimated for chunks that are not loaded.
+	sizeBytes int
+	// keyAttributes backs the Keys of all records.
+	keyAttributes item.Item
+	// chunked lists the records that loadChunks has yet to complete.
+	chunked []recordImages
+}
+
+func (d *pageDecoder) decodeRow(row kv.Row) error {
+	header, data, err := decodeHeader(row.Value)
+	if err != nil {
+		return err
+	}
+	decoded := Record{
+		Position:         getKeyPosition(row.Key),
+		IsExpiry:         header.kind == rowExpire,
+		EventName:        [...]string{"INSERT", "MODIFY", "REMOVE", "REMOVE"}[header.kind-rowInsert],
+		CreatedAtSeconds: header.unixMillis / 1000,
+	}
+	images := recordImages{recordIndex: len(d.records)}
+	keySource := &images.newImage
+	switch header.layout {
+	case hasNewImage | hasOldImage:
+		if images.newImage, data, err = record.DecodeImage(data); err == nil {
+			images.oldImage, _, err = record.ApplyImageDifference(&images.newImage, data)
+		}
+	case hasNewImage:
+		images.newImage, _, err = record.DecodeImage(data)
+	case hasOldImage:
+		keySource = &images.oldImage
+		images.oldImage, _, err = record.DecodeImage(data)
+	default:
+		decoded.Keys, err = item.Decode(data)
+	}
+	if err != nil {
+		return err
+	}
+	if decoded.Keys == nil {
+		keyOffset := len(d.keyAttributes)
+		d.keyAttributes = appendKeyAttributes(d.keyAttributes, d.keySchema, keySource.Inline)
+		decoded.Keys = slices.Clip(d.keyAttributes[keyOffset:])
+	}
+	d.records = append(d.records, decoded)
+	if images.newImage.HasChunks() || images.oldImage.HasChunks() {
+		chunkKeys := images.newImage.AppendChunkKeys(images.oldImage.AppendChunkKeys(nil))
+		d.sizeBytes += len(row.Value) + len(chunkKeys)*int(record.DefaultChunkSize)
+		d.chunked = append(d.chunked, images)
+	} else {
+		d.sizeBytes += d.completeRecord(&images)
+	}
+	return nil
+}
+
+// completeRecord copies loaded images into their record and returns its size.
+func (d *pageDecoder) completeRecord(images *recordImages) int {
+	target := &d.records[images.recordIndex]
+	target.NewImage, target.OldImage = images.newImage.Item, images.oldImage.Item
+	target.SizeBytes = target.Keys.Size() + target.NewImage.Size() + target.OldImage.Size()
+	return target.SizeBytes
+}
+
+// loadChunks completes the records of large items with one store read.
+func (d *pageDecoder) loadChunks(ctx context.Context, store kv.Store, version kv.Version) error {
+	var images []*record.Image
+	for i := range d.chunked {
+		images = append(images, &d.chunked[i].newImage, &d.chunked[i].oldImage)
+	}
+	if err := record.Load(ctx, store, version, images...); err != nil {
+		return err
+	}
+	for i := range d.chunked {
+		d.completeRecord(&d.chunked[i])
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
 const formatVersion = 1
@@ -27,38 +28,34 @@ const (
 	rowTrimMarker
 )
 
-// imageForm says how a record stores an image. The layout byte holds the new
-// image's form in its high 4 bits and the old image's in its low 4 bits. The key
-// attributes are stored only if neither image is formInline.
-type imageForm byte
-
+// The bits of the layout byte. With both, the old image is a difference from the
+// new one. With neither, the record holds the key attributes.
 const (
-	formAbsent     imageForm = iota
-	formInline               // The item's encoding.
-	formDifference           // Edits to the inline new image.
-	formHead                 // The item's size, and its length-prefixed head.
+	hasNewImage = 1 << iota
+	hasOldImage
 )
-
-// Image is one state of an item. The zero Image is an item that does not exist.
-type Image struct {
-	Item item.Item
-	// Head is the item's stored head if the item has chunks, else nil. The record
-	// then holds Head, and so refers to the same chunks, instead of a copy of Item.
-	Head []byte
-}
 
 // Change is one item's change. Old and New must differ.
 type Change struct {
-	Old, New Image
+	// A chunked image is recorded by reference to its chunks.
+	Old, New *record.Image
 	// PartitionHash is the top 16 bits of the hash of the partition key.
 	PartitionHash uint16
 	// Ordinal is unique among the changes of one store transaction, and rises in
 	// the order in which they were evaluated.
 	Ordinal uint16
-	// Time is when the change was evaluated.
+	// Time comes from GetChangeTime.
 	Time time.Time
 	// IsExpiry marks a deletion by time to live.
 	IsExpiry bool
+}
+
+// GetChangeTime returns the time for a change that is evaluated now, at a
+// possibly stale version. It is the node's clock, limited to the interval in
+// which the store's clock allows the commit, so that a skewed node cannot
+// disorder the log by more than kv.TransactionLifetime.
+func GetChangeTime(at kv.ReadVersion) time.Time {
+	return at.WallTime.Add(min(max(time.Since(at.WallTime), 0), kv.TransactionLifetime))
 }
 
 // AppendMutations appends the writes that record change in the table's stream,
@@ -97,52 +94,33 @@ func findShardIndex(shardStarts []uint16, partitionHash uint16) int {
 }
 
 func appendRecord(dst []byte, table *catalog.Table, change *Change) []byte {
-	kind, keySource := rowModify, change.New.Item
+	kind, keySource := rowModify, change.New
 	switch {
-	case change.Old.Item == nil:
+	case !change.Old.Exists():
 		kind = rowInsert
 	case change.IsExpiry:
-		kind, keySource = rowExpire, change.Old.Item
-	case change.New.Item == nil:
-		kind, keySource = rowRemove, change.Old.Item
+		kind, keySource = rowExpire, change.Old
+	case !change.New.Exists():
+		kind, keySource = rowRemove, change.Old
 	}
-	newForm := change.New.chooseForm(table.Stream.View.HasNewImage())
-	oldForm := change.Old.chooseForm(table.Stream.View.HasOldImage())
-	if newForm == formInline && oldForm == formInline {
-		oldForm = formDifference
+	var layout byte
+	if change.New.Exists() && table.Stream.View.HasNewImage() {
+		layout |= hasNewImage
 	}
-	dst = append(dst, byte(kind), byte(newForm<<4|oldForm))
-	dst = binary.AppendUvarint(dst, uint64(change.Time.UnixMilli()))
-	if newForm != formInline && oldForm != formInline {
+	if change.Old.Exists() && table.Stream.View.HasOldImage() {
+		layout |= hasOldImage
+	}
+	dst = binary.AppendUvarint(append(dst, byte(kind), layout), uint64(change.Time.UnixMilli()))
+	switch layout {
+	case hasNewImage | hasOldImage:
+		return record.AppendImageDifference(record.AppendImage(dst, change.New), change.New, change.Old)
+	case hasNewImage:
+		return record.AppendImage(dst, change.New)
+	case hasOldImage:
+		return record.AppendImage(dst, change.Old)
+	default:
 		var attributes [2]item.Attribute
-		dst = item.Append(dst, appendKeyAttributes(attributes[:0], table.KeySchema, keySource))
-	}
-	dst = appendImage(dst, newForm, change.New, nil)
-	return appendImage(dst, oldForm, change.Old, change.New.Item)
-}
-
-func (i Image) chooseForm(isInView bool) imageForm {
-	switch {
-	case !isInView || i.Item == nil:
-		return formAbsent
-	case i.Head != nil:
-		return formHead
-	default:
-		return formInline
-	}
-}
-
-func appendImage(dst []byte, form imageForm, image Image, base item.Item) []byte {
-	switch form {
-	case formInline:
-		return item.Append(dst, image.Item)
-	case formDifference:
-		return item.AppendDifference(dst, base, image.Item)
-	case formHead:
-		dst = binary.AppendUvarint(dst, uint64(image.Item.Size()))
-		return append(binary.AppendUvarint(dst, uint64(len(image.Head))), image.Head...)
-	default:
-		return dst
+		return item.Append(dst, appendKeyAttributes(attributes[:0], table.KeySchema, keySource.Inline))
 	}
 }
 

@@ -1,0 +1,179 @@
+package stream
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// IteratorLifetime is the store time for which a shard iterator is valid.
+const IteratorLifetime = 15 * time.Minute
+
+// Errors of GetShardIterator and GetRecords.
+var (
+	// ErrInvalidIterator means that no node issued the iterator.
+	ErrInvalidIterator = errors.New("stream: invalid shard iterator")
+	// ErrExpiredIterator means that the iterator is older than IteratorLifetime.
+	ErrExpiredIterator = errors.New("stream: expired shard iterator")
+	// ErrTrimmed means that a row at or after the requested position was trimmed.
+	ErrTrimmed = errors.New("stream: position is beyond the trim horizon")
+	// ErrPositionOutsideShard means that a sequence number is not in the shard's range.
+	ErrPositionOutsideShard = errors.New("stream: sequence number is outside the shard")
+)
+
+// IteratorType selects where an iterator starts.
+type IteratorType string
+
+// The iterator types, spelled as in the protocol.
+const (
+	TrimHorizon         IteratorType = "TRIM_HORIZON"
+	Latest              IteratorType = "LATEST"
+	AtSequenceNumber    IteratorType = "AT_SEQUENCE_NUMBER"
+	AfterSequenceNumber IteratorType = "AFTER_SEQUENCE_NUMBER"
+	AtTimestamp         IteratorType = "AT_TIMESTAMP"
+)
+
+// IteratorStart is an IteratorType with the argument that it takes, if any.
+type IteratorStart struct {
+	Type      IteratorType
+	Position  Position
+	Timestamp time.Time
+}
+
+// cursor is the fixed-size part of a shard iterator. The table name follows it.
+type cursor struct {
+	FormatVersion uint8
+	StreamID      uint32
+	Label         [len(labelLayout)]byte
+	ShardNumber   uint32
+	ShardStart    uint16
+	// Next is the lowest position that has not been returned.
+	Next Position
+	// FollowsTrimHorizon is true until a TRIM_HORIZON iterator returns a record.
+	// Trimming then moves the cursor instead of invalidating it.
+	FollowsTrimHorizon bool
+	IssuedAt           time.Duration
+}
+
+func (c *cursor) formatIterator(tableName string) string {
+	encoded, _ := binary.Append(make([]byte, 0, 128), binary.BigEndian, c) // A fixed-size struct always encodes.
+	return base64.RawURLEncoding.EncodeToString(append(encoded, tableName...))
+}
+
+func parseIterator(iterator string) (parsed cursor, tableName string, err error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(iterator)
+	if err != nil {
+		return parsed, "", ErrInvalidIterator
+	}
+	size, err := binary.Decode(encoded, binary.BigEndian, &parsed)
+	if err != nil || parsed.FormatVersion != formatVersion || size == len(encoded) {
+		return parsed, "", ErrInvalidIterator
+	}
+	return parsed, string(encoded[size:]), nil
+}
+
+// CreateIterator returns an iterator over shard that begins at start.
+func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transaction, shard *Shard, start IteratorStart) (string, error) {
+	result := cursor{
+		FormatVersion: formatVersion, StreamID: d.ID, ShardNumber: shard.Number, ShardStart: shard.Start,
+		IssuedAt: transaction.At.StoreTime,
+	}
+	copy(result.Label[:], d.FormatLabel())
+	log := shardLog{descriptor: d, transaction: transaction, shardStart: shard.Start, first: shard.First, end: shard.Last}
+	if !shard.IsClosed() {
+		log.end = getPositionAfter(transaction.At.Version)
+	}
+	var err error
+	switch start.Type {
+	case TrimHorizon:
+		result.Next, result.FollowsTrimHorizon = shard.First, true
+	case Latest:
+		result.Next = log.end
+	case AtTimestamp:
+		result.Next, err = log.seekTime(ctx, start.Timestamp)
+	case AtSequenceNumber, AfterSequenceNumber:
+		result.Next, err = log.seekPosition(ctx, start)
+	}
+	if err != nil {
+		return "", err
+	}
+	return result.formatIterator(d.TableName), nil
+}
+
+// shardLog is the part of a log that belongs to one shard, at one version.
+type shardLog struct {
+	descriptor  *Descriptor
+	transaction *kv.Transaction
+	shardStart  uint16
+	first       Position
+	// end is the position that follows the shard's committed records.
+	end Position
+}
+
+func (l *shardLog) readRows(ctx context.Context, begin Position, rowLimit int) (kv.RangeResult, error) {
+	if !begin.isBefore(l.end) {
+		return kv.RangeResult{}, nil
+	}
+	rows := l.descriptor.getLogRange(l.shardStart, begin, l.end)
+	return l.transaction.GetRange(ctx, kv.RangeRead{Range: rows, RowLimit: rowLimit, ByteLimit: maxPageBytes})
+}
+
+func (l *shardLog) seekPosition(ctx context.Context, start IteratorStart) (Position, error) {
+	position := start.Position
+	if position.isBefore(l.first) || l.end.isBefore(position) {
+		return position, ErrPositionOutsideShard
+	}
+	if start.Type == AfterSequenceNumber && position != l.end {
+		position = position.getSuccessor()
+	}
+	result, err := l.readRows(ctx, position, 1)
+	if err == nil && len(result.Rows) > 0 && getRowKind(result.Rows[0]) == rowTrimMarker {
+		err = ErrTrimmed
+	}
+	return position, err
+}
+
+// seekTime returns the position of the first record whose time is at or after
+// timestamp. A record is timed up to kv.TransactionLifetime before it commits,
+// so times are only nearly sorted: a binary search over versions finds a point
+// that much earlier, and a scan continues from there.
+func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position, error) {
+	low, highVersion := l.first, l.end.getVersion()
+	for low.getVersion()+1 < highVersion {
+		middleVersion := low.getVersion() + (highVersion-low.getVersion())/2
+		result, err := l.readRows(ctx, getPositionAfter(middleVersion-1), 1)
+		if err != nil {
+			return low, err
+		}
+		if len(result.Rows) > 0 && isRowBefore(result.Rows[0], timestamp.Add(-kv.TransactionLifetime)) {
+			low = getKeyPosition(result.Rows[0].Key).getSuccessor()
+		} else {
+			highVersion = middleVersion
+		}
+	}
+	for {
+		result, err := l.readRows(ctx, low, MaxPageRecords)
+		if err != nil {
+			return low, err
+		}
+		for _, row := range result.Rows {
+			if !isRowBefore(row, timestamp) {
+				return getKeyPosition(row.Key), nil
+			}
+			low = getKeyPosition(row.Key).getSuccessor()
+		}
+		if !result.More {
+			return l.end, nil
+		}
+	}
+}
+
+// isRowBefore reports whether row is a trim marker or a record older than timestamp.
+func isRowBefore(row kv.Row, timestamp time.Time) bool {
+	header, _, err := decodeHeader(row.Value)
+	return getRowKind(row) == rowTrimMarker || (err == nil && header.unixMillis < timestamp.UnixMilli())
+}

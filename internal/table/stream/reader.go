@@ -1,0 +1,159 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// A page ends at MaxPageRecords, or with the record that reaches maxPageBytes.
+const (
+	MaxPageRecords = 1000
+	maxPageBytes   = 1 << 20
+)
+
+// maxCachedStreams bounds the descriptors that deleted streams leave in a Reader.
+const maxCachedStreams = 4096
+
+// Reader serves GetRecords. It is safe for concurrent use.
+type Reader struct {
+	store       kv.Store
+	lagSeconds  *prometheus.HistogramVec
+	recordCount *prometheus.CounterVec
+
+	mutex sync.RWMutex
+	// descriptors is keyed by stream id, and used only for the fields that never change.
+	descriptors map[uint32]*Descriptor
+}
+
+// NewReader returns a Reader. registerer may be nil.
+func NewReader(store kv.Store, registerer prometheus.Registerer) *Reader {
+	metrics := promauto.With(registerer)
+	return &Reader{
+		store:       store,
+		descriptors: map[uint32]*Descriptor{},
+		lagSeconds: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "lamina_stream_consumer_lag_seconds",
+			Help:    "Age of the first record of each GetRecords page; 0 for an empty page.",
+			Buckets: []float64{0.05, 0.1, 0.25, 0.5, 1, 2, 5, 30, 300, 3600, 6 * 3600, 20 * 3600},
+		}, []string{"table"}),
+		recordCount: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "lamina_stream_records_read_total",
+			Help: "Stream records returned by GetRecords.",
+		}, []string{"table"}),
+	}
+}
+
+// GetRecords returns up to limit records from iterator on. A page of an open
+// shard is empty only if the shard has no further acknowledged record.
+func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (page *Page, err error) {
+	position, tableName, err := parseIterator(iterator)
+	if err != nil {
+		return nil, err
+	}
+	err = kv.RunTransaction(ctx, r.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		if transaction.At.StoreTime-position.IssuedAt > IteratorLifetime {
+			return ErrExpiredIterator
+		}
+		descriptor, err := r.findDescriptor(ctx, transaction, tableName, &position)
+		if err == nil {
+			page, err = descriptor.readPage(ctx, transaction, position, limit)
+		}
+		return err
+	})
+	if errors.Is(err, ErrStreamNotFound) || errors.Is(err, ErrShardNotFound) {
+		err = ErrTrimmed // Both existed when the iterator was issued.
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.lagSeconds.WithLabelValues(page.TableName).Observe(page.Lag.Seconds())
+	r.recordCount.WithLabelValues(page.TableName).Add(float64(len(page.Records)))
+	return page, nil
+}
+
+func (r *Reader) findDescriptor(ctx context.Context, transaction *kv.Transaction, tableName string, position *cursor) (*Descriptor, error) {
+	r.mutex.RLock()
+	descriptor := r.descriptors[position.StreamID]
+	r.mutex.RUnlock()
+	if descriptor != nil {
+		return descriptor, nil
+	}
+	descriptor, err := ReadDescriptor(ctx, transaction, tableName, string(position.Label[:]))
+	if err != nil {
+		return nil, err
+	}
+	if descriptor.ID != position.StreamID {
+		return nil, ErrInvalidIterator
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.descriptors) >= maxCachedStreams {
+		clear(r.descriptors)
+	}
+	r.descriptors[descriptor.ID] = descriptor
+	return descriptor, nil
+}
+
+func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, position cursor, limit int) (*Page, error) {
+	at := transaction.At
+	rows, err := d.readPageRows(ctx, transaction, position, limit)
+	if err != nil {
+		return nil, err
+	}
+	decoder := pageDecoder{
+		keySchema:     d.KeySchema,
+		records:       make([]Record, 0, len(rows)),
+		keyAttributes: make(item.Item, 0, len(rows)*(1+len(d.KeySchema.Sort))),
+	}
+	isShardEnd := false
+	for _, row := range rows {
+		if isShardEnd = getRowKind(row) == rowEndMarker; isShardEnd || decoder.sizeBytes >= maxPageBytes {
+			break
+		}
+		if err := decoder.decodeRow(row); err != nil {
+			return nil, err
+		}
+	}
+	if err := decoder.loadChunks(ctx, transaction.Store, at.Version); err != nil {
+		return nil, err
+	}
+	page := &Page{StreamID: d.ID, TableName: d.TableName, View: d.View, Records: decoder.records}
+	if count := len(page.Records); count > 0 {
+		header, _, _ := decodeHeader(rows[0].Value) // decodeRow accepted it.
+		page.Lag = max(0, at.WallTime.Sub(time.UnixMilli(header.unixMillis)))
+		position.Next, position.FollowsTrimHorizon = page.Records[count-1].Position.getSuccessor(), false
+	}
+	if !isShardEnd {
+		position.IssuedAt = at.StoreTime
+		page.NextShardIterator = position.formatIterator(d.TableName)
+	}
+	return page, nil
+}
+
+// readPageRows returns the log's rows from position on. Trim markers precede all
+// other rows of a log, so there is none among them.
+func (d *Descriptor) readPageRows(ctx context.Context, transaction *kv.Transaction, position cursor, limit int) ([]kv.Row, error) {
+	log := shardLog{descriptor: d, transaction: transaction, shardStart: position.ShardStart, end: getPositionAfter(transaction.At.Version)}
+	for begin := position.Next; ; {
+		result, err := log.readRows(ctx, begin, limit)
+		if err != nil || len(result.Rows) == 0 || getRowKind(result.Rows[0]) != rowTrimMarker {
+			return result.Rows, err
+		}
+		if !position.FollowsTrimHorizon {
+			return nil, ErrTrimmed
+		}
+		// If the shard's end marker was trimmed too, the next rows are a descendant's.
+		if _, err := d.readShard(ctx, transaction, position.ShardNumber); err != nil {
+			return nil, err
+		}
+		begin = getKeyPosition(result.Rows[0].Key).getSuccessor()
+	}
+}
