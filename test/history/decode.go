@@ -1,0 +1,139 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+)
+
+type stringValue struct{ S string }
+
+type numberValue struct {
+	N int64 `json:",string"`
+}
+
+// wireItem is an item in DynamoDB's JSON.
+type wireItem struct {
+	Partition stringValue        `json:"pk"`
+	Sort      stringValue        `json:"sk"`
+	Version   numberValue        `json:"version"`
+	Writer    numberValue        `json:"writer"`
+	Balance   numberValue        `json:"balance"`
+	Status    stringValue        `json:"item_status"`
+	Rank      numberValue        `json:"item_rank"`
+	Payload   struct{ B []byte } `json:"payload"`
+}
+
+// convertItem returns the absent item at key if w is nil.
+func convertItem(w *wireItem, key Key) Item {
+	if w == nil {
+		return Item{Key: key}
+	}
+	return Item{
+		Key: Key{key.Table, w.Partition.S, w.Sort.S}, Version: w.Version.N, Writer: w.Writer.N,
+		Balance: w.Balance.N, Status: w.Status.S, Rank: w.Rank.N, Payload: computeDigest(w.Payload.B),
+	}
+}
+
+type wireShard struct{ ShardID, ParentShardID string }
+
+// responseBody is the union of the responses that a run receives.
+type responseBody struct {
+	Type                string `json:"__type"`
+	Message             string
+	Item, Attributes    *wireItem
+	Items               []*wireItem
+	Responses           []struct{ Item *wireItem }
+	CancellationReasons []struct {
+		Code string
+		Item *wireItem
+	}
+	LastEvaluatedKey  object
+	TableDescription  struct{ LatestStreamARN string }
+	StreamDescription struct {
+		Shards               []wireShard
+		LastEvaluatedShardID string
+	}
+	ShardIterator, NextShardIterator string
+	Records                          []struct {
+		DynamoDB struct {
+			SequenceNumber           string
+			Keys, OldImage, NewImage *wireItem
+		}
+	}
+}
+
+// decodeResponse stores response in a and returns its body.
+func (a *Attempt) decodeResponse(response Response) *responseBody {
+	a.Status, a.HasRetryAfter = response.Status, response.HasRetryAfter
+	var body responseBody
+	err := json.Unmarshal(response.Body, &body)
+	if err == nil {
+		a.ErrorCode, a.Message = body.Type[strings.LastIndexByte(body.Type, '#')+1:], body.Message
+		a.HasMore = body.LastEvaluatedKey != nil || body.NextShardIterator != ""
+		if a.Write != nil {
+			err = a.decodeWriteResult(&body)
+		} else if a.Status == http.StatusOK {
+			err = a.decodeReadResult(&body)
+		}
+	}
+	if err != nil {
+		a.ErrorCode, a.Message = malformedResponseCode, fmt.Sprintf("%v in %.200q", err, response.Body)
+	}
+	return &body
+}
+
+func (a *Attempt) decodeWriteResult(body *responseBody) error {
+	if len(body.CancellationReasons) > len(a.Write.Actions) {
+		return fmt.Errorf("%d cancellation reasons for %d actions", len(body.CancellationReasons), len(a.Write.Actions))
+	}
+	addItem := func(actionIndex int, item *wireItem) {
+		a.Items = append(a.Items, convertItem(item, a.Write.Actions[actionIndex].Key))
+	}
+	addReason := func(actionIndex int, code string, item *wireItem) {
+		a.Reasons = append(a.Reasons, code)
+		if code == conditionFailedReason && a.Write.ReturnsItems {
+			addItem(actionIndex, item)
+		}
+	}
+	if a.Status == http.StatusOK && a.Operation == "UpdateItem" && a.Write.ReturnsItems {
+		addItem(0, body.Attributes)
+	}
+	if a.ErrorCode == "ConditionalCheckFailedException" {
+		addReason(0, conditionFailedReason, body.Item)
+	}
+	for i, reason := range body.CancellationReasons {
+		addReason(i, reason.Code, reason.Item)
+	}
+	return nil
+}
+
+func (a *Attempt) decodeReadResult(body *responseBody) error {
+	switch a.Operation {
+	case "GetItem":
+		a.Items = []Item{convertItem(body.Item, a.Keys[0])}
+	case "TransactGetItems":
+		if len(body.Responses) != len(a.Keys) {
+			return fmt.Errorf("%d responses for %d keys", len(body.Responses), len(a.Keys))
+		}
+		for i, response := range body.Responses {
+			a.Items = append(a.Items, convertItem(response.Item, a.Keys[i]))
+		}
+	case "Query", "Scan":
+		table := paymentsTable
+		if a.Scan != nil {
+			table = a.Scan.Table
+		}
+		for _, item := range body.Items {
+			a.Items = append(a.Items, convertItem(item, Key{Table: table}))
+		}
+	case "GetRecords":
+		for _, record := range body.Records {
+			change := record.DynamoDB
+			key := convertItem(change.Keys, Key{Table: a.Shard.Table}).Key
+			a.Records = append(a.Records, StreamRecord{change.SequenceNumber, convertItem(change.OldImage, key), convertItem(change.NewImage, key)})
+		}
+	}
+	return nil
+}

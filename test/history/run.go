@@ -1,0 +1,143 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Config describes a run. Only Transport and NodeCount are required.
+type Config struct {
+	Transport Transport
+	NodeCount int
+	// Seed selects the calls and names the tables and tokens. Runs that share a
+	// cluster need different seeds.
+	Seed uint64
+	// ClientCount is the number of writing clients; the default is 4 per node.
+	// Each node also has one client that only reads.
+	ClientCount int
+	// CallInterval is a client's mean pause between calls; the default is 10 ms.
+	CallInterval time.Duration
+	// MaxPayloadBytes bounds the large items; the default is 120 kB.
+	MaxPayloadBytes int
+	// WarmWriteUnits, if set, is the tables' WarmThroughput, which pre-splits them.
+	WarmWriteUnits int
+	// Deadline, if set, is the longest time that an attempt may take. Leave it
+	// zero when API nodes are paused or cut off from the clients.
+	Deadline time.Duration
+}
+
+// Run is a workload in progress. End it with Finish or Close.
+type Run struct {
+	recorder
+	config      Config
+	streamARNs  map[string]string // by table
+	loadStart   time.Duration
+	commitCount atomic.Int64
+
+	cancelCalls context.CancelCauseFunc
+	stopLoad    context.CancelFunc
+	clients     sync.WaitGroup
+	consumers   errgroup.Group
+	// isQuiescent tells the consumers that no further write can commit.
+	isQuiescent atomic.Bool
+}
+
+// Start creates the tables and starts the clients and stream consumers.
+// ctx bounds only the setup.
+func Start(ctx context.Context, config Config) (*Run, error) {
+	config.ClientCount = cmp.Or(config.ClientCount, 4*config.NodeCount)
+	config.CallInterval = cmp.Or(config.CallInterval, 10*time.Millisecond)
+	config.MaxPayloadBytes = cmp.Or(config.MaxPayloadBytes, 120_000)
+	if config.NodeCount < 1 || config.ClientCount < 1 || config.CallInterval < 0 || config.MaxPayloadBytes < 0 {
+		return nil, errors.New("the node count, client count, call interval and payload size must be positive")
+	}
+	r := &Run{
+		recorder: recorder{encoder: encoder{config.Seed}, transport: config.Transport, nodeCount: config.NodeCount, startTime: time.Now()},
+		config:   config, streamARNs: map[string]string{},
+	}
+	r.ctx, r.cancelCalls = context.WithCancelCause(context.Background())
+	loadContext, stopLoad := context.WithCancel(r.ctx)
+	r.stopLoad = stopLoad
+	defer r.cancelCallsAfter(ctx)()
+	for _, table := range []string{accountsTable, paymentsTable} {
+		result, err := r.executeCall(r.newCall("CreateTable"), r.encodeCreateTable(table, config.WarmWriteUnits), delivery{})
+		if err != nil {
+			r.Close()
+			return nil, err
+		}
+		r.streamARNs[table] = result.body.TableDescription.LatestStreamARN
+	}
+	r.loadStart = r.getElapsedTime()
+	r.startConsumers(liveConsumer)
+	for index := range config.ClientCount + config.NodeCount {
+		r.clients.Go(func() { newClient(r, index).sendCalls(loadContext) })
+	}
+	return r, nil
+}
+
+func (r *Run) cancelCallsAfter(ctx context.Context) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { r.cancelCalls(context.Cause(ctx)) })
+}
+
+func (r *Run) startConsumers(name string) {
+	for table := range r.streamARNs {
+		r.consumers.Go((&consumer{run: r, name: name, table: table}).readStream)
+	}
+}
+
+// GetElapsedTime returns the current time on the history's clock.
+func (r *Run) GetElapsedTime() time.Duration { return r.getElapsedTime() }
+
+// GetCommitCount returns the number of distinct writes acknowledged so far.
+func (r *Run) GetCommitCount() int64 { return r.commitCount.Load() }
+
+// Finish stops the load, retries every open call until it has a result, replays
+// a sample of the writes, and reads all tables, indexes and streams. If ctx ends
+// first, it returns an incomplete history and an error.
+func (r *Run) Finish(ctx context.Context) (*History, error) {
+	defer r.Close()
+	defer r.cancelCallsAfter(ctx)()
+	h := &History{Format: formatVersion, Seed: r.seed, Deadline: r.config.Deadline, LoadStart: r.loadStart, LoadEnd: r.getElapsedTime()}
+	r.stopLoad()
+	r.clients.Wait()
+	r.isQuiescent.Store(true)
+	r.startConsumers(finalConsumer)
+	for _, scan := range listFinalScans() {
+		r.consumers.Go(func() error { return r.scanAll(&scan) })
+	}
+	err := r.consumers.Wait()
+	r.openAttempts.Wait()
+	h.Attempts, h.IsComplete = r.attempts, err == nil
+	return h, err
+}
+
+// Close cancels all calls and waits for the run's goroutines.
+func (r *Run) Close() {
+	r.cancelCalls(nil)
+	r.clients.Wait()
+	_ = r.consumers.Wait() // Finish reports this error
+	r.openAttempts.Wait()
+}
+
+func listFinalScans() []Scan {
+	return []Scan{{Table: accountsTable}, {Table: paymentsTable}, {paymentsTable, statusIndex}, {paymentsTable, rankIndex}}
+}
+
+func (r *Run) scanAll(scan *Scan) error {
+	body := r.encodeScan(scan)
+	for pageIndex := 0; ; pageIndex++ {
+		call := r.newCall("Scan")
+		call.Scan = scan
+		result, err := r.executeCall(call, body, delivery{firstNode: pageIndex})
+		if err != nil || !result.HasMore {
+			return err
+		}
+		body["ExclusiveStartKey"] = result.body.LastEvaluatedKey
+	}
+}
