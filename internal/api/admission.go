@@ -1,0 +1,50 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// budget bounds the use of a resource. It never waits: the excess is refused.
+type budget struct {
+	limit int
+	used  atomic.Int64
+}
+
+func (b *budget) tryAcquire(amount int) bool {
+	if b.used.Add(int64(amount)) > int64(b.limit) {
+		b.release(amount)
+		return false
+	}
+	return true
+}
+
+// acquire records use that can no longer be refused, even above the limit.
+func (b *budget) acquire(amount int) { b.used.Add(int64(amount)) }
+
+func (b *budget) release(amount int) { b.used.Add(-int64(amount)) }
+
+// deadlineSource gives calls that arrive close together one shared context, so
+// that a call allocates no context and starts no timer. A call gets between 99%
+// and 100% of timeout.
+type deadlineSource struct {
+	timeout time.Duration
+	current atomic.Pointer[sharedDeadline]
+}
+
+type sharedDeadline struct {
+	ctx         context.Context
+	cancel      context.CancelFunc // Never called: the deadline releases the context.
+	sharedUntil time.Time
+}
+
+func (s *deadlineSource) getContext(now time.Time) context.Context {
+	shared := s.current.Load()
+	if shared == nil || now.After(shared.sharedUntil) {
+		shared = &sharedDeadline{sharedUntil: now.Add(s.timeout / 100)}
+		shared.ctx, shared.cancel = context.WithDeadline(context.Background(), now.Add(s.timeout))
+		s.current.Store(shared)
+	}
+	return shared.ctx
+}

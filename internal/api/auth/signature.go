@@ -1,0 +1,185 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	algorithm       = "AWS4-HMAC-SHA256"
+	scopeSuffix     = "dynamodb/aws4_request" // The streams API signs with the same service name.
+	timestampLayout = "20060102T150405Z"
+	dateLength      = len("20060102")
+	maxRegionLength = 64
+	maxClockSkew    = 15 * time.Minute
+)
+
+// Error is a refused authentication. Code is the protocol's exception name.
+type Error struct{ Code, Message string }
+
+func (e *Error) Error() string { return e.Code + ": " + e.Message }
+
+func newIncompleteError(message string) error { return &Error{"IncompleteSignatureException", message} }
+func newInvalidError(message string) error    { return &Error{"InvalidSignatureException", message} }
+
+// Headers gives access to a request's headers.
+type Headers interface {
+	// PeekAll returns the values of the header with the case-insensitive name.
+	// The result is valid until the next call.
+	PeekAll(name string) [][]byte
+}
+
+// Signature is the unverified content of an Authorization header.
+type Signature struct {
+	AccessKeyID   string
+	Region        string
+	scope         string // date/region/service/aws4_request
+	signedHeaders string // Lower-case names, separated by semicolons.
+	hexDigest     string
+}
+
+// ParseSignature reads an Authorization header, or returns an *Error.
+func ParseSignature(authorization string) (Signature, error) {
+	var s Signature
+	if authorization == "" {
+		return s, &Error{"MissingAuthenticationTokenException", "Request is missing Authentication Token"}
+	}
+	parameters, found := strings.CutPrefix(authorization, algorithm+" ")
+	if !found {
+		return s, newIncompleteError("Authorization header requires the algorithm " + algorithm)
+	}
+	for parameter := range strings.SplitSeq(parameters, ",") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(parameter), "="); name {
+		case "Credential":
+			s.AccessKeyID, s.scope, _ = strings.Cut(value, "/")
+		case "SignedHeaders":
+			s.signedHeaders = value
+		case "Signature":
+			s.hexDigest = value
+		}
+	}
+	if s.AccessKeyID == "" || s.signedHeaders == "" || s.hexDigest == "" {
+		return s, newIncompleteError("Authorization header requires the 'Credential', 'SignedHeaders' and 'Signature' parameters")
+	}
+	date, rest, _ := strings.Cut(s.scope, "/")
+	s.Region, rest, _ = strings.Cut(rest, "/")
+	if len(date) != dateLength || !isRegionName(s.Region) || rest != scopeSuffix {
+		return s, newInvalidError("Credential should be scoped to <YYYYMMDD>/<region>/" + scopeSuffix)
+	}
+	return s, nil
+}
+
+// isRegionName reports whether name can be a segment of an ARN, unescaped in JSON.
+func isRegionName(name string) bool {
+	return name != "" && len(name) <= maxRegionLength &&
+		!strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' || r == ':' || r == '"' || r == '\\' })
+}
+
+// Verify returns an *Error unless signature was made with k's secret, within
+// 15 minutes of now, over a POST to "/" with these headers and this body.
+func (k *AccessKey) Verify(signature *Signature, headers Headers, body []byte, now time.Time) error {
+	timestamps := headers.PeekAll("X-Amz-Date")
+	if len(timestamps) != 1 {
+		return newIncompleteError("Authorization header requires exactly one 'X-Amz-Date' header")
+	}
+	timestamp := timestamps[0]
+	if err := checkTimestamp(string(timestamp), signature.scope[:dateLength], now); err != nil {
+		return err
+	}
+
+	buffer := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(buffer)
+	text, err := appendCanonicalRequest((*buffer)[:0], signature.signedHeaders, headers, body)
+	if err != nil {
+		return err
+	}
+	requestDigest := sha256.Sum256(text)
+	text = append(text[:0], algorithm+"\n"...)
+	text = append(append(text, timestamp...), '\n')
+	text = append(append(text, signature.scope...), '\n')
+	text = hex.AppendEncode(text, requestDigest[:])
+
+	key, isCached := k.signingKeys.find(signature.scope)
+	if !isCached {
+		key = deriveSigningKey(k.secret, signature.scope)
+	}
+	*buffer = key.appendMAC(text[:0], text)
+	var expected [2 * sha256.Size]byte
+	hex.Encode(expected[:], *buffer)
+	if !hmac.Equal(expected[:], []byte(signature.hexDigest)) {
+		return newInvalidError("The request signature we calculated does not match the signature you provided. " +
+			"Check your secret access key and signing method.")
+	}
+	if !isCached { // Only now, so that a caller without the secret cannot evict a key.
+		k.signingKeys.add(key)
+	}
+	return nil
+}
+
+var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// checkTimestamp uses the message prefixes on which SDKs correct their clock offset.
+func checkTimestamp(timestamp, scopeDate string, now time.Time) error {
+	signedAt, err := time.Parse(timestampLayout, timestamp)
+	if err != nil {
+		return newIncompleteError("X-Amz-Date must have the format YYYYMMDDTHHMMSSZ")
+	}
+	if age := now.Sub(signedAt); age.Abs() > maxClockSkew {
+		state := "expired"
+		if age < 0 {
+			state = "not yet current"
+		}
+		return newInvalidError(fmt.Sprintf("Signature %s: %s is more than %.0f minutes from the server time %s",
+			state, signedAt.Format(timestampLayout), maxClockSkew.Minutes(), now.UTC().Format(timestampLayout)))
+	}
+	if !strings.HasPrefix(timestamp, scopeDate) {
+		return newInvalidError("Date in Credential scope does not match the date in X-Amz-Date")
+	}
+	return nil
+}
+
+func appendCanonicalRequest(dst []byte, signedHeaders string, headers Headers, body []byte) ([]byte, error) {
+	dst = append(dst, "POST\n/\n\n"...)
+	var previousName string
+	var signsHost, signsTarget bool
+	for name := range strings.SplitSeq(signedHeaders, ";") {
+		if name <= previousName {
+			return nil, newIncompleteError("'SignedHeaders' must be sorted and free of duplicates")
+		}
+		previousName = name
+		signsHost = signsHost || name == "host"
+		signsTarget = signsTarget || name == "x-amz-target"
+		dst = append(append(dst, name...), ':')
+		for index, value := range headers.PeekAll(name) {
+			if index > 0 {
+				dst = append(dst, ',')
+			}
+			dst = appendCollapsingSpaces(dst, bytes.TrimSpace(value))
+		}
+		dst = append(dst, '\n')
+	}
+	// With an unsigned target, a captured GetItem could be resent as a DeleteItem.
+	if !signsHost || !signsTarget {
+		return nil, newIncompleteError("'SignedHeaders' must include 'host' and 'x-amz-target'")
+	}
+	dst = append(append(append(dst, '\n'), signedHeaders...), '\n')
+	bodyDigest := sha256.Sum256(body)
+	return hex.AppendEncode(dst, bodyDigest[:]), nil
+}
+
+func appendCollapsingSpaces(dst, value []byte) []byte {
+	for {
+		before, after, found := bytes.Cut(value, []byte("  "))
+		dst = append(dst, before...)
+		if !found {
+			return dst
+		}
+		dst, value = append(dst, ' '), bytes.TrimLeft(after, " ")
+	}
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+)
+
+const (
+	// bodyReadIncrement is the first reservation for a body. Later ones double
+	// it, so a client holds at most twice the bytes that it has really sent.
+	bodyReadIncrement = 8 << 10
+
+	maxPooledBufferBytes = 4 << 20
+)
+
+// buffer is pooled memory for a request or response body.
+type buffer struct {
+	data          []byte
+	budget        *budget
+	reservedBytes int
+}
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+func acquireBuffer(byteBudget *budget) *buffer {
+	b := buffers.Get().(*buffer)
+	b.budget = byteBudget
+	return b
+}
+
+func (b *buffer) release() {
+	if b.reservedBytes > 0 {
+		b.budget.release(b.reservedBytes)
+	}
+	if cap(b.data) <= maxPooledBufferBytes {
+		*b = buffer{data: b.data[:0]}
+		buffers.Put(b)
+	}
+}
+
+// readBody fills b with all of source, up to protocol.MaxRequestBytes.
+func (b *buffer) readBody(source io.Reader) error {
+	for {
+		if len(b.data) == b.reservedBytes {
+			increment := min(max(b.reservedBytes, bodyReadIncrement), protocol.MaxRequestBytes+1-b.reservedBytes)
+			if !b.budget.tryAcquire(increment) {
+				return protocol.ErrOverloaded
+			}
+			b.reservedBytes += increment
+			b.data = slices.Grow(b.data, increment)
+		}
+		byteCount, err := source.Read(b.data[len(b.data):b.reservedBytes])
+		b.data = b.data[:len(b.data)+byteCount]
+		switch {
+		case len(b.data) > protocol.MaxRequestBytes:
+			return protocol.ErrRequestTooLarge
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return translateReadError(err)
+		}
+	}
+}
+
+// decompressBody fills b with the gzip content of compressed.
+func (b *buffer) decompressBody(compressed []byte) error {
+	source, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return translateReadError(err)
+	}
+	return b.readBody(source)
+}
+
+func translateReadError(err error) error {
+	if networkError, ok := errors.AsType[net.Error](err); ok && networkError.Timeout() {
+		return protocol.ErrRequestTimeout
+	}
+	return protocol.NewUnreadableRequestError(err.Error())
+}

@@ -1,0 +1,60 @@
+package protocol
+
+import (
+	"strconv"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+)
+
+// appendSeparator appends a comma unless dst ends with the start of an object or array.
+func appendSeparator(dst []byte) []byte {
+	if last := dst[len(dst)-1]; last == '{' || last == '[' {
+		return dst
+	}
+	return append(dst, ',')
+}
+
+// appendMemberName starts an object member. The name must need no escaping,
+// which holds for validated table names, table ARNs, index names and placeholders.
+func appendMemberName(dst []byte, name string) []byte {
+	return append(append(append(appendSeparator(dst), '"'), name...), '"', ':')
+}
+
+func appendStringMember(dst []byte, name, value string) []byte {
+	return item.AppendJSONString(appendMemberName(dst, name), value)
+}
+
+func appendIntegerMember(dst []byte, name string, value int64) []byte {
+	return strconv.AppendInt(appendMemberName(dst, name), value, 10)
+}
+
+// appendItemMember omits the member if value has no attributes.
+func appendItemMember(dst []byte, name string, value item.Item) []byte {
+	if len(value) == 0 {
+		return dst
+	}
+	return item.AppendJSON(appendMemberName(dst, name), value)
+}
+
+func appendItemsMember(dst []byte, name string, items []item.Item) []byte {
+	dst = append(appendMemberName(dst, name), '[')
+	for _, element := range items {
+		dst = item.AppendJSON(appendSeparator(dst), element)
+	}
+	return append(dst, ']')
+}
+
+// appendGroups appends an object that maps each group name to an array of its
+// elements. The elements of one group must be adjacent.
+func appendGroups[T any](dst []byte, elements []T, getGroupName func(T) string, appendElement func([]byte, T) []byte) []byte {
+	dst = append(dst, '{')
+	for len(elements) > 0 {
+		name := getGroupName(elements[0])
+		dst = append(appendMemberName(dst, name), '[')
+		for ; len(elements) > 0 && getGroupName(elements[0]) == name; elements = elements[1:] {
+			dst = appendElement(appendSeparator(dst), elements[0])
+		}
+		dst = append(dst, ']')
+	}
+	return append(dst, '}')
+}

@@ -1,0 +1,160 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table/resource"
+)
+
+const (
+	maxTransactionActions = 100
+	maxClientTokenLength  = 36
+	maxTotalSegments      = 1_000_000
+)
+
+// validator collects the violated constraints of one request.
+type validator struct {
+	resource.Violations
+	region string
+	// actionNumber counts from 1 while a transaction's actions are checked.
+	actionNumber int
+}
+
+// validateRequest checks the constraints of the service model in DynamoDB's
+// order: first all members, then the syntax of table names, which it resolves.
+func (c *call) validateRequest() error {
+	v := validator{region: c.request.Region}
+	switch root := &c.root; {
+	case root.present.contains(memberRequestItems):
+		return c.validateBatch(&v)
+	case root.present.contains(memberTransactItems):
+		return c.validateTransaction(&v)
+	default:
+		v.checkObject(root)
+		return v.Err()
+	}
+}
+
+func (c *call) validateTransaction(v *validator) error {
+	v.checkRange(jsonNames[memberTransactItems], "length", len(c.entries), 1, maxTransactionActions)
+	if v.checkMembers(&c.root); v.Violations != nil {
+		return v.Err()
+	}
+	for index := range c.entries {
+		v.actionNumber = index + 1
+		switch entry := &c.entries[index]; {
+		case entry.shape != nil:
+			v.checkObject(entry)
+		case c.root.shape == &transactGetShape:
+			v.AddMissing(fmt.Sprintf("transactItems.%d.member.get", v.actionNumber))
+		default:
+			v.Add("", "transactItems", "TransactWriteRequest should contain Delete or Put or Update or ConditionCheck")
+		}
+	}
+	return v.Err()
+}
+
+// checkObject checks an object whose shape requires TableName.
+func (v *validator) checkObject(p *parameters) {
+	if v.checkMembers(p); v.Violations != nil {
+		return
+	}
+	reference := p.strings[memberTableName]
+	table, violation := resolveTable(reference, v.region)
+	if violation != "" {
+		v.Add(reference, v.getPath(p, memberTableName), violation)
+	}
+	p.tableName, p.accountID = table.Name, table.AccountID
+}
+
+// resolveTable returns the table that a name or ARN refers to, in memory of its
+// own, or else the first constraint that reference violates.
+func resolveTable(reference, region string) (table resource.Table, violation string) {
+	if resource.IsARN(reference) {
+		return resource.ParseTableARN(strings.Clone(reference), region)
+	}
+	if constraints := resource.CheckName(reference); constraints != nil {
+		return table, "Member must " + constraints[0]
+	}
+	return resource.Table{Name: strings.Clone(reference), AccountID: AccountID}, ""
+}
+
+func (v *validator) checkMembers(p *parameters) {
+	for _, m := range p.shape.members {
+		if p.present.contains(m) {
+			v.checkMember(p, m)
+		} else if p.shape.required.contains(m) {
+			v.AddMissing(v.getPath(p, m))
+		}
+	}
+}
+
+func (v *validator) checkMember(p *parameters, m member) {
+	switch m {
+	case memberTableName:
+		v.checkLength(p, m, math.MaxInt)
+	case memberClientRequestToken:
+		v.checkLength(p, m, maxClientTokenLength)
+	case memberIndexName:
+		for _, constraint := range resource.CheckName(p.strings[m]) {
+			v.Add(p.strings[m], v.getPath(p, m), "Member must "+constraint)
+		}
+	case memberLimit:
+		v.checkRange(jsonNames[m], "value", p.limit, 1, math.MaxInt)
+	case memberSegment:
+		v.checkRange(jsonNames[m], "value", p.segment, 0, maxTotalSegments-1)
+	case memberTotalSegments:
+		v.checkRange(jsonNames[m], "value", p.totalSegments, 1, maxTotalSegments)
+	default:
+		if values := enumValues[m]; values != nil && !slices.Contains(values, p.strings[m]) {
+			v.Add(p.strings[m], v.getPath(p, m), "Member must satisfy enum value set: ["+strings.Join(values, ", ")+"]")
+		}
+	}
+}
+
+func (v *validator) checkLength(p *parameters, m member, maximum int) {
+	if violation := describeRangeViolation("length", utf8.RuneCountInString(p.strings[m]), 1, maximum); violation != "" {
+		v.Add(p.strings[m], v.getPath(p, m), violation)
+	}
+}
+
+func (v *validator) checkRange(path, quantity string, actual, minimum, maximum int) {
+	if violation := describeRangeViolation(quantity, actual, minimum, maximum); violation != "" {
+		v.AddWithoutValue(path, violation)
+	}
+}
+
+func describeRangeViolation(quantity string, actual, minimum, maximum int) string {
+	switch {
+	case actual < minimum:
+		return fmt.Sprintf("Member must have %s greater than or equal to %d", quantity, minimum)
+	case actual > maximum:
+		return fmt.Sprintf("Member must have %s less than or equal to %d", quantity, maximum)
+	}
+	return ""
+}
+
+func (v *validator) getPath(p *parameters, m member) string {
+	name := toLowerCamelCase(jsonNames[m])
+	if v.actionNumber == 0 {
+		return name
+	}
+	return fmt.Sprintf("transactItems.%d.member.%s.%s", v.actionNumber, toLowerCamelCase(p.shape.name), name)
+}
+
+func toLowerCamelCase(name string) string { return strings.ToLower(name[:1]) + name[1:] }
+
+// addErrorCount words a validation error like a constraint violation, as DynamoDB
+// does for the values and expressions of single-item writes.
+func addErrorCount(err error) error {
+	if invalid, ok := errors.AsType[*item.ValidationError](err); ok && !strings.HasPrefix(invalid.Message, "1 validation error") {
+		return resource.Violations{invalid.Message}.Err()
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+)
+
+const (
+	minCompressedBytes = 4 << 10
+
+	// maxCopiedBytes is the largest response that is copied to the connection's
+	// own buffer, which the library keeps while the connection is idle.
+	maxCopiedBytes = 32 << 10
+)
+
+// writeResponse sends response, whose body was appended to output, and releases output.
+func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.Request, response protocol.Response, output *buffer) {
+	header := &exchange.Response.Header
+	output.data = response.Body
+	if len(output.data) >= minCompressedBytes && exchange.Request.Header.HasAcceptEncoding("gzip") {
+		compressed := acquireBuffer(&s.byteBudget)
+		compressed.data = fasthttp.AppendGzipBytesLevel(compressed.data, output.data, fasthttp.CompressBestSpeed)
+		output.release()
+		output = compressed
+		header.SetContentEncoding("gzip")
+	}
+
+	var digits [20]byte
+	requestID := generateRequestID()
+	header.SetStatusCode(response.Status)
+	header.SetContentType("application/x-amz-json-1.0")
+	header.SetCanonical([]byte("x-amzn-RequestId"), requestID[:])
+	header.SetCanonical([]byte("x-amz-crc32"), strconv.AppendUint(digits[:0], uint64(crc32.ChecksumIEEE(output.data)), 10))
+	if response.RetryAfter > 0 {
+		header.SetCanonical([]byte("x-amz-retry-after"), strconv.AppendInt(digits[:0], response.RetryAfter.Milliseconds(), 10))
+	}
+	if response.ErrorCode != "" {
+		s.metrics.countError(request.Operation, response.ErrorCode)
+	}
+	if response.InternalError != nil {
+		s.config.Logger.Error("call failed", "request_id", string(requestID[:]), "operation", request.Operation, "error", response.InternalError)
+	}
+
+	if len(output.data) <= maxCopiedBytes {
+		exchange.Response.SetBody(output.data)
+		output.release()
+		return
+	}
+	output.reservedBytes = len(output.data)
+	s.byteBudget.acquire(output.reservedBytes)
+	exchange.Response.SetBodyStream(&responseStream{bytes.NewReader(output.data), output}, len(output.data))
+}
+
+// responseStream is a large response body. It counts as in flight until the
+// library has sent it or given up, and calls Close.
+type responseStream struct {
+	*bytes.Reader
+	output *buffer
+}
+
+func (s *responseStream) Close() error {
+	s.output.release()
+	return nil
+}
+
+func generateRequestID() (id [32]byte) {
+	var random [16]byte
+	binary.LittleEndian.PutUint64(random[:8], rand.Uint64())
+	binary.LittleEndian.PutUint64(random[8:], rand.Uint64())
+	hex.Encode(id[:], random[:])
+	return id
+}
+
+func writeText(exchange *fasthttp.RequestCtx, status int, text string) {
+	exchange.SetStatusCode(status)
+	exchange.SetContentType("text/plain; charset=utf-8")
+	exchange.Response.Header.Set("X-Content-Type-Options", "nosniff")
+	exchange.SetBodyString(text)
+}

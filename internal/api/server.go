@@ -1,0 +1,203 @@
+// Package api serves the DynamoDB and DynamoDB Streams protocol over HTTP.
+//
+// A Server owns the transport: TLS, admission control, authentication,
+// compression, checksums, deadlines and metrics. Package protocol decodes,
+// validates and authorizes each call and passes it to the table service.
+//
+// Besides POST /, a Server answers two unauthenticated requests: GET / while the
+// process runs, and GET /ready while it should receive traffic.
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+
+	"github.com/beacon-ledger/lamina/internal/api/auth"
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+)
+
+// Defaults for the zero values of Config.
+const (
+	DefaultRequestTimeout      = 5 * time.Second
+	DefaultTransferTimeout     = 15 * time.Second
+	DefaultMaxInFlightRequests = 4096
+	DefaultMaxInFlightBytes    = 256 << 20
+)
+
+const (
+	maxConnections = 32768
+	maxHeaderBytes = 8 << 10
+
+	// idleTimeout exceeds the idle timeouts of the SDKs and of common load
+	// balancers, so that the client closes first and no request races the close.
+	idleTimeout = 11 * time.Minute
+)
+
+// ErrCredentialsRequired means that a Server without a credentials file was
+// given a listener that other machines can reach.
+var ErrCredentialsRequired = errors.New("credentials are needed to serve a non-loopback address")
+
+// Handler executes one authenticated call; *protocol.Handler implements it.
+type Handler interface {
+	Handle(ctx context.Context, request *protocol.Request, buffer []byte) protocol.Response
+}
+
+// Config holds a Server's settings. Only Handler is required.
+type Config struct {
+	Handler Handler
+
+	// CredentialsFile is reloaded when it changes. If it is empty, the server
+	// accepts any access key with all rights, and serves only loopback.
+	CredentialsFile string
+
+	// TLSCertificateFile and TLSKeyFile are PEM files that turn on HTTPS. They
+	// are reloaded when they change.
+	TLSCertificateFile, TLSKeyFile string
+
+	// CheckReady returns an error while the store is unreachable.
+	CheckReady func(context.Context) error
+
+	// DrainDelay is how long a stopping server keeps serving after GET /ready
+	// starts to fail. It should exceed the load balancer's detection time.
+	DrainDelay time.Duration
+
+	RequestTimeout      time.Duration // For executing one call.
+	TransferTimeout     time.Duration // For receiving a request, and for sending a response.
+	MaxInFlightRequests int
+	MaxInFlightBytes    int // Of request bodies and large unsent responses.
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server serves one listener.
+type Server struct {
+	config      Config
+	listener    net.Listener
+	http        *fasthttp.Server
+	credentials *reloader[auth.Credentials] // Nil if any key is accepted.
+	certificate *reloader[tls.Certificate]  // Nil without TLS.
+	metrics     *metrics
+
+	requestBudget, byteBudget budget
+	deadlines                 deadlineSource
+	isDraining                atomic.Bool
+}
+
+// NewServer validates config and loads its files. If it fails, the caller still
+// owns listener; otherwise Serve closes it.
+func NewServer(listener net.Listener, config Config) (*Server, error) {
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
+	config.TransferTimeout = cmp.Or(config.TransferTimeout, DefaultTransferTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{config: config, listener: listener}
+	s.requestBudget.limit = cmp.Or(config.MaxInFlightRequests, DefaultMaxInFlightRequests)
+	s.byteBudget.limit = cmp.Or(config.MaxInFlightBytes, DefaultMaxInFlightBytes)
+	s.deadlines.timeout = config.RequestTimeout
+	if err := errors.Join(s.loadCredentials(), s.loadCertificate()); err != nil {
+		return nil, err
+	}
+	s.metrics = newMetrics(config.Registerer, &s.requestBudget, &s.byteBudget)
+	s.http = &fasthttp.Server{
+		Handler:         s.routeRequest,
+		ErrorHandler:    s.refuseUnreadableRequest,
+		Logger:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		Concurrency:     maxConnections,
+		ReadBufferSize:  maxHeaderBytes,
+		WriteBufferSize: 16 << 10,
+		ReadTimeout:     config.TransferTimeout,
+		WriteTimeout:    config.TransferTimeout,
+		IdleTimeout:     idleTimeout,
+		// The library would allocate a declared Content-Length before admission
+		// control. With these two it reads one byte, and readBody the rest.
+		StreamRequestBody:            true,
+		MaxRequestBodySize:           1,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		SecureErrorLogMessage:        true,
+		CloseOnShutdown:              true,
+	}
+	return s, nil
+}
+
+func (s *Server) loadCredentials() (err error) {
+	if s.config.CredentialsFile == "" {
+		if address := s.listener.Addr().String(); !isLoopbackHost(address) {
+			return fmt.Errorf("%w (%s): pass --credentials-file, or listen on 127.0.0.1", ErrCredentialsRequired, address)
+		}
+		return nil
+	}
+	s.credentials, err = newReloader(func(contents [][]byte) (*auth.Credentials, error) {
+		return auth.ParseCredentials(contents[0])
+	}, s.config.CredentialsFile)
+	if err != nil {
+		return fmt.Errorf("load the credentials file: %w", err)
+	}
+	return nil
+}
+
+func (s *Server) loadCertificate() (err error) {
+	certificateFile, keyFile := s.config.TLSCertificateFile, s.config.TLSKeyFile
+	if certificateFile == "" && keyFile == "" {
+		return nil
+	}
+	if certificateFile == "" || keyFile == "" {
+		return errors.New("TLS for clients needs both a certificate file and a key file")
+	}
+	s.certificate, err = newReloader(func(contents [][]byte) (*tls.Certificate, error) {
+		certificate, err := tls.X509KeyPair(contents[0], contents[1])
+		return &certificate, err
+	}, certificateFile, keyFile)
+	if err != nil {
+		return fmt.Errorf("load the TLS certificate: %w", err)
+	}
+	s.listener = tls.NewListener(s.listener, &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.current.Load(), nil },
+	})
+	return nil
+}
+
+// Serve answers requests until ctx ends, and then drains: readiness fails, each
+// response closes its connection, the listener closes after DrainDelay, and
+// calls in flight finish. The Handler must work until Serve returns.
+func (s *Server) Serve(ctx context.Context) error {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if s.credentials != nil {
+		watchers.Go(func() { s.credentials.watchFiles(ctx, s.config.Logger) })
+	}
+	if s.certificate != nil {
+		watchers.Go(func() { s.certificate.watchFiles(ctx, s.config.Logger) })
+	}
+
+	acceptResult := make(chan error, 1)
+	go func() { acceptResult <- s.http.Serve(s.listener) }()
+	select {
+	case err := <-acceptResult:
+		return errors.Join(err, s.closeConnections())
+	case <-ctx.Done():
+	}
+	s.isDraining.Store(true)
+	time.Sleep(s.config.DrainDelay)
+	return errors.Join(s.closeConnections(), <-acceptResult)
+}
+
+func (s *Server) closeConnections() error {
+	defer s.listener.Close() // The library closes it only if its accept loop has started.
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.RequestTimeout+2*s.config.TransferTimeout)
+	defer cancel()
+	return s.http.ShutdownWithContext(ctx)
+}
