@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+)
+
+func formatKey(accessKeyID, rights string) string {
+	return fmt.Sprintf("[[key]]\naccess_key_id = %q\nsecret_access_key = %q\n%s\n", accessKeyID, testSecret, rights)
+}
+
+func listTablesOnce(config aws.Config) error {
+	config.RetryMaxAttempts = 1
+	_, err := dynamodb.NewFromConfig(config).ListTables(context.Background(), &dynamodb.ListTablesInput{Limit: aws.Int32(1)})
+	return err
+}
+
+func TestUnauthenticatedCallsAreRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials.toml")
+	writeFile(t, path, formatKey("KEY", ""))
+	server := startServer(t, Config{CredentialsFile: path, Handler: handlerFunc(func(context.Context, *protocol.Request) []byte {
+		t.Error("the handler was called")
+		return nil
+	})})
+	requireErrorCode(t, listTablesOnce(server.getSDKConfig("KEY", "wrong")), "InvalidSignatureException")
+	requireErrorCode(t, listTablesOnce(server.getSDKConfig("OTHER", testSecret)), "UnrecognizedClientException")
+
+	config := server.getSDKConfig("KEY", testSecret)
+	config.HTTPClient = httpClientFunc(func(request *http.Request) (*http.Response, error) {
+		request.Body = io.NopCloser(strings.NewReader(`{"Limit":2}`))
+		return server.httpClient.Do(request)
+	})
+	requireErrorCode(t, listTablesOnce(config), "InvalidSignatureException")
+
+	expired := strings.NewReplacer("any", "KEY", "20270108", "20200101").Replace(unverifiedAuthorization)
+	server.sendCall("{}", "Authorization", expired, "X-Amz-Date", "20200101T000000Z").requireContent(t, 400, "Signature expired")
+}
+
+func TestCredentialsAreReloaded(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "credentials.toml")
+	logFile, err := os.Create(path + ".log")
+	requireSuccess(t, err)
+	defer logFile.Close()
+	writeFile(t, path, formatKey("OLD", ""))
+	server := startServer(t, Config{Handler: echoHandler, CredentialsFile: path, Logger: slog.New(slog.NewTextHandler(logFile, nil))})
+	requireOldKeyAfterLog := func(message string) {
+		waitUntil(t, "the log contains "+message, func() bool {
+			log, _ := os.ReadFile(logFile.Name())
+			return strings.Contains(string(log), message)
+		})
+		requireSuccess(t, listTablesOnce(server.getSDKConfig("OLD", testSecret)))
+	}
+	writeFile(t, path, formatKey("NEW", "read = oops"))
+	requireOldKeyAfterLog("line 4")
+	requireSuccess(t, os.Remove(path))
+	requireOldKeyAfterLog("no such file")
+
+	writeFile(t, path, formatKey("NEW", ""))
+	waitUntil(t, "the new key works", func() bool { return listTablesOnce(server.getSDKConfig("NEW", testSecret)) == nil })
+	requireErrorCode(t, listTablesOnce(server.getSDKConfig("OLD", testSecret)), "UnrecognizedClientException")
+}
+
+// writeCertificate writes a self-signed certificate, and returns a client that trusts only it.
+func writeCertificate(t *testing.T, config Config) *http.Client {
+	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
+	requireSuccess(t, err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	requireSuccess(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	requireSuccess(t, err)
+	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	writeFile(t, config.TLSCertificateFile, string(certificatePEM))
+	writeFile(t, config.TLSKeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificatePEM)
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+}
+
+func TestCertificateIsServedAndReloaded(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	config := Config{Handler: echoHandler, TLSCertificateFile: filepath.Join(directory, "api.crt"), TLSKeyFile: filepath.Join(directory, "api.key")}
+	firstClient := writeCertificate(t, config)
+	server := startServer(t, config)
+	sdkConfig := server.getSDKConfig("any", "any")
+	sdkConfig.BaseEndpoint, sdkConfig.HTTPClient = aws.String("https://"+server.address), firstClient
+	requireSuccess(t, listTablesOnce(sdkConfig))
+	sdkConfig.HTTPClient = writeCertificate(t, config)
+	waitUntil(t, "the new certificate is served", func() bool { return listTablesOnce(sdkConfig) == nil })
+}
