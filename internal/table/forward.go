@@ -15,12 +15,20 @@ import (
 
 // The messages between API nodes, with big-endian integers:
 //
-//	call  = version, operation, token source, lane id (8), fingerprint (8), digest (16), body
+//	call  = version, messageCall, lane id (8), fingerprint (8), digest (16), token source, operation, body
 //	reply = version, status, was queued, conflict count, key hash (8)*, encoded result
+//	pause = version, messagePause, lane id (8), nanoseconds (8); its reply is empty
 const (
 	forwardVersion         = 1
-	forwardHeaderSize      = 35
+	forwardHeaderSize      = 36
 	forwardReplyHeaderSize = 4
+	pauseMessageSize       = 18
+)
+
+// The kind of a message.
+const (
+	messageCall = iota
+	messagePause
 )
 
 // The status of a reply.
@@ -33,25 +41,22 @@ const (
 	forwardUnsettled
 )
 
-const (
-	// forwardTimeout is the longest stall that an unresponsive owner causes.
-	forwardTimeout = 200 * time.Millisecond
-	// forwardedCallTimeout outlasts forwardTimeout, because a call that times out
-	// during a commit makes the outcome of its whole group unknown.
-	forwardedCallTimeout = 2 * time.Second
-)
+// forwardedCallTimeout is far above a lane's longest queue, because a call that
+// times out during a commit makes the outcome of its whole group unknown.
+const forwardedCallTimeout = 2 * time.Second
 
 var errBadForwardMessage = fmt.Errorf("table: forwarded message is truncated or does not have version %d", forwardVersion)
 
 // forwardCall sends call to owner. If call is unfinished afterwards it may have
 // committed, and its token settles that.
 func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint64, owner *hotkey.Peer) (wasAnswered bool) {
-	message := append(make([]byte, 0, forwardHeaderSize+len(call.request.Body)), forwardVersion, byte(call.request.Operation), byte(call.token.Source))
+	message := append(make([]byte, 0, forwardHeaderSize+len(call.request.Body)), forwardVersion, messageCall)
 	message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(message, laneID), call.token.Fingerprint)
-	message = append(append(message, call.token.Digest[:]...), call.request.Body...)
+	message = append(append(message, call.token.Digest[:]...), byte(call.token.Source), byte(call.request.Operation))
+	message = append(message, call.request.Body...)
 
 	s.writeMetrics.forwards.Inc()
-	forwardContext, cancel := context.WithTimeout(ctx, forwardTimeout)
+	forwardContext, cancel := owner.WithReplyTimeout(ctx)
 	reply, err := s.config.Forward(forwardContext, owner.Address, message)
 	cancel()
 	if err == nil {
@@ -67,6 +72,15 @@ func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint6
 		s.logger.Warn("suspended forwarding to an API node", "address", owner.Address, "error", err)
 	}
 	return false
+}
+
+// forwardPause asks owner to pause a lane.
+func (s *Service) forwardPause(ctx context.Context, laneID uint64, duration time.Duration, owner *hotkey.Peer) {
+	message := binary.BigEndian.AppendUint64([]byte{forwardVersion, messagePause}, laneID)
+	ctx, cancel := owner.WithReplyTimeout(ctx)
+	defer cancel()
+	// If the message is lost, the next conflict sends another.
+	_, _ = s.config.Forward(ctx, owner.Address, binary.BigEndian.AppendUint64(message, uint64(duration)))
 }
 
 func (c *writeCall) applyForwardReply(reply []byte) error {
@@ -94,24 +108,32 @@ func (c *writeCall) applyForwardReply(reply []byte) error {
 	return nil
 }
 
-// HandleForward executes a call that another node's Config.Forward sent. It does
+// HandleForward executes a message that another node's Config.Forward sent. It does
 // not retain message.
 func (s *Service) HandleForward(ctx context.Context, message []byte) (reply []byte, err error) {
-	if len(message) < forwardHeaderSize || message[0] != forwardVersion {
+	if len(message) < pauseMessageSize || message[0] != forwardVersion {
 		return nil, errBadForwardMessage
 	}
-	request, err := s.config.DecodeWrite(WriteOperation(message[1]), message[forwardHeaderSize:])
+	laneID, argument := binary.BigEndian.Uint64(message[2:]), binary.BigEndian.Uint64(message[10:])
+	if message[1] == messagePause {
+		s.lanes.Pause(laneID, min(time.Duration(argument), maxLanePause))
+		return nil, nil
+	}
+	if message[1] != messageCall || len(message) < forwardHeaderSize {
+		return nil, errBadForwardMessage
+	}
+	request, err := s.config.DecodeWrite(WriteOperation(message[35]), message[forwardHeaderSize:])
 	if err != nil {
 		return nil, fmt.Errorf("table: decode forwarded call: %w", err)
 	}
 	call := &writeCall{request: request, isForwarded: true, token: token.Token{
-		Source:      token.Source(message[2]),
-		Fingerprint: binary.BigEndian.Uint64(message[11:]),
-		Digest:      keys.TokenDigest(message[19:]),
+		Source:      token.Source(message[34]),
+		Fingerprint: argument,
+		Digest:      keys.TokenDigest(message[18:]),
 	}}
 	ctx, cancel := context.WithTimeout(ctx, forwardedCallTimeout)
 	defer cancel()
-	s.executeInLane(ctx, call, binary.BigEndian.Uint64(message[3:]))
+	s.executeInLane(ctx, call, laneID)
 	return call.encodeForwardReply(), nil
 }
 

@@ -2,14 +2,21 @@ package table
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 )
 
-// maxForwardsPerCall bounds the owners that a call tries before it runs here.
-const maxForwardsPerCall = 2
+const (
+	// maxForwardsPerCall bounds the owners that a call tries before it runs here.
+	maxForwardsPerCall = 2
+	maxPausedLanes     = 8
+	maxLanePause       = 100 * time.Millisecond
+)
 
 // routeCall returns the lane of a call that touches a contended item.
 func (s *Service) routeCall(call *writeCall) (route hotkey.Route, isContended bool) {
@@ -65,6 +72,10 @@ func (s *Service) executeInLane(ctx context.Context, call *writeCall, laneID uin
 
 // runGroup makes one attempt for the calls at the front of a lane.
 func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCall) {
+	// A lane that is starving itself ignores a pause, or two could yield to each other.
+	if calls[0].failureCount < kv.ReservationThreshold {
+		time.Sleep(s.lanes.GetRemainingPause(laneID))
+	}
 	start := time.Now()
 	at, err := s.getWriteVersion(ctx, calls[0].lastFailure)
 	if err == nil {
@@ -72,6 +83,29 @@ func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCal
 		err = s.runAttempt(ctx, at, calls, (s.reservationSalt^laneID)|1)
 	}
 	s.writeMetrics.groupSize.Observe(float64(len(calls)))
-	s.writeMetrics.groupSeconds.Observe(time.Since(start).Seconds())
+	elapsed := time.Since(start)
+	s.writeMetrics.groupSeconds.Observe(elapsed.Seconds())
 	s.handleAttemptError(ctx, calls, err)
+	if conflict, ok := errors.AsType[*kv.ConflictError](err); ok && !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
+		// One attempt may still lose to a group in flight, so the pause covers two.
+		s.pauseCompetingLanes(ctx, laneID, conflict.Keys, min(2*elapsed, maxLanePause))
+	}
+}
+
+// pauseCompetingLanes keeps a lane from starving on a store with no reservations,
+// where of two busy lanes that share an item, the faster would always commit first.
+func (s *Service) pauseCompetingLanes(ctx context.Context, ownLaneID uint64, conflictKeys [][]byte, duration time.Duration) {
+	laneIDs := []uint64{hotkey.SharedLaneID}
+	for _, key := range conflictKeys[:min(len(conflictKeys), maxPausedLanes)] {
+		laneIDs = append(laneIDs, hashItemKey(key))
+	}
+	var messages sync.WaitGroup
+	for _, laneID := range laneIDs {
+		if owner := s.peers.FindOwner(laneID); owner != nil {
+			messages.Go(func() { s.forwardPause(ctx, laneID, duration, owner) })
+		} else if laneID != ownLaneID {
+			s.lanes.Pause(laneID, duration)
+		}
+	}
+	messages.Wait()
 }

@@ -29,6 +29,7 @@ const (
 // The store ignores reservations, as FoundationDB does.
 type simulatedCluster struct {
 	*kvtest.Model
+	senderCount                               int // sendWrites uses nodes[:senderCount].
 	nodes                                     []*Service
 	requests                                  sync.Map // Body to *WriteRequest.
 	requestCount, conflictCount, forwardCount atomic.Int64
@@ -75,7 +76,7 @@ func (c *simulatedCluster) decodeWrite(_ WriteOperation, body []byte) (*WriteReq
 }
 
 func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
-	cluster := &simulatedCluster{Model: kvtest.NewModel()}
+	cluster := &simulatedCluster{Model: kvtest.NewModel(), senderCount: nodeCount}
 	storePaymentDescriptors(t, cluster)
 	for i := range nodeCount {
 		cluster.nodes = append(cluster.nodes, NewService(Config{Store: cluster, PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite}))
@@ -90,23 +91,25 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	return cluster
 }
 
+func (c *simulatedCluster) sendWrite(t *testing.T, node *Service, request *WriteRequest) (latency time.Duration) {
+	request.Body = strconv.AppendInt(nil, c.requestCount.Add(1), 10)
+	c.requests.Store(string(request.Body), request)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	start := time.Now()
+	if _, err := node.Write(ctx, request); err != nil && !t.Failed() {
+		t.Errorf("write %s: %v", request.Body, err)
+	}
+	return time.Since(start)
+}
+
 // sendWrites sends count writes in an open loop, and returns their sorted latencies.
 func (c *simulatedCluster) sendWrites(t *testing.T, count, perSecond int, makeRequest func(i int) *WriteRequest) []time.Duration {
 	latencies := make([]time.Duration, count)
 	var calls sync.WaitGroup
 	for i := range count {
 		request := makeRequest(i)
-		request.Body = strconv.AppendInt(nil, c.requestCount.Add(1), 10)
-		c.requests.Store(string(request.Body), request)
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			start := time.Now()
-			if _, err := c.nodes[i%len(c.nodes)].Write(ctx, request); err != nil && !t.Failed() {
-				t.Errorf("write %d: %v", i, err)
-			}
-			latencies[i] = time.Since(start)
-		})
+		calls.Go(func() { latencies[i] = c.sendWrite(t, c.nodes[i%c.senderCount], request) })
 		time.Sleep(time.Second / time.Duration(perSecond))
 	}
 	calls.Wait()
@@ -156,6 +159,28 @@ func TestContendedItemsNeitherFailNorLoseUpdates(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnrelatedUpdateOfAHotItemDoesNotStarve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 4)
+		// This node has never seen the hot item.
+		idleNode := cluster.nodes[3]
+		cluster.senderCount = 3
+		var update sync.WaitGroup
+		update.Go(func() {
+			time.Sleep(300 * time.Millisecond)
+			request := makeSingleWrite(Action{Kind: ActionUpdate, TableName: "accounts", Item: makeItem("account_id", "hot"), Update: compileUpdate("SET note = :0", "x")})
+			if latency := cluster.sendWrite(t, idleNode, request); latency > 100*time.Millisecond {
+				t.Errorf("the update took %v of simulated time", latency)
+			}
+		})
+		cluster.sendWrites(t, 2000, 2000, func(int) *WriteRequest { return makeSingleWrite(makeCredit("hot", 1)) })
+		update.Wait()
+		if actual := mustGetItem(t, idleNode, "accounts", makeItem("account_id", "hot")); !actual.Equal(makeItem("account_id", "hot", "balance", 2000, "note", "x")) {
+			t.Errorf("the item is %v", actual)
+		}
+	})
 }
 
 func TestUnansweredForwardAppliesOnce(t *testing.T) {

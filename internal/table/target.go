@@ -20,11 +20,14 @@ type target struct {
 	partitionHash uint64
 }
 
+// hashItemKey returns the hash that identifies an item, and its lane, on every node.
+func hashItemKey(key []byte) uint64 { return xxh3.Hash(key) }
+
 // appendTarget appends the target of the valid key attributes in it, and refuses
 // an item that is already among targets.
 func appendTarget(targets []target, arena *keys.Arena, table *catalog.Table, it item.Item, isTransaction bool) ([]target, error) {
 	key, partitionHash := record.AppendKey(arena.Reserve(0), table, it)
-	added := target{table: table, key: arena.Retain(key), keyHash: xxh3.Hash(key), partitionHash: partitionHash}
+	added := target{table: table, key: arena.Retain(key), keyHash: hashItemKey(key), partitionHash: partitionHash}
 	for i := range targets {
 		if targets[i].keyHash != added.keyHash || !bytes.Equal(targets[i].key, key) {
 			continue

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -41,6 +42,7 @@ type lane[C Call] struct {
 	members      []*member[C]
 	runningCount int
 	weight       int
+	pausedUntil  time.Time
 }
 
 type member[C Call] struct {
@@ -76,6 +78,25 @@ func (l *Lanes[C]) Execute(ctx context.Context, laneID uint64, call C) (wasQueue
 		return wasQueued, nil
 	}
 	return wasQueued, ctx.Err()
+}
+
+// Pause asks a busy lane to start no group for duration.
+func (l *Lanes[C]) Pause(laneID uint64, duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if queue := l.lanes[laneID]; queue != nil {
+		queue.pausedUntil = time.Now().Add(duration)
+	}
+}
+
+// GetRemainingPause returns how long runGroup should wait before it starts.
+func (l *Lanes[C]) GetRemainingPause(laneID uint64) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if queue := l.lanes[laneID]; queue != nil && !queue.pausedUntil.IsZero() {
+		return max(0, time.Until(queue.pausedUntil))
+	}
+	return 0
 }
 
 // addMember returns the lane that self has joined, or nil if it is full.

@@ -23,44 +23,6 @@ const (
 	heartbeatRetention = time.Minute
 )
 
-// A peer that does not answer is skipped for minSuspension, doubled for each
-// consecutive suspension up to maxSuspensionDoublings times.
-const (
-	minSuspension          = 2 * time.Second
-	maxSuspensionDoublings = 4
-)
-
-// Peer is another API node.
-type Peer struct {
-	Address         string
-	addressHash     uint64
-	suspendedUntil  atomic.Pointer[time.Time]
-	suspensionCount atomic.Int32
-}
-
-func (p *Peer) isSuspended() bool {
-	until := p.suspendedUntil.Load()
-	return until != nil && time.Now().Before(*until)
-}
-
-// ReportFailure suspends the peer, so that its lanes go to their next owners. It
-// returns false if the peer was already suspended.
-func (p *Peer) ReportFailure() bool {
-	if p.isSuspended() {
-		return false
-	}
-	until := time.Now().Add(minSuspension << min(p.suspensionCount.Add(1)-1, maxSuspensionDoublings))
-	p.suspendedUntil.Store(&until)
-	return true
-}
-
-// ReportSuccess makes the peer's next suspension the shortest.
-func (p *Peer) ReportSuccess() {
-	if p.suspensionCount.Load() != 0 {
-		p.suspensionCount.Store(0)
-	}
-}
-
 // Peers is one node's view of the live API nodes, kept through heartbeat keys.
 type Peers struct {
 	store       kv.Store
@@ -126,7 +88,7 @@ func (p *Peers) getOrCreatePeer(address string) *Peer {
 	if i := slices.IndexFunc(known, func(peer *Peer) bool { return peer.Address == address }); i >= 0 {
 		return known[i]
 	}
-	return &Peer{Address: address, addressHash: xxh3.HashString(address)}
+	return &Peer{Address: address, addressHash: xxh3.HashString(address), createdAt: time.Now()}
 }
 
 // ClearHeartbeat withdraws this node, so that the others stop forwarding to it.

@@ -24,8 +24,8 @@ const (
 const (
 	setCount    = 1 << 13
 	slotsPerSet = 4
-	// sharedLaneID is the lane of calls with several comparably hot items.
-	sharedLaneID = 1
+	// SharedLaneID is the lane of calls with several comparably hot items.
+	SharedLaneID = 1
 )
 
 // Tracker holds the contention scores of the most written items, by key hash, in
@@ -130,7 +130,7 @@ func (t *Tracker) ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool) 
 	case topCount > 2*secondCount:
 		return Route{LaneID: route.KeyHashes[topIndex], KeyHashes: route.KeyHashes[topIndex : topIndex+1]}, true
 	default:
-		route.LaneID = sharedLaneID
+		route.LaneID = SharedLaneID
 		return route, true
 	}
 }

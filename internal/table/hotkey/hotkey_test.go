@@ -1,0 +1,147 @@
+package hotkey
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+)
+
+func TestTrackerRoutesOnlyFrequentlyContendedItems(t *testing.T) {
+	for _, test := range []struct{ contention, minRouted, maxRouted float64 }{{0.01, 0, 0.02}, {0.3, 0.97, 1}} {
+		tracker, random, routedCount := new(Tracker), rand.New(rand.NewPCG(1, 1)), 0
+		const keyHash, writeCount = 0xABCDEF0123456789, 20_000
+		for range writeCount {
+			if _, isRouted := tracker.ChooseRoute([]uint64{keyHash}, nil); isRouted {
+				routedCount++
+			}
+			tracker.RecordWrite(keyHash, random.Float64() < test.contention)
+		}
+		if routed := float64(routedCount) / writeCount; routed < test.minRouted || routed > test.maxRouted {
+			t.Errorf("with contention %v, the routed fraction is %v", test.contention, routed)
+		}
+	}
+}
+
+func TestRouteOfSeveralContendedItems(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fees, first, second, cold = 1<<40 + 1, 2<<40 + 2, 3<<40 + 3, 4<<40 + 4
+		tracker := new(Tracker)
+		for keyHash, writeCount := range map[uint64]int{fees: 100, first: 10, second: 8} {
+			for range writeCount {
+				tracker.RecordWrite(keyHash, true)
+			}
+		}
+		for expected, keyHashes := range map[uint64][]uint64{fees: {first, fees, second}, first: {cold, first}, SharedLaneID: {second, first}} {
+			if route, _ := tracker.ChooseRoute(keyHashes, nil); route.LaneID != expected {
+				t.Errorf("the lane of %x is %x, expected %x", keyHashes, route.LaneID, expected)
+			}
+		}
+	})
+}
+
+type testCall struct{ isDone, hasReturned bool }
+
+func (c *testCall) IsDone() bool { return c.isDone }
+
+func (c *testCall) GetWeight() int { return 100 }
+
+func TestLaneSurvivesAbortsTimeoutsAndOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var runningCount, groupCount, doneCount, timeoutCount, refusalCount atomic.Int32
+		lanes := NewLanes(func(_ context.Context, _ uint64, calls []*testCall) {
+			if runningCount.Add(1) > 1 {
+				t.Error("two groups run at once")
+			}
+			defer runningCount.Add(-1)
+			time.Sleep(10 * time.Millisecond)
+			isAborted := groupCount.Add(1)%3 == 0
+			for _, call := range calls {
+				if call.isDone || call.hasReturned {
+					t.Errorf("a group holds the finished call %+v", call)
+				}
+				call.isDone = !isAborted
+			}
+		})
+		var callers sync.WaitGroup
+		for i := range 2000 {
+			callers.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%80)*time.Millisecond)
+				defer cancel()
+				call := new(testCall)
+				_, err := lanes.Execute(ctx, 1, call)
+				switch call.hasReturned = true; {
+				case err == nil && call.isDone:
+					doneCount.Add(1)
+				case errors.Is(err, context.DeadlineExceeded):
+					timeoutCount.Add(1)
+				case errors.Is(err, kv.ErrOverloaded):
+					refusalCount.Add(1)
+				default:
+					t.Errorf("call %+v returned %v", call, err)
+				}
+			})
+			time.Sleep(250 * time.Microsecond)
+		}
+		callers.Wait()
+		if doneCount.Load() == 0 || timeoutCount.Load() == 0 || refusalCount.Load() == 0 || len(lanes.lanes) > 0 {
+			t.Errorf("%d done, %d timeouts, %d refusals, %d lanes left", doneCount.Load(), timeoutCount.Load(), refusalCount.Load(), len(lanes.lanes))
+		}
+	})
+}
+
+func TestNodesAgreeOnOwnersAndForgetADeadNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewModel()
+		var nodes []*Peers
+		for i := range 5 {
+			nodes = append(nodes, NewPeers(store, strconv.Itoa(i)))
+		}
+		for _, live := range [][]*Peers{nodes, nodes[1:]} {
+			for range heartbeatTimeout/HeartbeatInterval + 1 {
+				time.Sleep(HeartbeatInterval)
+				for _, node := range live {
+					if err := node.Refresh(t.Context()); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			for laneID := range uint64(100) {
+				owners := map[string]bool{}
+				for _, node := range live {
+					address := node.address
+					if owner := node.FindOwner(laneID); owner != nil {
+						address = owner.Address
+					}
+					owners[address] = true
+				}
+				if len(owners) != 1 || live[0].CountNodes() != len(live) {
+					t.Fatalf("lane %d has owners %v among %d nodes", laneID, owners, live[0].CountNodes())
+				}
+			}
+		}
+	})
+}
+
+func TestReplyTimeoutCountsFromTheLastReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := &Peer{createdAt: time.Now()}
+		ctx, cancel := peer.WithReplyTimeout(t.Context())
+		defer cancel()
+		for range 4 {
+			time.Sleep(replyTimeout / 2)
+			peer.ReportSuccess()
+		}
+		if <-ctx.Done(); peer.getAge() != 3*replyTimeout {
+			t.Errorf("the context ended after %v, expected %v", peer.getAge(), 3*replyTimeout)
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package table
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// frozenStore serves a fixed snapshot and discards commits, so that a benchmark
+// measures only the table layer.
+type frozenStore struct {
+	at     kv.ReadVersion
+	values map[string][]byte
+	model  *kvtest.Model
+	ranges []kv.RangeResult // The answer to the first range read.
+	commit *kv.CommitRequest
+}
+
+func (s *frozenStore) GetReadVersion(context.Context) (kv.ReadVersion, error) { return s.at, nil }
+
+func (s *frozenStore) GetRecentReadVersion(context.Context) (kv.ReadVersion, error) { return s.at, nil }
+
+func (s *frozenStore) Get(_ context.Context, _ kv.Version, keys [][]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		values[i] = s.values[string(key)]
+	}
+	return values, nil
+}
+
+func (s *frozenStore) GetRanges(_ context.Context, _ kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
+	if s.ranges == nil {
+		s.ranges = []kv.RangeResult{{Rows: s.model.ListRows(reads[0].Range)}}
+	}
+	return s.ranges, nil
+}
+
+func (s *frozenStore) Commit(_ context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	s.commit = request
+	return kv.Versionstamp{}, nil
+}
+
+// makeFullPayment returns a payment of 14 attributes and about 600 bytes.
+func makeFullPayment(paymentNumber, payerNumber int) *WriteRequest {
+	request := makePayment(formatID("payment", paymentNumber), formatID("account", payerNumber), formatID("account", 0), 1)
+	request.Actions[0].Condition = compileCondition("attribute_not_exists(payment_id)")
+	request.Actions[0].Item = record.Merge(request.Actions[0].Item, makeItem("currency", "EUR", "fee", 3, "card_suffix", "4242", "channel", "mobile",
+		"description", strings.Repeat("d", 200), "user_agent", strings.Repeat("u", 150)))
+	return request
+}
+
+func newFrozenService(b *testing.B) (*Service, *frozenStore) {
+	model := kvtest.NewModel()
+	storePaymentDescriptors(b, model)
+	loader := NewService(Config{Store: model})
+	for i := range 200 {
+		mustWrite(b, loader, makeSingleWrite(Action{TableName: "accounts", Item: makeItem("account_id", formatID("account", i), "balance", 1_000_000,
+			"currency", "EUR", "email", "someone@example.com", "country", "NL", "tier", "basic", "updated_at", 1_800_000_000_123, "address", strings.Repeat("a", 170))}))
+	}
+	for i := range 10 {
+		mustWrite(b, loader, makeFullPayment(i, 1))
+	}
+	store := &frozenStore{at: must(model.GetReadVersion(b.Context())), values: map[string][]byte{}, model: model}
+	for _, row := range model.ListRows(kv.Range{End: kv.MaxKey}) {
+		store.values[string(row.Key)] = row.Value
+	}
+	b.ReportAllocs()
+	return NewService(Config{Store: store}), store
+}
+
+func BenchmarkWrite(b *testing.B) {
+	settle := makeSingleWrite(Action{
+		Kind: ActionUpdate, TableName: "payments", Item: makeItem("payer_id", formatID("account", 1), "payment_id", formatID("payment", 1)),
+		Condition: compileCondition("stage = :0", "PENDING"), Update: compileUpdate("SET stage = :0", "SETTLED"),
+	})
+	settle.Identity.InvocationID = "invocation"
+	for name, request := range map[string]*WriteRequest{"call=pay": makeFullPayment(100, 1), "call=settle": settle} {
+		b.Run(name, func(b *testing.B) {
+			service, store := newFrozenService(b)
+			for b.Loop() {
+				must(service.Write(b.Context(), request))
+			}
+			b.ReportMetric(float64(len(store.commit.Mutations)), "keys/op")
+			b.ReportMetric(float64(countWrittenBytes(store.commit)), "written-B/op")
+		})
+	}
+}
+
+// BenchmarkGroup measures the serial part of a lane, for 128 payments to one account.
+func BenchmarkGroup(b *testing.B) {
+	service, _ := newFrozenService(b)
+	calls := make([]*writeCall, 128)
+	for i := range calls {
+		calls[i] = must(newWriteCall(makeFullPayment(100+i, 1+i)))
+	}
+	for b.Loop() {
+		for _, call := range calls {
+			call.isDone = false
+		}
+		service.runGroup(b.Context(), 1, calls)
+	}
+}
+
+func BenchmarkGetItem(b *testing.B) {
+	service, _ := newFrozenService(b)
+	request := &ReadRequest{Gets: []Get{{TableName: "accounts", Key: makeItem("account_id", formatID("account", 1))}}}
+	for b.Loop() {
+		must(service.Read(b.Context(), request))
+	}
+}
+
+func BenchmarkQuery(b *testing.B) {
+	service, _ := newFrozenService(b)
+	request := &PageRequest{TableName: "payments", IndexName: "by_merchant", Limit: 10, KeyCondition: compileKeyCondition("merchant_id = :0", formatID("account", 0))}
+	for b.Loop() {
+		must(service.Query(b.Context(), request))
+	}
+}
