@@ -81,7 +81,7 @@ func makeKeySchema(partitionCount int, specifications ...string) catalog.KeySche
 // storeDescriptor creates a table with a stream of both images.
 func storeDescriptor(t testing.TB, store kv.Store, name string, keySchema catalog.KeySchema, indexes ...*catalog.Index) *catalog.Table {
 	t.Helper()
-	table := &catalog.Table{Name: name, KeySchema: keySchema, Indexes: indexes}
+	table := &catalog.Table{Name: name, KeySchema: keySchema, Indexes: indexes, PayPerRequest: true}
 	err := kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		allocator, err := catalog.NewIDAllocator(t.Context(), transaction)
 		if err != nil {
@@ -98,6 +98,13 @@ func storeDescriptor(t testing.TB, store kv.Store, name string, keySchema catalo
 		t.Fatal(err)
 	}
 	return table
+}
+
+func removeStream(t testing.TB, store kv.Store, tableName string) {
+	t.Helper()
+	if err := catalog.Update(t.Context(), store, tableName, func(table *catalog.Table) bool { table.Stream = nil; return true }); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func storePaymentDescriptors(t testing.TB, store kv.Store) (accounts, payments *catalog.Table) {

@@ -133,9 +133,7 @@ func measureExcessSize(t *testing.T, indexCount, paddingSize int) (excessSize in
 		store := kvtest.NewModel()
 		service, commit := newDocumentService(t, store, indexCount, 96_000)
 		storeDescriptor(t, store, "padding", makeKeySchema(1, "id:N"))
-		if err := catalog.Update(t.Context(), store, "padding", func(table *catalog.Table) bool { table.Stream = nil; return true }); err != nil {
-			t.Fatal(err)
-		}
+		removeStream(t, store, "padding")
 		request := &WriteRequest{Operation: TransactWriteItems, Actions: []Action{{TableName: "padding", Item: makeItem("id", 0, "body", make([]byte, paddingSize))}}}
 		for i := range 99 {
 			body := make([]byte, 9_750_000/99/(indexCount+2)-80)

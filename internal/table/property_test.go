@@ -1,6 +1,8 @@
 package table
 
 import (
+	"encoding/json"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
 )
 
 // naiveTable is the reference: a map of items, and a list of their changes.
@@ -276,6 +279,38 @@ func (r *propertyRun) checkChunks() {
 	}
 }
 
+func parseRequest[T any](format string, arguments ...any) *T {
+	request := new(T)
+	return must(request, json.Unmarshal(fmt.Appendf(nil, format, arguments...), request))
+}
+
+// openStream gives the table a stream with one shard, and returns its first iterator.
+func (r *propertyRun) openStream() string {
+	ctx, service, caller := r.Context(), r.nodes[0], Caller{Account: schema.Account{Region: "us-east-1", ID: "123456789012"}}
+	removeStream(r, r.store, r.table.Name)
+	must(service.UpdateTable(ctx, caller, parseRequest[schema.UpdateTableRequest](
+		`{"TableName": %q, "StreamSpecification": {"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}}`, r.table.Name)))
+	arn := must(service.ListStreams(ctx, caller, &schema.ListStreamsRequest{})).Streams[0].StreamArn
+	shards := must(service.DescribeStream(ctx, caller, &schema.DescribeStreamRequest{StreamArn: arn})).StreamDescription.Shards
+	return must(service.GetShardIterator(ctx, caller, parseRequest[schema.GetShardIteratorRequest](
+		`{"StreamArn": %q, "ShardId": %q, "ShardIteratorType": "TRIM_HORIZON"}`, arn, shards[0].ShardID))).ShardIterator
+}
+
+// checkStream requires one record per change, in order, with both images.
+func (r *propertyRun) checkStream(iterator string) {
+	var changes [][2]item.Item
+	for previousCount := -1; len(changes) > previousCount; {
+		page := must(r.nodes[0].GetRecords(r.Context(), parseRequest[schema.GetRecordsRequest](`{"ShardIterator": %q}`, iterator)))
+		previousCount, iterator = len(changes), page.NextShardIterator
+		for _, change := range page.Records {
+			changes = append(changes, [2]item.Item{change.OldImage, change.NewImage})
+		}
+	}
+	if !slices.EqualFunc(changes, r.naive.changes, func(a, b [2]item.Item) bool { return a[0].Equal(b[0]) && a[1].Equal(b[1]) }) {
+		r.Fatalf("the %d stream records differ from the %d changes", len(changes), len(r.naive.changes))
+	}
+}
+
 func TestServiceMatchesNaiveTable(t *testing.T) {
 	for seed := range 12 {
 		t.Run(formatID("seed", seed), func(t *testing.T) {
@@ -292,12 +327,14 @@ func TestServiceMatchesNaiveTable(t *testing.T) {
 			for _, chunkSize := range []int{64 + r.random.IntN(500), 500 + r.random.IntN(8000)} {
 				r.nodes = append(r.nodes, NewService(Config{Store: r.store, ChunkSize: record.ChunkSize(chunkSize)}))
 			}
+			iterator := r.openStream()
 			for range 60 {
 				r.writeGroup()
 				r.writeGroup()
 				r.checkReads()
 			}
 			r.checkChunks()
+			r.checkStream(iterator)
 		})
 	}
 }
