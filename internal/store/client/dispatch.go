@@ -63,7 +63,7 @@ func (c *Client) flushReads() {
 			operation.finish(wire.ReadResult{Status: wire.ReadNotOwner})
 			continue
 		}
-		switch target := c.chooseReplica(topology, index, operation.attempts, now); {
+		switch target := c.chooseReplica(topology, index, operation, now); {
 		case target == nil:
 			c.endRound(operation)
 		case operation.IsScan && (operation.RowLimit == 0 || operation.RowLimit > maxSharedScanRows):
@@ -82,9 +82,12 @@ func (c *Client) flushReads() {
 }
 
 // chooseReplica returns the best untried replica of the range at index, or nil.
-func (c *Client) chooseReplica(topology *wire.Topology, index int, attempts *readAttempts, now time.Time) *readTarget {
+func (c *Client) chooseReplica(topology *wire.Topology, index int, operation *readOperation, now time.Time) *readTarget {
 	var best *readTarget
-	replicas := topology.Ranges[index].Replicas
+	replicas, attempts := topology.Ranges[index].Replicas, operation.attempts
+	if attempts != nil && (slices.Contains(attempts.refusals, wire.ReadTooOld) || slices.Contains(attempts.refusals, wire.ReadNotOwner)) {
+		replicas = slices.Concat(replicas, c.locator.GetFormerReplicas(operation.Begin))
+	}
 	for i := range replicas {
 		id := replicas[(int(c.id>>40)+index+i)%len(replicas)]
 		if attempts != nil && slices.Contains(attempts.tried, id) {
@@ -93,6 +96,9 @@ func (c *Client) chooseReplica(topology *wire.Topology, index int, attempts *rea
 		target := c.reads.targets[id]
 		if target == nil {
 			node := topology.FindNode(id)
+			if node == nil { // a former replica that has left the cluster
+				continue
+			}
 			target = &readTarget{node: node, penalty: rankFlags(node.IsDown, c.reads.peers.isSuspect(node.Address, now), node.Zone != c.zone)}
 			c.reads.targets[id] = target
 		}

@@ -38,6 +38,8 @@ type Locator struct {
 	cancelWatch   context.CancelFunc
 	lastProbeTime time.Time
 	lastError     error
+	// superseded holds the topologies that a transaction in progress may have read under.
+	superseded []supersededTopology
 }
 
 // New starts following the cluster that the store nodes at seeds belong to.

@@ -89,7 +89,7 @@ func (l *Locator) fetchTopology(ctx context.Context, address string) error {
 	for _, changes := range response.Changes {
 		topology = topology.Apply(changes)
 	}
-	l.topology.Store(topology)
+	l.setTopology(topology)
 	l.ObserveLeader(response.Term, response.Leader, response.Voters)
 	return nil
 }
