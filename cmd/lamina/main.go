@@ -31,7 +31,10 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
 	}
-	root.AddCommand(newBenchCommand())
+	root.AddCommand(
+		newDevCommand(), newClusterCommand(), newAPICommand(), newStoreCommand(),
+		newInitCommand(), newCertsCommand(), newBenchCommand(),
+	)
 	return root
 }
 

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+)
+
+// backendOptions select the built-in store or FoundationDB.
+type backendOptions struct {
+	foundationDBClusterFile string
+}
+
+func (o *backendOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.foundationDBClusterFile, "fdb-cluster-file", "", "use the FoundationDB cluster in this file instead of the built-in store")
+}
+
+func (o *backendOptions) openStore(cluster *clusterOptions, zone string) (store kv.Store, closeStore func(), err error) {
+	if o.foundationDBClusterFile != "" {
+		if len(cluster.seeds) > 0 {
+			return nil, nil, errors.New("--join and --fdb-cluster-file select different stores; give one of them")
+		}
+		return openFoundationDB(o.foundationDBClusterFile)
+	}
+	connection, err := cluster.connect(zone)
+	if err != nil {
+		return nil, nil, err
+	}
+	return connection, connection.Close, nil
+}
+
+type apiOptions struct {
+	memberOptions
+	serve       serveOptions
+	backend     backendOptions
+	peerAddress string
+}
+
+func newAPICommand() *cobra.Command {
+	var options apiOptions
+	command := &cobra.Command{
+		Use:   "api",
+		Short: "Run one stateless API node",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return options.run(command.Context()) },
+	}
+	options.addFlags(command)
+	options.backend.addFlags(command)
+	flags := command.Flags()
+	options.serve.addFlags(flags)
+	flags.StringVar(&options.peerAddress, "peer-listen", ":7100", "HOST:PORT for other API nodes, with mutual TLS; unused without --certs-dir")
+	flags.DurationVar(&options.serve.server.DrainDelay, "drain-delay", 2*time.Second, "time between failing /ready and closing the listener after SIGTERM")
+	return command
+}
+
+func (o *apiOptions) run(ctx context.Context) error {
+	logger := o.startProcess(o.name)
+	store, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone)
+	if err != nil {
+		return err
+	}
+	defer closeStore()
+	if o.certificateDirectory == "" {
+		return o.serve.serveAPI(ctx, &o.processOptions, store, nil, logger)
+	}
+	identity, err := o.loadIdentity()
+	if err != nil {
+		return err
+	}
+	listener, err := identity.Listen(o.peerAddress)
+	if err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	peers := &peerEndpoint{o.getAdvertisedAddress(listener), rpc.NewServer(listener), rpc.NewClient(identity.Dial)}
+	defer peers.client.Close()
+	defer peers.server.Close()
+	return o.serve.serveAPI(ctx, &o.processOptions, store, peers, logger)
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/localcluster"
+)
+
+func newClusterCommand() *cobra.Command {
+	var options localcluster.Options
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Run a replicated cluster on this machine, with a process per node",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Executable, err = os.Executable(); err != nil {
+				return err
+			}
+			if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+				return err
+			}
+			return localcluster.Run(command.Context(), options, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.APINodeCount, "api-nodes", 3, "number of API nodes")
+	flags.IntVar(&options.StoreNodeCount, "store-nodes", 6, "number of store nodes")
+	flags.IntVar(&options.BasePort, "base-port", 8000, "API node i listens on 127.0.0.1 at this port plus i")
+	flags.StringVar(&options.Directory, "data-dir", "", "directory for data, logs, certificates and nodes.json (required)")
+	flags.StringArrayVar(&options.APIArguments, "api-arg", nil, "extra argument for each API node; repeatable")
+	flags.StringArrayVar(&options.StoreArguments, "store-arg", nil, "extra argument for each store node; repeatable")
+	requireFlags(command, "data-dir")
+	return command
+}

@@ -1,0 +1,14 @@
+//go:build !fdb
+
+package main
+
+import (
+	"errors"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+func openFoundationDB(string) (kv.Store, func(), error) {
+	return nil, nil, errors.New("--fdb-cluster-file needs a build with FoundationDB support: " +
+		"run `go build -tags fdb ./cmd/lamina` (see docs/foundationdb.md)")
+}

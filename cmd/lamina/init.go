@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/store"
+)
+
+func newInitCommand() *cobra.Command {
+	var options clusterOptions
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a cluster from the empty store nodes listed in --join",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			connection, err := options.connect("")
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			if err := store.Initialize(ctx, connection.Transport, options.seeds); err != nil {
+				return err
+			}
+			if _, err := connection.GetReadVersion(ctx); err != nil {
+				return err
+			}
+			command.Printf("Created a cluster of %d store nodes.\n", len(options.seeds))
+			return nil
+		},
+	}
+	options.addFlags(command)
+	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "time to wait for the nodes")
+	return command
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/beacon-ledger/lamina/internal/admin"
+	"github.com/beacon-ledger/lamina/internal/localcluster"
+	"github.com/beacon-ledger/lamina/internal/pki"
+	"github.com/beacon-ledger/lamina/internal/store"
+)
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// byteSize is a flag value such as 512MiB.
+type byteSize uint64
+
+func (s *byteSize) String() string { return humanize.IBytes(uint64(*s)) }
+func (s *byteSize) Type() string   { return "size" }
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil {
+		return fmt.Errorf("expected a size such as 512MiB: %w", err)
+	}
+	*s = byteSize(size)
+	return nil
+}
+
+// clusterOptions tell a command how to reach the other nodes.
+type clusterOptions struct {
+	seeds                []string
+	certificateDirectory string
+}
+
+func (o *clusterOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringSliceVar(&o.seeds, "join", nil, "HOST:PORT of some store nodes, separated by commas")
+	command.Flags().StringVar(&o.certificateDirectory, "certs-dir", "", "directory with the cluster's ca.crt and node.pem")
+}
+
+func (o *clusterOptions) validateSeeds() error {
+	if len(o.seeds) == 0 {
+		return errors.New("--join is required; give the HOST:PORT of some store nodes")
+	}
+	for _, seed := range o.seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("--join expects HOST:PORT: %w", err)
+		}
+	}
+	return nil
+}
+
+func (o *clusterOptions) loadIdentity() (*pki.Identity, error) {
+	if o.certificateDirectory == "" {
+		return nil, errors.New("--certs-dir is required; `lamina certs create` writes that directory")
+	}
+	return pki.Load(o.certificateDirectory)
+}
+
+func (o *clusterOptions) connect(zone string) (*store.Connection, error) {
+	if err := o.validateSeeds(); err != nil {
+		return nil, err
+	}
+	identity, err := o.loadIdentity()
+	if err != nil {
+		return nil, err
+	}
+	return store.Connect(identity.Dial, o.seeds, zone), nil
+}
+
+// processOptions are common to the commands that run a node.
+type processOptions struct {
+	adminAddress string
+	logLevel     slog.Level
+	logsJSON     bool
+}
+
+func (o *processOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.adminAddress, "admin-listen", "", "loopback HOST:PORT for health, metrics and profiles (default: none)")
+	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.BoolVar(&o.logsJSON, "log-json", false, "write logs as JSON lines")
+}
+
+// startProcess waits for the start gate, if there is one, and returns the node's logger.
+func (o *processOptions) startProcess(name string) *slog.Logger {
+	if os.Getenv(localcluster.StartGateVariable) != "" {
+		_, _ = io.Copy(io.Discard, os.Stdin) // an error also ends the wait
+	}
+	options := &slog.HandlerOptions{Level: o.logLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if o.logsJSON {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", name)
+}
+
+// runWithAdmin serves the admin endpoints while run executes.
+func (o *processOptions) runWithAdmin(checkReady func(context.Context) error, run func() error) error {
+	if o.adminAddress != "" {
+		server, err := admin.Start(admin.Config{Address: o.adminAddress, Gatherer: prometheus.DefaultGatherer, CheckReady: checkReady})
+		if err != nil {
+			return fmt.Errorf("--admin-listen: %w", err)
+		}
+		defer server.Close()
+	}
+	return run()
+}
+
+// memberOptions identify a node within a cluster.
+type memberOptions struct {
+	processOptions
+	clusterOptions
+	name, zone, advertisedAddress string
+}
+
+func (o *memberOptions) addFlags(command *cobra.Command) {
+	o.processOptions.addFlags(command.Flags())
+	o.clusterOptions.addFlags(command)
+	hostname, _ := os.Hostname() // without one, --name has no default
+	command.Flags().StringVar(&o.name, "name", hostname, "name of this node, unique in the cluster")
+	command.Flags().StringVar(&o.zone, "zone", "", "failure zone of this node")
+	command.Flags().StringVar(&o.advertisedAddress, "advertise", "", "HOST:PORT at which other nodes reach this one (default: the listening address, or the host name if that is a wildcard)")
+}
+
+func (o *memberOptions) getAdvertisedAddress(listener net.Listener) string {
+	if o.advertisedAddress != "" {
+		return o.advertisedAddress
+	}
+	address := listener.Addr().(*net.TCPAddr)
+	if hostname, err := os.Hostname(); err == nil && address.IP.IsUnspecified() {
+		return net.JoinHostPort(hostname, fmt.Sprint(address.Port))
+	}
+	return address.String()
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/placement"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+var allRoles = []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage}
+
+type storeOptions struct {
+	memberOptions
+	listenAddress, dataDirectory string
+	roles                        []string
+	cacheSize, maxRangeSize      byteSize
+	rebuildDelay                 time.Duration
+}
+
+func newStoreCommand() *cobra.Command {
+	options := storeOptions{cacheSize: 2 << 30}
+	command := &cobra.Command{
+		Use:   "store",
+		Short: "Run one store node",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return options.run(command.Context()) },
+	}
+	options.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.listenAddress, "listen", ":7000", "HOST:PORT for other nodes, with mutual TLS")
+	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for this node's data (required)")
+	flags.StringSliceVar(&options.roles, "roles", []string{"sequencer", "log", "storage"}, "roles of this node")
+	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and memtables")
+	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split (default: chosen by placement)")
+	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", 0, "time after which a down node's replicas are rebuilt elsewhere (default: chosen by placement)")
+	requireFlags(command, "data-dir", "zone")
+	return command
+}
+
+func parseRoles(names []string) ([]wire.Role, error) {
+	roles := make([]wire.Role, len(names))
+	for i, name := range names {
+		if roles[i] = wire.Role(strings.ToLower(strings.TrimSpace(name))); !slices.Contains(allRoles, roles[i]) {
+			return nil, fmt.Errorf("--roles has the unknown role %q; choose from %v", name, allRoles)
+		}
+	}
+	return roles, nil
+}
+
+func (o *storeOptions) run(ctx context.Context) error {
+	logger := o.startProcess(o.name)
+	roles, err := parseRoles(o.roles)
+	if err := errors.Join(err, o.validateSeeds()); err != nil {
+		return err
+	}
+	identity, err := o.loadIdentity()
+	if err != nil {
+		return err
+	}
+	listener, err := identity.Listen(o.listenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	node, err := store.Open(store.Config{
+		Self:      wire.Node{Name: o.name, Zone: o.zone, Address: o.getAdvertisedAddress(listener), Roles: roles},
+		ClusterID: identity.ClusterID, Seeds: o.seeds, Listener: listener, Dial: identity.Dial,
+		FS: vfs.Default, Directory: o.dataDirectory, CacheBytes: int64(o.cacheSize),
+		Policy:    placement.Policy{RebuildDelay: o.rebuildDelay, MaxRangeBytes: int64(o.maxRangeSize)},
+		WallClock: time.Now, Logger: logger, Registerer: prometheus.DefaultRegisterer,
+	})
+	if err != nil {
+		return err
+	}
+	checkReady := func(context.Context) error {
+		if !node.IsReady() {
+			return errors.New("the node is not in contact with the sequencer's leader")
+		}
+		return nil
+	}
+	err = o.runWithAdmin(checkReady, func() error {
+		select {
+		case <-ctx.Done():
+		case <-node.Stopped():
+		}
+		return nil
+	})
+	return errors.Join(err, node.Shutdown())
+}
