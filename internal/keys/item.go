@@ -80,3 +80,13 @@ func SplitPoints(prefix []byte, segmentCount int) [][]byte {
 	}
 	return points
 }
+
+// GetItemHashFraction returns the hash in a table's item key as a fraction of
+// the hash space, or 0 if key is too short to hold one.
+func GetItemHashFraction(tableID uint32, key []byte) float64 {
+	offset := len(ItemPrefix(tableID))
+	if len(key) < offset+hashSize {
+		return 0
+	}
+	return float64(binary.BigEndian.Uint32(key[offset:])) / (1 << 32)
+}

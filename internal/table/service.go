@@ -23,8 +23,10 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/maintenance"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
+	"github.com/beacon-ledger/lamina/internal/table/walk"
 )
 
 // Config holds a Service's dependencies. Only Store is required.
@@ -34,6 +36,9 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// ChunkSize defaults to record.DefaultChunkSize.
 	ChunkSize record.ChunkSize
+	// StreamRetention and ShardMaxAge default to the values in package maintenance.
+	// Any node may apply them, so all nodes must have the same values.
+	StreamRetention, ShardMaxAge time.Duration
 
 	// PeerAddress is where other API nodes reach this one's HandleForward. If it
 	// is empty, writes to contended items are grouped on this node only.
@@ -46,11 +51,12 @@ type Config struct {
 
 // Service executes table and stream calls. It is safe for concurrent use.
 type Service struct {
-	config  Config
-	store   kv.Store
-	logger  *slog.Logger
-	catalog *catalog.Cache
-	streams *stream.Reader
+	config      Config
+	store       kv.Store
+	logger      *slog.Logger
+	catalog     *catalog.Cache
+	streams     *stream.Reader
+	maintenance *maintenance.Runner
 
 	writeMetrics *writeMetrics
 	indexMonitor index.Monitor
@@ -80,6 +86,15 @@ func NewService(config Config) *Service {
 		reservationSalt: rand.Uint64(),
 	}
 	s.lanes = hotkey.NewLanes(s.runGroup)
+	s.maintenance = maintenance.NewRunner(maintenance.Config{
+		Walker:             walk.Walker{Store: s.store, Catalog: s.catalog},
+		Logger:             s.logger,
+		Registerer:         config.Registerer,
+		ChunkSize:          config.ChunkSize,
+		StreamRetention:    config.StreamRetention,
+		ShardMaxAge:        config.ShardMaxAge,
+		DeleteExpiredItems: s.DeleteExpiredItems,
+	})
 	return s
 }
 
@@ -89,10 +104,12 @@ const (
 )
 
 // Run does the node's periodic work until ctx ends. Calls are correct without
-// it, but hot items and hot index values are then slow.
+// it, but hot items and hot index values are then slow, and at least one node must
+// run it for backfills, expiry and trimming to happen.
 func (s *Service) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { s.maintenance.Run(ctx) })
 	tasks.Go(func() { s.growBuckets(ctx) })
 	if s.config.PeerAddress != "" {
 		tasks.Go(func() { s.sendHeartbeats(ctx) })

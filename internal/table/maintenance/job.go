@@ -18,6 +18,7 @@ const (
 	kindBackfill
 	// kindSweep deletes the expired items in one bucket of a time-to-live index.
 	kindSweep
+	jobKindCount
 )
 
 // backfillSegmentCount is the number of jobs that share a backfill.

@@ -23,7 +23,8 @@ func (d *Descriptor) Trim(ctx context.Context, transaction *kv.Transaction, hori
 	for _, shard := range shards {
 		if shard.First.isBefore(end) && !isLogListed[shard.Start] {
 			isLogListed[shard.Start] = true
-			reads = append(reads, kv.RangeRead{Range: d.getLogRange(shard.Start, Position{}, end), RowLimit: 1, Reverse: true})
+			expired := d.getLogRange(shard.Start, Position{}, end)
+			reads = append(reads, kv.RangeRead{Range: expired, RowLimit: 1}, kv.RangeRead{Range: expired, RowLimit: 1, Reverse: true})
 		}
 		if shard.IsClosed() && shard.Last.isBefore(end) {
 			transaction.Write(kv.ClearRange(d.getShardEventRange(ShardNumberRange{Begin: shard.Number, End: shard.Number + 1})))
@@ -39,11 +40,12 @@ func (d *Descriptor) Trim(ctx context.Context, transaction *kv.Transaction, hori
 	if err != nil {
 		return err
 	}
-	for i, result := range results {
-		if len(result.Rows) > 0 && getRowKind(result.Rows[0]) != rowTrimMarker {
-			newestKey := result.Rows[0].Key
+	// A clear starts at the oldest row, so successive range tombstones do not overlap.
+	for i := 0; i < len(results); i += 2 {
+		if oldest, newest := results[i].Rows, results[i+1].Rows; len(newest) > 0 && getRowKind(newest[0]) != rowTrimMarker {
+			newestKey := newest[0].Key
 			transaction.Write(
-				kv.ClearRange(kv.Range{Begin: reads[i].Begin, End: newestKey}).WithoutConflict(),
+				kv.ClearRange(kv.Range{Begin: oldest[0].Key, End: newestKey}).WithoutConflict(),
 				kv.Set(newestKey, []byte{byte(rowTrimMarker)}).WithoutConflict())
 		}
 	}

@@ -1,0 +1,131 @@
+package maintenance
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/walk"
+)
+
+// runBackfill writes the entries of one segment of a table.
+func (r *Runner) runBackfill(ctx context.Context, claimed *claim) (isDone bool, err error) {
+	table, _, err := r.readJobTable(ctx, claimed)
+	if err != nil {
+		return false, ignoreDropped(err)
+	}
+	segment := keys.SegmentRange(keys.ItemPrefix(table.ID), int(claimed.Segment), backfillSegmentCount)
+	isComplete, err := claimed.processRange(segment, func(remaining kv.Range) (kv.Range, error) {
+		step := backfillStep{runner: r, indexID: claimed.IndexID, firstHeads: map[string][]byte{}}
+		startTime := time.Now()
+		remaining, err := r.VisitBatch(ctx, table, remaining, step.writeEntries)
+		if err != nil {
+			return remaining, err
+		}
+		r.metrics.backfilledCount.Add(float64(step.itemCount))
+		// Idling as long as the batch took slows the backfill when the store is slow.
+		return remaining, walk.Sleep(ctx, time.Since(startTime))
+	})
+	if isComplete {
+		err = r.runCleanup(ctx, func(transaction *kv.Transaction) error { return finishSegment(ctx, transaction, claimed) })
+	}
+	return isComplete && err == nil, ignoreDropped(err)
+}
+
+// backfillStep is the state of one batch across its attempts.
+type backfillStep struct {
+	runner    *Runner
+	indexID   uint32
+	itemCount int
+	// firstHeads holds each item's head when it was first read, or nil once it has differed.
+	firstHeads map[string][]byte
+}
+
+// writeEntries conflicts on each item that it indexes. An item that changed
+// between two attempts was indexed by its writer, so it is left out, and a hot
+// item cannot stall the backfill. The heads are compared because a reported
+// conflict does not prove that a write committed.
+func (s *backfillStep) writeEntries(ctx context.Context, batch *walk.Batch) error {
+	target, exists := walk.FindIndex(batch.Table, s.indexID)
+	if !exists {
+		return errLeaseLost
+	}
+	items, err := batch.LoadItems(ctx, batch.Rows)
+	if err != nil {
+		return err
+	}
+	s.itemCount = len(items)
+	request := &batch.Transaction.Request
+	request.ReadKeys = append(request.ReadKeys, batch.Table.Key)
+	for i, row := range batch.Rows {
+		if items[i].Err != nil {
+			return fmt.Errorf("table %s has a damaged item: %w", batch.Table.Name, items[i].Err)
+		}
+		if firstHead, wasRead := s.firstHeads[string(row.Key)]; wasRead && !bytes.Equal(firstHead, row.Value) {
+			s.firstHeads[string(row.Key)] = nil
+			continue
+		}
+		s.firstHeads[string(row.Key)] = row.Value
+		if entry, ok := target.BuildEntry(row.Key, &items[i].Record, s.runner.ChunkSize); ok {
+			request.ReadKeys = append(request.ReadKeys, row.Key)
+			batch.Transaction.Write(kv.Set(entry.Key, entry.Value).WithoutConflict())
+		}
+	}
+	return nil
+}
+
+// finishSegment deletes a completed job. The last one makes the index active.
+func finishSegment(ctx context.Context, transaction *kv.Transaction, claimed *claim) error {
+	jobs, err := listJobs(ctx, transaction, keys.IndexJobPrefix(claimed.IndexID))
+	if err != nil {
+		return err
+	}
+	transaction.Write(kv.Clear(claimed.buildKey()))
+	if slices.ContainsFunc(jobs, func(other *job) bool { return other.Kind == kindBackfill && other.Segment != claimed.Segment }) {
+		return nil
+	}
+	table, err := catalog.Read(ctx, transaction, claimed.TableName)
+	if err != nil {
+		return err
+	}
+	target, exists := walk.FindIndex(table, claimed.IndexID)
+	if !exists || *target.State == catalog.IndexActive {
+		return nil
+	}
+	*target.State = catalog.IndexActive
+	return catalog.Write(transaction, table)
+}
+
+// reportBackfillProgress publishes the fraction of the hash space that each
+// backfill has passed.
+func (r *Runner) reportBackfillProgress(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
+	progress := map[[2]string]float64{}
+	for _, table := range tables {
+		for _, target := range walk.ListIndexes(table) {
+			if *target.State != catalog.IndexBackfilling {
+				continue
+			}
+			jobs, err := listJobs(ctx, kv.NewTransaction(r.Store, at), keys.IndexJobPrefix(target.ID))
+			if err != nil {
+				return err
+			}
+			fraction := 1.0
+			for _, pending := range jobs {
+				if begin := float64(pending.Segment) / backfillSegmentCount; pending.Kind == kindBackfill {
+					fraction -= begin + 1.0/backfillSegmentCount - max(begin, keys.GetItemHashFraction(table.ID, pending.Cursor))
+				}
+			}
+			progress[[2]string{table.Name, target.Name}] = fraction
+		}
+	}
+	r.metrics.backfillProgress.Reset()
+	for labels, fraction := range progress {
+		r.metrics.backfillProgress.WithLabelValues(labels[:]...).Set(fraction)
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+	"github.com/beacon-ledger/lamina/internal/table/walk"
+)
+
+const (
+	// referenceLifetime is the store time after which no stored result or shard
+	// iterator is usable.
+	referenceLifetime = max(token.MaxLifetime, stream.IteratorLifetime) + time.Minute
+
+	// tokenClearDelay spreads the expiry of one time bucket over about two minutes.
+	tokenClearDelay = 500 * time.Millisecond
+
+	droppedEntriesPerTransaction = 100
+)
+
+// reclaimSpace trims the streams, and then deletes the chunks and key ranges
+// that only trimmed records and expired tokens referred to.
+//
+// Keys are ordered by version, and versions do not measure time. So each run
+// stores a checkpoint, the version at the current store time, for later runs.
+func (r *Runner) reclaimSpace(ctx context.Context, _ kv.ReadVersion, tables []*catalog.Table) error {
+	var streamHorizon, referenceHorizon kv.Version
+	var streams []*stream.Descriptor
+	err := r.runCleanup(ctx, func(transaction *kv.Transaction) (err error) {
+		if streamHorizon, referenceHorizon, err = r.advanceCheckpoints(ctx, transaction); err == nil {
+			streams, err = stream.ListDescriptors(ctx, transaction, "", nil, 0)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	hasStream := map[uint32]bool{}
+	for _, descriptor := range streams {
+		hasStream[descriptor.TableID] = true
+		err = errors.Join(err, r.runCleanup(ctx, func(transaction *kv.Transaction) error {
+			return descriptor.Trim(ctx, transaction, streamHorizon)
+		}))
+	}
+	if err != nil || referenceHorizon == 0 {
+		return err
+	}
+	for _, table := range tables {
+		horizon := referenceHorizon
+		if hasStream[table.ID] {
+			horizon = min(horizon, streamHorizon)
+		}
+		err = errors.Join(err, r.collectChunks(ctx, table.ID, horizon))
+	}
+	return errors.Join(err, r.runCleanup(ctx, func(transaction *kv.Transaction) error {
+		return catalog.RunDeferredClears(ctx, transaction, min(streamHorizon, referenceHorizon))
+	}))
+}
+
+// advanceCheckpoints adds a checkpoint and deletes the obsolete ones. It returns
+// versions older than the stream retention and referenceLifetime, or 0 for none.
+func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transaction) (streamHorizon, referenceHorizon kv.Version, err error) {
+	now := transaction.At.StoreTime
+	forStreams, err := findCheckpoint(ctx, transaction, now-r.StreamRetention)
+	if err != nil {
+		return 0, 0, err
+	}
+	forReferences, err := findCheckpoint(ctx, transaction, now-referenceLifetime)
+	if err != nil {
+		return 0, 0, err
+	}
+	if oldestNeeded := min(forStreams.StoreTime, forReferences.StoreTime); oldestNeeded > 0 {
+		transaction.Write(kv.ClearRange(kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(oldestNeeded)}))
+	}
+	err = catalog.WriteValue(transaction, keys.Checkpoint(now), checkpoint{now, transaction.At.Version})
+	return forStreams.Version, forReferences.Version, err
+}
+
+type checkpoint struct {
+	StoreTime time.Duration
+	Version   kv.Version
+}
+
+// findCheckpoint returns the newest checkpoint before storeTime, or the zero one.
+func findCheckpoint(ctx context.Context, transaction *kv.Transaction, storeTime time.Duration) (checkpoint, error) {
+	if storeTime <= 0 {
+		return checkpoint{}, nil
+	}
+	earlier := kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(storeTime)}
+	found, err := catalog.ReadValues[checkpoint](ctx, transaction, kv.RangeRead{Range: earlier, RowLimit: 1, Reverse: true})
+	if len(found) == 0 {
+		return checkpoint{}, err
+	}
+	return *found[0], nil
+}
+
+// collectChunks deletes the chunks that were dropped at or before horizon, each
+// in the same transaction as its queue entry.
+func (r *Runner) collectChunks(ctx context.Context, tableID uint32, horizon kv.Version) error {
+	prefix, endStamp := keys.DroppedChunksPrefix(tableID), kv.NewVersionstamp(horizon+1, 0)
+	read := kv.RangeRead{Range: kv.Range{Begin: prefix, End: slices.Concat(prefix, endStamp[:])}, RowLimit: droppedEntriesPerTransaction}
+	for {
+		var result kv.RangeResult
+		err := r.runCleanup(ctx, func(transaction *kv.Transaction) error {
+			results, err := r.Store.GetRanges(ctx, transaction.At.Version, []kv.RangeRead{read})
+			if err != nil {
+				return err
+			}
+			result = results[0]
+			return clearDroppedChunks(transaction, result.Rows)
+		})
+		if err != nil || !result.More {
+			return err
+		}
+		read = read.ResumeAfter(result.Rows[len(result.Rows)-1].Key)
+	}
+}
+
+func clearDroppedChunks(transaction *kv.Transaction, entries []kv.Row) error {
+	for _, entry := range entries {
+		dropped, err := record.DecodeDroppedChunks(entry.Value)
+		if err != nil {
+			return err
+		}
+		for _, key := range append(dropped.ChunkKeys, entry.Key) {
+			transaction.Write(kv.Clear(key).WithoutConflict())
+		}
+	}
+	return nil
+}
+
+// expireTokens clears the expired time buckets of one token shard after another.
+// The remaining tokens are the cursor.
+func (r *Runner) expireTokens(ctx context.Context, at kv.ReadVersion, _ []*catalog.Table) error {
+	expired := make([]kv.Range, keys.TokenShardCount)
+	for shard := range expired {
+		expired[shard] = token.GetExpiredRange(uint8(shard), at.StoreTime)
+	}
+	shards, err := r.findNonEmptyRanges(ctx, at, expired)
+	for i := 0; i < len(shards) && err == nil; i++ {
+		if err = r.commitCleanup(ctx, kv.ClearRange(expired[shards[i]]).WithoutConflict()); err == nil {
+			err = walk.Sleep(ctx, tokenClearDelay)
+		}
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/walk"
+)
+
+// Items are ordered by a hash of their partition key, so the start of a segment
+// is a random sample of whole partitions. A segment is read until it ends or its
+// sample has both minimum sizes.
+const (
+	sampleSegmentCount  = 64
+	minSampleItems      = 400
+	minSamplePartitions = 16
+)
+
+// The wait between two measurements of a table is minRefreshInterval plus the
+// time that keeps their reads below sampleBytesPerSecond.
+const (
+	minRefreshInterval   = time.Minute
+	sampleBytesPerSecond = 50_000
+)
+
+// refreshStatistics measures each table whose statistics are due.
+func (r *Runner) refreshStatistics(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	statisticsKeys := make([][]byte, len(tables))
+	for i, table := range tables {
+		statisticsKeys[i] = keys.TableStatistics(table.ID)
+	}
+	values, err := r.Store.Get(ctx, at.Version, statisticsKeys)
+	for i, value := range values {
+		if previous, decodeErr := catalog.DecodeValue[catalog.Statistics](value); decodeErr != nil || previous.RefreshAt <= at.StoreTime {
+			err = errors.Join(err, ignoreDropped(r.measureTable(ctx, tables[i])))
+		}
+	}
+	return err
+}
+
+func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
+	// One read settles a small table.
+	sample := &segmentSample{whole: usageTotals{}, last: usageTotals{}}
+	rest, err := r.VisitBatch(ctx, table, kv.PrefixRange(keys.ItemPrefix(table.ID)), sample.addBatch)
+	if err != nil {
+		return err
+	}
+	total, readBytes := usageTotals{}, sample.readBytes
+	if rest.IsEmpty() {
+		total.addScaled(sample.whole, 1)
+		total.addScaled(sample.last, 1)
+	}
+	for segment := 0; !rest.IsEmpty() && segment < sampleSegmentCount; segment++ {
+		segmentBytes, err := r.estimateSegment(ctx, table, segment, total)
+		if err != nil {
+			return err
+		}
+		readBytes += segmentBytes
+	}
+	return r.runCleanup(ctx, func(transaction *kv.Transaction) error {
+		if current, err := catalog.Read(ctx, transaction, table.Name); err != nil || current.ID != table.ID {
+			return err
+		}
+		refreshAt := transaction.At.StoreTime + minRefreshInterval + time.Duration(readBytes/sampleBytesPerSecond)*time.Second
+		return catalog.WriteValue(transaction, keys.TableStatistics(table.ID), catalog.Statistics{UsageByID: total, RefreshAt: refreshAt})
+	})
+}
+
+// estimateSegment adds the usage of one segment to total.
+func (r *Runner) estimateSegment(ctx context.Context, table *catalog.Table, segment int, total usageTotals) (readBytes int, err error) {
+	sample := &segmentSample{whole: usageTotals{}, last: usageTotals{}}
+	remaining := keys.SegmentRange(keys.ItemPrefix(table.ID), segment, sampleSegmentCount)
+	for !remaining.IsEmpty() && (sample.whole[table.ID].ItemCount < minSampleItems || sample.partitionCount <= minSamplePartitions) {
+		if remaining, err = r.VisitBatch(ctx, table, remaining, sample.addBatch); err != nil {
+			return 0, err
+		}
+	}
+	if remaining.IsEmpty() {
+		total.addScaled(sample.whole, 1)
+		total.addScaled(sample.last, 1)
+	} else {
+		total.addScaled(sample.whole, 1/(sample.lastHash*sampleSegmentCount-float64(segment)))
+	}
+	return sample.readBytes, nil
+}
+
+// usageTotals is keyed by the id of a table or index.
+type usageTotals map[uint32]catalog.Usage
+
+func (t usageTotals) add(id uint32, itemCount, sizeBytes float64) {
+	t[id] = catalog.Usage{ItemCount: t[id].ItemCount + int64(math.Round(itemCount)), SizeBytes: t[id].SizeBytes + int64(math.Round(sizeBytes))}
+}
+
+func (t usageTotals) addScaled(other usageTotals, factor float64) {
+	for id, usage := range other {
+		t.add(id, factor*float64(usage.ItemCount), factor*float64(usage.SizeBytes))
+	}
+}
+
+// segmentSample sums consecutive items. The partition at lastHash may be
+// incomplete, so it is kept apart from the whole ones before it.
+type segmentSample struct {
+	whole, last    usageTotals
+	lastHash       float64
+	partitionCount int
+	readBytes      int
+}
+
+func (s *segmentSample) addBatch(ctx context.Context, batch *walk.Batch) error {
+	items, err := batch.LoadItems(ctx, batch.Rows)
+	if err != nil {
+		return err
+	}
+	table := batch.Table
+	for i := range items {
+		if hash := keys.GetItemHashFraction(table.ID, batch.Rows[i].Key); hash != s.lastHash {
+			s.whole.addScaled(s.last, 1)
+			clear(s.last)
+			s.lastHash = hash
+			s.partitionCount++
+		}
+		size := items[i].Item.Size()
+		s.readBytes += size
+		s.last.add(table.ID, 1, float64(size))
+		for _, secondary := range table.Indexes {
+			if projected := index.Project(table, secondary, items[i].Item); projected != nil {
+				s.last.add(secondary.ID, 1, float64(projected.Size()))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/expiry"
+	"github.com/beacon-ledger/lamina/internal/table/walk"
+)
+
+// A sweep job has up to concurrentDeletions transactions in flight, each of
+// itemsPerDeletion items. That is at most 40 MB of the largest items.
+const (
+	itemsPerDeletion    = 25
+	concurrentDeletions = 4
+)
+
+// scheduleSweeps creates a job for each time-to-live bucket that has an expired item.
+func (r *Runner) scheduleSweeps(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
+	var sweeps []job
+	var dueRanges []kv.Range
+	for _, table := range tables {
+		for bucket := uint8(0); table.TimeToLive != nil && bucket < expiry.BucketCount; bucket++ {
+			sweeps = append(sweeps, job{Kind: kindSweep, TableName: table.Name, IndexID: table.TimeToLive.IndexID, Segment: bucket})
+			dueRanges = append(dueRanges, expiry.GetDueRange(table.TimeToLive, bucket, at.WallTime))
+		}
+	}
+	dueIndexes, err := r.findNonEmptyRanges(ctx, at, dueRanges)
+	if len(dueIndexes) == 0 {
+		return err
+	}
+	// The descriptors are in the read set, so no job is created for a dropped index.
+	transaction := kv.NewTransaction(r.Store, at)
+	transaction.Request.Priority = kv.PriorityCleanup
+	var jobKeys [][]byte
+	for _, i := range dueIndexes {
+		jobKeys = append(jobKeys, sweeps[i].buildKey())
+	}
+	existing, err := r.Store.Get(ctx, at.Version, jobKeys)
+	for position := 0; err == nil && position < len(existing); position++ {
+		if sweep := sweeps[dueIndexes[position]]; existing[position] == nil {
+			transaction.Request.ReadKeys = append(transaction.Request.ReadKeys, jobKeys[position], keys.TableDescriptor(sweep.TableName))
+			err = sweep.write(transaction)
+		}
+	}
+	if err != nil || len(transaction.Request.Mutations) == 0 {
+		return err
+	}
+	_, err = r.Store.Commit(ctx, &transaction.Request)
+	r.requestPoll()
+	return err
+}
+
+// runSweep deletes the items of one bucket that had expired when it started.
+func (r *Runner) runSweep(ctx context.Context, claimed *claim) (isDone bool, err error) {
+	table, at, err := r.readJobTable(ctx, claimed)
+	if err != nil || table.TimeToLive == nil || table.TimeToLive.IndexID != claimed.IndexID {
+		return false, ignoreDropped(err)
+	}
+	isComplete, err := claimed.processRange(expiry.GetDueRange(table.TimeToLive, claimed.Segment, at.WallTime), func(remaining kv.Range) (kv.Range, error) {
+		return r.VisitBatch(ctx, table, remaining, r.deleteBatchItems)
+	})
+	if isComplete {
+		err = r.commitCleanup(ctx, kv.Clear(claimed.buildKey()))
+	}
+	return isComplete && err == nil, ignoreDropped(err)
+}
+
+func (r *Runner) deleteBatchItems(ctx context.Context, batch *walk.Batch) error {
+	var deletions errgroup.Group
+	deletions.SetLimit(concurrentDeletions)
+	for entries := range slices.Chunk(batch.Rows, itemsPerDeletion) {
+		deletions.Go(func() error {
+			itemKeys := make([][]byte, len(entries))
+			for i, entry := range entries {
+				itemKeys[i] = keys.GetExpiryItemKey(entry.Key)
+			}
+			err := r.DeleteExpiredItems(ctx, batch.Table, itemKeys)
+			if err == nil {
+				r.metrics.expiredCount.WithLabelValues(batch.Table.Name).Add(float64(len(itemKeys)))
+			}
+			return err
+		})
+	}
+	return deletions.Wait()
+}

@@ -1,0 +1,145 @@
+// Package walk processes key ranges that are too large for one transaction, in
+// batches of bounded memory. Each batch has its own snapshot, and the table's
+// descriptor as of that snapshot.
+package walk
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// Limits of one batch.
+const (
+	maxBatchRows   = 500
+	maxBatchBytes  = 512 << 10
+	maxBatchChunks = 128
+	batchTimeout   = 30 * time.Second
+)
+
+// overloadDelay is the pause after admission control refuses a batch.
+const overloadDelay = 250 * time.Millisecond
+
+// Walker reads the key ranges of tables. It is safe for concurrent use.
+type Walker struct {
+	Store   kv.Store
+	Catalog *catalog.Cache
+}
+
+// Batch is the first rows of a range. They are not in the read set of
+// Transaction, which commits at background priority if a Visitor writes to it.
+type Batch struct {
+	Transaction *kv.Transaction
+	Table       *catalog.Table
+	Rows        []kv.Row
+}
+
+// Visitor processes a batch that has at least one row. If it, or the commit of
+// its writes, fails with an abort, it runs again on a newer snapshot.
+type Visitor func(context.Context, *Batch) error
+
+// VisitBatch processes the first batch of remaining, and returns the rest of the
+// range. It returns catalog.ErrTableNotFound if table has been deleted.
+func (w Walker) VisitBatch(ctx context.Context, table *catalog.Table, remaining kv.Range, visit Visitor) (kv.Range, error) {
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	for {
+		rest := remaining
+		err := kv.RunTransaction(ctx, w.Store, kv.PriorityBackground, func(transaction *kv.Transaction) (err error) {
+			rest.Begin, err = w.visitSnapshot(ctx, transaction, table, remaining, visit)
+			return err
+		})
+		if err == nil {
+			return rest, nil
+		}
+		if !errors.Is(err, kv.ErrOverloaded) || Sleep(ctx, overloadDelay) != nil {
+			return remaining, err
+		}
+	}
+}
+
+// visitSnapshot returns the first key that visit has not processed.
+func (w Walker) visitSnapshot(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, remaining kv.Range, visit Visitor) ([]byte, error) {
+	current, err := w.Catalog.Get(ctx, transaction.At, table.Name)
+	if err != nil {
+		return nil, err
+	}
+	if current.ID != table.ID {
+		return nil, catalog.ErrTableNotFound
+	}
+	results, err := w.Store.GetRanges(ctx, transaction.At.Version, []kv.RangeRead{{Range: remaining, RowLimit: maxBatchRows, ByteLimit: maxBatchBytes}})
+	if err != nil || len(results[0].Rows) == 0 {
+		return remaining.End, err
+	}
+	batch := &Batch{Transaction: transaction, Table: current, Rows: results[0].Rows}
+	if err := visit(ctx, batch); err != nil || (!results[0].More && len(batch.Rows) == len(results[0].Rows)) {
+		return remaining.End, err
+	}
+	return kv.KeyAfter(batch.Rows[len(batch.Rows)-1].Key), nil
+}
+
+// VisitRange processes all of keyRange, as VisitBatch does.
+func (w Walker) VisitRange(ctx context.Context, table *catalog.Table, keyRange kv.Range, visit Visitor) (err error) {
+	for err == nil && !keyRange.IsEmpty() {
+		keyRange, err = w.VisitBatch(ctx, table, keyRange, visit)
+	}
+	return err
+}
+
+// Get reads keys at the batch's snapshot, outside its read set.
+func (b *Batch) Get(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	return b.Transaction.Store.Get(ctx, b.Transaction.At.Version, keys)
+}
+
+// LoadedItem is an item with its chunks, or else Err says how it is damaged.
+type LoadedItem struct {
+	record.Record
+	Err error
+}
+
+// LoadItems decodes itemRows, the item of each of b.Rows, and reads their chunks.
+// If those are too many, it loads a non-empty prefix and shortens b.Rows to match.
+func (b *Batch) LoadItems(ctx context.Context, itemRows []kv.Row) ([]LoadedItem, error) {
+	items := make([]LoadedItem, len(itemRows))
+	var images []*record.Image
+	var chunkKeys [][]byte
+	for i := 0; i < len(items) && len(chunkKeys) < maxBatchChunks; i++ {
+		items[i].Record, items[i].Err = record.Decode(b.Table, itemRows[i].Key, itemRows[i].Value)
+		images, chunkKeys = append(images, &items[i].Image), items[i].AppendChunkKeys(chunkKeys)
+	}
+	items, b.Rows = items[:len(images)], b.Rows[:len(images)]
+
+	store, version := b.Transaction.Store, b.Transaction.At.Version
+	if err := record.Load(ctx, store, version, images...); !isDamage(err) {
+		return items, err
+	}
+	for i, image := range images {
+		if err := record.Load(ctx, store, version, image); isDamage(err) {
+			items[i].Err = err
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, record.ErrMissingChunk) || errors.Is(err, record.ErrCorrupt) || errors.Is(err, item.ErrCorrupt)
+}
+
+// Sleep waits for duration, or returns the error of ctx if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err()
+}
