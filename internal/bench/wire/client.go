@@ -33,6 +33,8 @@ type Options struct {
 	AccessKey string
 	SecretKey string
 	TLS       *tls.Config // nil selects plain HTTP
+	// Dial defaults to TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Client holds the connections and the health of each endpoint.
@@ -47,7 +49,7 @@ type Client struct {
 // Endpoint is one API node.
 type Endpoint struct {
 	address   string
-	tls       *tls.Config
+	options   *Options
 	inFlight  atomic.Int32
 	unhealthy atomic.Bool // set by a transport error, cleared by a health check
 
@@ -66,12 +68,17 @@ func NewClient(options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, errors.New("at least one endpoint is required")
 	}
+	if options.Dial == nil {
+		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
 	client := &Client{options: options}
 	for _, address := range options.Endpoints {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("endpoint %q must have the form HOST:PORT", address)
 		}
-		client.endpoints = append(client.endpoints, &Endpoint{address: address, tls: options.TLS})
+		client.endpoints = append(client.endpoints, &Endpoint{address: address, options: &client.options})
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	client.cancel = cancel
@@ -190,14 +197,16 @@ func (e *Endpoint) acquireConnection(now time.Time, timeout time.Duration) (*con
 		e.closeIdleConnections()
 	}
 
-	dialer := &net.Dialer{Timeout: timeout}
-	dial := dialer.Dial
-	if e.tls != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: e.tls}).Dial
-	}
-	conn, err := dial("tcp", e.address)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	conn, err := e.options.Dial(ctx, e.address)
 	if err != nil {
 		return nil, err
+	}
+	if e.options.TLS != nil {
+		config := e.options.TLS.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(e.address)
+		conn = tls.Client(conn, config)
 	}
 	return &connection{Conn: conn, reader: bufio.NewReader(conn)}, nil
 }

@@ -1,0 +1,166 @@
+package bench
+
+import (
+	"io"
+	"math"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/bench/wire"
+)
+
+// newTestConfig returns a run of about 100 payments. With its seed, at least one of them is declined.
+func newTestConfig(workload Workload) Config {
+	config := NewConfig()
+	config.Workload, config.AccountCount, config.Seed = workload, 300, 1
+	config.Warmup, config.SettleDelay = 0, 50*time.Millisecond
+	config.Steps = []Step{{Rate: 1200, Duration: 600 * time.Millisecond}}
+	return config
+}
+
+func runGenerator(t *testing.T, client *wire.Client, config Config) *Report {
+	t.Helper()
+	report, err := Run(t.Context(), client, config, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+// runGenerators runs one generator per client.
+func runGenerators(t *testing.T, config Config, clients ...*wire.Client) ([]*Report, []error) {
+	reports, errs := make([]*Report, len(clients)), make([]error, len(clients))
+	var generators sync.WaitGroup
+	for index, client := range clients {
+		ownConfig := config
+		ownConfig.GeneratorIndex, ownConfig.GeneratorCount, ownConfig.RunID = index, len(clients), "run"
+		generators.Go(func() { reports[index], errs[index] = Run(t.Context(), client, ownConfig, io.Discard) })
+	}
+	generators.Wait()
+	return reports, errs
+}
+
+func assertCorrectRun(t *testing.T, report *Report) {
+	t.Helper()
+	if report.Violations != 0 {
+		t.Errorf("violations: %+v", report.ViolationsByCheck)
+	}
+	if recordCount := report.Latencies["stream_lag"].Count; report.PaymentItems == 0 || recordCount < 3*report.PaymentItems {
+		t.Errorf("%d payments gave %d stream records, expected at least one payment and three records each", report.PaymentItems, recordCount)
+	}
+}
+
+func assertErrorsContain(t *testing.T, expected string, errs ...error) {
+	t.Helper()
+	for _, err := range errs {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestWorkloadsHaveNoViolation(t *testing.T) {
+	for _, workload := range Workloads {
+		t.Run(string(workload), func(t *testing.T) {
+			runWithServer(t, func(t *testing.T, server *testServer) {
+				assertCorrectRun(t, runGenerator(t, server.newClient(t, noFault), newTestConfig(workload)))
+			})
+		})
+	}
+}
+
+func TestLaterRunsWithSameSeedReplaceOrReuseAccounts(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		client, config := server.newClient(t, noFault), newTestConfig(Peak)
+		for _, config.ReuseAccounts = range []bool{false, false, true} {
+			assertCorrectRun(t, runGenerator(t, client, config))
+		}
+		config.AccountCount++
+		_, err := Run(t.Context(), client, config, io.Discard)
+		assertErrorsContain(t, "has 300 accounts", err)
+	})
+}
+
+func TestLostResponsesAndRefusalsAreNoViolation(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		var callCount atomic.Int64
+		client := server.newClient(t, func(call *interceptedCall) (int, string) {
+			switch callCount.Add(1) % 10 {
+			case 0:
+				call.forward()
+				panic(http.ErrAbortHandler)
+			case 1:
+				call.forward()
+				return http.StatusInternalServerError, `{"__type":"namespace#OutcomeUnknown"}`
+			case 3, 5, 7, 9:
+				return http.StatusBadRequest, `{"__type":"namespace#ThrottlingException"}`
+			}
+			return call.forward()
+		})
+		report := runGenerator(t, client, newTestConfig(TokenOnly))
+		assertCorrectRun(t, report)
+		if report.UnknownAttempts == 0 || report.RefusedAttempts == 0 || report.GatesPassed {
+			t.Errorf("figures are %+v, expected unknown and refused attempts and a failed gate", report.Figures)
+		}
+	})
+}
+
+func TestLatencyIncludesTimeWaitingToBeSent(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		config := newTestConfig(Peak)
+		config.MaxInFlight = 1
+		report := runGenerator(t, server.newClient(t, func(call *interceptedCall) (int, string) {
+			time.Sleep(5 * time.Millisecond)
+			return call.forward()
+		}), config)
+		assertCorrectRun(t, report)
+		if report.ReadP99 < 1000 || report.CallsPerSecond > 200 || report.DroppedCalls == 0 || !strings.Contains(strings.Join(report.GeneratorLimits, ""), "--max-in-flight") {
+			t.Errorf("figures are %+v, expected a backlog and a generator limit", report.Figures)
+		}
+	})
+}
+
+func TestGeneratorsShareOneSchedule(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		client, config := server.newClient(t, noFault), newTestConfig(Peak)
+		config.Warmup, config.Timeline = 200*time.Millisecond, true
+		config.Steps = []Step{{1000, time.Second}, {2000, time.Second}}
+		reports, errs := runGenerators(t, config, client, client, client)
+		for index, report := range reports {
+			if errs[index] != nil {
+				t.Fatal(errs[index])
+			}
+			assertCorrectRun(t, report)
+			for _, step := range report.Steps {
+				if math.Abs(step.CallsPerSecond/step.OfferedRate-1) > 0.1 {
+					t.Errorf("%g calls/s were answered, expected about %g", step.CallsPerSecond, step.OfferedRate)
+				}
+			}
+		}
+		_, errs = runGenerators(t, config, client, client, client)
+		assertErrorsContain(t, "already used", errs...)
+	})
+}
+
+func TestViolationOfOneGeneratorReachesAll(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		reports, errs := runGenerators(t, newTestConfig(Peak), server.newClient(t, noFault), server.newClient(t, replaceInResponse(`^\{"Item":.*`, "{}")))
+		for index, report := range reports {
+			if errs[index] != nil || report.ViolationsByCheck[CheckReadAfterWrite].Count == 0 {
+				t.Errorf("generator %d has error %v, expected it to report the violations that generator 1 saw", index, errs[index])
+			}
+		}
+	})
+}
+
+func TestUnknownOutcomeOfOneGeneratorFailsAll(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		unansweredPay := corruptOnePayment(func(*interceptedCall) (int, string) { return http.StatusInternalServerError, "{}" })
+		_, errs := runGenerators(t, newTestConfig(Peak), server.newClient(t, noFault), server.newClient(t, restrictFault(wire.TransactWriteItems, "", unansweredPay)))
+		assertErrorsContain(t, "the run cannot be checked", errs...)
+	})
+}
