@@ -16,6 +16,7 @@ import (
 var seedCount = flag.Int("seeds", 8, "count of seeds for TestRandomFaults")
 
 func TestLeaderFaultStallsCommitsBriefly(t *testing.T) {
+	t.Parallel()
 	faults := []struct {
 		name     string
 		maxStall time.Duration
@@ -56,6 +57,7 @@ func TestLeaderFaultStallsCommitsBriefly(t *testing.T) {
 }
 
 func TestSyncSpikesCauseNoElection(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 5, 0, func(t *testing.T, c *testCluster) {
 		term, w := c.findLeader().GetState().Term, c.startWorkload(20*time.Millisecond)
 		for _, delay := range []time.Duration{2 * time.Second, time.Millisecond} {
@@ -75,6 +77,7 @@ func TestSyncSpikesCauseNoElection(t *testing.T) {
 }
 
 func TestSlowDisksAndLinksStillElect(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 5, 0, func(_ *testing.T, c *testCluster) {
 		for _, node := range c.nodes {
 			node.syncDelay.Store(int64(500 * time.Millisecond))
@@ -88,6 +91,7 @@ func TestSlowDisksAndLinksStillElect(t *testing.T) {
 }
 
 func TestAnyTwoOfFiveVotersAreReplaced(t *testing.T) {
+	t.Parallel()
 	for first := range 5 {
 		for second := range first {
 			t.Run(fmt.Sprint(first, second), func(t *testing.T) {
@@ -109,6 +113,7 @@ func TestAnyTwoOfFiveVotersAreReplaced(t *testing.T) {
 }
 
 func TestDrainingLeaderIsReplacedInItsZone(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{1, 3} {
 		runCluster(t, voterCount, 3, func(t *testing.T, c *testCluster) {
 			w, drained := c.startWorkload(10*time.Millisecond), c.findLeader()
@@ -132,6 +137,7 @@ func TestDrainingLeaderIsReplacedInItsZone(t *testing.T) {
 }
 
 func TestRollingRestart(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
 		w := c.startWorkload(10 * time.Millisecond)
 		for _, node := range c.nodes {
@@ -153,6 +159,7 @@ func TestRollingRestart(t *testing.T) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -237,6 +237,7 @@ func (l *leader) decideBatch(submitted *submission, version kv.Version, record *
 
 func (l *leader) decideTransactions(transactions []wire.Transaction, version kv.Version, response *wire.SubmitResponse) {
 	response.Version = version
+	l.conflicts.PrefetchKeys(transactions)
 	var verdictCounts [len(verdictLabels)]int
 	for position := range transactions {
 		verdict, readIndexes := l.conflicts.Decide(&transactions[position], version)

@@ -324,7 +324,9 @@ func (r *replica) applyCommitted(message *raftpb.Message) error {
 			return err
 		}
 		if applied.confChange != nil {
-			r.node.ApplyConfChange(applied.confChange)
+			if result := r.node.ApplyConfChange(applied.confChange); len(result.VotersOutgoing) > len(r.state.Configuration.Outgoing) {
+				r.node.ApplyConfChange(&raftpb.ConfChangeV2{}) // see BuildConfChange
+			}
 			r.refreshAddresses()
 		}
 		if r.leader != nil && entry.GetTerm() == r.leader.term {

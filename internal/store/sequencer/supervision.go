@@ -233,7 +233,7 @@ func (l *leader) changeMembership() {
 	change := current.BuildConfChange(next)
 	change.Context, _ = json.Marshal(next) // cannot fail
 	l.hasPendingChange = l.node.ProposeConfChange(change) == nil
-	if len(next.Outgoing) > 0 {
+	if !slices.Equal(current.Voters, next.Voters) {
 		l.config.Logger.Info("sequencer is promoting a voter", "voter", current.Learners[0].Name)
 	}
 }

@@ -59,7 +59,12 @@ func buildUpdate(readVersion kv.Version, key string) wire.SubmitRequest {
 
 func (c *testCluster) submitToLeader(request wire.SubmitRequest) wire.SubmitResponse {
 	c.t.Helper()
-	response, err := c.submitBatch(c.waitForLeader().Address, request, 5*time.Second)
+	address := c.waitForLeader().Address
+	c.waitUntil("a connection to the leader", time.Second, func() bool {
+		_, err := callMethod(c, address, wire.MethodGetTerm, nil, time.Second, wire.DecodeTermResponse)
+		return err == nil
+	})
+	response, err := c.submitBatch(address, request, 5*time.Second)
 	if err != nil {
 		c.t.Fatal(err)
 	}

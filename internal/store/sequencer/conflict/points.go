@@ -8,57 +8,96 @@ import (
 )
 
 const (
-	generationKeyCount = 100_000
-	maxGenerationCount = 80
+	shardCount        = 2048
+	slotsPerCacheLine = 4
+	minSlotCount      = 8
 
-	chunkKeyCount  = 4096
-	maxKeyLogBytes = 512 << 20
+	chunkKeyCount = 4096
+	// maxKeyLogBytes also bounds the pointIndex, whose slots keyOverhead includes.
+	maxKeyLogBytes = 768 << 20
+	keyOverhead    = 56
 	// sortScanCount is the count of scans of a chunk that cost as much as sorting it.
 	sortScanCount = 16
 )
 
-// pointIndex answers point reads against point writes. It is a series of hash
-// maps in version order, so expiry costs nothing per key and a recent read
-// touches only the newest map, which stays in the CPU cache. The maps hold no
-// pointers, so the garbage collector does not scan them.
+// pointIndex answers point reads against point writes in one cache miss, whatever
+// the age of the read. Each shard is a hash table with linear probing, which
+// drops its expired slots when it fills, so expiry needs no deletion and no long
+// pause. Slots hold no pointers, so the garbage collector does not scan them.
 type pointIndex struct {
-	generations []generation
-	spare       map[uint64]kv.Version
+	shards    [shardCount]shard
+	liveSlots []slot // reused by rebuildShard
+	loadedSum uint64 // keeps the compiler from removing the loads of loadSlots
 }
 
-type generation struct {
-	versions    map[uint64]kv.Version
-	lastVersion kv.Version
+type shard struct {
+	slots     []slot
+	usedCount int
 }
 
-func (p *pointIndex) add(hash uint64, version kv.Version) {
-	if count := len(p.generations); count == 0 || len(p.generations[count-1].versions) >= generationKeyCount {
-		if p.spare == nil {
-			p.spare = map[uint64]kv.Version{}
+type slot struct {
+	hash    uint64
+	version kv.Version // 0 if the slot is free
+}
+
+func (s *shard) getHomeIndex(hash uint64) int { return int((hash >> 32) * uint64(len(s.slots)) >> 32) }
+
+// findSlot returns the slot that holds hash, or the free slot for it.
+func (s *shard) findSlot(hash uint64) *slot {
+	index := s.getHomeIndex(hash)
+	for s.slots[index].version != 0 && s.slots[index].hash != hash {
+		if index++; index == len(s.slots) {
+			index = 0
 		}
-		clear(p.spare)
-		p.generations, p.spare = append(p.generations, generation{versions: p.spare}), nil
 	}
-	newest := &p.generations[len(p.generations)-1]
-	newest.versions[hash], newest.lastVersion = version, version
+	return &s.slots[index]
 }
 
 func (p *pointIndex) contains(hash uint64, after kv.Version) bool {
-	for i := len(p.generations) - 1; i >= 0 && p.generations[i].lastVersion > after; i-- {
-		if version, isFound := p.generations[i].versions[hash]; isFound {
-			return version > after
-		}
-	}
-	return false
+	s := &p.shards[hash%shardCount]
+	return s.usedCount > 0 && s.findSlot(hash).version > after
 }
 
-// expire returns horizon, raised to the newest version that it dropped.
-func (p *pointIndex) expire(horizon kv.Version) kv.Version {
-	for len(p.generations) > maxGenerationCount || (len(p.generations) > 0 && p.generations[0].lastVersion <= horizon) {
-		horizon, p.spare = max(horizon, p.generations[0].lastVersion), p.generations[0].versions
-		p.generations = slices.Delete(p.generations, 0, 1)
+// loadSlots has no branch on a loaded slot, so the processor overlaps the cache misses.
+func (p *pointIndex) loadSlots(hashes []uint64) {
+	for _, hash := range hashes {
+		if s := &p.shards[hash%shardCount]; s.usedCount > 0 {
+			index := s.getHomeIndex(hash)
+			p.loadedSum += s.slots[index].hash + s.slots[min(index+slotsPerCacheLine, len(s.slots)-1)].hash
+		}
 	}
-	return horizon
+}
+
+// add records a write, and may drop writes at or below horizon.
+func (p *pointIndex) add(hash uint64, version, horizon kv.Version) {
+	s := &p.shards[hash%shardCount]
+	if 4*s.usedCount >= 3*len(s.slots) {
+		p.rebuildShard(s, horizon)
+	}
+	target := s.findSlot(hash)
+	if target.version == 0 {
+		s.usedCount++
+	}
+	*target = slot{hash, version}
+}
+
+// rebuildShard leaves s at most half full.
+func (p *pointIndex) rebuildShard(s *shard, horizon kv.Version) {
+	p.liveSlots = p.liveSlots[:0]
+	for _, candidate := range s.slots {
+		if candidate.version > horizon {
+			p.liveSlots = append(p.liveSlots, candidate)
+		}
+	}
+	s.usedCount = len(p.liveSlots)
+	if minCount := 2*s.usedCount + minSlotCount; len(s.slots) < minCount || len(s.slots) > 4*minCount {
+		s.slots = make([]slot, minCount+minCount/4)
+	} else {
+		clear(s.slots)
+	}
+	for _, live := range p.liveSlots {
+		*s.findSlot(live.hash) = live
+	}
 }
 
 // keyLog answers range reads against point writes. A write only appends its
@@ -87,13 +126,15 @@ func (l *keyLog) add(key []byte, version kv.Version) {
 		chunk := &keyChunk{}
 		if l.spare != nil {
 			chunk.keyBytes, chunk.writes, l.spare = l.spare.keyBytes[:0], l.spare.writes[:0], nil
+		} else if count > 0 {
+			chunk.keyBytes, chunk.writes = make([]byte, 0, len(l.chunks[count-1].keyBytes)), make([]keyWrite, 0, chunkKeyCount)
 		}
 		l.chunks = append(l.chunks, chunk)
 	}
 	chunk := l.chunks[len(l.chunks)-1]
 	chunk.writes = append(chunk.writes, keyWrite{version, uint32(len(chunk.keyBytes)), uint32(len(chunk.keyBytes) + len(key))})
 	chunk.keyBytes, chunk.lastVersion = append(chunk.keyBytes, key...), version
-	l.byteCount += len(key)
+	l.byteCount += len(key) + keyOverhead
 }
 
 func (l *keyLog) intersects(keyRange kv.Range, after kv.Version) bool {
@@ -117,7 +158,7 @@ func (l *keyLog) expire(horizon kv.Version) kv.Version {
 	for l.byteCount > maxKeyLogBytes || (len(l.chunks) > 0 && l.chunks[0].lastVersion <= horizon) {
 		l.spare = l.chunks[0]
 		horizon = max(horizon, l.spare.lastVersion)
-		l.byteCount -= len(l.spare.keyBytes)
+		l.byteCount -= len(l.spare.keyBytes) + len(l.spare.writes)*keyOverhead
 		l.chunks = slices.Delete(l.chunks, 0, 1)
 	}
 	return horizon

@@ -37,6 +37,7 @@ type Table struct {
 	keys         keyLog
 	ranges       rangeLog
 	reservations reservationSet
+	hashBuffer   []uint64
 }
 
 // NewTable returns a Table that knows no write at or below horizon.
@@ -48,8 +49,24 @@ func NewTable(horizon kv.Version) *Table {
 // and any history beyond the memory bounds.
 func (t *Table) Expire(version kv.Version) {
 	horizon := max(t.horizon, version-min(version, wire.VersionsIn(kv.TransactionLifetime)))
-	t.horizon = max(t.points.expire(horizon), t.keys.expire(horizon), t.ranges.expire(horizon))
+	t.horizon = max(t.keys.expire(horizon), t.ranges.expire(horizon))
 	t.reservations.expire(version)
+}
+
+// PrefetchKeys brings what Decide needs for transactions into the CPU cache.
+// It changes speed, never a verdict.
+func (t *Table) PrefetchKeys(transactions []wire.Transaction) {
+	t.hashBuffer = t.hashBuffer[:0]
+	var key []byte
+	for i := range transactions {
+		for _, keys := range [...]wire.Conflicts{transactions[i].Reads, transactions[i].Writes} {
+			for len(keys) > 0 {
+				key, _, keys = keys.DecodeNext()
+				t.hashBuffer = append(t.hashBuffer, maphash.Bytes(t.seed, key))
+			}
+		}
+	}
+	t.points.loadSlots(t.hashBuffer)
 }
 
 // Decide validates transaction and, if it commits, records its writes at
@@ -105,7 +122,7 @@ func (t *Table) recordWrites(writes wire.Conflicts, version kv.Version) {
 	var begin, end []byte
 	for len(writes) > 0 {
 		if begin, end, writes = writes.DecodeNext(); len(end) == 0 {
-			t.points.add(maphash.Bytes(t.seed, begin), version)
+			t.points.add(maphash.Bytes(t.seed, begin), version, t.horizon)
 			t.keys.add(begin, version)
 		} else if bytes.Compare(begin, end) < 0 {
 			ranges = append(ranges, kv.Range{Begin: bytes.Clone(begin), End: bytes.Clone(end)})

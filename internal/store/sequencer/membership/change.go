@@ -13,8 +13,8 @@ type Node struct {
 }
 
 // PlanChange returns the configuration that should follow current, if any.
-// A new voter is first a learner, and replaces its predecessor in a joint
-// configuration once isLearnerCurrent, so the voter count never decreases.
+// A new voter is first a learner, and replaces its predecessor
+// once isLearnerCurrent, so the voter count never decreases.
 func PlanChange(current Configuration, targetVoterCount int, nodes []Node, isLearnerCurrent bool) (next Configuration, hasChange bool) {
 	next = Configuration{Voters: current.Voters}
 	if len(current.Outgoing) > 0 {
@@ -33,6 +33,10 @@ func PlanChange(current Configuration, targetVoterCount int, nodes []Node, isLea
 	case len(current.Learners) == 0:
 		next.Learners = Set{incoming}
 		return next, true
+	case current.Voters.FindName(incoming.Name) >= 0:
+		// The old and the new voters are the same nodes, so their majorities
+		// intersect. A joint configuration would need this node under both ids.
+		return Configuration{Voters: voters}, isLearnerCurrent
 	default:
 		return Configuration{Voters: voters, Outgoing: current.Voters}, isLearnerCurrent
 	}

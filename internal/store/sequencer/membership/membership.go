@@ -98,12 +98,14 @@ func (c Configuration) BuildConfState() *raftpb.ConfState {
 }
 
 // BuildConfChange returns the Raft change from c to next, a result of PlanChange.
+// The library replaces a voter only through a joint configuration: if next is not
+// joint, the caller leaves it as part of applying the change.
 func (c Configuration) BuildConfChange(next Configuration) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
 	if len(c.Outgoing) > 0 {
 		return change // an empty change leaves the joint configuration
 	}
-	if len(next.Outgoing) > 0 {
+	if !slices.Equal(c.Voters, next.Voters) {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
 	addDifference := func(changeType raftpb.ConfChangeType, members, excluded Set) {

@@ -1,0 +1,117 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const testDirectory = "/data/sequencer"
+
+func buildSnapshot(index uint64) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index}}
+}
+
+func describeContent(content Update) string {
+	description := fmt.Sprint(content.HardState, content.Snapshot.GetMetadata().GetIndex())
+	for _, entry := range content.Entries {
+		description += fmt.Sprintf(" %d/%d/%x", entry.GetIndex(), entry.GetTerm(), xxh3.Hash(entry.GetData()))
+	}
+	return description
+}
+
+// generateUpdate returns an update that appends, overwrites, compacts or resets, and its result.
+func generateUpdate(random *rand.Rand, current Update) (update, result Update) {
+	update.HardState = HardState{current.Term + 1, random.Uint64(), random.Uint64()}
+	baseIndex, entries := current.Snapshot.GetMetadata().GetIndex(), current.Entries
+	entryCount := random.IntN(4)
+	switch choice := random.IntN(30); {
+	case choice == 0 || current.Snapshot == nil:
+		baseIndex, entries = baseIndex+1+random.Uint64N(20), nil
+		update.Snapshot, update.IsReset = buildSnapshot(baseIndex), true
+	case choice < 5:
+		count := random.IntN(len(entries) + 1)
+		baseIndex, entries = baseIndex+uint64(count), entries[count:]
+		update.Snapshot = buildSnapshot(baseIndex)
+	case choice < 8:
+		entries, entryCount = entries[:random.IntN(len(entries)+1)], entryCount+1
+	}
+	for i := range entryCount {
+		update.Entries = append(update.Entries, &raftpb.Entry{Term: new(update.Term), Index: new(baseIndex + uint64(len(entries)+i+1)), Data: make([]byte, random.IntN(segmentSize/8))})
+	}
+	return update, Update{HardState: update.HardState, Snapshot: buildSnapshot(baseIndex), Entries: slices.Concat(entries, update.Entries)}
+}
+
+func TestWritesAreAtomicAndDurable(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem()
+	var acknowledged, attempted Update
+	for range 300 {
+		var remainingOperations atomic.Int64
+		log, content, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remainingOperations.Add(-1) == 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})), testDirectory)
+		if actual := describeContent(content); err != nil || (actual != describeContent(acknowledged) && actual != describeContent(attempted)) {
+			t.Fatalf("content %s, error %v; expected %s", actual, err, describeContent(acknowledged))
+		}
+		remainingOperations.Store(1 + random.Int64N(60))
+		for attempted = content; err == nil; {
+			var update Update
+			acknowledged = attempted
+			update, attempted = generateUpdate(random, acknowledged)
+			err = log.Write(&update)
+		}
+		if err := log.Close(); err != nil {
+			t.Fatal(err)
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+	}
+	if names, _ := disk.List(testDirectory); len(names) > 12 {
+		t.Errorf("%d segments remain; expected compaction to delete them", len(names))
+	}
+}
+
+func TestDamageIsDetected(t *testing.T) {
+	overwriteByte := func(segment uint64, offset int64) func(*Log) error {
+		return func(l *Log) error {
+			file, err := l.fs.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			_, err = file.WriteAt([]byte{0xFF}, offset)
+			return errors.Join(err, file.Close())
+		}
+	}
+	for name, damage := range map[string]func(*Log) error{
+		"first frame":                 overwriteByte(1, 0),
+		"payload":                     overwriteByte(2, 1000),
+		"length in the last segment":  overwriteByte(3, lengthOffset+3),
+		"payload in the last segment": overwriteByte(3, 1000),
+		"first segment missing":       func(l *Log) error { return l.fs.Remove(l.getPath(1)) },
+		"middle segment missing":      func(l *Log) error { return l.fs.Remove(l.getPath(2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := New(vfs.NewMem(), testDirectory)
+			err := log.Write(&Update{Snapshot: buildSnapshot(1), IsReset: true})
+			for index := range uint64(11) {
+				err = errors.Join(err, log.Write(&Update{Entries: []*raftpb.Entry{{Index: new(index + 2), Data: make([]byte, segmentSize/4)}}}))
+			}
+			if err = errors.Join(err, log.Close(), damage(log)); err != nil {
+				t.Fatal(err)
+			}
+			if _, _, err := Open(log.fs, testDirectory); !errors.Is(err, ErrCorrupt) {
+				t.Errorf("error %v; expected ErrCorrupt", err)
+			}
+		})
+	}
+}
