@@ -33,7 +33,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDevCommand(), newClusterCommand(), newAPICommand(), newStoreCommand(),
-		newInitCommand(), newCertsCommand(), newBenchCommand(),
+		newInitCommand(), newStatusCommand(), newCertsCommand(), newBenchCommand(),
 	)
 	return root
 }
