@@ -20,10 +20,14 @@ const (
 const (
 	// Background commits are shed from backgroundPressure.
 	backgroundPressure = 0.6
-	// The admitted share changes by these steps in each round.
-	decreaseFactor   = 0.85
-	slowIncrease     = 0.02
-	fastIncrease     = 0.08
+	// The controller aims at setpointPressure, with these gains per round.
+	setpointPressure  = 0.7
+	errorGain         = 0.1
+	slopeGain         = 0.5
+	maxChangePerRound = 0.3
+	// Below idlePressure the admitted share grows by recoveryStep per round.
+	idlePressure     = 0.25
+	recoveryStep     = 0.07
 	minAdmittedShare = 0.05
 )
 
@@ -48,17 +52,18 @@ type admissionState struct {
 	reason        string
 }
 
-// updateAdmission decreases the admitted share multiplicatively while a queue is
-// too long and not shrinking, and increases it additively otherwise.
+// updateAdmission adjusts the admitted share by the level and the slope of the
+// worst pressure. The slope damps it, since a queue shows a change only later.
 func (c *cluster) updateAdmission() wire.Admission {
 	worst, a := slices.MaxFunc([]signal{c.getStorageSignal(), c.getLogSignal()}, compareSignals), &c.admission
 	switch {
-	case worst.pressure < backgroundPressure:
-		a.admittedShare += fastIncrease
-	case worst.pressure <= 1:
-		a.admittedShare += slowIncrease
-	case worst.pressure >= a.lastPressure:
-		a.admittedShare *= decreaseFactor
+	case worst.pressure < idlePressure:
+		a.admittedShare += recoveryStep
+	case math.IsInf(worst.pressure, 1):
+		a.admittedShare = minAdmittedShare
+	case worst.pressure > 1 || a.admittedShare < 1:
+		change := errorGain*(setpointPressure-worst.pressure) + slopeGain*(a.lastPressure-worst.pressure)
+		a.admittedShare *= 1 + min(max(change, -maxChangePerRound), maxChangePerRound)
 	}
 	a.admittedShare, a.lastPressure = min(max(a.admittedShare, minAdmittedShare), 1), worst.pressure
 	a.ShedPercent = uint8(math.Round(100 * (1 - a.admittedShare)))

@@ -61,7 +61,7 @@ func (p *planner) getScale() cost {
 // multiplyCosts returns the weighted inner product of a and b, relative to the
 // mean. The imbalance of the cluster is the sum over its nodes of cost times cost.
 func (p *planner) multiplyCosts(a, b cost) float64 {
-	weights := cost{writeDimension: 1, readDimension: 0.3, byteDimension: 0.3, countDimension: 0.03}
+	weights := cost{writeDimension: 1, readDimension: 0.3, byteDimension: 0.6, countDimension: 0.03}
 	product := 0.0
 	for i, scale := range p.getScale() {
 		product += weights[i] * a[i] * b[i] / (scale * scale)

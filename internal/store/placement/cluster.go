@@ -139,6 +139,9 @@ func (c *cluster) updateRanges() {
 			parent := previous[0]
 			partCount := max(1, c.Topology.FindRange(parent.end)-c.Topology.FindRange(parent.Begin))
 			c.ranges[i].load, c.ranges[i].leaving = parent.load.Divide(int64(partCount)), parent.leaving
+			if bytes.Compare(parent.end, bounds.End) < 0 { // a merge
+				c.ranges[i].peakBytes = parent.peakBytes
+			}
 		}
 		c.ranges[i].KeyRange = &c.Topology.Ranges[i]
 	}
@@ -222,7 +225,8 @@ func (n *nodeState) getStorage() *wire.StorageReport {
 // isLost reports whether the node's storage can never catch up.
 func (c *cluster) isLost(node *nodeState) bool {
 	if storage := node.getStorage(); storage != nil {
-		return storage.AppliedVersion < c.TrimVersion && !(node.hasCaughtUp && c.isLive(node) && node.lag <= maxCurrentLag)
+		// The last report of a healthy node without ranges can precede the trim version.
+		return storage.AppliedVersion < c.TrimVersion && !node.hasCaughtUp
 	}
 	return !node.HasRole(wire.RoleStorage) || (node.report.Storage != nil && node.report.Storage.NeedsReset)
 }

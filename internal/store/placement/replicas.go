@@ -79,7 +79,9 @@ func (p *planner) planPromotion(r *rangeState) {
 		for len(replicas) > factor {
 			replicas = subtractIDs(replicas, []wire.NodeID{p.chooseSurplusReplica(r, replicas)})
 		}
-		p.assignMembers(r, replicas, r.Learners)
+		if p.countCurrentCopies(r, replicas) == factor {
+			p.assignMembers(r, replicas, r.Learners)
+		}
 	}
 }
 

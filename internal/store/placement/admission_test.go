@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+func reportLag(lag time.Duration) func(*wire.Report) {
+	return func(report *wire.Report) { report.Storage.AppliedVersion -= wire.VersionsIn(lag) }
+}
+
+func reportFullDisk(report *wire.Report)  { report.DiskFreeBytes = 1 << 30 }
+func reportBacklog(report *wire.Report)   { report.Storage.BacklogPercent = 100 }
+func reportLongQueue(report *wire.Report) { report.Log.QueuedBytes = 60 << 20 }
+
+func TestAdmissionSignals(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		edit           func(*wire.Report)
+		ids            []wire.NodeID
+		expectedReason string
+	}{
+		"one slow replica":       {reportLag(700 * time.Millisecond), []wire.NodeID{1}, ""},
+		"two slow replicas":      {reportLag(700 * time.Millisecond), []wire.NodeID{1, 2}, "applying"},
+		"two restarted replicas": {reportLag(4 * time.Second), []wire.NodeID{1, 2}, ""},
+		"all replicas restarted": {reportLag(4 * time.Second), []wire.NodeID{1, 2, 3}, "applying"},
+		"write stalls":           {reportBacklog, []wire.NodeID{1, 2}, "compactions"},
+		"two slow logs":          {reportLongQueue, []wire.NodeID{1, 2}, ""},
+		"most logs slow":         {reportLongQueue, []wire.NodeID{1, 2, 3, 4}, "log queue"},
+		"one full disk":          {reportFullDisk, []wire.NodeID{1}, ""},
+		"all disks full":         {reportFullDisk, []wire.NodeID{1, 2, 3, 4, 5, 6}, "disk space"},
+	} {
+		m := newModel(t, 6)
+		m.runFor(5 * time.Second)
+		m.editReportsOf(testCase.edit, testCase.ids...)
+		m.runFor(time.Second)
+		status := m.getStatus()
+		if (status.Admission.ShedPercent > 0) != (testCase.expectedReason != "") || !strings.Contains(status.ThrottleReason, testCase.expectedReason) ||
+			(status.Admission.ShedPercent == 100) != (testCase.expectedReason == "disk space") {
+			t.Errorf("%s: %+v because %q", name, status.Admission, status.ThrottleReason)
+		}
+		m.editReportsOf(nil)
+		if m.runFor(3 * time.Second); m.admission.Admission != (wire.Admission{}) {
+			t.Errorf("%s: %+v after recovery", name, m.admission.Admission)
+		}
+	}
+}
+
+func TestAdmissionKeepsStorageBusyAtThreeTimesCapacity(t *testing.T) {
+	m := newModel(t, 3)
+	m.runFor(5 * time.Second)
+	const roundCount, slotsPerRound = 300, 20
+	var queue []float64 // the unapplied work of each time slot; storage applies 1 per slot
+	appliedWork, maxLag := 0.0, time.Duration(0)
+	for round := range roundCount {
+		for range slotsPerRound {
+			queue = append(queue, 3*(1-float64(m.admission.ShedPercent)/100))
+			for capacity := 1.0; capacity > 0 && len(queue) > 0; {
+				work := min(capacity, queue[0])
+				if capacity, appliedWork, queue[0] = capacity-work, appliedWork+work, queue[0]-work; queue[0] == 0 {
+					queue = queue[1:]
+				}
+			}
+		}
+		lag := time.Duration(len(queue)) * planInterval / slotsPerRound
+		if m.editReport = reportLag(lag); round > 25 {
+			maxLag = max(maxLag, lag)
+		}
+		m.runFor(planInterval)
+	}
+	utilization := appliedWork / (roundCount * slotsPerRound)
+	if t.Logf("utilization %.2f, largest lag after 5 s %v", utilization, maxLag); utilization < 0.9 || maxLag > 500*time.Millisecond {
+		t.Fail()
+	}
+}

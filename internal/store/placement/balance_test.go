@@ -1,0 +1,100 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+func getWriteRate(node wire.NodeStatus) int64    { return node.WriteKeys }
+func getBytes(node wire.NodeStatus) int64        { return node.Bytes }
+func getReplicaCount(node wire.NodeStatus) int64 { return int64(node.ReplicaCount) }
+
+// setSkewedLoad gives a tenth of the keys half of 1.2 million writes a second, and all keys 130 GB.
+func (m *model) setSkewedLoad() {
+	for cell := range m.cells {
+		m.cells[cell] = wire.Load{Bytes: 2 << 20, WriteKeys: 10, Reads: int64(cell / 2000)}
+		if cell/1000%10 == 0 {
+			m.cells[cell].WriteKeys = 90
+		}
+	}
+}
+
+func (m *model) expectStableBalance() {
+	m.t.Helper()
+	moveCount := m.moveCount
+	m.runFor(2 * time.Minute)
+	writeRatio, byteRatio, lateMoveCount := m.getMaxRatio(getWriteRate), m.getMaxRatio(getBytes), m.moveCount-moveCount
+	m.t.Logf("%d nodes, %d ranges: writes %.2f and bytes %.2f times the mean after %d moves; %d more moves in 2 minutes",
+		len(m.nodes), len(m.ranges), writeRatio, byteRatio, moveCount, lateMoveCount)
+	if writeRatio > 1.15 || byteRatio > 1.3 || lateMoveCount > len(m.nodes) {
+		m.t.Error("the load is unbalanced, or ranges keep moving")
+	}
+}
+
+func TestRequestedSplitsAreScatteredQuickly(t *testing.T) {
+	m := newModel(t, 43)
+	m.splitEvenly(600)
+	m.runFor(2 * time.Second)
+	if m.expectSettled(); m.getMaxRatio(getReplicaCount) > 1.1 {
+		t.Errorf("a node has %.2f times the mean replica count", m.getMaxRatio(getReplicaCount))
+	}
+	epoch := m.Topology.Epoch
+	m.splitEvenly(600)
+	if m.policy.MergeDelay = time.Second; m.Topology.Epoch != epoch {
+		t.Error("repeating the request changed the topology")
+	}
+	if m.runFor(time.Minute); len(m.ranges) != 601 {
+		t.Errorf("%d ranges remain of 601 that never held data", len(m.ranges))
+	}
+}
+
+func TestSkewedLoadIsBalancedWithoutOscillation(t *testing.T) {
+	m := newModel(t, 43)
+	m.setSkewedLoad()
+	m.runFor(2 * time.Minute)
+	m.expectStableBalance()
+}
+
+func TestAddedNodesReceiveTheirShare(t *testing.T) {
+	m := newModel(t, 6)
+	m.setSkewedLoad()
+	m.runFor(2 * time.Minute)
+	for index := 6; index < 12; index++ {
+		_, changes, _ := m.planRegistration(newTestNode(index))
+		m.commitChanges(changes)
+	}
+	for range 300 {
+		if m.runFor(planInterval); m.getStatus().UnderReplicatedRangeCount > 0 || m.countConcentratedRanges() > 0 {
+			t.Fatal(m.getStatus().Problems)
+		}
+	}
+	m.expectStableBalance()
+}
+
+func TestLargeRangesSplitAndEmptiedOnesMerge(t *testing.T) {
+	m := newModel(t, 6)
+	m.policy.MergeDelay = 10 * time.Second
+	for cell := range m.cells {
+		m.cells[cell].Bytes = 200 << 10
+	}
+	if m.runFor(time.Minute); len(m.ranges) != 32 {
+		t.Fatalf("12.4 GiB are in %d ranges, expected 32", len(m.ranges))
+	}
+	clear(m.cells)
+	if m.runFor(2 * time.Minute); len(m.ranges) != 1 {
+		t.Errorf("%d empty ranges remain", len(m.ranges))
+	}
+}
+
+// BenchmarkRound600Nodes10000Ranges includes the model's own cost of producing the reports.
+func BenchmarkRound600Nodes10000Ranges(b *testing.B) {
+	m := newModel(b, 600)
+	m.splitEvenly(10_000)
+	m.setSkewedLoad()
+	m.runFor(30 * time.Second)
+	for b.Loop() {
+		m.runFor(planInterval)
+	}
+}

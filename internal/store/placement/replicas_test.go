@@ -1,0 +1,178 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+func TestRegistrationKeepsIDsAndRefusesLiveDuplicates(t *testing.T) {
+	m, moved, renamed := newModel(t, 3), newTestNode(0), newTestNode(0)
+	moved.Address, renamed.Name = "elsewhere", "other"
+	if id, changes, err := m.planRegistration(newTestNode(0)); id != 1 || len(changes) > 0 || err != nil {
+		t.Errorf("a restart gave id %d, changes %v, error %v", id, changes, err)
+	}
+	for _, node := range []wire.Node{moved, renamed, {}} {
+		if _, _, err := m.planRegistration(node); err == nil {
+			t.Errorf("%+v was accepted beside the live node", node)
+		}
+	}
+	m.silent[1] = true
+	m.runFor(downTimeout)
+	for expected, node := range map[wire.NodeID]wire.Node{1: moved, 4: renamed} {
+		if id, _, err := m.planRegistration(node); id != expected || err != nil {
+			t.Errorf("%+v: id %d, error %v, expected id %d", node, id, err, expected)
+		}
+	}
+}
+
+func TestNewOrPausedLeaderGrantsAGracePeriod(t *testing.T) {
+	for _, disrupt := range []func(*model){(*model).changeLeader, func(m *model) { m.clock = m.clock.Add(time.Hour) }} {
+		m := newModel(t, 3)
+		disrupt(m)
+		m.silent[1] = true
+		if m.runFor(downTimeout / 2); m.findNode(1).IsDown {
+			t.Error("node 1 is down within the grace period")
+		}
+		if m.runFor(downTimeout); !m.findNode(1).IsDown {
+			t.Error("node 1 is not down after the grace period")
+		}
+	}
+}
+
+func TestTrimWaitsForADownReplicaUntilItIsRemoved(t *testing.T) {
+	m := newModel(t, 6)
+	m.runFor(wire.FlushInterval)
+	durableVersion := m.findNode(1).report.Storage.DurableVersion
+	m.silent[1] = true
+	for range 2 {
+		if m.runFor(m.policy.RebuildDelay / 2); m.TrimVersion != durableVersion {
+			t.Fatalf("trim version %d, expected %d", m.TrimVersion, durableVersion)
+		}
+		m.expectReplicas(1, 2, 3)
+		m.changeLeader()
+	}
+	m.runFor(minEvictionAge + time.Second)
+	if m.expectReplicas(2, 3, 4); m.TrimVersion <= durableVersion {
+		t.Error("the trim version has not advanced after the removal")
+	}
+}
+
+func TestFillingLogShortensTheRebuildDelay(t *testing.T) {
+	m := newModel(t, 6)
+	m.editReport = func(report *wire.Report) {
+		report.Log.RetainedBytes = int64(90e6 * m.getAge(m.TrimVersion).Seconds())
+		report.DiskTotalBytes, report.DiskFreeBytes = 8e9, uint64(max(0, 8e9-report.Log.RetainedBytes))
+	}
+	m.runFor(time.Minute)
+	m.expectReplicas(1, 2, 3)
+	m.silent[1] = true
+	m.runFor(time.Minute)
+	m.expectReplicas(2, 3, 4)
+}
+
+func TestLastGoodReplicaIsNeverRemoved(t *testing.T) {
+	m := newModel(t, 6)
+	m.silent[1] = true
+	m.runFor(downTimeout)
+	m.editReportsOf(reportNeedsReset, 2, 3)
+	m.runFor(3 * m.policy.RebuildDelay)
+	m.expectReplicas(1, 2, 3)
+	if status := m.getStatus(); status.FailureTolerance != -1 || status.UnavailableRangeCount != 1 || m.TrimVersion != 0 {
+		t.Errorf("status %+v", status)
+	}
+	m.silent[1] = false
+	m.runFor(time.Second)
+	m.expectReplicas(1, 5, 6)
+}
+
+func TestSurplusReplicaStaysUntilEnoughOthersAreCurrent(t *testing.T) {
+	m := newModel(t, 6)
+	m.silent[2], m.silent[3] = true, true
+	m.runFor(downTimeout)
+	m.commitChanges([]wire.Change{{Assign: &wire.KeyRange{Replicas: []wire.NodeID{1, 2, 3, 4}}}})
+	m.drainNode("node-1")
+	m.runFor(time.Second)
+	m.expectReplicas(1, 2, 3, 4)
+	clear(m.silent)
+	m.runFor(time.Second)
+	m.expectReplicas(2, 3, 4)
+}
+
+func TestReplicaBehindTheTrimVersionIsRebuilt(t *testing.T) {
+	m := newModel(t, 6)
+	m.runFor(wire.FlushInterval)
+	m.editReportsOf(func(report *wire.Report) { report.Storage.AppliedVersion = 0 }, 1)
+	m.runFor(time.Second)
+	m.expectReplicas(2, 3, 4)
+}
+
+func (m *model) drainNode(name string) {
+	changes, err := m.planDrain(name)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	m.commitChanges(changes)
+}
+
+func TestLearnerIsPromotedOnlyAfterItsCopyIsFlushed(t *testing.T) {
+	reportEarlierEpoch := func(report *wire.Report) { report.Storage.Epoch = 1 }
+	for _, edit := range []func(*wire.Report){reportIncompleteCopy, reportEarlierEpoch} {
+		m := newModel(t, 6)
+		m.editReportsOf(edit, 4)
+		m.drainNode("node-1")
+		m.runFor(time.Minute)
+		m.expectReplicas(1, 2, 3)
+		m.editReportsOf(nil)
+		m.runFor(time.Second)
+		m.expectReplicas(2, 3, 4)
+	}
+}
+
+func TestDrainedNodeLeavesAfterItsBatchesAndItsVote(t *testing.T) {
+	for _, isVoter := range []bool{false, true} {
+		m := newModel(t, 4)
+		if isVoter {
+			m.state.Voters[0].Address = "node-1"
+		} else {
+			m.editReportsOf(func(report *wire.Report) { report.Log.MaxExpiry = wire.VersionsIn(65 * time.Second) }, 1)
+		}
+		m.drainNode("node-1")
+		if _, err := m.planDrain("node-2"); err == nil {
+			t.Error("a drain that leaves two nodes was accepted")
+		}
+		if m.runFor(time.Minute); m.findNode(1) == nil {
+			t.Fatalf("voter=%t: the node left early", isVoter)
+		}
+		m.state.Voters[0].Address = ""
+		if m.runFor(wire.FlushInterval); m.findNode(1) != nil {
+			t.Errorf("voter=%t: the node has not left", isVoter)
+		}
+	}
+}
+
+func TestZoneLossRebuildsInTwoZonesAndMovesBack(t *testing.T) {
+	m := newModel(t, 6)
+	m.splitEvenly(30)
+	m.runFor(2 * time.Second)
+	m.silent[1], m.silent[4] = true, true
+	if m.runFor(downTimeout); m.getStatus().FailureTolerance != 1 || m.getStatus().IsHealthy {
+		t.Errorf("status %+v", m.getStatus())
+	}
+	if m.runFor(m.policy.RebuildDelay); m.getStatus().UnderReplicatedRangeCount > 0 {
+		t.Fatal(m.getStatus().Problems)
+	}
+	clear(m.silent)
+	m.runFor(5 * time.Second)
+	if m.expectSettled(); m.getStatus().FailureTolerance != 2 {
+		t.Errorf("failure tolerance %d, expected 2", m.getStatus().FailureTolerance)
+	}
+}
+
+func TestNodeWithLittleFreeSpaceIsEvacuated(t *testing.T) {
+	m := newModel(t, 6)
+	m.editReportsOf(reportFullDisk, 1)
+	m.runFor(time.Second)
+	m.expectReplicas(2, 3, 4)
+}
