@@ -29,6 +29,7 @@ type applier struct {
 	history    snapshotHistory
 	load       loadTracker
 	emptySpans emptySpanIndex
+	recent     *recentWrites
 	copier     copier
 	flusher    flusher
 	workers    sync.WaitGroup
@@ -47,6 +48,7 @@ func newApplier(s *Storage, database *engine, resetPosition *wire.OrderPosition,
 	a := &applier{
 		Storage: s, appliedState: state, database: database, fail: fail, batch: database.NewBatch(),
 		emptySpans: newEmptySpanIndex(), copier: newCopier(), isSnapshotStale: true,
+		recent:  newRecentWrites(min(max(s.config.CacheBytes/recentWritesDivisor, maxEntrySize), maxMemtableBytes)),
 		flusher: flusher{durableVersion: state.version, incomplete: state.missing},
 	}
 	a.flusher.dueTime = time.Now().Add(getFirstFlushDelay(s.config.ID))
@@ -140,7 +142,7 @@ func (a *applier) applyStep(s *step) error {
 	a.metrics.appliedKeys.Add(float64(len(mutations)))
 	a.metrics.appliedBytes.Add(float64(a.load.recordWrites(mutations)))
 	a.copier.recordMutations(mutations)
-	a.writeMutations(mutations)
+	a.writeMutations(mutations, s.record.Version)
 	clear(mutations)
 	a.mutations, a.version = mutations, s.record.Version
 	if s.after != s.before {
@@ -188,7 +190,7 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 	a.topology, a.owned = next.topology, next.owned
 	a.writeTopology(a.batch, changes)
 	for _, span := range lost {
-		a.writeMutations([]kv.Mutation{kv.ClearRange(span)})
+		a.writeMutations([]kv.Mutation{kv.ClearRange(span)}, a.version)
 	}
 	a.copier.discardPageIn(lost)
 	a.setMissing(a.missing.subtractSpans(lost).addRanges(gained))
@@ -204,8 +206,9 @@ func (a *applier) setMissing(missing spanSet) {
 	writeJSON(a.batch, missingKey, missing)
 }
 
-// writeMutations is the only path by which rows change.
-func (a *applier) writeMutations(mutations []kv.Mutation) {
+// writeMutations is the only path by which rows change. Reads see the change from version on.
+func (a *applier) writeMutations(mutations []kv.Mutation, version kv.Version) {
+	a.recent.recordMutations(mutations, version)
 	a.emptySpans.recordMutations(mutations)
 	addMutations(a.batch, mutations)
 	a.isSnapshotStale = a.isSnapshotStale || len(mutations) > 0
@@ -230,6 +233,7 @@ func (a *applier) publishVersion() {
 }
 
 func (a *applier) publishProgress() {
+	a.recent.flushedVersion.Store(uint64(a.flusher.durableVersion))
 	a.setProgress(wire.StorageReport{
 		Epoch: a.topology.Epoch, AppliedVersion: a.version, DurableVersion: a.flusher.durableVersion,
 		Incomplete: a.flusher.incomplete, BacklogPercent: a.flusher.backlogPercent,

@@ -118,7 +118,7 @@ func (a *applier) applyPage(fetched page) error {
 	for i := range laterMutations {
 		mutations = copied.appendClipped(mutations, &laterMutations[i])
 	}
-	a.writeMutations(mutations)
+	a.writeMutations(mutations, a.version+1) // a.version may already be flushed
 	if a.setMissing(a.missing.subtractSpans(copied)); len(a.missing) == 0 {
 		a.flusher.requestFlush(0)
 	} else if !fetched.More {

@@ -14,7 +14,10 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 )
 
-const diskFullRetryInterval = 250 * time.Millisecond
+const (
+	diskFullRetryInterval = 250 * time.Millisecond
+	spaceProbeBytes       = 256 << 10
+)
 
 var errAbandoned = errors.New("storage stopped while the disk was full")
 
@@ -24,13 +27,24 @@ type retryingFS struct {
 	vfs.FS
 	ctx        context.Context
 	onDiskFull func()
-	// isAbandoned is set when ctx ends during a wait. Every later change then
-	// fails, which leaves the directory as a crash would.
-	isAbandoned atomic.Bool
+	// usable ends when ctx ends during a wait, or by abandonDirectory. Every later
+	// change then fails, which leaves the directory as a crash would.
+	usable           context.Context
+	abandonDirectory context.CancelFunc
+	// While isOpening is set, such changes are discarded without an error, because
+	// pebble.Open retries a failed write forever.
+	isOpening atomic.Bool
 }
 
+func newRetryingFS(ctx context.Context, fs vfs.FS, onDiskFull func()) *retryingFS {
+	usable, abandonDirectory := context.WithCancel(context.Background())
+	return &retryingFS{FS: fs, ctx: ctx, onDiskFull: onDiskFull, usable: usable, abandonDirectory: abandonDirectory}
+}
+
+func (fs *retryingFS) isAbandoned() bool { return fs.usable.Err() != nil }
+
 func (fs *retryingFS) retryOperation(operation func() error) error {
-	for attempt := 0; !fs.isAbandoned.Load(); attempt++ {
+	for attempt := 0; !fs.isAbandoned(); attempt++ {
 		if err := operation(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
@@ -38,15 +52,32 @@ func (fs *retryingFS) retryOperation(operation func() error) error {
 			fs.onDiskFull()
 		}
 		if !rpc.Sleep(fs.ctx, diskFullRetryInterval) {
-			fs.isAbandoned.Store(true)
+			fs.abandonDirectory()
 		}
+	}
+	if fs.isOpening.Load() {
+		return nil
 	}
 	return errAbandoned
 }
 
+// waitForSpace returns once directory exists and has room for a small file.
+func (fs *retryingFS) waitForSpace(directory string) error {
+	if err := fs.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	path := fs.PathJoin(directory, "storage-space-probe")
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, spaceProbeBytes))
+	return errors.Join(err, file.Close(), fs.FS.Remove(path))
+}
+
 // filterError returns err, or nil if it follows from abandoning the directory.
 func (fs *retryingFS) filterError(err error) error {
-	if fs.isAbandoned.Load() {
+	if fs.isAbandoned() {
 		return nil
 	}
 	return err
@@ -56,12 +87,18 @@ func (fs *retryingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file := &retryingFile{fs: fs}
-	err := fs.retryOperation(func() (err error) {
-		file.File, err = fs.FS.Create(name, category)
+	err := fs.retryOperation(func() error {
+		created, err := fs.FS.Create(name, category)
+		if err == nil {
+			file.File = created
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if file.File == nil { // discarded
+		return vfs.NewMem().Create("discarded", category)
 	}
 	return file, nil
 }
@@ -71,6 +108,9 @@ func (fs *retryingFS) Lock(name string) (lock io.Closer, err error) {
 		lock, err = fs.FS.Lock(name)
 		return err
 	})
+	if lock == nil && err == nil {
+		return nil, errAbandoned
+	}
 	return lock, err
 }
 
@@ -98,5 +138,8 @@ func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += byteCount
 		return err
 	})
+	if err == nil {
+		return len(data), nil
+	}
 	return writtenCount, err
 }

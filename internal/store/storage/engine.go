@@ -19,6 +19,8 @@ import (
 const (
 	minMemtableBytes = 256 << 10
 	maxMemtableBytes = 256 << 20
+	// recentWrites gets 1 / recentWritesDivisor of the memory budget.
+	recentWritesDivisor = 16
 	// Writes stall at either of these limits.
 	maxMemtableCount = 4
 	maxSublevelCount = 40
@@ -36,7 +38,7 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
-		CacheSize:          cacheBytes, // Pebble charges the memtables to it
+		CacheSize:          cacheBytes - cacheBytes/recentWritesDivisor, // Pebble charges the memtables to it
 		MemTableSize:       uint64(memtableBytes),
 		MaxOpenFiles:       16384,
 		// Pebble's own write stalls cannot be cancelled, so the applier stalls instead.
@@ -48,10 +50,12 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
-		IndexBlockSize: 64 << 10,
+		BlockSize:      16 << 10,
+		IndexBlockSize: 256 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 4)
 	options.Experimental.ReadSamplingMultiplier = -1
 	return options
 }
@@ -73,7 +77,15 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 			}
 		},
 	}
+	if err := disk.waitForSpace(config.Directory); err != nil {
+		return nil, err
+	}
+	disk.isOpening.Store(true)
+	defer disk.isOpening.Store(false)
 	database, err := pebble.Open(config.Directory, options)
+	if err == nil && disk.isAbandoned() {
+		return nil, errors.Join(errAbandoned, database.Close())
+	}
 	return &engine{database, options.MemTableSize}, err
 }
 
@@ -81,6 +93,11 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 func isEnvironmentError(err error) bool {
 	var code syscall.Errno
 	return errors.Is(err, errUnknownFormat) || (errors.As(err, &code) && code != syscall.ENOENT && code != syscall.EIO)
+}
+
+// newFlushedIterator returns an iterator for point reads that ignores the memtables.
+func (e *engine) newFlushedIterator() (*pebble.Iterator, error) {
+	return e.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true, UseL6Filters: true})
 }
 
 // getBacklogPercent returns wire.StorageReport.BacklogPercent.
@@ -145,7 +162,7 @@ func (l engineLogger) Errorf(format string, arguments ...any) {
 // Fatalf stops all changes to the directory, as the exit that Pebble expects
 // would, but leaves the node's other roles running.
 func (l engineLogger) Fatalf(format string, arguments ...any) {
-	l.disk.isAbandoned.Store(true)
+	l.disk.abandonDirectory()
 	for _, argument := range arguments {
 		if err, isError := argument.(error); isError {
 			l.fail(fmt.Errorf("storage engine failure: %w", err))

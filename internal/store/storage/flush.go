@@ -27,6 +27,8 @@ type flusher struct {
 	nextDurableVersion kv.Version
 	nextIncomplete     spanSet
 	startTime, dueTime time.Time
+	// isRequested means that dueTime must not be postponed.
+	isRequested bool
 
 	backlogPercent   int
 	backlogCheckTime time.Time
@@ -41,6 +43,7 @@ func getFirstFlushDelay(id wire.NodeID) time.Duration {
 
 // requestFlush schedules a flush to start within delay.
 func (f *flusher) requestFlush(delay time.Duration) {
+	f.isRequested = true
 	if dueTime := time.Now().Add(delay); dueTime.Before(f.dueTime) {
 		f.dueTime = dueTime
 	}
@@ -69,7 +72,7 @@ func (a *applier) startFlush() error {
 	}
 	f := &a.flusher
 	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
-	f.startTime, f.dueTime = time.Now(), time.Now().Add(wire.FlushInterval)
+	f.startTime, f.dueTime, f.isRequested = time.Now(), time.Now().Add(wire.FlushInterval), false
 	f.finished, err = a.database.AsyncFlush()
 	return err
 }
@@ -79,14 +82,24 @@ func (a *applier) flushBeforeClose(disk *retryingFS) error {
 	if err := a.startFlush(); err != nil {
 		return err
 	}
-	for !disk.isAbandoned.Load() {
-		select {
-		case <-a.flusher.finished:
-			return nil
-		case <-time.After(stallPollInterval):
-		}
+	select {
+	case <-a.flusher.finished:
+	case <-disk.usable.Done():
 	}
 	return nil
+}
+
+// observeSizeFlushes advances the durable version after Pebble has flushed a
+// full memtable, which makes the next periodic flush unnecessary.
+func (a *applier) observeSizeFlushes() error {
+	version, err := loadFlushedVersion(a.database)
+	if f := &a.flusher; version > max(f.durableVersion, f.nextDurableVersion) && f.finished == nil {
+		f.durableVersion = version
+		if !f.isRequested {
+			f.dueTime = time.Now().Add(wire.FlushInterval)
+		}
+	}
+	return err
 }
 
 // waitForBacklog stalls the applier while flushes or compactions are too far behind.
@@ -98,7 +111,7 @@ func (a *applier) waitForBacklog(ctx context.Context) error {
 	for {
 		f.backlogPercent, f.backlogCheckTime, f.uncheckedBytes = a.database.getBacklogPercent(), time.Now(), 0
 		if f.backlogPercent < 100 {
-			return nil
+			return a.observeSizeFlushes()
 		}
 		a.publishProgress()
 		if !rpc.Sleep(ctx, stallPollInterval) {

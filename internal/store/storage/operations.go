@@ -19,12 +19,12 @@ type readWorker struct {
 	parts      []kv.Range
 	response   []byte
 
-	// Consecutive operations at one version share a snapshot and an iterator.
+	// Consecutive operations at one version share a snapshot.
 	version  kv.Version
 	snapshot *snapshot
-	iterator *pebble.Iterator
-	// isBounded means that a scan has set the bounds of iterator.
-	isBounded bool
+	// flushed reads data that includes flushedVersion. The point reads of a call share it.
+	flushed        *pebble.Iterator
+	flushedVersion kv.Version
 }
 
 func (w *readWorker) serveCall(call readCall) {
@@ -53,7 +53,7 @@ func (w *readWorker) executeRequest(request []byte) (err error) {
 		maxVersion = max(maxVersion, w.operations[i].Version)
 	}
 	w.waitForVersion(maxVersion)
-	defer w.releaseSnapshot()
+	defer w.finishCall()
 	w.response = w.response[:0]
 	servedCount := 0
 	for i := 0; i < len(w.operations) && err == nil; i++ {
@@ -93,53 +93,81 @@ func (w *readWorker) selectSnapshot(operation *wire.ReadOperation) (refusal wire
 }
 
 func (w *readWorker) releaseSnapshot() {
-	if w.iterator != nil {
-		_ = w.iterator.Close() // each operation has checked its error
-	}
 	if w.snapshot != nil {
 		w.snapshot.releaseReference()
+		w.snapshot = nil
 	}
-	w.snapshot, w.iterator, w.isBounded = nil, nil, false
 }
 
-func (w *readWorker) executeOperation(operation *wire.ReadOperation) (err error) {
-	w.load.recordRead(operation.Begin)
-	if w.iterator == nil {
-		if w.iterator, err = w.snapshot.data.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-			return err
-		}
+func (w *readWorker) finishCall() {
+	if w.releaseSnapshot(); w.flushed != nil {
+		_ = w.flushed.Close() // each operation has checked its error
+		w.flushed = nil
 	}
-	if operation.IsScan {
+}
+
+func (w *readWorker) executeOperation(operation *wire.ReadOperation) error {
+	if w.load.recordRead(operation.Begin); operation.IsScan {
 		return w.scanRange(&operation.RangeRead)
 	}
 	return w.getValue(operation.Begin)
 }
 
-func (w *readWorker) getValue(key []byte) error {
-	if w.isBounded {
-		w.iterator.SetBounds(nil, nil)
-		w.isBounded = false
+func (w *readWorker) getValue(key []byte) (err error) {
+	if w.flushed == nil {
+		w.flushedVersion = kv.Version(w.recent.flushedVersion.Load())
+		if w.flushed, err = w.database.newFlushedIterator(); err != nil {
+			return err
+		}
 	}
-	if !w.iterator.SeekPrefixGE(key) {
+	var location keyLocation
+	switch w.response, location = w.recent.lookUpKey(w.response, key, w.version, w.flushedVersion); location {
+	case inResponse:
+		return nil
+	case inFlushedData:
+		return w.getFromFlushedData(key)
+	default:
+		return w.getFromSnapshot(key)
+	}
+}
+
+func (w *readWorker) getFromFlushedData(key []byte) error {
+	if !w.flushed.SeekPrefixGE(key) {
 		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
-		return w.iterator.Error()
+		return w.flushed.Error()
 	}
-	value, err := w.iterator.ValueAndErr()
+	value, err := w.flushed.ValueAndErr()
 	w.response = wire.AppendReadValue(w.response, value)
 	return err
 }
 
+// getFromSnapshot uses Get, which unlike an iterator stops at the memtable if key is there.
+func (w *readWorker) getFromSnapshot(key []byte) error {
+	value, closer, err := w.snapshot.data.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	w.response = wire.AppendReadValue(w.response, value)
+	return closer.Close()
+}
+
 // scanRange reads the parts of scan that are not known to be empty.
 func (w *readWorker) scanRange(scan *kv.RangeRead) error {
-	iterator := w.iterator
+	iterator, err := w.snapshot.data.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
 	w.parts = w.snapshot.empty.appendUncovered(w.parts[:0], scan.Range)
 	seekFirst, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
 	if scan.Reverse {
 		slices.Reverse(w.parts)
 		seekFirst, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
 	}
-	iterator.ResetStats()
-	w.response, w.isBounded = wire.AppendReadStatus(w.response, wire.ReadRows), true
+	w.response = wire.AppendReadStatus(w.response, wire.ReadRows)
 	rowCount, byteCount := 0, 0
 	for _, part := range w.parts {
 		iterator.SetBounds(part.Begin, part.End)
@@ -151,7 +179,7 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 			w.response = wire.AppendReadRow(w.response, iterator.Key(), value)
 			rowCount++
 			if byteCount += len(iterator.Key()) + len(value); rowCount == scan.RowLimit || byteCount >= min(scan.ByteLimit, wire.MaxScanBytes) {
-				w.finishScan(scan, rowCount, true)
+				w.finishScan(iterator, scan, rowCount, true)
 				return nil
 			}
 		}
@@ -159,14 +187,14 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 			return err
 		}
 	}
-	w.finishScan(scan, rowCount, false)
+	w.finishScan(iterator, scan, rowCount, false)
 	return nil
 }
 
 // finishScan ends the result, and requests a probe if the scan met many dead entries.
-func (w *readWorker) finishScan(scan *kv.RangeRead, rowCount int, hasReachedLimit bool) {
+func (w *readWorker) finishScan(iterator *pebble.Iterator, scan *kv.RangeRead, rowCount int, hasReachedLimit bool) {
 	w.response = wire.AppendReadRowsEnd(w.response, hasReachedLimit)
-	skippedCount := int(w.iterator.Stats().InternalStats.PointCount) - rowCount
+	skippedCount := int(iterator.Stats().InternalStats.PointCount) - rowCount
 	if skippedCount <= 0 {
 		return
 	}
@@ -174,7 +202,7 @@ func (w *readWorker) finishScan(scan *kv.RangeRead, rowCount int, hasReachedLimi
 	if skippedCount >= 2*minSkippedEntries+rowCount {
 		scanned := scan.Range
 		if hasReachedLimit && scan.Reverse {
-			scanned.Begin = w.iterator.Key()
+			scanned.Begin = iterator.Key()
 		}
 		trySend(w.probes, probe{kv.Range{Begin: bytes.Clone(scanned.Begin), End: bytes.Clone(scanned.End)}, rowCount + 1})
 	}

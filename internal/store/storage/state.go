@@ -80,6 +80,18 @@ func loadState(database *engine) (appliedState, error) {
 	return state, err
 }
 
+// loadFlushedVersion returns the version that a crash would leave.
+func loadFlushedVersion(database *engine) (version kv.Version, err error) {
+	iterator, err := database.newFlushedIterator()
+	if err != nil {
+		return 0, err
+	}
+	if iterator.SeekPrefixGE([]byte(versionKey)) {
+		err = json.Unmarshal(iterator.Value(), &version)
+	}
+	return version, errors.Join(err, iterator.Close())
+}
+
 func (s *appliedState) writeVersion(batch *pebble.Batch) {
 	var buffer [20]byte
 	_ = batch.Set([]byte(versionKey), strconv.AppendUint(buffer[:0], uint64(s.version), 10), nil)

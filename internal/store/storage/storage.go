@@ -158,13 +158,13 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 			return err
 		}
 	}
-	disk := &retryingFS{FS: s.config.FS, ctx: ctx, onDiskFull: func() {
+	disk := newRetryingFS(ctx, s.config.FS, func() {
 		s.config.Logger.Error("the disk is full; storage waits for free space", "directory", s.config.Directory)
 		trySend(started, nil)
-	}}
+	})
 	database, err := openEngine(disk, &s.config, fail)
 	if err != nil {
-		if disk.isAbandoned.Load() {
+		if disk.isAbandoned() {
 			return context.Cause(ctx)
 		}
 		return err

@@ -1,0 +1,143 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const loadedRowCount = 3000
+
+func getRowKey(index int) []byte { return fmt.Appendf(nil, "row-%05d", index) }
+
+// loadRows commits about twelve pages of rows.
+func (h *harness) loadRows() {
+	var mutations []kv.Mutation
+	for index := range loadedRowCount {
+		mutations = append(mutations, kv.Set(getRowKey(index), make([]byte, 1000)))
+	}
+	h.commitMutations(mutations...)
+	h.runIdleTicks(time.Second)
+}
+
+func (h *harness) compareReplicas() []Mismatch {
+	l := locator.New(h.client, []string{getAddress(leaderID)})
+	defer l.Close()
+	mismatches, err := CompareReplicas(h.t.Context(), h.client, l, func(context.Context) (kv.Version, error) {
+		return h.commitMutations(parseSet("traffic=" + time.Now().String())), nil
+	})
+	requireNoError(h.t, err)
+	return mismatches
+}
+
+func TestCopyUnderWritesAndPowerLossEqualsItsSource(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		second, random := h.startNode(2, vfs.NewCrashableMem()), rand.New(rand.NewPCG(1, 1))
+		h.loadRows()
+		h.network.SetDelay(getHostName(1), 60*time.Millisecond)
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		for step := range 1000 {
+			if index := random.IntN(loadedRowCount); step%10 == 0 {
+				h.commitMutations(kv.ClearRange(kv.Range{Begin: getRowKey(index), End: getRowKey(index + 3)}))
+			} else {
+				h.commitMutations(kv.Set(getRowKey(index), getRowKey(step)), kv.Clear(getRowKey(random.IntN(loadedRowCount))))
+			}
+			if time.Sleep(stepInterval); step == 150 {
+				if second = h.startNode(2, second.cutPower()); len(second.GetReport().Incomplete) == 0 {
+					h.t.Fatal("the copy is reported complete after a restart in its middle")
+				}
+			}
+		}
+		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
+		if mismatches := h.compareReplicas(); len(mismatches) > 0 {
+			h.t.Fatal(mismatches)
+		}
+	})
+}
+
+func TestCopiedRangeIsReadableOnlyFromItsCopy(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		second := h.startNode(2, vfs.NewMem())
+		written := h.commitMutations(parseSet("a=1"))
+		assigned := h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		second.expectRows(h.runIdleTicks(time.Second), allKeys, "a=1")
+		second.expectStatus(assigned, "a", wire.ReadTooOld)
+		second.expectStatus(written, "a", wire.ReadNotOwner)
+	})
+}
+
+func TestCopyReportedCompleteSurvivesPowerLoss(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		second := h.startNode(2, vfs.NewCrashableMem())
+		h.commitMutations(parseSet("a=1"))
+		h.changeTopology(newLogFailureChange(), newAssignChange("", []wire.NodeID{1}, 2)) // a flush precedes the copy
+		for report := second.GetReport(); report.Epoch < 2 || len(report.Incomplete) > 0; report = second.GetReport() {
+			time.Sleep(time.Millisecond)
+		}
+		disk := second.cutPower()
+		first.stop()
+		h.startNode(2, disk).expectRows(h.changeTopology(), allKeys, "a=1")
+	})
+}
+
+func TestRangeThatReturnsHasNoStaleRows(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		h.startNode(2, vfs.NewMem())
+		h.commitMutations(parseSet("a=1"), parseSet("x=1"), parseSet("y=1"))
+		h.changeTopology(wire.Change{Split: []byte("m")}, newAssignChange("m", []wire.NodeID{1}, 2))
+		beforeDrop := h.runIdleTicks(time.Second)
+		first.expectStatus(h.changeTopology(newAssignChange("m", []wire.NodeID{2})), "x", wire.ReadNotOwner)
+		first.expectRows(beforeDrop, allKeys, "a=1", "x=1", "y=1")
+
+		h.commitMutations(parseSet("b=2"), parseSet("z=2")) // the slice holds a key of the other node
+		batch := h.newBatch()
+		batch.Routing.Touched = wire.Bitmap{0b100}
+		h.orderBatch(batch, encodeMutations(kv.Clear([]byte("x")), kv.Clear([]byte("z"))))
+		h.changeTopology(newAssignChange("m", []wire.NodeID{2}, 1))
+		version := h.runIdleTicks(time.Second)
+		first.expectRows(version, allKeys, "a=1", "b=2", "y=1")
+		first.expectStatus(version, "x", wire.ReadAbsent)
+	})
+}
+
+func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		second := h.startNode(2, vfs.NewMem())
+		h.commitMutations(parseSet("a=old"))
+		h.network.Block(getHostName(1), getHostName(2))
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		h.runIdleTicks(0)
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}))
+		h.commitMutations(parseSet("a=new"))
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		h.runIdleTicks(0)
+		h.network.Heal()
+		second.expectRows(h.runIdleTicks(time.Second), allKeys, "a=new")
+	})
+}
+
+func TestCompareReplicasFindsADifferentRow(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		second := h.startNode(2, vfs.NewMem())
+		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
+		h.loadRows()
+		second.stop()
+		database, err := pebble.Open("/storage", &pebble.Options{FS: second.config.FS, Logger: engineLogger{}})
+		requireNoError(h.t, err)
+		requireNoError(h.t, database.Set(getRowKey(1500), append(make([]byte, 999), 1), nil))
+		requireNoError(h.t, database.Close())
+		h.startNode(2, second.config.FS)
+		if mismatches := h.compareReplicas(); len(mismatches) != 1 || !mismatches[0].Contains(getRowKey(1500)) || mismatches[0].Contains(getRowKey(0)) {
+			h.t.Fatalf("mismatches %v, expected one page around row 1500", mismatches)
+		}
+	})
+}

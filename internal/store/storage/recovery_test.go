@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+func newLogFailureChange() wire.Change {
+	return wire.Change{PutNode: &wire.Node{ID: leaderID + 1, Roles: []wire.Role{wire.RoleLog}, IsDown: true}}
+}
+
+func TestDurableVersionSurvivesPowerLoss(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		flushed := h.commitMutations(parseSet("a=1"))
+		h.runIdleTicks(wire.FlushInterval)
+		first.expectRows(h.commitMutations(parseSet("b=2")), allKeys, "a=1", "b=2")
+		durableVersion := first.GetReport().DurableVersion
+		h.network.SetIsolated(getHostName(1), true)
+		first = h.startNode(1, first.cutPower())
+		if recovered := first.GetReport().AppliedVersion; durableVersion < flushed || recovered < durableVersion {
+			h.t.Fatalf("expected written %d <= durable %d <= recovered %d", flushed, durableVersion, recovered)
+		}
+		h.network.Heal()
+		first.expectRows(h.runIdleTicks(time.Second), allKeys, "a=1", "b=2")
+	})
+}
+
+func TestLossOfALogNodeFlushesEarly(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		version := h.commitMutations(parseSet("a=1"))
+		h.changeTopology(newLogFailureChange())
+		if h.runIdleTicks(0); first.GetReport().DurableVersion < version {
+			h.t.Fatalf("durable version %d, expected at least %d", first.GetReport().DurableVersion, version)
+		}
+	})
+}
+
+func listFiles(t *testing.T, disk vfs.FS, namePart string) (paths []string) {
+	names, err := disk.List("/storage")
+	requireNoError(t, err)
+	for _, name := range names {
+		if strings.Contains(name, namePart) {
+			paths = append(paths, "/storage/"+name)
+		}
+	}
+	return paths
+}
+
+func corruptFiles(t *testing.T, disk vfs.FS, namePart string) {
+	for _, path := range listFiles(t, disk, namePart) {
+		file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.WriteAt([]byte("corrupt"), 10)
+		requireNoError(t, err)
+		requireNoError(t, file.Close())
+	}
+}
+
+func TestUnusableDiskIsResetOnlyAfterRemoval(t *testing.T) {
+	for name, damageDisk := range map[string]func(t *testing.T, current, old vfs.FS) vfs.FS{
+		"wiped":            func(*testing.T, vfs.FS, vfs.FS) vfs.FS { return vfs.NewMem() },
+		"rolled back":      func(_ *testing.T, _, old vfs.FS) vfs.FS { return old },
+		"corrupt tables":   func(t *testing.T, disk, _ vfs.FS) vfs.FS { corruptFiles(t, disk, ".sst"); return disk },
+		"corrupt manifest": func(t *testing.T, disk, _ vfs.FS) vfs.FS { corruptFiles(t, disk, "MANIFEST"); return disk },
+		"missing table": func(t *testing.T, disk, _ vfs.FS) vfs.FS {
+			requireNoError(t, disk.Remove(listFiles(t, disk, ".sst")[0]))
+			return disk
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(h *harness, first *testNode) {
+				h.startNode(2, vfs.NewMem())
+				h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
+				h.commitMutations(parseSet("a=old"))
+				h.runIdleTicks(wire.FlushInterval)
+				oldDisk := first.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+				h.commitMutations(parseSet("a=new"))
+				h.runIdleTicks(time.Second)
+				first.stop()
+				h.trimLog()
+				first = h.startNode(1, damageDisk(h.t, first.config.FS, oldDisk))
+				expectResetAfterRemoval(h, first)
+				first.expectRows(h.changeTopology(), allKeys, "a=new")
+			})
+		})
+	}
+}
+
+// expectResetAfterRemoval checks that node 1 keeps its files while it is a replica, then rebuilds it.
+func expectResetAfterRemoval(h *harness, first *testNode) {
+	requireNoError(h.t, first.config.FS.MkdirAll("/storage/sentinel", 0o755))
+	version := h.runIdleTicks(5 * time.Second)
+	if report := first.GetReport(); !report.NeedsReset || len(listFiles(h.t, first.config.FS, "sentinel")) == 0 {
+		h.t.Fatalf("expected NeedsReset with the files kept, report %+v", report)
+	}
+	first.expectStatus(version, "a", wire.ReadBusy)
+	h.changeTopology(newAssignChange("", []wire.NodeID{2}))
+	if version = h.runIdleTicks(time.Second); first.GetReport().AppliedVersion != version {
+		h.t.Fatalf("report %+v after the removal, expected version %d", first.GetReport(), version)
+	}
+	h.changeTopology(newAssignChange("", []wire.NodeID{2}, 1))
+	h.runIdleTicks(time.Second)
+}
+
+func TestCorruptionFoundByAReadCausesAReset(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		h.startNode(2, vfs.NewMem())
+		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
+		h.commitMutations(parseSet("a=1"))
+		h.changeTopology(newLogFailureChange())
+		scan := newScan(h.runIdleTicks(0), allKeys, 0, false)
+		corruptFiles(h.t, first.config.FS, ".sst")
+		if _, err := h.client.Call(h.t.Context(), getAddress(1), wire.MethodRead, scan.Append(nil)); err == nil {
+			h.t.Fatal("a scan of a corrupt block succeeded")
+		}
+		expectResetAfterRemoval(h, first)
+		first.expectRows(h.changeTopology(), allKeys, "a=1")
+	})
+}
+
+// newFillableDisk returns a disk on which creating and writing files with namePart fails while isFull is set.
+func newFillableDisk(namePart string, isFull *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		needsSpace := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite
+		if needsSpace && isFull.Load() && strings.Contains(operation.Path, namePart) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+func TestFullDiskRecoversUnattended(t *testing.T) {
+	for _, namePart := range []string{"storage", "MANIFEST"} {
+		t.Run(namePart, func(t *testing.T) {
+			runScenario(t, func(h *harness, first *testNode) {
+				var isFull atomic.Bool
+				first.stop()
+				first = h.startNode(1, newFillableDisk(namePart, &isFull))
+				for _, restartCount := range []int{0, 2} {
+					isFull.Store(true)
+					row := "a=" + time.Now().String()
+					version := h.commitMutations(parseSet(row))
+					if h.runIdleTicks(wire.FlushInterval); first.GetReport().DurableVersion >= version {
+						h.t.Fatal("a flush to a full disk is reported as durable")
+					}
+					for range restartCount {
+						first.stop()
+						first = h.startNode(1, first.config.FS)
+					}
+					isFull.Store(false)
+					if first.expectRows(h.runIdleTicks(wire.FlushInterval), allKeys, row); first.GetReport().DurableVersion < version {
+						h.t.Fatalf("report %+v after space was freed, expected durable version %d", first.GetReport(), version)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestNodeThatWaitsForATrimmedBatchIsResetAfterRemoval(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		batch := h.newBatch()
+		batch.Holders = []wire.NodeID{2} // not running
+		first.expectStatus(h.orderBatch(batch, nil), "a", wire.ReadBusy)
+		h.changeTopology(newAssignChange("", []wire.NodeID{2}))
+		if version := h.runIdleTicks(3 * time.Second); first.GetReport().AppliedVersion != version {
+			h.t.Fatalf("report %+v, expected version %d", first.GetReport(), version)
+		}
+	})
+}
