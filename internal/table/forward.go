@@ -18,6 +18,7 @@ import (
 //	call  = version, messageCall, lane id (8), fingerprint (8), digest (16), token source, operation, body
 //	reply = version, status, was queued, conflict count, key hash (8)*, encoded result
 //	pause = version, messagePause, lane id (8), nanoseconds (8); its reply is empty
+//	probe = version, messageProbe; its reply is empty
 const (
 	forwardVersion         = 1
 	forwardHeaderSize      = 36
@@ -29,6 +30,7 @@ const (
 const (
 	messageCall = iota
 	messagePause
+	messageProbe
 )
 
 // The status of a reply.
@@ -56,28 +58,32 @@ func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint6
 	message = append(message, call.request.Body...)
 
 	s.writeMetrics.forwards.Inc()
-	forwardContext, cancel := owner.WithReplyTimeout(ctx)
+	forwardContext, endCall := owner.StartCall(ctx)
+	defer endCall()
 	reply, err := s.config.Forward(forwardContext, owner.Address, message)
-	cancel()
 	if err == nil {
 		err = call.applyForwardReply(reply)
 	}
-	if err == nil {
-		owner.ReportSuccess()
-		return true
+	if err != nil {
+		call.mayHaveCommitted = true
+		s.writeMetrics.forwardFailures.Inc()
+		if forwardContext.Err() == nil {
+			owner.Suspend()
+		}
 	}
-	call.mayHaveCommitted = true
-	s.writeMetrics.forwardFailures.Inc()
-	if ctx.Err() == nil && owner.ReportFailure() {
-		s.logger.Warn("suspended forwarding to an API node", "address", owner.Address, "error", err)
-	}
-	return false
+	return err == nil
+}
+
+// sendProbe succeeds if the node at address is up and reaches the store.
+func (s *Service) sendProbe(ctx context.Context, address string) error {
+	_, err := s.config.Forward(ctx, address, []byte{forwardVersion, messageProbe})
+	return err
 }
 
 // forwardPause asks owner to pause a lane.
 func (s *Service) forwardPause(ctx context.Context, laneID uint64, duration time.Duration, owner *hotkey.Peer) {
 	message := binary.BigEndian.AppendUint64([]byte{forwardVersion, messagePause}, laneID)
-	ctx, cancel := owner.WithReplyTimeout(ctx)
+	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	// If the message is lost, the next conflict sends another.
 	_, _ = s.config.Forward(ctx, owner.Address, binary.BigEndian.AppendUint64(message, uint64(duration)))
@@ -111,29 +117,33 @@ func (c *writeCall) applyForwardReply(reply []byte) error {
 // HandleForward executes a message that another node's Config.Forward sent. It does
 // not retain message.
 func (s *Service) HandleForward(ctx context.Context, message []byte) (reply []byte, err error) {
-	if len(message) < pauseMessageSize || message[0] != forwardVersion {
-		return nil, errBadForwardMessage
-	}
-	laneID, argument := binary.BigEndian.Uint64(message[2:]), binary.BigEndian.Uint64(message[10:])
-	if message[1] == messagePause {
-		s.lanes.Pause(laneID, min(time.Duration(argument), maxLanePause))
+	ctx, cancel := context.WithTimeout(ctx, forwardedCallTimeout)
+	defer cancel()
+	switch {
+	case len(message) < 2 || message[0] != forwardVersion:
+	case message[1] == messageCall && len(message) >= forwardHeaderSize:
+		return s.executeForwardedCall(ctx, message)
+	case message[1] == messagePause && len(message) == pauseMessageSize:
+		s.lanes.Pause(binary.BigEndian.Uint64(message[2:]), min(time.Duration(binary.BigEndian.Uint64(message[10:])), maxLanePause))
 		return nil, nil
+	case message[1] == messageProbe:
+		_, err := s.store.GetReadVersion(ctx)
+		return nil, err
 	}
-	if message[1] != messageCall || len(message) < forwardHeaderSize {
-		return nil, errBadForwardMessage
-	}
+	return nil, errBadForwardMessage
+}
+
+func (s *Service) executeForwardedCall(ctx context.Context, message []byte) (reply []byte, err error) {
 	request, err := s.config.DecodeWrite(WriteOperation(message[35]), message[forwardHeaderSize:])
 	if err != nil {
 		return nil, fmt.Errorf("table: decode forwarded call: %w", err)
 	}
 	call := &writeCall{request: request, isForwarded: true, token: token.Token{
 		Source:      token.Source(message[34]),
-		Fingerprint: argument,
+		Fingerprint: binary.BigEndian.Uint64(message[10:]),
 		Digest:      keys.TokenDigest(message[18:]),
 	}}
-	ctx, cancel := context.WithTimeout(ctx, forwardedCallTimeout)
-	defer cancel()
-	s.executeInLane(ctx, call, laneID)
+	s.executeInLane(ctx, call, binary.BigEndian.Uint64(message[2:]))
 	return call.encodeForwardReply(), nil
 }
 

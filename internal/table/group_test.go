@@ -84,6 +84,7 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	var tasks sync.WaitGroup
 	for _, node := range cluster.nodes {
 		tasks.Go(func() { node.sendHeartbeats(t.Context()) })
+		tasks.Go(func() { node.peers.ProbePeers(t.Context(), node.logger, node.sendProbe) })
 		tasks.Go(func() { node.growBuckets(t.Context()) })
 	}
 	t.Cleanup(tasks.Wait)

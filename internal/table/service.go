@@ -113,6 +113,7 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.growBuckets(ctx) })
 	if s.config.PeerAddress != "" {
 		tasks.Go(func() { s.sendHeartbeats(ctx) })
+		tasks.Go(func() { s.peers.ProbePeers(ctx, s.logger, s.sendProbe) })
 	}
 }
 

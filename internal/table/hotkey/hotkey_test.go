@@ -3,6 +3,7 @@ package hotkey
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -131,17 +132,26 @@ func TestNodesAgreeOnOwnersAndForgetADeadNode(t *testing.T) {
 	})
 }
 
-func TestReplyTimeoutCountsFromTheLastReply(t *testing.T) {
+func TestOnlyAFailedProbeEndsASlowCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		peer := &Peer{createdAt: time.Now()}
-		ctx, cancel := peer.WithReplyTimeout(t.Context())
-		defer cancel()
-		for range 4 {
-			time.Sleep(replyTimeout / 2)
-			peer.ReportSuccess()
-		}
-		if <-ctx.Done(); peer.getAge() != 3*replyTimeout {
-			t.Errorf("the context ended after %v, expected %v", peer.getAge(), 3*replyTimeout)
+		peers := NewPeers(nil, "self")
+		peer := peers.getOrCreatePeer("other")
+		peers.others.Store(&[]*Peer{peer})
+		var isDown atomic.Bool
+		go peers.ProbePeers(t.Context(), slog.New(slog.DiscardHandler), func(ctx context.Context, _ string) error {
+			if isDown.Load() {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		ctx, endCall := peer.StartCall(t.Context())
+		defer endCall()
+		for step, expected := range []bool{false, false, true, false} {
+			isDown.Store(expected)
+			time.Sleep(2*probeInterval + probeTimeout)
+			if peer.isSuspended() != expected || (ctx.Err() != nil) != (step >= 2) {
+				t.Fatalf("step %d: suspended is %t, and the call's error is %v", step, peer.isSuspended(), ctx.Err())
+			}
 		}
 	})
 }

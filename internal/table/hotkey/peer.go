@@ -2,73 +2,98 @@ package hotkey
 
 import (
 	"context"
+	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
+// An unresponsive peer stalls its lanes for at most two intervals and the timeout.
 const (
-	// replyTimeout is the longest stall that an unresponsive peer causes.
-	replyTimeout = 200 * time.Millisecond
-	// An unresponsive peer is skipped for minSuspension, doubled for each
-	// consecutive suspension up to maxSuspensionDoublings times.
-	minSuspension          = 2 * time.Second
-	maxSuspensionDoublings = 4
+	probeInterval = 40 * time.Millisecond
+	probeTimeout  = 150 * time.Millisecond
 )
 
-// Peer is another API node.
+// Peer is another API node. While it is suspended, its lanes go to their next owners.
 type Peer struct {
 	Address     string
 	addressHash uint64
-	createdAt   time.Time
-	// lastReply and suspendedUntil are durations since createdAt.
-	lastReply, suspendedUntil atomic.Int64
-	suspensionCount           atomic.Int32
+	// epoch ends when the peer is suspended, and is replaced when it answers a probe.
+	epoch                    atomic.Pointer[peerEpoch]
+	startedCount, endedCount atomic.Int64
+	isProbing                atomic.Bool
+	// These are the counts at the previous tick of ProbePeers, which owns them.
+	previousStartedCount, previousEndedCount int64
 }
 
-func (p *Peer) getAge() time.Duration { return time.Since(p.createdAt) }
-
-func (p *Peer) isSuspended() bool {
-	until := time.Duration(p.suspendedUntil.Load())
-	return until != 0 && p.getAge() < until
+type peerEpoch struct {
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
-// WithReplyTimeout returns a context for one call to the peer. It ends when the
-// peer has answered no call at all for replyTimeout: moving the lanes of a peer
-// that is merely overloaded would add conflicts and duplicate work to the load.
-func (p *Peer) WithReplyTimeout(parent context.Context) (context.Context, context.CancelFunc) {
+func (p *Peer) isSuspended() bool { return p.epoch.Load().ctx.Err() != nil }
+
+// Suspend ends the calls to the peer, and skips it until it answers a probe.
+func (p *Peer) Suspend() { p.epoch.Load().cancel() }
+
+func (p *Peer) resume() {
+	epoch := new(peerEpoch)
+	epoch.ctx, epoch.cancel = context.WithCancel(context.Background())
+	p.epoch.Store(epoch)
+}
+
+// StartCall returns the context of one call to the peer, which also ends when
+// the peer is suspended. The caller must call endCall once.
+func (p *Peer) StartCall(parent context.Context) (ctx context.Context, endCall func()) {
 	ctx, cancel := context.WithCancel(parent)
-	timer := time.AfterFunc(replyTimeout, func() {
-		for ctx.Err() == nil {
-			remaining := time.Duration(p.lastReply.Load()) + replyTimeout - p.getAge()
-			if remaining <= 0 {
-				cancel()
-			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(remaining):
-			}
-		}
-	})
+	stop := context.AfterFunc(p.epoch.Load().ctx, cancel)
+	p.startedCount.Add(1)
 	return ctx, func() {
-		timer.Stop()
+		p.endedCount.Add(1)
+		stop()
 		cancel()
 	}
 }
 
-// ReportFailure suspends the peer, so that its lanes go to their next owners. It
-// returns false if the peer was already suspended.
-func (p *Peer) ReportFailure() bool {
-	now, until := p.getAge(), p.suspendedUntil.Load()
-	duration := minSuspension << min(p.suspensionCount.Load(), maxSuspensionDoublings)
-	if now < time.Duration(until) || !p.suspendedUntil.CompareAndSwap(until, int64(now+duration)) {
-		return false
-	}
-	p.suspensionCount.Add(1)
-	return true
+// checkStalled reports whether the peer had calls in flight at the previous
+// check, and no call has ended since.
+func (p *Peer) checkStalled() bool {
+	endedCount := p.endedCount.Load()
+	isStalled := endedCount == p.previousEndedCount && endedCount < p.previousStartedCount
+	p.previousStartedCount, p.previousEndedCount = p.startedCount.Load(), endedCount
+	return isStalled
 }
 
-// ReportSuccess records a reply from the peer.
-func (p *Peer) ReportSuccess() {
-	p.lastReply.Store(int64(p.getAge()))
-	p.suspensionCount.Store(0)
+// ProbePeers calls probe for each stalled or suspended peer, until ctx ends. A
+// slow call alone never suspends a peer: a second owner of a lane makes the
+// first slower still, so the split would sustain itself.
+func (p *Peers) ProbePeers(ctx context.Context, logger *slog.Logger, probe func(ctx context.Context, address string) error) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for ticks := time.Tick(probeInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for _, peer := range *p.others.Load() {
+			if (peer.checkStalled() || peer.isSuspended()) && peer.isProbing.CompareAndSwap(false, true) {
+				probes.Go(func() {
+					defer peer.isProbing.Store(false)
+					ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+					defer cancel()
+					peer.applyProbeResult(logger, probe(ctx, peer.Address))
+				})
+			}
+		}
+	}
+}
+
+func (p *Peer) applyProbeResult(logger *slog.Logger, err error) {
+	if isSuspended := p.isSuspended(); err == nil && isSuspended {
+		p.resume()
+	} else if err != nil && !isSuspended {
+		p.Suspend()
+		logger.Warn("suspended forwarding to an API node", "address", p.Address, "error", err)
+	}
 }

@@ -77,7 +77,11 @@ func (p *Peers) Refresh(ctx context.Context) error {
 				transaction.Write(kv.Clear(row.Key).WithoutConflict())
 			}
 		}
-		p.others.Store(&others)
+		for _, peer := range *p.others.Swap(&others) {
+			if !slices.Contains(others, peer) {
+				peer.Suspend()
+			}
+		}
 		transaction.Write(kv.Set(keys.Heartbeat(p.address), binary.BigEndian.AppendUint64([]byte{heartbeatVersion}, uint64(now))).WithoutConflict())
 		return nil
 	})
@@ -88,7 +92,9 @@ func (p *Peers) getOrCreatePeer(address string) *Peer {
 	if i := slices.IndexFunc(known, func(peer *Peer) bool { return peer.Address == address }); i >= 0 {
 		return known[i]
 	}
-	return &Peer{Address: address, addressHash: xxh3.HashString(address), createdAt: time.Now()}
+	peer := &Peer{Address: address, addressHash: xxh3.HashString(address)}
+	peer.resume()
+	return peer
 }
 
 // ClearHeartbeat withdraws this node, so that the others stop forwarding to it.
