@@ -16,6 +16,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/maintenance"
 )
 
 // methodForward carries a write to the API node that groups its hot item.
@@ -40,6 +41,8 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.server.CredentialsFile, "credentials-file", "", "access keys and their rights; without it, any key is accepted, on loopback only")
 	flags.StringVar(&o.server.TLSCertificateFile, "tls-cert", "", "PEM certificate for HTTPS")
 	flags.StringVar(&o.server.TLSKeyFile, "tls-key", "", "PEM private key for HTTPS")
+	flags.DurationVar(&o.service.StreamRetention, "stream-retention", maintenance.DefaultStreamRetention, "time for which stream records are kept")
+	flags.DurationVar(&o.service.ShardMaxAge, "shard-max-age", maintenance.DefaultShardMaxAge, "age at which a stream shard rolls over")
 }
 
 // serveAPI serves clients until ctx ends and their calls have drained. peers may be nil.
