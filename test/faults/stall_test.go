@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/test/history"
+)
+
+// nodeFault is a fault of some nodes, with its repair.
+type nodeFault struct {
+	name           string
+	inject, repair func(...*node)
+}
+
+func (c *cluster) listNodeFaults() []nodeFault {
+	return []nodeFault{
+		{"kill", c.killNodes, c.startNodes},
+		{"pause", c.pauseNodes, c.resumeNodes},
+		{"isolate", c.isolateNodes, func(...*node) { c.healNetwork() }},
+	}
+}
+
+// TestReportStalls checks the history, and only logs the stalls and elections.
+// It does not run in parallel with other tests.
+func TestReportStalls(t *testing.T) {
+	requireFullSet(t)
+	c := startCluster(t, clusterOptions{usesProxies: true, workload: history.Config{ClientCount: 24, MaxPayloadBytes: 1000}})
+	type interval struct {
+		name       string
+		start, end time.Duration
+		termCount  uint64
+	}
+	var intervals []interval
+	measureInterval := func(name string, action func()) {
+		term, start := c.getStatus().Term, c.run.GetElapsedTime()
+		action()
+		intervals = append(intervals, interval{name, start, c.run.GetElapsedTime(), c.getStatus().Term - term})
+	}
+	c.waitUntilHealthy()
+	measureInterval("no fault", func() { c.holdFault(trimDelay) })
+	for _, target := range []struct {
+		name   string
+		choose func() *node
+	}{{"leader", c.findLeader}, {"follower", c.chooseFollower}, {"API node", c.chooseAPINode}} {
+		for _, fault := range c.listNodeFaults() {
+			n, name := target.choose(), fault.name+" "+target.name
+			measureInterval(name, func() {
+				fault.inject(n)
+				c.holdFault(2 * shortFault)
+			})
+			measureInterval("  repair", func() {
+				fault.repair(n)
+				c.waitUntilHealthy()
+			})
+		}
+	}
+	recorded := c.finishAndCheck()
+	t.Log("targets: no election without a fault; a stall under 1000 ms for the leader and under 250 ms for another node")
+	for _, i := range intervals {
+		t.Logf("%-16s %d new terms, %v", i.name, i.termCount, recorded.ComputeStatistics(i.start, i.end))
+	}
+}
+
+// Faults follow each other before recovery has ended, and may exceed what the
+// cluster can serve through. No disk is lost, so every promise must still hold.
+func TestRandomFaults(t *testing.T) {
+	requireFullSet(t)
+	options := clusterOptions{usesProxies: true, storeArguments: []string{shortRebuildDelay, "--max-range-size=1MiB"}}
+	runScenario(t, options, func(c *cluster) {
+		for range 25 {
+			nodes, faults := c.listNodes(), c.listNodeFaults()
+			c.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+			fault, targets := faults[c.random.IntN(len(faults))], nodes[:1+c.random.IntN(4)]
+			fault.inject(targets...)
+			time.Sleep(50 * time.Millisecond << c.random.IntN(8))
+			fault.repair(targets...)
+			time.Sleep(20 * time.Millisecond << c.random.IntN(7))
+		}
+	})
+}
