@@ -189,6 +189,7 @@ func (c *cluster) runAdminCommand(arguments ...string) {
 
 // logEvent logs with the times that the nodes' logs and the history use.
 func (c *cluster) logEvent(format string, arguments ...any) {
+	c.t.Helper()
 	var elapsed time.Duration
 	if c.run != nil {
 		elapsed = c.run.GetElapsedTime()
@@ -225,8 +226,15 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 }
 
 func (c *cluster) findLeader() *node {
-	name := c.getStatus().Leader
-	return c.storeNodes[slices.IndexFunc(c.storeNodes, func(n *node) bool { return n.name == name })]
+	var index int
+	c.waitForStatus("a leader", func(*wire.ClusterStatus) error {
+		address := c.connection.Locator.GetLeader()
+		if index = slices.IndexFunc(c.storeNodes, func(n *node) bool { return n.peerAddress == address }); index < 0 {
+			return fmt.Errorf("the leader's address is %q", address)
+		}
+		return nil
+	})
+	return c.storeNodes[index]
 }
 
 // chooseFollower returns a store node outside the leader's zone.
