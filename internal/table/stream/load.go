@@ -82,24 +82,43 @@ func PlanSplits(shardStarts, sampledHashes []uint16, window time.Duration) []uin
 	for _, hash := range sampledHashes {
 		countByHash[hash]++
 	}
-	// One partition cannot be divided, so it counts for at most one child.
-	loads := make([]struct{ total, hottest, divisible float64 }, len(shardStarts))
+	loads := make([]shardLoad, len(shardStarts))
 	for hash, count := range countByHash {
 		load := &loads[findShardIndex(shardStarts, hash)]
-		load.total += count
-		load.hottest = max(load.hottest, count)
-		load.divisible += min(count, targetCount)
+		load.total, load.hottest = load.total+count, max(load.hottest, count)
+		if count > threshold/2 {
+			load.hotHashes = append(load.hotHashes, hash)
+		} else {
+			load.divisible += count
+		}
 	}
 	var newStarts []uint16
 	for i, load := range loads {
-		if load.total <= threshold || load.total-load.hottest <= threshold/4 {
-			continue
+		// A split cannot help a shard whose load is nearly all one partition's.
+		if load.total > threshold && load.total-load.hottest > threshold/4 {
+			newStarts = append(newStarts, load.planChildStarts(int(shardStarts[i]), getShardEnd(shardStarts, i), targetCount)[1:]...)
 		}
-		childCount := max(2, int(math.Ceil(load.divisible/targetCount)))
-		childCount = min(childCount, 1+MaxOpenShards-len(shardStarts)-len(newStarts))
-		newStarts = append(newStarts, divideHashRange(int(shardStarts[i]), getShardEnd(shardStarts, i), childCount)[1:]...)
 	}
-	return newStarts
+	return newStarts[:min(len(newStarts), MaxOpenShards-len(shardStarts))]
+}
+
+// shardLoad holds one shard's sample counts.
+type shardLoad struct {
+	total, hottest float64
+	// divisible is the part of total that is not on hotHashes.
+	divisible float64
+	hotHashes []uint16
+}
+
+// planChildStarts divides the hashes [begin, end) evenly, and gives each hot
+// hash a shard of its own, which then never needs another split.
+func (l shardLoad) planChildStarts(begin, end int, targetCount float64) []uint16 {
+	starts := divideHashRange(begin, end, min(int(math.Ceil(l.divisible/targetCount)), MaxOpenShards))
+	for _, hash := range l.hotHashes {
+		starts = append(starts, hash, uint16(min(int(hash)+1, end-1)))
+	}
+	slices.Sort(starts)
+	return slices.Compact(starts)
 }
 
 // getShardEnd returns the exclusive upper hash bound of the shard at index.

@@ -1,0 +1,65 @@
+package stream
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// simulateSplits applies PlanSplits to ten minutes of sampled load, with the
+// coordinator's two windows, and returns the seconds at which it split.
+func simulateSplits(rate int, drawHash func(*rand.Rand) uint16) (shardStarts []uint16, splitSeconds []int) {
+	random := rand.New(rand.NewPCG(1, uint64(rate)))
+	shardStarts = []uint16{0}
+	var longWindow []uint16
+	for second := 2; second <= 600; second += 2 {
+		var shortWindow []uint16
+		for elapsed := random.ExpFloat64(); elapsed < 2*float64(rate)/recordsPerSample; elapsed += random.ExpFloat64() {
+			shortWindow = append(shortWindow, drawHash(random))
+		}
+		newStarts := PlanSplits(shardStarts, shortWindow, 2*time.Second)
+		if longWindow = append(longWindow, shortWindow...); second%30 == 0 {
+			if len(newStarts) == 0 {
+				newStarts = PlanSplits(shardStarts, longWindow, 30*time.Second)
+			}
+			longWindow = nil
+		}
+		if len(newStarts) > 0 {
+			shardStarts, splitSeconds = slices.Sorted(slices.Values(append(shardStarts, newStarts...))), append(splitSeconds, second)
+		}
+	}
+	return shardStarts, splitSeconds
+}
+
+func drawUniformHash(random *rand.Rand) uint16 { return uint16(random.Uint32()) }
+
+// drawSkewedHash gives half the load to a million keys with Zipf exponent 1.
+func drawSkewedHash(random *rand.Rand) uint16 {
+	if random.IntN(2) == 0 {
+		return drawUniformHash(random)
+	}
+	return uint16(uint32(math.Pow(1e6, random.Float64())) * 2654435761 >> 16)
+}
+
+func TestSplitsSettleWithFewDescriptorChanges(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		rate                            int
+		drawHash                        func(*rand.Rand) uint16
+		minShards, maxShards, maxSplits int
+	}{
+		"light":         {500, drawUniformHash, 1, 1, 0},
+		"slight excess": {1200, drawUniformHash, 2, 4, 2},
+		"peak":          {225_000, drawUniformHash, 300, 450, 3},
+		"skewed peak":   {150_000, drawSkewedHash, 200, 400, 12},
+		"one hot item":  {10_000, func(*rand.Rand) uint16 { return 7 }, 1, 1, 0},
+		"beyond limit":  {1_000_000, drawUniformHash, MaxOpenShards, MaxOpenShards, 1},
+	} {
+		shardStarts, splitSeconds := simulateSplits(testCase.rate, testCase.drawHash)
+		t.Logf("%s: %d shards after splits at seconds %v", name, len(shardStarts), splitSeconds)
+		if len(shardStarts) < testCase.minShards || len(shardStarts) > testCase.maxShards || len(splitSeconds) > testCase.maxSplits {
+			t.Errorf("%s: expected %d to %d shards after at most %d splits", name, testCase.minShards, testCase.maxShards, testCase.maxSplits)
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
+)
+
+func joinRecordIDs(records []stream.Record, _ string) string {
+	var ids []string
+	for _, record := range records {
+		ids = append(ids, record.Keys[0].Value.Text())
+	}
+	return strings.Join(ids, " ")
+}
+
+func TestStreamViewsOfSmallAndLargeItems(t *testing.T) {
+	small, large := makeItem("id", "a", "note", "small"), makeItem("id", "a", "note", strings.Repeat("large", 80_000))
+	states := []item.Item{nil, small, large, large.With("count", item.Int(1)), small, small.Without("note"), nil}
+	eventNames := []string{"INSERT", "MODIFY", "MODIFY", "MODIFY", "MODIFY", "REMOVE"}
+	for _, view := range []catalog.StreamView{catalog.ViewKeysOnly, catalog.ViewNewImage, catalog.ViewOldImage, catalog.ViewNewAndOldImages} {
+		node := newOrdersNode(t, Config{Store: teststore.Open(t)})
+		arn := node.createTable(strings.Replace(bothImagesMember, "NEW_AND_OLD_IMAGES", string(view), 1)).LatestStreamArn
+		for _, state := range states[1:] {
+			for range 2 { // The repetition changes nothing, so it has no record.
+				if state == nil {
+					node.deleteOrder("a")
+				} else {
+					mustWrite(t, node.Service, makeSingleWrite(Action{Kind: ActionPut, TableName: "orders", Item: state}))
+				}
+			}
+		}
+		records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+		requireEqual(t, "record count", len(records), len(eventNames))
+		for i, record := range records {
+			var expectedOld, expectedNew item.Item
+			if strings.Contains(string(view), "OLD") {
+				expectedOld = states[i]
+			}
+			if strings.Contains(string(view), "NEW") {
+				expectedNew = states[i+1]
+			}
+			if record.EventName != eventNames[i] || !record.Keys.Equal(makeItem("id", "a")) || !record.OldImage.Equal(expectedOld) ||
+				!record.NewImage.Equal(expectedNew) || record.SizeBytes != 3+expectedOld.Size()+expectedNew.Size() {
+				t.Errorf("view %s: record %d (%s, %d bytes) does not match the change", view, i, record.EventName, record.SizeBytes)
+			}
+		}
+	}
+}
+
+func TestIteratorOnNeverWrittenShardGetsFirstRecord(t *testing.T) {
+	stores := teststore.OpenClients(t, 2)
+	writer, consumer := newOrdersNode(t, Config{Store: stores[0]}), newOrdersNode(t, Config{Store: stores[1]})
+	arn := writer.createTable(bothImagesMember).LatestStreamArn
+	start := `"SequenceNumber": "` + consumer.listShards(arn, "")[0].SequenceNumberRange.StartingSequenceNumber + `"`
+	iterators := map[string]string{}
+	for iteratorType, member := range map[string]string{"LATEST": "", "TRIM_HORIZON": "", "AT_TIMESTAMP": `"Timestamp": 1`, "AT_SEQUENCE_NUMBER": start, "AFTER_SEQUENCE_NUMBER": start} {
+		_, iterators[iteratorType] = consumer.drainShard(consumer.openFirstShard(arn, iteratorType, member))
+	}
+	writer.putOrder("first")
+	for iteratorType, iterator := range iterators {
+		requireEqual(t, "records from "+iteratorType, joinRecordIDs(consumer.drainShard(iterator)), "first")
+	}
+}
+
+func TestIteratorTypes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newOrdersNode(t, Config{Store: kvtest.NewModel().NewClient()})
+		arn := node.createTable(bothImagesMember).LatestStreamArn
+		var writeTimes []time.Time
+		for i := range 60 {
+			time.Sleep(time.Duration(1+i%7*i*20) * time.Millisecond)
+			writeTimes = append(writeTimes, time.Now())
+			node.putOrder(formatID("order", i))
+		}
+		records, iterator := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+		requireEqual(t, "record count", len(records), len(writeTimes))
+		for i, record := range records {
+			checkSuffix := func(iteratorType, member string, firstIndex int) {
+				requireEqual(t, iteratorType, joinRecordIDs(node.drainShard(node.openFirstShard(arn, iteratorType, member))), joinRecordIDs(records[firstIndex:], ""))
+			}
+			checkSuffix("AT_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, record.Position), i)
+			checkSuffix("AFTER_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, record.Position), i+1)
+			checkSuffix("AT_TIMESTAMP", fmt.Sprintf(`"Timestamp": %.3f`, schema.NewEpochSeconds(writeTimes[i])), i)
+		}
+		for _, sequenceNumber := range []string{"1" + strings.Repeat("0", 30), "100" + strings.Repeat("1", 28), strings.Repeat("9", 40), "x"} {
+			_, err := node.requestIterator(arn, node.listShards(arn, "")[0].ShardID, "AT_SEQUENCE_NUMBER", `"SequenceNumber": "`+sequenceNumber+`"`)
+			checkErrorCode(t, err, CodeValidation)
+		}
+		node.requireReadError(iterator[:20], CodeValidation)
+		time.Sleep(stream.IteratorLifetime + time.Second)
+		node.requireReadError(iterator, CodeExpiredIterator)
+	})
+}
+
+func TestReenabledStreamIsSeparate(t *testing.T) {
+	node := newOrdersNode(t, Config{Store: teststore.Open(t)})
+	firstARN := node.createTable(bothImagesMember).LatestStreamArn
+	node.putOrder("first")
+	requireEqual(t, "LatestStreamArn", node.updateTable(`"StreamSpecification": {"StreamEnabled": false}`).LatestStreamArn, firstARN)
+	node.putOrder("unrecorded")
+	secondARN := node.updateTable(bothImagesMember).LatestStreamArn
+	node.putOrder("second")
+	requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
+
+	request := &schema.ListStreamsRequest{Limit: new(int64(1))}
+	for _, expected := range [][2]string{{secondARN, "second"}, {firstARN, "first"}} {
+		page := must(node.ListStreams(t.Context(), node.caller, request))
+		requireEqual(t, "listed stream", page.Streams[0].StreamArn, expected[0])
+		records, nextIterator := node.drainShard(node.openFirstShard(expected[0], "TRIM_HORIZON"))
+		requireEqual(t, "records and next iterator", joinRecordIDs(records, "")+nextIterator, expected[1])
+		ending := `"SequenceNumber": "` + node.listShards(expected[0], "")[0].SequenceNumberRange.EndingSequenceNumber + `"`
+		_, nextIterator = node.drainShard(node.openFirstShard(expected[0], "AFTER_SEQUENCE_NUMBER", ending))
+		requireEqual(t, "iterator after the ending sequence number", nextIterator, "")
+		request.ExclusiveStartStreamArn = page.LastEvaluatedStreamArn
+	}
+	requireEqual(t, "LastEvaluatedStreamArn", request.ExclusiveStartStreamArn, "")
+}
+
+func TestStreamWritersShareNoKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writerCount = 600
+		store := kvtest.NewFaultStore(kvtest.NewModel())
+		node := newOrdersNode(t, Config{Store: store})
+		arn := node.createTable(bothImagesMember).LatestStreamArn
+		requests := make(chan *kv.CommitRequest, 10*writerCount)
+		var writtenKeys sync.Map
+		store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
+			for _, mutation := range request.Mutations {
+				if _, isShared := writtenKeys.LoadOrStore(string(mutation.Key), true); isShared && mutation.Kind != kv.KindSetVersionstampedKey {
+					t.Errorf("two writers wrote key %x", mutation.Key)
+				}
+			}
+			requests <- request
+			time.Sleep(time.Millisecond) // Every writer reads before any commits.
+			return kvtest.NoFault
+		})
+		var writers sync.WaitGroup
+		for i := range writerCount {
+			writers.Go(func() { node.putOrder(formatID("order", i)) })
+		}
+		writers.Wait()
+		requireEqual(t, "commit attempts", len(requests), writerCount)
+		records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+		requireEqual(t, "record count", len(records), writerCount)
+	})
+}
+
+// lineageConsumer follows a stream while it is written. It reads through one
+// node, and asks another for a shard's children as soon as the shard ends.
+type lineageConsumer struct {
+	reader, lister *ordersNode
+	arn            string
+	iterators      map[string]string
+	latestImages   map[string]item.Item
+	recordCount    int
+}
+
+func (c *lineageConsumer) pollShards() {
+	for shardID, iterator := range c.iterators {
+		records, nextIterator := c.reader.drainShard(iterator)
+		for _, record := range records {
+			id := record.Keys[0].Value.Text()
+			if !record.OldImage.Equal(c.latestImages[id]) {
+				c.reader.t.Fatalf("record %s of item %s does not follow the previous one", record.Position, id)
+			}
+			c.latestImages[id] = record.NewImage
+		}
+		c.recordCount += len(records)
+		if c.iterators[shardID] = nextIterator; nextIterator != "" {
+			continue
+		}
+		delete(c.iterators, shardID)
+		children := c.lister.listShards(c.arn, shardID)
+		requireEqual(c.reader.t, "an ended shard has children", len(children) > 0, true)
+		for _, child := range children {
+			requireEqual(c.reader.t, "ParentShardId", child.ParentShardID, shardID)
+			requireEqual(c.reader.t, "a child's id sorts after its parent's", child.ShardID > shardID, true)
+			c.iterators[child.ShardID] = must(c.lister.requestIterator(c.arn, child.ShardID, "TRIM_HORIZON"))
+		}
+	}
+}
+
+func TestItemOrderHoldsAcrossSplitsAndRollovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writerCount, writesPerWriter = 10, 3000 // 5,000 records a second for 6 s.
+		model := kvtest.NewModel()
+		var nodes []*ordersNode
+		for range 3 {
+			nodes = append(nodes, newOrdersNode(t, Config{Store: newSlowStore(model, 2*time.Millisecond)}))
+		}
+		arn := nodes[0].createTable(bothImagesMember).LatestStreamArn
+		splits := &splitRecorder{Store: model}
+		newOrdersNode(t, Config{Store: splits, ShardMaxAge: 1500 * time.Millisecond}).start()
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for writer := range writerCount {
+			writers.Go(func() {
+				for i := range writesPerWriter {
+					nodes[i%len(nodes)].putOrder(formatID("order", writer*100+i%100), "count", i)
+				}
+			})
+		}
+		consumer := lineageConsumer{reader: nodes[0], lister: nodes[1], arn: arn, latestImages: map[string]item.Item{}}
+		consumer.iterators = map[string]string{nodes[0].listShards(arn, "")[0].ShardID: nodes[0].openFirstShard(arn, "TRIM_HORIZON")}
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			consumer.pollShards()
+		}
+		requireEqual(t, "record count", consumer.recordCount, writerCount*writesPerWriter)
+		open := nodes[0].readDescriptor().Stream
+		if shardCount := len(open.ShardStarts); shardCount < 4 || shardCount > 16 || splits.countBoundaries(keys.StreamPrefix(open.ID)) < 4 {
+			t.Errorf("%d shards are open, expected 4 to 16 in at least 4 store ranges", shardCount)
+		}
+	})
+}
+
+func TestTrimmingFailsOnlyIteratorsThatMissedARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := kvtest.NewModel()
+		node := newOrdersNode(t, Config{Store: model, StreamRetention: 10 * time.Second})
+		node.start()
+		arn := node.createTable(bothImagesMember).LatestStreamArn
+		lagging, horizon := node.openFirstShard(arn, "LATEST"), node.openFirstShard(arn, "TRIM_HORIZON")
+		node.putOrders(5)
+		model.ShiftWallTime(48 * time.Hour)
+		time.Sleep(9 * time.Second)
+		records, current := node.drainShard(lagging)
+		requireEqual(t, "record count inside the retention", len(records), 5)
+
+		node.putOrder("recent")
+		time.Sleep(4 * time.Second)
+		node.requireReadError(lagging, CodeTrimmedData)
+		_, err := node.requestIterator(arn, node.listShards(arn, "")[0].ShardID, "AT_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, records[4].Position))
+		checkErrorCode(t, err, CodeTrimmedData)
+		resumed := node.openFirstShard(arn, "AFTER_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, records[4].Position))
+		for _, iterator := range []string{current, horizon, resumed, node.openFirstShard(arn, "AT_TIMESTAMP", `"Timestamp": 1`)} {
+			requireEqual(t, "records after trimming", joinRecordIDs(node.drainShard(iterator)), "recent")
+		}
+		requireEqual(t, "log row count", countRows(model, keys.StreamPrefix(node.readDescriptor().Stream.ID)), 2)
+
+		requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
+		time.Sleep(15 * time.Second)
+		requireEqual(t, "stream count", len(must(node.ListStreams(t.Context(), node.caller, &schema.ListStreamsRequest{})).Streams), 0)
+		node.requireReadError(current, CodeTrimmedData)
+	})
+}
+
+func TestIteratorOfTrimmedShardDoesNotEnterItsChild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newOrdersNode(t, Config{Store: kvtest.NewModel(), StreamRetention: 10 * time.Second, ShardMaxAge: 20 * time.Second})
+		node.start()
+		arn := node.createTable(bothImagesMember).LatestStreamArn
+		parentID, parentIterator := node.listShards(arn, "")[0].ShardID, node.openFirstShard(arn, "TRIM_HORIZON")
+		metadataVersion := must(node.store.GetReadVersion(t.Context())).MetadataVersion
+		time.Sleep(35 * time.Second)
+		node.putOrder("child")
+		node.requireReadError(parentIterator, CodeTrimmedData)
+		requireEqual(t, "parent of the oldest shard", node.listShards(arn, "")[0].ParentShardID, parentID)
+		requireEqual(t, "records of the child", joinRecordIDs(node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))), "child")
+		requireEqual(t, "metadata version after a rollover", must(node.store.GetReadVersion(t.Context())).MetadataVersion, metadataVersion)
+	})
+}
