@@ -14,10 +14,9 @@ import (
 
 // methodRaftMessage is one-way. Its payload is the group id (8 bytes), the length
 // of the sender's address (2 bytes), that address and a raftpb.Message.
-const (
-	methodRaftMessage  rpc.Method = 64
-	envelopeHeaderSize            = 10
-)
+const methodRaftMessage rpc.Method = 64
+
+const envelopeHeaderSize = 10
 
 type envelope struct {
 	groupID uint64

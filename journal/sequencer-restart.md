@@ -1,0 +1,97 @@
+# When a restarted sequencer may vote
+
+## Problem
+
+Raft assumes that a node remembers its votes and acknowledgements. A disk restored
+from a snapshot, or one that ignored a sync, breaks that silently. With three
+voters, the leader and one follower commit a batch, the follower's disk is rolled
+back, and it elects the third voter, which never saw the batch. Reusing the Raft id
+from the disk elects that leader in `TestRolledBackVoterFormsNoMajority`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Trust the disk | Loses acknowledged commits, as above. |
+| Always rejoin as a new member | Safe, but never resumes after a majority restarts. |
+| Rejoin while there is a leader; otherwise ask all voters but one for their terms and logs, once | The first plan. The model check finds lost commits and two leaders in one term. |
+| The same, with two rounds, a fence and a stricter pre-vote | Chosen. |
+
+The old and the new id share one log and one hard state. An id is only a label that
+says which promises count, so a rejoin copies nothing that the node already has, and
+a cold start in the middle of a rejoin needs no second copy to fall back to.
+
+## What was wrong in the first plan
+
+1. **One round of reports is not enough when some voters are still running.** The
+   absent leader holds the forgotten acknowledgement. A running reporter
+   acknowledges the entry just after its report, and the entry commits although no
+   report has it. So reporters first raise their term durably, and report again.
+2. **PreVote does not bound a candidate's term.** The library grants a pre-vote for
+   any higher term, so a candidate whose vote requests are lost can be several terms
+   ahead of every reporter, and hold a forgotten vote there. A voter now raises its
+   term to one below the candidate's before it answers.
+3. **A joint configuration is wrong for a rejoin.** It holds both ids of one node.
+   Seed 122 of the first 300 of `TestRandomFaults` restarted all three voters in
+   that state and erased one disk. The outgoing majority then needed the old id and
+   the incoming one the new id, and no leader was ever elected. Both sets are the
+   same machines, so the id is now replaced in one step. Only a replacement by
+   another node is joint. The model missed this because it checks safety only.
+
+## Model check
+
+`membership/model_test.go` explores every execution of an abstract Raft group, with
+the real `PlanColdStart`. One restart may erase the disk or roll it back to any
+prefix. It checks one leader per term, leader completeness and read version
+confirmation. A pre-vote, a round of reports and a rejoin are one step each, and the
+set of nodes is fixed; only the simulation interleaves those and replaces nodes.
+
+| Voters | Campaigns | Restarts | States, up to symmetry | Violations |
+|---|---|---|---|---|
+| 3 | 3 | 3 | 1,597,903 | 0 |
+| 5 | 3 | 1 | 918,627 | 0 |
+| 5 | 2 | 2 | 572,134 | 0 |
+
+Removing any one of six rules gives a violation, which is also a test. The model's
+first two reports against the full rule were its own bugs: a candidate kept
+campaigning after it followed the leader of its term, and an entry committed by a
+later term was demanded of the leaders in between.
+
+## Guards and the tests that fail without them
+
+Each guard was removed or weakened by an edit, one at a time, and the test failed.
+
+| Guard | Test |
+|---|---|
+| A duplicate of a proposed batch; of an applied batch | `TestBatchIsOrderedOnce` |
+| Expiry; bound on the lifetime; verdict retention; unknown instead of expired | `TestExpiryAndVerdictRetention` |
+| Compaction stops at the trim version | `TestRecordsAreKeptUntilTrimmed` |
+| A new leader's conflict horizon | `TestNewLeaderAbortsEarlierReadsAndContinuesVersions` |
+| No read version before a record of the leader's term | `TestNewLeaderAnswersNothingBeforeItsFirstCommit` |
+| No verdict before the commit; voters report their current term | `TestDeposedLeaderAnswersNothing` |
+| Acknowledgements wait for the sync | `TestVerdictWaitsForTheDisksOfAMajority` |
+| The view is published with each verdict (delayed by up to a tick) | `TestRollingRestart` |
+| At most one batch per microsecond | `TestBurstDoesNotRunVersionsAheadOfTime` |
+| Median wall time | `TestWallTimeIgnoresOneFaultyClock` |
+| A proposal is checked against the proposed epoch | `TestProposalsAndWatch` |
+| No record before the full first voter set | `TestInterruptedBootstrapWaitsForAllVoters` |
+| Bootstrap asks the other voters | `TestBootstrapRefusesExistingCluster` |
+| A new id at each start; all voters but one | `TestRolledBackVoterFormsNoMajority` |
+| Minimum candidate log, and its check on votes | `TestColdStartElectsOnlyTheMostAdvancedLog` |
+| Durable fence; no vote in its term; pre-vote raises the term | `TestTermRulesOfAColdStart`, which checks the mechanisms; the model shows the harm |
+| A rejoin is not joint | `TestColdStartAtEachStepOfARejoin` |
+| A learner is added to the snapshot that it receives | `TestVotersCatchUpFromASnapshot` |
+| Forced recovery: version jump, index jump, refusal of diverged storage | `TestForceRecovery` |
+
+Two guards have no such test. `DisableProposalForwarding` is redundant, since only
+the goroutine that owns the Raft node proposes, and only while it leads. The order
+of publishing and sending within one step cannot be observed on a simulated clock.
+
+## Forced recovery
+
+A storage node may have applied records that the surviving sequencer lacks. If the
+versions continued, new ones would fall inside the lost history and that node could
+answer from it. So the version jumps by the elapsed wall time plus 10 s, and a
+subscriber whose version is not a record boundary is refused. The cost is that store
+time runs up to 10 s ahead, once. Answering "trimmed" instead was rejected: it tells
+a storage node that it must be rebuilt, and every replica of a range might be told so.
