@@ -83,7 +83,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	n.placement = placement.Start(placement.Config{
-		Sequencer: n.sequencer, Server: n.server, Policy: config.Policy, Logger: config.Logger, Registerer: config.Registerer,
+		Name: config.Self.Name, Sequencer: n.sequencer, Server: n.server, Policy: config.Policy, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	wire.DescribeNode.Handle(n.server, n.describeNode)
 	wire.Bootstrap.Handle(n.server, n.bootstrapCluster)

@@ -29,6 +29,8 @@ const (
 	idlePressure     = 0.25
 	recoveryStep     = 0.07
 	minAdmittedShare = 0.05
+
+	throttleLogInterval = 30 * time.Second
 )
 
 // signal is the measure of one overloaded resource.
@@ -50,6 +52,7 @@ type admissionState struct {
 	admittedShare float64
 	lastPressure  float64
 	reason        string
+	logTime       time.Time
 }
 
 // updateAdmission adjusts the admitted share by the level and the slope of the
@@ -75,6 +78,10 @@ func (c *cluster) updateAdmission() wire.Admission {
 		a.reason = fmt.Sprintf("node %s %s", worst.node.Name, worst.cause)
 	} else if !a.ShedsBackground {
 		a.reason = ""
+	}
+	if a.ShedPercent > 0 && worst.node != nil && c.now.Sub(a.logTime) >= throttleLogInterval {
+		a.logTime = c.now
+		c.recordEvent("refusing commits because a node "+worst.cause, worst.node.Name)
 	}
 	return a.Admission
 }

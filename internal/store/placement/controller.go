@@ -29,6 +29,8 @@ var errNotLeader = errors.New("this node is not the sequencer's leader")
 
 // Config describes the placement controller of one store node.
 type Config struct {
+	// Name is that of the node.
+	Name       string
 	Sequencer  wire.Sequencer
 	Server     *rpc.Server
 	Policy     Policy
@@ -60,14 +62,16 @@ func Start(config Config) *Controller {
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(statusCollector{c})
 	}
-	c.workers.Go(func() {
-		for rpc.Sleep(ctx, planInterval) {
-			if err := c.proposeChanges(ctx, c.planRound); err != nil && !errors.Is(err, errNotLeader) && ctx.Err() == nil {
-				config.Logger.Warn("a placement proposal failed", "error", err)
-			}
-		}
-	})
+	c.workers.Go(func() { c.runRounds(ctx) })
 	return c
+}
+
+func (c *Controller) runRounds(ctx context.Context) {
+	for rpc.Sleep(ctx, planInterval) {
+		if err := c.proposeChanges(ctx, c.planRound); err != nil && !errors.Is(err, errNotLeader) && ctx.Err() == nil {
+			c.config.Logger.Warn("a placement proposal failed", "error", err)
+		}
+	}
 }
 
 // Close stops the controller.
@@ -112,10 +116,10 @@ func (c *Controller) proposeChanges(ctx context.Context, plan func(*cluster, *wi
 		events, current.events = current.events, nil
 		return err
 	})
-	if err != nil || !hasEffect {
-		return err
+	if err == nil && hasEffect {
+		err = c.config.Sequencer.Propose(ctx, proposal)
 	}
-	if err := c.config.Sequencer.Propose(ctx, proposal); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, e := range events {
@@ -163,6 +167,7 @@ func (c *Controller) drainNode(ctx context.Context, name string) (struct{}, erro
 func (c *Controller) getStatus() (status wire.ClusterStatus, err error) {
 	err = c.useCluster(func(current *cluster) error {
 		status = current.getStatus()
+		status.Leader = c.config.Name
 		return nil
 	})
 	return status, err

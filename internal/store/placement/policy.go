@@ -18,7 +18,7 @@ type Policy struct {
 	// MergeDelay is how long an emptied range stays idle before it is merged. Default: 10 minutes.
 	MergeDelay time.Duration
 	// DiskReserveBytes is the free space below which a disk counts as full. It is
-	// capped at a tenth of the disk. Default: 4 GiB.
+	// capped at a tenth of the disk. Default: 2 GiB.
 	DiskReserveBytes uint64
 }
 
@@ -28,6 +28,6 @@ func (p Policy) applyDefaults() Policy {
 		MaxRangeBytes:    cmp.Or(p.MaxRangeBytes, 512<<20),
 		MinSplitRate:     cmp.Or(p.MinSplitRate, 1000),
 		MergeDelay:       cmp.Or(p.MergeDelay, 10*time.Minute),
-		DiskReserveBytes: cmp.Or(p.DiskReserveBytes, 4<<30),
+		DiskReserveBytes: cmp.Or(p.DiskReserveBytes, 2<<30),
 	}
 }

@@ -125,6 +125,36 @@ func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
 	})
 }
 
+// copyRow applies a page that holds one row.
+func (n *localNode) copyRow(key []byte) {
+	n.copier.requested = spanSet{kv.PrefixRange(key)}
+	requireNoError(n.t, n.applyPage(page{RangeResult: kv.RangeResult{Rows: []kv.Row{{Key: key}}}}))
+}
+
+func TestPageWrittenAfterAFlushOfItsVersionIsVisible(t *testing.T) {
+	n := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20)
+	n.advanceFlush()
+	n.advanceFlush()
+	n.copyRow([]byte("a"))
+	if n.commitStep(nil); n.runRead(newGet(n.version, []byte("a"))).Status != wire.ReadValue {
+		t.Error("the copied row is absent")
+	}
+}
+
+func TestPageWrittenBeforeAnEmptySpanSearchIsVisible(t *testing.T) {
+	n, nextIndex := newLocalNode(t, vfs.NewMem(), "/storage", 64<<20), 0
+	n.advanceQueue(&nextIndex, 2000)
+	n.scanQueueHead()
+	n.copyRow([]byte("queue-000000500"))
+	for range 3 {
+		n.advanceSearch()
+		n.commitStep(encodeMutations(parseSet("other=1")))
+	}
+	if rows := formatRows(n.scanQueueHead().Rows); len(n.emptySpans.spans) == 0 || rows[1] != "queue-000000500=" {
+		t.Errorf("rows %q with empty spans %q", rows[:2], n.emptySpans.spans)
+	}
+}
+
 func TestCompareReplicasFindsADifferentRow(t *testing.T) {
 	runScenario(t, func(h *harness, _ *testNode) {
 		second := h.startNode(2, vfs.NewMem())

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,8 @@ const (
 	maxMemtableBytes = 256 << 20
 	// recentWrites gets 1 / recentWritesDivisor of the memory budget.
 	recentWritesDivisor = 16
+	// Filters are about 1% of the data, so at this ratio they fill a third of the cache.
+	largeDataToCacheRatio = 32
 	// Writes stall at either of these limits.
 	maxMemtableCount = 4
 	maxSublevelCount = 40
@@ -30,6 +33,10 @@ const (
 type engine struct {
 	*pebble.DB
 	memtableBytes uint64
+	cacheBytes    int64
+	// isLarge means that the bottom level's Bloom filters do not fit in the cache.
+	// Loading one then costs far more than the data block that it could save.
+	isLarge atomic.Bool
 }
 
 // newEngineOptions returns the tuning that journal/pebble-tuning.md explains.
@@ -51,7 +58,7 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
 		BlockSize:      16 << 10,
-		IndexBlockSize: 256 << 10,
+		IndexBlockSize: 64 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
@@ -86,7 +93,7 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 	if err == nil && disk.isAbandoned() {
 		return nil, errors.Join(errAbandoned, database.Close())
 	}
-	return &engine{database, options.MemTableSize}, err
+	return &engine{DB: database, memtableBytes: options.MemTableSize, cacheBytes: options.CacheSize}, err
 }
 
 // isEnvironmentError reports whether err, such as a missing permission, is no evidence of damaged data.
@@ -97,7 +104,7 @@ func isEnvironmentError(err error) bool {
 
 // newFlushedIterator returns an iterator for point reads that ignores the memtables.
 func (e *engine) newFlushedIterator() (*pebble.Iterator, error) {
-	return e.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true, UseL6Filters: true})
+	return e.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true, UseL6Filters: !e.isLarge.Load()})
 }
 
 // getBacklogPercent returns wire.StorageReport.BacklogPercent.
@@ -107,6 +114,18 @@ func (e *engine) getBacklogPercent() int {
 	const normalCount = 2
 	queuedPercent := int(100*current.MemTable.Size/e.memtableBytes) - 100*normalCount
 	return max(queuedPercent/(maxMemtableCount+1-normalCount), 100*int(current.Levels[0].Sublevels)/maxSublevelCount)
+}
+
+// observeSize updates isLarge and the gauges.
+func (e *engine) observeSize(m *metrics) {
+	current := e.Metrics()
+	total := current.Total()
+	e.isLarge.Store(total.TablesSize > largeDataToCacheRatio*e.cacheBytes)
+	m.diskBytes.Set(float64(current.DiskSpaceUsage()))
+	m.readAmplification.Set(float64(current.ReadAmp()))
+	if flushedBytes := current.Levels[0].TableBytesFlushed; flushedBytes > 0 {
+		m.writeAmplification.Set(1 + float64(total.TableBytesCompacted)/float64(flushedBytes))
+	}
 }
 
 // addMutations adds sets, clears and range clears to batch.

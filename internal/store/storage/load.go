@@ -116,13 +116,7 @@ func (t *loadTracker) addSample(key []byte, load wire.Load) {
 func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine) {
 	for rpc.Sleep(ctx, measurementPeriod) {
 		s.unsentLoad.Store(t.measureRanges(ctx, database))
-		current := database.Metrics()
-		total := current.Total()
-		s.metrics.diskBytes.Set(float64(current.DiskSpaceUsage()))
-		s.metrics.readAmplification.Set(float64(current.ReadAmp()))
-		if flushedBytes := current.Levels[0].TableBytesFlushed + current.Levels[0].BlobBytesFlushed; flushedBytes > 0 {
-			s.metrics.writeAmplification.Set(1 + float64(total.TableBytesCompacted+total.BlobBytesCompacted)/float64(flushedBytes))
-		}
+		database.observeSize(s.metrics)
 	}
 }
 
