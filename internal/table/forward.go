@@ -74,7 +74,7 @@ func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint6
 	return err == nil
 }
 
-// sendProbe succeeds if the node at address is up and reaches the store.
+// sendProbe is the hotkey.Probe of a Service.
 func (s *Service) sendProbe(ctx context.Context, address string) error {
 	_, err := s.config.Forward(ctx, address, []byte{forwardVersion, messageProbe})
 	return err

@@ -134,7 +134,7 @@ func TestNodesAgreeOnOwnersAndForgetADeadNode(t *testing.T) {
 
 func TestOnlyAFailedProbeEndsASlowCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		peers := NewPeers(nil, "self")
+		peers := NewPeers(kvtest.NewModel(), "self")
 		peer := peers.getOrCreatePeer("other")
 		peers.others.Store(&[]*Peer{peer})
 		var isDown atomic.Bool
@@ -152,6 +152,26 @@ func TestOnlyAFailedProbeEndsASlowCall(t *testing.T) {
 			if peer.isSuspended() != expected || (ctx.Err() != nil) != (step >= 2) {
 				t.Fatalf("step %d: suspended is %t, and the call's error is %v", step, peer.isSuspended(), ctx.Err())
 			}
+		}
+	})
+}
+
+type slowStore struct{ kv.Store }
+
+func (s slowStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	time.Sleep(time.Second)
+	return kv.ReadVersion{}, ctx.Err()
+}
+
+func TestSlowStoreFailsNoProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers := NewPeers(slowStore{}, "self")
+		err := peers.runProbe(t.Context(), peers.getOrCreatePeer("other"), func(ctx context.Context, _ string) error {
+			_, err := slowStore{}.GetReadVersion(ctx)
+			return err
+		})
+		if err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -8,10 +8,12 @@ import (
 	"time"
 )
 
-// An unresponsive peer stalls its lanes for at most two intervals and the timeout.
+// An unresponsive peer stalls its lanes for at most two intervals, the round
+// trips and the timeout.
 const (
-	probeInterval = 40 * time.Millisecond
-	probeTimeout  = 150 * time.Millisecond
+	probeInterval       = 40 * time.Millisecond
+	probeRoundTripCount = 3
+	probeTimeout        = 150 * time.Millisecond
 )
 
 // Peer is another API node. While it is suspended, its lanes go to their next owners.
@@ -64,10 +66,13 @@ func (p *Peer) checkStalled() bool {
 	return isStalled
 }
 
+// Probe succeeds if the node at address is up and reaches the store.
+type Probe func(ctx context.Context, address string) error
+
 // ProbePeers calls probe for each stalled or suspended peer, until ctx ends. A
 // slow call alone never suspends a peer: a second owner of a lane makes the
 // first slower still, so the split would sustain itself.
-func (p *Peers) ProbePeers(ctx context.Context, logger *slog.Logger, probe func(ctx context.Context, address string) error) {
+func (p *Peers) ProbePeers(ctx context.Context, logger *slog.Logger, probe Probe) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for ticks := time.Tick(probeInterval); ; {
@@ -80,13 +85,34 @@ func (p *Peers) ProbePeers(ctx context.Context, logger *slog.Logger, probe func(
 			if (peer.checkStalled() || peer.isSuspended()) && peer.isProbing.CompareAndSwap(false, true) {
 				probes.Go(func() {
 					defer peer.isProbing.Store(false)
-					ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-					defer cancel()
-					peer.applyProbeResult(logger, probe(ctx, peer.Address))
+					if err := p.runProbe(ctx, peer, probe); ctx.Err() == nil {
+						peer.applyProbeResult(logger, err)
+					}
 				})
 			}
 		}
 	}
+}
+
+// runProbe starts the timeout only after this node has itself made a few round
+// trips to the store. A failover or an overload that slows every node then
+// suspends none.
+func (p *Peers) runProbe(ctx context.Context, peer *Peer, probe Probe) error {
+	var timer sync.WaitGroup
+	defer timer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer.Go(func() {
+		for range probeRoundTripCount {
+			_, _ = p.store.GetReadVersion(ctx) // Only the duration matters.
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(probeTimeout):
+			cancel()
+		}
+	})
+	return probe(ctx, peer.Address)
 }
 
 func (p *Peer) applyProbeResult(logger *slog.Logger, err error) {
