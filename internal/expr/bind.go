@@ -91,7 +91,7 @@ func newOperandTypeError(operator Operator, operandType item.Type) error {
 		return item.ValidationErrorf(prefix+"operator or function: %s, operand type: %s", operator, operandType)
 	}
 	typeNames := map[item.Type]string{
-		item.TypeString: "STRING", item.TypeNumber: "NUMBER", item.TypeBinary: "BINARY", item.TypeBool: "BOOLEAN",
+		item.TypeString: "STRING", item.TypeNumber: "NUMBER", item.TypeBinary: "Binary", item.TypeBool: "BOOL",
 		item.TypeNull: "NULL", item.TypeList: "LIST", item.TypeMap: "MAP",
 	}
 	return item.ValidationErrorf(prefix+"operator: %[1]s, operand type: %[2]s, typeSet: ALLOWED_FOR_%[1]s_OPERAND", operator, typeNames[operandType])

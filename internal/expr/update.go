@@ -34,6 +34,22 @@ func (u *Update) AttributeNames() []string {
 // missing item: it succeeds there whatever its paths are.
 func (u *Update) CreatesItem() bool { return u == nil || u.template.storedNameSize > 0 }
 
+// ListEmptyAssignments returns the top-level attributes that the update sets to a
+// constant empty string or binary, or nil. No index key may have such a value.
+func (u *Update) ListEmptyAssignments() (assigned item.Item) {
+	if u == nil {
+		return nil
+	}
+	for _, target := range u.template.targets.children {
+		if action := target.leaf; action != nil && action.operator == opSet && action.operands[0].operator == opValue {
+			if value := u.values[action.operands[0].slot]; value == item.String("") || value == item.Binary(nil) {
+				assigned = append(assigned, item.Attribute{Name: target.name, Value: value})
+			}
+		}
+	}
+	return assigned
+}
+
 // ProjectTargets returns the parts of it at the target paths: UPDATED_OLD of the
 // old item, or UPDATED_NEW of the new one. An empty result is nil.
 func (u *Update) ProjectTargets(it item.Item) item.Item {

@@ -23,6 +23,7 @@ type JSONDecoder struct {
 	attributes   []Attribute // The members of all open objects.
 	elements     []Value     // The elements of all open arrays.
 	invalidError error       // The first *ValidationError of the current call.
+	invalidName  string      // The top-level attribute that holds invalidError.
 }
 
 // DecodeItem reads an object of attribute values. JSON null gives a nil Item.
@@ -56,6 +57,10 @@ func (d *JSONDecoder) DecodeValue(input *jx.Decoder) (Value, error) {
 	}
 	return value, nil
 }
+
+// GetInvalidName returns the top-level name in which DecodeItem or
+// DecodeExpressionValues has just found a *ValidationError.
+func (d *JSONDecoder) GetInvalidName() string { return d.invalidName }
 
 // TranslateJSONError returns the *ValidationError or *SerializationError that
 // err wraps. Any other non-nil error is the tokenizer's, and becomes a
@@ -125,8 +130,12 @@ func (d *JSONDecoder) readAttributes(input *jx.Decoder, level int) (Item, error)
 		if err != nil {
 			return err
 		}
+		wasValid := d.invalidError == nil
 		d.recordInvalid(CheckName(name))
 		value, err := d.readValue(input, level)
+		if wasValid && d.invalidError != nil {
+			d.invalidName = name // The outermost object assigns last.
+		}
 		d.attributes = append(d.attributes, Attribute{name, value})
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -80,6 +81,9 @@ func ConvertError(err error) error {
 	}
 	if validation, ok := errors.AsType[*item.ValidationError](err); ok {
 		return &Error{Code: CodeValidation, Message: validation.Message}
+	}
+	if refusal, ok := errors.AsType[*schema.Error](err); ok {
+		return &Error{Code: ErrorCode(refusal.Code), Message: refusal.Message}
 	}
 	switch {
 	case errors.Is(err, kv.ErrUnknownOutcome):

@@ -100,14 +100,14 @@ func (p *pageReader) selectIndex() error {
 	lacksAll := request.Select == SelectAllAttributes && p.index.Projection != catalog.ProjectAll
 	missingOutput, missingFilter := p.listUnprojected(request.Projection.AttributeNames()), p.listUnprojected(request.Filter.AttributeNames())
 	switch {
+	case missingFilter != nil && request.KeyCondition != nil: // A Scan's filter sees unfetched attributes as absent.
+		return newInvalidParameterError("Secondary index %s does not project one or more filter attributes: [%s]", p.index.Name, strings.Join(missingFilter, ", "))
 	case p.index.IsLocal:
-		p.fetchesItems = lacksAll || missingOutput != nil || missingFilter != nil
+		p.fetchesItems = lacksAll || missingOutput != nil
 	case lacksAll:
 		return newInvalidParameterError("Select type ALL_ATTRIBUTES is not supported for global secondary index %s because its projection type is not ALL", p.index.Name)
 	case missingOutput != nil:
 		return newInvalidParameterError("Global secondary index %s does not project [%s]", p.index.Name, strings.Join(missingOutput, ", "))
-	case missingFilter != nil:
-		return newInvalidParameterError("Secondary index %s does not project one or more filter attributes: [%s]", p.index.Name, strings.Join(missingFilter, ", "))
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/expr"
@@ -14,6 +15,8 @@ import (
 )
 
 // This file turns a Query or Scan into a key range. It does no I/O.
+
+const invalidStartKeyMessage = "The provided starting key is invalid"
 
 // planScan is the rangePlanner of Scan.
 func (p *pageReader) planScan() (read kv.RangeRead, bucketCount int, err error) {
@@ -31,7 +34,7 @@ func (p *pageReader) planScan() (read kv.RangeRead, bucketCount int, err error) 
 		return read, bucketCount, err
 	case !read.Contains(startKey):
 		return read, 0, item.ValidationErrorf(
-			"The provided starting key is invalid: Invalid ExclusiveStartKey. Please use ExclusiveStartKey with correct Segment. TotalSegments: %d Segment: %d",
+			invalidStartKeyMessage+": Invalid ExclusiveStartKey. Please use ExclusiveStartKey with correct Segment. TotalSegments: %d Segment: %d",
 			p.request.TotalSegments, p.request.Segment)
 	}
 	return read.ResumeAfter(startKey), bucketCount, nil
@@ -76,8 +79,10 @@ func (p *pageReader) encodeStartKey() ([]byte, error) {
 	if err == nil {
 		err = validateKeyAttributes(p.getKeySchema(), cursor, false)
 	}
-	if err != nil {
-		return nil, item.ValidationErrorf("The provided starting key is invalid: %v", err)
+	if _, isMismatch := errors.AsType[*keyTypeError](err); isMismatch {
+		return nil, item.ValidationErrorf(invalidStartKeyMessage)
+	} else if err != nil {
+		return nil, item.ValidationErrorf("%s: %v", invalidStartKeyMessage, err)
 	}
 	key, isValid := []byte(nil), len(p.extractCursor(cursor)) == len(cursor)
 	if p.index == nil {
@@ -87,7 +92,7 @@ func (p *pageReader) encodeStartKey() ([]byte, error) {
 		key, isValid = entry.Key, isValid && hasEntry
 	}
 	if !isValid {
-		return nil, item.ValidationErrorf("The provided starting key is invalid: %s", keyMismatchMessage)
+		return nil, item.ValidationErrorf(invalidStartKeyMessage)
 	}
 	return key, nil
 }
@@ -111,13 +116,16 @@ func (p *pageReader) encodePartition(terms []expr.KeyTerm) (prefix []byte, bucke
 // orderKeyTerms checks a key condition, and appends its terms to dst in the
 // order of keySchema: all partition attributes, then a prefix of the sort attributes.
 func orderKeyTerms(dst []expr.KeyTerm, keySchema catalog.KeySchema, terms []expr.KeyTerm) ([]expr.KeyTerm, error) {
+	if err := checkSortTerms(keySchema, terms); err != nil {
+		return nil, err
+	}
 	for _, part := range splitKeySchema(keySchema) {
 		for _, attribute := range part.attributes {
 			isSort := len(dst) >= len(keySchema.Partition)
 			if isSort && len(dst) == len(terms) {
 				return dst, nil
 			}
-			i := slices.IndexFunc(terms, func(term expr.KeyTerm) bool { return term.Name == attribute.Name })
+			i := findKeyTerm(terms, attribute.Name)
 			if i < 0 {
 				return nil, item.ValidationErrorf("Query condition missed key schema element: %s", attribute.Name)
 			}
@@ -131,6 +139,26 @@ func orderKeyTerms(dst []expr.KeyTerm, keySchema catalog.KeySchema, terms []expr
 		return nil, item.ValidationErrorf("Query key condition not supported")
 	}
 	return dst, nil
+}
+
+func findKeyTerm(terms []expr.KeyTerm, name string) int {
+	return slices.IndexFunc(terms, func(term expr.KeyTerm) bool { return term.Name == name })
+}
+
+// checkSortTerms refuses more terms than a composite key has attributes, and a
+// term on a sort attribute whose predecessor has no equality.
+func checkSortTerms(keySchema catalog.KeySchema, terms []expr.KeyTerm) error {
+	if attributeCount := len(keySchema.Partition) + len(keySchema.Sort); len(terms) > max(attributeCount, 2) {
+		return item.ValidationErrorf("The number of query conditions (%d) exceeds the number of key attributes defined in the schema (%d)", len(terms), attributeCount)
+	}
+	for i := 1; i < len(keySchema.Sort); i++ {
+		previousName, name := keySchema.Sort[i-1].Name, keySchema.Sort[i].Name
+		if previous := findKeyTerm(terms, previousName); findKeyTerm(terms, name) >= 0 && (previous < 0 || terms[previous].Operator != expr.Equal) {
+			return item.ValidationErrorf("RANGE key attributes %s must have equality conditions specified in the query "+
+				"because a condition is present on key attribute %s", previousName, name)
+		}
+	}
+	return nil
 }
 
 func (p keyPart) validateTerm(attribute catalog.KeyAttribute, term expr.KeyTerm, allowsRange bool) error {

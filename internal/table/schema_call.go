@@ -23,9 +23,6 @@ type Caller struct {
 
 // convertSchemaError is ConvertError for the schema and stream calls.
 func convertSchemaError(err error) error {
-	if refusal, ok := errors.AsType[*schema.Error](err); ok {
-		return &Error{Code: ErrorCode(refusal.Code), Message: refusal.Message}
-	}
 	if errors.Is(err, catalog.ErrValueTooLarge) {
 		return Errorf(CodeValidation, "The table's definition or tags exceed %d bytes when stored. Use shorter names", kv.MaxValueSize)
 	}

@@ -150,5 +150,9 @@ func validateAction(table *catalog.Table, operation WriteOperation, action *Acti
 			return newInvalidParameterError("Cannot update attribute %s. This attribute is part of the key", name)
 		}
 	}
+	// The request alone shows an empty index key, so it does not cancel a transaction.
+	if assigned := action.Update.ListEmptyAssignments(); assigned != nil {
+		return validateIndexKeys(table, item.Item{}, assigned)
+	}
 	return nil
 }

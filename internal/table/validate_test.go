@@ -32,7 +32,7 @@ func TestInvalidWritesChangeNothing(t *testing.T) {
 		{put(key.With("body", toValue(make([]byte, item.MaxSize)))), "Item size has exceeded", CodeValidation},
 		{Action{Kind: ActionDelete, TableName: "payments", Item: key.With("extra", toValue(1))}, keyMismatchMessage, CodeTransactionCanceled},
 		{update("SET payment_id = :0", "c"), "Cannot update attribute payment_id", CodeValidation},
-		{update("SET stage = :0", ""), "attempted to update a secondary index key", CodeTransactionCanceled},
+		{update("SET stage = :0", ""), "attempted to update a secondary index key", CodeValidation},
 		{update("SET body = :0", make([]byte, item.MaxSize-10)), "Item size to update has exceeded", CodeTransactionCanceled},
 	} {
 		_, err := f.service.Write(t.Context(), makeSingleWrite(test.action))

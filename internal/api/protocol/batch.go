@@ -73,14 +73,14 @@ func (c *call) decodeBatchGets() error {
 }
 
 func (c *call) validateBatch(v *validator) error {
-	maxRequests, pathSuffix, requestCount := maxBatchWrites, "", 0
+	maxRequests, pathSuffix := maxBatchWrites, ""
 	if c.root.shape == &batchGetShape {
 		maxRequests, pathSuffix = maxBatchGetKeys, ".Keys"
 	}
 	v.checkRange(jsonNames[memberRequestItems], "length", len(c.batchTables), 1, maxRequests)
 	entries := c.entries
 	for _, batch := range c.batchTables {
-		resolved, violation := resolveTable(batch.reference, v.region)
+		resolved, violation := resolveTable(batch.reference, c.request.Region)
 		if violation != "" {
 			v.Add(c.findRequestItemsText(), "requestItems", describeBatchKeyConstraint(batch.reference))
 			break
@@ -93,13 +93,9 @@ func (c *call) validateBatch(v *validator) error {
 			v.AddWithoutValue("RequestItems."+batch.reference+".member"+pathSuffix, violation)
 		}
 		entries = entries[batch.entryCount:]
-		requestCount += batch.requestCount
 	}
 	if v.checkMembers(&c.root); v.Violations != nil {
 		return v.Err()
-	}
-	if requestCount > maxRequests {
-		return item.ValidationErrorf("Too many items requested for the %s call", c.request.Operation)
 	}
 	for index := range c.entries {
 		if c.entries[index].shape == nil {
@@ -108,6 +104,14 @@ func (c *call) validateBatch(v *validator) error {
 		v.checkMembers(&c.entries[index])
 	}
 	return v.Err()
+}
+
+// checkRequestCount applies a batch's limit to the sum over its tables.
+func (c *call) checkRequestCount(requestCount, maxRequests int) error {
+	if requestCount > maxRequests {
+		return item.ValidationErrorf("Too many items requested for the %s call", c.request.Operation)
+	}
+	return nil
 }
 
 // findRequestItemsText returns the JSON text of RequestItems, which DynamoDB's message echoes.

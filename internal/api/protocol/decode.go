@@ -92,7 +92,11 @@ func (c *call) decodeMember(p *parameters, m member) (err error) {
 	case memberKey:
 		p.item, err = c.decodeItem(&p.keyError)
 	case memberValues:
-		p.values, err = c.decodeItem(&p.valueError)
+		p.values, err = c.items.DecodeExpressionValues(&c.input)
+		if err != nil && p.valueError == nil {
+			p.invalidPlaceholder = c.items.GetInvalidName()
+		}
+		err = deferValidationError(err, &p.valueError)
 	case memberKeys:
 		err = c.decodeKeys(p)
 	case memberNames:

@@ -233,3 +233,17 @@ func BenchmarkDecodeTransaction(b *testing.B) {
 		}
 	}
 }
+
+func TestFilterOnUnprojectedAttribute(t *testing.T) {
+	f := newFixture(t, teststore.Open(t))
+	const hashKey = `{"AttributeName":"id","KeyType":"HASH"}`
+	f.requireSuccess("CreateTable", `{"TableName":"refunds","BillingMode":"PAY_PER_REQUEST",
+		"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"},{"AttributeName":"a","AttributeType":"N"},{"AttributeName":"b","AttributeType":"N"}],
+		"KeySchema":[`+hashKey+`,{"AttributeName":"a","KeyType":"RANGE"}],"LocalSecondaryIndexes":[{"IndexName":"by-b",
+		"KeySchema":[`+hashKey+`,{"AttributeName":"b","KeyType":"RANGE"}],"Projection":{"ProjectionType":"KEYS_ONLY"}}]}`)
+	f.requireSuccess("PutItem", `{"TableName":"refunds","Item":{"id":{"S":"x"},"a":{"N":"1"},"b":{"N":"1"},"note":{"S":"x"}}}`)
+	const filter = `{"TableName":"refunds","IndexName":"by-b","FilterExpression":"note = :x","ExpressionAttributeValues":{":x":{"S":"x"}}`
+	f.checkError("Query", filter+`,"KeyConditionExpression":"id = :x"}`, validation, "does not project one or more filter attributes: [note]")
+	f.checkResult("Scan", filter+`}`, `{"Count":0,"ScannedCount":1,"Items":[]}`)
+	f.checkResult("Scan", filter+`,"ProjectionExpression":"note"}`, `{"Count":1,"ScannedCount":1,"Items":[{"note":{"S":"x"}}]}`)
+}

@@ -45,6 +45,8 @@ var invalidCalls = []struct{ operation, body, code, message string }{
 	{"DeleteItem", `{` + aliceTarget + `,"Expected":{},"ConditionExpression":"a = b"}`, validation, "both expression and non-expression"},
 	{"DeleteItem", `{"TableName":"arn:aws:dynamodb:eu-west-2:000000000000:table/accounts","Key":{}}`, validation, "Invalid AWS region"},
 	{"DeleteItem", `{"TableName":"arn:aws:dynamodb:eu-west-1:123456789012:table/accounts","Key":{}}`, "AccessDeniedException", "account 123456789012"},
+	{"DescribeTable", `{"TableName":"arn:aws:dynamodb:eu-west-1:123456789012:table/accounts"}`, "AccessDeniedException", "account 123456789012"},
+	{"DeleteItem", `{` + aliceTarget + `,"ExpressionAttributeValues":{":v":` + strings.Repeat(`{"L":[`, 70) + strings.Repeat(`]}`, 70) + `}}`, validation, "limit for key :v"},
 	{"Query", `{"TableName":"accounts"}`, validation, "KeyConditionExpression parameter must be specified"},
 	{"Query", `{"TableName":"accounts","KeyConditions":{}}`, validation, ""},
 	{"Scan", `{"TableName":"accounts","Limit":0}`, validation, "greater than or equal to 1"},

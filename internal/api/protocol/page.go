@@ -51,9 +51,9 @@ func (c *call) decodePageRequest(s *shape, checkOperation func(*parameters) erro
 		return nil, err
 	}
 	if err := checkSelection(p); err != nil {
-		return nil, addErrorCount(err)
+		return nil, c.addErrorCount(err)
 	}
-	compiled, err := p.compileExpressions(c.expressions)
+	compiled, err := c.compileExpressions(p)
 	if err != nil {
 		return nil, err
 	}

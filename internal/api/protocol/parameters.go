@@ -141,6 +141,7 @@ type parameters struct {
 	// valueError and keyError are the first invalid attribute values, outside and
 	// inside Key. They are reported only if no constraint is violated.
 	valueError, keyError error
+	invalidPlaceholder   string // Set if valueError is in ExpressionAttributeValues.
 
 	// tableName and accountID are what TableName, which may be an ARN, resolves to.
 	tableName, accountID string
@@ -170,19 +171,23 @@ func (p *parameters) getCapacityDetail() table.CapacityDetail {
 	return convertEnum(p, memberReturnCapacity, table.CapacityIndexes, table.CapacityTotal, table.CapacityNone)
 }
 
+func (p *parameters) returnsCollectionMetrics() bool {
+	return p.strings[memberReturnCollectionMetrics] == "SIZE"
+}
+
 func (p *parameters) getSelection() table.Selection {
 	return convertEnum(p, memberSelect, table.SelectSpecific, table.SelectCount, table.SelectAllAttributes, table.SelectAllProjected)
 }
 
 // compileExpressions also reports the invalid attribute values found in decoding.
-func (p *parameters) compileExpressions(cache *expr.Cache) (expr.Expressions, error) {
+func (c *call) compileExpressions(p *parameters) (expr.Expressions, error) {
 	if p.valueError != nil {
-		return expr.Expressions{}, p.valueError
+		return expr.Expressions{}, c.describeValueError(p)
 	}
 	if p.present.contains(memberConditionalOperator) {
 		p.ensureLegacy().ConditionalOperator = p.strings[memberConditionalOperator]
 	}
-	compiled, err := cache.Compile(&expr.Input{
+	compiled, err := c.expressions.Compile(&expr.Input{
 		Condition:    p.getOptionalString(memberConditionExpression),
 		Filter:       p.getOptionalString(memberFilterExpression),
 		Update:       p.getOptionalString(memberUpdateExpression),

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"context"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -54,12 +55,16 @@ func (c *call) getItem(ctx context.Context, dst []byte) ([]byte, error) {
 
 // appendGets appends one read for p's Key, or for each of its Keys.
 func (c *call) appendGets(gets []table.Get, p *parameters) ([]table.Get, error) {
-	compiled, err := p.compileExpressions(c.expressions)
+	compiled, err := c.compileExpressions(p)
 	get := table.Get{TableName: p.tableName, Key: p.item, Projection: compiled.Projection, ConsistentRead: p.consistentRead}
 	if p.keys == nil {
 		return append(gets, get), err
 	}
-	for _, get.Key = range p.keys {
+	for index, key := range p.keys {
+		if err == nil && slices.ContainsFunc(p.keys[:index], key.Equal) { // DynamoDB reports this before it looks up the table.
+			err = item.ValidationErrorf("Provided list of item keys contains duplicates")
+		}
+		get.Key = key
 		gets = append(gets, get)
 	}
 	return gets, err
@@ -81,6 +86,9 @@ func (c *call) readEntries(ctx context.Context, operation table.ReadOperation, s
 	if present.contains(memberAttributesToGet) && present.contains(memberProjectionExpression) {
 		return response, item.ValidationErrorf("Can not use both expression and non-expression parameters in the same request: " +
 			"Non-expression parameters: {AttributesToGet} Expression parameters: {ProjectionExpression}")
+	}
+	if err := c.checkRequestCount(len(request.Gets), maxBatchGetKeys); err != nil {
+		return response, err
 	}
 	if err := c.checkEntriesAccess(auth.Read); err != nil {
 		return response, err

@@ -1,14 +1,13 @@
 package protocol
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/resource"
 )
 
@@ -21,15 +20,14 @@ const (
 // validator collects the violated constraints of one request.
 type validator struct {
 	resource.Violations
-	region string
+	request *Request
 	// actionNumber counts from 1 while a transaction's actions are checked.
 	actionNumber int
 }
 
-// validateRequest checks the constraints of the service model in DynamoDB's
-// order: first all members, then the syntax of table names, which it resolves.
+// validateRequest checks the constraints of the service model and resolves table names.
 func (c *call) validateRequest() error {
-	v := validator{region: c.request.Region}
+	v := validator{request: c.request}
 	switch root := &c.root; {
 	case root.present.contains(memberRequestItems):
 		return c.validateBatch(&v)
@@ -62,15 +60,22 @@ func (c *call) validateTransaction(v *validator) error {
 
 // checkObject checks an object whose shape requires TableName.
 func (v *validator) checkObject(p *parameters) {
-	if v.checkMembers(p); v.Violations != nil {
-		return
-	}
 	reference := p.strings[memberTableName]
-	table, violation := resolveTable(reference, v.region)
-	if violation != "" {
+	resolved, violation := resolveTable(reference, v.request.Region)
+	switch {
+	case violation == "" || !p.present.contains(memberTableName):
+		v.checkMembers(p)
+	case !resource.IsARN(reference) && (p.shape == &writeShapes[table.UpdateItem] || v.actionNumber == 0 && isDeepRequest(v.request.Body)):
+		// Here DynamoDB checks a name's syntax only if all members are valid.
+		if v.checkMembers(p); v.Violations == nil {
+			v.AddTableName(reference, v.getPath(p, memberTableName))
+		}
+	case reference == "":
+		v.checkMember(p, memberTableName)
+	default:
 		v.Add(reference, v.getPath(p, memberTableName), violation)
 	}
-	p.tableName, p.accountID = table.Name, table.AccountID
+	p.tableName, p.accountID = resolved.Name, resolved.AccountID
 }
 
 // resolveTable returns the table that a name or ARN refers to, in memory of its
@@ -149,12 +154,3 @@ func (v *validator) getPath(p *parameters, m member) string {
 }
 
 func toLowerCamelCase(name string) string { return strings.ToLower(name[:1]) + name[1:] }
-
-// addErrorCount words a validation error like a constraint violation, as DynamoDB
-// does for the values and expressions of single-item writes.
-func addErrorCount(err error) error {
-	if invalid, ok := errors.AsType[*item.ValidationError](err); ok && !strings.HasPrefix(invalid.Message, "1 validation error") {
-		return resource.Violations{invalid.Message}.Err()
-	}
-	return err
-}

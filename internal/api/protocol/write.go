@@ -112,17 +112,20 @@ func (c *call) decodeWrite(operation table.WriteOperation) (*table.WriteRequest,
 		Actions:                 make([]table.Action, max(len(c.entries), 1)),
 		ReturnValues:            c.root.getReturnValues(),
 		ReturnCapacity:          c.root.getCapacityDetail(),
-		ReturnCollectionMetrics: c.root.strings[memberReturnCollectionMetrics] == "SIZE",
+		ReturnCollectionMetrics: c.root.returnsCollectionMetrics(),
 		Body:                    c.request.Body,
 	}
 	if len(c.entries) == 0 {
 		if operation != table.UpdateItem && request.ReturnValues != table.ReturnNone && request.ReturnValues != table.ReturnAllOld {
-			return nil, addErrorCount(item.ValidationErrorf("ReturnValues can only be ALL_OLD or NONE"))
+			return nil, c.addErrorCount(item.ValidationErrorf("ReturnValues can only be ALL_OLD or NONE"))
 		}
 		request.Actions[0], err = c.buildAction(&c.root)
-		return request, addErrorCount(err)
+		return request, c.addErrorCount(err)
 	}
 	if operation == table.BatchWriteItem {
+		if err := c.checkRequestCount(len(c.entries), maxBatchWrites); err != nil {
+			return nil, err
+		}
 		// SDKs serialize RequestItems in any order, and a retry must have the same fingerprint.
 		slices.SortStableFunc(c.entries, func(a, b parameters) int {
 			return cmp.Or(strings.Compare(a.tableName, b.tableName), strings.Compare(a.strings[memberTableName], b.strings[memberTableName]))
@@ -137,7 +140,7 @@ func (c *call) decodeWrite(operation table.WriteOperation) (*table.WriteRequest,
 }
 
 func (c *call) buildAction(p *parameters) (table.Action, error) {
-	compiled, err := p.compileExpressions(c.expressions)
+	compiled, err := c.compileExpressions(p)
 	return table.Action{
 		Kind:               p.shape.actionKind,
 		TableName:          p.tableName,
@@ -178,7 +181,7 @@ func appendUnprocessedItems(dst []byte, entries []parameters) []byte {
 }
 
 func (c *call) appendMetricsByTable(dst []byte, metrics []table.CollectionMetrics) []byte {
-	if len(metrics) == 0 {
+	if !c.root.returnsCollectionMetrics() {
 		return dst
 	}
 	sorted := slices.SortedStableFunc(slices.Values(metrics), func(a, b table.CollectionMetrics) int { return strings.Compare(a.TableName, b.TableName) })

@@ -5,6 +5,7 @@ package resource
 
 import (
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -20,8 +21,22 @@ const ARNFormat = "format is 'arn:<awsPartition>:<vendor>:<region>:<subscriber>:
 	"where Resource name must " + NameTooLong + ", Resource name must " + NameTooShort + ", Resource name must " + NamePattern
 
 // CheckName returns the constraints that a table or index name violates, length first.
-func CheckName(name string) (constraints []string) {
-	if length := utf8.RuneCountInString(name); length < 3 {
+func CheckName(name string) []string { return checkMeasuredName(name, utf8.RuneCountInString(name)) }
+
+// AddTableName records each constraint that a table name violates. Like
+// DynamoDB's table calls, it measures the name in UTF-16 code units.
+func (v *Violations) AddTableName(name, path string) {
+	length := 0
+	for _, r := range name {
+		length += utf16.RuneLen(r)
+	}
+	for _, constraint := range checkMeasuredName(name, length) {
+		v.Add(name, path, "Member must "+constraint)
+	}
+}
+
+func checkMeasuredName(name string, length int) (constraints []string) {
+	if length < 3 {
 		constraints = append(constraints, NameTooShort)
 	} else if length > 255 {
 		constraints = append(constraints, NameTooLong)

@@ -31,9 +31,9 @@ func (a Account) ResolveTableName(member *string) (string, error) {
 	if resource.IsARN(*member) {
 		return a.parseTableARN("tableName", *member)
 	}
-	var c constraints
-	c.checkName("tableName", *member)
-	return *member, c.getError()
+	var violations resource.Violations
+	violations.AddTableName(*member, "tableName")
+	return *member, violations.Err()
 }
 
 // ResolveResourceARN validates a ResourceArn member and returns its table's name.

@@ -61,13 +61,13 @@ func (r *CreateTableRequest) applyKeys(table *catalog.Table) error {
 	if table.KeySchema, err = types.buildKeySchema(r.KeySchema, maxTableKeyAttributes); err != nil {
 		return err
 	}
-	for i := range r.LocalSecondaryIndexes {
-		if _, err := addIndex(table, &r.LocalSecondaryIndexes[i], types, true); err != nil {
+	for i := range r.GlobalSecondaryIndexes {
+		if _, err := addIndex(table, &r.GlobalSecondaryIndexes[i], types, false); err != nil {
 			return err
 		}
 	}
-	for i := range r.GlobalSecondaryIndexes {
-		if _, err := addIndex(table, &r.GlobalSecondaryIndexes[i], types, false); err != nil {
+	for i := range r.LocalSecondaryIndexes {
+		if _, err := addIndex(table, &r.LocalSecondaryIndexes[i], types, true); err != nil {
 			return err
 		}
 	}
