@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -129,6 +130,9 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 		defer func() { err = errors.Join(err, timeline.Close()) }()
 	}
 
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.EstimateThreadCount()))
+	}
 	report, err := bench.Run(command.Context(), client, config, command.ErrOrStderr())
 	if err != nil {
 		return err

@@ -148,3 +148,18 @@ func (p *Plan) countOfferedCalls() float64 {
 	}
 	return total
 }
+
+func (p *Plan) findPeakRate() float64 {
+	var peakRate float64
+	for _, step := range p.Steps {
+		peakRate = max(peakRate, step.Rate)
+	}
+	return peakRate
+}
+
+// EstimateThreadCount returns a GOMAXPROCS that leaves a generator about half idle at its
+// peak rate. With many more threads, waking them costs a third of the generator's CPU time.
+func (p *Plan) EstimateThreadCount() int {
+	const callsPerThreadSecond = 12_000
+	return 2 + int(p.findPeakRate()/float64(max(p.GeneratorCount, 1))/callsPerThreadSecond)
+}

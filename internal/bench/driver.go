@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
@@ -64,10 +63,14 @@ type scheduledCall struct {
 // driver sends calls at their intended times, whether or not earlier calls have returned.
 type driver struct {
 	*generator
-	queue       chan scheduledCall
-	pending     atomic.Int64 // calls queued or running
-	workerCount int64
+	workerCount int
 	workers     sync.WaitGroup
+
+	mutex sync.Mutex // guards the fields below
+	// idle is a stack, so that the next call goes to the worker whose buffers are still in the CPU cache.
+	idle    []chan scheduledCall
+	queue   []scheduledCall // empty unless MaxInFlight workers are busy
+	stopped bool
 }
 
 // worker runs one call at a time with its own buffers.
@@ -83,9 +86,8 @@ type worker struct {
 
 // driveLoad runs the warm-up and all steps, and returns when every call has ended.
 func (g *generator) driveLoad(ctx context.Context) {
-	d := &driver{generator: g, queue: make(chan scheduledCall, queueCapacity)}
-	defer d.workers.Wait()
-	defer close(d.queue)
+	d := &driver{generator: g}
+	defer d.stopWorkers()
 
 	generatorIndex, generatorCount := int64(g.config.GeneratorIndex), int64(g.config.GeneratorCount)
 	random := rand.New(rand.NewPCG(g.data.seed, uint64(1+generatorIndex)))
@@ -123,24 +125,56 @@ func (g *generator) driveLoad(ctx context.Context) {
 func (d *driver) dispatchCall(ctx context.Context, call scheduledCall) {
 	period := d.recorder.getPeriod(call.intendedAt)
 	period.SchedulerDelay.Record(d.getRunTime() - call.intendedAt)
-	if d.pending.Add(1) > d.workerCount {
-		if d.workerCount < int64(d.config.MaxInFlight) {
-			d.workerCount++
-			random := rand.New(rand.NewPCG(d.data.seed, uint64(d.workerCount<<32)+uint64(d.config.GeneratorIndex)))
-			d.workers.Go(func() { d.runWorker(ctx, random) })
-		} else {
-			period.addCount(counterQueuedCalls, 1)
-		}
+	d.mutex.Lock()
+	if last := len(d.idle) - 1; last >= 0 {
+		calls := d.idle[last]
+		d.idle = d.idle[:last]
+		d.mutex.Unlock()
+		calls <- call
+		return
 	}
-	select {
-	case d.queue <- call:
+	defer d.mutex.Unlock()
+	switch {
+	case d.workerCount < d.config.MaxInFlight:
+		d.workerCount++
+		random := rand.New(rand.NewPCG(d.data.seed, uint64(d.workerCount)<<32+uint64(d.config.GeneratorIndex)))
+		calls := make(chan scheduledCall, 1)
+		calls <- call
+		d.workers.Go(func() { d.runWorker(ctx, random, calls) })
+	case len(d.queue) < queueCapacity:
+		d.queue = append(d.queue, call)
+		period.addCount(counterQueuedCalls, 1)
 	default:
-		d.pending.Add(-1)
 		period.addCount(counterDroppedCalls, 1)
 	}
 }
 
-func (d *driver) runWorker(ctx context.Context, random *rand.Rand) {
+// releaseWorker gives the worker that receives from calls a queued call, stops it, or marks it idle.
+func (d *driver) releaseWorker(calls chan scheduledCall) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case len(d.queue) > 0:
+		calls <- d.queue[0]
+		d.queue = d.queue[1:]
+	case d.stopped:
+		close(calls)
+	default:
+		d.idle = append(d.idle, calls)
+	}
+}
+
+func (d *driver) stopWorkers() {
+	d.mutex.Lock()
+	d.stopped = true
+	for _, calls := range d.idle {
+		close(calls)
+	}
+	d.mutex.Unlock()
+	d.workers.Wait()
+}
+
+func (d *driver) runWorker(ctx context.Context, random *rand.Rand, calls chan scheduledCall) {
 	w := &worker{
 		generator: d.generator,
 		caller:    d.client.AcquireCaller(),
@@ -149,7 +183,7 @@ func (d *driver) runWorker(ctx context.Context, random *rand.Rand) {
 	}
 	defer w.caller.Release()
 	var call scheduledCall
-	for call = range d.queue {
+	for call = range calls {
 		switch {
 		case ctx.Err() != nil:
 		case d.getRunTime()-call.intendedAt > maxQueueDelay:
@@ -162,7 +196,7 @@ func (d *driver) runWorker(ctx context.Context, random *rand.Rand) {
 		default:
 			w.sendRead(ctx, &call)
 		}
-		d.pending.Add(-1)
+		d.releaseWorker(calls)
 	}
 }
 

@@ -226,7 +226,7 @@ func (f *Figures) addUsage(stats *periodStats, resources usage.Interval) {
 	}
 	f.GeneratorCPUPerCall = resources.GeneratorCPUSeconds * 1e6 / float64(max(stats.Counters[counterCalls], 1))
 	if resources.GeneratorUtilization > maxGeneratorUtilization {
-		f.GeneratorLimits = append(f.GeneratorLimits, fmt.Sprintf("a generator used %.0f%% of its cores", 100*resources.GeneratorUtilization))
+		f.GeneratorLimits = append(f.GeneratorLimits, fmt.Sprintf("a generator used %.0f%% of its GOMAXPROCS threads", 100*resources.GeneratorUtilization))
 	}
 	if delay := f.Latencies["scheduler_delay"].P99; delay > maxSchedulerDelayMilliseconds {
 		f.GeneratorLimits = append(f.GeneratorLimits, fmt.Sprintf("calls were dispatched %.1f ms late at p99", delay))

@@ -78,10 +78,7 @@ func listAttributeNames(attributes []attribute) []string {
 
 // createTables replaces the tables of an earlier run.
 func (g *generator) createTables(ctx context.Context) error {
-	var peakRate float64
-	for _, step := range g.config.Steps {
-		peakRate = max(peakRate, step.Rate)
-	}
+	peakRate := g.config.findPeakRate()
 	// The arguments are capacity units per callsPerMix calls; a transactional write costs two.
 	newWarmThroughput := func(readUnits, writeUnits float64) wire.Object {
 		return wire.Object{
