@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -23,8 +25,10 @@ type writeAttempt struct {
 	calls   []*writeCall
 	// states has one element per distinct item, and is never reallocated.
 	states []itemState
-	arena  keys.Arena
-	commit kv.CommitRequest
+	// statesByHash is nil for a single call, whose items are distinct.
+	statesByHash map[uint64]*itemState
+	arena        keys.Arena
+	commit       kv.CommitRequest
 	// measured is the part of commit whose size is measuredSize.
 	measured     kv.CommitRequest
 	measuredSize int
@@ -33,6 +37,7 @@ type writeAttempt struct {
 	// supersededHeads holds the indexes of head mutations that later ones overwrite.
 	supersededHeads []int
 	changeCount     uint16
+	changeTime      time.Time
 }
 
 // itemState is an item as the attempt's next call sees it.
@@ -84,24 +89,32 @@ func (a *writeAttempt) assignStates() {
 	}
 	a.states = make([]itemState, 0, targetCount)
 	pointers := make([]*itemState, 0, targetCount)
-	var statesByKey map[string]*itemState
 	if len(a.calls) > 1 {
-		statesByKey = make(map[string]*itemState, targetCount)
+		a.statesByHash = make(map[uint64]*itemState, targetCount)
 	}
 	for _, call := range a.calls {
 		for i := range call.targets {
-			target := &call.targets[i]
-			state := statesByKey[string(target.key)]
-			if state == nil {
-				a.states = append(a.states, itemState{target: target, headIndex: -1})
-				if state = &a.states[len(a.states)-1]; statesByKey != nil {
-					statesByKey[string(target.key)] = state
-				}
-			}
-			pointers = append(pointers, state)
+			pointers = append(pointers, a.getOrCreateState(&call.targets[i]))
 		}
 		call.states = pointers[len(pointers)-len(call.targets):]
 	}
+}
+
+func (a *writeAttempt) getOrCreateState(target *target) *itemState {
+	slot := target.keyHash
+	for state := a.statesByHash[slot]; state != nil; state = a.statesByHash[slot] {
+		if bytes.Equal(state.key, target.key) {
+			return state
+		}
+		slot++
+	}
+	a.states = a.states[:len(a.states)+1]
+	state := &a.states[len(a.states)-1]
+	state.target, state.headIndex = target, -1
+	if a.statesByHash != nil {
+		a.statesByHash[slot] = state
+	}
+	return state
 }
 
 // readInputs reads every token and item, and finishes the calls that are
@@ -167,10 +180,20 @@ func (a *writeAttempt) replayCall(ctx context.Context, call *writeCall, tokenVal
 // evaluateCalls builds the commit, and returns the prefix of a.calls that it
 // covers. Each call sees the items and the tokens that earlier calls wrote.
 func (a *writeAttempt) evaluateCalls() []*writeCall {
-	const mutationsPerItem, descriptorsPerAttempt = 4, 2
-	a.commit.Mutations = make([]kv.Mutation, 0, mutationsPerItem*len(a.states)+2*len(a.calls))
-	a.commit.ReadKeys = make([][]byte, 0, len(a.states)+len(a.calls)+descriptorsPerAttempt)
-	a.descriptorKeys = make([][]byte, 0, descriptorsPerAttempt)
+	const descriptorsPerAttempt = 2
+	mutationCount := len(a.calls)
+	for _, call := range a.calls {
+		for _, state := range call.states {
+			mutationCount += 2 + len(state.table.Indexes) // The head and the stream record.
+		}
+	}
+	a.commit.Mutations = make([]kv.Mutation, 0, mutationCount)
+	readKeyStart := descriptorsPerAttempt + len(a.calls)
+	keyLists := make([][]byte, 2*readKeyStart+len(a.states))
+	a.descriptorKeys = keyLists[:0:descriptorsPerAttempt]
+	a.commit.WriteKeys = keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]
+	a.commit.ReadKeys = keyLists[readKeyStart:readKeyStart]
+	a.changeTime = stream.GetChangeTime(a.at)
 	var callsByToken map[keys.TokenDigest]*writeCall
 	if len(a.calls) > 1 {
 		callsByToken = make(map[keys.TokenDigest]*writeCall, len(a.calls))

@@ -131,7 +131,7 @@ func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
 	mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.key, before.Item, newItem)
 	mutations = stream.AppendMutations(mutations, table, &stream.Change{
 		Old: &before.Image, New: &after.Image,
-		PartitionHash: uint16(state.partitionHash >> 48), Ordinal: a.changeCount, Time: stream.GetChangeTime(a.at), IsExpiry: isExpiry,
+		PartitionHash: uint16(state.partitionHash >> 48), Ordinal: a.changeCount, Time: a.changeTime, IsExpiry: isExpiry,
 	})
 	head := kv.Clear(state.key)
 	if newItem != nil {

@@ -36,10 +36,13 @@ func (s ChunkSize) BuildImage(mutations []kv.Mutation, table *catalog.Table, ite
 	if len(chunked) == 0 {
 		return NewInlineImage(it), mutations
 	}
+	if previous.chunks != nil && chunked.Equal(previous.chunks.attributes) {
+		return Image{Item: it, Inline: inline, chunks: previous.chunks}, mutations
+	}
 	writer := chunkWriter{
 		chunkSize: int(s),
 		encoded:   item.Append(make([]byte, 0, chunked.EncodedSize()), chunked),
-		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey)},
+		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey), attributes: chunked},
 		mutations: mutations,
 	}
 	if previous.chunks != nil {

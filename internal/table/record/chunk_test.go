@@ -70,3 +70,13 @@ func TestTruncatedHeadIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkBuildImageAfterSmallUpdate(b *testing.B) {
+	table, it := newTestTable(), newTestItem(make([]byte, 400_000))
+	previous, _ := DefaultChunkSize.BuildImage(nil, table, nil, &Image{}, it)
+	it = it.With("status", item.String("SETTLED"))
+	b.ReportAllocs()
+	for b.Loop() {
+		DefaultChunkSize.BuildImage(nil, table, nil, &previous, it)
+	}
+}

@@ -32,7 +32,9 @@ type Image struct {
 type chunkList struct {
 	keyPrefix []byte
 	ids       []uint64
-	contents  [][]byte // nil until loaded.
+	// contents, and the attributes that they encode, are nil until loaded.
+	contents   [][]byte
+	attributes item.Item
 }
 
 // NewInlineImage returns an image of it with no chunks.
@@ -152,7 +154,7 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 		if err != nil {
 			return err
 		}
-		image.Item = Merge(image.Inline, chunked)
+		image.Item, image.chunks.attributes = Merge(image.Inline, chunked), chunked
 	}
 	return nil
 }
