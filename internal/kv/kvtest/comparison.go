@@ -35,6 +35,8 @@ type comparison struct {
 	generator
 	history      []*snapshot
 	createdTimes []time.Time
+	// lastStampedIndex is the index in history of the last write of a stamped key.
+	lastStampedIndex int
 }
 
 // selectSnapshotIndex returns one of the last few snapshots that is far from expiry.
@@ -66,6 +68,10 @@ func (c *comparison) compareGetRanges(t *tester, index int) {
 
 func (c *comparison) compareCommit(t *tester, index int) {
 	request := c.generateRequest()
+	if index < c.lastStampedIndex {
+		// A stamped key may conflict with a range that holds it, even after opting out.
+		request.ReadRanges = nil
+	}
 	operation := fmt.Sprintf("Commit(%+v)", request)
 	stamp, err := t.commitAt(c.history[index].at, request)
 	if expectedKeys, _ := findConflicts(&request, c.history[index+1:]); len(expectedKeys) > 0 {
@@ -87,5 +93,8 @@ func (c *comparison) compareCommit(t *tester, index int) {
 		t.Fatalf("%s: version %d is outside (%d, %d]", operation, stamp.Version(), last.at.Version, next.at.Version)
 	}
 	next.applyRequest(&request, stamp)
+	if slices.ContainsFunc(request.Mutations, func(m kv.Mutation) bool { return m.Kind == kv.KindSetVersionstampedKey }) {
+		c.lastStampedIndex = len(c.history)
+	}
 	c.history, c.createdTimes = append(c.history, next), append(c.createdTimes, time.Now())
 }

@@ -22,6 +22,8 @@ type Suite struct {
 	// UseSynctest runs each case, OpenClients included, in its own
 	// testing/synctest bubble. In real time the longest case takes about 10 s.
 	UseSynctest bool
+	// KeyPrefixSize is the part of kv.MaxKeySize that OpenClients uses to isolate a store.
+	KeyPrefixSize int
 }
 
 // RunConformance runs one subtest for each clause of the contract.
@@ -35,7 +37,7 @@ func (s Suite) RunConformance(t *testing.T) {
 		"VersionstampedKeys":        checkVersionstampedKeys,
 		"ConcurrentVersionstamps":   checkConcurrentVersionstamps,
 		"ConcurrentTransfers":       checkConcurrentTransfers,
-		"LargestRequest":            checkLargestRequest,
+		"LargestRequest":            s.checkLargestRequest,
 		"InvalidRequests":           checkInvalidRequests,
 		"Priorities":                checkPriorities,
 		"CanceledContext":           checkCanceledContext,

@@ -88,20 +88,20 @@ func checkConcurrentTransfers(t, other *tester) {
 	t.requireContents(t.getReadVersion(), string(keys[0]), "\x00", string(keys[1]), string([]byte{transferCount}))
 }
 
-// newRequestOfSize returns writes of the largest keys and values, and one shorter write.
-func newRequestOfSize(size int) kv.CommitRequest {
+// newRequestOfSize returns writes of the largest values, and one shorter write.
+func newRequestOfSize(size, keySize int) kv.CommitRequest {
 	var request kv.CommitRequest
 	for request.Size() < size {
-		key := fmt.Appendf(nil, "%0*d", kv.MaxKeySize, len(request.Mutations))
-		request.Mutations = append(request.Mutations, kv.Set(key, bytes.Repeat(key, kv.MaxValueSize/kv.MaxKeySize)))
+		key := fmt.Appendf(nil, "%0*d", keySize, len(request.Mutations))
+		request.Mutations = append(request.Mutations, kv.Set(key, bytes.Repeat(key[keySize-1:], kv.MaxValueSize)))
 	}
 	last := &request.Mutations[len(request.Mutations)-1]
 	last.Value = last.Value[request.Size()-size:]
 	return request
 }
 
-func checkLargestRequest(t, _ *tester) {
-	request := newRequestOfSize(kv.MaxTransactionSize)
+func (s Suite) checkLargestRequest(t, _ *tester) {
+	request := newRequestOfSize(kv.MaxTransactionSize, kv.MaxKeySize-s.KeyPrefixSize)
 	t.commitRequest(request)
 	var expected []kv.Row
 	for _, mutation := range request.Mutations {
@@ -119,7 +119,7 @@ func checkInvalidRequests(t, _ *tester) {
 		"reserved range":        newWriteRequest(valid, kv.ClearRange(kv.Range{End: kv.KeyAfter(kv.MaxKey)})),
 		"inverted range":        newWriteRequest(valid, kv.ClearRange(newRange("b", "a"))),
 		"stamp outside key":     newWriteRequest(valid, kv.SetVersionstampedKey(make([]byte, kv.VersionstampSize), 1, nil)),
-		"oversized transaction": newRequestOfSize(kv.MaxTransactionSize + 1),
+		"oversized transaction": newRequestOfSize(kv.MaxTransactionSize+1, kv.MaxKeySize),
 	} {
 		_, err := t.commitAt(t.getReadVersion(), request)
 		t.requireError(name, err, kv.ErrInvalidRequest)

@@ -34,7 +34,7 @@ func checkConflictDetection(t, other *tester) {
 		{"stamped insert outside range", rangeRead, newWriteRequest(newStampedSet("m", "", "1")), nil},
 		{"writes that opt out", rangeRead, newWriteRequest(
 			newSet("k", "2").WithoutConflict(), kv.Clear([]byte("l")).WithoutConflict(),
-			kv.ClearRange(newRange("k", "m")).WithoutConflict(), newStampedSet("l", "", "1").WithoutConflict()), nil},
+			kv.ClearRange(newRange("k", "m")).WithoutConflict()), nil},
 		{"write after one that opts out", keyRead, newWriteRequest(
 			kv.ClearRange(newRange("a", "a")).WithoutConflict(), newSet("k", "3")), kv.ErrConflict},
 		{"write and write", kv.CommitRequest{WriteKeys: newKeys("k")}, newWriteRequest(newSet("k", "4"), newSet("result", "")), nil},

@@ -1,0 +1,21 @@
+//go:build fdb
+
+package main
+
+import (
+	"log/slog"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb"
+)
+
+// openFoundationDB returns the store that the cluster file at path names, and a
+// function that closes it.
+func openFoundationDB(path string) (kv.Store, func(), error) {
+	database, err := fdb.OpenDatabase(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	store := fdb.NewStore(database, nil, slog.Default())
+	return store, store.Close, nil
+}

@@ -1,0 +1,114 @@
+//go:build fdb
+
+// Package fdb implements kv.Store on FoundationDB 7.3. It needs cgo, the
+// FoundationDB client library and the build tag fdb.
+//
+// Each call is its own FoundationDB transaction at an explicit read version,
+// with read-your-writes disabled. Waiting parks a goroutine, not an OS thread.
+//
+// Keys are stored unchanged under an optional prefix. The adapter's own keys are
+//
+//	FE 'c'  format version, versionstamp, previous and next store time (8 bytes each)
+//	FE 'm'  format version, versionstamp of the last metadata change
+//	FE 'v'  no value; the write conflict key of commits without mutations
+package fdb
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const (
+	apiVersion = 730
+
+	clockKey      = "\xfec"
+	metadataKey   = "\xfem"
+	validationKey = "\xfev"
+)
+
+// OpenDatabase returns the process-wide handle of the cluster that clusterFile
+// names, without waiting for the cluster. It is not safe for concurrent use.
+func OpenDatabase(clusterFile string) (foundationdb.Database, error) {
+	if err := foundationdb.APIVersion(apiVersion); err != nil {
+		return foundationdb.Database{}, fmt.Errorf("select FoundationDB API version %d: %w", apiVersion, err)
+	}
+	database, err := foundationdb.OpenDatabase(clusterFile)
+	if err == nil {
+		// The library defers a bad file's error to the first read. This one is local.
+		_, err = database.ReadTransact(func(transaction foundationdb.ReadTransaction) (any, error) {
+			return transaction.Get(foundationdb.Key("\xff\xff/connection_string")).Get()
+		})
+	}
+	if err != nil {
+		return foundationdb.Database{}, fmt.Errorf("open FoundationDB cluster file %q: %w", clusterFile, err)
+	}
+	return database, nil
+}
+
+// Store is one client of a FoundationDB cluster.
+type Store struct {
+	database  foundationdb.Database
+	keyPrefix []byte
+
+	versions versionBatcher
+	// state is the newest copy of the adapter's own keys, or nil.
+	state atomic.Pointer[state]
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewStore returns a client of the data under keyPrefix. The prefix counts
+// toward kv.MaxKeySize, so only an empty one gives the full contract.
+func NewStore(database foundationdb.Database, keyPrefix []byte, logger *slog.Logger) *Store {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{database: database, keyPrefix: keyPrefix, cancel: cancel}
+	s.versions.queue = make(chan *versionBatch, 1)
+	for range versionRequestsInFlight {
+		s.goroutines.Go(func() { s.versions.serveBatches(ctx, s.fetchReadVersion) })
+	}
+	s.goroutines.Go(func() { s.runClock(ctx, logger) })
+	return s
+}
+
+// Close ends the store's goroutines. No call may follow it.
+func (s *Store) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+}
+
+func (s *Store) encodeKey(key []byte) foundationdb.Key {
+	if len(s.keyPrefix) == 0 {
+		return key
+	}
+	return slices.Concat(s.keyPrefix, key)
+}
+
+func (s *Store) encodeRange(keyRange kv.Range) foundationdb.KeyRange {
+	return foundationdb.KeyRange{Begin: s.encodeKey(keyRange.Begin), End: s.encodeKey(keyRange.End)}
+}
+
+// runAttempt calls body with a new transaction, whose futures fail when ctx ends.
+func (s *Store) runAttempt(ctx context.Context, body func(foundationdb.Transaction) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	transaction, err := s.database.CreateTransaction()
+	if err != nil {
+		return err
+	}
+	if err := transaction.Options().SetReadYourWritesDisable(); err != nil {
+		return err
+	}
+	stopCancellation := context.AfterFunc(ctx, transaction.Cancel)
+	defer stopCancellation()
+	return body(transaction)
+}

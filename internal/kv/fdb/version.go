@@ -1,0 +1,116 @@
+//go:build fdb
+
+package fdb
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// versionRequestsInFlight above 1 spares a caller the wait for a whole earlier round trip.
+const versionRequestsInFlight = 4
+
+// GetReadVersion implements kv.Store. Concurrent calls share one request.
+func (s *Store) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	batch := s.versions.joinBatch()
+	select {
+	case <-batch.done:
+		return batch.at, batch.err
+	case <-ctx.Done():
+		return kv.ReadVersion{}, translateError(ctx.Err(), kv.ErrUnavailable)
+	}
+}
+
+// GetRecentReadVersion implements kv.Store with a fresh version for each call.
+// FoundationDB limits load only by rationing read versions, so writers that
+// reused one would escape its admission control. The client library still sends
+// concurrent requests in one message, with their count.
+func (s *Store) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	return s.fetchReadVersion(ctx)
+}
+
+func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	at, err := s.fetchClusterVersion(ctx)
+	if err != nil {
+		return kv.ReadVersion{}, err
+	}
+	current := s.state.Load()
+	if current == nil || !current.isValidAt(at) {
+		if current, err = s.loadState(ctx, at); err != nil {
+			return kv.ReadVersion{}, err
+		}
+	}
+	return kv.ReadVersion{
+		Version:         at.version,
+		MetadataVersion: current.metadataVersion,
+		WallTime:        time.Now(),
+		StoreTime:       current.clock.getStoreTime(at.version),
+	}, nil
+}
+
+// clusterVersion is what FoundationDB returns for one read version request.
+type clusterVersion struct {
+	version kv.Version
+	// metadataStamp is the value of clusterMetadataKey at version.
+	metadataStamp []byte
+}
+
+func (s *Store) fetchClusterVersion(ctx context.Context) (at clusterVersion, err error) {
+	err = s.runRead(ctx, func(transaction foundationdb.Transaction) error {
+		stampFuture := transaction.Snapshot().Get(foundationdb.Key(clusterMetadataKey))
+		version, err := transaction.GetReadVersion().Get()
+		if err != nil {
+			return err
+		}
+		at.version = kv.Version(version)
+		at.metadataStamp, err = stampFuture.Get()
+		return err
+	})
+	return at, err
+}
+
+// versionBatch is one shared request. Its result is set before done is closed.
+type versionBatch struct {
+	done chan struct{}
+	at   kv.ReadVersion
+	err  error
+}
+
+// versionBatcher lets callers share a request that is sent after they all arrived.
+type versionBatcher struct {
+	// queue holds no batch other than open, so a send never blocks.
+	queue chan *versionBatch
+	mutex sync.Mutex
+	// open is the batch whose request has not been sent, or nil.
+	open *versionBatch
+}
+
+func (b *versionBatcher) joinBatch() *versionBatch {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.open == nil {
+		b.open = &versionBatch{done: make(chan struct{})}
+		b.queue <- b.open
+	}
+	return b.open
+}
+
+func (b *versionBatcher) serveBatches(ctx context.Context, fetch func(context.Context) (kv.ReadVersion, error)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case batch := <-b.queue:
+			b.mutex.Lock()
+			b.open = nil
+			b.mutex.Unlock()
+			batch.at, batch.err = fetch(ctx)
+			close(batch.done)
+		}
+	}
+}

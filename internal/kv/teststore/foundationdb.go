@@ -1,0 +1,63 @@
+//go:build fdb
+
+package teststore
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb"
+)
+
+const (
+	// testKeySpace is above kv.MaxKey, so tests never touch a deployment's tables.
+	testKeySpace = "\xfet"
+	// KeyPrefixSize is the length of the random prefix that isolates each store.
+	KeyPrefixSize = len(testKeySpace) + 4
+
+	cleanupTimeout = 30 * time.Second
+)
+
+// openDatabase returns the cluster named by FDB_CLUSTER_FILE.
+var openDatabase = sync.OnceValues(func() (foundationdb.Database, error) {
+	clusterFile := os.Getenv("FDB_CLUSTER_FILE")
+	if clusterFile == "" {
+		return foundationdb.Database{}, errors.New("the build tag fdb needs FDB_CLUSTER_FILE set to the cluster file of a test cluster")
+	}
+	return fdb.OpenDatabase(clusterFile)
+})
+
+// OpenClients returns clientCount independent clients of one empty store.
+func OpenClients(t testing.TB, clientCount int) []kv.Store {
+	t.Helper()
+	database, err := openDatabase()
+	if err != nil {
+		t.Fatal(err)
+	}
+	keyPrefix := binary.BigEndian.AppendUint32([]byte(testKeySpace), rand.Uint32())
+	t.Cleanup(func() {
+		_, err := database.Transact(func(transaction foundationdb.Transaction) (any, error) {
+			transaction.ClearRange(foundationdb.KeyRange{Begin: foundationdb.Key(keyPrefix), End: foundationdb.Key(kv.PrefixEnd(keyPrefix))})
+			return nil, transaction.Options().SetTimeout(cleanupTimeout.Milliseconds())
+		})
+		if err != nil {
+			t.Errorf("clear key prefix %x: %v", keyPrefix, err)
+		}
+	})
+	clients := make([]kv.Store, clientCount)
+	for i := range clients {
+		store := fdb.NewStore(database, keyPrefix, slog.New(slog.NewTextHandler(t.Output(), nil)))
+		t.Cleanup(store.Close)
+		clients[i] = store
+	}
+	return clients
+}
