@@ -103,6 +103,18 @@ func (d *JSONDecoder) recordInvalid(err error) {
 	}
 }
 
+// admitEntry reports whether another attribute or element should be decoded. Each
+// adds to the item's size, so their count bounds the memory that a request can use.
+func (d *JSONDecoder) admitEntry() bool {
+	if len(d.attributes)+len(d.elements) <= MaxSize {
+		return true
+	}
+	if d.invalidError == nil {
+		d.invalidError = &ValidationError{"Item size has exceeded the maximum allowed size"}
+	}
+	return false
+}
+
 func (d *JSONDecoder) copyToArena(data []byte) string {
 	if len(data) > arenaBlockSize/4 {
 		return string(data)
@@ -126,6 +138,9 @@ func (d *JSONDecoder) copyText(data []byte) (string, error) {
 func (d *JSONDecoder) readAttributes(input *jx.Decoder, level int) (Item, error) {
 	start := len(d.attributes)
 	err := input.ObjBytes(func(input *jx.Decoder, key []byte) error {
+		if !d.admitEntry() {
+			return input.Skip()
+		}
 		name, err := d.copyText(key)
 		if err != nil {
 			return err
@@ -218,6 +233,9 @@ func (d *JSONDecoder) readScalar(input *jx.Decoder, dataType Type) (Value, error
 func (d *JSONDecoder) readArray(input *jx.Decoder, dataType Type, level int) (Value, error) {
 	start := len(d.elements)
 	err := input.Arr(func(input *jx.Decoder) (err error) {
+		if !d.admitEntry() {
+			return input.Skip()
+		}
 		var element Value
 		if dataType == TypeList {
 			element, err = d.readValue(input, level+1)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -79,6 +80,18 @@ func TestInvalidCallsAreRefusedAndWriteNothing(t *testing.T) {
 	}
 	if rowsAfter := store.ListRows(everything); len(rowsBefore) == 0 || !reflect.DeepEqual(rowsAfter, rowsBefore) {
 		t.Errorf("the store changed from %d to %d rows", len(rowsBefore), len(rowsAfter))
+	}
+}
+
+func TestManyElementsTakeBoundedMemory(t *testing.T) {
+	f := newFixture(t, kvtest.NewModel())
+	body := putPrefix + `{"SS":[` + repeatElement(`""`, MaxRequestBytes/4) + `]}}}`
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.checkError("PutItem", body, validation, "Item size has exceeded")
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 8*MaxRequestBytes {
+		t.Errorf("allocated %d bytes for a body of %d", allocatedBytes, len(body))
 	}
 }
 
