@@ -1,0 +1,29 @@
+# How closely to follow DynamoDB
+
+## Problem
+
+Applications should need only a new endpoint, and we cannot call DynamoDB to compare. The public suite paritysuite/dynamodb-conformance records its answers; 1,808 of its tests apply to us. Its error-message tests were read while the request validation was written, so the result is not a held-out score.
+
+The first full run passed 1,694 (93.7%).
+
+## What it found
+
+Differences in behaviour, all fixed:
+
+- A table call with another account's ARN returned HTTP 500, because an error type crossed a layer without being converted.
+- We had guessed that a filter on an unprojected attribute makes a local index fetch the item. In DynamoDB a Query refuses it, and a Scan sees the attribute as absent unless the output causes a fetch.
+- Setting an index key to an empty constant is a request error, also in a transaction; we had cancelled the transaction.
+- An expression value may nest one level deeper than an item.
+
+The rest was wording and the order in which faults are reported. DynamoDB has two generations of request validation, and falls back to the older one for very deeply nested JSON. We follow that with one depth check that only error paths run (`protocol/wording.go`). It is of little use to applications, but 19 tests depend on it.
+
+## What we left
+
+| Difference | Tests | Why |
+|---|---|---|
+| A Scan pays a unit for each physical partition | 16 | We would have to invent four partitions only to inflate a reported number |
+| Hash order among equal index keys | 12 | Undocumented, and a hash in every index key adds bytes to every write |
+| `CREATING` and `DELETING` states | 10 | They would be an artificial delay |
+| Any update of an item with an old, wrong-typed index key is refused | 1 | Adding an index should not make unrelated updates fail |
+
+With the smaller differences in docs/compatibility.md, that leaves 1,757 (97.2%).

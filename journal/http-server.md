@@ -1,0 +1,31 @@
+# The HTTP server
+
+## Problem
+
+At peak the API nodes answer 550,000 calls a second, so each 10 µs of CPU per call costs 5.5 cores. A node must also stay within bounded memory whatever clients send.
+
+## Options
+
+An echo of 2,000 bytes with an SDK's headers: 64 keep-alive connections on loopback, 192,000 calls, `GOMAXPROCS=4`, the client in another process. The figure is the server process's CPU time per call from `getrusage`, in three alternating runs. The 32-core AMD EPYC machine was heavily loaded by other work, so trust the ratio more than the values.
+
+| Server | Total, µs | Of which user, µs |
+|---|---|---|
+| net/http, bare echo | 59.2, 61.9, 62.0 | 36.0, 36.9, 40.1 |
+| fasthttp, bare echo | 28.6, 28.9, 30.8 | 11.7, 11.2, 12.9 |
+| Our server on fasthttp: admission, header parsing, checksum, request id, metrics | 41.2, 45.1, 37.7 | 20.7, 22.8, 19.5 |
+
+fasthttp saves about 31 µs a call, or 17 cores at peak, so we use it. We give up HTTP/2. In a profile of our server, the one read and one write system call take 45%, and our own code 18%, with no single function standing out. Verifying the signature of a 2 kB request adds 3.6 µs and one allocation (`BenchmarkVerify2kB`), with the signing key and its HMAC state cached.
+
+## What the library does not do for us
+
+- **It allocates a declared `Content-Length` before any handler runs.** With a 16 MiB limit, a thousand idle connections could claim 16 GiB. We stream bodies instead, and reserve bytes from a shared budget in doubling steps as they arrive. A call takes an execution slot only once it is complete, so slow senders cannot hold those.
+- **A streamed body that ends early looks like a normal end of input**, so we compare its length with `Content-Length`.
+- **It keeps each connection's response buffer.** Responses above 32 KiB are sent from a pooled buffer, and count against the byte budget until they are written.
+- **It does not recover from panics.**
+- **Shutdown closes idle connections at once**, which races a client's next request. Draining first answers with `Connection: close` for a while, so busy clients leave on their own. An SDK retries the remaining race, and its token makes that safe.
+
+Calls that arrive within 1% of the timeout of each other share one context and one timer, in place of a `context.WithTimeout` each. We did not measure that gain separately.
+
+## A wrong guess
+
+We assumed that a bound on body bytes bounds memory. A 16 MB string set of five million empty members allocated 714 MB and took 1.9 s to refuse, because three bytes of JSON become a 24-byte value in a growing slice. Every element adds to an item's size, so the decoder now stops collecting at 409,600 of them: 63 MB and 0.3 s, including the test's own copy of the body. Batches, transactions and legacy maps are capped while decoding for the same reason.
