@@ -1,9 +1,12 @@
 package bench
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -163,4 +166,32 @@ func TestUnknownOutcomeOfOneGeneratorFailsAll(t *testing.T) {
 		_, errs := runGenerators(t, newTestConfig(Peak), server.newClient(t, noFault), server.newClient(t, restrictFault(wire.TransactWriteItems, "", unansweredPay)))
 		assertErrorsContain(t, "the run cannot be checked", errs...)
 	})
+}
+
+func TestConsumersFollowShardSplits(t *testing.T) {
+	for _, generatorCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(generatorCount, " generators"), func(t *testing.T) {
+			runWithServer(t, func(t *testing.T, server *testServer) {
+				var childShardCount atomic.Int64
+				client := server.newClient(t, restrictFault(wire.GetShardIterator, "TRIM_HORIZON", func(call *interceptedCall) (int, string) {
+					childShardCount.Add(1)
+					return call.forward()
+				}))
+				config := newTestConfig(Peak)
+				for index, name := range []string{"-accounts", "-payments", "-accounts", "-payments"} {
+					time.AfterFunc(time.Duration(index+2)*100*time.Millisecond, func() {
+						input := wire.Object{"TableName": config.TablePrefix + name, "WarmThroughput": wire.Object{"WriteUnitsPerSecond": 8000 << index}}
+						if err := client.CallJSON(t.Context(), wire.UpdateTable, input, nil); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				reports, errs := runGenerators(t, config, slices.Repeat([]*wire.Client{client}, generatorCount)...)
+				if err := errors.Join(errs...); err != nil || childShardCount.Load() == 0 {
+					t.Fatalf("%d child shards were read and the error is %v", childShardCount.Load(), err)
+				}
+				assertCorrectRun(t, reports[0])
+			})
+		})
+	}
 }
