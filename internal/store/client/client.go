@@ -3,6 +3,8 @@
 // Messages cost more than bytes, so a Client gathers the work of its concurrent
 // callers and flushes it on one tick: one read version request, one read message
 // per storage node, and one commit batch. With few callers it flushes at once.
+// The callers that shared a read version do not wait for a second tick: the last
+// of them flushes the reads.
 package client
 
 import (
@@ -25,7 +27,7 @@ const (
 	// The tick is half of the read latency within these bounds, so a slower
 	// network or a busier store gets larger messages.
 	minTick = time.Millisecond
-	maxTick = 3 * time.Millisecond
+	maxTick = 2 * time.Millisecond
 )
 
 // Client is a connection to the built-in store.
@@ -100,11 +102,15 @@ func (c *Client) runFlushLoop() {
 		case <-c.ctx.Done():
 			return
 		}
+		var tick time.Duration
+		if c.activeCallCount.Load() > batchingThreshold {
+			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick)
+		}
 		c.flushVersionRound()
 		c.flushBatch()
-		c.flushReads()
-		if c.activeCallCount.Load() > batchingThreshold {
-			time.Sleep(min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick))
+		c.flushReads(tick / 2)
+		if tick > 0 {
+			time.Sleep(tick)
 		}
 	}
 }

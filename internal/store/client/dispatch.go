@@ -23,12 +23,15 @@ const (
 type readQueue struct {
 	peers peerSet
 
-	// The flush loop owns these.
-	flushing []*readOperation
-	targets  map[wire.NodeID]*readTarget
+	flushMu       sync.Mutex
+	lastFlushTime time.Time
+	flushing      []*readOperation
+	targets       map[wire.NodeID]*readTarget
 
 	mu      sync.Mutex
 	pending []*readOperation
+	// expectedCallCount counts callers that have got a read version and not read yet.
+	expectedCallCount int
 }
 
 // readTarget is a storage node during one flush.
@@ -45,15 +48,24 @@ type readAttempts struct {
 	roundDelay time.Duration
 }
 
-func (c *Client) flushReads() {
+// flushReads sends the pending operations, or leaves them to the next tick if
+// the last flush was less than minInterval ago.
+func (c *Client) flushReads(minInterval time.Duration) {
 	q := &c.reads
+	q.flushMu.Lock()
+	defer q.flushMu.Unlock()
+	topology, now := c.locator.GetTopology(), time.Now()
+	if now.Sub(q.lastFlushTime) < minInterval {
+		c.requestFlush()
+		return
+	}
+	q.lastFlushTime = now
 	q.mu.Lock()
 	q.flushing, q.pending = q.pending, q.flushing[:0]
 	q.mu.Unlock()
 	if q.targets == nil {
 		q.targets = map[wire.NodeID]*readTarget{}
 	}
-	topology, now := c.locator.GetTopology(), time.Now()
 	for _, operation := range q.flushing {
 		if operation.isFinished.Load() {
 			continue

@@ -46,7 +46,12 @@ func (c *Client) executeReads(ctx context.Context, operations []readOperation) e
 		operations[i].call = call
 		c.reads.pending = append(c.reads.pending, &operations[i])
 	}
+	c.reads.expectedCallCount--
+	isLastExpected := c.reads.expectedCallCount == 0
 	c.reads.mu.Unlock()
+	if isLastExpected {
+		c.flushReads(0)
+	}
 	if !c.waitForFlush(ctx, call.done) {
 		for i := range operations {
 			operations[i].isFinished.Store(true)

@@ -21,9 +21,10 @@ const (
 
 // versionRound is one read version request and its outcome.
 type versionRound struct {
-	done   chan struct{}
-	result kv.ReadVersion
-	err    error
+	waiterCount int
+	done        chan struct{}
+	result      kv.ReadVersion
+	err         error
 }
 
 type observedState struct {
@@ -51,6 +52,7 @@ func (c *Client) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 			c.versions.next = &versionRound{done: make(chan struct{})}
 		}
 		round := c.versions.next
+		round.waiterCount++
 		c.versions.mu.Unlock()
 		if !c.waitForFlush(ctx, round.done) {
 			return kv.ReadVersion{}, wrapUnavailable(errors.Join(ctx.Err(), roundError))
@@ -103,6 +105,9 @@ func (c *Client) flushVersionRound() {
 			}
 			return err
 		})
+		c.reads.mu.Lock()
+		c.reads.expectedCallCount = round.waiterCount
+		c.reads.mu.Unlock()
 		close(round.done)
 		if q.activeRoundCount.Add(-1) == maxVersionRounds-1 {
 			c.requestFlush()
