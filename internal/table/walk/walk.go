@@ -139,7 +139,7 @@ func isDamage(err error) bool {
 func Sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():
-	case <-time.After(duration):
+	case <-time.After(max(duration, time.Nanosecond)):
 	}
 	return ctx.Err()
 }
