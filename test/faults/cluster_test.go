@@ -37,7 +37,6 @@ type clusterOptions struct {
 	// five of them sequencers.
 	storeRoles     []string
 	storeArguments []string
-	apiArguments   []string
 	// usesProxies routes the traffic between nodes through cluster.network.
 	usesProxies bool
 	// prepareDisk, if set, is called on each empty data directory.
@@ -158,8 +157,9 @@ func (c *cluster) newNode(command string, index int, peerListenFlag string) *nod
 
 func (c *cluster) addAPINode() {
 	n := c.newNode("api", len(c.apiNodes), "--peer-listen")
-	n.clientAddress = c.allocateAddress()
-	n.arguments = slices.Concat(n.arguments, []string{"--listen", n.clientAddress}, c.options.apiArguments)
+	n.clientAddress, n.adminAddress = c.allocateAddress(), c.allocateAddress()
+	// A short shard age makes the streams roll over during faults.
+	n.arguments = append(n.arguments, "--listen", n.clientAddress, "--admin-listen", n.adminAddress, "--shard-max-age", "5s")
 	c.apiNodes = append(c.apiNodes, n)
 }
 

@@ -13,9 +13,9 @@ import (
 
 // node is one member of a cluster. Only the test's goroutine changes it.
 type node struct {
-	name, zone string
-	// clientAddress is empty for a store node, and dataDirectory for an API node.
-	clientAddress, dataDirectory string
+	name, zone                  string
+	clientAddress, adminAddress string // of an API node
+	dataDirectory               string // of a store node
 	// peerAddress is where other nodes reach this one, possibly through a proxy.
 	peerAddress string
 	arguments   []string

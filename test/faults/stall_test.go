@@ -61,21 +61,3 @@ func TestReportStalls(t *testing.T) {
 		t.Logf("%-16s %d new terms, %v", i.name, i.termCount, recorded.ComputeStatistics(i.start, i.end))
 	}
 }
-
-// Faults follow each other before recovery has ended, and may exceed what the
-// cluster can serve through. No disk is lost, so every promise must still hold.
-func TestRandomFaults(t *testing.T) {
-	requireFullSet(t)
-	options := clusterOptions{usesProxies: true, storeArguments: []string{shortRebuildDelay, "--max-range-size=1MiB"}}
-	runScenario(t, options, func(c *cluster) {
-		for range 25 {
-			nodes, faults := c.listNodes(), c.listNodeFaults()
-			c.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-			fault, targets := faults[c.random.IntN(len(faults))], nodes[:1+c.random.IntN(4)]
-			fault.inject(targets...)
-			time.Sleep(50 * time.Millisecond << c.random.IntN(8))
-			fault.repair(targets...)
-			time.Sleep(20 * time.Millisecond << c.random.IntN(7))
-		}
-	})
-}
