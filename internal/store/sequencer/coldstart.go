@@ -147,7 +147,7 @@ func (s *Sequencer) collectReports(own probeResponse, addresses []string) report
 // runColdStarts lets this node vote from its disk when no leader can recruit it.
 func (s *Sequencer) runColdStarts() {
 	lastProgressTime, lastWarningTime := time.Now(), time.Now()
-	for interval := time.Duration(0); rpc.Sleep(s.ctx, interval); {
+	for interval := time.Millisecond; rpc.Sleep(s.ctx, interval); {
 		interval = coldStartInterval
 		if v := s.view.Load(); v.state.GroupID == 0 || v.leaderAddress != "" {
 			_ = s.waitForChange(s.ctx, v) // Sleep ends the loop

@@ -135,7 +135,7 @@ func (r *replica) startNode(raftID uint64) {
 // run returns at Close or at the first disk error.
 func (r *replica) run() (err error) {
 	defer r.stop()
-	ticker, recordTimer := time.NewTicker(tickInterval), time.NewTimer(0)
+	ticker, recordTimer := time.NewTicker(tickInterval), time.NewTimer(recordInterval)
 	defer ticker.Stop()
 	defer recordTimer.Stop()
 	isPacing := false

@@ -21,11 +21,11 @@ var isLongRun = flag.Bool("long", false, "use larger bounds in TestRestartRuleIs
 
 const maxModelNodes = 5
 
-// modelLog has bit 2t for the first entry of term t, and bit 2t+1 for the
-// configuration changes of term t. A greater value is a more advanced log.
+// modelLog has bit 4t for the first entry of term t, and bit 4t+r for its configuration
+// changes after restart r, up to 3. A greater value is a more advanced log.
 type modelLog uint32
 
-func (l modelLog) getLastTerm() uint8 { return uint8((bits.Len32(uint32(l)) - 1) / 2) }
+func (l modelLog) getLastTerm() uint8 { return uint8((bits.Len32(uint32(l)) - 1) / 4) }
 
 type modelNode struct {
 	log, minCandidateLog modelLog // log is 0 for an erased disk
@@ -42,7 +42,7 @@ func (n *modelNode) raiseTerm(term uint8) {
 	}
 }
 
-func (n *modelNode) getOwnTermEntries() modelLog { return n.log & (3 << (2 * n.term)) }
+func (n *modelNode) getOwnTermEntries() modelLog { return n.log & (0xF << (4 * n.term)) }
 
 func (n *modelNode) packFields() uint64 {
 	packed := uint64(n.term)<<32 | uint64(n.fenceTerm)<<24 | uint64(n.campaign)<<16 | uint64(n.votes)<<8 | uint64(n.acknowledgements)
@@ -103,10 +103,19 @@ func (m *model) stepNode(s modelState, i int) {
 	}
 	for group := range uint(1) << m.nodeCount {
 		if group&(1<<i) != 0 && m.isMajority(bits.OnesCount(group)) {
-			m.startCampaign(s, i, group)
-			m.replaceVoter(s, i, group)
-			m.runColdStartRound(s, i, group)
+			m.stepGroup(&s, i, group)
 		}
+	}
+}
+
+func (m *model) stepGroup(s *modelState, i int, group uint) {
+	if s.nodes[i].isRestarted {
+		m.runColdStartRound(*s, i, group)
+	} else if s.campaignCount < m.maxCampaigns {
+		m.startCampaign(*s, i, group)
+	}
+	if s.nodes[i].isLeader {
+		m.replaceVoter(*s, i, group)
 	}
 }
 
@@ -162,9 +171,6 @@ func supportsCandidate(voter, candidate *modelNode) bool {
 
 func (m *model) startCampaign(s modelState, i int, preVoters uint) {
 	candidate := &s.nodes[i]
-	if s.campaignCount == m.maxCampaigns {
-		return
-	}
 	for j := range m.nodeCount {
 		if preVoters&(1<<j) == 0 {
 			continue
@@ -195,7 +201,7 @@ func (m *model) requestVote(s modelState, i, j int) {
 		if s.electedTerms&(1<<candidate.term) != 0 {
 			m.violation = "a term has two leaders"
 		}
-		entry := modelLog(1) << (2 * candidate.term)
+		entry := modelLog(1) << (4 * candidate.term)
 		s.electedTerms |= 1 << candidate.term
 		s.omitted |= (entry - 1) &^ candidate.log
 		candidate.isLeader, candidate.log = true, candidate.log|entry
@@ -233,7 +239,7 @@ func (m *model) replicateLog(s modelState, i, j int) {
 func (m *model) replaceVoter(s modelState, i int, quorum uint) {
 	leader := &s.nodes[i]
 	if m.removedRule != "a rejoin is committed" {
-		leader.log |= 2 << (2 * leader.term)
+		leader.log |= 1 << (4*leader.term + s.restartCount)
 	}
 	for j := range m.nodeCount {
 		if quorum&(1<<j) != 0 && (s.nodes[j].isRestarted || !followLeader(&s.nodes[j], leader)) {
@@ -273,7 +279,7 @@ func (m *model) restartNode(s modelState, i int) {
 
 func (m *model) runColdStartRound(s modelState, i int, reporters uint) {
 	node := &s.nodes[i]
-	if !node.isRestarted || node.log == 0 {
+	if node.log == 0 {
 		return
 	}
 	reports := make([]Report, 0, maxModelNodes)
