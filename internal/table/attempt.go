@@ -294,6 +294,9 @@ func (c *writeCall) applyCommitOutcome(commitErr error) {
 	} else if errors.Is(commitErr, kv.ErrUnknownOutcome) {
 		c.mayHaveCommitted = true
 	} else if conflict, ok := errors.AsType[*kv.ConflictError](commitErr); ok {
+		if containsKey(conflict.Keys, c.tokenKeys.Conflict) {
+			return // A duplicate won, which says nothing about contention.
+		}
 		for i := range c.targets {
 			if target := &c.targets[i]; containsKey(conflict.Keys, target.key) && !slices.Contains(c.conflictHashes, target.keyHash) {
 				c.conflictHashes = append(c.conflictHashes, target.keyHash)
