@@ -15,7 +15,7 @@ Differences in behaviour, all fixed:
 - Setting an index key to an empty constant is a request error, also in a transaction; we had cancelled the transaction.
 - An expression value may nest one level deeper than an item.
 
-The rest was wording and the order in which faults are reported. DynamoDB has two generations of request validation, and falls back to the older one for very deeply nested JSON. We follow that with one depth check that only error paths run (`protocol/wording.go`). It is of little use to applications, but 19 tests depend on it.
+The rest was wording and the order in which faults are reported. DynamoDB has two generations of request validation, and falls back to the older one for very deeply nested JSON. We follow that with one depth check that only error paths run (`protocol/wording.go`). It is of little use to applications, but about 20 tests depend on it.
 
 ## What we left
 
