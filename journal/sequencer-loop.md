@@ -25,6 +25,11 @@ still elect.
 | Syncs take 2 s or 10 s | 14 to 19 ms |
 | Leadership transfer | 14 to 25 ms |
 
+With real processes (`lamina cluster`, five voters, 1,500 calls a second, on a shared
+machine with a load average of 140 to 180 on 32 cores), three SIGSTOPs and three SIGKILLs
+of the leader stalled commits for 383 to 469 ms, and three SIGTERMs for under 150 ms.
+The 75 s run had exactly those nine elections.
+
 Draining a leader first stalled for 512 ms. The successor received the commit
 of its promotion and the order to campaign in one burst, and the library ignores that
 order while a configuration change is unapplied. The loop now applies before it.

@@ -48,14 +48,15 @@ set of nodes is fixed; only the simulation interleaves those and replaces nodes.
 
 | Voters | Campaigns | Restarts | States, up to symmetry | Violations |
 |---|---|---|---|---|
-| 3 | 3 | 3 | 1,597,903 | 0 |
-| 5 | 3 | 1 | 918,627 | 0 |
-| 5 | 2 | 2 | 572,134 | 0 |
+| 3 | 3 | 3 | 1,626,070 | 0 |
+| 5 | 3 | 2 | 16,719,183 | 0 |
+| 5 | 2 | 3 | 5,500,382 | 0 |
 
 Removing any one of six rules gives a violation, which is also a test. The model's
-first two reports against the full rule were its own bugs: a candidate kept
-campaigning after it followed the leader of its term, and an entry committed by a
-later term was demanded of the leaders in between.
+first three reports against the full rule were its own bugs: a candidate kept
+campaigning after it followed the leader of its term, an entry committed by a later
+term was demanded of the leaders in between, and two rejoins in one term shared a log
+entry. With the one-step rejoin, 1,000 seeds of `TestRandomFaults` passed.
 
 ## Guards and the tests that fail without them
 
