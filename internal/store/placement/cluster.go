@@ -49,6 +49,8 @@ type nodeState struct {
 	hasCaughtUp bool
 	// drainVersion is the version at which this leader first saw the node draining.
 	drainVersion kv.Version
+	// restartVersion is the version at which a log node last registered. It may lack earlier batches.
+	restartVersion kv.Version
 	// scatterIndex is cluster.scatterCount when the node last received a scattered range.
 	scatterIndex int
 	balanceRound int

@@ -41,8 +41,9 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 		}
 	}
 	if known := c.Topology.FindNodeByName(node.Name); known != nil {
-		if known.Address == node.Address && known.Zone == node.Zone && slices.Equal(known.Roles, node.Roles) {
-			return known.ID, nil, nil
+		// Even an unchanged node is put again: its log may be gone, and that makes storage flush.
+		if known.HasRole(wire.RoleLog) {
+			c.findNode(known.ID).restartVersion = c.Version
 		}
 		node.ID, node.IsDown, node.IsDraining = known.ID, known.IsDown, known.IsDraining
 	}

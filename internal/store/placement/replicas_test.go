@@ -10,7 +10,7 @@ import (
 func TestRegistrationKeepsIDsAndRefusesLiveDuplicates(t *testing.T) {
 	m, moved, renamed := newModel(t, 3), newTestNode(0), newTestNode(0)
 	moved.Address, renamed.Name = "elsewhere", "other"
-	if id, changes, err := m.planRegistration(newTestNode(0)); id != 1 || len(changes) > 0 || err != nil {
+	if id, changes, err := m.planRegistration(newTestNode(0)); id != 1 || len(changes) != 1 || err != nil {
 		t.Errorf("a restart gave id %d, changes %v, error %v", id, changes, err)
 	}
 	for _, node := range []wire.Node{moved, renamed, {}} {
@@ -25,6 +25,16 @@ func TestRegistrationKeepsIDsAndRefusesLiveDuplicates(t *testing.T) {
 			t.Errorf("%+v: id %d, error %v, expected id %d", node, id, err, expected)
 		}
 	}
+}
+
+func TestRestartedLogNodeCountsAsAFailureUntilItsBatchesAreFlushed(t *testing.T) {
+	m := newModel(t, 3)
+	_, changes, _ := m.planRegistration(newTestNode(0))
+	if m.commitChanges(changes); m.getStatus().IsHealthy || m.getStatus().FailureTolerance != 0 {
+		t.Errorf("status %+v", m.getStatus())
+	}
+	m.runFor(wire.FlushInterval)
+	m.expectSettled()
 }
 
 func TestNewOrPausedLeaderGrantsAGracePeriod(t *testing.T) {

@@ -25,6 +25,9 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 	}
 	liveLogCount := countMatches(c.nodes, func(node *nodeState) bool { return node.AcceptsBatches() && c.isLive(node) })
 	tolerance := min(c.ActiveVoterCount-len(c.Voters)/2-1, liveLogCount-c.Topology.GetMinBatchCopies())
+	if restartCount := countMatches(c.nodes, c.mayLackBatches); restartCount > 0 {
+		tolerance = min(tolerance, max(0, c.Topology.GetMinBatchCopies()-1-restartCount))
+	}
 	for _, r := range c.ranges {
 		copyCount := c.countCurrentCopies(r, r.Replicas)
 		tolerance = min(tolerance, min(copyCount, c.Topology.ReplicationFactor)-1)
@@ -63,6 +66,7 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 		if !c.isLive(node) {
 			continue
 		}
+		addProblem(c.mayLackBatches(node), "node %s has restarted, and not every replica has flushed its earlier batches", node.Name)
 		addProblem(c.getSpareBytes(node, evacuationReserveCount) < 0, "node %s has only %d MiB of free disk space", node.Name, node.report.DiskFreeBytes>>20)
 		if node.HasRole(wire.RoleStorage) && !c.isFollowing(node) {
 			addProblem(c.isLost(node), "node %s has damaged or outdated storage and waits to be rebuilt", node.Name)
@@ -70,6 +74,8 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 		}
 	}
 }
+
+func (c *cluster) mayLackBatches(node *nodeState) bool { return node.restartVersion > c.TrimVersion }
 
 func (c *cluster) countConcentratedRanges() int {
 	zones := map[string]bool{}

@@ -196,7 +196,7 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 	a.setMissing(a.missing.subtractSpans(lost).addRanges(gained))
 	a.flusher.changeIncomplete(lost, gained)
 	a.load.setRanges(a.topology, a.config.ID)
-	if losesLogNode(changes) {
+	if changesLogNode(changes) {
 		a.flusher.requestFlush(0)
 	}
 }
@@ -237,5 +237,7 @@ func (a *applier) publishProgress() {
 	a.setProgress(wire.StorageReport{
 		Epoch: a.topology.Epoch, AppliedVersion: a.version, DurableVersion: a.flusher.durableVersion,
 		Incomplete: a.flusher.incomplete, BacklogPercent: a.flusher.backlogPercent,
+		// Pulls continue, in case a holder returns with its disk before placement removes this node.
+		NeedsReset: a.pipeline.isBatchLost(),
 	})
 }

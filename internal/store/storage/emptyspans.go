@@ -143,7 +143,7 @@ func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
 // and decrements rowLimit for each row. With isExtension, a run at the start of
 // part adjoins a known span and may have any length.
 func appendDeadRuns(runs []kv.Range, iterator *pebble.Iterator, part kv.Range, isExtension bool, rowLimit *int) []kv.Range {
-	iterator.SetBounds(part.Begin, part.End)
+	setBounds(iterator, part)
 	iterator.ResetStats()
 	for hasRow := iterator.First(); ; hasRow = iterator.Next() {
 		run, skippedCount := part, int(iterator.Stats().InternalStats.PointCount)

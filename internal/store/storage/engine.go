@@ -128,6 +128,14 @@ func (e *engine) observeSize(m *metrics) {
 	}
 }
 
+// setBounds limits iterator to keys. Under the race detector Pebble panics on a seek to the empty key.
+func setBounds(iterator *pebble.Iterator, keys kv.Range) {
+	if len(keys.Begin) == 0 {
+		keys.Begin = nil
+	}
+	iterator.SetBounds(keys.Begin, keys.End)
+}
+
 // addMutations adds sets, clears and range clears to batch.
 func addMutations(batch *pebble.Batch, mutations []kv.Mutation) {
 	for len(mutations) > 0 {

@@ -170,7 +170,7 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 	w.response = wire.AppendReadStatus(w.response, wire.ReadRows)
 	rowCount, byteCount := 0, 0
 	for _, part := range w.parts {
-		iterator.SetBounds(part.Begin, part.End)
+		setBounds(iterator, part)
 		for hasRow := seekFirst(iterator); hasRow; hasRow = advance(iterator) {
 			value, err := iterator.ValueAndErr()
 			if err != nil {

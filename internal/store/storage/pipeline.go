@@ -51,6 +51,10 @@ type pendingSlice struct {
 	pullTime    time.Time     // the earliest time of the next pull
 	tried       []wire.NodeID // holders that have failed in this round
 	roundCount  int
+	// absentCount is how many of tried have answered that they lack the batch.
+	absentCount int
+	// isLost means that every holder gave that answer in the last round.
+	isLost bool
 }
 
 // pull is one MethodPullSlices call.
@@ -60,6 +64,7 @@ type pull struct {
 	slices     []*pendingSlice
 	deadline   time.Time // zero until the call starts
 	response   []wire.Slice
+	isAbsent   bool // the holder has none of the batches
 }
 
 // pipeline turns order records into complete steps. It belongs to the applier's
@@ -149,15 +154,18 @@ func (p *pipeline) collectPulls() {
 	p.finishedPulls = nil
 	p.mu.Unlock()
 	for _, call := range finished {
+		isActive := p.activePulls[call.holder.ID] == call
 		remaining := call.response // a subsequence of call.slices
 		for _, pending := range call.slices {
 			if len(remaining) > 0 && remaining[0].ID == pending.batch.ID {
 				p.collectSlice(pending, remaining[0].Mutations)
 				remaining = remaining[1:]
+			} else if call.isAbsent && isActive {
+				pending.absentCount++
 			}
 		}
 		p.metrics.pulledSlices.Add(float64(len(call.response)))
-		if p.activePulls[call.holder.ID] == call {
+		if isActive {
 			p.endPull(call, len(call.response) > 0)
 		}
 	}
@@ -180,6 +188,11 @@ func (p *pipeline) endPull(call *pull, hasSucceeded bool) {
 			pending.tried = append(pending.tried, call.holder.ID)
 		}
 	}
+}
+
+// isBatchLost reports whether the next step needs a batch that no holder has.
+func (p *pipeline) isBatchLost() bool {
+	return len(p.steps) > 0 && slices.ContainsFunc(p.steps[0].slices, func(pending pendingSlice) bool { return pending.isLost && !pending.isCollected })
 }
 
 // startPulls requests overdue slices, with one call per holder at a time. It
@@ -218,7 +231,8 @@ func (p *pipeline) startPulls(maxDelay time.Duration) time.Duration {
 func (p *pipeline) addToPull(pending *pendingSlice, at *assignment) {
 	holder := p.chooseHolder(pending)
 	if holder == nil {
-		pending.tried, pending.pullTime = nil, time.Now().Add(pullRetryInterval)
+		pending.isLost = pending.absentCount == len(pending.tried)
+		pending.tried, pending.absentCount, pending.pullTime = nil, 0, time.Now().Add(pullRetryInterval)
 		pending.roundCount++
 		return
 	}
@@ -246,6 +260,7 @@ func (p *pipeline) sendPull(call *pull) {
 	call.deadline = time.Now().Add(timeout << min(call.slices[0].roundCount, maxTimeoutDoublings))
 	p.config.Client.Start(call.holder.Address, wire.MethodPullSlices, request.Encode(), func(payload []byte, err error) {
 		if err == nil {
+			call.isAbsent = len(payload) == 0
 			call.response, _ = wire.DecodeSlices(payload) // a malformed response delivers nothing
 		}
 		p.mu.Lock()

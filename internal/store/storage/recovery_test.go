@@ -165,11 +165,19 @@ func TestFullDiskRecoversUnattended(t *testing.T) {
 	}
 }
 
-func TestNodeThatWaitsForATrimmedBatchIsResetAfterRemoval(t *testing.T) {
+func TestBatchThatNoHolderHasCausesAReset(t *testing.T) {
 	runScenario(t, func(h *harness, first *testNode) {
 		batch := h.newBatch()
-		batch.Holders = []wire.NodeID{2} // not running
-		first.expectStatus(h.orderBatch(batch, nil), "a", wire.ReadBusy)
+		h.network.SetIsolated(getHostName(remoteFollower), true)
+		h.orderBatch(batch, nil)
+		h.trimLog()
+		if h.runIdleTicks(time.Second); first.GetReport().NeedsReset {
+			h.t.Fatal("a reset is requested although one holder has not answered")
+		}
+		h.network.Heal()
+		if first.expectStatus(h.runIdleTicks(time.Second), "a", wire.ReadBusy); !first.GetReport().NeedsReset {
+			h.t.Fatal("no reset is requested")
+		}
 		h.changeTopology(newAssignChange("", []wire.NodeID{2}))
 		if version := h.runIdleTicks(3 * time.Second); first.GetReport().AppliedVersion != version {
 			h.t.Fatalf("report %+v, expected version %d", first.GetReport(), version)

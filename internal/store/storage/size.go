@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"math/big"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -39,12 +37,12 @@ func (r *rangeLoad) updateSize(database *engine) {
 // findMedianKey returns the key of a row, other than the first, with about half
 // of totalBytes below it. It returns nil if there is no such row.
 func findMedianKey(database *engine, bounds kv.Range, totalBytes uint64) []byte {
-	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: bounds.Begin, UpperBound: bounds.End})
+	iterator, err := database.NewIter(nil)
 	if err != nil {
 		return nil
 	}
 	defer iterator.Close()
-	if !iterator.First() {
+	if setBounds(iterator, bounds); !iterator.First() {
 		return nil
 	}
 	low := bytes.Clone(iterator.Key())

@@ -108,10 +108,8 @@ func (s *appliedState) writeTopology(batch *pebble.Batch, changes []wire.Change)
 	_ = batch.DeleteRange([]byte(changesPrefix), []byte(key), nil)
 }
 
-// losesLogNode reports whether changes take a copy of recent batches out of service.
-func losesLogNode(changes []wire.Change) bool {
-	return slices.ContainsFunc(changes, func(change wire.Change) bool {
-		node := change.PutNode
-		return node != nil && node.HasRole(wire.RoleLog) && (node.IsDown || node.IsDraining)
-	})
+// changesLogNode reports whether a log node may have failed, restarted with
+// another disk or begun to drain, which costs recent batches a copy.
+func changesLogNode(changes []wire.Change) bool {
+	return slices.ContainsFunc(changes, func(change wire.Change) bool { return change.PutNode != nil && change.PutNode.HasRole(wire.RoleLog) })
 }

@@ -39,8 +39,8 @@ type StorageReport struct {
 	DurableVersion kv.Version `json:"durable_version"`
 	// IsOpening means that the node has not read its versions from disk yet.
 	IsOpening bool `json:"opening,omitempty"`
-	// NeedsReset means that the node cannot catch up. It serves nothing, and
-	// deletes its data once it is a member of no range.
+	// NeedsReset means that the node cannot catch up. It serves no new version,
+	// and deletes its data once it is a member of no range.
 	NeedsReset bool `json:"needs_reset,omitempty"`
 	// Incomplete holds the keys assigned at Epoch whose copy is not flushed yet.
 	Incomplete []kv.Range `json:"incomplete,omitempty"`
