@@ -159,6 +159,9 @@ func (e *Endpoint) roundTrip(message []byte, response *fasthttp.Response, now ti
 		e.inFlight.Add(-1)
 		if err != nil {
 			e.unhealthy.Store(true)
+		}
+		// A timeout says nothing about the other connections, and reopening them would add to an overload.
+		if err != nil && time.Since(now) < timeout {
 			e.closeIdleConnections()
 		}
 	}()
