@@ -26,6 +26,9 @@ const (
 	// any interval, at most two were measured before it, so store time gains at
 	// most 2*maxClockStep on real time, however long the interval is.
 	maxClockStep = 500 * time.Millisecond
+	// clockTakeoverDelay lets one client commit step after step. Each change of
+	// client loses the time between a step and the next client's poll.
+	clockTakeoverDelay = time.Second
 
 	clockValueSize = headerSize + 16
 )
@@ -57,13 +60,15 @@ func (c clockStep) getStoreTime(version kv.Version) time.Duration {
 type clockBaseline struct {
 	storeTime time.Duration
 	localTime time.Time
+	// stepInterval is the time after localTime at which this client steps.
+	stepInterval time.Duration
 }
 
 func (s *Store) runClock(ctx context.Context, logger *slog.Logger) {
 	ticker := time.NewTicker(clockPollInterval)
 	defer ticker.Stop()
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
-	baseline := clockBaseline{localTime: time.Now()}
+	baseline := clockBaseline{0, time.Now(), minClockStep}
 	for {
 		select {
 		case <-ctx.Done():
@@ -93,10 +98,10 @@ func (s *Store) advanceClock(ctx context.Context, baseline *clockBaseline) error
 	}
 	now, storeTime := time.Now(), current.clock.next
 	if baseline.storeTime != storeTime {
-		*baseline = clockBaseline{storeTime, now}
+		*baseline = clockBaseline{storeTime, now, clockTakeoverDelay}
 	}
 	elapsed := now.Sub(baseline.localTime)
-	if elapsed < minClockStep {
+	if elapsed < baseline.stepInterval {
 		return nil
 	}
 	if current.clock.getStoreTime(at.version) != storeTime {
@@ -109,7 +114,7 @@ func (s *Store) advanceClock(ctx context.Context, baseline *clockBaseline) error
 	if err := s.commitClockStep(ctx, at.version, storeTime, next); err != nil {
 		return err
 	}
-	*baseline = clockBaseline{next, now}
+	*baseline = clockBaseline{next, now, minClockStep}
 	return nil
 }
 
