@@ -137,6 +137,24 @@ func TestLoseEachOfThreeNodesWithDisk(t *testing.T) {
 	})
 }
 
+// A cluster that reports itself healthy must have restored every durable copy,
+// in the commit log too. The final kill discards what storage holds only in memory.
+func TestLoseEachZoneThenKillAllNodes(t *testing.T) {
+	requireFullSet(t)
+	runScenario(t, clusterOptions{}, func(c *cluster) {
+		for _, n := range c.apiNodes {
+			zone := excludeNodes(c.listZone(n.zone), n)
+			c.killNodes(zone...)
+			c.wipeDisks(zone...)
+			c.startNodes(zone...)
+			c.waitUntilHealthy()
+		}
+		c.killNodes(c.storeNodes...)
+		c.wipeDisks(c.chooseNode(c.storeNodes))
+		c.startNodes(c.storeNodes...)
+	})
+}
+
 func TestPauseNodes(t *testing.T) {
 	requireFullSet(t)
 	runScenario(t, clusterOptions{}, func(c *cluster) {

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,26 +31,28 @@ func TestReportStalls(t *testing.T) {
 		name       string
 		start, end time.Duration
 		termCount  uint64
+		faultyNode *node
 	}
 	var intervals []interval
-	measureInterval := func(name string, action func()) {
+	measureInterval := func(name string, faultyNode *node, action func()) {
+		time.Sleep(shortFault) // so that no call overlaps two intervals
 		term, start := c.getStatus().Term, c.run.GetElapsedTime()
 		action()
-		intervals = append(intervals, interval{name, start, c.run.GetElapsedTime(), c.getStatus().Term - term})
+		intervals = append(intervals, interval{name, start, c.run.GetElapsedTime(), c.getStatus().Term - term, faultyNode})
 	}
 	c.waitUntilHealthy()
-	measureInterval("no fault", func() { c.holdFault(trimDelay) })
+	measureInterval("no fault", nil, func() { c.holdFault(trimDelay) })
 	for _, target := range []struct {
 		name   string
 		choose func() *node
 	}{{"leader", c.findLeader}, {"follower", c.chooseFollower}, {"API node", c.chooseAPINode}} {
 		for _, fault := range c.listNodeFaults() {
 			n, name := target.choose(), fault.name+" "+target.name
-			measureInterval(name, func() {
+			measureInterval(name, n, func() {
 				fault.inject(n)
 				c.holdFault(2 * shortFault)
 			})
-			measureInterval("  repair", func() {
+			measureInterval("  repair", n, func() {
 				fault.repair(n)
 				c.waitUntilHealthy()
 			})
@@ -58,6 +61,20 @@ func TestReportStalls(t *testing.T) {
 	recorded := c.finishAndCheck()
 	t.Log("targets: no election without a fault; a stall under 1000 ms for the leader and under 250 ms for another node")
 	for _, i := range intervals {
-		t.Logf("%-16s %d new terms, %v", i.name, i.termCount, recorded.ComputeStatistics(i.start, i.end))
+		statistics := excludeCallsTo(*recorded, slices.Index(c.apiNodes, i.faultyNode)).ComputeStatistics(i.start, i.end)
+		t.Logf("%-16s %d new terms, %v", i.name, i.termCount, statistics)
 	}
+}
+
+// excludeCallsTo removes the calls with an attempt on one API node. While that
+// node is faulty, their latency measures the client's hedge delay.
+func excludeCallsTo(recorded history.History, nodeIndex int) *history.History {
+	isExcluded := map[int64]bool{}
+	for _, attempt := range recorded.Attempts {
+		if attempt.NodeIndex == nodeIndex {
+			isExcluded[attempt.ID] = true
+		}
+	}
+	recorded.Attempts = slices.DeleteFunc(slices.Clone(recorded.Attempts), func(a *history.Attempt) bool { return isExcluded[a.ID] })
+	return &recorded
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -22,8 +23,12 @@ type Statistics struct {
 }
 
 func (s Statistics) String() string {
-	return fmt.Sprintf("%d attempts, %d failed, %d commits; commit stall %d ms, slowest read %d ms, slowest write %d ms",
+	text := fmt.Sprintf("%d attempts, %d failed, %d commits; commit stall %d ms, slowest read %d ms, slowest write %d ms",
 		s.AttemptCount, s.FailureCount, s.CommitCount, s.CommitStall.Milliseconds(), s.MaxReadLatency.Milliseconds(), s.MaxWriteLatency.Milliseconds())
+	if first := s.FirstFailure; first != nil {
+		text += fmt.Sprintf("; first failure: %s from node %d at %.1fs", cmp.Or(first.ErrorCode, "no response"), first.NodeIndex, first.ReturnTime.Seconds())
+	}
+	return text
 }
 
 // ComputeStatistics covers the calls that overlap the interval from start to end.
