@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,12 +22,12 @@ func (o *backendOptions) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.foundationDBClusterFile, "fdb-cluster-file", "", "use the FoundationDB cluster in this file instead of the built-in store")
 }
 
-func (o *backendOptions) openStore(cluster *clusterOptions, zone string) (store kv.Store, closeStore func(), err error) {
+func (o *backendOptions) openStore(cluster *clusterOptions, zone string, logger *slog.Logger) (store kv.Store, closeStore func(), err error) {
 	if o.foundationDBClusterFile != "" {
 		if len(cluster.seeds) > 0 {
 			return nil, nil, errors.New("--join and --fdb-cluster-file select different stores; give one of them")
 		}
-		return openFoundationDB(o.foundationDBClusterFile)
+		return openFoundationDB(o.foundationDBClusterFile, logger)
 	}
 	connection, err := cluster.connect(zone)
 	if err != nil {
@@ -61,7 +62,7 @@ func newAPICommand() *cobra.Command {
 
 func (o *apiOptions) run(ctx context.Context) error {
 	logger := o.startProcess(o.name)
-	store, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone)
+	store, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone, logger)
 	if err != nil {
 		return err
 	}

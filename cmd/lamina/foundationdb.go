@@ -11,11 +11,11 @@ import (
 
 // openFoundationDB returns the store that the cluster file at path names, and a
 // function that closes it.
-func openFoundationDB(path string) (kv.Store, func(), error) {
+func openFoundationDB(path string, logger *slog.Logger) (kv.Store, func(), error) {
 	database, err := fdb.OpenDatabase(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	store := fdb.NewStore(database, nil, slog.Default())
+	store := fdb.NewStore(database, nil, logger)
 	return store, store.Close, nil
 }
