@@ -47,6 +47,9 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 
 // serveAPI serves clients until ctx ends and their calls have drained. peers may be nil.
 func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, store kv.Store, peers *peerEndpoint, logger *slog.Logger) error {
+	if o.service.StreamRetention <= 0 || o.service.ShardMaxAge <= 0 {
+		return errors.New("--stream-retention and --shard-max-age must be positive durations, such as 24h")
+	}
 	serviceConfig := o.service
 	serviceConfig.Store, serviceConfig.DecodeWrite = store, protocol.NewWriteDecoder()
 	serviceConfig.Logger, serviceConfig.Registerer = logger, prometheus.DefaultRegisterer
