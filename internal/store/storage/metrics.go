@@ -24,7 +24,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		appliedKeys:        newCounter("applied_keys", "Committed mutations applied to this node's ranges."),
 		appliedBytes:       newCounter("applied_bytes", "Key and value bytes of the applied mutations."),
 		pulledSlices:       newCounter("pulled_slices", "Slices fetched from a log node because no usable push arrived."),
-		sourceSwitches:     newCounter("order_source_switches", "Changes of sequencer after a failure or a delay."),
+		sourceSwitches:     newCounter("order_source_switches", "Changes of sequencer because order records were late."),
 		reads:              newCounter("reads", "Point reads and scans answered with data."),
 		refusedReads:       newCounter("refused_reads", "Point reads and scans answered as busy, too old or not owned."),
 		skippedEntries:     newCounter("scan_skipped_entries", "Tombstones and overwritten values that scans stepped over."),

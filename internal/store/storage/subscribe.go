@@ -159,6 +159,7 @@ func (s *subscriber) monitorSource(ctx context.Context, source *orderSource) {
 		silence := min(time.Since(startTime), time.Since(s.receiveTime))
 		isSlow := isDelayed || silence >= silenceTimeout
 		if isSlow {
+			s.metrics.sourceSwitches.Inc()
 			source.failureTime = time.Now()
 		}
 		hasEnded := !source.isSubscribed
