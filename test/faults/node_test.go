@@ -75,7 +75,8 @@ func (c *cluster) signalNodes(signal syscall.Signal, nodes []*node) {
 	c.logEvent("signal %q to %v", signal, nodes)
 	for _, n := range nodes {
 		if err := n.command.Process.Signal(signal); err != nil {
-			c.t.Errorf("%v exited unexpectedly; see %s", n, c.getLogPath(n))
+			<-n.exited
+			c.t.Errorf("%v ended unexpectedly with %v; see %s", n, n.command.ProcessState, c.getLogPath(n))
 		}
 	}
 }

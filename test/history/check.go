@@ -50,6 +50,7 @@ func Check(h *History) *Report {
 	}
 	c.checkStreams()
 	c.checkEffects()
+	c.checkSharedTokens()
 	c.checkFinalScans()
 	c.checkSerializability()
 	return &c.Report
@@ -61,7 +62,7 @@ func (c *checker) checkErrors() {
 		switch outcome := attempt.getOutcome(); {
 		case outcome == invalid:
 			c.addViolation(RetryableErrors, "%v returned status %d %s %v %q", attempt, attempt.Status, attempt.ErrorCode, attempt.Reasons, attempt.Message)
-		case !outcome.isDefinite() && attempt.Status != 0 && !attempt.HasRetryAfter:
+		case outcome.isRetryable() && attempt.Status != 0 && !attempt.HasRetryAfter:
 			c.addViolation(RetryableErrors, "%v returned %s without x-amz-retry-after", attempt, attempt.ErrorCode)
 		case c.history.Deadline > 0 && attempt.ReturnTime-attempt.InvokeTime > c.history.Deadline:
 			c.addViolation(RetryableErrors, "%v exceeded the deadline of %v", attempt, c.history.Deadline)
@@ -80,7 +81,7 @@ func (c *checker) groupAttempts() {
 		if t == nil {
 			t = c.addTransaction(attempt.Call)
 		}
-		if outcome != refused {
+		if outcome != refused && outcome != mismatched {
 			t.startTime = min(t.startTime, attempt.InvokeTime)
 		}
 		if !outcome.isDefinite() {
@@ -139,6 +140,21 @@ func (c *checker) checkEffects() {
 				c.addViolation(Atomicity, "write %d produced the versions %v, but none of %v", t.ID, t.produced, action.Key)
 			}
 		}
+	}
+}
+
+// checkSharedTokens requires that at most one of the writes with a token executed.
+func (c *checker) checkSharedTokens() {
+	holders := map[int64]*transaction{}
+	for _, t := range c.transactions {
+		if t.Write == nil || t.Write.SharedTokenID == 0 || t.result == nil && len(t.produced) == 0 {
+			continue
+		}
+		c.Report[ExactlyOnce].CheckCount++
+		if holder := holders[t.Write.SharedTokenID]; holder != nil {
+			c.addViolation(ExactlyOnce, "writes %d and %d share a token, and both executed", holder.ID, t.ID)
+		}
+		holders[t.Write.SharedTokenID] = t
 	}
 }
 

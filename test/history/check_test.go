@@ -159,6 +159,10 @@ func TestCheckDetectsAnomalies(t *testing.T) {
 			b.addPendingQuery(b.getItem(secondPayment), b.getItem(firstPayment))
 		}},
 		{"double charge", ExactlyOnce, "versions 1 and 2", func(b *builder) { b.applyActions(b.commitWrite(creditPayer).ID, creditPayer) }},
+		{"two writes under one token", ExactlyOnce, "share a token", func(b *builder) {
+			b.commitWrite(creditPayer).Write.SharedTokenID = 1
+			b.commitWrite(creditMerchant).Write.SharedTokenID = 1
+		}},
 		{"replay is declined", Replay, "status 400", func(b *builder) { setDeclined(b.addAttempt(b.commitWrite(putFirst).Call)) }},
 		{"replay returns a newer item", Replay, "Version:2", func(b *builder) {
 			first := b.commitWrite(creditPayer)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -75,7 +76,7 @@ func (e encoder) encodeWrite(id int64, write *Write) (operation string, body obj
 		actions[i] = object{string(write.Actions[i].Kind): body}
 	}
 	if write.Token == ClientRequestToken {
-		return "TransactWriteItems", object{"ClientRequestToken": e.getToken(id), "TransactItems": actions}
+		return "TransactWriteItems", object{"ClientRequestToken": e.getToken(cmp.Or(write.SharedTokenID, id)), "TransactItems": actions}
 	}
 	if write.ReturnsItems && write.Actions[0].Kind == Update {
 		body["ReturnValues"] = "ALL_NEW"

@@ -104,14 +104,16 @@ const (
 type outcome int
 
 const (
-	succeeded outcome = iota
-	declined          // a condition failed
-	refused           // this attempt wrote nothing
-	unknown           // this attempt may have written
-	invalid           // no promise allows this response
+	succeeded  outcome = iota
+	declined           // a condition failed
+	refused            // this attempt wrote nothing
+	mismatched         // a different write holds the token
+	unknown            // this attempt may have written
+	invalid            // no promise allows this response
 )
 
-func (o outcome) isDefinite() bool { return o == succeeded || o == declined }
+func (o outcome) isDefinite() bool  { return o == succeeded || o == declined }
+func (o outcome) isRetryable() bool { return o == refused || o == unknown }
 
 func (a *Attempt) getOutcome() outcome {
 	hasError := func(status int, code string) bool { return a.Status == status && a.ErrorCode == code }
@@ -122,6 +124,8 @@ func (a *Attempt) getOutcome() outcome {
 		return refused
 	case a.Status == 0, hasError(http.StatusInternalServerError, "OutcomeUnknown") && (a.Write != nil || a.Operation == "CreateTable"):
 		return unknown
+	case hasError(http.StatusBadRequest, "IdempotentParameterMismatchException") && a.Write != nil && a.Write.SharedTokenID != 0:
+		return mismatched
 	case a.Status == http.StatusBadRequest && a.Write != nil && a.hasOnlyFailedConditions():
 		return declined
 	}

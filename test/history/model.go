@@ -148,6 +148,8 @@ const (
 type Write struct {
 	Token   TokenKind `json:"token"`
 	Actions []Action  `json:"actions"`
+	// SharedTokenID, if not zero, names a token that a different write also uses.
+	SharedTokenID int64 `json:"shared_token,omitempty"`
 	// ReturnsItems asks for the item that fails a condition, and for the new
 	// item of an UpdateItem call.
 	ReturnsItems bool `json:"returns_items,omitempty"`

@@ -43,7 +43,8 @@ type delivery struct {
 	isReplay bool
 	// isDuplicated sends the first attempt to two nodes at once.
 	isDuplicated bool
-	// stopsOnRefusal abandons the call if all its attempts were refused.
+	// stopsOnRefusal abandons the call if all its attempts were refused. Such a
+	// call is not hedged, so that it is also abandoned after a late refusal.
 	stopsOnRefusal bool
 }
 
@@ -104,7 +105,7 @@ func (r *recorder) executeCall(call Call, body object, plan delivery) (reply, er
 		case <-r.ctx.Done():
 			return reply{}, fmt.Errorf("%s %d: %w; last attempt: %s", call.Operation, call.ID, context.Cause(r.ctx), lastFailure)
 		case <-timer.C:
-			if openCount < maxOpenAttempts {
+			if openCount == 0 || openCount < maxOpenAttempts && !plan.stopsOnRefusal {
 				startAttempt()
 			}
 			timer.Reset(hedgeDelay)
@@ -119,7 +120,7 @@ func (r *recorder) executeCall(call Call, body object, plan delivery) (reply, er
 				refusalCount++
 			}
 			lastFailure = fmt.Sprintf("status %d %s %q", result.Status, result.ErrorCode, result.Message)
-			if outcome == invalid || plan.stopsOnRefusal && refusalCount == sentCount {
+			if !outcome.isRetryable() || plan.stopsOnRefusal && refusalCount == sentCount {
 				return reply{}, fmt.Errorf("%v: %s", result.Attempt, lastFailure)
 			}
 			timer.Reset(retryDelay)

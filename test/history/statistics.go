@@ -45,7 +45,7 @@ func (h *History) ComputeStatistics(start, end time.Duration) Statistics {
 		outcome := attempt.getOutcome()
 		if attempt.ReturnTime >= start && attempt.InvokeTime <= end {
 			s.AttemptCount++
-			if !outcome.isDefinite() {
+			if outcome.isRetryable() || outcome == invalid {
 				if s.FailureCount++; s.FirstFailure == nil {
 					s.FirstFailure = attempt
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -74,8 +75,10 @@ func (c *client) sendCalls(ctx context.Context) {
 			c.sendPayment()
 		case draw < 70:
 			c.settlePayment()
-		case draw < 82:
+		case draw < 80:
 			c.adjustBalance()
+		case draw < 82:
+			c.sendWritesWithSharedToken()
 		case draw < 90:
 			c.updateDocuments()
 		case draw < 95:
@@ -177,6 +180,21 @@ func (c *client) adjustBalance() {
 		action = Action{Kind: Update, Key: c.drawHotAccount(), Delta: -amount, Condition: Condition{MinBalance: amount}}
 	}
 	c.sendWrite(c.run.lastCallID.Add(1), action)
+}
+
+// sendWritesWithSharedToken sends two different writes at once. They share no
+// item, so only their token can make them conflict.
+func (c *client) sendWritesWithSharedToken() {
+	tokenID := c.run.lastCallID.Add(1)
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for i, payerIndex := range c.random.Perm(payerCount)[:2] {
+		call := c.run.newCall("TransactWriteItems")
+		credit := Action{Kind: Update, Key: getAccountKey("payer", payerIndex), Delta: 1}
+		call.Write = &Write{Token: ClientRequestToken, SharedTokenID: tokenID, Actions: []Action{credit}}
+		_, body := c.run.encodeWrite(call.ID, call.Write)
+		senders.Go(func() { _, _ = c.run.executeCall(call, body, delivery{firstNode: c.nodeIndex + i}) }) // recorded
+	}
 }
 
 func (c *client) buildDocumentUpdate(id int64, documentIndex, actionIndex int) Action {
