@@ -226,14 +226,11 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 }
 
 func (c *cluster) findLeader() *node {
-	var index int
-	c.waitForStatus("a leader", func(*wire.ClusterStatus) error {
-		address := c.connection.Locator.GetLeader()
-		if index = slices.IndexFunc(c.storeNodes, func(n *node) bool { return n.peerAddress == address }); index < 0 {
-			return fmt.Errorf("the leader's address is %q", address)
-		}
-		return nil
-	})
+	name := c.getStatus().Leader
+	index := slices.IndexFunc(c.storeNodes, func(n *node) bool { return n.name == name })
+	if index < 0 {
+		c.t.Fatalf("the status names the unknown leader %q", name)
+	}
 	return c.storeNodes[index]
 }
 
@@ -316,8 +313,8 @@ func (c *cluster) waitForCommits() {
 	c.logEvent("committing")
 }
 
-// holdFault keeps a fault for duration, and requires that the cluster commits despite it.
-func (c *cluster) holdFault(duration time.Duration) {
+// runLoadFor waits for duration, then requires that the cluster commits despite any current fault.
+func (c *cluster) runLoadFor(duration time.Duration) {
 	time.Sleep(duration)
 	c.waitForCommits()
 }

@@ -77,7 +77,7 @@ func TestKillEachRole(t *testing.T) {
 	runScenario(t, clusterOptions{storeRoles: roles}, func(c *cluster) {
 		for _, n := range c.storeNodes {
 			c.killNodes(n)
-			c.holdFault(shortFault)
+			c.runLoadFor(shortFault)
 			c.startNodes(n)
 			c.waitUntilHealthy()
 		}
@@ -162,7 +162,7 @@ func TestPauseNodes(t *testing.T) {
 			for _, chooseTarget := range []func() *node{c.findLeader, c.chooseFollower, c.chooseAPINode} {
 				target := chooseTarget()
 				c.pauseNodes(target)
-				c.holdFault(duration)
+				c.runLoadFor(duration)
 				c.resumeNodes(target)
 				c.waitUntilHealthy()
 			}

@@ -56,7 +56,7 @@ func TestFullDisks(t *testing.T) {
 	requireFullSet(t)
 	runScenario(t, clusterOptions{prepareDisk: mountSmallDisk, workload: getDeadlineWorkload()}, func(c *cluster) {
 		releaseSpace := c.fillDisks(c.findLeader())
-		c.holdFault(trimDelay)
+		c.runLoadFor(trimDelay)
 		releaseSpace()
 		c.restartExitedNodes()
 		c.waitUntilHealthy()
@@ -96,7 +96,7 @@ func TestFailingSync(t *testing.T) {
 			runScenario(t, clusterOptions{}, func(c *cluster) {
 				for _, chooseTarget := range []func() *node{c.chooseFollower, c.findLeader} {
 					removeFault := c.injectSyncFault(chooseTarget(), fault)
-					c.holdFault(longFault)
+					c.runLoadFor(longFault)
 					removeFault()
 					c.restartExitedNodes()
 					c.waitUntilHealthy()

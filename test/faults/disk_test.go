@@ -90,7 +90,7 @@ func TestRollBackDisk(t *testing.T) {
 				for _, age := range []time.Duration{0, trimDelay} {
 					stopped := []*node{c.findLeader()}
 					restore := c.backUpDisk(stopped[0])
-					c.holdFault(age)
+					c.runLoadFor(age)
 					if isColdStart {
 						stopped = c.listNodes()
 					}
@@ -113,12 +113,12 @@ func TestCorruptDisk(t *testing.T) {
 		t.Run(target.name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, clusterOptions{})
-			c.holdFault(trimDelay)
+			c.runLoadFor(trimDelay)
 			n := c.findLeader()
 			c.killNodes(n)
 			c.corruptFiles(filepath.Join(n.dataDirectory, target.directory), target.pattern)
 			c.startNodes(n)
-			c.holdFault(longFault)
+			c.runLoadFor(longFault)
 			c.waitUntilHealthy()
 			c.killOtherReplicas(n)
 			c.finishAndCheck()

@@ -13,7 +13,7 @@ func TestIsolateLeaderWithAPINode(t *testing.T) {
 		// The minority has the old leader, a replica of every range and clients,
 		// which is all that a stale read needs.
 		c.isolateNodes(c.listZone(c.findLeader().zone)...)
-		c.holdFault(shortFault)
+		c.runLoadFor(shortFault)
 		c.healNetwork()
 	})
 }
@@ -39,12 +39,28 @@ func TestPartitions(t *testing.T) {
 				for _, duration := range []time.Duration{shortFault, longFault} {
 					c.waitUntilHealthy()
 					blockLinks(c)
-					c.holdFault(duration)
+					c.runLoadFor(duration)
 					c.healNetwork()
 				}
 			})
 		})
 	}
+}
+
+// Commits that are in flight succeed, but no API node learns of it before the
+// deadline. It must then answer OutcomeUnknown, never a refusal.
+func TestLoseCommitReplies(t *testing.T) {
+	requireFullSet(t)
+	workload := getDeadlineWorkload()
+	workload.ClientCount, workload.MaxPayloadBytes = 150, 2000
+	runScenario(t, clusterOptions{usesProxies: true, workload: workload}, func(c *cluster) {
+		for range 3 {
+			c.runLoadFor(shortFault)
+			c.blockTraffic(c.listNodes(), c.apiNodes)
+			time.Sleep(longFault)
+			c.healNetwork()
+		}
+	})
 }
 
 // getDeadlineWorkload makes the full set check the server's deadline of 5 s,

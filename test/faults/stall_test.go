@@ -41,7 +41,7 @@ func TestReportStalls(t *testing.T) {
 		intervals = append(intervals, interval{name, start, c.run.GetElapsedTime(), c.getStatus().Term - term, faultyNode})
 	}
 	c.waitUntilHealthy()
-	measureInterval("no fault", nil, func() { c.holdFault(trimDelay) })
+	measureInterval("no fault", nil, func() { c.runLoadFor(trimDelay) })
 	for _, target := range []struct {
 		name   string
 		choose func() *node
@@ -50,7 +50,7 @@ func TestReportStalls(t *testing.T) {
 			n, name := target.choose(), fault.name+" "+target.name
 			measureInterval(name, n, func() {
 				fault.inject(n)
-				c.holdFault(2 * shortFault)
+				c.runLoadFor(2 * shortFault)
 			})
 			measureInterval("  repair", n, func() {
 				fault.repair(n)
