@@ -235,7 +235,7 @@ func (c *cluster) isLost(node *nodeState) bool {
 
 // isFollowing reports whether the node's storage is applying recent versions.
 func (c *cluster) isFollowing(node *nodeState) bool {
-	return c.isLive(node) && node.getStorage() != nil && node.lag <= maxCurrentLag && !c.isLost(node)
+	return c.isLive(node) && node.getStorage() != nil && node.hasCaughtUp && node.lag <= maxCurrentLag
 }
 
 // hasCurrentCopy reports whether a member of r follows the order and has flushed all of r.

@@ -37,6 +37,14 @@ func TestRestartedLogNodeCountsAsAFailureUntilItsBatchesAreFlushed(t *testing.T)
 	m.expectSettled()
 }
 
+func TestReplayingNodeIsNotCurrentEvenIfItsLagIsShort(t *testing.T) {
+	m := newModel(t, 3)
+	m.editReportsOf(func(report *wire.Report) { *report.Storage = wire.StorageReport{} }, 1)
+	if m.runFor(time.Second); m.getStatus().UnderReplicatedRangeCount != 1 {
+		t.Errorf("status %+v", m.getStatus())
+	}
+}
+
 func TestNewOrPausedLeaderGrantsAGracePeriod(t *testing.T) {
 	for _, disrupt := range []func(*model){(*model).changeLeader, func(m *model) { m.clock = m.clock.Add(time.Hour) }} {
 		m := newModel(t, 3)
