@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
+
+const firstContactTimeout = 3 * time.Second
 
 // ErrHasState means that Bootstrap found the state of an existing cluster.
 var ErrHasState = errors.New("sequencer state already exists")
@@ -50,7 +54,7 @@ func (s *Sequencer) Bootstrap(ctx context.Context, request wire.BootstrapRequest
 }
 
 func (s *Sequencer) checkFirstVoters(ctx context.Context, voters []wire.Node) error {
-	names := map[string]bool{}
+	names, deadline := map[string]bool{}, time.Now().Add(firstContactTimeout)
 	for _, voter := range voters {
 		if names[voter.Name] {
 			return fmt.Errorf("voter %q is listed twice", voter.Name)
@@ -59,6 +63,10 @@ func (s *Sequencer) checkFirstVoters(ctx context.Context, voters []wire.Node) er
 			continue
 		}
 		response, err := probeNode.Call(ctx, s.config.Client, voter.Address, probeRequest{})
+		// A call fails at once for a short time after a dial that preceded the voter's start.
+		for err != nil && time.Now().Before(deadline) && rpc.Sleep(ctx, coldStartInterval) {
+			response, err = probeNode.Call(ctx, s.config.Client, voter.Address, probeRequest{})
+		}
 		switch {
 		case err != nil:
 			return fmt.Errorf("voter %q: %w", voter.Name, err)
