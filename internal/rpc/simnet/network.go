@@ -45,6 +45,11 @@ func (n *Network) Block(source, destination string) {
 	n.update(func() { n.blocked[link{source, destination}] = true })
 }
 
+// Unblock reverses Block.
+func (n *Network) Unblock(source, destination string) {
+	n.update(func() { delete(n.blocked, link{source, destination}) })
+}
+
 // SetIsolated blocks or unblocks all traffic between host and other hosts.
 func (n *Network) SetIsolated(host string, isIsolated bool) {
 	n.update(func() { n.isolated[host] = isIsolated })

@@ -3,9 +3,11 @@
 package storetest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -25,70 +27,94 @@ const (
 // Options describes a Cluster.
 type Options struct {
 	NodeCount int
-	Seed      uint64
-	Policy    placement.Policy
+	// StorageNodeCount, if not zero, gives the last nodes only the storage role
+	// and takes that role from the others. Otherwise nodes have every role.
+	StorageNodeCount int
+	Seed             uint64
+	Policy           placement.Policy
+	SyncLatency      time.Duration
+	// Logger defaults to standard error if LAMINA_TEST_LOG is set, and to no output otherwise.
+	Logger *slog.Logger
 }
 
-// Cluster is an initialized store whose nodes have every role. One goroutine
-// controls it. With LAMINA_TEST_LOG set, its nodes log to standard error.
+// Cluster is an initialized store. One goroutine controls it.
 type Cluster struct {
 	Network  *simnet.Network
 	Machines []*Machine
+	// Seeds holds the address of each of Machines.
+	Seeds []string
 	// Admin is a connection from the host "admin".
-	Admin *store.Connection
+	Admin  *store.Connection
+	Logger *slog.Logger
 
 	t       testing.TB
 	options Options
-	seeds   []string
-	logger  *slog.Logger
+	random  *rand.Rand
 }
 
 // Start returns a running cluster that stops when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{Network: simnet.New(options.Seed), t: t, options: options, logger: slog.New(slog.DiscardHandler)}
+	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("LAMINA_TEST_LOG") != "" {
-		c.logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+		logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	}
+	c := &Cluster{
+		Network: simnet.New(options.Seed), Logger: cmp.Or(options.Logger, logger),
+		t: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 1)),
 	}
 	for index := range options.NodeCount {
-		c.seeds = append(c.seeds, describeNode(index).Address)
+		roles := listAllRoles()
+		if index >= options.NodeCount-options.StorageNodeCount {
+			roles = []wire.Role{wire.RoleStorage}
+		} else if options.StorageNodeCount > 0 {
+			roles = []wire.Role{wire.RoleSequencer, wire.RoleLog}
+		}
+		c.createMachine(GetZone(index), roles)
 	}
-	for range options.NodeCount {
-		c.AddMachine()
+	for _, machine := range c.Machines {
+		machine.Start()
 	}
 	c.Admin = c.Connect("admin", "")
 	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 	defer cancel()
-	if err := store.Initialize(ctx, c.Admin.Transport, c.seeds); err != nil {
+	if err := store.Initialize(ctx, c.Admin.Transport, c.Seeds); err != nil {
 		t.Fatalf("initializing the cluster: %v", err)
 	}
 	return c
 }
 
-func describeNode(index int) wire.Node {
-	name := fmt.Sprintf("store-%d", index)
-	return wire.Node{
-		Name: name, Address: name + ":7000", Zone: GetZone(index),
-		Roles: []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage},
-	}
+func listAllRoles() []wire.Role {
+	return []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage}
 }
 
 // GetZone returns the zone of the machine at index.
 func GetZone(index int) string { return fmt.Sprintf("zone-%d", index%zoneCount) }
 
-// AddMachine starts one more store node.
-func (c *Cluster) AddMachine() *Machine {
-	machine := &Machine{Node: describeNode(len(c.Machines)), cluster: c}
+func (c *Cluster) createMachine(zone string, roles []wire.Role) *Machine {
+	name := fmt.Sprintf("store-%d", len(c.Machines))
+	machine := &Machine{Node: wire.Node{Name: name, Address: name + ":7000", Zone: zone, Roles: roles}, ClusterID: "test", cluster: c}
 	machine.WipeDisk()
-	machine.Start()
-	c.Machines = append(c.Machines, machine)
+	c.Machines, c.Seeds = append(c.Machines, machine), append(c.Seeds, machine.Address)
 	c.t.Cleanup(machine.Crash)
+	return machine
+}
+
+// AddMachine starts one more store node with every role.
+func (c *Cluster) AddMachine() *Machine {
+	return c.AddMachineWithRoles(GetZone(len(c.Machines)), listAllRoles())
+}
+
+// AddMachineWithRoles starts one more store node in zone.
+func (c *Cluster) AddMachineWithRoles(zone string, roles []wire.Role) *Machine {
+	machine := c.createMachine(zone, roles)
+	machine.Start()
 	return machine
 }
 
 // Connect returns a client on the named host. It is closed when the test ends.
 func (c *Cluster) Connect(host, zone string) *store.Connection {
-	connection := store.Connect(c.Network.NewHost(host).Dial, c.seeds, zone)
+	connection := store.Connect(c.Network.NewHost(host).Dial, c.Seeds, zone)
 	c.t.Cleanup(connection.Close)
 	return connection
 }

@@ -1,70 +1,115 @@
 package storetest
 
 import (
+	"math/rand/v2"
+	"path"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 const (
-	diskBytes  = 1 << 40
-	cacheBytes = 4 << 20
+	dataDirectory = "/data"
+	cacheBytes    = 4 << 20
 )
+
+// GetRoleDirectory returns the directory of role on a Machine's disk.
+func GetRoleDirectory(role wire.Role) string { return path.Join(dataDirectory, string(role)) }
 
 // Machine is a host with a disk, on which one store node runs. Its host name is Name.
 type Machine struct {
 	wire.Node
-	// Disk may be replaced while the node is not running.
-	Disk *vfs.MemFS
+	// Disk and ClusterID may be replaced while the node is not running.
+	Disk      *Disk
+	ClusterID string
 
-	cluster     *Cluster
-	host        *simnet.Host
-	running     *store.Node
+	cluster *Cluster
+	running *store.Node
+	// cutPower disconnects the running node and returns what is left on its disk. It acts once.
+	cutPower    func() *Disk
 	clockOffset atomic.Int64
 }
 
 // IsRunning reports whether the node is started.
 func (m *Machine) IsRunning() bool { return m.running != nil }
 
+// IsReady reports whether the node is started and the leader has answered its last report.
+func (m *Machine) IsReady() bool { return m.IsRunning() && m.running.IsReady() }
+
 // WipeDisk gives a stopped machine an empty disk.
-func (m *Machine) WipeDisk() { m.Disk = vfs.NewCrashableMem() }
+func (m *Machine) WipeDisk() {
+	m.Disk = NewDisk()
+	m.Disk.SetSyncLatency(m.cluster.options.SyncLatency)
+}
 
 // SetClockOffset shifts the machine's wall clock.
 func (m *Machine) SetClockOffset(offset time.Duration) { m.clockOffset.Store(int64(offset)) }
 
-// Start runs the node on Disk, unless it is running.
+// Start runs the node on Disk, unless it is running. An error fails the test.
 func (m *Machine) Start() {
-	if m.IsRunning() {
-		return
-	}
-	c := m.cluster
-	m.host = c.Network.NewHost(m.Name)
-	m.Disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes})
-	var err error
-	m.running, err = store.Open(store.Config{
-		Self: m.Node, ClusterID: "test", Seeds: c.seeds,
-		Listener: m.host.Listen(m.Address), Dial: m.host.Dial,
-		FS: m.Disk, Directory: "/data", CacheBytes: cacheBytes, Policy: c.options.Policy,
-		WallClock: func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
-		Logger:    c.logger.With("node", m.Name),
-	})
-	if err != nil {
-		c.t.Fatalf("starting %s: %v", m.Name, err)
+	if err := m.TryStart(); err != nil {
+		m.cluster.t.Fatalf("starting %s: %v", m.Name, err)
 	}
 }
 
-// Crash cuts the machine's power: connections break and unsynced writes are lost.
-func (m *Machine) Crash() {
+// TryStart is Start for a node that may refuse its disk.
+func (m *Machine) TryStart() (err error) {
 	if m.IsRunning() {
-		m.host.Disconnect()
-		m.Disk = m.Disk.CrashClone(vfs.CrashCloneCfg{})
+		return nil
+	}
+	c := m.cluster
+	host, disk := c.Network.NewHost(m.Name), m.Disk
+	var random *rand.Rand
+	if c.random.IntN(2) == 0 {
+		random = rand.New(rand.NewPCG(c.random.Uint64(), 0))
+	}
+	m.cutPower = sync.OnceValue(func() *Disk {
+		host.Disconnect()
+		return disk.CloneAfterPowerLoss(random)
+	})
+	m.running, err = store.Open(store.Config{
+		Self: m.Node, ClusterID: m.ClusterID, Seeds: c.Seeds,
+		Listener: host.Listen(m.Address), Dial: host.Dial,
+		FS: disk, Directory: dataDirectory, CacheBytes: cacheBytes, Policy: c.options.Policy,
+		WallClock: func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		Logger:    c.Logger.With("node", m.Name),
+	})
+	return err
+}
+
+// CutPower is the instantaneous part of Crash, for a power loss of several
+// machines at once. Call Crash afterwards.
+func (m *Machine) CutPower() {
+	if m.IsRunning() {
+		m.Disk = m.cutPower()
+	}
+}
+
+// Crash cuts the machine's power: connections break, and all or a random part
+// of the unsynced writes are lost.
+func (m *Machine) Crash() {
+	if m.CutPower(); m.IsRunning() {
 		m.stop(m.running.Close)
 	}
+}
+
+// CrashDuringSync crashes the machine just before its syncCount-th next sync, or after timeout.
+func (m *Machine) CrashDuringSync(syncCount int, timeout time.Duration) {
+	interrupted, cutPower := make(chan struct{}), m.cutPower
+	m.Disk.mu.Lock()
+	m.Disk.syncCountdown, m.Disk.interrupt = syncCount, func() {
+		cutPower()
+		close(interrupted)
+	}
+	m.Disk.mu.Unlock()
+	select {
+	case <-interrupted:
+	case <-time.After(timeout):
+	}
+	m.Crash()
 }
 
 // Shutdown stops the node as SIGTERM does.

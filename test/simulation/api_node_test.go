@@ -1,0 +1,100 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/api/auth"
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/test/history"
+)
+
+const (
+	methodForward  rpc.Method = 128
+	requestTimeout            = 5 * time.Second
+	probeSize                 = 2
+)
+
+var errNodeStopped = errors.New("the API node is not running")
+
+// apiNode is a host on which the parts of `lamina api` run, without HTTP.
+type apiNode struct {
+	name, zone   string
+	cluster      *storetest.Cluster
+	config       table.Config
+	process      atomic.Pointer[apiProcess]
+	forwardCount atomic.Int64
+}
+
+type apiProcess struct {
+	ctx     context.Context // ends when the process is killed
+	service *table.Service
+	handler *protocol.Handler
+	kill    func()
+}
+
+func (n *apiNode) startProcess() {
+	if n.process.Load() != nil {
+		return
+	}
+	host := n.cluster.Network.NewHost(n.name)
+	connection := store.Connect(host.Dial, n.cluster.Seeds, n.zone)
+	config := n.config
+	config.Store, config.DecodeWrite = connection, protocol.NewWriteDecoder()
+	config.Logger, config.PeerAddress = n.cluster.Logger.With("node", n.name), n.name+":7000"
+	config.Forward = func(ctx context.Context, address string, message []byte) ([]byte, error) {
+		if len(message) > probeSize {
+			n.forwardCount.Add(1)
+		}
+		return connection.Transport.Call(ctx, address, methodForward, message)
+	}
+	service := table.NewService(config)
+	server := rpc.NewServer(host.Listen(config.PeerAddress))
+	server.HandleBlocking(methodForward, service.HandleForward)
+	ctx, cancel := context.WithCancel(context.Background())
+	var background sync.WaitGroup
+	background.Go(func() { service.Run(ctx) })
+	n.process.Store(&apiProcess{ctx, service, protocol.NewHandler(service), func() {
+		host.Disconnect()
+		cancel()
+		go func() {
+			background.Wait()
+			server.Close()
+			connection.Close()
+		}()
+	}})
+}
+
+func (n *apiNode) killProcess() {
+	if process := n.process.Swap(nil); process != nil {
+		process.kill()
+	}
+}
+
+// sendRequest returns within requestTimeout. As over HTTP, the client cannot cancel the call.
+func (n *apiNode) sendRequest(request history.Request) (history.Response, error) {
+	process := n.process.Load()
+	if process == nil {
+		return history.Response{}, errNodeStopped
+	}
+	ctx, cancel := context.WithTimeout(process.ctx, requestTimeout)
+	defer cancel()
+	response := process.handler.Handle(ctx, &protocol.Request{
+		Operation: request.Operation, Body: request.Body, AccessKeyID: "test", Region: "us-east-1", Rights: auth.GrantAll(),
+		IdempotencyKey: request.IdempotencyKey, InvocationID: request.InvocationID, IsRetry: request.IsRetry,
+	}, nil)
+	if n.process.Load() != process {
+		return history.Response{}, errNodeStopped
+	}
+	if response.InternalError != nil {
+		n.cluster.Logger.Error("internal error", "node", n.name, "operation", request.Operation, "error", response.InternalError)
+	}
+	return history.Response{Status: response.Status, Body: response.Body, HasRetryAfter: response.RetryAfter > 0}, nil
+}

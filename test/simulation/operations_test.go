@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// startOperation starts a change that is no failure, so that faults overlap it.
+func (r *randomRun) startOperation() {
+	drawElement(r, []func(){r.splitRanges, r.splitRanges, r.shiftClock, r.addIndex, r.addMachine})()
+}
+
+// splitRanges splits at stored keys or their prefixes. Placement then moves the new ranges.
+func (r *randomRun) splitRanges() {
+	random := r.newRandom()
+	r.operations.Go(func() {
+		ctx, cancel := context.WithTimeout(r.t.Context(), requestTimeout)
+		defer cancel()
+		var boundaries [][]byte
+		err := kv.RunTransaction(ctx, r.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			results, err := r.Admin.GetRanges(ctx, transaction.At.Version, []kv.RangeRead{{
+				Range: kv.Range{Begin: []byte{0}, End: kv.MaxKey}, Reverse: random.IntN(2) == 0,
+			}})
+			for count := 1 + random.IntN(4); err == nil && len(results[0].Rows) > 0 && count > 0; count-- {
+				key := results[0].Rows[random.IntN(len(results[0].Rows))].Key
+				boundaries = append(boundaries, key[:min(len(key), 1+random.IntN(2*len(key)))])
+			}
+			return err
+		})
+		if err == nil {
+			err = r.Admin.SplitAt(ctx, boundaries)
+		}
+		r.logEvent("split at %x: error %v", boundaries, err)
+	})
+}
+
+func (r *randomRun) shiftClock() {
+	machine, offset := r.drawMachine(40), drawElement(r, clockJumps)
+	r.logEvent("set the clock offset of %s to %v, and of the others to 0", machine.Name, offset)
+	for _, other := range r.Machines {
+		other.SetClockOffset(0)
+	}
+	machine.SetClockOffset(offset)
+}
+
+func (r *randomRun) listTables() []string {
+	var response struct{ TableNames []string }
+	if err := json.Unmarshal(r.requireSuccess("ListTables", "{}"), &response); err != nil {
+		r.t.Fatal(err)
+	}
+	return response.TableNames
+}
+
+// addIndex gives the next table an index on an attribute that every write changes.
+func (r *randomRun) addIndex() {
+	if r.addedIndexCount == len(r.tableNames) {
+		return
+	}
+	tableName := r.tableNames[r.addedIndexCount]
+	r.addedIndexCount++
+	r.logEvent("add an index to %s", tableName)
+	r.operations.Go(func() {
+		response, err := r.executeCall("UpdateTable", fmt.Sprintf(`{"TableName": %q,
+			"AttributeDefinitions": [{"AttributeName": "version", "AttributeType": "N"}],
+			"GlobalSecondaryIndexUpdates": [{"Create": {"IndexName": "by_version",
+				"KeySchema": [{"AttributeName": "version", "KeyType": "HASH"}], "Projection": {"ProjectionType": "ALL"}}}]}`, tableName))
+		if r.t.Context().Err() == nil && (err != nil || response.Status != http.StatusOK) {
+			r.t.Errorf("UpdateTable returned %s, error %v", response.Body, err)
+		}
+	})
+}
+
+func (r *randomRun) waitForBackfills() {
+	r.operations.Wait()
+	for _, tableName := range r.tableNames[:r.addedIndexCount] {
+		r.waitUntil("the new index is active", recoveryTimeout, func() bool {
+			description := r.requireSuccess("DescribeTable", fmt.Sprintf(`{"TableName": %q}`, tableName))
+			return bytes.Contains(description, []byte("by_version")) && !bytes.Contains(description, []byte("CREATING"))
+		})
+	}
+}
+
+func (r *randomRun) addMachine() {
+	r.members = append(r.members, r.AddMachine())
+	r.logEvent("add %s", r.members[len(r.members)-1].Name)
+}
+
+// replaceMachine adds a node with the zone and roles of machine, and starts to drain machine.
+func (r *randomRun) replaceMachine(machine *storetest.Machine) {
+	replacement := r.AddMachineWithRoles(machine.Zone, machine.Roles)
+	r.logEvent("replace %s by %s", machine.Name, replacement.Name)
+	r.members[slices.Index(r.members, machine)] = replacement
+	r.operations.Go(func() {
+		ctx, cancel := context.WithTimeout(r.t.Context(), recoveryTimeout)
+		defer cancel()
+		// waitUntilHealthy fails unless the node leaves.
+		_, err := locator.CallLeader(ctx, r.Admin.Locator, wire.Drain, machine.Name)
+		r.logEvent("drain %s: error %v", machine.Name, err)
+	})
+}
