@@ -42,13 +42,13 @@ func newCommand() *cobra.Command {
 		Short: "Record a workload on a Lamina cluster and check the history against its promises",
 		Long: "Record a workload on a Lamina cluster and check the history against its promises.\n\n" +
 			"The run creates the tables history-SEED-accounts and history-SEED-payments, and keeps them.\n" +
-			"The secret key is read from LAMINA_SECRET_ACCESS_KEY. SIGINT or SIGTERM ends the load early.",
+			"The secret key is read from LAMINA_SECRET_KEY. SIGINT or SIGTERM ends the load early.",
 		Args: cobra.NoArgs, SilenceUsage: true,
 		RunE: func(command *cobra.Command, _ []string) error { return o.runCheck(command.OutOrStdout()) },
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&o.endpoints, "endpoints", nil, "URL or HOST:PORT of each API node, separated by commas")
-	flags.StringVar(&o.accessKeyID, "access-key-id", "local", "access key with admin rights on the run's tables")
+	flags.StringVar(&o.accessKeyID, "access-key", "local", "access key with admin rights on the run's tables")
 	flags.StringVar(&o.authorityPath, "ca-file", "", "PEM certificates to trust for HTTPS (default: the system's)")
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "duration of the load")
 	flags.DurationVar(&o.recoveryTimeout, "recovery-timeout", 2*time.Minute, "time to wait for the cluster, before and after the load")
@@ -79,7 +79,8 @@ func (o *options) runCheck(output io.Writer) (err error) {
 	if o.outputPath != "" {
 		err = errors.Join(err, recorded.WriteFile(o.outputPath))
 	}
-	for start := recorded.LoadStart; o.reportStep > 0 && start < recorded.LoadEnd; start += o.reportStep {
+	// A remainder under a tenth of a step appears only in the total.
+	for start := recorded.LoadStart; o.reportStep > 0 && start+o.reportStep/10 < recorded.LoadEnd; start += o.reportStep {
 		fmt.Fprintf(output, "%7.1fs  %v\n", start.Seconds(), recorded.ComputeStatistics(start, min(start+o.reportStep, recorded.LoadEnd)))
 	}
 	report := history.Check(recorded)
@@ -95,7 +96,7 @@ func (o *options) recordHistory(output io.Writer) (*history.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := history.NewHTTPTransport(o.endpoints, o.accessKeyID, os.Getenv("LAMINA_SECRET_ACCESS_KEY"), tlsConfig)
+	transport := history.NewHTTPTransport(o.endpoints, o.accessKeyID, os.Getenv("LAMINA_SECRET_KEY"), tlsConfig)
 	defer transport.Close()
 	o.Transport, o.NodeCount = transport, len(o.endpoints)
 	if o.Seed == 0 {
