@@ -1,0 +1,36 @@
+# Checking histories
+
+## Problem
+
+Conserved balances show a lost or doubled payment, but not a stale read, an index that lags its table, or a decline on an old balance. Those need a check of strict serializability over multi-item transactions and range reads, on hundreds of thousands of calls.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Search for a linearization (Porcupine) | Not built. Transactions prevent partitioning by key, and the search is exponential in the concurrent calls, of which a fault leaves 150 open |
+| List-append items, with the version order taken from reads | Not built. A hot item grows with every write, and it is not the `ADD` update that payments use |
+| A version and a writer id in each item, with the order taken from the stream | Chosen. Items stay small, and the stream is checked by the same pass |
+
+The server proposes the order, so the checker treats it as a certificate: it replays each step on a model, compares it with all responses and a final scan, and looks for a cycle. Real-time order uses one extra vertex per call, so the graph stays linear in size.
+
+One case is incomplete. A read that lacks an entry, and overlaps both the entry's creation and its removal, may precede the first or follow the second. Each such read is checked against the finished graph, but combinations of them are not searched.
+
+## Partitions without privileges
+
+Network namespaces need root. A plain TCP proxy in front of each node cannot tell which node connected, since all come from loopback. So each node gets its own certificate, and the proxy terminates TLS and reads the source from it. A blocked link holds its bytes, so healing also delivers old messages.
+
+## Does it find defects?
+
+Four defects were put into the server, one at a time.
+
+| Defect | First result | Change |
+|---|---|---|
+| Reads use a cached read version | Found by 3 of 3 tests | |
+| A read version is not confirmed by a majority | Found by isolating the leader's zone | |
+| The token is not in the read set | **Missed**: duplicates also conflict on their items | Two writes on disjoint items race under one token: 17 and 29 violations in two tests |
+| An unknown outcome is reported as a refusal | **Missed**: hedged retries kept the call open, and few commits were in flight | Calls that stop on a refusal are not hedged, and a test with 150 clients blocks only replies: 12 violations |
+
+## What it found
+
+Wiping one zone's disks after another, each time waiting for a healthy status, left four of six storage nodes catching up indefinitely. A wiped node replayed the order from its start and waited for a batch whose holders had all been wiped. The status was healthy although unflushed batches had lost copies. Storage now resets when a batch is lost, and a log node's restart forces a flush and is unhealthy until then.
