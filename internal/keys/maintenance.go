@@ -14,6 +14,7 @@ const (
 	maintenanceCheckpoint    = 'c'
 	maintenanceDeferredClear = 'd'
 	maintenanceJob           = 'j'
+	maintenanceRetention     = 'r'
 	maintenanceLoadSample    = 's'
 )
 
@@ -41,6 +42,16 @@ func Checkpoint(storeTime time.Duration) []byte {
 // deletion. A versionstamp and the range's first key follow it.
 func DeferredClearPrefix() []byte {
 	return []byte{classMaintenance, maintenanceDeferredClear}
+}
+
+// StreamRetentionPrefix returns the prefix of the retentions that API nodes have announced.
+func StreamRetentionPrefix() []byte {
+	return []byte{classMaintenance, maintenanceRetention}
+}
+
+// StreamRetention returns the key under which API nodes announce retention.
+func StreamRetention(retention time.Duration) []byte {
+	return binary.BigEndian.AppendUint64(StreamRetentionPrefix(), uint64(retention))
 }
 
 // LoadSample returns the key of the load sample of the stream record at position.

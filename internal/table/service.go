@@ -37,7 +37,7 @@ type Config struct {
 	// ChunkSize defaults to record.DefaultChunkSize.
 	ChunkSize record.ChunkSize
 	// StreamRetention and ShardMaxAge default to the values in package maintenance.
-	// Any node may apply them, so all nodes must have the same values.
+	// The longest StreamRetention of the recent nodes applies, and any node's ShardMaxAge.
 	StreamRetention, ShardMaxAge time.Duration
 
 	// PeerAddress is where other API nodes reach this one's HandleForward. If it

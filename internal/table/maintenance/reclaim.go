@@ -69,7 +69,11 @@ func (r *Runner) reclaimSpace(ctx context.Context, _ kv.ReadVersion, tables []*c
 // versions older than the stream retention and referenceLifetime, or 0 for none.
 func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transaction) (streamHorizon, referenceHorizon kv.Version, err error) {
 	now := transaction.At.StoreTime
-	forStreams, err := findCheckpoint(ctx, transaction, now-r.StreamRetention)
+	_, retention, err := r.readAnnouncements(ctx, transaction)
+	if err != nil {
+		return 0, 0, err
+	}
+	forStreams, err := findCheckpoint(ctx, transaction, now-retention)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -75,6 +75,7 @@ func NewRunner(config Config) *Runner {
 func (r *Runner) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { r.announceRetention(ctx) })
 	for ctx.Err() == nil {
 		r.reportFailure(ctx, "poll", r.claimJobs(ctx, func(claimed *claim) {
 			running.Go(func() { r.runJob(ctx, claimed) })

@@ -1,0 +1,34 @@
+package table
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+)
+
+func TestLongestRecentStreamRetentionApplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := kvtest.NewModel()
+		short := newOrdersNode(t, Config{Store: model, StreamRetention: time.Minute})
+		stopShort := short.start()
+		time.Sleep(time.Second) // The node with the short retention becomes the coordinator.
+		stopLong := newOrdersNode(t, Config{Store: model, StreamRetention: 48 * time.Hour}).start()
+		arn := short.createTable(bothImagesMember).LatestStreamArn
+		short.putOrders(5)
+		countRecordsAfter := func(delay time.Duration) int {
+			time.Sleep(delay)
+			records, _ := short.drainShard(short.openFirstShard(arn, "TRIM_HORIZON"))
+			return len(records)
+		}
+		requireEqual(t, "record count while both nodes run", countRecordsAfter(20*time.Minute), 5)
+
+		stopShort()
+		stopLong()
+		time.Sleep(time.Hour)
+		short.start()
+		requireEqual(t, "record count soon after an outage of both nodes", countRecordsAfter(9*time.Minute), 5)
+		requireEqual(t, "record count once only the short retention is recent", countRecordsAfter(3*time.Minute), 0)
+	})
+}
