@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -61,6 +62,9 @@ func newAPICommand() *cobra.Command {
 }
 
 func (o *apiOptions) run(ctx context.Context) error {
+	if err := o.serve.validate(); err != nil {
+		return err
+	}
 	logger := o.startProcess(o.name)
 	store, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone, logger)
 	if err != nil {
@@ -74,6 +78,7 @@ func (o *apiOptions) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	identity.RegisterMetrics(prometheus.DefaultRegisterer)
 	listener, err := identity.Listen(o.peerAddress)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)

@@ -8,7 +8,7 @@ import (
 
 func newCertsCommand() *cobra.Command {
 	parent := &cobra.Command{Use: "certs", Short: "Manage the certificates with which nodes authenticate each other"}
-	addSubcommand := func(name, description string, action func(directory string) error) {
+	addSubcommand := func(name, description string, action func(directory string) error, nextStep string) {
 		var directory string
 		command := &cobra.Command{
 			Use: name, Short: description, Args: cobra.NoArgs,
@@ -16,7 +16,7 @@ func newCertsCommand() *cobra.Command {
 				if err := action(directory); err != nil {
 					return err
 				}
-				command.Printf("Copy ca.crt and node.pem from %s to every node. Keep ca.key off the nodes.\n", directory)
+				command.Printf("Updated %s. %s\n", directory, nextStep)
 				return nil
 			},
 		}
@@ -24,7 +24,13 @@ func newCertsCommand() *cobra.Command {
 		requireFlags(command, "certs-dir")
 		parent.AddCommand(command)
 	}
-	addSubcommand("create", "Create the authority and node certificate of a new cluster", pki.Create)
-	addSubcommand("renew", "Issue a new node certificate", pki.Renew)
+	addSubcommand("create", "Create the authority and node certificate of a new cluster", pki.Create,
+		"Copy ca.crt and node.pem to every node. Keep ca.key off the nodes.")
+	addSubcommand("renew", "Issue a new node certificate", pki.Renew,
+		"Copy node.pem to every node; no restart is needed.")
+	addSubcommand("rotate-ca", "Create a new authority, and trust it beside the previous one", pki.RotateAuthority,
+		"Copy ca.crt to every node. Then run `lamina certs renew`, copy node.pem, and run `lamina certs retire-ca`.")
+	addSubcommand("retire-ca", "Stop trusting the previous authorities", pki.RetireAuthorities,
+		"Once every node has the current node.pem, copy ca.crt to every node.")
 	return parent
 }

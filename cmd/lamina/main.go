@@ -28,13 +28,19 @@ func newRootCommand() *cobra.Command {
 		Short: "A document-table service that speaks the DynamoDB protocol",
 		Long: "Lamina is a document-table service that speaks the DynamoDB protocol.\n\n" +
 			"Every flag can also be set in the environment: --data-dir is LAMINA_DATA_DIR.",
+		Version:           describeBuild().Version,
 		SilenceUsage:      true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
 	}
 	root.AddCommand(
 		newDevCommand(), newClusterCommand(), newAPICommand(), newStoreCommand(),
-		newInitCommand(), newStatusCommand(), newCertsCommand(), newBenchCommand(),
+		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(),
+		newDrainCommand(), newRecoverCommand(), newBenchCommand(), newVersionCommand(),
 	)
+	root.SetOut(os.Stdout)
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+	})
 	return root
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +24,16 @@ func requireFlags(command *cobra.Command, names ...string) {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 }
+
+func requireOneArgument(command *cobra.Command, arguments []string) error {
+	if len(arguments) != 1 {
+		return fmt.Errorf("expected 1 argument, got %d; usage: %s", len(arguments), command.UseLine())
+	}
+	return nil
+}
+
+// minSizeFlag rejects a size whose unit was omitted.
+const minSizeFlag byteSize = 1 << 20
 
 // byteSize is a flag value such as 512MiB.
 type byteSize uint64
@@ -83,13 +92,15 @@ func (o *clusterOptions) connect(zone string) (*store.Connection, error) {
 
 // processOptions are common to the commands that run a node.
 type processOptions struct {
-	adminAddress string
-	logLevel     slog.Level
-	logsJSON     bool
+	nodeName                     string
+	adminAddress, adminTokenFile string
+	logLevel                     slog.Level
+	logsJSON                     bool
 }
 
 func (o *processOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.adminAddress, "admin-listen", "", "loopback HOST:PORT for health, metrics and profiles (default: none)")
+	flags.StringVar(&o.adminAddress, "admin-listen", "", "HOST:PORT for the status page, health, metrics and profiles (default: none)")
+	flags.StringVar(&o.adminTokenFile, "admin-token-file", "", "file with the tokens for --admin-listen, one per line; without it, loopback only")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "write logs as JSON lines")
 }
@@ -99,6 +110,7 @@ func (o *processOptions) startProcess(name string) *slog.Logger {
 	if os.Getenv(localcluster.StartGateVariable) != "" {
 		_, _ = io.Copy(io.Discard, os.Stdin) // an error also ends the wait
 	}
+	o.nodeName = name
 	options := &slog.HandlerOptions{Level: o.logLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if o.logsJSON {
@@ -107,13 +119,15 @@ func (o *processOptions) startProcess(name string) *slog.Logger {
 	return slog.New(handler).With("node", name)
 }
 
-// runWithAdmin serves the admin endpoints while run executes.
-func (o *processOptions) runWithAdmin(checkReady func(context.Context) error, run func() error) error {
+// runWithAdmin serves the admin endpoints while run executes. The caller sets config's callbacks.
+func (o *processOptions) runWithAdmin(config admin.Config, logger *slog.Logger, run func() error) error {
 	if o.adminAddress != "" {
-		server, err := admin.Start(admin.Config{Address: o.adminAddress, Gatherer: prometheus.DefaultGatherer, CheckReady: checkReady})
+		config.Address, config.TokenFile, config.NodeName, config.Gatherer = o.adminAddress, o.adminTokenFile, o.nodeName, prometheus.DefaultGatherer
+		server, err := admin.Start(config)
 		if err != nil {
-			return fmt.Errorf("--admin-listen: %w", err)
+			return err
 		}
+		logger.Info("serving the status page and metrics", "url", "http://"+server.Addr)
 		defer server.Close()
 	}
 	return run()

@@ -5,22 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 
+	"github.com/beacon-ledger/lamina/internal/admin"
 	"github.com/beacon-ledger/lamina/internal/api"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/maintenance"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // methodForward carries a write to the API node that groups its hot item.
 const methodForward rpc.Method = 128
+
+// minInFlightSize holds the largest request both compressed and decompressed.
+const minInFlightSize byteSize = 2 * protocol.MaxRequestBytes
 
 // peerEndpoint connects an API node to the other API nodes.
 type peerEndpoint struct {
@@ -31,9 +38,10 @@ type peerEndpoint struct {
 
 // serveOptions configure the DynamoDB endpoint of `lamina api` and `lamina dev`.
 type serveOptions struct {
-	listenAddress string
-	service       table.Config
-	server        api.Config
+	listenAddress   string
+	service         table.Config
+	server          api.Config
+	maxInFlightSize byteSize
 }
 
 func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
@@ -41,17 +49,41 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.server.CredentialsFile, "credentials-file", "", "access keys and their rights; without it, any key is accepted, on loopback only")
 	flags.StringVar(&o.server.TLSCertificateFile, "tls-cert", "", "PEM certificate for HTTPS")
 	flags.StringVar(&o.server.TLSKeyFile, "tls-key", "", "PEM private key for HTTPS")
-	flags.DurationVar(&o.service.StreamRetention, "stream-retention", maintenance.DefaultStreamRetention, "time for which stream records are kept")
+	flags.DurationVar(&o.service.StreamRetention, "stream-retention", maintenance.DefaultStreamRetention, "time for which stream records are kept; the longest value among the API nodes applies")
 	flags.DurationVar(&o.service.ShardMaxAge, "shard-max-age", maintenance.DefaultShardMaxAge, "age at which a stream shard rolls over")
+	flags.DurationVar(&o.server.RequestTimeout, "request-timeout", api.DefaultRequestTimeout, "time to execute a call, including conflict retries and failovers")
+	flags.DurationVar(&o.server.TransferTimeout, "transfer-timeout", api.DefaultTransferTimeout, "time to receive a request, and to send a response")
+	flags.IntVar(&o.server.MaxInFlightRequests, "max-in-flight-requests", api.DefaultMaxInFlightRequests, "concurrent calls above which the node throttles")
+	o.maxInFlightSize = api.DefaultMaxInFlightBytes
+	flags.Var(&o.maxInFlightSize, "max-in-flight-bytes", "size of buffered requests and responses above which the node throttles")
+}
+
+// validate runs before a node opens anything, and reports missing credentials first.
+func (o *serveOptions) validate() error {
+	if _, _, err := net.SplitHostPort(o.listenAddress); err != nil {
+		return fmt.Errorf("--listen expects HOST:PORT, such as 127.0.0.1:8000: %w", err)
+	}
+	switch err := o.server.CheckAddress(o.listenAddress); {
+	case err != nil:
+		return err
+	case o.service.StreamRetention <= 0 || o.service.ShardMaxAge <= 0:
+		return errors.New("--stream-retention and --shard-max-age must be positive durations, such as 24h")
+	case o.server.RequestTimeout <= 0 || o.server.RequestTimeout > token.MaxCallDuration:
+		return fmt.Errorf("--request-timeout must be positive and at most %v, which the token window allows for", token.MaxCallDuration)
+	case o.server.TransferTimeout <= 0:
+		return errors.New("--transfer-timeout must be a positive duration, such as 15s")
+	case o.server.MaxInFlightRequests < 1:
+		return errors.New("--max-in-flight-requests must be at least 1")
+	case o.maxInFlightSize < minInFlightSize || o.maxInFlightSize > math.MaxInt:
+		return fmt.Errorf("--max-in-flight-bytes must be at least %v, so that the largest request fits", new(minInFlightSize))
+	}
+	return nil
 }
 
 // serveAPI serves clients until ctx ends and their calls have drained. peers may be nil.
-func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, store kv.Store, peers *peerEndpoint, logger *slog.Logger) error {
-	if o.service.StreamRetention <= 0 || o.service.ShardMaxAge <= 0 {
-		return errors.New("--stream-retention and --shard-max-age must be positive durations, such as 24h")
-	}
+func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, backend kv.Store, peers *peerEndpoint, logger *slog.Logger) error {
 	serviceConfig := o.service
-	serviceConfig.Store, serviceConfig.DecodeWrite = store, protocol.NewWriteDecoder()
+	serviceConfig.Store, serviceConfig.DecodeWrite = backend, protocol.NewWriteDecoder()
 	serviceConfig.Logger, serviceConfig.Registerer = logger, prometheus.DefaultRegisterer
 	if peers != nil {
 		serviceConfig.PeerAddress = peers.address
@@ -69,9 +101,10 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, st
 		return fmt.Errorf("--listen: %w", err)
 	}
 	config := o.server
+	config.MaxInFlightBytes = int(o.maxInFlightSize)
 	config.Handler, config.Logger, config.Registerer = protocol.NewHandler(service), logger, prometheus.DefaultRegisterer
 	config.CheckReady = func(ctx context.Context) error {
-		_, err := store.GetReadVersion(ctx)
+		_, err := backend.GetReadVersion(ctx)
 		return err
 	}
 	server, err := api.NewServer(listener, config)
@@ -85,7 +118,11 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, st
 	defer background.Wait()
 	defer stopService()
 	background.Go(func() { service.Run(serviceContext) })
-	return process.runWithAdmin(config.CheckReady, func() error {
+	adminConfig := admin.Config{CheckReady: config.CheckReady}
+	if connection, isBuiltIn := backend.(*store.Connection); isBuiltIn {
+		adminConfig.GetStatus = connection.GetStatus
+	}
+	return process.runWithAdmin(adminConfig, logger, func() error {
 		logger.Info("serving the DynamoDB protocol", "address", listener.Addr().String())
 		return server.Serve(ctx)
 	})

@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,44 +12,39 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 func newStatusCommand() *cobra.Command {
-	var options clusterOptions
-	var printsJSON bool
-	var timeout time.Duration
+	var target targetOptions
+	var output outputOptions
+	var waitTime time.Duration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the health of the built-in store; the exit code is 1 unless it is healthy",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			connection, err := options.connect("")
-			if err != nil {
-				return err
-			}
-			defer connection.Close()
-			ctx, cancel := context.WithTimeout(command.Context(), timeout)
-			defer cancel()
-			status, err := locator.CallLeader(ctx, connection.Locator, wire.GetStatus, struct{}{})
-			if err != nil {
-				return fmt.Errorf("the cluster is unavailable: %w", err)
-			}
-			if printsJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(status)
-			} else {
-				_, err = fmt.Fprint(command.OutOrStdout(), formatStatus(&status))
-			}
-			if err == nil && !status.IsHealthy {
-				err = errors.New("the cluster is not healthy")
-			}
-			return err
+			return target.runWithCluster(command, func(ctx context.Context, connection *store.Connection) error {
+				deadline := time.Now().Add(waitTime)
+				status, err := callWithTimeout(ctx, target.timeout, connection.GetStatus)
+				for !status.IsHealthy && time.Now().Before(deadline) && rpc.Sleep(ctx, wire.ReportInterval) {
+					status, err = callWithTimeout(ctx, target.timeout, connection.GetStatus)
+				}
+				if err != nil {
+					return describeUnavailability(err)
+				}
+				if !status.IsHealthy {
+					err = errors.New("the cluster is not healthy")
+				}
+				return errors.Join(err, output.printResult(command, status, formatStatus(&status)))
+			})
 		},
 	}
-	options.addFlags(command)
-	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON instead of a table")
-	command.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "time to wait for the sequencer's leader")
+	target.addFlags(command)
+	output.addFlags(command)
+	command.Flags().DurationVar(&waitTime, "wait", 0, "wait up to this long for the cluster to become healthy")
 	return command
 }
 
@@ -76,15 +71,22 @@ func formatStatus(status *wire.ClusterStatus) string {
 	for i := range status.Nodes {
 		node := &status.Nodes[i]
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%d ms\t%d\t%d\n",
-			node.Name, node.Zone, strings.Trim(fmt.Sprint(node.Roles), "[]"), describeNodeState(node), node.ReplicaCount,
+			node.Name, node.Zone, strings.Trim(fmt.Sprint(node.Roles), "[]"), describeNodeState(node, status.Leader), node.ReplicaCount,
 			humanize.IBytes(uint64(node.Bytes)), humanize.IBytes(uint64(node.LogRetainedBytes)), humanize.IBytes(node.DiskFreeBytes),
 			node.LagMilliseconds, node.WriteKeys, node.Reads)
+	}
+	if len(status.HotRanges) > 0 {
+		fmt.Fprintln(table, "\nHOT RANGE\tREPLICAS\tDATA\tKEYS WRITTEN/S\tREADS/S")
+	}
+	for _, hot := range status.HotRanges {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\n",
+			cmp.Or(hot.BeginPrefix, "(first)"), strings.Join(hot.Replicas, " "), humanize.IBytes(uint64(hot.Bytes)), hot.WriteKeys, hot.Reads)
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
 	return text.String()
 }
 
-func describeNodeState(node *wire.NodeStatus) string {
+func describeNodeState(node *wire.NodeStatus, leader string) string {
 	switch {
 	case node.IsDown:
 		return "down"
@@ -92,6 +94,8 @@ func describeNodeState(node *wire.NodeStatus) string {
 		return "resetting"
 	case node.IsDraining:
 		return "draining"
+	case node.Name == leader:
+		return "up, leader"
 	case node.IsVoter:
 		return "up, voter"
 	default:

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/admin"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -28,7 +29,7 @@ type storeOptions struct {
 }
 
 func newStoreCommand() *cobra.Command {
-	options := storeOptions{cacheSize: 2 << 30}
+	options := storeOptions{cacheSize: 2 << 30, maxRangeSize: 512 << 20}
 	command := &cobra.Command{
 		Use:   "store",
 		Short: "Run one store node",
@@ -41,8 +42,8 @@ func newStoreCommand() *cobra.Command {
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for this node's data (required)")
 	flags.StringSliceVar(&options.roles, "roles", []string{"sequencer", "log", "storage"}, "roles of this node")
 	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and memtables")
-	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split (default: chosen by placement)")
-	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", 0, "time after which a down node's replicas are rebuilt elsewhere (default: chosen by placement)")
+	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split")
+	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", 2*time.Minute, "time after which a down node's replicas are rebuilt elsewhere")
 	requireFlags(command, "data-dir", "zone")
 	return command
 }
@@ -57,16 +58,29 @@ func parseRoles(names []string) ([]wire.Role, error) {
 	return roles, nil
 }
 
+func (o *storeOptions) validateLimits() error {
+	switch {
+	case o.name == "" || o.zone == "" || o.dataDirectory == "" || len(o.roles) == 0:
+		return errors.New("--name, --zone, --data-dir and --roles must not be empty")
+	case o.cacheSize < minSizeFlag || o.maxRangeSize < minSizeFlag:
+		return errors.New("--cache-size and --max-range-size must be at least 1MiB; give a unit, as in 512MiB")
+	case o.rebuildDelay <= 0:
+		return errors.New("--rebuild-delay must be a positive duration, such as 2m")
+	}
+	return nil
+}
+
 func (o *storeOptions) run(ctx context.Context) error {
 	logger := o.startProcess(o.name)
 	roles, err := parseRoles(o.roles)
-	if err := errors.Join(err, o.validateSeeds()); err != nil {
+	if err := errors.Join(err, o.validateSeeds(), o.validateLimits()); err != nil {
 		return err
 	}
 	identity, err := o.loadIdentity()
 	if err != nil {
 		return err
 	}
+	identity.RegisterMetrics(prometheus.DefaultRegisterer)
 	listener, err := identity.Listen(o.listenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -87,7 +101,7 @@ func (o *storeOptions) run(ctx context.Context) error {
 		}
 		return nil
 	}
-	err = o.runWithAdmin(checkReady, func() error {
+	err = o.runWithAdmin(admin.Config{CheckReady: checkReady, GetStatus: node.GetStatus}, logger, func() error {
 		select {
 		case <-ctx.Done():
 		case <-node.Stopped():

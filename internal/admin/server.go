@@ -1,4 +1,8 @@
-// Package admin serves a node's health, readiness, metrics and profiles over HTTP.
+// Package admin serves a node's health, readiness, metrics, profiles and status
+// page over HTTP. No endpoint changes state or returns item data.
+//
+// Without a token file, the server listens on loopback only and checks the Host
+// header. With one, every path except /health and /ready needs the token.
 package admin
 
 import (
@@ -12,36 +16,63 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/beacon-ledger/lamina/internal/loopback"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
+
+// storeTimeout bounds Config.CheckReady and Config.GetStatus.
+const storeTimeout = time.Second
 
 // Config describes the endpoints of one node.
 type Config struct {
-	Address    string
+	Address string
+	// TokenFile, if set, holds the accepted tokens, one per line. It is read for each request.
+	TokenFile  string
+	NodeName   string
 	Gatherer   prometheus.Gatherer
 	CheckReady func(context.Context) error
+	// GetStatus is nil on FoundationDB.
+	GetStatus func(context.Context) (wire.ClusterStatus, error)
 }
 
-// Start serves the endpoints on a loopback address until the server is closed.
+// Start serves the endpoints until the server is closed. Its Addr is the bound address.
 func Start(config Config) (*http.Server, error) {
+	if config.TokenFile != "" {
+		if _, err := readTokens(config.TokenFile); err != nil {
+			return nil, fmt.Errorf("--admin-token-file: %w", err)
+		}
+	}
 	listener, err := net.Listen("tcp", config.Address)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("--admin-listen: %w", err)
 	}
-	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		return nil, errors.Join(fmt.Errorf("admin address %s is not a loopback address; use 127.0.0.1", config.Address), listener.Close())
+	address := listener.Addr().String()
+	if config.TokenFile == "" && !loopback.IsHost(address) {
+		return nil, errors.Join(fmt.Errorf("--admin-listen %s is not a loopback address: pass --admin-token-file, or listen on 127.0.0.1", config.Address), listener.Close())
 	}
+	server := &http.Server{Addr: address, Handler: restrictAccess(config.TokenFile, config.newRouter()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+	go func() { _ = server.Serve(listener) }() // returns only after Close
+	return server, nil
+}
+
+func (c *Config) newRouter() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Gatherer, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("GET /ready", func(writer http.ResponseWriter, request *http.Request) {
-		if err := config.CheckReady(request.Context()); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		}
-	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(listener) }() // returns only after Close
-	return server, nil
+	mux.HandleFunc("GET /ready", c.serveReadiness)
+	mux.HandleFunc("GET /status.json", c.serveSnapshot)
+	mux.HandleFunc("GET /", servePage)
+	return mux
+}
+
+func (c *Config) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), storeTimeout)
+	defer cancel()
+	if c.CheckReady(ctx) != nil {
+		http.Error(writer, "not ready: the node is not in contact with the cluster", http.StatusServiceUnavailable)
+	}
 }

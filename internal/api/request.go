@@ -5,15 +5,13 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/netip"
-	"net/url"
-	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/loopback"
 )
 
 const (
@@ -29,7 +27,7 @@ func (s *Server) routeRequest(exchange *fasthttp.RequestCtx) {
 	isProbe := exchange.IsGet() || exchange.IsHead()
 	switch path := exchange.Path(); {
 	// A web page can reach loopback under its own host name by DNS rebinding.
-	case s.credentials == nil && !isLoopbackHost(string(exchange.Request.Header.Host())):
+	case s.credentials == nil && !loopback.IsHost(string(exchange.Request.Header.Host())):
 		s.refuseRequest(exchange, protocol.ErrForeignHost)
 	case exchange.IsPost() && string(path) == "/":
 		s.serveCall(exchange)
@@ -43,16 +41,6 @@ func (s *Server) routeRequest(exchange *fasthttp.RequestCtx) {
 	if s.isDraining.Load() {
 		exchange.SetConnectionClose()
 	}
-}
-
-// isLoopbackHost reports whether host, with or without a port, names this machine.
-func isLoopbackHost(host string) bool {
-	name := (&url.URL{Host: host}).Hostname()
-	if strings.EqualFold(name, "localhost") {
-		return true
-	}
-	address, err := netip.ParseAddr(name)
-	return err == nil && address.IsLoopback()
 }
 
 func (s *Server) serveReadiness(exchange *fasthttp.RequestCtx) {

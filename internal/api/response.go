@@ -2,11 +2,14 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"log/slog"
 	"math/rand/v2"
 	"strconv"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -15,6 +18,9 @@ import (
 
 const (
 	minCompressedBytes = 4 << 10
+
+	// maxWarningsPerSecond keeps an outage of the store from flooding the log.
+	maxWarningsPerSecond = 20
 
 	// maxCopiedBytes is the largest response that is copied to the connection's
 	// own buffer, which the library keeps while the connection is idle.
@@ -45,9 +51,7 @@ func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.
 	if response.ErrorCode != "" {
 		s.metrics.countError(request.Operation, response.ErrorCode)
 	}
-	if response.InternalError != nil {
-		s.config.Logger.Error("call failed", "request_id", string(requestID[:]), "operation", request.Operation, "error", response.InternalError)
-	}
+	s.logCall(exchange, requestID, request, &response)
 
 	if len(output.data) <= maxCopiedBytes {
 		exchange.Response.SetBody(output.data)
@@ -57,6 +61,21 @@ func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.
 	output.reservedBytes = len(output.data)
 	s.byteBudget.acquire(output.reservedBytes)
 	exchange.Response.SetBodyStream(&responseStream{bytes.NewReader(output.data), output}, len(output.data))
+}
+
+// logCall logs internal faults as errors, other 5xx responses as warnings, and
+// the remaining calls at the debug level. It logs no item data.
+func (s *Server) logCall(exchange *fasthttp.RequestCtx, requestID [32]byte, request *protocol.Request, response *protocol.Response) {
+	level, message := slog.LevelDebug, "call answered"
+	if response.InternalError != nil {
+		level, message = slog.LevelError, "call failed"
+	} else if response.Status >= fasthttp.StatusInternalServerError && s.logLimiter.Allow() {
+		level, message = slog.LevelWarn, "call failed"
+	}
+	if ctx := context.Background(); s.config.Logger.Enabled(ctx, level) {
+		s.config.Logger.Log(ctx, level, message, "request_id", string(requestID[:]), "operation", s.metrics.getLabel(request.Operation),
+			"status", response.Status, "code", response.ErrorCode, "duration", time.Since(exchange.Time()), "error", response.InternalError)
+	}
 }
 
 // responseStream is a large response body. It counts as in flight until the

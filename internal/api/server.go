@@ -22,9 +22,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
+	"golang.org/x/time/rate"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/loopback"
 )
 
 // Defaults for the zero values of Config.
@@ -81,6 +83,14 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
+// CheckAddress returns ErrCredentialsRequired if c may not serve on address.
+func (c *Config) CheckAddress(address string) error {
+	if c.CredentialsFile == "" && !loopback.IsHost(address) {
+		return fmt.Errorf("%w (%s): pass --credentials-file, or listen on 127.0.0.1", ErrCredentialsRequired, address)
+	}
+	return nil
+}
+
 // Server serves one listener.
 type Server struct {
 	config      Config
@@ -89,6 +99,7 @@ type Server struct {
 	credentials *reloader[auth.Credentials] // Nil if any key is accepted.
 	certificate *reloader[tls.Certificate]  // Nil without TLS.
 	metrics     *metrics
+	logLimiter  *rate.Limiter
 
 	requestBudget, byteBudget budget
 	deadlines                 deadlineSource
@@ -101,7 +112,7 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
 	config.TransferTimeout = cmp.Or(config.TransferTimeout, DefaultTransferTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, listener: listener}
+	s := &Server{config: config, listener: listener, logLimiter: rate.NewLimiter(maxWarningsPerSecond, maxWarningsPerSecond)}
 	s.requestBudget.limit = cmp.Or(config.MaxInFlightRequests, DefaultMaxInFlightRequests)
 	s.byteBudget.limit = cmp.Or(config.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	s.deadlines.timeout = config.RequestTimeout
@@ -133,10 +144,7 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 
 func (s *Server) loadCredentials() (err error) {
 	if s.config.CredentialsFile == "" {
-		if address := s.listener.Addr().String(); !isLoopbackHost(address) {
-			return fmt.Errorf("%w (%s): pass --credentials-file, or listen on 127.0.0.1", ErrCredentialsRequired, address)
-		}
-		return nil
+		return s.config.CheckAddress(s.listener.Addr().String())
 	}
 	s.credentials, err = newReloader(func(contents [][]byte) (*auth.Credentials, error) {
 		return auth.ParseCredentials(contents[0])

@@ -4,16 +4,21 @@ package localcluster
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 )
 
-const zoneCount = 3
+const (
+	zoneCount = 3
+	// drainDelayArgument is short because no load balancer polls these API nodes.
+	drainDelayArgument = "--drain-delay=250ms"
+)
 
-// Options describes a cluster. API node i listens on BasePort+i. The next ports
-// go to the store nodes, to the API nodes' peer endpoints, and to each node's
-// admin endpoint, in that order.
+// Options describes a cluster. API node i listens on BasePort+i. The next ports go
+// to each node's admin endpoint, to the API nodes' peer endpoints, and last, to
+// leave room for more API nodes, to the store nodes, which keep theirs across restarts.
 type Options struct {
 	Executable     string
 	Directory      string
@@ -22,18 +27,6 @@ type Options struct {
 	BasePort       int
 	// APIArguments and StoreArguments are appended to each node's command line.
 	APIArguments, StoreArguments []string
-}
-
-// Node is one entry of nodes.json.
-type Node struct {
-	Name         string   `json:"name"`
-	Roles        []string `json:"roles"`
-	Zone         string   `json:"zone"`
-	PID          int      `json:"pid"`
-	Address      string   `json:"address"`
-	AdminAddress string   `json:"admin_address"`
-	DataDir      string   `json:"data_dir"`
-	Argv         []string `json:"argv"`
 }
 
 func (o *Options) validate() error {
@@ -48,49 +41,83 @@ func (o *Options) validate() error {
 	return nil
 }
 
+// validateRestart checks o against the store nodes of the previous run.
+func (o *Options) validateRestart(previous []Node) error {
+	if len(previous) == 1 && o.StoreNodeCount > 1 {
+		return fmt.Errorf("the cluster in %s was created without replication; pass --store-nodes 1, or use a new --data-dir", o.Directory)
+	}
+	for index, node := range slices.Backward(previous) {
+		directory := filepath.Join(o.Directory, node.Name)
+		if _, err := os.Stat(directory); index >= o.StoreNodeCount && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("--store-nodes %d would omit the data of %s; pass --store-nodes %d. To remove that node, run `lamina drain %s`, then delete %s",
+				o.StoreNodeCount, node.Name, index+1, node.Name, directory)
+		}
+		for i := range o.APINodeCount {
+			if node.Address == o.getAddress(i) {
+				return fmt.Errorf("api-%d needs %s, which is the address of %s; choose another --base-port", i, node.Address, node.Name)
+			}
+		}
+	}
+	return nil
+}
+
 func (o *Options) getAddress(portOffset int) string {
 	return fmt.Sprintf("127.0.0.1:%d", o.BasePort+portOffset)
 }
 
-func (o *Options) getCertificateDirectory() string { return filepath.Join(o.Directory, "certs") }
-
-func (o *Options) getStoreAddresses() []string {
-	addresses := make([]string, o.StoreNodeCount)
-	for i := range addresses {
-		addresses[i] = o.getAddress(o.APINodeCount + i)
+// getSequencerCount returns the voter count, which is fixed when a cluster is created.
+func (o *Options) getSequencerCount(previous []Node) int {
+	switch {
+	case len(previous) > 0:
+		return len(slices.DeleteFunc(slices.Clone(previous), func(node Node) bool { return !slices.Contains(node.Roles, "sequencer") }))
+	case o.StoreNodeCount >= 6:
+		return 5
+	default:
+		return min(o.StoreNodeCount, 3)
 	}
-	return addresses
 }
 
-func (o *Options) planNodes() []Node {
-	sequencerCount := min(o.StoreNodeCount, 3)
-	if o.StoreNodeCount >= 6 {
-		sequencerCount = 5
+// planNodes returns the API nodes, then the store nodes. previous holds the store nodes of the last run.
+func (o *Options) planNodes(previous []Node) ([]Node, error) {
+	if err := o.validateRestart(previous); err != nil {
+		return nil, err
 	}
-	seeds := strings.Join(o.getStoreAddresses()[:sequencerCount], ",")
-	nodeCount := o.APINodeCount + o.StoreNodeCount
-	var nodes []Node
-	addNode := func(command string, index int, roles []string, dataDirectory string, arguments ...string) {
-		node := Node{
-			Name: fmt.Sprintf("%s-%d", command, index), Roles: roles, Zone: fmt.Sprintf("zone-%c", 'a'+index%zoneCount), DataDir: dataDirectory,
-			Address: o.getAddress(len(nodes)), AdminAddress: o.getAddress(nodeCount + o.APINodeCount + len(nodes)),
+	previous = previous[:min(len(previous), o.StoreNodeCount)]
+	storeAddresses, nextOffset := ListAddresses(previous), o.APINodeCount
+	allocateAddresses := func(count int) (addresses []string) {
+		for ; len(addresses) < count; nextOffset++ {
+			if address := o.getAddress(nextOffset); !slices.Contains(storeAddresses, address) {
+				addresses = append(addresses, address)
+			}
 		}
+		return addresses
+	}
+	adminAddresses, peerAddresses := allocateAddresses(o.APINodeCount+o.StoreNodeCount), allocateAddresses(o.APINodeCount)
+	storeAddresses = append(storeAddresses, allocateAddresses(o.StoreNodeCount-len(previous))...)
+
+	sequencerCount := o.getSequencerCount(previous)
+	var nodes []Node
+	addNode := func(command string, index int, node Node, arguments ...string) {
+		node.Name, node.Zone = fmt.Sprintf("%s-%d", command, index), fmt.Sprintf("zone-%c", 'a'+index%zoneCount)
+		node.AdminAddress = adminAddresses[len(nodes)]
 		node.Argv = append([]string{
-			o.Executable, command, "--name", node.Name, "--zone", node.Zone, "--listen", node.Address,
-			"--admin-listen", node.AdminAddress, "--join", seeds, "--certs-dir", o.getCertificateDirectory(),
+			o.Executable, command, "--name", node.Name, "--zone", node.Zone, "--listen", node.Address, "--admin-listen", node.AdminAddress,
+			"--join", strings.Join(storeAddresses[:sequencerCount], ","), "--certs-dir", GetCertificateDirectory(o.Directory),
 		}, arguments...)
 		nodes = append(nodes, node)
 	}
-	for i := range o.APINodeCount {
-		addNode("api", i, []string{"api"}, "", slices.Concat([]string{"--peer-listen", o.getAddress(nodeCount + i)}, o.APIArguments)...)
+	for i, peerAddress := range peerAddresses {
+		addNode("api", i, Node{Roles: []string{roleAPI}, Address: o.getAddress(i)},
+			slices.Concat([]string{"--peer-listen", peerAddress, drainDelayArgument}, o.APIArguments)...)
 	}
-	for i := range o.StoreNodeCount {
+	for i, address := range storeAddresses {
 		roles := []string{"sequencer", "log", "storage"}
 		if i >= sequencerCount {
 			roles = roles[1:]
 		}
 		directory := filepath.Join(o.Directory, fmt.Sprintf("store-%d", i))
-		addNode("store", i, roles, directory, slices.Concat([]string{"--roles", strings.Join(roles, ","), "--data-dir", directory}, o.StoreArguments)...)
+		addNode("store", i, Node{Roles: roles, Address: address, DataDir: directory},
+			slices.Concat([]string{"--roles", strings.Join(roles, ","), "--data-dir", directory}, o.StoreArguments)...)
 	}
-	return nodes
+	return nodes, nil
 }

@@ -2,13 +2,14 @@ package localcluster
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -24,6 +25,9 @@ import (
 // input before it starts. That lets nodes.json exist before any node serves.
 const StartGateVariable = "LAMINA_START_GATE"
 
+// hugePagesSetting lets glibc put Pebble's cache and memtables in transparent huge pages.
+const hugePagesSetting = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"
+
 const (
 	startTimeout = time.Minute
 	stopTimeout  = 20 * time.Second
@@ -35,20 +39,54 @@ func Run(ctx context.Context, options Options, logger *slog.Logger) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
-	if err := pki.Create(options.getCertificateDirectory()); err != nil && !errors.Is(err, os.ErrExist) {
+	if owner, err := store.ReadIdentity(vfs.Default, options.Directory); err == nil {
+		return fmt.Errorf("%s is the data directory of node %q; choose another --data-dir", options.Directory, owner.Name)
+	}
+	if err := durable.MakeDirectory(vfs.Default, options.Directory); err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(options.Directory, "LOCK"))
+	lock, err := store.LockDirectory(vfs.Default, options.Directory)
 	if err != nil {
-		return fmt.Errorf("cannot lock data directory %s; is another cluster using it? %w", options.Directory, err)
+		return err
 	}
 	defer lock.Close()
+	previous, err := ReadStoreNodes(options.Directory)
+	if err != nil {
+		return err
+	}
+	nodes, err := options.planNodes(previous)
+	if err != nil {
+		return err
+	}
+	if err := checkAddresses(nodes); err != nil {
+		return err
+	}
+	return runNodes(ctx, &options, nodes, logger)
+}
 
+// checkAddresses fails if a port is in use, for example by a node whose supervisor was killed.
+func checkAddresses(nodes []Node) error {
+	for _, node := range nodes {
+		for _, address := range []string{node.Address, node.AdminAddress} {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("%s: %w; stop the process that uses the port, or choose another --base-port", node.Name, err)
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}
+
+func runNodes(ctx context.Context, options *Options, nodes []Node, logger *slog.Logger) error {
+	identity, err := pki.CreateOrRenew(GetCertificateDirectory(options.Directory))
+	if err != nil {
+		return err
+	}
 	// The API nodes start last and stop first, so that their calls find a store.
 	var storeGroup, apiGroup processGroup
 	defer storeGroup.stop()
 	defer apiGroup.stop()
-	nodes := options.planNodes()
 	for i := range nodes {
 		group := &storeGroup
 		if i < options.APINodeCount {
@@ -58,32 +96,32 @@ func Run(ctx context.Context, options Options, logger *slog.Logger) error {
 			return err
 		}
 	}
-	listing, _ := json.MarshalIndent(nodes, "", "  ") // Node has no field that can fail
-	if err := durable.WriteFile(vfs.Default, filepath.Join(options.Directory, "nodes.json"), listing); err != nil {
+	if err := writeNodes(options.Directory, nodes); err != nil {
 		return err
 	}
 	storeGroup.openGates()
-	if err := waitForStore(ctx, &options); ctx.Err() != nil {
+	if err := waitForStore(ctx, identity, ListAddresses(nodes[options.APINodeCount:]), &storeGroup); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("the store did not start; see the logs in %s: %w", options.Directory, err)
 	}
 	apiGroup.openGates()
-	logger.Info("cluster is running", "endpoint", "http://"+nodes[0].Address, "directory", options.Directory)
+	logger.Info("cluster is running", "endpoint", "http://"+nodes[0].Address, "status_page", "http://"+nodes[0].AdminAddress, "directory", options.Directory)
 	<-ctx.Done()
 	return nil
 }
 
-func waitForStore(ctx context.Context, options *Options) error {
+// waitForStore fails at once if every process of group has exited.
+func waitForStore(ctx context.Context, identity *pki.Identity, addresses []string, group *processGroup) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	identity, err := pki.Load(options.getCertificateDirectory())
-	if err != nil {
-		return err
-	}
-	connection := store.Connect(identity.Dial, options.getStoreAddresses(), "")
+	go func() {
+		group.waiters.Wait()
+		cancel()
+	}()
+	connection := store.Connect(identity.Dial, addresses, "")
 	defer connection.Close()
-	return connection.InitializeAndWait(ctx, options.getStoreAddresses())
+	return connection.InitializeAndWait(ctx, addresses)
 }
 
 // processGroup is a set of node processes that start and stop together.
@@ -102,7 +140,7 @@ func (g *processGroup) startProcess(node *Node, logDirectory string, logger *slo
 	ctx, cancel := context.WithCancel(context.Background())
 	g.cancels = append(g.cancels, cancel)
 	command := exec.CommandContext(ctx, node.Argv[0], node.Argv[1:]...)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), StartGateVariable+"=1"), logFile, logFile
+	command.Env, command.Stdout, command.Stderr = slices.Concat([]string{hugePagesSetting, StartGateVariable + "=1"}, os.Environ()), logFile, logFile
 	command.WaitDelay = stopTimeout
 	command.Cancel = func() error {
 		// SIGCONT lets a paused node see the SIGTERM.
@@ -126,7 +164,7 @@ func (g *processGroup) startProcess(node *Node, logDirectory string, logger *slo
 
 func (g *processGroup) openGates() {
 	for _, closeInput := range g.gates {
-		_ = closeInput() // fails only if the process has exited, which is logged
+		_ = closeInput() // fails only if the gate is open, or the process has exited, which is logged
 	}
 }
 
@@ -134,5 +172,6 @@ func (g *processGroup) stop() {
 	for _, cancel := range g.cancels {
 		cancel()
 	}
+	g.openGates() // a node acts on SIGTERM only after its gate
 	g.waiters.Wait()
 }

@@ -8,6 +8,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // Identity is a node's membership of a cluster. It reads its directory at each
@@ -20,16 +23,39 @@ type Identity struct {
 // Load returns the identity in a certificate directory.
 func Load(directory string) (*Identity, error) {
 	identity := &Identity{directory: directory}
-	config, err := identity.loadConfig()
+	chain, err := identity.loadChain()
 	if err != nil {
 		return nil, err
 	}
-	certificate := config.Certificates[0].Leaf
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: config.RootCAs}); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, nodeFile), err)
-	}
-	identity.ClusterID = certificate.Subject.CommonName
+	identity.ClusterID = chain[0].Subject.CommonName
 	return identity, nil
+}
+
+// loadChain returns the verified node certificate, then its authority.
+func (i *Identity) loadChain() ([]*x509.Certificate, error) {
+	config, err := i.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	chains, err := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, DNSName: i.ClusterID})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; run `lamina certs renew`, and copy both %s and %s", filepath.Join(i.directory, nodeFile), err, trustFile, nodeFile)
+	}
+	return chains[0], nil
+}
+
+// RegisterMetrics exports the expiry time of the certificates that are now in the directory.
+func (i *Identity) RegisterMetrics(registerer prometheus.Registerer) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which the node certificate or its authority expires; 0 if they are invalid.",
+	}, func() float64 {
+		chain, err := i.loadChain()
+		if err != nil {
+			return 0
+		}
+		return float64(min(chain[0].NotAfter.Unix(), chain[len(chain)-1].NotAfter.Unix()))
+	})
 }
 
 // Listen accepts connections from the cluster's nodes on a TCP address.

@@ -7,6 +7,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/client"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // Connection is a kv.Store on a cluster, with the parts that administration needs.
@@ -30,6 +31,11 @@ func (c *Connection) InitializeAndWait(ctx context.Context, addresses []string) 
 	}
 	_, err := c.GetReadVersion(ctx)
 	return err
+}
+
+// GetStatus returns the leader's view of the cluster.
+func (c *Connection) GetStatus(ctx context.Context) (wire.ClusterStatus, error) {
+	return locator.CallLeader(ctx, c.Locator, wire.GetStatus, struct{}{})
 }
 
 // Close releases the connection.

@@ -18,48 +18,62 @@ const (
 	identityFile  = "node.json"
 )
 
-// identity is the content of identityFile.
-type identity struct {
+// Identity is the content of identityFile, which names the owner of a data directory.
+type Identity struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	Name          string `json:"name"`
 }
 
+// ReadIdentity returns the owner of a data directory. The error matches
+// os.ErrNotExist if no node has used the directory.
+func ReadIdentity(fs vfs.FS, directory string) (Identity, error) {
+	var stored Identity
+	path := fs.PathJoin(directory, identityFile)
+	file, err := fs.Open(path)
+	if err != nil {
+		return stored, fmt.Errorf("cannot read %s as the data directory of a store node: %w", directory, err)
+	}
+	defer file.Close()
+	if err := json.NewDecoder(file).Decode(&stored); err != nil {
+		return stored, fmt.Errorf("%s is corrupt; delete it, and start the node that owns the directory: %w", path, err)
+	}
+	if stored.FormatVersion != formatVersion {
+		return stored, fmt.Errorf("%s: format version %d is not the supported version %d; run a newer release", path, stored.FormatVersion, formatVersion)
+	}
+	return stored, nil
+}
+
+// LockDirectory excludes other processes from an existing data directory.
+func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
+	lock, err := fs.Lock(fs.PathJoin(directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock data directory %s; is another process using it? %w", directory, err)
+	}
+	return lock, nil
+}
+
 // claimDirectory creates and locks a data directory, unless it belongs to another node.
-func claimDirectory(fs vfs.FS, directory string, expected identity) (io.Closer, error) {
+func claimDirectory(fs vfs.FS, directory string, expected Identity) (io.Closer, error) {
 	for _, role := range []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage} {
 		if err := durable.MakeDirectory(fs, fs.PathJoin(directory, string(role))); err != nil {
 			return nil, err
 		}
 	}
-	lock, err := fs.Lock(fs.PathJoin(directory, "LOCK"))
+	lock, err := LockDirectory(fs, directory)
 	if err != nil {
-		return nil, fmt.Errorf("cannot lock data directory %s; is another process using it? %w", directory, err)
+		return nil, err
 	}
-	if err := checkIdentity(fs, fs.PathJoin(directory, identityFile), expected); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", directory, err), lock.Close())
+	stored, err := ReadIdentity(fs, directory)
+	if errors.Is(err, os.ErrNotExist) {
+		content, _ := json.Marshal(expected) // Identity has no field that can fail
+		err = durable.WriteFile(fs, fs.PathJoin(directory, identityFile), content)
+	} else if err == nil && stored != expected {
+		err = fmt.Errorf("data directory %s belongs to node %q of cluster %s, not to node %q of cluster %s",
+			directory, stored.Name, stored.ClusterID, expected.Name, expected.ClusterID)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
-}
-
-func checkIdentity(fs vfs.FS, path string, expected identity) error {
-	file, err := fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		content, _ := json.Marshal(expected) // identity has no field that can fail
-		return durable.WriteFile(fs, path, content)
-	}
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var stored identity
-	switch err := json.NewDecoder(file).Decode(&stored); {
-	case err != nil:
-		return fmt.Errorf("%s is corrupt; delete it if the directory belongs to node %q: %w", identityFile, expected.Name, err)
-	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("format version %d is not the supported version %d; run a newer release", stored.FormatVersion, expected.FormatVersion)
-	case stored != expected:
-		return fmt.Errorf("it belongs to node %q of cluster %s, not to node %q of cluster %s", stored.Name, stored.ClusterID, expected.Name, expected.ClusterID)
-	}
-	return nil
 }

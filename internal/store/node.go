@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/commitlog"
@@ -25,7 +26,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-const handoverTimeout = 2 * time.Second
+// handoverTimeout is about one election timeout. A transfer that takes longer, as
+// when the other voters are stopping too, saves nothing over an election.
+const handoverTimeout = 400 * time.Millisecond
 
 // Config describes one store node.
 type Config struct {
@@ -67,7 +70,7 @@ type Node struct {
 // Open starts a node. The node joins its cluster in the background, and until
 // Initialize has created that cluster it only waits. It takes over config.Listener.
 func Open(config Config) (*Node, error) {
-	lock, err := claimDirectory(config.FS, config.Directory, identity{formatVersion, config.ClusterID, config.Self.Name})
+	lock, err := claimDirectory(config.FS, config.Directory, Identity{formatVersion, config.ClusterID, config.Self.Name})
 	if err != nil {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
@@ -85,6 +88,9 @@ func Open(config Config) (*Node, error) {
 	n.placement = placement.Start(placement.Config{
 		Name: config.Self.Name, Sequencer: n.sequencer, Server: n.server, Policy: config.Policy, Logger: config.Logger, Registerer: config.Registerer,
 	})
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_store_disk_free_ratio", Help: "Free fraction of the data directory's file system; 0 if it is unreadable.",
+	}, n.getDiskFreeRatio)
 	wire.DescribeNode.Handle(n.server, n.describeNode)
 	wire.Bootstrap.Handle(n.server, n.bootstrapCluster)
 
@@ -99,6 +105,11 @@ func Open(config Config) (*Node, error) {
 
 // IsReady reports whether the leader has answered the node's last report.
 func (n *Node) IsReady() bool { return n.isMember.Load() }
+
+// GetStatus returns the leader's view of the cluster.
+func (n *Node) GetStatus(ctx context.Context) (wire.ClusterStatus, error) {
+	return locator.CallLeader(ctx, n.locator, wire.GetStatus, struct{}{})
+}
 
 // Stopped is closed when the node cannot continue. Close then returns the cause.
 func (n *Node) Stopped() <-chan struct{} { return n.stopped }
@@ -137,4 +148,12 @@ func (n *Node) closeNetwork() {
 
 func (n *Node) getRoleDirectory(role wire.Role) string {
 	return n.config.FS.PathJoin(n.config.Directory, string(role))
+}
+
+func (n *Node) getDiskFreeRatio() float64 {
+	usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
+	if err != nil {
+		return 0
+	}
+	return float64(usage.AvailBytes) / float64(usage.TotalBytes)
 }

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+)
+
+func TestClusterGrowsDrainsAndRecovers(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	target, basePort := "--data-dir="+directory, strconv.Itoa(findFreePorts(14))
+	startCluster := func(arguments ...string) (server serverProcess, endpoint string) {
+		apiLogPath := filepath.Join(directory, "api-0.log")
+		requireNoError(t, os.RemoveAll(apiLogPath))
+		server = startServer(t, append([]string{"cluster", target, "--base-port", basePort, "--store-arg=--cache-size=64MiB", "--api-arg=--request-timeout=30s"}, arguments...)...)
+		waitForLog(t, server.logPath, "(cluster is running)")
+		return server, waitForEndpoint(t, apiLogPath)
+	}
+	server, endpoint := startCluster("--api-nodes=1", "--store-nodes=3")
+	createAccount(t, endpoint)
+	requireContains(t, runCommand(t, 0, "status", target, "--wait=1m"), "HEALTHY. Further node failures tolerated: 1", "up, leader", "zone-c")
+	requireContains(t, runCommand(t, 1, "drain", "store-0", target), "add a node first")
+	requireContains(t, runCommand(t, 1, "drain", "store-9", target), `no store node is named "store-9"`)
+	requireContains(t, runCommand(t, 1, "verify", target+"/store-0"), "holds only node")
+	requireContains(t, runCommand(t, 1, "recover", target+"/store-0", "--accept-data-loss"), "another process")
+	requireContains(t, runCommand(t, 1, "cluster", "--data-dir", t.TempDir(), "--base-port", basePort), "another --base-port")
+	requireNoError(t, server.stopWithSignal(syscall.SIGTERM))
+
+	server, _ = startCluster("--api-nodes=2", "--store-nodes=4")
+	waitForLog(t, filepath.Join(directory, "store-3.log"), "(joined the cluster)")
+	requireContains(t, runCommand(t, 0, "drain", "store-3", target), "store-3 has left the cluster")
+	requireContains(t, runCommand(t, 0, "verify", target), "accounts: 1 items", "Replicas: 0 mismatches")
+	requireNoError(t, server.stopWithSignal(syscall.SIGTERM))
+	requireContains(t, runCommand(t, 1, "cluster", target, "--base-port", basePort, "--store-nodes=3"), "pass --store-nodes 4")
+
+	for _, name := range []string{"store-1", "store-2", "store-3"} {
+		requireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	requireContains(t, runCommand(t, 0, "recover", target+"/store-0", "--dry-run"), "Last version:", "not recovered")
+	// The only replica may have applied a record that its own voter had not synced.
+	requireContains(t, runCommand(t, 0, "recover", target+"/store-0", "--accept-data-loss", "--accept-diverged-storage"), "only voter")
+	_, endpoint = startCluster("--api-nodes=1", "--store-nodes=3")
+	requireBalance(t, endpoint)
+	requireContains(t, runCommand(t, 0, "lookup", "credit", target), "COMMITTED")
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const drainPollInterval = time.Second
+
+func newDrainCommand() *cobra.Command {
+	var target targetOptions
+	var skipsWait bool
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move all data and roles off a store node, live or dead, and remove it from the cluster",
+		Args:  requireOneArgument,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return target.runWithCluster(command, func(ctx context.Context, connection *store.Connection) error {
+				name := arguments[0]
+				if err := startDrain(ctx, connection, name, target.timeout); err != nil {
+					return err
+				}
+				command.Printf("Draining %s. The drain continues if this command ends.\n", name)
+				if skipsWait {
+					return nil
+				}
+				return waitForRemoval(ctx, command, connection, name, target.timeout)
+			})
+		},
+	}
+	target.addFlags(command)
+	command.Flags().BoolVar(&skipsWait, "no-wait", false, "return once the drain has started")
+	return command
+}
+
+// startDrain finds the leader first, so that it can report a refusal without retrying it.
+func startDrain(ctx context.Context, connection *store.Connection, name string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err := connection.GetStatus(ctx); err != nil {
+		return describeUnavailability(err)
+	}
+	_, err := wire.Drain.Call(ctx, connection.Transport, connection.Locator.GetLeader(), name)
+	return err
+}
+
+func waitForRemoval(ctx context.Context, command *cobra.Command, connection *store.Connection, name string, timeout time.Duration) error {
+	for printedCount := -1; rpc.Sleep(ctx, drainPollInterval); {
+		status, err := callWithTimeout(ctx, timeout, connection.GetStatus)
+		if err != nil {
+			return describeUnavailability(err)
+		}
+		index := slices.IndexFunc(status.Nodes, func(node wire.NodeStatus) bool { return node.Name == name })
+		if index < 0 {
+			command.Printf("%s has left the cluster. Stop it and delete its data directory.\n", name)
+			return nil
+		}
+		if count := status.Nodes[index].ReplicaCount; count != printedCount {
+			command.Printf("Replicas left: %d\n", count)
+			printedCount = count
+		}
+	}
+	return ctx.Err()
+}

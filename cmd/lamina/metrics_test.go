@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"regexp"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/beacon-ledger/lamina/internal/api"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/pki"
+	"github.com/beacon-ledger/lamina/internal/table"
+)
+
+func registerAllMetrics(t *testing.T, registry *prometheus.Registry) {
+	identity, err := pki.CreateOrRenew(t.TempDir())
+	requireNoError(t, err)
+	identity.RegisterMetrics(registry)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer listener.Close()
+	_, err = api.NewServer(listener, api.Config{Registerer: registry})
+	requireNoError(t, err)
+	local := devStore{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), registerer: registry}
+	requireNoError(t, local.run(t.Context(), func(ctx context.Context, backend kv.Store) error {
+		// A read waits until the log and storage roles have started.
+		_, err := table.NewService(table.Config{Store: backend, Registerer: registry}).LookupToken(ctx, "unused")
+		return err
+	}))
+}
+
+func TestAlertRulesAndRunbookNameRegisteredMetrics(t *testing.T) {
+	t.Parallel()
+	registry := prometheus.NewRegistry()
+	registerAllMetrics(t, registry)
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
+		matches := regexp.MustCompile(`(lamina_\w+?)(?:_bucket|_count)?\b`).FindAllStringSubmatch(readFile(t, path), -1)
+		if len(matches) == 0 {
+			t.Errorf("%s names no metric", path)
+		}
+		for _, match := range matches {
+			// Gather omits a vector that has no series, but Register refuses its name.
+			if registry.Register(prometheus.NewGauge(prometheus.GaugeOpts{Name: match[1]})) == nil {
+				t.Errorf("%s names the metric %s, which no node registers", path, match[1])
+			}
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	// mainVariable makes the test binary run as the lamina command.
+	mainVariable = "LAMINA_TEST_RUNS_MAIN"
+	waitTimeout  = time.Minute
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(mainVariable) != "" {
+		main()
+		return
+	}
+	m.Run()
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireContains(t *testing.T, text string, expected ...string) {
+	t.Helper()
+	for _, part := range expected {
+		if !strings.Contains(text, part) {
+			t.Fatalf("expected %q in:\n%s", part, text)
+		}
+	}
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	return string(content)
+}
+
+func newProcess(ctx context.Context, arguments ...string) *exec.Cmd {
+	process := exec.CommandContext(ctx, os.Args[0], arguments...)
+	process.Env = []string{mainVariable + "=1", "GORACE=atexit_sleep_ms=0"}
+	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	return process
+}
+
+// runCommand returns the standard output of a success, or both outputs of a failure.
+func runCommand(t *testing.T, expectedExitCode int, arguments ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	defer cancel()
+	var output, errorOutput strings.Builder
+	process := newProcess(ctx, arguments...)
+	process.Stdout, process.Stderr = &output, &errorOutput
+	if err := process.Run(); process.ProcessState.ExitCode() != expectedExitCode {
+		t.Fatalf("lamina %v returned %v, expected exit code %d:\n%s%s", arguments, err, expectedExitCode, &output, &errorOutput)
+	} else if err != nil {
+		output.WriteString(errorOutput.String())
+	}
+	return output.String()
+}
+
+// serverProcess is a lamina command that runs until it is stopped or the test ends.
+type serverProcess struct {
+	*exec.Cmd
+	logPath string
+}
+
+func startServer(t *testing.T, arguments ...string) serverProcess {
+	t.Helper()
+	server := serverProcess{newProcess(t.Context(), arguments...), filepath.Join(t.TempDir(), "log")}
+	logFile, err := os.Create(server.logPath)
+	requireNoError(t, err)
+	defer logFile.Close()
+	server.Stderr = logFile
+	requireNoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // the test's context has stopped it
+	return server
+}
+
+func (s serverProcess) stopWithSignal(signal syscall.Signal) error {
+	if err := s.Process.Signal(signal); err != nil {
+		return err
+	}
+	return s.Wait()
+}
+
+// waitForLog returns the first group of pattern once it matches the file at path.
+func waitForLog(t *testing.T, path, pattern string) string {
+	t.Helper()
+	expression := regexp.MustCompile(pattern)
+	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if match := expression.FindStringSubmatch(readFile(t, path)); match != nil {
+			return match[1]
+		}
+	}
+	t.Fatalf("no match for %s in the log:\n%s", pattern, readFile(t, path))
+	return ""
+}
+
+func waitForEndpoint(t *testing.T, logPath string) string {
+	t.Helper()
+	return "http://" + waitForLog(t, logPath, `DynamoDB protocol".* address=(\S+)\n`)
+}
+
+// findFreePorts returns the first of count consecutive free ports below the ephemeral range.
+func findFreePorts(count int) int {
+	for port, freeCount := 22400+rand.N(500), 0; ; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			freeCount = 0
+			continue
+		}
+		listener.Close()
+		if freeCount++; freeCount == count {
+			return port + 1 - count
+		}
+	}
+}
+
+func sendRequest(t *testing.T, method, url, body string, header http.Header) (string, http.Header) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	requireNoError(t, err)
+	request.Header, request.Close = header, true
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.Status + " " + string(content), response.Header
+}
+
+// callAPI returns the status line and body of the response, and its request id.
+func callAPI(t *testing.T, endpoint, operation, token, body string) (response, requestID string) {
+	t.Helper()
+	response, header := sendRequest(t, http.MethodPost, endpoint, body, http.Header{
+		"X-Amz-Target":    {"DynamoDB_20120810." + operation},
+		"Idempotency-Key": {token},
+		"Authorization":   {"AWS4-HMAC-SHA256 Credential=test/20270101/us-east-1/dynamodb/aws4_request, SignedHeaders=host;x-amz-target, Signature=" + strings.Repeat("0", 64)},
+	})
+	return response, header.Get("X-Amzn-Requestid")
+}
+
+const accountKey = `"TableName": "accounts", "Key": {"id": {"S": "private-account"}}`
+
+// creditAccount adds 25 under the token "credit", and expects that this happened exactly once.
+func creditAccount(t *testing.T, endpoint string) {
+	t.Helper()
+	response, _ := callAPI(t, endpoint, "UpdateItem", "credit", `{`+accountKey+`,
+		"UpdateExpression": "ADD balance :n", "ExpressionAttributeValues": {":n": {"N": "25"}}, "ReturnValues": "UPDATED_NEW"}`)
+	requireContains(t, response, `"balance":{"N":"25"}`)
+}
+
+func createAccount(t *testing.T, endpoint string) {
+	t.Helper()
+	response, _ := callAPI(t, endpoint, "CreateTable", "", `{"TableName": "accounts", "BillingMode": "PAY_PER_REQUEST",
+		"AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "S"}], "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}]}`)
+	requireContains(t, response, "200 OK")
+	creditAccount(t, endpoint)
+}
+
+func requireBalance(t *testing.T, endpoint string) {
+	t.Helper()
+	response, _ := callAPI(t, endpoint, "GetItem", "", `{`+accountKey+`}`)
+	requireContains(t, response, `"balance":{"N":"25"}`)
+}

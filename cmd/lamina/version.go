@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// releaseVersion is set by the linker in a release build.
+var releaseVersion string
+
+// format is a disk or wire format. A test compares Version with the constant
+// in sourceFile, which is relative to internal/, and with CHANGELOG.md.
+type format struct {
+	Name       string `json:"name"`
+	Version    int    `json:"version"`
+	sourceFile string
+}
+
+var formats = []format{
+	{"Data directory", 1, "store/directory.go"},
+	{"Sequencer log", 1, "store/sequencer/raftlog/frame.go"},
+	{"Commit log segment", 1, "store/commitlog/segment.go"},
+	{"Storage database", 1, "store/storage/state.go"},
+	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
+	{"Catalog and job values", 1, "table/catalog/codec.go"},
+	{"Item head and chunks", 1, "table/record/record.go"},
+	{"Index entry", 1, "table/index/entry.go"},
+	{"Stream record and iterator", 1, "table/stream/write.go"},
+	{"Token record", 1, "table/token/token.go"},
+	{"API node heartbeat", 1, "table/hotkey/peers.go"},
+	{"Protocol between nodes", 1, "rpc/frame.go"},
+	{"Forwarded write", 1, "table/forward.go"},
+	{"Credentials file", 1, "api/auth/credentials.go"},
+}
+
+// buildDescription is the output of `lamina version`.
+type buildDescription struct {
+	Version   string `json:"version"`
+	GoVersion string `json:"go_version"`
+	Platform  string `json:"platform"`
+	// Settings holds CGO_ENABLED and, where present, the build tags and the commit.
+	Settings []string `json:"settings"`
+	Formats  []format `json:"formats"`
+}
+
+func describeBuild() buildDescription {
+	build := buildDescription{Version: releaseVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Formats: formats}
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
+		if build.Version == "" {
+			build.Version = info.Main.Version
+		}
+		for _, setting := range info.Settings {
+			if setting.Key == "CGO_ENABLED" || setting.Key == "-tags" || setting.Key == "vcs.revision" {
+				build.Settings = append(build.Settings, setting.Key+"="+setting.Value)
+			}
+		}
+	}
+	return build
+}
+
+func newVersionCommand() *cobra.Command {
+	var output outputOptions
+	command := &cobra.Command{
+		Use:   "version",
+		Short: "Show the version of the program and of each disk and wire format",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			build := describeBuild()
+			var text strings.Builder
+			fmt.Fprintf(&text, "lamina %s\n%s %s %s\n\nFormat versions:\n", build.Version, build.GoVersion, build.Platform, strings.Join(build.Settings, " "))
+			for _, entry := range build.Formats {
+				fmt.Fprintf(&text, "  %-28s %d\n", entry.Name, entry.Version)
+			}
+			return output.printResult(command, build, text.String())
+		},
+	}
+	output.addFlags(command)
+	return command
+}

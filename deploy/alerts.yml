@@ -1,0 +1,97 @@
+# Example Prometheus alert rules for one cluster. docs/operations.md has the runbook.
+groups:
+  - name: lamina
+    rules:
+      - alert: LaminaNodeDown
+        expr: up{job="lamina"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: LaminaNoLeader
+        expr: max(lamina_sequencer_active_voters) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The sequencer has no leader, so every call fails."
+      - alert: LaminaRangesUnavailable
+        expr: max(lamina_cluster_unavailable_ranges) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have no current replica."
+      - alert: LaminaNoFailureTolerance
+        expr: min(lamina_cluster_failure_tolerance) < 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more node failure can stop the cluster."
+      - alert: LaminaUnhealthy
+        expr: max(lamina_cluster_problems) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "lamina status lists {{ $value }} problems."
+      - alert: LaminaSheddingWrites
+        expr: max(lamina_cluster_shed_percent) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store refuses {{ $value }}% of commits; lamina status names the cause."
+      - alert: LaminaDiskFilling
+        expr: lamina_store_disk_free_ratio < 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+      - alert: LaminaFrequentElections
+        expr: sum(increase(lamina_sequencer_elections_total[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The sequencer's leader keeps changing."
+      - alert: LaminaServerErrors
+        expr: sum(rate(lamina_api_errors_total{code=~"ThrottlingException|ServiceUnavailable|InternalServerError"}[5m])) / sum(rate(lamina_api_request_duration_seconds_count[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls are throttled or fail."
+      - alert: LaminaSlowTransactions
+        expr: histogram_quantile(0.99, sum by (le) (rate(lamina_api_request_duration_seconds_bucket{operation="TransactWriteItems"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of transactions is {{ $value | humanizeDuration }}."
+      - alert: LaminaUnknownOutcomes
+        expr: sum(increase(lamina_write_unknown_outcomes_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes ended with OutcomeUnknown; their clients must retry with the same token."
+      - alert: LaminaWritesWithoutToken
+        expr: sum(increase(lamina_writes_without_token_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A client sends writes that a retry can apply twice."
+      - alert: LaminaConsumerLag
+        expr: histogram_quantile(0.99, sum by (le, table) (rate(lamina_stream_consumer_lag_seconds_bucket[5m]))) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A stream consumer of {{ $labels.table }} is {{ $value | humanizeDuration }} behind."
+      - alert: LaminaBackfillStalled
+        expr: delta(lamina_backfill_progress_ratio[15m]) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backfill of {{ $labels.index }} on {{ $labels.table }} makes no progress."
+      - alert: LaminaBackgroundTaskFailing
+        expr: sum by (task) (rate(lamina_maintenance_failures_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The background task {{ $labels.task }} keeps failing."
+      - alert: LaminaCertificateExpiring
+        expr: lamina_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node certificate of {{ $labels.instance }} is invalid or expires within 30 days."

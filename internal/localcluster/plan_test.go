@@ -1,0 +1,62 @@
+package localcluster
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// planFirstRun returns the options and store nodes of a cluster whose data directories exist.
+func planFirstRun(t *testing.T, storeNodeCount int) (Options, []Node) {
+	options := Options{Directory: t.TempDir(), APINodeCount: 3, StoreNodeCount: storeNodeCount, BasePort: 8000}
+	nodes, err := options.planNodes(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range nodes[3:] {
+		if err := os.Mkdir(node.DataDir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return options, nodes[3:]
+}
+
+func TestRestartKeepsStoreAddressesAndRoles(t *testing.T) {
+	options, previous := planFirstRun(t, 4)
+	for _, change := range [][3]int{{3, 4, 8000}, {1, 4, 8000}, {8, 12, 8000}, {40, 4, 9000}} {
+		options.APINodeCount, options.StoreNodeCount, options.BasePort = change[0], change[1], change[2]
+		nodes, err := options.planNodes(previous)
+		if err != nil {
+			t.Fatalf("%v: %v", change, err)
+		}
+		for i, expected := range previous {
+			if actual := nodes[options.APINodeCount+i]; actual.Address != expected.Address || !slices.Equal(actual.Roles, expected.Roles) {
+				t.Errorf("%v: node is %v, expected %v", change, actual, expected)
+			}
+		}
+		addresses := map[string]bool{}
+		for _, node := range nodes {
+			for i, argument := range node.Argv {
+				if strings.HasSuffix(argument, "-listen") {
+					addresses[node.Argv[i+1]] = true
+				}
+			}
+		}
+		if expected := 3*options.APINodeCount + 2*options.StoreNodeCount; len(addresses) != expected {
+			t.Errorf("%v: %d distinct addresses, expected %d", change, len(addresses), expected)
+		}
+	}
+}
+
+func TestRestartRefusesUnsafeNodeCounts(t *testing.T) {
+	for expected, counts := range map[string]struct{ previousStore, store, api int }{
+		"pass --store-nodes 6": {6, 3, 3}, "without replication": {1, 3, 3}, "another --base-port": {3, 3, 20},
+	} {
+		options, previous := planFirstRun(t, counts.previousStore)
+		options.StoreNodeCount, options.APINodeCount = counts.store, counts.api
+		if _, err := options.planNodes(previous); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%+v: error is %v, expected %q", counts, err, expected)
+		}
+	}
+}
