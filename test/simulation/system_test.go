@@ -14,10 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
-	"github.com/beacon-ledger/lamina/internal/store/storage"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
@@ -162,11 +160,5 @@ func (s *system) verifyStoredData() {
 			s.t.Errorf("Verify found problems: %+v", report)
 		}
 	}
-	mismatches, err := storage.CompareReplicas(ctx, s.Admin.Transport, s.Admin.Locator, func(ctx context.Context) (kv.Version, error) {
-		at, err := s.Admin.GetReadVersion(ctx)
-		return at.Version, err
-	})
-	if err != nil || len(mismatches) > 0 {
-		s.t.Errorf("CompareReplicas returned mismatches %v, error %v", mismatches, err)
-	}
+	s.CompareReplicas()
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
-	"github.com/beacon-ledger/lamina/internal/store/storage"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -36,13 +35,7 @@ func runCluster(t *testing.T, scenario func(*workload)) {
 		w.runUntil("the ranges are split by size", func(status wire.ClusterStatus) bool { return status.RangeCount >= 14 && isSettled(status) })
 		scenario(w)
 		w.rewriteRows(2 * rowCount)
-		mismatches, err := storage.CompareReplicas(t.Context(), w.Admin.Transport, w.Admin.Locator, func(ctx context.Context) (kv.Version, error) {
-			at, err := w.Admin.GetReadVersion(ctx)
-			return at.Version, err
-		})
-		if err != nil || len(mismatches) > 0 {
-			t.Fatal(mismatches, err)
-		}
+		w.CompareReplicas()
 	})
 }
 

@@ -12,10 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
+	"github.com/beacon-ledger/lamina/internal/store/storage"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -142,4 +144,18 @@ func (c *Cluster) FindLeader() *Machine {
 	}
 	c.t.Fatal("the leader is not a machine of the cluster")
 	return nil
+}
+
+// CompareReplicas fails the test unless all replicas of every key are equal.
+func (c *Cluster) CompareReplicas() {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+	defer cancel()
+	mismatches, err := storage.CompareReplicas(ctx, c.Admin.Transport, c.Admin.Locator, func(ctx context.Context) (kv.Version, error) {
+		at, err := c.Admin.GetReadVersion(ctx)
+		return at.Version, err
+	})
+	if err != nil || len(mismatches) > 0 {
+		c.t.Errorf("CompareReplicas returned mismatches %v, error %v", mismatches, err)
+	}
 }
