@@ -8,10 +8,23 @@ import (
 	"testing"
 )
 
+func TestStoreNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	own, other := "--certs-dir="+t.TempDir(), "--certs-dir="+t.TempDir()
+	runCommand(t, 0, "certs", "create", own)
+	runCommand(t, 0, "certs", "create", other)
+	address := "127.0.0.1:" + strconv.Itoa(findFreePorts(22200, 1))
+	server := startServer(t, "store", own, "--listen", address, "--join", address, "--zone=a", "--data-dir", t.TempDir(), "--cache-size=64MiB", "--admin-listen=127.0.0.1:0")
+	waitForLog(t, server.logPath, "(status page)")
+	requireContains(t, runCommand(t, 1, "init", other, "--join", address, "--timeout=2s"), "failed to verify certificate")
+	requireContains(t, runCommand(t, 0, "init", own, "--join", address), "Created a cluster")
+	requireContains(t, runCommand(t, 1, "status", other, "--join", address, "--timeout=2s"), "failed to verify certificate")
+}
+
 func TestClusterGrowsDrainsAndRecovers(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	target, basePort := "--data-dir="+directory, strconv.Itoa(findFreePorts(14))
+	target, basePort := "--data-dir="+directory, strconv.Itoa(findFreePorts(22600, 14))
 	startCluster := func(arguments ...string) (server serverProcess, endpoint string) {
 		apiLogPath := filepath.Join(directory, "api-0.log")
 		requireNoError(t, os.RemoveAll(apiLogPath))

@@ -30,7 +30,11 @@ func newInitCommand() *cobra.Command {
 			if _, err := connection.GetReadVersion(ctx); err != nil {
 				return err
 			}
-			command.Printf("Created a cluster of %d store nodes.\n", len(options.seeds))
+			if len(options.seeds) == 1 {
+				command.Println("Created a cluster without replication. It keeps one copy of the data, even if more nodes join.")
+			} else {
+				command.Printf("Created a cluster of %d store nodes.\n", len(options.seeds))
+			}
 			return nil
 		},
 	}

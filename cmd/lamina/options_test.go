@@ -24,6 +24,7 @@ func TestBadOptionNamesItsFixAndCreatesNothing(t *testing.T) {
 		"cluster --store-nodes 2 --data-dir DIR":                   "at least 3",
 		"verify --data-dir DIR":                                    "is not a data directory",
 		"verify --data-dir DIR --fdb-cluster-file DIR/fdb.cluster": "set one of them",
+		"status --certs-dir DIR":                                   "--join is required",
 		"lookup --data-dir DIR":                                    "lamina lookup TOKEN",
 		"recover --data-dir DIR":                                   "--accept-data-loss",
 		"recover --data-dir DIR --dry-run":                         "data directory of a store node",

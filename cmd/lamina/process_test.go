@@ -120,9 +120,9 @@ func waitForEndpoint(t *testing.T, logPath string) string {
 	return "http://" + waitForLog(t, logPath, `DynamoDB protocol".* address=(\S+)\n`)
 }
 
-// findFreePorts returns the first of count consecutive free ports below the ephemeral range.
-func findFreePorts(count int) int {
-	for port, freeCount := 22400+rand.N(500), 0; ; port++ {
+// findFreePorts returns the first of count consecutive free ports, searching from a random port near minPort.
+func findFreePorts(minPort, count int) int {
+	for port, freeCount := minPort+rand.N(300), 0; ; port++ {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 		if err != nil {
 			freeCount = 0

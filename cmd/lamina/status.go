@@ -33,7 +33,8 @@ func newStatusCommand() *cobra.Command {
 					status, err = callWithTimeout(ctx, target.timeout, connection.GetStatus)
 				}
 				if err != nil {
-					return describeUnavailability(err)
+					err = describeUnavailability(err)
+					return errors.Join(err, output.printResult(command, wire.ClusterStatus{Problems: []string{err.Error()}, FailureTolerance: -1}, ""))
 				}
 				if !status.IsHealthy {
 					err = errors.New("the cluster is not healthy")

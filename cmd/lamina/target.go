@@ -55,7 +55,7 @@ func (o *targetOptions) runWithCluster(command *cobra.Command, body func(context
 func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Context, kv.Store) error) error {
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
 	cluster := o.cluster
-	if len(cluster.seeds) == 0 && o.backend.foundationDBClusterFile == "" {
+	if len(cluster.seeds) == 0 && o.backend.foundationDBClusterFile == "" && (o.dataDirectory != "" || cluster.certificateDirectory == "") {
 		directory := cmp.Or(o.dataDirectory, defaultDevDirectory)
 		nodes, err := localcluster.ReadStoreNodes(directory)
 		if err != nil {
