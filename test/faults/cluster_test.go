@@ -20,6 +20,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/test/history"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // Ports are below the ephemeral range, so that no outgoing connection takes the
@@ -71,20 +72,19 @@ func runScenario(t *testing.T, options clusterOptions, injectFaults func(*cluste
 }
 
 func startCluster(t *testing.T, options clusterOptions) *cluster {
-	requireNoError(t, buildExecutable())
 	directory, err := os.MkdirTemp("", "lamina-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("seed %d; the history, logs and disks are in %s", seed, directory)
 		} else {
-			requireNoError(t, os.RemoveAll(directory))
+			laminatest.RequireNoError(t, os.RemoveAll(directory))
 		}
 	})
 	c := &cluster{t: t, options: options, directory: directory, random: rand.New(rand.NewPCG(seed, 0)), lastPort: reservePortBlock(t)}
 	c.runCommand("certs", "create", "--certs-dir", c.getCertificateDirectory())
 	identity, err := pki.Load(c.getCertificateDirectory())
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	c.network = newNetwork(t, identity)
 	t.Cleanup(c.stopAllNodes)
 
@@ -95,7 +95,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		c.addStoreNode(roles)
 	}
 	c.startNodes(c.storeNodes...)
-	c.runAdminCommand("init", "--timeout", waitTimeout.String())
+	c.runAdminCommand("init", "--timeout", laminatest.WaitTimeout.String())
 	c.connection = store.Connect(identity.Dial, strings.Split(c.getSeeds(), ","), "")
 	t.Cleanup(c.connection.Close)
 	for range 3 {
@@ -110,7 +110,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 // reservePortBlock returns the first port of an unused block. A listener on that
 // port reserves the block, also against other test processes.
 func reservePortBlock(t *testing.T) (port int) {
-	waitUntil(t, "a free block of ports", func() (err error) {
+	laminatest.WaitUntil(t, "a free block of ports", func() (err error) {
 		for port = firstPort; port < portLimit; port += portBlockSize {
 			var listener net.Listener
 			if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
@@ -145,9 +145,9 @@ func (c *cluster) newNode(command string, index int, peerListenFlag string) *nod
 	n := &node{name: fmt.Sprintf("%s-%d", command, index), zone: fmt.Sprintf("zone-%d", index%3), peerAddress: listenAddress}
 	if c.options.usesProxies {
 		n.peerAddress, certificateDirectory = c.allocateAddress(), certificateDirectory+"-"+n.name
-		requireNoError(c.t, os.CopyFS(certificateDirectory, os.DirFS(c.getCertificateDirectory())))
+		laminatest.RequireNoError(c.t, os.CopyFS(certificateDirectory, os.DirFS(c.getCertificateDirectory())))
 		c.runCommand("certs", "renew", "--certs-dir", certificateDirectory)
-		requireNoError(c.t, c.network.addProxy(n, listenAddress, filepath.Join(certificateDirectory, "node.pem")))
+		laminatest.RequireNoError(c.t, c.network.addProxy(n, listenAddress, filepath.Join(certificateDirectory, "node.pem")))
 	}
 	n.arguments = []string{
 		command, "--name", n.name, "--zone", n.zone, "--certs-dir", certificateDirectory, peerListenFlag, listenAddress, "--advertise", n.peerAddress,
@@ -166,7 +166,7 @@ func (c *cluster) addAPINode() {
 func (c *cluster) addStoreNode(roles string) *node {
 	n := c.newNode("store", len(c.storeNodes), "--listen")
 	n.dataDirectory = filepath.Join(c.directory, n.name)
-	requireNoError(c.t, os.Mkdir(n.dataDirectory, 0o700))
+	laminatest.RequireNoError(c.t, os.Mkdir(n.dataDirectory, 0o700))
 	if c.options.prepareDisk != nil {
 		c.options.prepareDisk(c.t, n.dataDirectory)
 	}
@@ -176,9 +176,9 @@ func (c *cluster) addStoreNode(roles string) *node {
 }
 
 func (c *cluster) runCommand(arguments ...string) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), laminatest.WaitTimeout)
 	defer cancel()
-	if output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, laminatest.BuildLamina(c.t), arguments...).CombinedOutput(); err != nil {
 		c.t.Fatalf("lamina %s: %v\n%s", strings.Join(arguments, " "), err, output)
 	}
 }
@@ -210,7 +210,7 @@ func (c *cluster) chooseNode(candidates []*node) *node {
 func (c *cluster) chooseAPINode() *node { return c.chooseNode(c.apiNodes) }
 
 func (c *cluster) waitForStatus(description string, check func(*wire.ClusterStatus) error) (status wire.ClusterStatus) {
-	waitUntil(c.t, description, func() (err error) {
+	laminatest.WaitUntil(c.t, description, func() (err error) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
 		defer cancel()
 		if status, err = locator.CallLeader(ctx, c.connection.Locator, wire.GetStatus, struct{}{}); err != nil {
@@ -254,7 +254,7 @@ func (c *cluster) waitUntilHealthy() {
 		return nil
 	})
 	for _, n := range c.apiNodes {
-		waitUntil(c.t, "a ready API node", n.checkReady)
+		laminatest.WaitUntil(c.t, "a ready API node", n.checkReady)
 	}
 	c.logEvent("healthy")
 }
@@ -288,10 +288,10 @@ func (c *cluster) startWorkload() {
 	if !isFullSet {
 		config.CallInterval = 40 * time.Millisecond
 	}
-	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), laminatest.WaitTimeout)
 	defer cancel()
 	run, err := history.Start(ctx, config)
-	requireNoError(c.t, err)
+	laminatest.RequireNoError(c.t, err)
 	c.run = run
 	c.t.Cleanup(func() {
 		if c.run != nil { // the test failed early
@@ -304,7 +304,7 @@ func (c *cluster) startWorkload() {
 // waitForCommits waits for more commits than can have been in flight.
 func (c *cluster) waitForCommits() {
 	expected := c.run.GetCommitCount() + 100
-	waitUntil(c.t, "commits", func() error {
+	laminatest.WaitUntil(c.t, "commits", func() error {
 		if actual := c.run.GetCommitCount(); actual < expected {
 			return fmt.Errorf("%d writes committed, expected %d", actual, expected)
 		}
@@ -321,7 +321,7 @@ func (c *cluster) runLoadFor(duration time.Duration) {
 
 func (c *cluster) finishAndCheck() *history.History {
 	c.waitForCommits()
-	return c.saveAndCheckHistory(waitTimeout)
+	return c.saveAndCheckHistory(laminatest.WaitTimeout)
 }
 
 func (c *cluster) saveAndCheckHistory(timeout time.Duration) *history.History {

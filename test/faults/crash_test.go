@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 const (
@@ -21,7 +23,7 @@ func TestKillAPINodes(t *testing.T) {
 			c.killNodes(n)
 			c.waitForCommits()
 			c.startNodes(n)
-			waitUntil(t, "a ready API node", n.checkReady)
+			laminatest.WaitUntil(t, "a ready API node", n.checkReady)
 			c.waitForCommits()
 		}
 	})

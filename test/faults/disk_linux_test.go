@@ -10,13 +10,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func mountSmallDisk(t *testing.T, directory string) {
 	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=512m"); err != nil {
 		t.Skipf("this test needs the right to mount a tmpfs: %v", err)
 	}
-	t.Cleanup(func() { requireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	t.Cleanup(func() { laminatest.RequireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 }
 
 // fillDisks takes all free space, as another program on the machine might.
@@ -24,11 +26,11 @@ func (c *cluster) fillDisks(nodes ...*node) (releaseSpace func()) {
 	block := make([]byte, 1<<20)
 	for _, n := range nodes {
 		file, err := os.Create(filepath.Join(n.dataDirectory, "filler"))
-		requireNoError(c.t, err)
+		laminatest.RequireNoError(c.t, err)
 		for err == nil {
 			_, err = file.Write(block)
 		}
-		requireNoError(c.t, file.Close())
+		laminatest.RequireNoError(c.t, file.Close())
 		if !errors.Is(err, syscall.ENOSPC) {
 			c.t.Fatal(err)
 		}
@@ -37,7 +39,7 @@ func (c *cluster) fillDisks(nodes ...*node) (releaseSpace func()) {
 	return func() {
 		c.logEvent("release the space on %v", nodes)
 		for _, n := range nodes {
-			requireNoError(c.t, os.Remove(filepath.Join(n.dataDirectory, "filler")))
+			laminatest.RequireNoError(c.t, os.Remove(filepath.Join(n.dataDirectory, "filler")))
 		}
 	}
 }
@@ -74,7 +76,7 @@ func (c *cluster) injectSyncFault(n *node, fault string) (removeFault func()) {
 	var output strings.Builder
 	command := exec.CommandContext(c.t.Context(), "strace", "-f", "-qq", "-e", "signal=none", "-e", "trace=fsync,fdatasync",
 		"-e", "inject=fsync,fdatasync:"+fault, "-p", strconv.Itoa(n.command.Process.Pid))
-	command.Stderr, command.SysProcAttr = &output, getProcessAttributes()
+	command.Stderr, command.SysProcAttr = &output, laminatest.GetProcessAttributes()
 	if err := command.Start(); err != nil {
 		c.t.Skipf("this test needs strace: %v", err)
 	}

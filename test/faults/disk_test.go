@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // trimDelay is long enough for storage to flush and for the commit log to be trimmed.
@@ -15,7 +17,7 @@ const trimDelay = 13 * time.Second
 func (c *cluster) wipeDisks(nodes ...*node) {
 	c.logEvent("wipe the disks of %v", nodes)
 	for _, n := range nodes {
-		requireNoError(c.t, os.RemoveAll(n.dataDirectory))
+		laminatest.RequireNoError(c.t, os.RemoveAll(n.dataDirectory))
 	}
 }
 
@@ -23,20 +25,20 @@ func (c *cluster) wipeDisks(nodes ...*node) {
 func (c *cluster) backUpDisk(n *node) (restore func()) {
 	backup := n.dataDirectory + "-backup"
 	c.killNodes(n)
-	requireNoError(c.t, os.CopyFS(backup, os.DirFS(n.dataDirectory)))
+	laminatest.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(n.dataDirectory)))
 	c.startNodes(n)
 	c.waitUntilHealthy()
 	return func() {
 		c.wipeDisks(n)
 		c.logEvent("restore the old disk of %v", n)
-		requireNoError(c.t, os.Rename(backup, n.dataDirectory))
+		laminatest.RequireNoError(c.t, os.Rename(backup, n.dataDirectory))
 	}
 }
 
 // corruptFiles inverts a few bytes in the written part of each file under directory.
 func (c *cluster) corruptFiles(directory, pattern string) {
 	fileCount := 0
-	requireNoError(c.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	laminatest.RequireNoError(c.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}

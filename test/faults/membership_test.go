@@ -8,6 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/test/history"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func TestGrowFromSixToTwelveNodes(t *testing.T) {
@@ -42,7 +43,7 @@ func TestDrainLeader(t *testing.T) {
 	recorded := runScenario(t, clusterOptions{}, func(c *cluster) {
 		leader := c.findLeader()
 		_, err := locator.CallLeader(t.Context(), c.connection.Locator, wire.Drain, leader.name)
-		requireNoError(t, err)
+		laminatest.RequireNoError(t, err)
 		c.waitForStatus("the removal of "+leader.name, func(status *wire.ClusterStatus) error {
 			if len(status.Nodes) == len(c.storeNodes) {
 				return fmt.Errorf("the members are %+v", status.Nodes)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // node is one member of a cluster. Only the test's goroutine changes it.
@@ -58,10 +60,10 @@ func (c *cluster) startNodes(nodes ...*node) {
 	c.logEvent("start %v", nodes)
 	for _, n := range nodes {
 		logFile, err := os.OpenFile(c.getLogPath(n), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		requireNoError(c.t, err)
-		command, exited := exec.Command(executable, append(n.arguments, "--join", c.getSeeds())...), make(chan struct{})
-		command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, getProcessAttributes()
-		requireNoError(c.t, command.Start())
+		laminatest.RequireNoError(c.t, err)
+		command, exited := exec.Command(laminatest.BuildLamina(c.t), append(n.arguments, "--join", c.getSeeds())...), make(chan struct{})
+		command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, laminatest.GetProcessAttributes()
+		laminatest.RequireNoError(c.t, command.Start())
 		n.command, n.exited = command, exited
 		go func() {
 			defer close(exited)
@@ -97,8 +99,8 @@ func (c *cluster) terminateNode(n *node) {
 	c.signalNodes(syscall.SIGTERM, []*node{n})
 	select {
 	case <-n.exited:
-	case <-time.After(waitTimeout):
-		c.t.Fatalf("%v did not exit within %v of SIGTERM", n, waitTimeout)
+	case <-time.After(laminatest.WaitTimeout):
+		c.t.Fatalf("%v did not exit within %v of SIGTERM", n, laminatest.WaitTimeout)
 	}
 	if state := n.command.ProcessState; !state.Success() {
 		c.t.Errorf("%v ended with %v after SIGTERM", n, state)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/test/history"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // injectRandomFaults starts each fault before recovery from the previous one has
@@ -45,10 +46,10 @@ func TestRandomFaultsUnderContention(t *testing.T) {
 func (c *cluster) requireCounterIncrease(name string) {
 	for _, n := range c.apiNodes {
 		response, err := http.Get("http://" + n.adminAddress + "/metrics")
-		requireNoError(c.t, err)
+		laminatest.RequireNoError(c.t, err)
 		metrics, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		requireNoError(c.t, err)
+		laminatest.RequireNoError(c.t, err)
 		if line := regexp.MustCompile("(?m)^" + name + " [1-9].*").Find(metrics); line != nil {
 			c.logEvent("%v has %s", n, line)
 			return

@@ -18,6 +18,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // startLoadBalancer distributes requests over the API nodes whose last
@@ -47,7 +49,7 @@ func (c *cluster) startLoadBalancer() (endpoint string) {
 		},
 	}}
 	listener, err := net.Listen("tcp", c.allocateAddress())
-	requireNoError(c.t, err)
+	laminatest.RequireNoError(c.t, err)
 	workers.Go(func() { _ = server.Serve(listener) }) // returns on Close
 	c.t.Cleanup(func() { server.Close() })
 	return "http://" + listener.Addr().String()
@@ -87,7 +89,7 @@ func TestRollingRestartFailsNoSDKCall(t *testing.T) {
 			AttributeDefinitions: []types.AttributeDefinition{{AttributeName: aws.String("id"), AttributeType: types.ScalarAttributeTypeS}},
 			KeySchema:            []types.KeySchemaElement{{AttributeName: aws.String("id"), KeyType: types.KeyTypeHash}},
 		})
-		requireNoError(t, err)
+		laminatest.RequireNoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		var callers sync.WaitGroup
 		defer callers.Wait()

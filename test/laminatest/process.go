@@ -1,0 +1,71 @@
+package laminatest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var servingLogLine = regexp.MustCompile(`serving the DynamoDB protocol.* address=(127\.0\.0\.1:\d+)\s`)
+
+// NewCommand returns a command that is killed when the test ends.
+func NewCommand(t *testing.T, executable string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), executable, arguments...)
+	command.SysProcAttr = GetProcessAttributes()
+	return command
+}
+
+// StartCommand starts a command from NewCommand, and waits for it when the test ends.
+func StartCommand(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	RequireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // the error is the kill signal
+}
+
+// StartDev runs `lamina dev` with an empty data directory and returns its URL.
+func StartDev(t *testing.T, arguments ...string) (endpoint string) {
+	t.Helper()
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "lamina.log"))
+	RequireNoError(t, err)
+	defer logFile.Close()
+	readLog := func() string {
+		content, err := os.ReadFile(logFile.Name())
+		RequireNoError(t, err)
+		return string(content)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("log of lamina dev:\n%s", readLog())
+		}
+	})
+	command := NewCommand(t, BuildLamina(t), append([]string{"dev", "--listen", "127.0.0.1:0", "--data-dir", t.TempDir()}, arguments...)...)
+	command.Stderr = logFile
+	StartCommand(t, command)
+	WaitUntil(t, "lamina dev", func() error {
+		match := servingLogLine.FindStringSubmatch(readLog())
+		if match == nil {
+			return fmt.Errorf("no log line matches %q", servingLogLine)
+		}
+		endpoint = "http://" + match[1]
+		return nil
+	})
+	return endpoint
+}
+
+// BuildClientEnvironment returns this process's environment without the user's AWS
+// and proxy settings, and with settings that confine AWS clients to endpoint.
+func BuildClientEnvironment(endpoint string) []string {
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(strings.ToUpper(variable), "=")
+		return strings.HasPrefix(name, "AWS_") || strings.HasSuffix(name, "_PROXY")
+	})
+	return append(inherited,
+		"AWS_ENDPOINT_URL="+endpoint, "AWS_EC2_METADATA_DISABLED=true",
+		"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "AWS_REGION=us-east-1", "AWS_DEFAULT_REGION=us-east-1",
+		"AWS_CONFIG_FILE="+os.DevNull, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull)
+}
