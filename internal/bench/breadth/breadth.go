@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"sync/atomic"
 	"text/tabwriter"
 	"time"
@@ -34,7 +36,10 @@ type Config struct {
 	Concurrency  int
 	Seed         uint64 // 0 selects a random seed
 	TablePrefix  string
-	NodesFile    string // optional nodes.json of a cluster on this machine
+	// CasePattern selects, by name, among the cases that repeat for CaseDuration.
+	// The others always run, since they create, fill and delete the tables.
+	CasePattern string
+	NodesFile   string // optional nodes.json of a cluster on this machine
 }
 
 // Report is the result of a run.
@@ -77,6 +82,10 @@ func Run(ctx context.Context, client *wire.Client, config Config, progress io.Wr
 	if config.CaseDuration <= 0 || config.Concurrency < 1 {
 		return nil, errors.New("--duration and --concurrency must be positive")
 	}
+	casePattern, err := regexp.Compile(config.CasePattern)
+	if err != nil {
+		return nil, fmt.Errorf("--cases: %w", err)
+	}
 	monitor, err := usage.NewMonitor(config.NodesFile)
 	if err != nil {
 		return nil, err
@@ -86,7 +95,9 @@ func Run(ctx context.Context, client *wire.Client, config Config, progress io.Wr
 	}
 	config.Seed = bench.ResolveSeed(config.Seed)
 	report := &Report{FormatVersion: reportFormatVersion, Hardware: bench.DescribeHardware(), Seed: config.Seed}
-	cases := listCases(client, &config)
+	cases := slices.DeleteFunc(listCases(client, &config), func(benchmark benchmarkCase) bool {
+		return benchmark.callCount == 0 && !casePattern.MatchString(benchmark.name)
+	})
 	for index, benchmark := range cases {
 		fmt.Fprintf(progress, "[%d/%d] %s\n", index+1, len(cases), benchmark.name)
 		row, err := measureCase(ctx, client, monitor, &config, benchmark)
