@@ -94,11 +94,12 @@ type template struct {
 	bindOrder    []*node  // Values and operators in text order, operands first.
 
 	// Derived by analyzeTree.
-	attributeNames []string          // Top-level names, sorted: of a condition's paths, or of the targets.
-	digest         [sha256.Size]byte // Identifies the tree without its values.
-	canonicalSlots []int             // All slots, in the order that digest has them.
-	storedSlots    []int             // The slots in SET and ADD actions.
-	storedNameSize int               // The bytes of the names in SET and ADD targets.
+	attributeNames  []string          // Top-level names, sorted: of a condition's paths, or of the targets.
+	referencedNames []string          // Top-level names of all paths, sorted.
+	digest          [sha256.Size]byte // Identifies the tree without its values.
+	canonicalSlots  []int             // All slots, in the order that digest has them.
+	storedSlots     []int             // The slots in SET and ADD actions.
+	storedNameSize  int               // The bytes of the names in SET and ADD targets.
 }
 
 func (t *template) analyzeTree() {
@@ -117,6 +118,9 @@ func (t *template) analyzeTree() {
 			if n.path != nil && (t.condition != nil || n == root) {
 				t.attributeNames = append(t.attributeNames, n.path[0].name)
 			}
+			if n.path != nil {
+				t.referencedNames = append(t.referencedNames, n.path[0].name)
+			}
 			if n.operator == opValue {
 				t.canonicalSlots = append(t.canonicalSlots, n.slot)
 				if storesValue {
@@ -127,5 +131,7 @@ func (t *template) analyzeTree() {
 	}
 	slices.Sort(t.attributeNames)
 	t.attributeNames = slices.Clip(slices.Compact(t.attributeNames))
+	slices.Sort(t.referencedNames)
+	t.referencedNames = slices.Clip(slices.Compact(t.referencedNames))
 	t.digest = digestTrees(roots)
 }

@@ -29,6 +29,15 @@ func (u *Update) AttributeNames() []string {
 	return u.template.attributeNames
 }
 
+// ReferencedNames returns the sorted top-level names of the update's targets and
+// operands. The caller must not modify them.
+func (u *Update) ReferencedNames() []string {
+	if u == nil {
+		return nil
+	}
+	return u.template.referencedNames
+}
+
 // CreatesItem reports whether the update creates an item that does not exist. If
 // not, it has only REMOVE and DELETE actions, and must not be applied to a
 // missing item: it succeeds there whatever its paths are.

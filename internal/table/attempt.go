@@ -159,6 +159,9 @@ func (a *writeAttempt) readInputs(ctx context.Context) error {
 			state.isDecoded, unloaded = true, appendIfUnloaded(unloaded, &state.current.Image)
 		}
 	}
+	if unloaded != nil {
+		a.skipUnusedChunks()
+	}
 	return record.Load(ctx, a.service.store, a.at.Version, unloaded...)
 }
 

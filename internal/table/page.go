@@ -171,6 +171,7 @@ func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
 	if err != nil {
 		return err
 	}
+	p.skipUnusedChunks(images)
 	for i := 0; i < len(images) && p.response.LastEvaluatedKey == nil; i++ {
 		it, err := p.service.loadFirstImage(ctx, p.version, images[i:])
 		if err != nil {
@@ -236,7 +237,7 @@ func (p *pageReader) addItem(it item.Item) {
 		p.fetchedUnitCount += int(countUnits(it.Size(), readUnitSize))
 	}
 	response.ScannedCount++
-	if request.Filter.Matches(it) {
+	if p.matchesFilter(it) {
 		response.Count++
 		switch {
 		case request.Select == SelectCount:
@@ -249,6 +250,15 @@ func (p *pageReader) addItem(it item.Item) {
 	if response.ScannedCount == request.Limit || p.getRemainingSize() <= 0 {
 		response.LastEvaluatedKey = p.extractCursor(it)
 	}
+}
+
+// matchesFilter hides the unprojected attributes of an item that was read only
+// because its index entry is a pointer.
+func (p *pageReader) matchesFilter(it item.Item) bool {
+	if p.request.Filter != nil && p.hasFetched && !p.fetchesItems {
+		it = index.Project(p.table, p.index, it)
+	}
+	return p.request.Filter.Matches(it)
 }
 
 func (p *pageReader) reportCapacity() {

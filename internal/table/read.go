@@ -107,6 +107,11 @@ func (s *Service) loadFirstImage(ctx context.Context, version kv.Version, images
 
 func (s *Service) buildReadResponse(ctx context.Context, version kv.Version, request *ReadRequest, images []record.Image) (ReadResponse, error) {
 	response := ReadResponse{Items: make([]item.Item, 0, len(images))}
+	for i := range images {
+		if images[i].NeedsLoad() && projectsOnlyHead(request.Gets[i].Projection, &images[i]) {
+			images[i].SkipChunks()
+		}
+	}
 	responseSize := 0
 	for i := range images {
 		get := &request.Gets[i]

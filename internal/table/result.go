@@ -115,7 +115,7 @@ func (r *writeResult) appendUnloadedImages(images []*record.Image) []*record.Ima
 }
 
 func appendIfUnloaded(images []*record.Image, image *record.Image) []*record.Image {
-	if image.HasChunks() && image.Item == nil {
+	if image.NeedsLoad() {
 		return append(images, image)
 	}
 	return images

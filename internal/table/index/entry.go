@@ -42,6 +42,19 @@ func BuildEntry(table *catalog.Table, index *catalog.Index, stored *record.Recor
 	return Entry{Key: entryKey, Value: appendEntryValue([]byte{}, appendNonKey(nil, table, index, stored.Item), chunkSize)}, true
 }
 
+// CanSkipChunks reports whether the partial item of image gives the same entries
+// as the loaded item in every index of table, the time-to-live index included.
+func CanSkipChunks(table *catalog.Table, image *record.Image, chunkSize record.ChunkSize) bool {
+	if !chunkSize.IsSkippable(image) || (table.TimeToLive != nil && image.MayBeChunked(table.TimeToLive.AttributeName)) {
+		return false
+	}
+	mayBeChunked := func(attribute catalog.KeyAttribute) bool { return image.MayBeChunked(attribute.Name) }
+	return !slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
+		return image.MayBeChunked(index.NonKeyAttributes...) ||
+			slices.ContainsFunc(index.KeySchema.Partition, mayBeChunked) || slices.ContainsFunc(index.KeySchema.Sort, mayBeChunked)
+	})
+}
+
 // IsProjected reports whether the entries of index hold the named attribute.
 func IsProjected(table *catalog.Table, index *catalog.Index, name string) bool {
 	return index.Projection == catalog.ProjectAll || slices.Contains(index.NonKeyAttributes, name) || isKey(table, index, name)

@@ -55,7 +55,7 @@ func (s *backfillStep) writeEntries(ctx context.Context, batch *walk.Batch) erro
 	if !exists {
 		return errLeaseLost
 	}
-	items, err := batch.LoadItems(ctx, batch.Rows)
+	items, err := batch.LoadIndexedAttributes(ctx, s.runner.ChunkSize)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
 )
 
@@ -49,7 +50,7 @@ func (r *Runner) refreshStatistics(ctx context.Context, at kv.ReadVersion, table
 
 func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
 	// One read settles a small table.
-	sample := &segmentSample{whole: usageTotals{}, last: usageTotals{}}
+	sample := &segmentSample{chunkSize: r.ChunkSize, whole: usageTotals{}, last: usageTotals{}}
 	rest, err := r.VisitBatch(ctx, table, kv.PrefixRange(keys.ItemPrefix(table.ID)), sample.addBatch)
 	if err != nil {
 		return err
@@ -77,7 +78,7 @@ func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
 
 // estimateSegment adds the usage of one segment to total.
 func (r *Runner) estimateSegment(ctx context.Context, table *catalog.Table, segment int, total usageTotals) (readBytes int, err error) {
-	sample := &segmentSample{whole: usageTotals{}, last: usageTotals{}}
+	sample := &segmentSample{chunkSize: r.ChunkSize, whole: usageTotals{}, last: usageTotals{}}
 	remaining := keys.SegmentRange(keys.ItemPrefix(table.ID), segment, sampleSegmentCount)
 	for !remaining.IsEmpty() && (sample.whole[table.ID].ItemCount < minSampleItems || sample.partitionCount <= minSamplePartitions) {
 		if remaining, err = r.VisitBatch(ctx, table, remaining, sample.addBatch); err != nil {
@@ -109,6 +110,7 @@ func (t usageTotals) addScaled(other usageTotals, factor float64) {
 // segmentSample sums consecutive items. The partition at lastHash may be
 // incomplete, so it is kept apart from the whole ones before it.
 type segmentSample struct {
+	chunkSize      record.ChunkSize
 	whole, last    usageTotals
 	lastHash       float64
 	partitionCount int
@@ -116,7 +118,7 @@ type segmentSample struct {
 }
 
 func (s *segmentSample) addBatch(ctx context.Context, batch *walk.Batch) error {
-	items, err := batch.LoadItems(ctx, batch.Rows)
+	items, err := batch.LoadIndexedAttributes(ctx, s.chunkSize)
 	if err != nil {
 		return err
 	}

@@ -39,10 +39,13 @@ func (s ChunkSize) BuildImage(mutations []kv.Mutation, table *catalog.Table, ite
 	if previous.chunks != nil && chunked.Equal(previous.chunks.attributes) {
 		return Image{Item: it, Inline: inline, chunks: previous.chunks}, mutations
 	}
+	if chunked[0].Name == placeholderName {
+		panic("record: an item whose chunks were skipped needs new chunks")
+	}
 	writer := chunkWriter{
 		chunkSize: int(s),
 		encoded:   item.Append(make([]byte, 0, chunked.EncodedSize()), chunked),
-		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey), attributes: chunked},
+		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey), size: chunked.Size(), names: buildNameFilter(chunked), attributes: chunked},
 		mutations: mutations,
 	}
 	if previous.chunks != nil {

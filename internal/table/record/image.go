@@ -18,9 +18,10 @@ var ErrMissingChunk = errors.New("record: missing chunk")
 // Image is one version of an item. The zero Image is an item that does not exist.
 //
 //	image      = item chunk-list
-//	chunk-list = uvarint(chunk count) [prefix length, key prefix, 8-byte chunk id*]
+//	chunk-list = uvarint(chunk count) [4-byte size, 8-byte name filter, prefix length, key prefix, 8-byte chunk id*]
 type Image struct {
-	// Item is the whole item. For a decoded image with chunks it is nil until Load.
+	// Item is the whole item. For a decoded image with chunks it is nil until
+	// Load or SkipChunks.
 	Item item.Item
 	// Inline holds the attributes outside the chunks, including the key attributes.
 	Inline item.Item
@@ -32,6 +33,9 @@ type Image struct {
 type chunkList struct {
 	keyPrefix []byte
 	ids       []uint64
+	// size and names describe the attributes; size is their item.Item.Size.
+	size  int
+	names nameFilter
 	// contents, and the attributes that they encode, are nil until loaded.
 	contents   [][]byte
 	attributes item.Item
@@ -93,13 +97,17 @@ func ApplyImageDifference(base *Image, data []byte) (target Image, rest []byte, 
 	return decodeChunkList(inline, rest)
 }
 
-const chunkIDSize = 8
+const (
+	chunkIDSize      = 8
+	chunkSummarySize = 4 + 8 // The size and the name filter.
+)
 
 func (m *Image) appendChunkList(dst []byte) []byte {
 	if m.chunks == nil {
 		return append(dst, 0)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(m.chunks.ids)))
+	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(dst, uint32(m.chunks.size)), uint64(m.chunks.names))
 	dst = append(append(dst, byte(len(m.chunks.keyPrefix))), m.chunks.keyPrefix...)
 	for _, id := range m.chunks.ids {
 		dst = binary.BigEndian.AppendUint64(dst, id)
@@ -115,11 +123,16 @@ func decodeChunkList(inline item.Item, data []byte) (image Image, rest []byte, e
 	if data = data[size:]; count == 0 {
 		return NewInlineImage(inline), data, nil
 	}
-	if count > uint64(len(data)) || 1+int(data[0])+int(count)*chunkIDSize > len(data) {
+	if len(data) < chunkSummarySize {
+		return Image{}, nil, ErrCorrupt
+	}
+	chunks := &chunkList{size: int(binary.BigEndian.Uint32(data)), names: nameFilter(binary.BigEndian.Uint64(data[4:]))}
+	data = data[chunkSummarySize:]
+	if chunks.size > item.MaxSize || count > uint64(len(data)) || 1+int(data[0])+int(count)*chunkIDSize > len(data) {
 		return Image{}, nil, ErrCorrupt
 	}
 	prefixEnd := 1 + int(data[0])
-	chunks := &chunkList{keyPrefix: data[1:prefixEnd], ids: make([]uint64, count)}
+	chunks.keyPrefix, chunks.ids = data[1:prefixEnd], make([]uint64, count)
 	data = data[prefixEnd:]
 	for i := range chunks.ids {
 		chunks.ids[i], data = binary.BigEndian.Uint64(data), data[chunkIDSize:]
@@ -132,7 +145,7 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 	var chunkKeys [][]byte
 	var incomplete []int
 	for i, image := range images {
-		if image.Item == nil && image.chunks != nil {
+		if image.NeedsLoad() {
 			chunkKeys, incomplete = image.AppendChunkKeys(chunkKeys), append(incomplete, i)
 		}
 	}

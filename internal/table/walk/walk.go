@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
@@ -108,12 +109,26 @@ type LoadedItem struct {
 // LoadItems decodes itemRows, the item of each of b.Rows, and reads their chunks.
 // If those are too many, it loads a non-empty prefix and shortens b.Rows to match.
 func (b *Batch) LoadItems(ctx context.Context, itemRows []kv.Row) ([]LoadedItem, error) {
+	return b.loadItems(ctx, itemRows, func(*record.Image) bool { return false })
+}
+
+// LoadIndexedAttributes is LoadItems for b.Rows, but skips the chunks on which no
+// index entry depends.
+func (b *Batch) LoadIndexedAttributes(ctx context.Context, chunkSize record.ChunkSize) ([]LoadedItem, error) {
+	return b.loadItems(ctx, b.Rows, func(image *record.Image) bool { return index.CanSkipChunks(b.Table, image, chunkSize) })
+}
+
+func (b *Batch) loadItems(ctx context.Context, itemRows []kv.Row, canSkipChunks func(*record.Image) bool) ([]LoadedItem, error) {
 	items := make([]LoadedItem, len(itemRows))
 	var images []*record.Image
 	var chunkKeys [][]byte
 	for i := 0; i < len(items) && len(chunkKeys) < maxBatchChunks; i++ {
 		items[i].Record, items[i].Err = record.Decode(b.Table, itemRows[i].Key, itemRows[i].Value)
-		images, chunkKeys = append(images, &items[i].Image), items[i].AppendChunkKeys(chunkKeys)
+		if images = append(images, &items[i].Image); canSkipChunks(images[i]) {
+			images[i].SkipChunks()
+		} else {
+			chunkKeys = images[i].AppendChunkKeys(chunkKeys)
+		}
 	}
 	items, b.Rows = items[:len(images)], b.Rows[:len(images)]
 
