@@ -31,11 +31,13 @@ type applier struct {
 	emptySpans emptySpanIndex
 	recent     *recentWrites
 	copier     copier
+	drainer    drainer
 	flusher    flusher
 	workers    sync.WaitGroup
 
-	batch     *pebble.Batch
-	mutations []kv.Mutation // a reused buffer
+	// stateBatch holds the changes of appliedState since the last drain.
+	stateBatch *pebble.Batch
+	mutations  []kv.Mutation // a reused buffer
 	// isSnapshotStale means that the data has changed since the newest snapshot.
 	isSnapshotStale bool
 }
@@ -46,25 +48,22 @@ func newApplier(s *Storage, database *engine, resetPosition *wire.OrderPosition,
 		return nil, err
 	}
 	a := &applier{
-		Storage: s, appliedState: state, database: database, fail: fail, batch: database.NewBatch(),
+		Storage: s, appliedState: state, database: database, fail: fail, stateBatch: database.NewBatch(), drainer: newDrainer(database),
 		emptySpans: newEmptySpanIndex(), copier: newCopier(), isSnapshotStale: true,
 		recent:  newRecentWrites(min(max(s.config.CacheBytes/recentWritesDivisor, maxEntrySize), maxMemtableBytes)),
 		flusher: flusher{durableVersion: state.version, incomplete: state.missing},
 	}
 	a.flusher.dueTime = time.Now().Add(getFirstFlushDelay(s.config.ID))
-	writeJSON(a.batch, formatKey, formatVersion)
+	writeJSON(a.stateBatch, formatKey, formatVersion)
 	if resetPosition != nil {
 		a.version, a.topology = resetPosition.Version, resetPosition.Topology
-		writeJSON(a.batch, topologyKey, a.topology)
+		writeJSON(a.stateBatch, topologyKey, a.topology)
 		a.flusher.requestFlush(0)
 	}
 	current := newAssignment(a.topology, s.config.ID)
 	a.owned, a.readable = current.owned, current.owned.subtractSpans(a.missing)
 	a.subscriber, a.pipeline = newSubscriber(s, a.version, fail), newPipeline(s, current)
 	a.load.setRanges(a.topology, s.config.ID)
-	if err := a.commitBatch(); err != nil {
-		return nil, err
-	}
 	a.publishVersion()
 	a.publishProgress()
 	return a, nil
@@ -89,6 +88,8 @@ func (a *applier) run(ctx context.Context) error {
 		case found := <-a.emptySpans.searchFinished:
 			a.emptySpans.finishSearch(found)
 			a.isSnapshotStale = a.isSnapshotStale || len(found) > 0
+		case result := <-a.drainer.finished:
+			err = a.finishDrain(result)
 		case <-a.flusher.finished:
 			a.flusher.finishFlush()
 		case <-ctx.Done():
@@ -131,7 +132,13 @@ func (a *applier) runTurn(ctx context.Context) error {
 func (a *applier) stopWorkers() {
 	a.reader.Swap(nil).waitForReads()
 	a.workers.Wait()
+}
+
+// closeDatabase must follow stopWorkers.
+func (a *applier) closeDatabase() error {
 	a.history.expireBefore(math.MaxUint64)
+	a.drainer.base.releaseReference()
+	return a.database.Close()
 }
 
 func (a *applier) applyStep(s *step) error {
@@ -148,13 +155,8 @@ func (a *applier) applyStep(s *step) error {
 	if s.after != s.before {
 		a.changeAssignment(s.after, s.record.Changes)
 	}
-	if !a.batch.Empty() {
-		if err := a.commitBatch(); err != nil {
-			return err
-		}
-	}
 	a.publishVersion()
-	return nil
+	return a.startDrainIfFull()
 }
 
 // appendCommitted appends the committed mutations of owned keys, with their versionstamps filled in.
@@ -188,7 +190,7 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 		gained = nil // the first assignment is of an empty store
 	}
 	a.topology, a.owned = next.topology, next.owned
-	a.writeTopology(a.batch, changes)
+	a.writeTopology(a.stateBatch, changes)
 	for _, span := range lost {
 		a.writeMutations([]kv.Mutation{kv.ClearRange(span)}, a.version)
 	}
@@ -203,30 +205,21 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 
 func (a *applier) setMissing(missing spanSet) {
 	a.missing, a.readable, a.isSnapshotStale = missing, a.owned.subtractSpans(missing), true
-	writeJSON(a.batch, missingKey, missing)
+	writeJSON(a.stateBatch, missingKey, missing)
 }
 
 // writeMutations is the only path by which rows change. Reads see the change from version on.
 func (a *applier) writeMutations(mutations []kv.Mutation, version kv.Version) {
 	a.recent.recordMutations(mutations, version)
 	a.emptySpans.recordMutations(mutations)
-	addMutations(a.batch, mutations)
+	a.drainer.addMutations(mutations)
 	a.isSnapshotStale = a.isSnapshotStale || len(mutations) > 0
-}
-
-func (a *applier) commitBatch() error {
-	a.writeVersion(a.batch)
-	a.flusher.uncheckedBytes += uint64(a.batch.Len())
-	err := a.batch.Commit(pebble.NoSync)
-	_ = a.batch.Close() // fails only if it is already closed
-	a.batch = a.database.NewBatch()
-	return err
 }
 
 func (a *applier) publishVersion() {
 	var next *snapshot
 	if a.isSnapshotStale {
-		next = &snapshot{data: a.database.NewSnapshot(), owned: a.owned, readable: a.readable, empty: a.emptySpans.spans}
+		next = &snapshot{rows: a.drainer.acquireRows(), owned: a.owned, readable: a.readable, empty: a.emptySpans.spans}
 	}
 	a.history.publishVersion(a.version, next)
 	a.isSnapshotStale = false

@@ -124,5 +124,5 @@ func (a *applier) applyPage(fetched page) error {
 	} else if !fetched.More {
 		a.flusher.requestFlush(copyFlushDelay)
 	}
-	return a.commitBatch()
+	return a.startDrainIfFull()
 }

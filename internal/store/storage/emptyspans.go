@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -118,17 +116,17 @@ func (a *applier) startEmptySpanSearch() {
 
 // findEmptySpans returns ranges with dead entries and no row, or nil after a read error.
 func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
-	iterator, err := at.data.NewIter(nil)
-	if err != nil {
+	iterator := &rowIterator{}
+	if iterator.open(&at.rows) != nil {
 		return nil
 	}
-	defer iterator.Close()
+	defer iterator.close()
 	var found []kv.Range
 	for _, next := range probes {
 		for _, part := range at.empty.appendUncovered(nil, next.Range) {
 			index := at.empty.searchKey(part.Begin)
 			isExtension := index > 0 && bytes.Equal(at.empty[index-1].End, part.Begin)
-			if found = appendDeadRuns(found, iterator, part, isExtension, &next.rowLimit); iterator.Error() != nil {
+			if found = appendDeadRuns(found, iterator, part, isExtension, &next.rowLimit); iterator.getError() != nil {
 				return nil
 			}
 			if next.rowLimit <= 0 {
@@ -142,13 +140,13 @@ func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
 // appendDeadRuns appends the long runs of dead entries between the rows of part,
 // and decrements rowLimit for each row. With isExtension, a run at the start of
 // part adjoins a known span and may have any length.
-func appendDeadRuns(runs []kv.Range, iterator *pebble.Iterator, part kv.Range, isExtension bool, rowLimit *int) []kv.Range {
-	setBounds(iterator, part)
-	iterator.ResetStats()
-	for hasRow := iterator.First(); ; hasRow = iterator.Next() {
-		run, skippedCount := part, int(iterator.Stats().InternalStats.PointCount)
+func appendDeadRuns(runs []kv.Range, iterator *rowIterator, part kv.Range, isExtension bool, rowLimit *int) []kv.Range {
+	for iterator.startScan(part, false); ; {
+		visitedCount := iterator.countVisitedEntries()
+		hasRow := iterator.readRow()
+		run, skippedCount := part, iterator.countVisitedEntries()-visitedCount
 		if hasRow {
-			run.End = bytes.Clone(iterator.Key())
+			run.End = bytes.Clone(iterator.Key)
 			skippedCount--
 		}
 		if skippedCount >= minSkippedEntries || (isExtension && (skippedCount > 0 || !hasRow)) {
@@ -159,6 +157,5 @@ func appendDeadRuns(runs []kv.Range, iterator *pebble.Iterator, part kv.Range, i
 		}
 		*rowLimit--
 		part.Begin, isExtension = kv.KeyAfter(run.End), false
-		iterator.ResetStats()
 	}
 }

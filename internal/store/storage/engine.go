@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -134,44 +132,6 @@ func setBounds(iterator *pebble.Iterator, keys kv.Range) {
 		keys.Begin = nil
 	}
 	iterator.SetBounds(keys.Begin, keys.End)
-}
-
-// addMutations adds sets, clears and range clears to batch.
-func addMutations(batch *pebble.Batch, mutations []kv.Mutation) {
-	for len(mutations) > 0 {
-		pointCount := slices.IndexFunc(mutations, func(m kv.Mutation) bool { return m.Kind == kv.KindClearRange })
-		if pointCount < 0 {
-			addPointMutations(batch, mutations)
-			return
-		}
-		addPointMutations(batch, mutations[:pointCount])
-		_ = batch.DeleteRange(mutations[pointCount].Key, mutations[pointCount].Value, nil) // only an indexed batch can fail
-		mutations = mutations[pointCount+1:]
-	}
-}
-
-// addPointMutations adds the last mutation of each key in key order, in which
-// the memtable reuses its search path.
-func addPointMutations(batch *pebble.Batch, mutations []kv.Mutation) {
-	order := make([]int32, len(mutations))
-	for i := range order {
-		order[i] = int32(i)
-	}
-	slices.SortFunc(order, func(a, b int32) int {
-		if comparison := bytes.Compare(mutations[a].Key, mutations[b].Key); comparison != 0 {
-			return comparison
-		}
-		return int(a - b)
-	})
-	for i, index := range order {
-		switch mutation := &mutations[index]; {
-		case i+1 < len(order) && bytes.Equal(mutation.Key, mutations[order[i+1]].Key):
-		case mutation.Kind == kv.KindClear:
-			_ = batch.Delete(mutation.Key, nil)
-		default:
-			_ = batch.Set(mutation.Key, mutation.Value, nil)
-		}
-	}
 }
 
 type engineLogger struct {

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"log/slog"
-	"math"
 	"testing"
 	"time"
 
@@ -40,8 +39,7 @@ func newLocalNode(t testing.TB, fs vfs.FS, directory string, cacheBytes int64) *
 	requireNoError(t, err)
 	t.Cleanup(func() {
 		a.workers.Wait()
-		a.history.expireBefore(math.MaxUint64)
-		requireNoError(t, database.Close())
+		requireNoError(t, a.closeDatabase())
 	})
 	return &localNode{applier: a, t: t, worker: readWorker{reader: newReader(t.Context(), a)}}
 }
@@ -90,6 +88,7 @@ func newScan(version kv.Version, keys kv.Range, rowLimit int, isReverse bool) wi
 
 // advanceFlush finishes the flush that is in progress, or starts one.
 func (n *localNode) advanceFlush() {
+	requireNoError(n.t, n.waitForDrain())
 	if n.flusher.finished != nil {
 		<-n.flusher.finished
 		n.flusher.finishFlush()

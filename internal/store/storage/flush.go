@@ -22,7 +22,8 @@ type flusher struct {
 	// incomplete holds the owned keys whose copy is not flushed.
 	incomplete spanSet
 
-	// finished is not nil during a flush, which makes the next two fields current.
+	// A flush makes nextDurableVersion and nextIncomplete current. It starts with
+	// a drain, after which finished is not nil.
 	finished           <-chan struct{}
 	nextDurableVersion kv.Version
 	nextIncomplete     spanSet
@@ -59,27 +60,25 @@ func (f *flusher) finishFlush() {
 }
 
 func (a *applier) startFlushIfDue() error {
-	if f := &a.flusher; f.finished != nil || time.Now().Before(f.dueTime) || time.Since(f.startTime) < minFlushInterval {
+	if f := &a.flusher; f.finished != nil || a.drainer.finished != nil || time.Now().Before(f.dueTime) || time.Since(f.startTime) < minFlushInterval {
 		return nil
 	}
 	return a.startFlush()
 }
 
 func (a *applier) startFlush() error {
-	err := a.commitBatch() // steps without mutations have not stored their version
-	if err != nil {
-		return err
-	}
 	f := &a.flusher
 	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
 	f.startTime, f.dueTime, f.isRequested = time.Now(), time.Now().Add(wire.FlushInterval), false
-	f.finished, err = a.database.AsyncFlush()
-	return err
+	return a.startDrain(true)
 }
 
 // flushBeforeClose flushes, unless the disk is full. The commit log has the unflushed data.
 func (a *applier) flushBeforeClose(disk *retryingFS) error {
 	if err := a.startFlush(); err != nil {
+		return err
+	}
+	if err := a.waitForDrain(); err != nil {
 		return err
 	}
 	select {

@@ -88,6 +88,9 @@ func TestReadsMatchModelAtEveryVersion(t *testing.T) {
 		if random.IntN(40) == 0 {
 			n.advanceFlush()
 		}
+		if random.IntN(20) == 0 {
+			requireNoError(t, n.startDrain(false))
+		}
 		maxSpanCount = max(maxSpanCount, len(n.emptySpans.spans))
 		for _, age := range []int{0, random.IntN(min(step, 3) + 1), random.IntN(min(step, 300) + 1)} {
 			version, expectedRows := n.version-kv.Version(age)*wire.VersionsIn(stepInterval), history[step-age]
@@ -150,7 +153,8 @@ func TestMedianKeyHalvesTheBytes(t *testing.T) {
 		_, _ = random.Read(value)
 		n.commitStep(encodeMutations(kv.Set(getRowKey(index), value)))
 	}
-	requireNoError(t, n.database.Flush())
+	n.advanceFlush()
+	n.advanceFlush()
 	r := rangeLoad{bounds: allKeys, periodCount: 1}
 	if r.updateSize(n.database); !(kv.Range{Begin: getRowKey(800), End: getRowKey(1200)}).Contains(r.report.SizeSplitKey) {
 		t.Errorf("split key %q of %d bytes, expected one near row 1000", r.report.SizeSplitKey, r.report.Bytes)

@@ -17,6 +17,7 @@ type readWorker struct {
 	*reader
 	operations []wire.ReadOperation
 	parts      []kv.Range
+	iterator   rowIterator
 	response   []byte
 
 	// Consecutive operations at one version share a snapshot.
@@ -143,7 +144,14 @@ func (w *readWorker) getFromFlushedData(key []byte) error {
 
 // getFromSnapshot uses Get, which unlike an iterator stops at the memtable if key is there.
 func (w *readWorker) getFromSnapshot(key []byte) error {
-	value, closer, err := w.snapshot.data.Get(key)
+	if write, isFound := w.snapshot.rows.findBufferedWrite(key); write.IsClear {
+		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+		return nil
+	} else if isFound {
+		w.response = wire.AppendReadValue(w.response, write.Value)
+		return nil
+	}
+	value, closer, err := w.snapshot.rows.base.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
 		return nil
@@ -156,34 +164,27 @@ func (w *readWorker) getFromSnapshot(key []byte) error {
 
 // scanRange reads the parts of scan that are not known to be empty.
 func (w *readWorker) scanRange(scan *kv.RangeRead) error {
-	iterator, err := w.snapshot.data.NewIter(nil)
-	if err != nil {
+	iterator := &w.iterator
+	if err := iterator.open(&w.snapshot.rows); err != nil {
 		return err
 	}
-	defer iterator.Close()
+	defer iterator.close()
 	w.parts = w.snapshot.empty.appendUncovered(w.parts[:0], scan.Range)
-	seekFirst, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
 	if scan.Reverse {
 		slices.Reverse(w.parts)
-		seekFirst, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
 	}
 	w.response = wire.AppendReadStatus(w.response, wire.ReadRows)
 	rowCount, byteCount := 0, 0
 	for _, part := range w.parts {
-		setBounds(iterator, part)
-		for hasRow := seekFirst(iterator); hasRow; hasRow = advance(iterator) {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return err
-			}
-			w.response = wire.AppendReadRow(w.response, iterator.Key(), value)
+		for iterator.startScan(part, scan.Reverse); iterator.readRow(); {
+			w.response = wire.AppendReadRow(w.response, iterator.Key, iterator.Value)
 			rowCount++
-			if byteCount += len(iterator.Key()) + len(value); rowCount == scan.RowLimit || byteCount >= min(scan.ByteLimit, wire.MaxScanBytes) {
+			if byteCount += len(iterator.Key) + len(iterator.Value); rowCount == scan.RowLimit || byteCount >= min(scan.ByteLimit, wire.MaxScanBytes) {
 				w.finishScan(iterator, scan, rowCount, true)
 				return nil
 			}
 		}
-		if err := iterator.Error(); err != nil {
+		if err := iterator.getError(); err != nil {
 			return err
 		}
 	}
@@ -192,9 +193,9 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 }
 
 // finishScan ends the result, and requests a probe if the scan met many dead entries.
-func (w *readWorker) finishScan(iterator *pebble.Iterator, scan *kv.RangeRead, rowCount int, hasReachedLimit bool) {
+func (w *readWorker) finishScan(iterator *rowIterator, scan *kv.RangeRead, rowCount int, hasReachedLimit bool) {
 	w.response = wire.AppendReadRowsEnd(w.response, hasReachedLimit)
-	skippedCount := int(iterator.Stats().InternalStats.PointCount) - rowCount
+	skippedCount := iterator.countVisitedEntries() - rowCount
 	if skippedCount <= 0 {
 		return
 	}
@@ -202,7 +203,7 @@ func (w *readWorker) finishScan(iterator *pebble.Iterator, scan *kv.RangeRead, r
 	if skippedCount >= 2*minSkippedEntries+rowCount {
 		scanned := scan.Range
 		if hasReachedLimit && scan.Reverse {
-			scanned.Begin = iterator.Key()
+			scanned.Begin = iterator.Key
 		}
 		trySend(w.probes, probe{kv.Range{Begin: bytes.Clone(scanned.Begin), End: bytes.Clone(scanned.End)}, rowCount + 1})
 	}

@@ -127,6 +127,8 @@ func BenchmarkPayments(b *testing.B) {
 			w.mutations = nil
 		}
 	}
+	requireNoError(b, n.startDrain(false))
+	requireNoError(b, n.waitForDrain())
 	requireNoError(b, n.database.Compact(b.Context(), nil, kv.MaxKey, false))
 	var applyTime, readTime time.Duration
 	var request []byte
@@ -146,8 +148,11 @@ func BenchmarkPayments(b *testing.B) {
 		readTime, startTime = readTime+time.Since(startTime), time.Now()
 		n.commitStep(w.mutations)
 		select {
+		case result := <-n.drainer.finished:
+			requireNoError(b, n.finishDrain(result))
 		case <-n.flusher.finished:
-			n.advanceFlush()
+			n.flusher.finishFlush()
+			n.publishProgress()
 		default:
 		}
 		if w.paymentCount%(paymentsPerStep*uint64(wire.FlushInterval/stepInterval)) == 0 {

@@ -7,32 +7,29 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// expiryGranularity groups snapshot expiry, because Pebble runs its compaction
-// picker whenever the oldest snapshot closes.
+// expiryGranularity is the interval at which old snapshots are released together.
 const expiryGranularity = 100 * time.Millisecond
 
 // snapshot is the state of the readable keys at each version from firstVersion
 // to lastVersion.
 type snapshot struct {
-	data         *pebble.Snapshot
+	rows         rowSet
 	firstVersion kv.Version
 	lastVersion  kv.Version // guarded by snapshotHistory.mu
 	// readable is owned without the keys that are not copied yet.
 	owned, readable spanSet
-	// empty holds no row of data.
+	// empty holds none of rows.
 	empty          spanSet
 	referenceCount atomic.Int32
 }
 
 func (s *snapshot) releaseReference() {
 	if s.referenceCount.Add(-1) == 0 {
-		_ = s.data.Close() // always nil
+		s.rows.base.releaseReference()
 	}
 }
 

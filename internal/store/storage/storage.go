@@ -1,10 +1,11 @@
 // Package storage keeps a node's replicas in Pebble and serves snapshot reads.
 //
-// One goroutine, the applier, does every write. It applies each order record as
-// one Pebble batch that also holds the record's version, and keeps a snapshot of
-// the result for kv.TransactionLifetime. Pebble's WAL is off: after a crash the
-// node replays the commit log from its last flush. Range copies and drops are
-// ordinary batches too, so a flush always holds the exact state at one version.
+// One goroutine, the applier, adds each order record to a write buffer, and keeps
+// a snapshot of the result for kv.TransactionLifetime. A full buffer is drained
+// into Pebble as one batch that also holds the applied version. Pebble's WAL is
+// off: after a crash the node replays the commit log from its last flush. Range
+// copies and drops take the same path, so a flush always holds the exact state at
+// one version.
 //
 // A read at a version is answered only from a snapshot that holds exactly the
 // state of its keys at that version. A stale node is slow, never wrong.
@@ -177,10 +178,10 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 	fail(a.run(ctx))
 	a.stopWorkers()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
-		_ = database.Close() // err is the cause of any failure
+		_ = a.closeDatabase() // err is the cause of any failure
 		return err
 	}
-	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(disk), database.Close()))
+	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(disk), a.closeDatabase()))
 	return nil
 }
 
