@@ -131,6 +131,7 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 		defer func() { err = errors.Join(err, timeline.Close()) }()
 	}
 
+	tuneRuntime()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.EstimateThreadCount()))
 	}
