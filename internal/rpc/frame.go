@@ -34,7 +34,7 @@ const (
 )
 
 const (
-	preface    = "LMNR\x01"
+	preface    = "LMNR\x02"
 	headerSize = 14
 
 	// MaxPayloadSize bounds one request or reply.

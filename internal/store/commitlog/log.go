@@ -125,7 +125,9 @@ func (l *Log) handleAppend(request []byte, reply rpc.Reply, shouldPush bool) {
 	}
 	pending := pendingAppend{encoded: request, reply: reply}
 	var err error
-	if pending.batch, err = wire.DecodeBatch(request); err == nil && shouldPush {
+	if !shouldPush {
+		pending.batch, _, err = wire.DecodeBatchHeader(request)
+	} else if pending.batch, err = wire.DecodeBatch(request); err == nil {
 		pending.routing, pending.delivery, err = l.pusher.pushBatch(&pending.batch)
 	}
 	if err != nil {

@@ -44,6 +44,7 @@ type pusher struct {
 	outboxes   []outbox // by NodeID
 	entryCount uint64
 	touched    []wire.NodeID
+	payload    []byte // a reused buffer
 }
 
 func newPusher(client *rpc.Client, getTopology func() *wire.Topology) *pusher {
@@ -107,14 +108,15 @@ func (p *pusher) cutBatch(topology *wire.Topology, batch *wire.Batch) error {
 }
 
 // drainOutboxes empties every outbox, and passes those of live nodes to send.
-func (p *pusher) drainOutboxes(topology *wire.Topology, send func(address string, slices []byte)) {
+func (p *pusher) drainOutboxes(topology *wire.Topology, send func(address string, payload []byte)) {
 	for id := range p.outboxes {
 		box := &p.outboxes[id]
 		if len(box.slices) == 0 {
 			continue
 		}
 		if node := topology.FindNode(wire.NodeID(id)); node != nil && !node.IsDown {
-			send(node.Address, box.slices)
+			p.payload = wire.AppendPush(p.payload[:0], box.slices)
+			send(node.Address, p.payload)
 		}
 		box.slices = box.slices[:0]
 	}
@@ -130,9 +132,9 @@ func (p *pusher) sendAcknowledged(topology *wire.Topology) context.Context {
 	}
 	pendingCount.Add(1)
 	defer acknowledge(nil, nil)
-	p.drainOutboxes(topology, func(address string, slices []byte) {
+	p.drainOutboxes(topology, func(address string, payload []byte) {
 		pendingCount.Add(1)
-		p.client.Start(address, wire.MethodPushSlices, slices, acknowledge)
+		p.client.Start(address, wire.MethodPushSlices, payload, acknowledge)
 	})
 	return delivery
 }
@@ -146,8 +148,8 @@ func (p *pusher) run(ctx context.Context) {
 		}
 		topology := p.getTopology()
 		p.mu.Lock()
-		p.drainOutboxes(topology, func(address string, slices []byte) {
-			_ = p.client.Send(address, wire.MethodPushSlices, slices) // storage pulls what it misses
+		p.drainOutboxes(topology, func(address string, payload []byte) {
+			_ = p.client.Send(address, wire.MethodPushSlices, payload) // storage pulls what it misses
 		})
 		p.mu.Unlock()
 		time.Sleep(min(time.Duration(len(topology.Nodes)-1)*flushIntervalPerNode, maxFlushInterval))

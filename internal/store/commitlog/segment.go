@@ -22,7 +22,7 @@ import (
 // random salt separates a segment's records from those of the file's last use.
 const (
 	segmentMagic      = "LMNL"
-	formatVersion     = 1
+	formatVersion     = 2
 	segmentHeaderSize = 20
 	recordHeaderSize  = 12
 )
@@ -77,7 +77,7 @@ func (s *segment) scanRecords(visit func(*wire.Batch, location)) error {
 		if salt != s.salt || size > len(content)-offset {
 			break
 		}
-		if batch, err := wire.DecodeBatch(content[offset : offset+size]); err == nil {
+		if batch, _, err := wire.DecodeBatchHeader(content[offset : offset+size]); err == nil {
 			visit(&batch, location{s, int64(offset), size})
 		}
 		offset += size

@@ -32,7 +32,7 @@ func newSliceBuffer() *sliceBuffer {
 }
 
 func (b *sliceBuffer) handlePush(request []byte, reply rpc.Reply) {
-	decoded, err := wire.DecodeSlices(request)
+	decoded, err := wire.DecodePush(request)
 	if err != nil {
 		reply.Fail(err)
 		return
@@ -42,8 +42,8 @@ func (b *sliceBuffer) handlePush(request []byte, reply rpc.Reply) {
 		b.previous, b.current = b.current, map[wire.BatchID]wire.Slice{}
 		b.addedBytes, b.rotationTime = 0, time.Now()
 	}
-	b.addedBytes += len(request) + len(decoded)*sliceOverheadBytes
 	for _, slice := range decoded {
+		b.addedBytes += len(slice.Mutations) + sliceOverheadBytes
 		b.current[slice.ID] = slice
 		if slice.ID == b.awaitedID {
 			trySend(b.arrived, struct{}{})

@@ -62,23 +62,35 @@ var ErrChecksum = errors.New("wire: batch checksum mismatch")
 
 const checksumSize = 8
 
-// Encode returns the fields of b, preceded by their XXH3 checksum.
+// Encode returns an XXH3 checksum of the rest, the header fields and the compressed mutations.
 func (b *Batch) Encode() []byte {
 	buffer := make([]byte, checksumSize, len(b.Mutations)+64)
 	buffer = appendUint(appendUint(appendBatchID(buffer, b.ID), b.MinVersion), b.Expiry)
-	buffer = appendBytes(buffer, b.Mutations)
+	buffer = appendCompressed(buffer, b.Mutations)
 	binary.LittleEndian.PutUint64(buffer, xxh3.Hash(buffer[checksumSize:]))
 	return buffer
 }
 
-// DecodeBatch verifies and decodes the output of Batch.Encode.
-func DecodeBatch(input []byte) (Batch, error) {
+// DecodeBatchHeader verifies the output of Batch.Encode, and decodes all but its mutations.
+func DecodeBatchHeader(input []byte) (header Batch, compressedMutations []byte, err error) {
 	if len(input) < checksumSize || binary.LittleEndian.Uint64(input) != xxh3.Hash(input[checksumSize:]) {
-		return Batch{}, ErrChecksum
+		return Batch{}, nil, ErrChecksum
 	}
 	d := decoder{input: input[checksumSize:]}
-	batch := Batch{d.readBatchID(), d.readVersion(), d.readVersion(), d.readBytes()}
-	return batch, d.finish()
+	header = Batch{ID: d.readBatchID(), MinVersion: d.readVersion(), Expiry: d.readVersion()}
+	if d.hasFailed {
+		return Batch{}, nil, ErrMalformed
+	}
+	return header, d.input, nil
+}
+
+// DecodeBatch verifies and decodes the output of Batch.Encode.
+func DecodeBatch(input []byte) (Batch, error) {
+	batch, compressedMutations, err := DecodeBatchHeader(input)
+	if err == nil {
+		batch.Mutations, err = decompressBlock(compressedMutations)
+	}
+	return batch, err
 }
 
 // Routing names the storage nodes that a batch touches in the topology of Epoch.

@@ -24,7 +24,7 @@ const (
 	MethodAppend         rpc.Method = 1 // log: Batch -> AppendResponse
 	MethodAppendAndPush  rpc.Method = 2 // log: as MethodAppend, and pushes the slices
 	MethodPullSlices     rpc.Method = 3 // log: PullRequest -> Slices
-	MethodPushSlices     rpc.Method = 4 // storage: Slices -> empty; usually one-way
+	MethodPushSlices     rpc.Method = 4 // storage: compressed Slices -> empty; usually one-way
 	MethodRead           rpc.Method = 5 // storage: ReadOperations -> ReadResults
 	MethodSubmit         rpc.Method = 6 // leader: SubmitRequest -> SubmitResponse
 	MethodGetReadVersion rpc.Method = 7 // leader: empty -> ReadVersionResponse
