@@ -1,94 +1,119 @@
 package history
 
+import (
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
 // pollIntervalFactor is a consumer's pause between passes over the shards, as a
 // multiple of Config.CallInterval.
 const pollIntervalFactor = 10
 
-// consumer reads one stream from its start. It opens a shard only after it has
+// consumer reads one stream from its start. It reads a shard only after it has
 // read the shard's parent to its end.
 type consumer struct {
 	run         *Run
 	name, table string
-	nodeIndex   int
+	passCount   int
+	// cursors holds every listed shard, and cursorsByID indexes it.
 	cursors     []*cursor
+	cursorsByID map[string]*cursor
 }
 
 type cursor struct {
-	shardID  string
-	iterator string // empty once the shard has ended
+	wireShard
+	iterator string
+	hasEnded bool
+	// isDrained means that a page requested after the last write was empty.
+	isDrained bool
 }
 
-// readStream returns after a complete pass that began when the run was quiescent.
+// readStream returns once the run is quiescent and every record has been read.
 func (c *consumer) readStream() error {
-	for needsShards := true; ; {
-		isLastPass := c.run.isQuiescent.Load()
+	c.cursorsByID = map[string]*cursor{"": {hasEnded: true}}
+	for needsShards := true; !c.run.isQuiescent.Load(); {
 		if needsShards {
-			if err := c.openShards(); err != nil {
+			if err := c.listShards(); err != nil {
 				return err
 			}
 		}
-		needsShards = false
-		isCaughtUp := true
-		for _, cursor := range c.cursors {
-			if cursor.iterator == "" {
-				continue
-			}
-			call := c.run.newCall("GetRecords")
-			call.Shard = &ShardRead{Consumer: c.name, Table: c.table, ShardID: cursor.shardID}
-			result, err := c.executeCall(call, object{"ShardIterator": cursor.iterator})
-			if err != nil {
-				return err
-			}
-			cursor.iterator = result.body.NextShardIterator
-			needsShards = needsShards || !result.HasMore
-			isCaughtUp = isCaughtUp && result.HasMore && len(result.Records) == 0
+		readable := c.listReadableCursors()
+		if err := c.readPages(readable); err != nil {
+			return err
 		}
-		if !isLastPass {
-			c.nodeIndex++
-			if !sleepFor(c.run.ctx, pollIntervalFactor*c.run.config.CallInterval) {
-				return c.run.ctx.Err()
-			}
-		} else if isCaughtUp {
-			return nil
+		needsShards = slices.ContainsFunc(readable, func(cursor *cursor) bool { return cursor.hasEnded })
+		if !sleepFor(c.run.ctx, pollIntervalFactor*c.run.config.CallInterval) {
+			return c.run.ctx.Err()
 		}
 	}
+	// A shard that is created after this listing holds no record.
+	err := c.listShards()
+	for readable := c.listReadableCursors(); err == nil && len(readable) > 0; readable = c.listReadableCursors() {
+		err = c.readPages(readable)
+	}
+	return err
 }
 
 func (c *consumer) executeCall(call Call, body object) (reply, error) {
-	result, err := c.run.executeCall(call, body, delivery{firstNode: c.nodeIndex})
-	if err == nil {
-		c.nodeIndex = result.NodeIndex
-	}
-	return result, err
+	return c.run.executeCall(call, body, delivery{firstNode: c.passCount})
 }
 
-// openShards adds a cursor for each new shard whose parent has ended.
-func (c *consumer) openShards() error {
-	hasEnded := map[string]bool{"": true}
-	for _, cursor := range c.cursors {
-		hasEnded[cursor.shardID] = cursor.iterator == ""
-	}
-	streamARN := c.run.streamARNs[c.table]
-	request := object{"StreamArn": streamARN}
+func (c *consumer) listShards() error {
+	request := object{"StreamArn": c.run.streamARNs[c.table]}
 	for {
 		page, err := c.executeCall(c.run.newCall("DescribeStream"), request)
 		if err != nil {
 			return err
 		}
 		for _, shard := range page.body.StreamDescription.Shards {
-			if _, isOpened := hasEnded[shard.ShardID]; isOpened || !hasEnded[shard.ParentShardID] {
-				continue
+			if c.cursorsByID[shard.ShardID] == nil {
+				c.cursorsByID[shard.ShardID] = &cursor{wireShard: shard}
+				c.cursors = append(c.cursors, c.cursorsByID[shard.ShardID])
 			}
-			body := object{"StreamArn": streamARN, "ShardId": shard.ShardID, "ShardIteratorType": "TRIM_HORIZON"}
-			result, err := c.executeCall(c.run.newCall("GetShardIterator"), body)
-			if err != nil {
-				return err
-			}
-			c.cursors = append(c.cursors, &cursor{shard.ShardID, result.body.ShardIterator})
 		}
 		if page.body.StreamDescription.LastEvaluatedShardID == "" {
 			return nil
 		}
 		request["ExclusiveStartShardId"] = page.body.StreamDescription.LastEvaluatedShardID
 	}
+}
+
+func (c *consumer) listReadableCursors() (readable []*cursor) {
+	for _, cursor := range c.cursors {
+		if parent := c.cursorsByID[cursor.ParentShardID]; !cursor.hasEnded && !cursor.isDrained && parent != nil && parent.hasEnded {
+			readable = append(readable, cursor)
+		}
+	}
+	return readable
+}
+
+// readPages reads the next page of each shard, concurrently.
+func (c *consumer) readPages(cursors []*cursor) error {
+	c.passCount++
+	var readers errgroup.Group
+	for _, cursor := range cursors {
+		readers.Go(func() error { return c.readPage(cursor) })
+	}
+	return readers.Wait()
+}
+
+func (c *consumer) readPage(cursor *cursor) error {
+	if cursor.iterator == "" {
+		body := object{"StreamArn": c.run.streamARNs[c.table], "ShardId": cursor.ShardID, "ShardIteratorType": "TRIM_HORIZON"}
+		result, err := c.executeCall(c.run.newCall("GetShardIterator"), body)
+		if err != nil {
+			return err
+		}
+		cursor.iterator = result.body.ShardIterator
+	}
+	call, wasQuiescent := c.run.newCall("GetRecords"), c.run.isQuiescent.Load()
+	call.Shard = &ShardRead{Consumer: c.name, Table: c.table, ShardID: cursor.ShardID}
+	page, err := c.executeCall(call, object{"ShardIterator": cursor.iterator})
+	if err != nil {
+		return err
+	}
+	cursor.iterator, cursor.hasEnded = page.body.NextShardIterator, !page.HasMore
+	cursor.isDrained = wasQuiescent && len(page.Records) == 0
+	return nil
 }

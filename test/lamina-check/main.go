@@ -48,7 +48,7 @@ func newCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&o.endpoints, "endpoints", nil, "URL or HOST:PORT of each API node, separated by commas")
-	flags.StringVar(&o.accessKeyID, "access-key", "local", "access key with admin rights on the run's tables")
+	flags.StringVar(&o.accessKeyID, "access-key", "local", "access key with the admin and write rights on history-*")
 	flags.StringVar(&o.authorityPath, "ca-file", "", "PEM certificates to trust for HTTPS (default: the system's)")
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "duration of the load")
 	flags.DurationVar(&o.recoveryTimeout, "recovery-timeout", 2*time.Minute, "time to wait for the cluster, before and after the load")
