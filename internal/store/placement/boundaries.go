@@ -37,6 +37,9 @@ func (p *planner) planScatter(r *rangeState) {
 	if !p.scatterKeys[string(r.Begin)] || !p.isSettled(r) {
 		return
 	}
+	if slices.ContainsFunc(p.targets, func(node *nodeState) bool { return node.learnerCount >= maxLearnersPerNode }) {
+		return // otherwise the current replicas, which need no copy, would take the busy nodes' turns
+	}
 	var replicas []wire.NodeID
 	for r.load.Bytes <= p.policy.MaxRangeBytes/smallRangeDivisor && len(replicas) < len(r.Replicas) {
 		target := p.chooseTarget(r, replicas, func(node *nodeState) float64 { return float64(node.scatterIndex) })

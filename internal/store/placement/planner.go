@@ -11,7 +11,7 @@ const (
 	maxChangesPerPlan = 512
 	// A node gets no further range while it has this many ranges, or
 	// Policy.MaxRangeBytes, to copy. Storage paces the copy itself.
-	maxLearnersPerNode = 64
+	maxLearnersPerNode = 128
 	// A node receives ranges above targetReserveCount disk reserves of free
 	// space, and gives them away below evacuationReserveCount.
 	targetReserveCount     = 2
