@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -46,6 +47,8 @@ type writeCall struct {
 	conflictHashes []uint64
 	// wasQueued is true if the call found its lane busy.
 	wasQueued bool
+	// pipeline is that of the call's lane, on a kv.Pipeliner.
+	pipeline *hotkey.Pipeline
 }
 
 func newWriteCall(request *WriteRequest) (*writeCall, error) {
@@ -112,7 +115,7 @@ func (s *Service) checkEarlierAttempts(ctx context.Context, call *writeCall) {
 }
 
 // executeCall finishes call: by itself while its items are uncontended, and
-// otherwise in a group.
+// otherwise in a lane.
 func (s *Service) executeCall(ctx context.Context, call *writeCall) {
 	calls := []*writeCall{call}
 	var reservationID uint64

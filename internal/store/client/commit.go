@@ -32,30 +32,53 @@ type commitQueue struct {
 
 // Commit implements kv.Store.
 func (c *Client) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	if err := request.Validate(); err != nil {
-		return kv.Versionstamp{}, err
-	}
 	if err := ctx.Err(); err != nil {
 		return kv.Versionstamp{}, wrapUnavailable(err)
 	}
-	if !c.isAdmitted(request.Priority) {
-		return kv.Versionstamp{}, kv.ErrOverloaded
+	pending, err := c.startTransaction(request, encodeConflicts(request), nil)
+	if err != nil {
+		return kv.Versionstamp{}, err
 	}
-	size := int64(request.Size())
-	c.commits.pendingBytes.Add(size)
-	defer c.commits.pendingBytes.Add(-size)
+	return pending.Wait(ctx)
+}
 
-	b, position := c.enqueueCommit(request, int(size))
-	if !c.waitForFlush(ctx, b.done) {
-		if isWithdrawn := b.abandonTransaction(position); isWithdrawn {
+// pendingCommit is the transaction at position in batch.
+type pendingCommit struct {
+	client         *Client
+	batch          *batch
+	position, size int
+	id             uint64
+	readKeys       [][]byte
+	readRanges     []kv.Range
+}
+
+// startTransaction adds request to a batch that is submitted no earlier than predecessor, which may be nil.
+func (c *Client) startTransaction(request *kv.CommitRequest, transaction wire.Transaction, predecessor *batch) (pendingCommit, error) {
+	if err := request.Validate(); err != nil {
+		return pendingCommit{}, err
+	}
+	if !c.isAdmitted(request.Priority) {
+		return pendingCommit{}, kv.ErrOverloaded
+	}
+	size := request.Size()
+	c.commits.pendingBytes.Add(int64(size))
+	b, position := c.enqueueCommit(transaction, request.Mutations, size, predecessor)
+	return pendingCommit{c, b, position, size, transaction.ID, request.ReadKeys, request.ReadRanges}, nil
+}
+
+// Wait implements kv.PendingCommit.
+func (p *pendingCommit) Wait(ctx context.Context) (kv.Versionstamp, error) {
+	defer p.client.commits.pendingBytes.Add(-int64(p.size))
+	if !p.client.waitForFlush(ctx, p.batch.done) {
+		if isWithdrawn := p.batch.abandonTransaction(p.position); isWithdrawn {
 			return kv.Versionstamp{}, wrapUnavailable(ctx.Err())
 		}
 		return kv.Versionstamp{}, fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, ctx.Err())
 	}
-	if b.err != nil {
-		return kv.Versionstamp{}, b.err
+	if p.batch.err != nil {
+		return kv.Versionstamp{}, p.batch.err
 	}
-	return decodeVerdict(&b.response, position, request)
+	return p.decodeVerdict()
 }
 
 func (c *Client) isAdmitted(priority kv.Priority) bool {
@@ -75,11 +98,13 @@ func (c *Client) isAdmitted(priority kv.Priority) bool {
 	return admission.ShedPercent == 0 || rand.IntN(100) >= int(admission.ShedPercent)
 }
 
-func (c *Client) enqueueCommit(request *kv.CommitRequest, size int) (b *batch, position int) {
-	transaction := encodeConflicts(request)
+func (c *Client) enqueueCommit(transaction wire.Transaction, mutations []kv.Mutation, size int, predecessor *batch) (b *batch, position int) {
 	if size >= largeTransactionBytes {
+		if predecessor != nil {
+			c.flushBatch() // a batch waits only for started batches, so there is no cycle
+		}
 		b = c.newBatch(size)
-		position = b.addTransaction(transaction, request.Mutations)
+		position = b.addTransaction(transaction, mutations, predecessor)
 		c.startBatch(b)
 		return b, position
 	}
@@ -90,7 +115,7 @@ func (c *Client) enqueueCommit(request *kv.CommitRequest, size int) (b *batch, p
 		q.open = c.newBatch(max(size, q.lastBatchSize))
 	}
 	b = q.open
-	position = b.addTransaction(transaction, request.Mutations)
+	position = b.addTransaction(transaction, mutations, predecessor)
 	if len(b.content.Mutations) >= maxBatchBytes || position+1 == maxBatchTransactions {
 		c.startOpenBatchLocked()
 	}
@@ -148,7 +173,8 @@ func encodeConflicts(request *kv.CommitRequest) wire.Transaction {
 	}
 }
 
-func decodeVerdict(response *wire.SubmitResponse, position int, request *kv.CommitRequest) (kv.Versionstamp, error) {
+func (p *pendingCommit) decodeVerdict() (kv.Versionstamp, error) {
+	response, position := &p.batch.response, p.position
 	if response.Outcome == wire.OutcomeUnknown {
 		return kv.Versionstamp{}, kv.ErrUnknownOutcome
 	}
@@ -161,10 +187,10 @@ func decodeVerdict(response *wire.SubmitResponse, position int, request *kv.Comm
 		}
 		conflict := &kv.ConflictError{}
 		for _, index := range abort.ReadIndexes {
-			if index < len(request.ReadKeys) {
-				conflict.Keys = append(conflict.Keys, request.ReadKeys[index])
+			if index < len(p.readKeys) {
+				conflict.Keys = append(conflict.Keys, p.readKeys[index])
 			} else {
-				conflict.Keys = append(conflict.Keys, request.ReadRanges[index-len(request.ReadKeys)].Begin)
+				conflict.Keys = append(conflict.Keys, p.readRanges[index-len(p.readKeys)].Begin)
 			}
 		}
 		return kv.Versionstamp{}, conflict
