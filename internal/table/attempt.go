@@ -29,8 +29,6 @@ type writeAttempt struct {
 	statesByHash map[uint64]*itemState
 	arena        keys.Arena
 	commit       kv.CommitRequest
-	// dependencies holds the reads of commit that saw a write of the lane's pipeline.
-	dependencies []kv.Dependency
 	// measured is the part of commit whose size is measuredSize.
 	measured     kv.CommitRequest
 	measuredSize int
@@ -46,8 +44,6 @@ type writeAttempt struct {
 type itemState struct {
 	*target
 	storedHead []byte
-	// writer, if not nil, is the commit whose write replaces storedHead.
-	writer kv.PendingCommit
 	// current includes the changes of the calls evaluated so far.
 	current record.Record
 	// next is the change of the call being evaluated, until acceptChange.
@@ -61,39 +57,28 @@ type itemState struct {
 // finishes each call whose answer is then certain. After a nil error, the
 // unfinished calls are those that did not fit.
 func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*writeCall, reservationID uint64) error {
-	attempt, err := s.prepareAttempt(ctx, at, calls, reservationID)
-	if err != nil {
+	attempt := &writeAttempt{service: s, at: at, calls: calls}
+	attempt.commit = kv.CommitRequest{ReadVersion: at.Version, Priority: kv.PriorityBackground, ReservationID: reservationID}
+	for _, call := range calls {
+		if err := s.bindCall(ctx, at, call); err != nil {
+			return err
+		}
+	}
+	if err := attempt.readInputs(ctx); err != nil {
 		return err
 	}
 	evaluated := attempt.evaluateCalls()
 	if len(attempt.commit.ReadKeys) == 0 {
 		return nil
 	}
-	_, err = s.store.Commit(ctx, &attempt.commit)
-	attempt.finishCommit(evaluated, err)
-	return err
-}
-
-// prepareAttempt returns an attempt that has read the inputs of calls.
-func (s *Service) prepareAttempt(ctx context.Context, at kv.ReadVersion, calls []*writeCall, reservationID uint64) (*writeAttempt, error) {
-	attempt := &writeAttempt{service: s, at: at, calls: calls}
-	attempt.commit = kv.CommitRequest{ReadVersion: at.Version, Priority: kv.PriorityBackground, ReservationID: reservationID}
-	for _, call := range calls {
-		if err := s.bindCall(ctx, at, call); err != nil {
-			return nil, err
-		}
-	}
-	return attempt, attempt.readInputs(ctx)
-}
-
-// finishCommit passes the outcome of a.commit to the calls that it covers.
-func (a *writeAttempt) finishCommit(evaluated []*writeCall, commitErr error) {
-	a.service.indexMonitor.CountMutations(len(a.commit.Mutations))
+	s.indexMonitor.CountMutations(len(attempt.commit.Mutations))
+	_, err := s.store.Commit(ctx, &attempt.commit)
 	for _, call := range evaluated {
 		if !call.isDone {
-			call.applyCommitOutcome(commitErr)
+			call.applyCommitOutcome(err)
 		}
 	}
+	return err
 }
 
 // assignStates gives each distinct item one state, which its calls share.
@@ -243,22 +228,19 @@ func (a *writeAttempt) evaluateCalls() []*writeCall {
 // false if they do not fit. A call with a bindErr writes nothing, but the commit
 // still validates the descriptors and the token behind that answer.
 func (a *writeAttempt) addCall(call *writeCall) bool {
-	commit, earlierDependencies := &a.commit, a.dependencies
+	commit := &a.commit
 	commit.ReadKeys = append(commit.ReadKeys, call.tokenKeys.Conflict)
 	commit.WriteKeys = append(commit.WriteKeys, call.tokenKeys.Conflict)
 	for _, state := range call.states {
 		a.addDescriptorKey(state.table.Key)
 		if call.bindErr == nil && !state.isInReadSet {
-			if state.writer != nil {
-				a.dependencies = append(a.dependencies, kv.Dependency{ReadIndex: len(commit.ReadKeys), Writer: state.writer})
-			}
 			state.isInReadSet, commit.ReadKeys = true, append(commit.ReadKeys, state.key)
 		}
 	}
 	if call.bindErr != nil {
 		a.addDescriptorKey(keys.TableDescriptor(call.request.Actions[len(call.targets)].TableName))
 	} else if !a.evaluateCall(call, a.measuredSize == 0) {
-		*commit, a.dependencies = a.measured, earlierDependencies
+		*commit = a.measured
 		return false
 	}
 	if call.request.Actions[0].Kind != actionExpire {

@@ -39,7 +39,7 @@ func (s *Service) recordContention(call *writeCall, queuedHashes []uint64) {
 	}
 }
 
-// executeContendedCall finishes call in a lane, on the lane's owner if that
+// executeContendedCall finishes call in a group, on the lane's owner if that
 // answers. Ownership is only a hint: the store's conflict check and the token
 // keep a call correct wherever, and however often, it runs.
 func (s *Service) executeContendedCall(ctx context.Context, call *writeCall, route hotkey.Route) {
@@ -62,36 +62,12 @@ func (s *Service) executeContendedCall(ctx context.Context, call *writeCall, rou
 	s.recordContention(call, route.KeyHashes)
 }
 
-// executeInLane finishes call on this node: by itself in the lane's pipeline
-// while that succeeds, and otherwise in a group.
+// executeInLane finishes call in one of this node's groups.
 func (s *Service) executeInLane(ctx context.Context, call *writeCall, laneID uint64) {
-	if s.pipeliner != nil {
-		call.pipeline, call.wasQueued = s.pipelines.Join(laneID)
-		defer s.pipelines.Leave(laneID)
-		for calls := []*writeCall{call}; call.failureCount < maxUngroupedFailures && !call.pipeline.NeedsGroups(); {
-			if s.handleAttemptError(ctx, calls, s.runLaneAttempt(ctx, laneID, calls)); call.isDone {
-				return
-			}
-		}
-	}
-	wasQueued, err := s.lanes.Execute(ctx, laneID, call)
-	if call.wasQueued = call.wasQueued || wasQueued; err != nil {
+	var err error
+	if call.wasQueued, err = s.lanes.Execute(ctx, laneID, call); err != nil {
 		call.abandon(err)
 	}
-}
-
-// runLaneAttempt executes calls of a lane as one store transaction.
-func (s *Service) runLaneAttempt(ctx context.Context, laneID uint64, calls []*writeCall) error {
-	// The id is constant, so whichever attempt is next uses the lane's reservation.
-	reservationID := (s.reservationSalt ^ laneID) | 1
-	if calls[0].pipeline != nil {
-		return s.runPipelinedAttempt(ctx, calls, reservationID)
-	}
-	at, err := s.getWriteVersion(ctx, calls[0].lastFailure)
-	if err != nil {
-		return err
-	}
-	return s.runAttempt(ctx, at, calls, reservationID)
 }
 
 // runGroup makes one attempt for the calls at the front of a lane.
@@ -101,7 +77,11 @@ func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCal
 		time.Sleep(s.lanes.GetRemainingPause(laneID))
 	}
 	start := time.Now()
-	err := s.runLaneAttempt(ctx, laneID, calls)
+	at, err := s.getWriteVersion(ctx, calls[0].lastFailure)
+	if err == nil {
+		// The id is constant, so whichever group is next uses the lane's reservation.
+		err = s.runAttempt(ctx, at, calls, (s.reservationSalt^laneID)|1)
+	}
 	s.writeMetrics.groupSize.Observe(float64(len(calls)))
 	elapsed := time.Since(start)
 	s.writeMetrics.groupSeconds.Observe(elapsed.Seconds())

@@ -63,9 +63,6 @@ type Service struct {
 	contention   hotkey.Tracker
 	lanes        *hotkey.Lanes[*writeCall]
 	peers        *hotkey.Peers
-	// pipeliner is the store, or nil if it is not a kv.Pipeliner.
-	pipeliner kv.Pipeliner
-	pipelines hotkey.Pipelines
 	// reservationSalt makes the reservation ids of this node's lanes its own.
 	reservationSalt uint64
 }
@@ -88,7 +85,6 @@ func NewService(config Config) *Service {
 		peers:           hotkey.NewPeers(config.Store, config.PeerAddress),
 		reservationSalt: rand.Uint64(),
 	}
-	s.pipeliner, _ = config.Store.(kv.Pipeliner)
 	s.lanes = hotkey.NewLanes(s.runGroup)
 	s.maintenance = maintenance.NewRunner(maintenance.Config{
 		Walker:             walk.Walker{Store: s.store, Catalog: s.catalog},

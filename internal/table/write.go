@@ -11,7 +11,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -47,8 +46,6 @@ type writeCall struct {
 	conflictHashes []uint64
 	// wasQueued is true if the call found its lane busy.
 	wasQueued bool
-	// pipeline is that of the call's lane, on a kv.Pipeliner.
-	pipeline *hotkey.Pipeline
 }
 
 func newWriteCall(request *WriteRequest) (*writeCall, error) {
@@ -115,7 +112,7 @@ func (s *Service) checkEarlierAttempts(ctx context.Context, call *writeCall) {
 }
 
 // executeCall finishes call: by itself while its items are uncontended, and
-// otherwise in a lane.
+// otherwise in a group.
 func (s *Service) executeCall(ctx context.Context, call *writeCall) {
 	calls := []*writeCall{call}
 	var reservationID uint64

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -21,13 +20,7 @@ type batch struct {
 	response wire.SubmitResponse
 	err      error
 
-	// sent is closed once the batch is on its way to the sequencer, or has failed.
-	sent     chan struct{}
-	sentOnce sync.Once
-
-	mu sync.Mutex
-	// predecessors holds the sent channels of the batches to submit first.
-	predecessors []chan struct{}
+	mu           sync.Mutex
 	transactions []wire.Transaction
 	waiterCount  int
 	isStarted    bool
@@ -35,22 +28,19 @@ type batch struct {
 }
 
 func (c *Client) newBatch(sizeHint int) *batch {
-	b := &batch{done: make(chan struct{}), sent: make(chan struct{})}
+	b := &batch{done: make(chan struct{})}
 	b.ctx, b.cancel = context.WithCancel(c.ctx)
 	b.content.ID = wire.BatchID{Client: c.id, Sequence: c.commits.lastSequence.Add(1)}
 	b.content.Mutations = make(wire.Mutations, 0, sizeHint)
 	return b
 }
 
-func (b *batch) addTransaction(transaction wire.Transaction, mutations []kv.Mutation, predecessor *batch) (position int) {
+func (b *batch) addTransaction(transaction wire.Transaction, mutations []kv.Mutation) (position int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	position = len(b.transactions)
 	b.transactions = append(b.transactions, transaction)
 	b.waiterCount++
-	if predecessor != nil && predecessor != b && !slices.Contains(b.predecessors, predecessor.sent) {
-		b.predecessors = append(b.predecessors, predecessor.sent)
-	}
 	b.content.MinVersion = max(b.content.MinVersion, transaction.ReadVersion)
 	b.content.Expiry = b.content.MinVersion + wire.VersionsIn(kv.TransactionLifetime)
 	for i := range mutations {
@@ -79,13 +69,11 @@ func (c *Client) startBatch(b *batch) {
 	defer b.mu.Unlock()
 	if b.isStarted = true; b.waiterCount == 0 {
 		b.cancel()
-		b.releaseSuccessors()
 		return
 	}
 	go func() {
 		defer b.cancel()
 		b.err = c.commitBatch(b)
-		b.releaseSuccessors()
 		close(b.done)
 	}()
 }
@@ -98,9 +86,6 @@ func (c *Client) commitBatch(b *batch) error {
 			return err
 		}
 	}
-	if err := b.waitForPredecessors(); err != nil {
-		return err
-	}
 	b.mu.Lock()
 	b.isSubmitted, request.Transactions = true, b.transactions
 	b.mu.Unlock()
@@ -108,7 +93,7 @@ func (c *Client) commitBatch(b *batch) error {
 	payload := request.Append(make([]byte, 0, typicalTransactionSize*len(request.Transactions)))
 
 	err := c.locator.RetryOnLeader(b.ctx, func(ctx context.Context, leader string) error {
-		encoded, err := c.submitBatch(ctx, b, leader, payload)
+		encoded, err := c.transport.Call(ctx, leader, wire.MethodSubmit, payload)
 		if err == nil {
 			b.response, err = wire.DecodeSubmitResponse(encoded)
 		}

@@ -49,9 +49,8 @@ type Client struct {
 }
 
 var (
-	_ kv.Store     = (*Client)(nil)
-	_ kv.Splitter  = (*Client)(nil)
-	_ kv.Pipeliner = (*Client)(nil)
+	_ kv.Store    = (*Client)(nil)
+	_ kv.Splitter = (*Client)(nil)
 )
 
 // New returns a Client that prefers the replicas in zone. It does not wait for the store.

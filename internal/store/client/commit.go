@@ -32,53 +32,30 @@ type commitQueue struct {
 
 // Commit implements kv.Store.
 func (c *Client) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	if err := request.Validate(); err != nil {
+		return kv.Versionstamp{}, err
+	}
 	if err := ctx.Err(); err != nil {
 		return kv.Versionstamp{}, wrapUnavailable(err)
 	}
-	pending, err := c.startTransaction(request, encodeConflicts(request), nil)
-	if err != nil {
-		return kv.Versionstamp{}, err
-	}
-	return pending.Wait(ctx)
-}
-
-// pendingCommit is the transaction at position in batch.
-type pendingCommit struct {
-	client         *Client
-	batch          *batch
-	position, size int
-	id             uint64
-	readKeys       [][]byte
-	readRanges     []kv.Range
-}
-
-// startTransaction adds request to a batch that is submitted no earlier than predecessor, which may be nil.
-func (c *Client) startTransaction(request *kv.CommitRequest, transaction wire.Transaction, predecessor *batch) (pendingCommit, error) {
-	if err := request.Validate(); err != nil {
-		return pendingCommit{}, err
-	}
 	if !c.isAdmitted(request.Priority) {
-		return pendingCommit{}, kv.ErrOverloaded
+		return kv.Versionstamp{}, kv.ErrOverloaded
 	}
-	size := request.Size()
-	c.commits.pendingBytes.Add(int64(size))
-	b, position := c.enqueueCommit(transaction, request.Mutations, size, predecessor)
-	return pendingCommit{c, b, position, size, transaction.ID, request.ReadKeys, request.ReadRanges}, nil
-}
+	size := int64(request.Size())
+	c.commits.pendingBytes.Add(size)
+	defer c.commits.pendingBytes.Add(-size)
 
-// Wait implements kv.PendingCommit.
-func (p *pendingCommit) Wait(ctx context.Context) (kv.Versionstamp, error) {
-	defer p.client.commits.pendingBytes.Add(-int64(p.size))
-	if !p.client.waitForFlush(ctx, p.batch.done) {
-		if isWithdrawn := p.batch.abandonTransaction(p.position); isWithdrawn {
+	b, position := c.enqueueCommit(request, int(size))
+	if !c.waitForFlush(ctx, b.done) {
+		if isWithdrawn := b.abandonTransaction(position); isWithdrawn {
 			return kv.Versionstamp{}, wrapUnavailable(ctx.Err())
 		}
 		return kv.Versionstamp{}, fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, ctx.Err())
 	}
-	if p.batch.err != nil {
-		return kv.Versionstamp{}, p.batch.err
+	if b.err != nil {
+		return kv.Versionstamp{}, b.err
 	}
-	return p.decodeVerdict()
+	return decodeVerdict(&b.response, position, request)
 }
 
 func (c *Client) isAdmitted(priority kv.Priority) bool {
@@ -98,13 +75,11 @@ func (c *Client) isAdmitted(priority kv.Priority) bool {
 	return admission.ShedPercent == 0 || rand.IntN(100) >= int(admission.ShedPercent)
 }
 
-func (c *Client) enqueueCommit(transaction wire.Transaction, mutations []kv.Mutation, size int, predecessor *batch) (b *batch, position int) {
+func (c *Client) enqueueCommit(request *kv.CommitRequest, size int) (b *batch, position int) {
+	transaction := encodeConflicts(request)
 	if size >= largeTransactionBytes {
-		if predecessor != nil {
-			c.flushBatch() // a batch waits only for started batches, so there is no cycle
-		}
 		b = c.newBatch(size)
-		position = b.addTransaction(transaction, mutations, predecessor)
+		position = b.addTransaction(transaction, request.Mutations)
 		c.startBatch(b)
 		return b, position
 	}
@@ -115,7 +90,7 @@ func (c *Client) enqueueCommit(transaction wire.Transaction, mutations []kv.Muta
 		q.open = c.newBatch(max(size, q.lastBatchSize))
 	}
 	b = q.open
-	position = b.addTransaction(transaction, mutations, predecessor)
+	position = b.addTransaction(transaction, request.Mutations)
 	if len(b.content.Mutations) >= maxBatchBytes || position+1 == maxBatchTransactions {
 		c.startOpenBatchLocked()
 	}
@@ -173,8 +148,7 @@ func encodeConflicts(request *kv.CommitRequest) wire.Transaction {
 	}
 }
 
-func (p *pendingCommit) decodeVerdict() (kv.Versionstamp, error) {
-	response, position := &p.batch.response, p.position
+func decodeVerdict(response *wire.SubmitResponse, position int, request *kv.CommitRequest) (kv.Versionstamp, error) {
 	if response.Outcome == wire.OutcomeUnknown {
 		return kv.Versionstamp{}, kv.ErrUnknownOutcome
 	}
@@ -187,10 +161,10 @@ func (p *pendingCommit) decodeVerdict() (kv.Versionstamp, error) {
 		}
 		conflict := &kv.ConflictError{}
 		for _, index := range abort.ReadIndexes {
-			if index < len(p.readKeys) {
-				conflict.Keys = append(conflict.Keys, p.readKeys[index])
+			if index < len(request.ReadKeys) {
+				conflict.Keys = append(conflict.Keys, request.ReadKeys[index])
 			} else {
-				conflict.Keys = append(conflict.Keys, p.readRanges[index-len(p.readKeys)].Begin)
+				conflict.Keys = append(conflict.Keys, request.ReadRanges[index-len(request.ReadKeys)].Begin)
 			}
 		}
 		return kv.Versionstamp{}, conflict

@@ -47,32 +47,6 @@ type Transaction struct {
 	ReservationID   uint64
 	ChangesMetadata bool
 	Reads, Writes   Conflicts
-	// ID is random, or 0 if no Dependency can name the transaction.
-	ID uint64
-	// Dependencies is in ascending order of ReadIndex.
-	Dependencies []Dependency
-}
-
-// Dependency is a kv.Dependency on the Transaction whose ID is WriterID.
-type Dependency struct {
-	ReadIndex int
-	WriterID  uint64
-}
-
-func appendDependencies(buffer []byte, dependencies []Dependency) []byte {
-	buffer = appendUint(buffer, len(dependencies))
-	for _, dependency := range dependencies {
-		buffer = appendUint(appendUint(buffer, dependency.ReadIndex), dependency.WriterID)
-	}
-	return buffer
-}
-
-func (d *decoder) readDependencies() []Dependency {
-	dependencies := make([]Dependency, d.readCount())
-	for i := range dependencies {
-		dependencies[i] = Dependency{int(d.readUint()), d.readUint()}
-	}
-	return dependencies
 }
 
 // SubmitRequest asks the leader to order a batch that is durable on Holders.
@@ -95,7 +69,6 @@ func (r *SubmitRequest) Append(buffer []byte) []byte {
 		t := &r.Transactions[i]
 		buffer = appendBool(appendUint(appendUint(buffer, t.ReadVersion), t.ReservationID), t.ChangesMetadata)
 		buffer = appendBytes(appendBytes(buffer, t.Reads), t.Writes)
-		buffer = appendDependencies(appendUint(buffer, t.ID), t.Dependencies)
 	}
 	return buffer
 }
@@ -106,7 +79,7 @@ func DecodeSubmitRequest(input []byte) (SubmitRequest, error) {
 	request := SubmitRequest{ID: d.readBatchID(), Expiry: d.readVersion(), Holders: readUints[NodeID](&d), Routing: d.readRouting()}
 	request.Transactions = make([]Transaction, d.readCount())
 	for i := range request.Transactions {
-		request.Transactions[i] = Transaction{d.readVersion(), d.readUint(), d.readBool(), d.readConflicts(), d.readConflicts(), d.readUint(), d.readDependencies()}
+		request.Transactions[i] = Transaction{d.readVersion(), d.readUint(), d.readBool(), d.readConflicts(), d.readConflicts()}
 	}
 	return request, d.finish()
 }

@@ -1,11 +1,10 @@
-// Package hotkey schedules writes to contended items, so that they build on
-// each other instead of aborting each other.
+// Package hotkey schedules writes to contended items, so that they share store
+// transactions instead of aborting each other.
 //
 // A Tracker learns which items are contended and maps a call to a lane. Peers
-// maps a lane to the API node that owns it. A Pipeline overlaps a lane's commits.
-// Lanes queues the calls that cannot overlap, and hands them out in groups.
-// All four are hints: a wrong answer from any of them costs a conflict, never
-// correctness. All are safe for concurrent use.
+// maps a lane to the API node that owns it. Lanes queues a node's calls and
+// hands them out in groups. All three are hints: a wrong answer from any of
+// them costs a conflict, never correctness. All are safe for concurrent use.
 package hotkey
 
 import (

@@ -9,13 +9,13 @@ import (
 
 const (
 	shardCount        = 2048
-	slotsPerCacheLine = 3
+	slotsPerCacheLine = 4
 	minSlotCount      = 8
 
 	chunkKeyCount = 4096
 	// maxKeyLogBytes also bounds the pointIndex, whose slots keyOverhead includes.
 	maxKeyLogBytes = 768 << 20
-	keyOverhead    = 76
+	keyOverhead    = 56
 	// sortScanCount is the count of scans of a chunk that cost as much as sorting it.
 	sortScanCount = 16
 )
@@ -36,9 +36,8 @@ type shard struct {
 }
 
 type slot struct {
-	hash     uint64
-	version  kv.Version // 0 if the slot is free
-	writerID uint64     // the wire.Transaction.ID of the last write
+	hash    uint64
+	version kv.Version // 0 if the slot is free
 }
 
 func (s *shard) getHomeIndex(hash uint64) int { return int((hash >> 32) * uint64(len(s.slots)) >> 32) }
@@ -54,12 +53,9 @@ func (s *shard) findSlot(hash uint64) *slot {
 	return &s.slots[index]
 }
 
-// findLastWrite returns the zero slot if the history has no write of hash.
-func (p *pointIndex) findLastWrite(hash uint64) slot {
-	if s := &p.shards[hash%shardCount]; s.usedCount > 0 {
-		return *s.findSlot(hash)
-	}
-	return slot{}
+func (p *pointIndex) contains(hash uint64, after kv.Version) bool {
+	s := &p.shards[hash%shardCount]
+	return s.usedCount > 0 && s.findSlot(hash).version > after
 }
 
 // loadSlots has no branch on a loaded slot, so the processor overlaps the cache misses.
@@ -73,7 +69,7 @@ func (p *pointIndex) loadSlots(hashes []uint64) {
 }
 
 // add records a write, and may drop writes at or below horizon.
-func (p *pointIndex) add(hash, writerID uint64, version, horizon kv.Version) {
+func (p *pointIndex) add(hash uint64, version, horizon kv.Version) {
 	s := &p.shards[hash%shardCount]
 	if 4*s.usedCount >= 3*len(s.slots) {
 		p.rebuildShard(s, horizon)
@@ -82,7 +78,7 @@ func (p *pointIndex) add(hash, writerID uint64, version, horizon kv.Version) {
 	if target.version == 0 {
 		s.usedCount++
 	}
-	*target = slot{hash, version, writerID}
+	*target = slot{hash, version}
 }
 
 // rebuildShard leaves s at most half full.

@@ -78,7 +78,6 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 	}
 	owner := t.reservations.getOrCreate(transaction.ReservationID, version)
 	blockedHash, isBlocked := t.findReservedWrite(transaction.Writes, owner, version)
-	dependencies := transaction.Dependencies
 	var readIndexes []int
 	var begin, end []byte
 	for index, reads := 0, transaction.Reads; len(reads) > 0; index++ {
@@ -89,11 +88,7 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 			continue
 		}
 		hash := maphash.Bytes(t.seed, begin)
-		var writerID uint64
-		if len(dependencies) > 0 && dependencies[0].ReadIndex == index {
-			writerID, dependencies = dependencies[0].WriterID, dependencies[1:]
-		}
-		if (isBlocked && hash == blockedHash) || t.isKeyOverwritten(begin, hash, transaction.ReadVersion, writerID) {
+		if (isBlocked && hash == blockedHash) || t.points.contains(hash, transaction.ReadVersion) || t.ranges.containsKey(begin, transaction.ReadVersion) {
 			readIndexes = append(readIndexes, index)
 			t.reservations.reserveKey(owner, hash, version)
 		}
@@ -102,18 +97,8 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 		return Conflicted, readIndexes
 	}
 	t.reservations.release(owner)
-	t.recordWrites(transaction.Writes, transaction.ID, version)
+	t.recordWrites(transaction.Writes, version)
 	return Committed, nil
-}
-
-// isKeyOverwritten validates a read of key: of the write by writerID, or at readVersion if writerID is 0.
-func (t *Table) isKeyOverwritten(key []byte, hash uint64, readVersion kv.Version, writerID uint64) bool {
-	last := t.points.findLastWrite(hash)
-	if writerID == 0 {
-		return last.version > readVersion || t.ranges.containsKey(key, readVersion)
-	}
-	// A range write with the same version may have followed in the same batch.
-	return last.writerID != writerID || last.version <= t.horizon || t.ranges.containsKey(key, last.version-1)
 }
 
 func (t *Table) isRangeWritten(keyRange kv.Range, after kv.Version) bool {
@@ -132,12 +117,12 @@ func (t *Table) findReservedWrite(writes wire.Conflicts, owner *reservation, ver
 	return 0, false
 }
 
-func (t *Table) recordWrites(writes wire.Conflicts, writerID uint64, version kv.Version) {
+func (t *Table) recordWrites(writes wire.Conflicts, version kv.Version) {
 	var ranges []kv.Range
 	var begin, end []byte
 	for len(writes) > 0 {
 		if begin, end, writes = writes.DecodeNext(); len(end) == 0 {
-			t.points.add(maphash.Bytes(t.seed, begin), writerID, version, t.horizon)
+			t.points.add(maphash.Bytes(t.seed, begin), version, t.horizon)
 			t.keys.add(begin, version)
 		} else if bytes.Compare(begin, end) < 0 {
 			ranges = append(ranges, kv.Range{Begin: bytes.Clone(begin), End: bytes.Clone(end)})
