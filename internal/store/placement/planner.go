@@ -9,9 +9,10 @@ import (
 const (
 	// maxChangesPerPlan bounds the size of an order record.
 	maxChangesPerPlan = 512
-	// A node gets no further range while it has this many ranges, or
-	// Policy.MaxRangeBytes, to copy. Storage paces the copy itself.
+	// A node gets no further range while it has this many ranges or bytes to
+	// copy. Storage paces the copy itself.
 	maxLearnersPerNode = 128
+	maxIncomingBytes   = 512 << 20
 	// A node receives ranges above targetReserveCount disk reserves of free
 	// space, and gives them away below evacuationReserveCount.
 	targetReserveCount     = 2
@@ -131,7 +132,7 @@ func (p *planner) moveToReplicas(r *rangeState, replicas []wire.NodeID) {
 
 // canReceive reports whether a node of p.targets has the capacity to copy r now.
 func (p *planner) canReceive(node *nodeState, r *rangeState) bool {
-	return node.learnerCount < maxLearnersPerNode && node.incomingBytes < p.policy.MaxRangeBytes &&
+	return node.learnerCount < maxLearnersPerNode && node.incomingBytes < maxIncomingBytes &&
 		p.getSpareBytes(node, targetReserveCount) >= node.incomingBytes+r.load.Bytes
 }
 

@@ -30,8 +30,18 @@ func (r *rangeLoad) updateSize(database *engine) {
 	if size < minSplitBytes {
 		r.report.SizeSplitKey, r.bytesAtSplitSearch = nil, 0
 	} else if change := size - r.bytesAtSplitSearch; max(change, -change) > r.bytesAtSplitSearch/4 {
-		r.report.SizeSplitKey, r.bytesAtSplitSearch = findMedianKey(database, r.bounds, estimate), size
+		r.report.SizeSplitKey, r.bytesAtSplitSearch = findSizeSplitKey(database, r.bounds, estimate), size
 	}
+}
+
+// findSizeSplitKey returns nil if the range is below the resolution of the
+// estimate, which counts a block of each file around the median in both halves.
+func findSizeSplitKey(database *engine, bounds kv.Range, totalBytes uint64) []byte {
+	median := findMedianKey(database, bounds, totalBytes)
+	if sharedBytes, err := database.EstimateDiskUsage(median, median); err != nil || sharedBytes > totalBytes/2 {
+		return nil
+	}
+	return median
 }
 
 // findMedianKey returns the key of a row, other than the first, with about half
