@@ -33,6 +33,14 @@ var (
 	causePattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE| +\w+\.go:\d+: ).{0,400}`)
 )
 
+func TestMain(m *testing.M) {
+	if flag.Parse(); *seedCount == 0 {
+		// A bubble has little parallelism, and idle threads slow each step of its clock.
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
+	}
+	m.Run()
+}
+
 func TestRandomFaults(t *testing.T) {
 	for offset := range uint64(fixedSeedCount) {
 		seed := *firstSeed + offset

@@ -18,6 +18,10 @@ const (
 	segmentSuffix    = ".segment"
 	segmentBytes     = 16 << 20
 	minSpareSegments = 2
+	// With less than lowSpaceBytes and less than a third of the disk free, the log
+	// keeps no spare segment and seals the active one from lowSpaceSegmentBytes.
+	lowSpaceBytes        = 4 << 30
+	lowSpaceSegmentBytes = 1 << 20
 )
 
 // segmentSet is a directory of segments and an index of their batches. One
@@ -168,6 +172,11 @@ func (s *segmentSet) sealSegment() {
 // trimSegments recycles each segment whose batches are all either durable in
 // storage or unable to be ordered.
 func (s *segmentSet) trimSegments(trimVersion kv.Version) error {
+	usage, err := s.fs.GetDiskUsage(s.directory)
+	isSpaceLow := err == nil && usage.AvailBytes < min(usage.TotalBytes/3, lowSpaceBytes)
+	if isSpaceLow && s.active != nil && s.active.size >= lowSpaceSegmentBytes {
+		s.sealSegment()
+	}
 	var trimmed []*segment
 	s.mu.Lock()
 	s.trimVersion = trimVersion
@@ -183,12 +192,11 @@ func (s *segmentSet) trimSegments(trimVersion kv.Version) error {
 	})
 	s.mu.Unlock()
 
-	var err error
 	for _, spare := range trimmed {
 		err = errors.Join(err, spare.file.Close())
 		s.sparePaths = append(s.sparePaths, spare.path)
 	}
-	for len(s.sparePaths) > max(minSpareSegments, len(s.segments)) {
+	for len(s.sparePaths) > max(minSpareSegments, len(s.segments)) || (isSpaceLow && len(s.sparePaths) > 0) {
 		err = errors.Join(err, s.fs.Remove(s.sparePaths[0]))
 		s.sparePaths = s.sparePaths[1:]
 	}

@@ -264,7 +264,14 @@ func (c *cluster) getSpareBytes(node *nodeState, reserveCount float64) int64 {
 	return int64(node.report.DiskFreeBytes) - int64(reserveCount*float64(reserve))
 }
 
-func (c *cluster) isDiskFull(node *nodeState) bool { return c.getSpareBytes(node, 1) < 0 }
+// isDiskFull counts unflushed data as stored, because the log is trimmed only after its flush.
+func (c *cluster) isDiskFull(node *nodeState) bool {
+	var unflushedBytes int64
+	if storage := node.getStorage(); storage != nil {
+		unflushedBytes = storage.UnflushedBytes
+	}
+	return c.getSpareBytes(node, 1) < unflushedBytes
+}
 
 func countMatches[T any](values []T, matches func(T) bool) int {
 	count := 0

@@ -213,6 +213,9 @@ func (a *applier) writeMutations(mutations []kv.Mutation, version kv.Version) {
 	a.recent.recordMutations(mutations, version)
 	a.emptySpans.recordMutations(mutations)
 	a.drainer.addMutations(mutations)
+	for i := range mutations {
+		a.flusher.unflushedBytes += int64(len(mutations[i].Key) + len(mutations[i].Value))
+	}
 	a.isSnapshotStale = a.isSnapshotStale || len(mutations) > 0
 }
 
@@ -229,7 +232,7 @@ func (a *applier) publishProgress() {
 	a.recent.flushedVersion.Store(uint64(a.flusher.durableVersion))
 	a.setProgress(wire.StorageReport{
 		Epoch: a.topology.Epoch, AppliedVersion: a.version, DurableVersion: a.flusher.durableVersion,
-		Incomplete: a.flusher.incomplete, BacklogPercent: a.flusher.backlogPercent,
+		Incomplete: a.flusher.incomplete, BacklogPercent: a.flusher.backlogPercent, UnflushedBytes: a.flusher.unflushedBytes,
 		// Pulls continue, in case a holder returns with its disk before placement removes this node.
 		NeedsReset: a.pipeline.isBatchLost(),
 	})

@@ -17,9 +17,19 @@ import (
 const (
 	diskFullRetryInterval = 250 * time.Millisecond
 	spaceProbeBytes       = 256 << 10
+
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// Compactions leave 1 / headroomDivisor of the disk, up to maxHeadroomBytes, for
+	// the flushes and log writes without which nothing can be trimmed.
+	headroomDivisor      = 40
+	maxHeadroomBytes     = 512 << 20
+	compactionRetryDelay = 5 * time.Second
 )
 
-var errAbandoned = errors.New("storage stopped while the disk was full")
+var (
+	errAbandoned         = errors.New("storage stopped while the disk was full")
+	errNoCompactionSpace = errors.New("the disk has too little free space for a compaction")
+)
 
 // retryingFS blocks a write until the disk has space for it, because Pebble
 // retries a failed flush in a busy loop and exits on a failed manifest write.
@@ -33,7 +43,8 @@ type retryingFS struct {
 	abandonDirectory context.CancelFunc
 	// While isOpening is set, such changes are discarded without an error, because
 	// pebble.Open retries a failed write forever.
-	isOpening atomic.Bool
+	isOpening             atomic.Bool
+	compactionFailureTime atomic.Pointer[time.Time]
 }
 
 func newRetryingFS(ctx context.Context, fs vfs.FS, onDiskFull func()) *retryingFS {
@@ -42,6 +53,11 @@ func newRetryingFS(ctx context.Context, fs vfs.FS, onDiskFull func()) *retryingF
 }
 
 func (fs *retryingFS) isAbandoned() bool { return fs.usable.Err() != nil }
+
+func (fs *retryingFS) hasFailedCompactionWithin(duration time.Duration) bool {
+	failureTime := fs.compactionFailureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < duration
+}
 
 func (fs *retryingFS) retryOperation(operation func() error) error {
 	for attempt := 0; !fs.isAbandoned(); attempt++ {
@@ -86,6 +102,9 @@ func (fs *retryingFS) filterError(err error) error {
 func (fs *retryingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory && fs.hasFailedCompactionWithin(compactionRetryDelay) && !rpc.Sleep(fs.ctx, compactionRetryDelay) {
+		fs.abandonDirectory()
+	}
 	file := &retryingFile{fs: fs}
 	err := fs.retryOperation(func() error {
 		created, err := fs.FS.Create(name, category)
@@ -99,6 +118,9 @@ func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	}
 	if file.File == nil { // discarded
 		return vfs.NewMem().Create("discarded", category)
+	}
+	if category == compactionCategory {
+		return &compactionFile{File: file.File, fs: fs, directory: fs.PathDir(name)}, nil
 	}
 	return file, nil
 }
@@ -142,4 +164,34 @@ func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
 		return len(data), nil
 	}
 	return writtenCount, err
+}
+
+// compactionFile fails instead of waiting for space, so that Pebble deletes the
+// compaction's partial output.
+type compactionFile struct {
+	vfs.File
+	fs             *retryingFS
+	directory      string
+	uncheckedBytes int
+}
+
+func (f *compactionFile) Write(data []byte) (writtenCount int, err error) {
+	if f.uncheckedBytes += len(data); f.uncheckedBytes >= spaceProbeBytes {
+		f.uncheckedBytes, err = 0, f.checkHeadroom()
+	}
+	if err == nil {
+		writtenCount, err = f.File.Write(data)
+	}
+	if err != nil {
+		f.fs.compactionFailureTime.Store(new(time.Now()))
+	}
+	return writtenCount, err
+}
+
+func (f *compactionFile) checkHeadroom() error {
+	usage, err := f.fs.GetDiskUsage(f.directory)
+	if err == nil && usage.AvailBytes < min(usage.TotalBytes/headroomDivisor, maxHeadroomBytes) {
+		return errNoCompactionSpace
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,11 +26,15 @@ const (
 	// Writes stall at either of these limits.
 	maxMemtableCount = 4
 	maxSublevelCount = 40
+	// Files shrink to 1 / diskToFileRatio of a small disk, so that a compaction fits in its reserve.
+	diskToFileRatio = 1000
+	minFileBytes    = 64 << 10
 )
 
 // engine is a Pebble database with this package's options.
 type engine struct {
 	*pebble.DB
+	disk          *retryingFS
 	memtableBytes uint64
 	cacheBytes    int64
 	// isLarge means that the bottom level's Bloom filters do not fit in the cache.
@@ -78,12 +83,15 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 			if errors.Is(err, syscall.EIO) {
 				fail(err)
 			} else if disk.filterError(err) != nil && !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err) {
-				config.Logger.Error("a flush or compaction failed", "error", err)
+				config.Logger.Error("a flush or compaction failed", "error", err.Error()) // without Pebble's stack trace
 			}
 		},
 	}
 	if err := disk.waitForSpace(config.Directory); err != nil {
 		return nil, err
+	}
+	if usage, err := disk.GetDiskUsage(config.Directory); err == nil { // the node's report fails on an error
+		options.TargetFileSizes[0] = min(options.TargetFileSizes[0], max(int64(usage.TotalBytes/diskToFileRatio), minFileBytes))
 	}
 	disk.isOpening.Store(true)
 	defer disk.isOpening.Store(false)
@@ -91,7 +99,7 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 	if err == nil && disk.isAbandoned() {
 		return nil, errors.Join(errAbandoned, database.Close())
 	}
-	return &engine{DB: database, memtableBytes: options.MemTableSize, cacheBytes: options.CacheSize}, err
+	return &engine{DB: database, disk: disk, memtableBytes: options.MemTableSize, cacheBytes: options.CacheSize}, err
 }
 
 // isEnvironmentError reports whether err, such as a missing permission, is no evidence of damaged data.
@@ -111,7 +119,11 @@ func (e *engine) getBacklogPercent() int {
 	// One memtable that fills while another is flushed is no backlog.
 	const normalCount = 2
 	queuedPercent := int(100*current.MemTable.Size/e.memtableBytes) - 100*normalCount
-	return max(queuedPercent/(maxMemtableCount+1-normalCount), 100*int(current.Levels[0].Sublevels)/maxSublevelCount)
+	sublevelPercent := 100 * int(current.Levels[0].Sublevels) / maxSublevelCount
+	if e.disk.hasFailedCompactionWithin(time.Minute) {
+		sublevelPercent = min(sublevelPercent, 99) // a stall would block the clears that free space
+	}
+	return max(queuedPercent/(maxMemtableCount+1-normalCount), sublevelPercent)
 }
 
 // observeSize updates isLarge and the gauges.

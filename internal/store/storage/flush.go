@@ -34,6 +34,8 @@ type flusher struct {
 	backlogPercent   int
 	backlogCheckTime time.Time
 	uncheckedBytes   uint64
+	// unflushedBytes estimates the data in memory. flushingBytes is its part in the flush in progress.
+	unflushedBytes, flushingBytes int64
 }
 
 // getFirstFlushDelay staggers the flushes of nodes that start together.
@@ -57,6 +59,7 @@ func (f *flusher) changeIncomplete(lost, gained spanSet) {
 
 func (f *flusher) finishFlush() {
 	f.finished, f.durableVersion, f.incomplete = nil, f.nextDurableVersion, f.nextIncomplete
+	f.unflushedBytes = max(0, f.unflushedBytes-f.flushingBytes)
 }
 
 func (a *applier) startFlushIfDue() error {
@@ -68,7 +71,7 @@ func (a *applier) startFlushIfDue() error {
 
 func (a *applier) startFlush() error {
 	f := &a.flusher
-	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
+	f.nextDurableVersion, f.nextIncomplete, f.flushingBytes = a.version, a.missing, f.unflushedBytes
 	f.startTime, f.dueTime, f.isRequested = time.Now(), time.Now().Add(wire.FlushInterval), false
 	return a.startDrain(true)
 }
@@ -93,7 +96,7 @@ func (a *applier) flushBeforeClose(disk *retryingFS) error {
 func (a *applier) observeSizeFlushes() error {
 	version, err := loadFlushedVersion(a.database)
 	if f := &a.flusher; version > max(f.durableVersion, f.nextDurableVersion) && f.finished == nil {
-		f.durableVersion = version
+		f.durableVersion, f.unflushedBytes = version, min(f.unflushedBytes, int64(a.database.Metrics().MemTable.Size))
 		if !f.isRequested {
 			f.dueTime = time.Now().Add(wire.FlushInterval)
 		}

@@ -131,6 +131,8 @@ func (r *reader) waitForVersion(version kv.Version) {
 		case <-ticker.C:
 			waited += deliveryTimeout
 			r.subscriber.reportDelay(version)
+		case <-r.ctx.Done():
+			return
 		}
 	}
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Seed             uint64
 	Policy           placement.Policy
 	SyncLatency      time.Duration
+	// DiskBytes defaults to DefaultFreeBytes.
+	DiskBytes int
 	// Logger defaults to standard error if LAMINA_TEST_LOG is set, and to no output otherwise.
 	Logger *slog.Logger
 }

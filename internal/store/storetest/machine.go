@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"path"
 	"sync"
@@ -42,6 +43,7 @@ func (m *Machine) IsReady() bool { return m.IsRunning() && m.running.IsReady() }
 // WipeDisk gives a stopped machine an empty disk.
 func (m *Machine) WipeDisk() {
 	m.Disk = NewDisk()
+	m.Disk.SetFreeBytes(cmp.Or(m.cluster.options.DiskBytes, DefaultFreeBytes))
 	m.Disk.SetSyncLatency(m.cluster.options.SyncLatency)
 }
 

@@ -46,6 +46,8 @@ type StorageReport struct {
 	Incomplete []kv.Range `json:"incomplete,omitempty"`
 	// BacklogPercent is the flush and compaction backlog. Writes stall at 100.
 	BacklogPercent int `json:"backlog_percent,omitempty"`
+	// UnflushedBytes estimates the disk space that the next flush needs.
+	UnflushedBytes int64 `json:"unflushed_bytes,omitempty"`
 	// Load is in one report per measurement period.
 	Load *LoadReport `json:"load,omitempty"`
 }
