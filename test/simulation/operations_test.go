@@ -8,15 +8,18 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // startOperation starts a change that is no failure, so that faults overlap it.
 func (r *randomRun) startOperation() {
-	drawElement(r, []func(){r.splitRanges, r.splitRanges, r.shiftClock, r.addIndex, r.addMachine})()
+	drawElement(r, []func(){r.splitRanges, r.splitRanges, r.shiftClock, r.addIndex, r.growBuckets, r.addMachine})()
 }
 
 // splitRanges splits at stored keys or their prefixes. Placement then moves the new ranges.
@@ -77,6 +80,32 @@ func (r *randomRun) addIndex() {
 			r.t.Errorf("UpdateTable returned %s, error %v", response.Body, err)
 		}
 	})
+}
+
+// growBuckets does for the workload's index values what only a higher load would cause.
+func (r *randomRun) growBuckets() {
+	addBuckets := func(descriptor *catalog.Table) bool {
+		for _, index := range descriptor.Indexes {
+			if index.KeySchema.Partition[0].Name != "item_status" {
+				continue
+			}
+			counts := map[uint64]int{}
+			for _, status := range []string{"PENDING", "SETTLED", "OPEN"} {
+				_, valueHash := keys.AppendIndexPartition(nil, index.ID, 0, []item.Value{item.String(status)})
+				counts[valueHash] = min(4*index.GetBucketCount(valueHash), 16)
+			}
+			index.BucketCounts = counts
+			return true
+		}
+		return false
+	}
+	for _, tableName := range r.tableNames {
+		r.operations.Go(func() {
+			ctx, cancel := context.WithTimeout(r.t.Context(), requestTimeout)
+			defer cancel()
+			r.logEvent("add index buckets to %s: error %v", tableName, catalog.Update(ctx, r.Admin, tableName, addBuckets))
+		})
+	}
 }
 
 func (r *randomRun) waitForBackfills() {

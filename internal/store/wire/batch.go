@@ -43,7 +43,7 @@ func (m Mutations) DecodeNext(mutation *kv.Mutation) (position int, remaining Mu
 		mutation.StampOffset = uint16(d.readUint())
 	}
 	mutation.Key, mutation.Value = d.readBytes(), d.readBytes()
-	if d.hasFailed {
+	if d.hasFailed || mutation.Kind > kv.KindSetVersionstampedKey || int(mutation.StampOffset) > len(mutation.Key) {
 		return 0, nil, ErrMalformed
 	}
 	return position, d.input, nil

@@ -45,7 +45,9 @@ func generateUpdate(random *rand.Rand, current Update) (update, result Update) {
 		entries, entryCount = entries[:random.IntN(len(entries)+1)], entryCount+1
 	}
 	for i := range entryCount {
-		update.Entries = append(update.Entries, &raftpb.Entry{Term: new(update.Term), Index: new(baseIndex + uint64(len(entries)+i+1)), Data: make([]byte, random.IntN(segmentSize/8))})
+		// Segments are filled with zeros, so the loss of a block of zeros would be invisible.
+		data := slices.Repeat([]byte{byte(1 + random.IntN(255))}, random.IntN(segmentSize/8))
+		update.Entries = append(update.Entries, &raftpb.Entry{Term: new(update.Term), Index: new(baseIndex + uint64(len(entries)+i+1)), Data: data})
 	}
 	return update, Update{HardState: update.HardState, Snapshot: buildSnapshot(baseIndex), Entries: slices.Concat(entries, update.Entries)}
 }
