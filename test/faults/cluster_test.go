@@ -68,7 +68,9 @@ func runScenario(t *testing.T, options clusterOptions, injectFaults func(*cluste
 	c := startCluster(t, options)
 	injectFaults(c)
 	c.waitUntilHealthy()
-	return c.finishAndCheck()
+	recorded := c.finishAndCheck()
+	c.runAdminCommand("verify") // compares the replicas, which clients read only in part
+	return recorded
 }
 
 func startCluster(t *testing.T, options clusterOptions) *cluster {

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/test/history"
-	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func TestGrowFromSixToTwelveNodes(t *testing.T) {
@@ -42,14 +40,7 @@ func TestDrainLeader(t *testing.T) {
 	requireFullSet(t)
 	recorded := runScenario(t, clusterOptions{}, func(c *cluster) {
 		leader := c.findLeader()
-		_, err := locator.CallLeader(t.Context(), c.connection.Locator, wire.Drain, leader.name)
-		laminatest.RequireNoError(t, err)
-		c.waitForStatus("the removal of "+leader.name, func(status *wire.ClusterStatus) error {
-			if len(status.Nodes) == len(c.storeNodes) {
-				return fmt.Errorf("the members are %+v", status.Nodes)
-			}
-			return nil
-		})
+		c.runAdminCommand("drain", leader.name)
 		_ = leader.command.Process.Kill() // a removed node may have exited
 		<-leader.exited
 		c.storeNodes = excludeNodes(c.storeNodes, leader)
