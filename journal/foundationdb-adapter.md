@@ -38,6 +38,21 @@ Wrong guess: that all nodes could compete for each step. With 40 clients, store 
 31 hours. Now the others wait 1 s before they take over, and the same test gives 15.3 s in 15.0 s, which
 is within one step.
 
+## Wall time
+
+The first adapter returned the local clock. Any API node may run a Time to Live sweep, so one fast
+clock deleted items early. FoundationDB offers no clock of its own.
+
+| Option | Result |
+|---|---|
+| Store a wall time with each store time step | Not built. One node commits step after step, and it may be the faulty one. |
+| The earliest of all clocks | Not built. It is safe, but one slow clock among 40 stops expiry and backdates every stream record. |
+| The median of the live clocks | Not enough. The first node to return from an outage is its own median, and several processes on one machine outvote the others. |
+| The median by machine, or the earliest recent clock if fewer than three are live (chosen) | With clocks an hour off in seven arrangements, no client's wall time was ahead. |
+
+A reader treats a sample as a lower bound and advances it by its own monotonic clock, so a delay can only
+make wall time late. Each node adds ten small range reads and one commit a second, off the request path.
+
 ## Read versions
 
 FoundationDB's ratekeeper limits load only by rationing read versions. A writer that reused its node's

@@ -4,6 +4,8 @@ package main
 
 import (
 	"log/slog"
+	"os"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/fdb"
@@ -16,6 +18,10 @@ func openFoundationDB(path string, logger *slog.Logger) (kv.Store, func(), error
 	if err != nil {
 		return nil, nil, err
 	}
-	store := fdb.NewStore(database, nil, logger)
+	hostname, err := os.Hostname()
+	if err != nil {
+		return nil, nil, err
+	}
+	store := fdb.NewStore(database, nil, fdb.WallClock{MachineName: hostname, Now: time.Now}, logger)
 	return store, store.Close, nil
 }

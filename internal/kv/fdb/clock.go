@@ -64,21 +64,23 @@ type clockBaseline struct {
 	stepInterval time.Duration
 }
 
-func (s *Store) runClock(ctx context.Context, logger *slog.Logger) {
+// pollCluster calls poll every clockPollInterval until ctx ends.
+func pollCluster(ctx context.Context, logger *slog.Logger, poll func(context.Context) error) {
 	ticker := time.NewTicker(clockPollInterval)
 	defer ticker.Stop()
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
-	baseline := clockBaseline{0, time.Now(), minClockStep}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		err := s.advanceClock(ctx, &baseline)
+		pollContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+		err := poll(pollContext)
+		cancel()
 		if code := getErrorCode(err); err != nil && ctx.Err() == nil && code != codeNotCommitted && code != codeTransactionTooOld {
 			logLimiter.Do(func() {
-				logger.Warn("cannot advance store time; check the FoundationDB cluster's status", "error", err)
+				logger.Warn("cannot update a clock; check the FoundationDB cluster's status", "error", err)
 			})
 		}
 	}
@@ -86,8 +88,6 @@ func (s *Store) runClock(ctx context.Context, logger *slog.Logger) {
 
 // advanceClock refreshes the cached state and commits a step if one is due.
 func (s *Store) advanceClock(ctx context.Context, baseline *clockBaseline) error {
-	ctx, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
-	defer cancel()
 	at, err := s.fetchClusterVersion(ctx)
 	if err != nil {
 		return err

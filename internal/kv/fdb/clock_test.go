@@ -3,6 +3,7 @@
 package fdb
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -25,6 +26,29 @@ func TestCachedStateExpiresWhenUnseenStepCanTakeEffect(t *testing.T) {
 		expected := cached.clock.getStoreTime(version) == unseen.getStoreTime(version)
 		if actual := cached.isValidAt(clusterVersion{version: version}); actual != expected {
 			t.Fatalf("isValidAt(%d) = %t, expected %t", version, actual, expected)
+		}
+	}
+}
+
+func TestStoppedMachinesOnlyDelayWallTime(t *testing.T) {
+	const storeTime = time.Minute
+	for _, test := range []struct {
+		liveSeconds, stoppedSeconds []int64
+		expected                    int64
+	}{
+		{[]int64{900}, []int64{100}, 100},
+		{[]int64{100, 900}, []int64{900, 900}, 100},
+		{[]int64{100, 101, 900}, []int64{900, 900}, 101},
+		{[]int64{100, 101, 102}, []int64{1, 1, 1}, 101},
+	} {
+		estimates := map[string]clockEstimate{}
+		for sampleStoreTime, seconds := range map[time.Duration][]int64{storeTime: test.liveSeconds, 0: test.stoppedSeconds} {
+			for _, second := range seconds {
+				estimates[strconv.Itoa(len(estimates))] = clockEstimate{clockSample{storeTime: sampleStoreTime}, time.Unix(second, 0)}
+			}
+		}
+		if actual := selectWallTime(estimates, storeTime).Unix(); actual != test.expected {
+			t.Errorf("selectWallTime returned %d for %+v", actual, test)
 		}
 	}
 }

@@ -11,6 +11,7 @@
 //	FE 'c'  format version, versionstamp, previous and next store time (8 bytes each)
 //	FE 'm'  format version, versionstamp of the last metadata change
 //	FE 'v'  no value; the write conflict key of commits without mutations
+//	FE 'w' machine name  format version, versionstamp, wall time in µs and store time (8 bytes each)
 package fdb
 
 import (
@@ -20,6 +21,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
@@ -29,9 +31,10 @@ import (
 const (
 	apiVersion = 730
 
-	clockKey      = "\xfec"
-	metadataKey   = "\xfem"
-	validationKey = "\xfev"
+	clockKey        = "\xfec"
+	metadataKey     = "\xfem"
+	validationKey   = "\xfev"
+	sampleKeyPrefix = "\xfew"
 )
 
 // OpenDatabase returns the process-wide handle of the cluster that clusterFile
@@ -57,10 +60,13 @@ func OpenDatabase(clusterFile string) (foundationdb.Database, error) {
 type Store struct {
 	database  foundationdb.Database
 	keyPrefix []byte
+	wallClock WallClock
 
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
 	state atomic.Pointer[state]
+	// wallTime is nil until the first read version.
+	wallTime atomic.Pointer[wallTimeView]
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -68,14 +74,21 @@ type Store struct {
 
 // NewStore returns a client of the data under keyPrefix. The prefix counts
 // toward kv.MaxKeySize, so only an empty one gives the full contract.
-func NewStore(database foundationdb.Database, keyPrefix []byte, logger *slog.Logger) *Store {
+func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallClock, logger *slog.Logger) *Store {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{database: database, keyPrefix: keyPrefix, cancel: cancel}
+	s := &Store{database: database, keyPrefix: keyPrefix, wallClock: wallClock, cancel: cancel}
 	s.versions.queue = make(chan *versionBatch, 1)
 	for range versionRequestsInFlight {
 		s.goroutines.Go(func() { s.versions.serveBatches(ctx, s.fetchReadVersion) })
 	}
-	s.goroutines.Go(func() { s.runClock(ctx, logger) })
+	s.goroutines.Go(func() {
+		baseline := clockBaseline{0, time.Now(), minClockStep}
+		pollCluster(ctx, logger.With("clock", "store time"), func(ctx context.Context) error { return s.advanceClock(ctx, &baseline) })
+	})
+	s.goroutines.Go(func() {
+		var lastPublishTime time.Time
+		pollCluster(ctx, logger.With("clock", "wall time"), func(ctx context.Context) error { return s.exchangeClockSamples(ctx, &lastPublishTime) })
+	})
 	return s
 }
 

@@ -119,17 +119,22 @@ func TestUnresponsiveClusterFailsAtDeadline(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer database.Close()
-	store := fdb.NewStore(database, nil, slog.New(slog.DiscardHandler))
+	store := fdb.NewStore(database, nil, fdb.WallClock{Now: time.Now}, slog.New(slog.DiscardHandler))
 	defer store.Close()
 
+	var lastContext context.Context
 	newContext := func() context.Context {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		t.Cleanup(cancel)
+		lastContext = ctx
 		return ctx
 	}
 	checkError := func(operation string, actual, expected error) {
 		if !errors.Is(actual, expected) {
 			t.Errorf("%s returned %v, expected %v", operation, actual, expected)
+		}
+		if lastContext.Err() == nil {
+			t.Errorf("%s returned %v before its deadline", operation, actual)
 		}
 	}
 	_, err = store.GetReadVersion(newContext())

@@ -5,7 +5,6 @@ package fdb
 import (
 	"context"
 	"sync"
-	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
@@ -45,12 +44,15 @@ func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 			return kv.ReadVersion{}, err
 		}
 	}
-	return kv.ReadVersion{
-		Version:         at.version,
-		MetadataVersion: current.metadataVersion,
-		WallTime:        time.Now(),
-		StoreTime:       current.clock.getStoreTime(at.version),
-	}, nil
+	result := kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}
+	view := s.wallTime.Load()
+	if view == nil {
+		if view, err = s.loadWallTime(ctx, result); err != nil {
+			return kv.ReadVersion{}, err
+		}
+	}
+	result.WallTime = view.getWallTime()
+	return result, nil
 }
 
 // clusterVersion is what FoundationDB returns for one read version request.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -39,6 +40,16 @@ var openDatabase = sync.OnceValues(func() (foundationdb.Database, error) {
 // OpenClients returns clientCount independent clients of one empty store.
 func OpenClients(t testing.TB, clientCount int) []kv.Store {
 	t.Helper()
+	openClient, clients := NewClientFactory(t), make([]kv.Store, clientCount)
+	for i := range clients {
+		clients[i] = openClient(fdb.WallClock{MachineName: strconv.Itoa(i), Now: time.Now})
+	}
+	return clients
+}
+
+// NewClientFactory returns a function that opens clients of one initially empty store.
+func NewClientFactory(t testing.TB) func(fdb.WallClock) *fdb.Store {
+	t.Helper()
 	database, err := openDatabase()
 	if err != nil {
 		t.Fatal(err)
@@ -53,11 +64,9 @@ func OpenClients(t testing.TB, clientCount int) []kv.Store {
 			t.Errorf("clear key prefix %x: %v", keyPrefix, err)
 		}
 	})
-	clients := make([]kv.Store, clientCount)
-	for i := range clients {
-		store := fdb.NewStore(database, keyPrefix, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	return func(wallClock fdb.WallClock) *fdb.Store {
+		store := fdb.NewStore(database, keyPrefix, wallClock, slog.New(slog.NewTextHandler(t.Output(), nil)))
 		t.Cleanup(store.Close)
-		clients[i] = store
+		return store
 	}
-	return clients
 }
