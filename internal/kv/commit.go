@@ -45,7 +45,9 @@ func ClearRange(r Range) Mutation {
 
 // SetVersionstampedKey returns a mutation that stores value under key, with
 // key[offset:offset+VersionstampSize] replaced by the commit's versionstamp.
-// Unless it opts out, the write may conflict with any read under key[:offset].
+// The write may conflict with any read under key[:offset], even after
+// WithoutConflict: FoundationDB always adds a write conflict on a stamped key.
+// Opting out only permits a Store to omit that conflict.
 func SetVersionstampedKey(key []byte, offset int, value []byte) Mutation {
 	return Mutation{Kind: KindSetVersionstampedKey, Key: key, Value: value, StampOffset: uint16(offset)}
 }

@@ -35,8 +35,13 @@ type comparison struct {
 	generator
 	history      []*snapshot
 	createdTimes []time.Time
-	// lastStampedIndex is the index in history of the last write of a stamped key.
-	lastStampedIndex int
+	// stampedWrites lists the committed writes of versionstamped keys.
+	stampedWrites []stampedWrite
+}
+
+type stampedWrite struct {
+	historyIndex int
+	prefixRange  kv.Range
 }
 
 // selectSnapshotIndex returns one of the last few snapshots that is far from expiry.
@@ -68,10 +73,14 @@ func (c *comparison) compareGetRanges(t *tester, index int) {
 
 func (c *comparison) compareCommit(t *tester, index int) {
 	request := c.generateRequest()
-	if index < c.lastStampedIndex {
-		// A stamped key may conflict with a range that holds it, even after opting out.
-		request.ReadRanges = nil
+	// A stamped key may conflict with a read under its prefix even after opting out,
+	// so such reads have no expected result.
+	isAmbiguous := func(read kv.Range) bool {
+		return slices.ContainsFunc(c.stampedWrites, func(write stampedWrite) bool {
+			return write.historyIndex > index && bytes.Compare(read.Begin, write.prefixRange.End) < 0 && bytes.Compare(write.prefixRange.Begin, read.End) < 0
+		})
 	}
+	request.ReadRanges = slices.DeleteFunc(request.ReadRanges, isAmbiguous)
 	operation := fmt.Sprintf("Commit(%+v)", request)
 	stamp, err := t.commitAt(c.history[index].at, request)
 	if expectedKeys, _ := findConflicts(&request, c.history[index+1:]); len(expectedKeys) > 0 {
@@ -93,8 +102,10 @@ func (c *comparison) compareCommit(t *tester, index int) {
 		t.Fatalf("%s: version %d is outside (%d, %d]", operation, stamp.Version(), last.at.Version, next.at.Version)
 	}
 	next.applyRequest(&request, stamp)
-	if slices.ContainsFunc(request.Mutations, func(m kv.Mutation) bool { return m.Kind == kv.KindSetVersionstampedKey }) {
-		c.lastStampedIndex = len(c.history)
+	for _, mutation := range request.Mutations {
+		if mutation.Kind == kv.KindSetVersionstampedKey {
+			c.stampedWrites = append(c.stampedWrites, stampedWrite{len(c.history), kv.PrefixRange(mutation.Key[:mutation.StampOffset])})
+		}
 	}
 	c.history, c.createdTimes = append(c.history, next), append(c.createdTimes, time.Now())
 }

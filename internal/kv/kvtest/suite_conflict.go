@@ -35,6 +35,9 @@ func checkConflictDetection(t, other *tester) {
 		{"writes that opt out", rangeRead, newWriteRequest(
 			newSet("k", "2").WithoutConflict(), kv.Clear([]byte("l")).WithoutConflict(),
 			kv.ClearRange(newRange("k", "m")).WithoutConflict()), nil},
+		{"stamped insert that opts out, outside range", rangeRead, newWriteRequest(newStampedSet("m", "", "1").WithoutConflict()), nil},
+		{"write after a stamped insert that opts out", keyRead, newWriteRequest(
+			newStampedSet("m", "", "1").WithoutConflict(), newSet("k", "3")), kv.ErrConflict},
 		{"write after one that opts out", keyRead, newWriteRequest(
 			kv.ClearRange(newRange("a", "a")).WithoutConflict(), newSet("k", "3")), kv.ErrConflict},
 		{"write and write", kv.CommitRequest{WriteKeys: newKeys("k")}, newWriteRequest(newSet("k", "4"), newSet("result", "")), nil},
