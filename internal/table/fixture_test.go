@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -178,18 +179,33 @@ func requireErrorCode(t testing.TB, err error, expected ErrorCode) *Error {
 // paymentFixture is the payment tables with a payer whose balance is 100. The
 // service reaches the store through faults; otherNode reaches it directly.
 type paymentFixture struct {
-	model              *kvtest.Model
+	store              kv.Store
 	faults             *kvtest.FaultStore
 	service, otherNode *Service
 }
 
 func newPaymentFixture(t testing.TB) *paymentFixture {
+	clients := teststore.OpenClients(t, 2)
+	return buildPaymentFixture(t, clients[0], clients[1])
+}
+
+// newModelPaymentFixture is for tests that control time or need a stale recent version.
+func newModelPaymentFixture(t testing.TB) (*paymentFixture, *kvtest.Model) {
 	model := kvtest.NewModel()
-	storePaymentDescriptors(t, model)
-	otherNode := NewService(Config{Store: model})
-	mustWrite(t, otherNode, makeSingleWrite(makeCredit("payer", 100)))
-	faults := kvtest.NewFaultStore(model.NewClient())
-	return &paymentFixture{model: model, faults: faults, service: NewService(Config{Store: faults}), otherNode: otherNode}
+	return buildPaymentFixture(t, model, model.NewClient()), model
+}
+
+func buildPaymentFixture(t testing.TB, store, serviceStore kv.Store) *paymentFixture {
+	// Writing through serviceStore puts the initial state in its recent version.
+	storePaymentDescriptors(t, serviceStore)
+	mustWrite(t, NewService(Config{Store: serviceStore}), makeSingleWrite(makeCredit("payer", 100)))
+	faults := kvtest.NewFaultStore(serviceStore)
+	return &paymentFixture{store: store, faults: faults, service: NewService(Config{Store: faults}), otherNode: NewService(Config{Store: store})}
+}
+
+func (f *paymentFixture) listRows(t testing.TB, prefix []byte) []kv.Row {
+	at := must(f.store.GetReadVersion(t.Context()))
+	return must(f.store.GetRanges(t.Context(), at.Version, []kv.RangeRead{{Range: kv.PrefixRange(prefix)}}))[0].Rows
 }
 
 // captureCommits makes the returned request a copy of the last one sent to store.

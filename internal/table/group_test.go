@@ -219,7 +219,7 @@ func TestHotIndexValueGainsBuckets(t *testing.T) {
 }
 
 func TestGroupMembersSeeEarlierItemsAndTokens(t *testing.T) {
-	f := newPaymentFixture(t)
+	f, _ := newModelPaymentFixture(t)
 	commit := captureCommits(f.faults)
 	var calls []*writeCall
 	for _, request := range []*WriteRequest{

@@ -17,7 +17,7 @@ import (
 )
 
 func (f *paymentFixture) clearExpiredTokens(t *testing.T) {
-	err := kv.RunTransaction(t.Context(), f.model, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+	err := kv.RunTransaction(t.Context(), f.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
 		for shard := range keys.TokenShardCount {
 			transaction.Write(kv.ClearRange(token.GetExpiredRange(uint8(shard), transaction.At.StoreTime)))
 		}
@@ -32,20 +32,20 @@ func TestRetryReplaysThroughoutTheWindow(t *testing.T) {
 	for _, bucketOffset := range []time.Duration{0, token.BucketSpan / 2, token.BucketSpan - time.Millisecond} {
 		for _, wallJump := range []time.Duration{0, time.Hour, -time.Hour} {
 			synctest.Test(t, func(t *testing.T) {
-				f := newPaymentFixture(t)
-				f.model.AdvanceStoreTime(bucketOffset)
+				f, model := newModelPaymentFixture(t)
+				model.AdvanceStoreTime(bucketOffset)
 				mustWrite(t, f.service, makePayment("p", "payer", "shop", 30))
-				f.model.ShiftWallTime(wallJump)
-				f.model.AdvanceStoreTime(9*time.Minute + 59*time.Second)
+				model.ShiftWallTime(wallJump)
+				model.AdvanceStoreTime(9*time.Minute + 59*time.Second)
 				f.clearExpiredTokens(t)
 				if !mustWrite(t, f.otherNode, makePayment("p", "payer", "shop", 30)).IsReplay {
 					t.Errorf("no replay at bucket offset %v with a wall clock jump of %v", bucketOffset, wallJump)
 				}
 				checkBalance(t, f.service, "payer", 70)
 
-				f.model.AdvanceStoreTime(token.MaxLifetime - token.Window + time.Second)
+				model.AdvanceStoreTime(token.MaxLifetime - token.Window + time.Second)
 				f.clearExpiredTokens(t)
-				if rows := f.model.ListRows(kv.PrefixRange(keys.TokenShardPrefix(0)[:1])); len(rows) > 0 {
+				if rows := f.listRows(t, keys.TokenShardPrefix(0)[:1]); len(rows) > 0 {
 					t.Errorf("%d token records outlived MaxLifetime", len(rows))
 				}
 			})
@@ -55,14 +55,14 @@ func TestRetryReplaysThroughoutTheWindow(t *testing.T) {
 
 func TestAttemptsRacingAcrossABucketBoundaryConflict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newPaymentFixture(t)
-		f.model.AdvanceStoreTime(token.BucketSpan - time.Second)
+		f, model := newModelPaymentFixture(t)
+		model.AdvanceStoreTime(token.BucketSpan - time.Second)
 		// The requests share no item, so only the token's conflict key can abort the first.
 		first, second := makeSingleWrite(makeCredit("payer", 1)), makeSingleWrite(makeCredit("shop", 1))
 		first.Identity.ClientToken, second.Identity.ClientToken = "shared", "shared"
 		f.faults.SetCommitHook(func(context.Context, *kv.CommitRequest) kvtest.Fault {
 			f.faults.SetCommitHook(nil)
-			f.model.AdvanceStoreTime(2 * time.Second)
+			model.AdvanceStoreTime(2 * time.Second)
 			mustWrite(t, f.otherNode, second)
 			return kvtest.NoFault
 		})
@@ -155,7 +155,7 @@ func TestRetryableErrors(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newPaymentFixture(t)
+				f, _ := newModelPaymentFixture(t)
 				f.faults.SetError(test.storeErr)
 				f.faults.SetCommitHook(func(context.Context, *kv.CommitRequest) kvtest.Fault { return test.commitFault })
 				request := makePayment("p", "payer", "shop", 1)
@@ -192,7 +192,7 @@ func TestNoAnswerLeavesOnAStaleRead(t *testing.T) {
 	})
 	t.Run("missing table", func(t *testing.T) {
 		f := newPaymentFixture(t)
-		storeDescriptor(t, f.model, "recent", makeKeySchema(1, "account_id:S"))
+		storeDescriptor(t, f.store, "recent", makeKeySchema(1, "account_id:S"))
 		mustWrite(t, f.service, makeSingleWrite(Action{TableName: "recent", Item: key}))
 	})
 }
@@ -201,7 +201,7 @@ func TestWriteInFlightCannotMissANewIndex(t *testing.T) {
 	f := newPaymentFixture(t)
 	f.faults.SetCommitHook(func(ctx context.Context, _ *kv.CommitRequest) kvtest.Fault {
 		f.faults.SetCommitHook(nil)
-		err := catalog.Update(ctx, f.model, "accounts", func(table *catalog.Table) bool {
+		err := catalog.Update(ctx, f.store, "accounts", func(table *catalog.Table) bool {
 			table.Indexes = []*catalog.Index{{ID: 99, Name: "by_balance", KeySchema: makeKeySchema(1, "balance:N"), Projection: catalog.ProjectKeysOnly, State: catalog.IndexBackfilling}}
 			return true
 		})
@@ -212,14 +212,14 @@ func TestWriteInFlightCannotMissANewIndex(t *testing.T) {
 	})
 	// The update leaves the index key unchanged, but the index is backfilling.
 	mustWrite(t, f.service, makeSingleWrite(Action{Kind: ActionUpdate, TableName: "accounts", Item: makeItem("account_id", "payer"), Update: compileUpdate("SET note = :0", "x")}))
-	if rows := f.model.ListRows(kv.PrefixRange(keys.IndexPrefix(99))); len(rows) != 1 {
+	if rows := f.listRows(t, keys.IndexPrefix(99)); len(rows) != 1 {
 		t.Errorf("the new index has %d entries, expected 1", len(rows))
 	}
 }
 
 func TestTableCanRequireAToken(t *testing.T) {
 	f := newPaymentFixture(t)
-	if err := catalog.Update(t.Context(), f.model, "accounts", func(table *catalog.Table) bool { table.RequiresToken = true; return true }); err != nil {
+	if err := catalog.Update(t.Context(), f.store, "accounts", func(table *catalog.Table) bool { table.RequiresToken = true; return true }); err != nil {
 		t.Fatal(err)
 	}
 	request := makeSingleWrite(makeCredit("payer", 1))

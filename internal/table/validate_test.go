@@ -7,7 +7,6 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -78,8 +77,8 @@ func TestInvalidQueries(t *testing.T) {
 
 func TestExpiryDeletesOnlyItemsThatAreStillExpired(t *testing.T) {
 	f := newPaymentFixture(t)
-	table := storeDescriptor(t, f.model, "sessions", makeKeySchema(1, "id:N"))
-	err := catalog.Update(t.Context(), f.model, table.Name, func(table *catalog.Table) bool {
+	table := storeDescriptor(t, f.store, "sessions", makeKeySchema(1, "id:N"))
+	err := catalog.Update(t.Context(), f.store, table.Name, func(table *catalog.Table) bool {
 		table.TimeToLive = &catalog.TimeToLive{AttributeName: "expires_at", IndexID: 99}
 		return true
 	})
@@ -92,7 +91,7 @@ func TestExpiryDeletesOnlyItemsThatAreStillExpired(t *testing.T) {
 	putSession(f.service, 1, -time.Hour)
 	putSession(f.service, 2, -time.Hour)
 	putSession(f.otherNode, 2, time.Hour) // After the version that f.service reads first.
-	rows := f.model.ListRows(kv.PrefixRange(keys.ItemPrefix(table.ID)))
+	rows := f.listRows(t, keys.ItemPrefix(table.ID))
 	if err := f.service.DeleteExpiredItems(t.Context(), table, [][]byte{rows[0].Key, rows[1].Key}); err != nil {
 		t.Fatal(err)
 	}
