@@ -15,7 +15,7 @@ Differences in behaviour, all fixed:
 - Setting an index key to an empty constant is a request error, also in a transaction; we had cancelled the transaction.
 - An expression value may nest one level deeper than an item.
 
-The rest was wording and the order in which faults are reported. DynamoDB has two generations of request validation, and falls back to the older one for very deeply nested JSON. We follow that with one depth check that only error paths run (`protocol/wording.go`). It is of little use to applications, but about 20 tests depend on it.
+The rest was wording and the order in which faults are reported. DynamoDB has two generations of request validation, and falls back to the older one for very deeply nested JSON. We follow that with one depth check that only error paths run (`protocol/wording.go`). It is of little use to applications, but about 20 tests depend on it. The newer generation also stops at the first of some faults where the older lists them all; applying that to both fixed one test and broke five.
 
 ## What we left
 
@@ -26,4 +26,4 @@ The rest was wording and the order in which faults are reported. DynamoDB has tw
 | `CREATING` and `DELETING` states | 10 | They would be an artificial delay |
 | Any update of an item with an old, wrong-typed index key is refused | 1 | Adding an index should not make unrelated updates fail |
 
-With the smaller differences in docs/compatibility.md, that leaves 1,757 (97.2%).
+With the smaller differences in docs/compatibility.md, that leaves 1,763 (97.5%).

@@ -28,10 +28,13 @@ type Cache struct {
 // NewCache returns an empty cache.
 func NewCache() *Cache { return &Cache{templates: map[string]*template{}} }
 
+// OversizedMessage ends the error for an expression longer than maxExpressionBytes.
+const OversizedMessage = "Expression size has exceeded the maximum allowed size;"
+
 // getTemplate returns text parsed with names resolved, and marks the names used.
 func (c *Cache) getTemplate(parameter kind, text string, names item.Item, uses placeholderUses) (*template, error) {
 	if len(text) > maxExpressionBytes {
-		return nil, item.ValidationErrorf("Expression size has exceeded the maximum allowed size;")
+		return nil, item.ValidationErrorf(OversizedMessage)
 	}
 	key := appendCacheKey(make([]byte, 0, 256), parameter, text, names, uses)
 	c.mutex.RLock()

@@ -145,6 +145,9 @@ func (d *JSONDecoder) readAttributes(input *jx.Decoder, level int) (Item, error)
 		if err != nil {
 			return err
 		}
+		if name == "" && level == 1 {
+			d.invalidError = nil // An item's empty name takes precedence over its values' errors.
+		}
 		wasValid := d.invalidError == nil
 		d.recordInvalid(CheckName(name))
 		value, err := d.readValue(input, level)

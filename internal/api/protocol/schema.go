@@ -81,7 +81,7 @@ func (c *call) unmarshalBody(input any) error {
 	}
 	err := json.Unmarshal(c.request.Body, input)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok { // Its own message names Go types.
-		return item.SerializationErrorf("Unexpected JSON %.100s at '%s'", mismatch.Value, mismatch.Field)
+		return describeTypeMismatch(mismatch)
 	}
 	return item.TranslateJSONError(err)
 }

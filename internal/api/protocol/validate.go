@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/resource"
 )
@@ -34,9 +35,26 @@ func (c *call) validateRequest() error {
 	case root.present.contains(memberTransactItems):
 		return c.validateTransaction(&v)
 	default:
-		v.checkObject(root)
+		return v.validateSingleObject(root)
+	}
+}
+
+// validateSingleObject lists every violation, except where DynamoDB stops at one. It
+// does so only if the request has all its required members and is not deeply nested.
+func (v *validator) validateSingleObject(p *parameters) error {
+	if v.checkObject(p); v.Violations == nil || p.present&p.shape.required != p.shape.required || isDeepRequest(v.request.Body) {
 		return v.Err()
 	}
+	switch {
+	case (p.shape == queryShape || p.shape == scanShape) && p.hasInvalidEnum(memberConditionalOperator):
+		v.Violations = nil
+		v.addEnumViolation(p, memberConditionalOperator, slices.Sorted(slices.Values(enumValues[memberConditionalOperator])))
+		return &item.ValidationError{Message: v.Violations[0]}
+	case p.shape == &writeShapes[table.UpdateItem] && p.strings[memberTableName] != "" && p.hasInvalidEnum(memberReturnValues):
+		v.Violations = nil
+		v.checkMember(p, memberReturnValues)
+	}
+	return v.Err()
 }
 
 func (c *call) validateTransaction(v *validator) error {
@@ -68,7 +86,7 @@ func (v *validator) checkObject(p *parameters) {
 	case !resource.IsARN(reference) && (p.shape == &writeShapes[table.UpdateItem] || v.actionNumber == 0 && isDeepRequest(v.request.Body)):
 		// Here DynamoDB checks a name's syntax only if all members are valid.
 		if v.checkMembers(p); v.Violations == nil {
-			v.AddTableName(reference, v.getPath(p, memberTableName))
+			v.checkNameSyntax(reference, v.getPath(p, memberTableName))
 		}
 	case reference == "":
 		v.checkMember(p, memberTableName)
@@ -76,6 +94,17 @@ func (v *validator) checkObject(p *parameters) {
 		v.Add(reference, v.getPath(p, memberTableName), violation)
 	}
 	p.tableName, p.accountID = resolved.Name, resolved.AccountID
+}
+
+// checkNameSyntax records every constraint that a table name violates.
+func (v *validator) checkNameSyntax(name, path string) {
+	if isDeepRequest(v.request.Body) {
+		v.AddTableName(name, path)
+		return
+	}
+	for _, constraint := range slices.Backward(resource.CheckName(name)) {
+		v.Add(name, path, "Member must "+constraint)
+	}
 }
 
 // resolveTable returns the table that a name or ARN refers to, in memory of its
@@ -117,10 +146,18 @@ func (v *validator) checkMember(p *parameters, m member) {
 	case memberTotalSegments:
 		v.checkRange(jsonNames[m], "value", p.totalSegments, 1, maxTotalSegments)
 	default:
-		if values := enumValues[m]; values != nil && !slices.Contains(values, p.strings[m]) {
-			v.Add(p.strings[m], v.getPath(p, m), "Member must satisfy enum value set: ["+strings.Join(values, ", ")+"]")
+		if p.hasInvalidEnum(m) {
+			v.addEnumViolation(p, m, enumValues[m])
 		}
 	}
+}
+
+func (p *parameters) hasInvalidEnum(m member) bool {
+	return enumValues[m] != nil && p.present.contains(m) && !slices.Contains(enumValues[m], p.strings[m])
+}
+
+func (v *validator) addEnumViolation(p *parameters, m member, validValues []string) {
+	v.Add(p.strings[m], v.getPath(p, m), "Member must satisfy enum value set: ["+strings.Join(validValues, ", ")+"]")
 }
 
 func (v *validator) checkLength(p *parameters, m member, maximum int) {

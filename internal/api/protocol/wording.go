@@ -1,13 +1,17 @@
 package protocol
 
 import (
+	"encoding/json"
 	"errors"
+	"reflect"
 	"strings"
 
 	"github.com/go-faster/jx"
 
+	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/resource"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
 )
 
 // deepRequestDepth is the JSON nesting from which DynamoDB words its validation
@@ -50,4 +54,19 @@ func (c *call) describeValueError(p *parameters) error {
 		return p.valueError
 	}
 	return item.ValidationErrorf("ExpressionAttributeValues contains invalid value: %v for key %.255s", p.valueError, p.invalidPlaceholder)
+}
+
+// addConditionSize states the size of an oversized condition, as DynamoDB does in a transaction.
+func addConditionSize(action *parameters, err error) error {
+	if err.Error() != "Invalid ConditionExpression: "+expr.OversizedMessage {
+		return err
+	}
+	return item.ValidationErrorf("%v expression size: %d", err, len(action.strings[memberConditionExpression]))
+}
+
+func describeTypeMismatch(mismatch *json.UnmarshalTypeError) error {
+	if mismatch.Value == "string" && mismatch.Type == reflect.TypeFor[schema.EpochSeconds]() {
+		return item.SerializationErrorf("STRING_VALUE cannot be converted to Date")
+	}
+	return item.SerializationErrorf("Unexpected JSON %.100s at '%s'", mismatch.Value, mismatch.Field)
 }

@@ -133,7 +133,7 @@ func (c *call) decodeWrite(operation table.WriteOperation) (*table.WriteRequest,
 	}
 	for index := range c.entries {
 		if request.Actions[index], err = c.buildAction(&c.entries[index]); err != nil {
-			return nil, err
+			return nil, addConditionSize(&c.entries[index], err)
 		}
 	}
 	return request, nil
