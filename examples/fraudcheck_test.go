@@ -1,0 +1,141 @@
+package examples
+
+import (
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+func (f *fixture) newConsumerCommand(url string) *exec.Cmd {
+	command := laminatest.NewCommand(f.t, laminatest.BuildProgram(f.t, "examples/fraudcheck"))
+	command.Env = laminatest.BuildClientEnvironment(url)
+	return command
+}
+
+func (f *fixture) startConsumer(url string) *exec.Cmd {
+	command := f.newConsumerCommand(url)
+	command.Stderr = f.t.Output()
+	laminatest.StartCommand(f.t, command)
+	laminatest.WaitUntil(f.t, "the consumer's tables", func() error {
+		_, err := f.tables.DescribeTable(f.t.Context(), &dynamodb.DescribeTableInput{TableName: aws.String("fraud_verdicts")})
+		return err
+	})
+	return command
+}
+
+func (f *fixture) getNewestShardID() string {
+	shards := f.listShards()
+	return *shards[len(shards)-1].ShardId
+}
+
+func (f *fixture) waitForRollover() {
+	shardID := f.getNewestShardID()
+	laminatest.WaitUntil(f.t, "a shard rollover", func() error {
+		if f.getNewestShardID() == shardID {
+			return fmt.Errorf("shard %s has no child", shardID)
+		}
+		return nil
+	})
+}
+
+// waitForVerdict returns the payer's verdicts once they include paymentID.
+func (f *fixture) waitForVerdict(payerID, paymentID string) (verdicts []document) {
+	laminatest.WaitUntil(f.t, "the verdict on "+paymentID, func() error {
+		verdicts = f.queryItems("fraud_verdicts", nil, "payer_id", payerID)
+		if !slices.ContainsFunc(verdicts, func(verdict document) bool { return verdict["payment_id"] == paymentID }) {
+			return fmt.Errorf("the verdicts are %v", verdicts)
+		}
+		return nil
+	})
+	return verdicts
+}
+
+func TestConsumerChecksEachPaymentOnceInOrder(t *testing.T) {
+	f := newFixture(t, "--shard-max-age", "1s")
+	var commitCount, readCount atomic.Int64
+	var dropsAllCommits atomic.Bool
+	hasDroppedCommit := make(chan struct{}, 1)
+	proxy := laminatest.StartLossyProxy(t, f.url, func(operation string, _ http.Header) bool {
+		if operation == "TransactWriteItems" && dropsAllCommits.Load() {
+			select {
+			case hasDroppedCommit <- struct{}{}:
+			default:
+			}
+			return true
+		}
+		return operation == "TransactWriteItems" && commitCount.Add(1)%4 == 0 || operation == "GetRecords" && readCount.Add(1)%4 == 0
+	})
+	expected := map[string][]document{"payer-1": nil, "payer-2": nil}
+	makePayments := func() {
+		for payerID := range expected {
+			f.setBalance(payerID, 100)
+			for _, amount := range []int{20, 2, 21} {
+				paymentNumber := len(expected[payerID]) + 1
+				paymentID := fmt.Sprintf("%s-%d", payerID, paymentNumber)
+				f.runPayment("paid", f.url, paymentID, payerID, amount)
+				expected[payerID] = append(expected[payerID], document{
+					"payer_id": payerID, "payment_number": float64(paymentNumber), "payment_id": paymentID, "amount": float64(amount), "is_suspicious": amount == 21,
+				})
+				// This MODIFY record must get no verdict.
+				f.putItem("payments", document{"payer_id": payerID, "payment_id": paymentID, "status": "SETTLED"})
+			}
+		}
+	}
+	checkVerdicts := func() {
+		for payerID, verdicts := range expected {
+			laminatest.RequireEqual(t, "verdict list", f.waitForVerdict(payerID, verdicts[len(verdicts)-1]["payment_id"].(string)), verdicts)
+		}
+	}
+
+	// A running consumer follows a rollover.
+	consumer := f.startConsumer(proxy.URL)
+	makePayments()
+	f.waitForRollover()
+	makePayments()
+	checkVerdicts()
+
+	// It is killed between a commit and its reply, and falls several shards behind.
+	dropsAllCommits.Store(true)
+	makePayments()
+	<-hasDroppedCommit
+	laminatest.RequireNoError(t, consumer.Process.Kill())
+	dropsAllCommits.Store(false)
+	for range 2 {
+		f.waitForRollover()
+		makePayments()
+	}
+
+	// Two instances replace it, as during a deployment.
+	f.startConsumer(proxy.URL)
+	f.startConsumer(proxy.URL)
+	makePayments()
+	checkVerdicts()
+}
+
+func TestConsumerFailsIfUncheckedRecordsWereTrimmed(t *testing.T) {
+	f := newFixture(t, "--shard-max-age", "1s", "--stream-retention", "5s")
+	consumer := f.startConsumer(f.url)
+	f.putItem("payments", buildPaymentItem("p1", 1))
+	f.waitForVerdict("payer", "p1")
+	laminatest.RequireNoError(t, consumer.Process.Kill())
+	f.putItem("payments", buildPaymentItem("p2", 1))
+	shardID := f.getNewestShardID()
+	laminatest.WaitUntil(t, "trimming", func() error {
+		if *f.listShards()[0].ShardId <= shardID {
+			return fmt.Errorf("shard %s is listed", shardID)
+		}
+		return nil
+	})
+	if output, err := f.newConsumerCommand(f.url).CombinedOutput(); err == nil || !strings.Contains(string(output), "older than the stream retention") {
+		t.Fatalf("the consumer ended with %v and output %q, expected a retention error", err, output)
+	}
+}
