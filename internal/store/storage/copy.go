@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -119,10 +120,23 @@ func (a *applier) applyPage(fetched page) error {
 		mutations = copied.appendClipped(mutations, &laterMutations[i])
 	}
 	a.writeMutations(mutations, a.version+1) // a.version may already be flushed
-	if a.setMissing(a.missing.subtractSpans(copied)); len(a.missing) == 0 {
+	a.setMissing(a.missing.subtractSpans(copied))
+	switch {
+	case fetched.More || !a.needsEarlyFlush(copied[0].Begin):
+	case len(a.missing) == 0:
 		a.flusher.requestFlush(0)
-	} else if !fetched.More {
+	default:
 		a.flusher.requestFlush(copyFlushDelay)
 	}
 	return a.startDrainIfFull()
+}
+
+// needsEarlyFlush reports whether the copied range that contains key should not
+// wait for the periodic flush. A flush of any size adds a level-0 sublevel, and a
+// few of those make Pebble rewrite its whole base level.
+func (a *applier) needsEarlyFlush(key []byte) bool {
+	topology := a.getNewestTopology(a.topology)
+	replicas := topology.Ranges[topology.FindRange(key)].Replicas
+	return !a.database.hasCostlyCompactions.Load() || len(replicas) < topology.ReplicationFactor ||
+		slices.ContainsFunc(replicas, func(id wire.NodeID) bool { return topology.FindNode(id).IsDown })
 }

@@ -23,6 +23,7 @@ const (
 	recentWritesDivisor = 16
 	// Filters are about 1% of the data, so at this ratio they fill a third of the cache.
 	largeDataToCacheRatio = 32
+	cheapCompactionBytes  = 16 << 20
 	// Writes stall at either of these limits.
 	maxMemtableCount = 4
 	maxSublevelCount = 40
@@ -40,6 +41,8 @@ type engine struct {
 	// isLarge means that the bottom level's Bloom filters do not fit in the cache.
 	// Loading one then costs far more than the data block that it could save.
 	isLarge atomic.Bool
+	// hasCostlyCompactions means that the table files exceed cheapCompactionBytes.
+	hasCostlyCompactions atomic.Bool
 }
 
 // newEngineOptions returns the tuning that journal/pebble-tuning.md explains.
@@ -131,6 +134,7 @@ func (e *engine) observeSize(m *metrics) {
 	current := e.Metrics()
 	total := current.Total()
 	e.isLarge.Store(total.TablesSize > largeDataToCacheRatio*e.cacheBytes)
+	e.hasCostlyCompactions.Store(total.TablesSize > cheapCompactionBytes)
 	m.diskBytes.Set(float64(current.DiskSpaceUsage()))
 	m.readAmplification.Set(float64(current.ReadAmp()))
 	if flushedBytes := current.Levels[0].TableBytesFlushed; flushedBytes > 0 {
