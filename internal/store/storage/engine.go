@@ -57,7 +57,7 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 		// Pebble's own write stalls cannot be cancelled, so the applier stalls instead.
 		MemTableStopWritesThreshold: 1 << 20,
 		L0StopWritesThreshold:       1 << 20,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       16, // Pebble compacts at half as many sublevels
 		LBaseMaxBytes:               8 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
@@ -69,6 +69,7 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
 	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 4)
+	options.Experimental.L0CompactionConcurrency = 12
 	options.Experimental.ReadSamplingMultiplier = -1
 	return options
 }
