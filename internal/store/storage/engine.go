@@ -78,7 +78,7 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 // or the disk fails.
 func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, error) {
 	options := newEngineOptions(config.CacheBytes)
-	options.FS, options.Logger = disk, engineLogger{config.Logger, disk, fail}
+	options.FS, options.Logger = tableBufferingFS{disk}, engineLogger{config.Logger, disk, fail}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			fail(fmt.Errorf("file %s is corrupt", info.Path)) // the details may hold keys
