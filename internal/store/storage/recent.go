@@ -13,14 +13,16 @@ import (
 )
 
 const (
-	ringBytesPerSlot = 64
+	slotsPerSet     = 4
+	ringBytesPerSet = 384
 	// A ring entry is a kind byte, a 16-bit key length, a 16-bit value length, the key and the value.
 	entryHeaderSize = 5
 	maxEntrySize    = 4 << 10
 )
 
-// writeSlot describes the last write of any key that hashes to it.
+// writeSlot describes the last write of any key with keyHash.
 type writeSlot struct {
+	keyHash uint64
 	version kv.Version
 	// offset is recentWrites.endOffset before the entry was added, or 0 if it was too large.
 	offset uint64
@@ -39,8 +41,9 @@ const (
 
 // recentWrites is a fixed-size hash index that keeps point reads out of Pebble's
 // memtables, where a search costs dozens of cache misses. It returns a recently
-// written value, or proves that a key has not changed since the last flush. A
-// hash collision only sends the read to its snapshot. It is safe for concurrent use.
+// written value, or proves that a key has not changed since the last flush. An
+// eviction or a hash collision only sends the read to its snapshot. It is safe
+// for concurrent use.
 type recentWrites struct {
 	// isRead marks the classes (first key bytes) that point reads have asked for.
 	// Others, such as append-only records, are not worth indexing.
@@ -48,19 +51,19 @@ type recentWrites struct {
 	// flushedVersion is at most the version of Pebble's flushed data.
 	flushedVersion atomic.Uint64
 
-	mu    sync.RWMutex
-	slots []writeSlot
-	ring  []byte
+	mu   sync.RWMutex
+	sets [][slotsPerSet]writeSlot
+	ring []byte
 	// endOffset counts the bytes ever added to ring, from 2*len(ring).
 	endOffset uint64
-	// classVersions and prefixVersions bound the versions of the writes that slots
+	// classVersions and prefixVersions bound the versions of the writes that sets
 	// does not record: by class, and for range clears by a hash of two key bytes.
 	classVersions  [256]kv.Version
 	prefixVersions [4093]kv.Version
 }
 
 func newRecentWrites(ringBytes int64) *recentWrites {
-	return &recentWrites{slots: make([]writeSlot, ringBytes/ringBytesPerSlot), ring: make([]byte, ringBytes), endOffset: 2 * uint64(ringBytes)}
+	return &recentWrites{sets: make([][slotsPerSet]writeSlot, ringBytes/ringBytesPerSet), ring: make([]byte, ringBytes), endOffset: 2 * uint64(ringBytes)}
 }
 
 // getPrefix returns the first two bytes of key, padded with zeros.
@@ -70,8 +73,21 @@ func getPrefix(key []byte) int {
 	return int(binary.BigEndian.Uint16(padded[:]))
 }
 
-func (r *recentWrites) findSlot(key []byte) *writeSlot {
-	return &r.slots[xxh3.Hash(key)%uint64(len(r.slots))]
+// findSlot returns the slot with the hash of key, or else the oldest of its set.
+// Only the oldest is ever replaced, so either version bounds the key's last write.
+func (r *recentWrites) findSlot(key []byte) (slot *writeSlot, keyHash uint64) {
+	keyHash = xxh3.Hash(key)
+	set := &r.sets[keyHash%uint64(len(r.sets))]
+	slot = &set[0]
+	for i := range set {
+		if set[i].keyHash == keyHash {
+			return &set[i], keyHash
+		}
+		if set[i].version < slot.version {
+			slot = &set[i]
+		}
+	}
+	return slot, keyHash
 }
 
 // recordMutations must run before mutations reach Pebble. version is the first
@@ -87,7 +103,8 @@ func (r *recentWrites) recordMutations(mutations []kv.Mutation, version kv.Versi
 				r.prefixVersions[prefix%len(r.prefixVersions)] = version
 			}
 		case r.isRead[prefix>>8].Load():
-			*r.findSlot(mutation.Key) = writeSlot{version, r.appendEntry(mutation)}
+			slot, keyHash := r.findSlot(mutation.Key)
+			*slot = writeSlot{keyHash, version, r.appendEntry(mutation)}
 		default:
 			r.classVersions[prefix>>8] = version
 		}
@@ -121,7 +138,8 @@ func (r *recentWrites) lookUpKey(response, key []byte, version, flushedVersion k
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	slot, unrecordedVersion := r.findSlot(key), max(r.classVersions[prefix>>8], r.prefixVersions[prefix%len(r.prefixVersions)])
+	slot, _ := r.findSlot(key)
+	unrecordedVersion := max(r.classVersions[prefix>>8], r.prefixVersions[prefix%len(r.prefixVersions)])
 	lastWriteVersion := max(slot.version, unrecordedVersion)
 	if lastWriteVersion > version {
 		return response, inSnapshot
