@@ -34,6 +34,15 @@ type readQueue struct {
 	expectedCallCount int
 }
 
+// expectCall adds a caller to those for which the next flush is waiting, if any.
+func (q *readQueue) expectCall() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.expectedCallCount > 0 {
+		q.expectedCallCount++
+	}
+}
+
 // readTarget is a storage node during one flush.
 type readTarget struct {
 	node    *wire.Node

@@ -66,6 +66,7 @@ func (c *Client) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 // GetRecentReadVersion implements kv.Store.
 func (c *Client) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 	if state := c.versions.newest.Load(); state != nil && time.Since(state.receiveTime) < maxRecentAge {
+		c.reads.expectCall()
 		return state.ReadVersion(), nil
 	}
 	return c.GetReadVersion(ctx)
