@@ -26,7 +26,8 @@ import (
 const StartGateVariable = "LAMINA_START_GATE"
 
 // hugePagesSetting lets glibc put Pebble's cache and memtables in transparent huge pages.
-const hugePagesSetting = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"
+// Without top_pad, its arenas grow in steps that are too small for one.
+const hugePagesSetting = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864"
 
 const (
 	startTimeout = time.Minute
