@@ -17,6 +17,8 @@ The first version had every node write its announcement once a minute. The idle-
 
 Its store has no socket, but `verify` and `lookup` need one. A Unix socket in the data directory fails on paths over about 100 bytes. It now forwards one ephemeral loopback port, with the same mutual TLS as a cluster. The directory's lock decides whether it is running: trying the recorded address first would make a copy of the directory verify the original.
 
+After `kill -9` during a bulk load, `verify` failed with `ThrottlingException`: the sequencer served read versions while the only replica was still replaying its log. The dev store now waits for a successful read before it serves.
+
 ## Health checks
 
 The first HAProxy configuration checked every 500 ms, to fit inside a 2 s drain delay. HAProxy also limits a check's connection and TLS handshake to that interval. On an overloaded machine (load average 238 on 32 cores) it marked all three API nodes down three times in one minute. The example now allows 2 s and three failures, with an 8 s drain delay.

@@ -19,7 +19,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/pki"
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -75,7 +77,24 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 	if err := connection.InitializeAndWait(ctx, addresses); err != nil {
 		return err
 	}
+	if err := waitForReplay(ctx, connection); err != nil {
+		return err
+	}
 	return body(ctx, connection)
+}
+
+// waitForReplay returns once the only replica answers a read. While it replays
+// the commit log after a crash, it refuses reads as overloaded.
+func waitForReplay(ctx context.Context, backend kv.Store) error {
+	for {
+		err := kv.RunTransaction(ctx, backend, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			_, err := transaction.Get(ctx, []byte{0})
+			return err
+		})
+		if !errors.Is(err, kv.ErrOverloaded) || !rpc.Sleep(ctx, locator.RetryInterval) {
+			return err
+		}
+	}
 }
 
 func listenForOperators(directory string) (net.Listener, error) {

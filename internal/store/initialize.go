@@ -21,10 +21,7 @@ var ErrInitialized = errors.New("the cluster is already initialized")
 func Initialize(ctx context.Context, client *rpc.Client, addresses []string) error {
 	var nodes []wire.Node
 	for _, address := range addresses {
-		description, err := wire.DescribeNode.Call(ctx, client, address, struct{}{})
-		for err != nil && rpc.Sleep(ctx, locator.RetryInterval) {
-			description, err = wire.DescribeNode.Call(ctx, client, address, struct{}{})
-		}
+		description, err := waitForDescription(ctx, client, address)
 		switch {
 		case err != nil:
 			return fmt.Errorf("store node %s: %w", address, err)
@@ -41,6 +38,23 @@ func Initialize(ctx context.Context, client *rpc.Client, addresses []string) err
 	}
 	_, err = wire.Bootstrap.Call(ctx, client, request.Voters[0].Address, request)
 	return err
+}
+
+// waitForDescription retries until ctx ends, and then returns the last failure that ctx did not cause.
+func waitForDescription(ctx context.Context, client *rpc.Client, address string) (wire.NodeDescription, error) {
+	var lastError error
+	for {
+		description, err := wire.DescribeNode.Call(ctx, client, address, struct{}{})
+		if err == nil {
+			return description, nil
+		}
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		if !rpc.Sleep(ctx, locator.RetryInterval) {
+			return description, lastError
+		}
+	}
 }
 
 func planCluster(nodes []wire.Node) (wire.BootstrapRequest, error) {
