@@ -134,7 +134,8 @@ func measureExcessSize(t *testing.T, indexCount, paddingSize int) (excessSize in
 		service, commit := newDocumentService(t, store, indexCount, 96_000)
 		storeDescriptor(t, store, "padding", makeKeySchema(1, "id:N"))
 		removeStream(t, store, "padding")
-		request := &WriteRequest{Operation: TransactWriteItems, Actions: []Action{{TableName: "padding", Item: makeItem("id", 0, "body", make([]byte, paddingSize))}}}
+		padding := generateBytes(rand.New(rand.NewPCG(1, 1)), paddingSize) // incompressible
+		request := &WriteRequest{Operation: TransactWriteItems, Actions: []Action{{TableName: "padding", Item: makeItem("id", 0, "body", padding)}}}
 		for i := range 99 {
 			body := make([]byte, 9_750_000/99/(indexCount+2)-80)
 			request.Actions = append(request.Actions, Action{TableName: "documents", Item: makeItem("id", i, "kind", "receipt", "body", body)})

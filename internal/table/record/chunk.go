@@ -3,6 +3,9 @@ package record
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -89,11 +92,16 @@ func (w *chunkWriter) addChunk(id uint64, size int) []byte {
 	return content
 }
 
-// createChunks covers encoded[offset:end] with new chunks of equal size.
+// createChunks covers encoded[offset:end] with new chunks of equal size. They are
+// compressed here, once, because the store copies and sends each byte many times.
 func (w *chunkWriter) createChunks(end int) {
-	for count := (end - w.offset + w.chunkSize - 1) / w.chunkSize; count > 0; count-- {
+	count := (end - w.offset + w.chunkSize - 1) / w.chunkSize
+	output := make([]byte, end-w.offset+count*(s2.MaxEncodedLen(w.chunkSize)-w.chunkSize))
+	for ; count > 0; count-- {
 		id := rand.Uint64()
-		w.mutations = append(w.mutations, kv.Set(keys.Chunk(w.chunks.keyPrefix, id), w.addChunk(id, (end-w.offset)/count)).WithoutConflict())
+		value := s2.Encode(output, w.addChunk(id, (end-w.offset)/count))
+		output = output[len(value):]
+		w.mutations = append(w.mutations, kv.Set(keys.Chunk(w.chunks.keyPrefix, id), slices.Clip(value)).WithoutConflict())
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -152,22 +154,42 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 	if len(chunkKeys) == 0 {
 		return nil
 	}
-	contents, err := store.Get(ctx, version, chunkKeys)
+	values, err := store.Get(ctx, version, chunkKeys)
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(contents, func(content []byte) bool { return content == nil }); i >= 0 {
+	if i := slices.IndexFunc(values, func(value []byte) bool { return value == nil }); i >= 0 {
 		return fmt.Errorf("%w: key %x", ErrMissingChunk, chunkKeys[i])
 	}
 	for _, i := range incomplete {
 		image := images[i]
 		count := len(image.chunks.ids)
-		image.chunks.contents, contents = contents[:count], contents[count:]
-		chunked, err := item.Decode(slices.Concat(image.chunks.contents...))
-		if err != nil {
+		if err := image.chunks.decodeValues(values[:count]); err != nil {
 			return err
 		}
-		image.Item, image.chunks.attributes = Merge(image.Inline, chunked), chunked
+		image.Item, values = Merge(image.Inline, image.chunks.attributes), values[count:]
 	}
 	return nil
+}
+
+// decodeValues sets contents and attributes from the chunks' stored values.
+func (l *chunkList) decodeValues(values [][]byte) (err error) {
+	totalSize := 0
+	for _, value := range values {
+		size, err := s2.DecodedLen(value)
+		if err != nil || size > kv.MaxValueSize {
+			return ErrCorrupt
+		}
+		totalSize += size
+	}
+	encoded := make([]byte, totalSize)
+	l.contents = make([][]byte, len(values))
+	for i, offset := 0, 0; i < len(values); i++ {
+		if l.contents[i], err = s2.Decode(encoded[offset:], values[i]); err != nil {
+			return ErrCorrupt
+		}
+		offset += len(l.contents[i])
+	}
+	l.attributes, err = item.Decode(encoded)
+	return err
 }
