@@ -80,6 +80,12 @@ type Splitter interface {
 	SplitAt(ctx context.Context, keys [][]byte) error
 }
 
+// BulkReader is an optional Store interface that changes speed, never results.
+type BulkReader interface {
+	// GetLargeValues is Get for values of several kilobytes each.
+	GetLargeValues(ctx context.Context, version Version, keys [][]byte) ([][]byte, error)
+}
+
 // VersionstampSize is the length of a Versionstamp in bytes.
 const VersionstampSize = 10
 

@@ -11,8 +11,9 @@ import (
 
 const (
 	// A scan of more than maxSharedScanRows travels alone, so that it delays no other read.
-	maxSharedScanRows       = 100
-	maxOperationsPerMessage = 128
+	maxSharedScanRows        = 100
+	maxOperationsPerMessage  = 128
+	maxLargeValuesPerMessage = 32
 
 	// After every replica has been tried, an operation waits before its next
 	// round. The delay doubles from minRoundDelay to maxRoundDelay.
@@ -45,9 +46,9 @@ func (q *readQueue) expectCall() {
 
 // readTarget is a storage node during one flush.
 type readTarget struct {
-	node    *wire.Node
-	penalty int
-	message []*readOperation
+	node                  *wire.Node
+	penalty               int
+	message, largeMessage []*readOperation
 }
 
 // readAttempts is the history of an operation's current round over its replicas.
@@ -89,6 +90,8 @@ func (c *Client) flushReads(minInterval time.Duration) {
 			c.endRound(operation)
 		case operation.IsScan && (operation.RowLimit == 0 || operation.RowLimit > maxSharedScanRows):
 			c.sendReads(target.node, []*readOperation{operation}, callTimer{}, maxHedgeDelay)
+		case operation.isLarge:
+			target.largeMessage = append(target.largeMessage, operation)
 		default:
 			if target.message = append(target.message, operation); len(target.message) == maxOperationsPerMessage {
 				c.sendSharedMessage(target)
@@ -97,6 +100,9 @@ func (c *Client) flushReads(minInterval time.Duration) {
 	}
 	for _, target := range q.targets {
 		c.sendSharedMessage(target)
+		for operations := range slices.Chunk(target.largeMessage, maxLargeValuesPerMessage) {
+			c.sendReads(target.node, operations, callTimer{}, maxHedgeDelay)
+		}
 	}
 	clear(q.targets)
 	clear(q.flushing)

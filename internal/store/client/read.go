@@ -20,6 +20,7 @@ type readCall struct {
 type readOperation struct {
 	wire.ReadOperation
 	call       *readCall
+	isLarge    bool          // the value has several kilobytes
 	attempts   *readAttempts // nil until the first attempt has failed
 	isFinished atomic.Bool
 	result     wire.ReadResult // written by whoever sets isFinished
@@ -83,12 +84,24 @@ func (c *Client) getTopology(ctx context.Context) (*wire.Topology, error) {
 
 // Get implements kv.Store.
 func (c *Client) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	return c.getValues(ctx, version, keys, false)
+}
+
+var _ kv.BulkReader = (*Client)(nil)
+
+// GetLargeValues implements kv.BulkReader. Its reads delay no small read's reply,
+// and their transfer time is not mistaken for a slow node.
+func (c *Client) GetLargeValues(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	return c.getValues(ctx, version, keys, true)
+}
+
+func (c *Client) getValues(ctx context.Context, version kv.Version, keys [][]byte, isLarge bool) ([][]byte, error) {
 	if _, err := c.getTopology(ctx); err != nil {
 		return nil, err
 	}
 	operations := make([]readOperation, len(keys))
 	for i, key := range keys {
-		operations[i].Version, operations[i].Begin = version, key
+		operations[i].Version, operations[i].Begin, operations[i].isLarge = version, key, isLarge
 	}
 	if err := c.executeReads(ctx, operations); err != nil {
 		return nil, err

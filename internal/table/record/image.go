@@ -154,7 +154,11 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 	if len(chunkKeys) == 0 {
 		return nil
 	}
-	values, err := store.Get(ctx, version, chunkKeys)
+	getValues := store.Get
+	if reader, ok := store.(kv.BulkReader); ok {
+		getValues = reader.GetLargeValues
+	}
+	values, err := getValues(ctx, version, chunkKeys)
 	if err != nil {
 		return err
 	}
