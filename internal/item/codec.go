@@ -84,21 +84,29 @@ func Decode(data []byte) (Item, error) {
 
 // DecodePrefix decodes the item at the start of data, in one allocation, and
 // returns the bytes after it. The result refers to data and is never nil.
-func DecodePrefix(data []byte) (it Item, rest []byte, err error) {
+func DecodePrefix(data []byte) (it Item, rest []byte, err error) { return DecodePrefixWith(data, nil) }
+
+// DecodePrefixWith is DecodePrefix, and also merges in the attributes of extra,
+// whose names must not be in data.
+func DecodePrefixWith(data []byte, extra Item) (it Item, rest []byte, err error) {
 	const minAttributeSize = 2
 	input := reader{rest: viewString(data)}
 	count := input.readUvarint()
 	if input.failed || count > uint64(len(input.rest)/minAttributeSize) {
 		return nil, nil, ErrCorrupt
 	}
-	it = make(Item, count)
-	for i := range it {
-		it[i] = Attribute{input.readName(), input.readValue()}
-		if input.failed || !it[i].Value.isCanonical(MaxDepth) || (i > 0 && it[i-1].Name >= it[i].Name) {
+	it = make(Item, 0, int(count)+len(extra))
+	for range count {
+		name, value := input.readName(), input.readValue()
+		for len(extra) > 0 && extra[0].Name <= name {
+			it, extra = append(it, extra[0]), extra[1:]
+		}
+		if input.failed || !value.isCanonical(MaxDepth) || (len(it) > 0 && it[len(it)-1].Name >= name) {
 			return nil, nil, ErrCorrupt
 		}
+		it = append(it, Attribute{name, value})
 	}
-	return it, data[len(data)-len(input.rest):], nil
+	return append(it, extra...), data[len(data)-len(input.rest):], nil
 }
 
 // DecodeValue decodes the value at the start of data and returns the bytes

@@ -35,6 +35,8 @@ type pageReader struct {
 	fetchesItems bool
 	// hasFetched is true once a whole item has been read in place of an entry.
 	hasFetched bool
+	// images is the buffer of decodeRows.
+	images []record.Image
 
 	response PageResponse
 	// readSize is the size of the items or entries read. fetchedUnitCount is the
@@ -184,7 +186,8 @@ func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
 
 // decodeRows returns for each row its index entry, or else its item's head.
 func (p *pageReader) decodeRows(ctx context.Context, rows []kv.Row) ([]record.Image, error) {
-	images := make([]record.Image, len(rows))
+	p.images = append(p.images[:0], make([]record.Image, len(rows))...)
+	images := p.images
 	var targets []target
 	for i, row := range rows {
 		if p.index == nil {

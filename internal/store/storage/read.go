@@ -19,7 +19,8 @@ const (
 	maxVersionLag  = 500 * time.Millisecond
 	// After maxResponseBytes, the remaining operations of a call are refused as busy.
 	maxResponseBytes = 8 << 20
-	maxRetainedBytes = 512 << 10
+	// A worker keeps a buffer that holds a full scan, which takes many steps to grow.
+	maxRetainedBytes = wire.MaxScanBytes * 3 / 2
 )
 
 type readCall struct {

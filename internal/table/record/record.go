@@ -92,11 +92,11 @@ func Decode(table *catalog.Table, key, head []byte) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	nonKey, rest, err := item.DecodePrefix(head)
+	inline, rest, err := item.DecodePrefixWith(head, keyAttributes)
 	if err != nil {
 		return Record{}, err
 	}
-	if decoded.Image, rest, err = decodeChunkList(Merge(nonKey, keyAttributes), rest); err != nil || len(rest) > 0 {
+	if decoded.Image, rest, err = decodeChunkList(inline, rest); err != nil || len(rest) > 0 {
 		return Record{}, ErrCorrupt
 	}
 	return decoded, nil
