@@ -67,7 +67,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&config.SettleDelay, "settle-delay", config.SettleDelay, "time from Pay to Settle")
 	flags.IntVar(&options.breadth.ItemCount, "items", 100_000, "number of small items (breadth only)")
 	flags.IntVar(&options.breadth.Concurrency, "concurrency", 8, "concurrent calls (breadth only)")
-	flags.StringVar(&options.breadth.CasePattern, "cases", "", "regular expression that selects among the repeated cases (breadth only)")
+	flags.StringVar(&options.breadth.CasePattern, "cases", "", "regular expression that selects cases by name (breadth only)")
 	flags.StringVar(&options.client.AccessKey, "access-key", "bench", "access key id for SigV4")
 	flags.StringVar(&options.client.SecretKey, "secret-key", "bench", "secret key for SigV4; LAMINA_SECRET_KEY keeps it out of the process list")
 	flags.StringVar(&options.caFile, "tls-ca", "", "connect with TLS and trust the certificate authorities in this PEM file")

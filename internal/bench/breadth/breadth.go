@@ -36,8 +36,7 @@ type Config struct {
 	Concurrency  int
 	Seed         uint64 // 0 selects a random seed
 	TablePrefix  string
-	// CasePattern selects, by name, among the cases that repeat for CaseDuration.
-	// The others always run, since they create, fill and delete the tables.
+	// CasePattern selects, by name, among the cases on which no other depends.
 	CasePattern string
 	NodesFile   string // optional nodes.json of a cluster on this machine
 }
@@ -71,6 +70,7 @@ type benchmarkCase struct {
 	// callCount is the exact number of calls; 0 repeats the call for CaseDuration.
 	callCount  int
 	sequential bool
+	isRequired bool
 	call       func(ctx context.Context, caller *wire.Caller, callIndex int) (transfer, error)
 }
 
@@ -96,7 +96,7 @@ func Run(ctx context.Context, client *wire.Client, config Config, progress io.Wr
 	config.Seed = bench.ResolveSeed(config.Seed)
 	report := &Report{FormatVersion: reportFormatVersion, Hardware: bench.DescribeHardware(), Seed: config.Seed}
 	cases := slices.DeleteFunc(listCases(client, &config), func(benchmark benchmarkCase) bool {
-		return benchmark.callCount == 0 && !casePattern.MatchString(benchmark.name)
+		return !benchmark.isRequired && !casePattern.MatchString(benchmark.name)
 	})
 	for index, benchmark := range cases {
 		fmt.Fprintf(progress, "[%d/%d] %s\n", index+1, len(cases), benchmark.name)

@@ -16,6 +16,7 @@ const (
 	largeItemRatio     = smallPartitionSize / largePartitionSize
 	minItemCount       = smallPartitionSize
 	tagCount           = 20
+	maxDeleteCount     = 1000
 
 	incrementRevision = `"UpdateExpression":"ADD revision :one","ExpressionAttributeValues":{":one":{"N":"1"}}`
 )
@@ -44,13 +45,13 @@ func (t *table) listWriteCases() []benchmarkCase {
 	formatPut := func(index int) string { return t.formatRequest(`"Item":` + t.formatItem(index, expiresAt)) }
 	formatUpdate := func(index int) string { return t.formatKeyRequest(index, incrementRevision) }
 	cases := []benchmarkCase{
-		t.newTaskCase("CreateTable", t.createTable),
+		t.newTaskCase("CreateTable", t.createTable).markRequired(),
 		t.newCase(wire.BatchWriteItem, fmt.Sprintf("of %d", t.batchSize), t.batchSize, func(callIndex int) string {
 			return fmt.Sprintf(`{"RequestItems":{%q:%s}}`, t.name, formatList(callIndex, t.batchSize, func(index int) string {
 				return `{"PutRequest":{"Item":` + t.formatItem(index, expiresAt) + "}}"
 			}))
-		}).withCallCount(t.itemCount / t.batchSize),
-		t.newTaskCase("GetRecords, whole stream", t.readStream),
+		}).withCallCount(t.itemCount / t.batchSize).markRequired(),
+		t.newTaskCase("GetRecords, whole stream", t.readStream).markRequired(),
 		t.newCase(wire.PutItem, "", 1, formatPut),
 		t.newCase(wire.UpdateItem, "", 1, formatUpdate),
 	}
@@ -114,6 +115,7 @@ func (t *table) listMetadataCases() []benchmarkCase {
 		t.newCase(wire.GetShardIterator, "", 0, func(callIndex int) string {
 			return fmt.Sprintf(`{"StreamArn":%q,"ShardId":%q,"ShardIteratorType":"LATEST"}`, t.description.LatestStreamArn, t.shards[callIndex%len(t.shards)].ID)
 		}),
+		benchmarkCase{name: "GetRecords, empty page", call: t.pollIdleShard},
 		newTagCase(wire.TagResource, `{"ResourceArn":%q,"Tags":[{"Key":"tag-%d","Value":"value"}]}`),
 		t.newCase(wire.ListTagsOfResource, "", 0, func(int) string { return fmt.Sprintf(`{"ResourceArn":%q}`, t.description.TableArn) }),
 		newTagCase(wire.UntagResource, `{"ResourceArn":%q,"TagKeys":["tag-%d"]}`),
@@ -123,11 +125,11 @@ func (t *table) listMetadataCases() []benchmarkCase {
 // listRemovalCases empties and deletes the table.
 func (t *table) listRemovalCases() []benchmarkCase {
 	return []benchmarkCase{
-		t.newCase(wire.DeleteItem, "", 1, func(index int) string { return t.formatKeyRequest(index) }).withCallCount(t.getDeletedCount()),
+		t.newCase(wire.DeleteItem, "", 1, func(index int) string {
+			t.deletedCount.Add(1)
+			return t.formatKeyRequest(index)
+		}).withCallCount(min(t.itemCount/5, maxDeleteCount)),
 		t.newTaskCase("UpdateTimeToLive, all items expire", t.expireItems),
-		t.newTaskCase("DeleteTable", t.deleteTable),
+		t.newTaskCase("DeleteTable", t.deleteTable).markRequired(),
 	}
 }
-
-// getDeletedCount returns how many items DeleteItem removes; TTL removes the others.
-func (t *table) getDeletedCount() int { return t.itemCount / 5 }

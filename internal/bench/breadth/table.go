@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 )
@@ -24,8 +25,10 @@ type table struct {
 	multiItemSizes []int
 	corpus         []byte
 
-	description wire.TableDescription // set by the CreateTable case
-	shards      []wire.Shard          // set by the case that reads the whole stream
+	description    wire.TableDescription // set by the CreateTable case
+	shards         []wire.Shard          // set by the case that reads the whole stream
+	deletedCount   atomic.Int64          // items that DeleteItem removed; TTL removes the others
+	latestIterator atomic.Pointer[string]
 }
 
 func (t *table) formatPartitionKey(index int) string {
@@ -118,6 +121,11 @@ func countNonEmptyElements(decoder *wire.Decoder) (count int) {
 
 func (c benchmarkCase) withCallCount(callCount int) benchmarkCase {
 	c.callCount = callCount
+	return c
+}
+
+func (c benchmarkCase) markRequired() benchmarkCase {
+	c.isRequired = true
 	return c
 }
 

@@ -47,6 +47,22 @@ func (t *table) readStream(ctx context.Context, caller *wire.Caller) (moved tran
 	return moved, nil
 }
 
+// pollIdleShard reads from the end of a shard, as a consumer that has caught up does.
+func (t *table) pollIdleShard(ctx context.Context, caller *wire.Caller, _ int) (transfer, error) {
+	if t.latestIterator.Load() == nil {
+		iterator, err := t.client.GetShardIterator(ctx, t.description.LatestStreamArn, t.shards[len(t.shards)-1].ID, "LATEST")
+		if err != nil {
+			return transfer{}, err
+		}
+		t.latestIterator.Store(&iterator)
+	}
+	page, err := caller.GetRecords(ctx, *t.latestIterator.Load(), nil, func(decoder *wire.Decoder) { decoder.SkipValue() })
+	if page.RecordCount > 0 {
+		err = fmt.Errorf("the page has %d records, expected 0", page.RecordCount)
+	}
+	return transfer{byteCount: page.Size}, err
+}
+
 func (t *table) backfillIndex(ctx context.Context, _ *wire.Caller) (transfer, error) {
 	index := wire.Object{"IndexName": backfilledIndexName, "KeySchema": wire.NewKeySchema("category"), "Projection": wire.Object{"ProjectionType": "ALL"}}
 	err := t.client.CallJSON(ctx, wire.UpdateTable, wire.Object{
@@ -69,7 +85,7 @@ func (t *table) expireItems(ctx context.Context, _ *wire.Caller) (transfer, erro
 	if err := t.client.CallJSON(ctx, wire.UpdateTimeToLive, wire.Object{"TableName": t.name, "TimeToLiveSpecification": specification}, nil); err != nil {
 		return transfer{}, err
 	}
-	return transfer{itemCount: t.itemCount - t.getDeletedCount()}, wire.WaitUntil(ctx, func() (bool, error) {
+	return transfer{itemCount: t.itemCount - int(t.deletedCount.Load())}, wire.WaitUntil(ctx, func() (bool, error) {
 		var output struct {
 			Count            int
 			LastEvaluatedKey wire.Object
