@@ -60,13 +60,9 @@ func (i *Identity) RegisterMetrics(registerer prometheus.Registerer) {
 
 // Listen accepts connections from the cluster's nodes on a TCP address.
 func (i *Identity) Listen(address string) (net.Listener, error) {
-	sockets, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return listener{sockets, &tls.Config{
+	return tls.Listen("tcp", address, &tls.Config{
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return i.loadConfig() },
-	}}, nil
+	})
 }
 
 // Dial connects to a node of the cluster. It implements rpc.Dialer.
@@ -75,16 +71,7 @@ func (i *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	connection := newConn(socket, config, tls.Client)
-	if err := connection.HandshakeContext(ctx); err != nil {
-		_ = socket.Close() // a cancelled handshake has closed it already
-		return nil, err
-	}
-	return connection, nil
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
 }
 
 func (i *Identity) loadConfig() (*tls.Config, error) {

@@ -89,13 +89,13 @@ func (n *network) addProxy(destination *node, listenAddress, certificatePath str
 			if err != nil {
 				return
 			}
-			n.workers.Go(func() { n.forwardConnection(incoming.(*pki.Conn), destination, listenAddress) })
+			n.workers.Go(func() { n.forwardConnection(incoming.(*tls.Conn), destination, listenAddress) })
 		}
 	})
 	return nil
 }
 
-func (n *network) forwardConnection(incoming *pki.Conn, destination *node, listenAddress string) {
+func (n *network) forwardConnection(incoming *tls.Conn, destination *node, listenAddress string) {
 	defer incoming.Close()
 	if incoming.HandshakeContext(n.ctx) != nil {
 		return
