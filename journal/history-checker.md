@@ -34,3 +34,7 @@ Four defects were put into the server, one at a time.
 ## What it found
 
 Wiping one zone's disks after another, each time waiting for a healthy status, left four of six storage nodes catching up indefinitely. A wiped node replayed the order from its start and waited for a batch whose holders had all been wiped. The status was healthy although unflushed batches had lost copies. Storage now resets when a batch is lost, and a log node's restart forces a flush and is unhealthy until then.
+
+## A wrong failure
+
+The growth test once timed out in its final reads although every call succeeded. The consumer read 16 shards one after another, and on a busy machine a generation of shards took longer than the 5 s rollover, so it never reached the open ones. It now reads shards concurrently and stops at those listed after the last write, which hold every record.
