@@ -22,8 +22,8 @@ type format struct {
 
 var formats = []format{
 	{"Data directory", 1, "store/directory.go"},
-	{"Sequencer log", 1, "store/sequencer/raftlog/frame.go"},
-	{"Commit log segment", 2, "store/commitlog/segment.go"},
+	{"Sequencer log", 2, "store/sequencer/raftlog/frame.go"},
+	{"Commit log segment", 3, "store/commitlog/segment.go"},
 	{"Storage database", 1, "store/storage/state.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
 	{"Catalog and job values", 1, "table/catalog/codec.go"},
@@ -32,7 +32,7 @@ var formats = []format{
 	{"Stream record and iterator", 1, "table/stream/write.go"},
 	{"Token record", 1, "table/token/token.go"},
 	{"API node heartbeat", 1, "table/hotkey/peers.go"},
-	{"Protocol between nodes", 2, "rpc/frame.go"},
+	{"Protocol between nodes", 3, "rpc/frame.go"},
 	{"Forwarded write", 1, "table/forward.go"},
 	{"Credentials file", 1, "api/auth/credentials.go"},
 }

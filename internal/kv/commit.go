@@ -26,6 +26,8 @@ type Mutation struct {
 	SkipConflict bool
 	// StampOffset is the index in Key of the bytes that the versionstamp replaces.
 	StampOffset uint16
+	// AddNumber is 1 plus the index of the Add whose correction is appended to Value, or 0.
+	AddNumber uint8
 }
 
 // Set returns a mutation that stores value under key.

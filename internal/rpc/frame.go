@@ -34,7 +34,7 @@ const (
 )
 
 const (
-	preface    = "LMNR\x02"
+	preface    = "LMNR\x03"
 	headerSize = 14
 
 	// MaxPayloadSize bounds one request or reply.

@@ -15,7 +15,7 @@ import (
 )
 
 // maxGroupCommitSize is the size from which an attempt takes no further call.
-const maxGroupCommitSize = 2 << 20
+const maxGroupCommitSize = 4 << 20
 
 // writeAttempt is one store transaction for one call or a group of calls: read
 // all tokens and items in one round, evaluate the calls in order, commit.
@@ -38,6 +38,7 @@ type writeAttempt struct {
 	supersededHeads []int
 	changeCount     uint16
 	changeTime      time.Time
+	adds            []kv.Add
 }
 
 // itemState is an item as the attempt's next call sees it.
@@ -51,6 +52,10 @@ type itemState struct {
 	// headIndex and nextHeadIndex locate the mutations of current and next, or are -1.
 	headIndex, nextHeadIndex int
 	isDecoded, isInReadSet   bool
+	// readIndex is the index of key in the read set.
+	readIndex int
+	// addNumber is the kv.Mutation.AddNumber of the item's change.
+	addNumber uint8
 }
 
 // runAttempt executes calls as one store transaction at the given version. It
@@ -72,7 +77,7 @@ func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wr
 		return nil
 	}
 	s.indexMonitor.CountMutations(len(attempt.commit.Mutations))
-	_, err := s.store.Commit(ctx, &attempt.commit)
+	_, err := attempt.sendCommit(ctx)
 	for _, call := range evaluated {
 		if !call.isDone {
 			call.applyCommitOutcome(err)
@@ -234,6 +239,7 @@ func (a *writeAttempt) addCall(call *writeCall) bool {
 	for _, state := range call.states {
 		a.addDescriptorKey(state.table.Key)
 		if call.bindErr == nil && !state.isInReadSet {
+			state.readIndex = len(commit.ReadKeys)
 			state.isInReadSet, commit.ReadKeys = true, append(commit.ReadKeys, state.key)
 		}
 	}

@@ -56,6 +56,7 @@ func applyUpdate(table *catalog.Table, action *Action, old item.Item) (item.Item
 func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 	actions := call.request.Actions
 	failures := a.evaluateActions(call)
+	a.planAdds(call, failures != nil)
 	appliedCount, sizeMessage := len(actions), ""
 	if failures != nil {
 		appliedCount = 0
@@ -80,7 +81,7 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 		case call.request.Operation == BatchWriteItem && appliedCount > 1:
 			appliedCount--
 		default:
-			appliedCount, failures = 0, nil
+			appliedCount, failures, a.adds = 0, nil, nil
 			sizeMessage = fmt.Sprintf("The write takes %d bytes with its index entries and stream records, which exceeds the limit of %d bytes. Nothing was written.",
 				size, kv.MaxTransactionSize)
 		}
@@ -129,6 +130,7 @@ func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
 	mutations = record.AppendDroppedChunks(mutations, table.ID, &before.Image, &after.Image, a.at.StoreTime, a.changeCount)
 	mutations = index.Writer{Arena: &a.arena, ChunkSize: chunkSize, Monitor: &a.service.indexMonitor}.AppendMutations(mutations, table, before, after)
 	mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.key, before.Item, newItem)
+	recordIndex := len(mutations)
 	mutations = stream.AppendMutations(mutations, table, &stream.Change{
 		Old: &before.Image, New: &after.Image,
 		PartitionHash: uint16(state.partitionHash >> 48), Ordinal: a.changeCount, Time: a.changeTime, IsExpiry: isExpiry,
@@ -136,6 +138,9 @@ func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
 	head := kv.Clear(state.key)
 	if newItem != nil {
 		head = kv.Set(state.key, a.arena.Retain(after.AppendHead(a.arena.Reserve(after.Inline.EncodedSize()), table)))
+	}
+	if a.appendTrailer(&head, state); table.Stream != nil {
+		a.appendTrailer(&mutations[recordIndex], state)
 	}
 	state.nextHeadIndex = len(mutations)
 	a.commit.Mutations = append(mutations, head)

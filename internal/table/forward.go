@@ -41,6 +41,8 @@ const (
 	forwardOverloaded
 	// forwardUnsettled tells the sender to execute the call itself.
 	forwardUnsettled
+	// forwardTimedOut tells the sender to forward the call again. It may have committed.
+	forwardTimedOut
 )
 
 // forwardedCallTimeout is far above a lane's longest queue, because a call that
@@ -49,9 +51,11 @@ const forwardedCallTimeout = 2 * time.Second
 
 var errBadForwardMessage = fmt.Errorf("table: forwarded message is truncated or does not have version %d", forwardVersion)
 
+var errOwnerTimeout = errors.New("table: the forwarded call timed out on the lane's owner")
+
 // forwardCall sends call to owner. If call is unfinished afterwards it may have
 // committed, and its token settles that.
-func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint64, owner *hotkey.Peer) (wasAnswered bool) {
+func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint64, owner *hotkey.Peer) error {
 	message := append(make([]byte, 0, forwardHeaderSize+len(call.request.Body)), forwardVersion, messageCall)
 	message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(message, laneID), call.token.Fingerprint)
 	message = append(append(message, call.token.Digest[:]...), byte(call.token.Source), byte(call.request.Operation))
@@ -66,12 +70,14 @@ func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint6
 	}
 	if err != nil {
 		call.mayHaveCommitted = true
+	}
+	if err != nil && !errors.Is(err, errOwnerTimeout) {
 		s.writeMetrics.forwardFailures.Inc()
 		if forwardContext.Err() == nil {
 			owner.Suspend()
 		}
 	}
-	return err == nil
+	return err
 }
 
 // sendProbe is the hotkey.Probe of a Service.
@@ -108,6 +114,8 @@ func (c *writeCall) applyForwardReply(reply []byte) error {
 		c.finish(nil)
 	case forwardOverloaded:
 		c.abandon(kv.ErrOverloaded)
+	case forwardTimedOut:
+		return errOwnerTimeout
 	default:
 		c.mayHaveCommitted = true
 	}
@@ -144,10 +152,10 @@ func (s *Service) executeForwardedCall(ctx context.Context, message []byte) (rep
 		Digest:      keys.TokenDigest(message[18:]),
 	}}
 	s.executeInLane(ctx, call, binary.BigEndian.Uint64(message[2:]))
-	return call.encodeForwardReply(), nil
+	return call.encodeForwardReply(errors.Is(ctx.Err(), context.DeadlineExceeded)), nil
 }
 
-func (c *writeCall) encodeForwardReply() []byte {
+func (c *writeCall) encodeForwardReply(hasTimedOut bool) []byte {
 	status := byte(forwardUnsettled)
 	switch {
 	case c.err == nil && c.isReplay:
@@ -156,6 +164,8 @@ func (c *writeCall) encodeForwardReply() []byte {
 		status = forwardExecuted
 	case errors.Is(c.err, kv.ErrOverloaded) && !c.mayHaveCommitted:
 		status = forwardOverloaded
+	case hasTimedOut:
+		status = forwardTimedOut
 	}
 	reply := []byte{forwardVersion, status, encodeBool(c.wasQueued), byte(len(c.conflictHashes))}
 	for _, keyHash := range c.conflictHashes {

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// maxForwardsPerCall bounds the owners that a call tries before it runs here.
-	maxForwardsPerCall = 2
-	maxPausedLanes     = 8
-	maxLanePause       = 100 * time.Millisecond
+	// maxUnansweredForwards bounds the owners that a call tries before it runs here.
+	maxUnansweredForwards = 2
+	maxPausedLanes        = 8
+	maxLanePause          = 100 * time.Millisecond
 )
 
 // routeCall returns the lane of a call that touches a contended item.
@@ -48,9 +48,17 @@ func (s *Service) executeContendedCall(ctx context.Context, call *writeCall, rou
 		s.contention.RecordWrite(keyHash, true)
 	}
 	call.conflictHashes = nil
-	for i := 0; i < maxForwardsPerCall && call.request.Body != nil && ctx.Err() == nil; i++ {
-		if owner := s.peers.FindOwner(route.LaneID); owner == nil || s.forwardCall(ctx, call, route.LaneID, owner) {
+	// While the owner answers, a timeout there must not move the call here: the
+	// senders' groups would abort each other and the owner's, and cause more timeouts.
+	for unansweredCount := 0; unansweredCount < maxUnansweredForwards && call.request.Body != nil && ctx.Err() == nil; {
+		owner := s.peers.FindOwner(route.LaneID)
+		if owner == nil {
 			break
+		}
+		if err := s.forwardCall(ctx, call, route.LaneID, owner); err == nil {
+			break
+		} else if !errors.Is(err, errOwnerTimeout) {
+			unansweredCount++
 		}
 	}
 	if !call.isDone {
@@ -62,31 +70,57 @@ func (s *Service) executeContendedCall(ctx context.Context, call *writeCall, rou
 	s.recordContention(call, route.KeyHashes)
 }
 
-// executeInLane finishes call in one of this node's groups.
+// executeInLane finishes call in one of this node's groups, or by itself if the lane releases it.
 func (s *Service) executeInLane(ctx context.Context, call *writeCall, laneID uint64) {
-	var err error
-	if call.wasQueued, err = s.lanes.Execute(ctx, laneID, call); err != nil {
-		call.abandon(err)
+	for !call.isDone {
+		var err error
+		if call.wasQueued, err = s.lanes.Execute(ctx, laneID, call); err != nil {
+			call.abandon(err)
+		} else if call.isReleased {
+			s.executeReleasedCall(ctx, call)
+		}
 	}
+}
+
+func (s *Service) runNextAttempt(ctx context.Context, calls []*writeCall, reservationID uint64) error {
+	at, err := s.getWriteVersion(ctx, calls[0].lastFailure)
+	if err != nil {
+		return err
+	}
+	return s.runAttempt(ctx, at, calls, reservationID)
 }
 
 // runGroup makes one attempt for the calls at the front of a lane.
 func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCall) {
+	if s.adder != nil && s.releaseCalls(ctx, laneID, calls) {
+		return
+	}
+	// The chance that some member's other item conflicts grows with the group.
+	calls = calls[:max(1, len(calls)>>max(0, calls[0].memberConflictCount-1))]
 	// A lane that is starving itself ignores a pause, or two could yield to each other.
 	if calls[0].failureCount < kv.ReservationThreshold {
 		time.Sleep(s.lanes.GetRemainingPause(laneID))
 	}
 	start := time.Now()
-	at, err := s.getWriteVersion(ctx, calls[0].lastFailure)
-	if err == nil {
-		// The id is constant, so whichever group is next uses the lane's reservation.
-		err = s.runAttempt(ctx, at, calls, (s.reservationSalt^laneID)|1)
+	// The id is constant, so whichever group is next uses the lane's reservation.
+	err := s.runNextAttempt(ctx, calls, (s.reservationSalt^laneID)|1)
+	if s.adder != nil && computeCommonShapeID(calls, laneID) == 0 { // The stored item may have refused adds.
+		s.lanes.ContinueGrouping(laneID, 0)
 	}
 	s.writeMetrics.groupSize.Observe(float64(len(calls)))
 	elapsed := time.Since(start)
 	s.writeMetrics.groupSeconds.Observe(elapsed.Seconds())
 	s.handleAttemptError(ctx, calls, err)
-	if conflict, ok := errors.AsType[*kv.ConflictError](err); ok && !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
+	conflict, ok := errors.AsType[*kv.ConflictError](err)
+	if !ok {
+		return
+	}
+	if laneID != hotkey.SharedLaneID && !slices.ContainsFunc(conflict.Keys, func(key []byte) bool { return hashItemKey(key) == laneID }) {
+		for _, call := range calls {
+			call.memberConflictCount++
+		}
+	}
+	if !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
 		// One attempt may still lose to a group in flight, so the pause covers two.
 		s.pauseCompetingLanes(ctx, laneID, conflict.Keys, min(2*elapsed, maxLanePause))
 	}

@@ -35,6 +35,7 @@ type simulatedCluster struct {
 	requestCount, conflictCount, forwardCount atomic.Int64
 	splitCount                                atomic.Int64
 	dropsReplies                              atomic.Bool
+	extraCommitDelay                          atomic.Int64
 }
 
 func sleepAbout(delay time.Duration) { time.Sleep(delay*3/4 + rand.N(delay/2)) }
@@ -45,7 +46,7 @@ func (c *simulatedCluster) Get(ctx context.Context, version kv.Version, keys [][
 }
 
 func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	sleepAbout(simulatedLogDelay)
+	sleepAbout(simulatedLogDelay + time.Duration(c.extraCommitDelay.Load()))
 	defer sleepAbout(simulatedReplyDelay)
 	stamp, err := c.Model.Commit(ctx, request)
 	if errors.Is(err, kv.ErrConflict) {
@@ -195,6 +196,26 @@ func TestUnansweredForwardAppliesOnce(t *testing.T) {
 			t.Errorf("only %d writes were forwarded", count)
 		}
 		checkBalance(t, cluster.nodes[0], "hot", 600)
+	})
+}
+
+func TestTimeoutOnTheOwnerDoesNotSplitTheLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 12)
+		cluster.sendWrites(t, 1500, 300, func(i int) *WriteRequest {
+			switch i {
+			case 300: // One group takes longer than forwardedCallTimeout.
+				cluster.conflictCount.Store(0)
+				cluster.extraCommitDelay.Store(int64(3200 * time.Millisecond))
+			case 320:
+				cluster.extraCommitDelay.Store(int64(80 * time.Millisecond))
+			}
+			return makeSingleWrite(makeCredit("hot", 1))
+		})
+		if count := cluster.conflictCount.Load(); count > 0 {
+			t.Errorf("%d commits conflicted, expected only the owner's groups", count)
+		}
+		checkBalance(t, cluster.nodes[0], "hot", 1500)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 type writeMetrics struct {
 	replays, tokenless, unknownOutcomes prometheus.Counter
 	conflicts, unknownCommits           prometheus.Counter
-	forwards, forwardFailures           prometheus.Counter
+	adds, forwards, forwardFailures     prometheus.Counter
 	groupSize, groupSeconds             prometheus.Histogram
 }
 
@@ -28,6 +28,7 @@ func newWriteMetrics(registerer prometheus.Registerer) *writeMetrics {
 		unknownOutcomes: newCounter("lamina_write_unknown_outcomes_total", "Writes answered with OutcomeUnknown."),
 		conflicts:       newCounter("lamina_write_conflicts_total", "Store transactions of writes that a conflict aborted."),
 		unknownCommits:  newCounter("lamina_write_unknown_commits_total", "Store transactions of writes whose outcome had to be settled through the token."),
+		adds:            newCounter("lamina_write_adds_total", "Item updates submitted as commit-time adds."),
 		forwards:        newCounter("lamina_write_forwards_total", "Writes to contended items that were sent to another API node."),
 		forwardFailures: newCounter("lamina_write_forward_failures_total", "Forwarded writes that got no reply."),
 		groupSize: factory.NewHistogram(prometheus.HistogramOpts{

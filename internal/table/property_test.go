@@ -285,11 +285,11 @@ func parseRequest[T any](format string, arguments ...any) *T {
 }
 
 // openStream gives the table a stream with one shard, and returns its first iterator.
-func (r *propertyRun) openStream() string {
+func (r *propertyRun) openStream(view catalog.StreamView) string {
 	ctx, service, caller := r.Context(), r.nodes[0], Caller{Account: schema.Account{Region: "us-east-1", ID: "123456789012"}}
 	removeStream(r, r.store, r.table.Name)
 	must(service.UpdateTable(ctx, caller, parseRequest[schema.UpdateTableRequest](
-		`{"TableName": %q, "StreamSpecification": {"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}}`, r.table.Name)))
+		`{"TableName": %q, "StreamSpecification": {"StreamEnabled": true, "StreamViewType": %q}}`, r.table.Name, view)))
 	arn := must(service.ListStreams(ctx, caller, &schema.ListStreamsRequest{})).Streams[0].StreamArn
 	shards := must(service.DescribeStream(ctx, caller, &schema.DescribeStreamRequest{StreamArn: arn})).StreamDescription.Shards
 	return must(service.GetShardIterator(ctx, caller, parseRequest[schema.GetShardIteratorRequest](
@@ -327,7 +327,7 @@ func TestServiceMatchesNaiveTable(t *testing.T) {
 			for _, chunkSize := range []int{64 + r.random.IntN(500), 500 + r.random.IntN(8000)} {
 				r.nodes = append(r.nodes, NewService(Config{Store: r.store, ChunkSize: record.ChunkSize(chunkSize)}))
 			}
-			iterator := r.openStream()
+			iterator := r.openStream(catalog.ViewNewAndOldImages)
 			for range 60 {
 				r.writeGroup()
 				r.writeGroup()

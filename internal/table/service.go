@@ -63,6 +63,8 @@ type Service struct {
 	contention   hotkey.Tracker
 	lanes        *hotkey.Lanes[*writeCall]
 	peers        *hotkey.Peers
+	// adder is the store, or nil if it is not a kv.Adder.
+	adder kv.Adder
 	// reservationSalt makes the reservation ids of this node's lanes its own.
 	reservationSalt uint64
 }
@@ -85,6 +87,7 @@ func NewService(config Config) *Service {
 		peers:           hotkey.NewPeers(config.Store, config.PeerAddress),
 		reservationSalt: rand.Uint64(),
 	}
+	s.adder, _ = config.Store.(kv.Adder)
 	s.lanes = hotkey.NewLanes(s.runGroup)
 	s.maintenance = maintenance.NewRunner(maintenance.Config{
 		Walker:             walk.Walker{Store: s.store, Catalog: s.catalog},

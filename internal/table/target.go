@@ -18,6 +18,8 @@ type target struct {
 	key           []byte
 	keyHash       uint64
 	partitionHash uint64
+	// refusesAdd is true once the stored item has ruled out a commit-time add.
+	refusesAdd bool
 }
 
 // hashItemKey returns the hash that identifies an item, and its lane, on every node.

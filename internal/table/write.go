@@ -46,6 +46,12 @@ type writeCall struct {
 	conflictHashes []uint64
 	// wasQueued is true if the call found its lane busy.
 	wasQueued bool
+	// needsGroup is true once the call has failed after a release.
+	needsGroup bool
+	// isReleased is true if the call's lane has told it to run by itself.
+	isReleased bool
+	// memberConflictCount counts its groups that a key other than the lane's aborted.
+	memberConflictCount int
 }
 
 func newWriteCall(request *WriteRequest) (*writeCall, error) {
@@ -61,7 +67,7 @@ func (c *writeCall) buildResponse() (WriteResponse, error) {
 }
 
 // IsDone implements hotkey.Call.
-func (c *writeCall) IsDone() bool { return c.isDone }
+func (c *writeCall) IsDone() bool { return c.isDone || c.isReleased }
 
 // GetWeight implements hotkey.Call.
 func (c *writeCall) GetWeight() int { return len(c.request.Actions) }

@@ -32,6 +32,11 @@ type commitQueue struct {
 
 // Commit implements kv.Store.
 func (c *Client) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	return c.CommitWithAdds(ctx, request, nil)
+}
+
+// CommitWithAdds implements kv.Adder.
+func (c *Client) CommitWithAdds(ctx context.Context, request *kv.CommitRequest, adds []kv.Add) (kv.Versionstamp, error) {
 	if err := request.Validate(); err != nil {
 		return kv.Versionstamp{}, err
 	}
@@ -45,7 +50,7 @@ func (c *Client) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Vers
 	c.commits.pendingBytes.Add(size)
 	defer c.commits.pendingBytes.Add(-size)
 
-	b, position := c.enqueueCommit(request, int(size))
+	b, position := c.enqueueCommit(request, adds, int(size))
 	if !c.waitForFlush(ctx, b.done) {
 		if isWithdrawn := b.abandonTransaction(position); isWithdrawn {
 			return kv.Versionstamp{}, wrapUnavailable(ctx.Err())
@@ -75,8 +80,9 @@ func (c *Client) isAdmitted(priority kv.Priority) bool {
 	return admission.ShedPercent == 0 || rand.IntN(100) >= int(admission.ShedPercent)
 }
 
-func (c *Client) enqueueCommit(request *kv.CommitRequest, size int) (b *batch, position int) {
+func (c *Client) enqueueCommit(request *kv.CommitRequest, adds []kv.Add, size int) (b *batch, position int) {
 	transaction := encodeConflicts(request)
+	transaction.Adds = adds
 	if size >= largeTransactionBytes {
 		b = c.newBatch(size)
 		position = b.addTransaction(transaction, request.Mutations)

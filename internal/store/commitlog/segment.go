@@ -22,7 +22,7 @@ import (
 // random salt separates a segment's records from those of the file's last use.
 const (
 	segmentMagic      = "LMNL"
-	formatVersion     = 2
+	formatVersion     = 3
 	segmentHeaderSize = 20
 	recordHeaderSize  = 12
 )

@@ -229,13 +229,13 @@ func (l *leader) decideBatch(submitted *submission, version kv.Version, record *
 	if request.Expiry > version+lifetime {
 		return fmt.Errorf("batch expiry %d is more than %v ahead of version %d", request.Expiry, maxBatchLifetime, version)
 	}
-	l.decideTransactions(request.Transactions, version, response)
+	corrections := l.decideTransactions(request.Transactions, version, response)
 	l.pendingBatches[request.ID] = submitted
-	record.Batches = append(record.Batches, wire.OrderedBatch{ID: request.ID, Version: version, Holders: request.Holders, Routing: request.Routing, Committed: response.Committed})
+	record.Batches = append(record.Batches, wire.OrderedBatch{ID: request.ID, Version: version, Holders: request.Holders, Routing: request.Routing, Committed: response.Committed, Corrections: corrections})
 	return nil
 }
 
-func (l *leader) decideTransactions(transactions []wire.Transaction, version kv.Version, response *wire.SubmitResponse) {
+func (l *leader) decideTransactions(transactions []wire.Transaction, version kv.Version, response *wire.SubmitResponse) (corrections []wire.Correction) {
 	response.Version = version
 	l.conflicts.PrefetchKeys(transactions)
 	var verdictCounts [len(verdictLabels)]int
@@ -245,6 +245,7 @@ func (l *leader) decideTransactions(transactions []wire.Transaction, version kv.
 		switch verdict {
 		case conflict.Committed:
 			response.Committed.Add(position)
+			corrections = l.conflicts.AppendCorrections(corrections, position)
 			if transactions[position].ChangesMetadata {
 				l.proposed.metadataVersion = version
 			}
@@ -255,6 +256,7 @@ func (l *leader) decideTransactions(transactions []wire.Transaction, version kv.
 	for verdict, count := range verdictCounts {
 		l.metrics.transactions[verdict].Add(float64(count))
 	}
+	return corrections
 }
 
 // acceptProposal takes the first proposal whose preconditions hold, and fails those before it.

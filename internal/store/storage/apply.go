@@ -177,6 +177,9 @@ func (s *step) appendCommitted(mutations []kv.Mutation) ([]kv.Mutation, error) {
 				copy(mutation.Key[mutation.StampOffset:], stamp[:])
 				mutation.Kind = kv.KindSet
 			}
+			if mutation.AddNumber != 0 {
+				mutation.Value = append(mutation.Value, batch.FindCorrection(position, mutation.AddNumber)...) // Value has no spare capacity
+			}
 			mutations = s.before.owned.appendClipped(mutations, &mutation)
 		}
 	}

@@ -27,6 +27,10 @@ type Mutations []byte
 // Append returns m with mutation added for the transaction at position.
 func (m Mutations) Append(position int, mutation *kv.Mutation) Mutations {
 	buffer := append(appendUint(m, position), byte(mutation.Kind))
+	if mutation.AddNumber != 0 {
+		buffer[len(buffer)-1] |= hasAddNumber
+		buffer = append(buffer, mutation.AddNumber)
+	}
 	if mutation.Kind == kv.KindSetVersionstampedKey {
 		buffer = appendUint(buffer, mutation.StampOffset)
 	}
@@ -39,6 +43,9 @@ func (m Mutations) DecodeNext(mutation *kv.Mutation) (position int, remaining Mu
 	d := decoder{input: m}
 	position = int(d.readUint())
 	*mutation = kv.Mutation{Kind: kv.MutationKind(d.readUint())}
+	if mutation.Kind&hasAddNumber != 0 {
+		mutation.Kind, mutation.AddNumber = mutation.Kind&^hasAddNumber, uint8(d.readUint())
+	}
 	if mutation.Kind == kv.KindSetVersionstampedKey {
 		mutation.StampOffset = uint16(d.readUint())
 	}

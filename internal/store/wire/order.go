@@ -17,6 +17,8 @@ type OrderedBatch struct {
 	Holders   []NodeID // empty if the batch has no mutations
 	Routing   Routing
 	Committed Bitmap // of transaction positions
+	// Corrections is sorted by Position and AddNumber.
+	Corrections []Correction
 }
 
 // OrderRecord is one step of the commit order. Reads happen only at the Version
@@ -42,6 +44,7 @@ func (r *OrderRecord) Append(buffer []byte) []byte {
 		batch := &r.Batches[i]
 		buffer = appendUint(appendBatchID(buffer, batch.ID), r.Version-batch.Version)
 		buffer = appendBytes(appendRouting(appendUints(buffer, batch.Holders), batch.Routing), batch.Committed)
+		buffer = appendCorrections(buffer, batch.Corrections)
 	}
 	var changes []byte
 	if len(r.Changes) > 0 {
@@ -58,7 +61,7 @@ func DecodeOrderRecords(input []byte) ([]OrderRecord, error) {
 		record := OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
 		record.Batches = make([]OrderedBatch, d.readCount())
 		for i := range record.Batches {
-			record.Batches[i] = OrderedBatch{d.readBatchID(), record.Version - d.readVersion(), readUints[NodeID](&d), d.readRouting(), d.readBytes()}
+			record.Batches[i] = OrderedBatch{d.readBatchID(), record.Version - d.readVersion(), readUints[NodeID](&d), d.readRouting(), d.readBytes(), d.readCorrections()}
 		}
 		if encoded := d.readBytes(); len(encoded) > 0 {
 			var changes []Change

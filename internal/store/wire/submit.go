@@ -47,6 +47,7 @@ type Transaction struct {
 	ReservationID   uint64
 	ChangesMetadata bool
 	Reads, Writes   Conflicts
+	Adds            []kv.Add
 }
 
 // SubmitRequest asks the leader to order a batch that is durable on Holders.
@@ -68,7 +69,7 @@ func (r *SubmitRequest) Append(buffer []byte) []byte {
 	for i := range r.Transactions {
 		t := &r.Transactions[i]
 		buffer = appendBool(appendUint(appendUint(buffer, t.ReadVersion), t.ReservationID), t.ChangesMetadata)
-		buffer = appendBytes(appendBytes(buffer, t.Reads), t.Writes)
+		buffer = appendAdds(appendBytes(appendBytes(buffer, t.Reads), t.Writes), t.Adds)
 	}
 	return buffer
 }
@@ -79,7 +80,7 @@ func DecodeSubmitRequest(input []byte) (SubmitRequest, error) {
 	request := SubmitRequest{ID: d.readBatchID(), Expiry: d.readVersion(), Holders: readUints[NodeID](&d), Routing: d.readRouting()}
 	request.Transactions = make([]Transaction, d.readCount())
 	for i := range request.Transactions {
-		request.Transactions[i] = Transaction{d.readVersion(), d.readUint(), d.readBool(), d.readConflicts(), d.readConflicts()}
+		request.Transactions[i] = Transaction{d.readVersion(), d.readUint(), d.readBool(), d.readConflicts(), d.readConflicts(), d.readAdds()}
 	}
 	return request, d.finish()
 }

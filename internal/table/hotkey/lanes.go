@@ -12,16 +12,18 @@ import (
 
 const (
 	// maxGroupWeight bounds the serial work, and so the duration, of one group.
-	maxGroupWeight = 2048
+	maxGroupWeight = 4096
 	// maxLaneWeight bounds a call's wait to a few groups.
 	maxLaneWeight = 3 * maxGroupWeight
+	// groupsPerHold is how many groups a lane runs after a call that needed one.
+	groupsPerHold = 16
 )
 
 var errLaneFull = fmt.Errorf("%w: the write queue of a contended item is full", kv.ErrOverloaded)
 
 // Call is a write that can be part of a group.
 type Call interface {
-	// IsDone reports whether the call has its final answer.
+	// IsDone reports whether the call can leave its lane.
 	IsDone() bool
 	// GetWeight returns the number of items that the call touches.
 	GetWeight() int
@@ -39,10 +41,12 @@ type Lanes[C Call] struct {
 type lane[C Call] struct {
 	// members is in arrival order. members[0] is the leader, and
 	// members[:runningCount] are in the running group.
-	members      []*member[C]
-	runningCount int
-	weight       int
-	pausedUntil  time.Time
+	members        []*member[C]
+	runningCount   int
+	weight         int
+	pausedUntil    time.Time
+	heldGroupCount int
+	lastShapeID    uint64
 }
 
 type member[C Call] struct {
@@ -97,6 +101,22 @@ func (l *Lanes[C]) GetRemainingPause(laneID uint64) time.Duration {
 		return max(0, time.Until(queue.pausedUntil))
 	}
 	return 0
+}
+
+// ContinueGrouping reports whether a lane's calls would conflict outside it, as far
+// as its last groupsPerHold groups show. Only runGroup may call it. shapeID is 0 if
+// that group's calls would, and otherwise equal for groups that would not conflict.
+func (l *Lanes[C]) ContinueGrouping(laneID, shapeID uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := l.lanes[laneID]
+	if shapeID == 0 || (queue.lastShapeID != 0 && shapeID != queue.lastShapeID) {
+		queue.heldGroupCount = groupsPerHold
+	} else if queue.heldGroupCount > 0 {
+		queue.heldGroupCount--
+	}
+	queue.lastShapeID = shapeID
+	return queue.heldGroupCount > 0
 }
 
 // addMember returns the lane that self has joined, or nil if it is full.

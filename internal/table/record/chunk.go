@@ -26,13 +26,16 @@ func (s ChunkSize) getMaxUnchunkedSize() int { return int(s) / 2 }
 // GetMaxProjectionSize returns the largest projection that an index entry copies.
 func (s ChunkSize) GetMaxProjectionSize() int { return int(s) / 8 }
 
+// FitsInHead reports whether it is small enough to be stored without chunks.
+func (s ChunkSize) FitsInHead(it item.Item) bool { return it.EncodedSize() <= s.getMaxUnchunkedSize() }
+
 // getInlineBudget returns the bytes of non-key attributes in a chunked item's head.
 func (s ChunkSize) getInlineBudget() int { return int(s) / 16 }
 
 // BuildImage returns the image of it, the new content of the item at itemKey,
 // and appends a mutation for each chunk that the loaded image previous lacks.
 func (s ChunkSize) BuildImage(mutations []kv.Mutation, table *catalog.Table, itemKey []byte, previous *Image, it item.Item) (Image, []kv.Mutation) {
-	if it.EncodedSize() <= s.getMaxUnchunkedSize() {
+	if s.FitsInHead(it) {
 		return NewInlineImage(it), mutations
 	}
 	inline, chunked := s.partitionAttributes(table, it)

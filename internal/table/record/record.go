@@ -1,7 +1,7 @@
 // Package record stores an item as one head value and, if it is large, a list
 // of immutable chunks.
 //
-//	head = uvarint(bucket count<<3 | format version) (uvarint(index id) bucket)* image
+//	head = uvarint(bucket count<<3 | format version) (uvarint(index id) bucket)* image [trailer]
 //
 // The head's image omits the key attributes, which the store key holds. Stream
 // records and token results embed images too, and so share the item's chunks. A
@@ -96,7 +96,7 @@ func Decode(table *catalog.Table, key, head []byte) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	if decoded.Image, rest, err = decodeChunkList(inline, rest); err != nil || len(rest) > 0 {
+	if decoded.Image, rest, err = decodeChunkList(inline, rest); err != nil || ApplyTrailer(rest, decoded.Item, nil) != nil {
 		return Record{}, ErrCorrupt
 	}
 	return decoded, nil

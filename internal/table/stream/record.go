@@ -114,15 +114,18 @@ func (d *pageDecoder) decodeRow(row kv.Row) error {
 	switch header.layout {
 	case hasNewImage | hasOldImage:
 		if images.newImage, data, err = record.DecodeImage(data); err == nil {
-			images.oldImage, _, err = record.ApplyImageDifference(&images.newImage, data)
+			images.oldImage, data, err = record.ApplyImageDifference(&images.newImage, data)
 		}
 	case hasNewImage:
-		images.newImage, _, err = record.DecodeImage(data)
+		images.newImage, data, err = record.DecodeImage(data)
 	case hasOldImage:
 		keySource = &images.oldImage
-		images.oldImage, _, err = record.DecodeImage(data)
+		images.oldImage, data, err = record.DecodeImage(data)
 	default:
-		decoded.Keys, err = item.Decode(data)
+		decoded.Keys, data, err = item.DecodePrefix(data)
+	}
+	if err == nil {
+		err = record.ApplyTrailer(data, images.newImage.Item, images.oldImage.Item)
 	}
 	if err != nil {
 		return err

@@ -9,13 +9,13 @@ import (
 
 const (
 	shardCount        = 2048
-	slotsPerCacheLine = 4
+	slotsPerCacheLine = 3
 	minSlotCount      = 8
 
 	chunkKeyCount = 4096
 	// maxKeyLogBytes also bounds the pointIndex, whose slots keyOverhead includes.
 	maxKeyLogBytes = 768 << 20
-	keyOverhead    = 56
+	keyOverhead    = 76
 	// sortScanCount is the count of scans of a chunk that cost as much as sorting it.
 	sortScanCount = 16
 )
@@ -37,7 +37,8 @@ type shard struct {
 
 type slot struct {
 	hash    uint64
-	version kv.Version // 0 if the slot is free
+	version kv.Version   // 0 if the slot is free
+	add     addReference // 0 unless the write was an add
 }
 
 func (s *shard) getHomeIndex(hash uint64) int { return int((hash >> 32) * uint64(len(s.slots)) >> 32) }
@@ -53,9 +54,12 @@ func (s *shard) findSlot(hash uint64) *slot {
 	return &s.slots[index]
 }
 
-func (p *pointIndex) contains(hash uint64, after kv.Version) bool {
-	s := &p.shards[hash%shardCount]
-	return s.usedCount > 0 && s.findSlot(hash).version > after
+// findLastWrite returns the zero slot if the history has no write of hash.
+func (p *pointIndex) findLastWrite(hash uint64) slot {
+	if s := &p.shards[hash%shardCount]; s.usedCount > 0 {
+		return *s.findSlot(hash)
+	}
+	return slot{}
 }
 
 // loadSlots has no branch on a loaded slot, so the processor overlaps the cache misses.
@@ -69,16 +73,16 @@ func (p *pointIndex) loadSlots(hashes []uint64) {
 }
 
 // add records a write, and may drop writes at or below horizon.
-func (p *pointIndex) add(hash uint64, version, horizon kv.Version) {
-	s := &p.shards[hash%shardCount]
+func (p *pointIndex) add(write slot, horizon kv.Version) {
+	s := &p.shards[write.hash%shardCount]
 	if 4*s.usedCount >= 3*len(s.slots) {
 		p.rebuildShard(s, horizon)
 	}
-	target := s.findSlot(hash)
+	target := s.findSlot(write.hash)
 	if target.version == 0 {
 		s.usedCount++
 	}
-	*target = slot{hash, version}
+	*target = write
 }
 
 // rebuildShard leaves s at most half full.

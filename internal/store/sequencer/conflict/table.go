@@ -4,6 +4,7 @@
 // A Table remembers the write conflict sets of the last kv.TransactionLifetime.
 // Point keys are compared by a seeded 64-bit hash, so a collision can abort a
 // transaction but never commit one. Comparisons that involve a range are exact.
+// For a key whose last write was a kv.Add, it also has the counters and constants.
 // Memory is bounded: at a bound the oldest history is dropped, and transactions
 // that would need it are too old.
 package conflict
@@ -37,6 +38,8 @@ type Table struct {
 	keys         keyLog
 	ranges       rangeLog
 	reservations reservationSet
+	adds         addLog
+	pending      pendingAdds
 	hashBuffer   []uint64
 }
 
@@ -78,6 +81,8 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 	}
 	owner := t.reservations.getOrCreate(transaction.ReservationID, version)
 	blockedHash, isBlocked := t.findReservedWrite(transaction.Writes, owner, version)
+	t.pending.reset()
+	addIndex := 0
 	var readIndexes []int
 	var begin, end []byte
 	for index, reads := 0, transaction.Reads; len(reads) > 0; index++ {
@@ -88,7 +93,13 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 			continue
 		}
 		hash := maphash.Bytes(t.seed, begin)
-		if (isBlocked && hash == blockedHash) || t.points.contains(hash, transaction.ReadVersion) || t.ranges.containsKey(begin, transaction.ReadVersion) {
+		last := t.points.findLastWrite(hash)
+		isStale := last.version > transaction.ReadVersion
+		if addIndex < len(transaction.Adds) && transaction.Adds[addIndex].ReadIndex == index {
+			isStale = !t.checkAdd(transaction, addIndex, begin, last)
+			addIndex++
+		}
+		if (isBlocked && hash == blockedHash) || isStale || t.ranges.containsKey(begin, transaction.ReadVersion) {
 			readIndexes = append(readIndexes, index)
 			t.reservations.reserveKey(owner, hash, version)
 		}
@@ -98,6 +109,7 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 	}
 	t.reservations.release(owner)
 	t.recordWrites(transaction.Writes, version)
+	t.recordAdds(version)
 	return Committed, nil
 }
 
@@ -122,7 +134,7 @@ func (t *Table) recordWrites(writes wire.Conflicts, version kv.Version) {
 	var begin, end []byte
 	for len(writes) > 0 {
 		if begin, end, writes = writes.DecodeNext(); len(end) == 0 {
-			t.points.add(maphash.Bytes(t.seed, begin), version, t.horizon)
+			t.points.add(slot{hash: maphash.Bytes(t.seed, begin), version: version}, t.horizon)
 			t.keys.add(begin, version)
 		} else if bytes.Compare(begin, end) < 0 {
 			ranges = append(ranges, kv.Range{Begin: bytes.Clone(begin), End: bytes.Clone(end)})

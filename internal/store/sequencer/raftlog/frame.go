@@ -12,7 +12,7 @@ import (
 
 const (
 	frameMagic    = "LMNQ"
-	formatVersion = 1
+	formatVersion = 2
 
 	checksumOffset    = 4
 	lengthOffset      = 12

@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// hasAddNumber is a flag in the kind byte of an encoded mutation.
+const hasAddNumber = 0x40
+
+// Correction is what storage appends to the mutations of one kv.Add.
+type Correction struct {
+	Position  int
+	AddNumber uint8
+	Suffix    []byte
+}
+
+// FindCorrection returns the suffix for an Add of the transaction at position, or nil.
+func (b *OrderedBatch) FindCorrection(position int, addNumber uint8) []byte {
+	index, isFound := slices.BinarySearchFunc(b.Corrections, position, func(c Correction, position int) int {
+		return cmp.Or(cmp.Compare(c.Position, position), cmp.Compare(c.AddNumber, addNumber))
+	})
+	if !isFound {
+		return nil
+	}
+	return b.Corrections[index].Suffix
+}
+
+func appendCorrections(buffer []byte, corrections []Correction) []byte {
+	buffer = appendUint(buffer, len(corrections))
+	for _, c := range corrections {
+		buffer = appendBytes(appendUint(appendUint(buffer, c.Position), c.AddNumber), c.Suffix)
+	}
+	return buffer
+}
+
+func (d *decoder) readCorrections() []Correction {
+	count := d.readCount()
+	if count == 0 {
+		return nil
+	}
+	corrections := make([]Correction, count)
+	for i := range corrections {
+		corrections[i] = Correction{int(d.readUint()), uint8(d.readUint()), d.readBytes()}
+	}
+	return corrections
+}
+
+func appendAdds(buffer []byte, adds []kv.Add) []byte {
+	buffer = appendUint(buffer, len(adds))
+	for i := range adds {
+		add := &adds[i]
+		buffer = appendBytes(appendBytes(appendUint(buffer, add.ReadIndex), add.Shape), add.Constants)
+		buffer = appendUint(buffer, len(add.Counters))
+		for _, c := range add.Counters {
+			buffer = appendUint(appendUint(appendUint(appendUint(buffer, c.Value), c.Delta), c.Min), c.Max)
+		}
+	}
+	return buffer
+}
+
+func (d *decoder) readAdds() []kv.Add {
+	count := d.readCount()
+	if count == 0 {
+		return nil
+	}
+	adds, counters := make([]kv.Add, count), make([]kv.Counter, 0, count)
+	for i := range adds {
+		adds[i] = kv.Add{ReadIndex: int(d.readUint()), Shape: d.readBytes(), Constants: d.readBytes()}
+		for range d.readCount() {
+			counters = append(counters, kv.Counter{Value: int64(d.readUint()), Delta: int64(d.readUint()), Min: int64(d.readUint()), Max: int64(d.readUint())})
+		}
+		adds[i].Counters, counters = counters, counters[len(counters):]
+	}
+	return adds
+}
