@@ -19,10 +19,10 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/pki"
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -91,7 +91,7 @@ func waitForReplay(ctx context.Context, backend kv.Store) error {
 			_, err := transaction.Get(ctx, []byte{0})
 			return err
 		})
-		if !errors.Is(err, kv.ErrOverloaded) || !rpc.Sleep(ctx, locator.RetryInterval) {
+		if !errors.Is(err, kv.ErrOverloaded) || !wait.Sleep(ctx, locator.RetryInterval) {
 			return err
 		}
 	}

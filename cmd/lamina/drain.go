@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const drainPollInterval = time.Second
@@ -52,7 +52,7 @@ func startDrain(ctx context.Context, connection *store.Connection, name string, 
 }
 
 func waitForRemoval(ctx context.Context, command *cobra.Command, connection *store.Connection, name string, timeout time.Duration) error {
-	for printedCount := -1; rpc.Sleep(ctx, drainPollInterval); {
+	for printedCount := -1; wait.Sleep(ctx, drainPollInterval); {
 		status, err := callWithTimeout(ctx, timeout, connection.GetStatus)
 		if err != nil {
 			return describeUnavailability(err)

@@ -12,9 +12,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func newStatusCommand() *cobra.Command {
 			return target.runWithCluster(command, func(ctx context.Context, connection *store.Connection) error {
 				deadline := time.Now().Add(waitTime)
 				status, err := callWithTimeout(ctx, target.timeout, connection.GetStatus)
-				for !status.IsHealthy && time.Now().Before(deadline) && rpc.Sleep(ctx, wire.ReportInterval) {
+				for !status.IsHealthy && time.Now().Before(deadline) && wait.Sleep(ctx, wire.ReportInterval) {
 					status, err = callWithTimeout(ctx, target.timeout, connection.GetStatus)
 				}
 				if err != nil {

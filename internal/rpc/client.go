@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Dialer opens an authenticated connection to address.
@@ -98,7 +100,7 @@ func (c *Client) getConnection(address string) *clientConnection {
 	c.workers.Go(func() {
 		connection.run(c.ctx, c.dial, address)
 		// The failed connection refuses calls at once until the next dial is due.
-		Sleep(c.ctx, redialDelay)
+		wait.Sleep(c.ctx, redialDelay)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.connections, address)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -17,16 +19,6 @@ const (
 	pingInterval   = 500 * time.Millisecond
 	silenceTimeout = 3 * time.Second
 )
-
-// Sleep waits for duration and returns true, or returns false when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
 
 type pendingCall struct {
 	onPartial func([]byte)
@@ -101,7 +93,7 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, socket net.Conn) 
 // intervals instead of elapsed time, so a pause of this process is not a timeout.
 func (c *clientConnection) monitorPeer(ctx context.Context) error {
 	var silence time.Duration
-	for Sleep(ctx, pingInterval) {
+	for wait.Sleep(ctx, pingInterval) {
 		c.mu.Lock()
 		isActive := c.hasSent.Swap(false) || len(c.calls) > 0
 		c.mu.Unlock()

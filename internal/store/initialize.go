@@ -10,6 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // ErrInitialized means that a node already belongs to a cluster.
@@ -51,7 +52,7 @@ func waitForDescription(ctx context.Context, client *rpc.Client, address string)
 		if lastError == nil || ctx.Err() == nil {
 			lastError = err
 		}
-		if !rpc.Sleep(ctx, locator.RetryInterval) {
+		if !wait.Sleep(ctx, locator.RetryInterval) {
 			return description, lastError
 		}
 	}

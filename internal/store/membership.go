@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/commitlog"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storage"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -26,7 +26,7 @@ func (n *Node) runMembership(ctx context.Context) error {
 		return err
 	}
 	n.config.Logger.Info("joined the cluster", "node_id", id, "roles", n.config.Self.Roles)
-	for isRunning := true; isRunning; isRunning = rpc.Sleep(ctx, wire.ReportInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, wire.ReportInterval) {
 		err := n.sendReport(ctx, id)
 		if wasMember := n.isMember.Swap(err == nil); wasMember && err != nil && ctx.Err() == nil {
 			n.config.Logger.Warn("reporting to the leader failed", "error", err)

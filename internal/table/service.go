@@ -27,6 +27,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Config holds a Service's dependencies. Only Store is required.
@@ -145,9 +146,6 @@ func (s *Service) repeatTask(ctx context.Context, name string, interval time.Dur
 			s.logger.Warn("periodic task failed", "task", name, "error", err)
 		}
 		cancel()
-		select {
-		case <-ctx.Done():
-		case <-time.After(interval*3/4 + rand.N(interval/2)):
-		}
+		wait.Sleep(ctx, interval*3/4+rand.N(interval/2))
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // pollIntervalFactor is a consumer's pause between passes over the shards, as a
@@ -43,7 +45,7 @@ func (c *consumer) readStream() error {
 			return err
 		}
 		needsShards = slices.ContainsFunc(readable, func(cursor *cursor) bool { return cursor.hasEnded })
-		if !sleepFor(c.run.ctx, pollIntervalFactor*c.run.config.CallInterval) {
+		if !wait.Sleep(c.run.ctx, pollIntervalFactor*c.run.config.CallInterval) {
 			return c.run.ctx.Err()
 		}
 	}

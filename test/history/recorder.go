@@ -144,13 +144,3 @@ func (r *recorder) sendAttempt(call Call, nodeIndex int, request Request) reply 
 	}
 	return reply{attempt, attempt.decodeResponse(response)}
 }
-
-// sleepFor reports whether duration passed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
-}

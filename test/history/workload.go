@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -67,7 +69,7 @@ func (c *client) drawPayer() Key              { return getAccountKey("payer", c.
 func (c *client) drawHotAccount() Key         { return getAccountKey("hot", c.random.IntN(hotAccountCount)) }
 
 func (c *client) sendCalls(ctx context.Context) {
-	for sleepFor(ctx, time.Duration(c.random.Int64N(2*int64(c.run.config.CallInterval)))) {
+	for wait.Sleep(ctx, time.Duration(c.random.Int64N(2*int64(c.run.config.CallInterval)))) {
 		switch draw := c.random.IntN(100); {
 		case c.isReadOnly || draw < 20:
 			c.sendRead()

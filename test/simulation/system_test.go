@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/history"
 )
 
@@ -88,7 +88,7 @@ func (s *system) executeCall(operation, body string) (history.Response, error) {
 		if err == nil && !response.HasRetryAfter {
 			return response, nil
 		}
-		if request.IsRetry = true; !rpc.Sleep(ctx, pollInterval) {
+		if request.IsRetry = true; !wait.Sleep(ctx, pollInterval) {
 			return response, fmt.Errorf("%s: %w; last response: %s", operation, ctx.Err(), response.Body)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/beacon-ledger/lamina/internal/bench/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const sampleInterval = 500 * time.Millisecond
@@ -138,8 +138,8 @@ func (m *Monitor) MeasurePeriods(ctx context.Context, start time.Time, periodEnd
 	for index, end := range periodEnds {
 		period, periodStart := &periods[index], time.Now()
 		for time.Since(start) < end {
-			if err := wire.Sleep(ctx, min(sampleInterval, end-time.Since(start))); err != nil {
-				return nil, err
+			if !wait.Sleep(ctx, min(sampleInterval, end-time.Since(start))) {
+				return nil, ctx.Err()
 			}
 			period.Extend(m.Sample())
 			period.GeneratorUtilization = period.GeneratorCPUSeconds / time.Since(periodStart).Seconds() / float64(runtime.GOMAXPROCS(0))

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 var (
@@ -156,7 +158,7 @@ func (c *Caller) Call(ctx context.Context, request Request) (Response, error) {
 			return response, fmt.Errorf("%w: %s", ErrRefused, err.Error())
 		}
 		backoff := rand.N(2 * time.Millisecond << min(response.Attempts, 7))
-		if Sleep(ctx, retryAfter+backoff) == nil {
+		if wait.Sleep(ctx, retryAfter+backoff) {
 			response.Endpoint = c.client.SelectEndpoint(response.Endpoint)
 		}
 	}

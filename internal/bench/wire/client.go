@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -138,7 +140,7 @@ func (c *Client) SelectEndpoint(excluded *Endpoint) *Endpoint {
 }
 
 func (e *Endpoint) runHealthChecks(ctx context.Context) {
-	for Sleep(ctx, healthCheckInterval) == nil {
+	for wait.Sleep(ctx, healthCheckInterval) {
 		if e.unhealthy.Load() {
 			status, err := e.getHealthStatus()
 			e.unhealthy.Store(err != nil || status != fasthttp.StatusOK)
@@ -221,15 +223,5 @@ func (e *Endpoint) closeIdleConnections() {
 	e.mutex.Unlock()
 	for _, conn := range idle {
 		conn.Close()
-	}
-}
-
-// Sleep waits for duration, or returns the cause of the cancellation of ctx.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }

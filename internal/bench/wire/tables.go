@@ -3,6 +3,8 @@ package wire
 import (
 	"context"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -49,8 +51,8 @@ func WaitUntil(ctx context.Context, condition func() (bool, error)) error {
 		if done, err := condition(); done || err != nil {
 			return err
 		}
-		if err := Sleep(ctx, pollInterval); err != nil {
-			return err
+		if !wait.Sleep(ctx, pollInterval) {
+			return ctx.Err()
 		}
 	}
 }

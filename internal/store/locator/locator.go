@@ -13,6 +13,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -134,7 +135,7 @@ func (l *Locator) RetryOnLeader(ctx context.Context, call func(ctx context.Conte
 			lastError = err
 		}
 		l.ProbeLeader()
-		if ctx.Err() != nil || (l.GetLeader() == leader && !rpc.Sleep(ctx, RetryInterval)) {
+		if ctx.Err() != nil || (l.GetLeader() == leader && !wait.Sleep(ctx, RetryInterval)) {
 			return fmt.Errorf("call to the sequencer leader: %w", lastError)
 		}
 	}
@@ -147,7 +148,7 @@ func (l *Locator) attemptCall(ctx context.Context, leader string, call func(cont
 		defer cancel()
 		for ctx.Err() == nil && l.GetLeader() == leader {
 			l.ProbeLeader()
-			rpc.Sleep(ctx, RetryInterval)
+			wait.Sleep(ctx, RetryInterval)
 		}
 	})
 	defer monitor.Stop()

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // watchTopology follows one sequencer until it fails, then tries the others.
 func (l *Locator) watchTopology(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = rpc.Sleep(ctx, RetryInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, RetryInterval) {
 		l.followEach(ctx, l.GetVoters())
 		l.followEach(ctx, l.discoverSequencers(ctx))
 	}

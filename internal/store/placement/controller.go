@@ -18,6 +18,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func Start(config Config) *Controller {
 }
 
 func (c *Controller) runRounds(ctx context.Context) {
-	for rpc.Sleep(ctx, planInterval) {
+	for wait.Sleep(ctx, planInterval) {
 		if err := c.proposeChanges(ctx, c.planRound); err != nil && !errors.Is(err, errNotLeader) && ctx.Err() == nil {
 			c.config.Logger.Warn("a placement proposal failed", "error", err)
 		}

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const firstContactTimeout = 3 * time.Second
@@ -64,7 +64,7 @@ func (s *Sequencer) checkFirstVoters(ctx context.Context, voters []wire.Node) er
 		}
 		response, err := probeNode.Call(ctx, s.config.Client, voter.Address, probeRequest{})
 		// A call fails at once for a short time after a dial that preceded the voter's start.
-		for err != nil && time.Now().Before(deadline) && rpc.Sleep(ctx, coldStartInterval) {
+		for err != nil && time.Now().Before(deadline) && wait.Sleep(ctx, coldStartInterval) {
 			response, err = probeNode.Call(ctx, s.config.Client, voter.Address, probeRequest{})
 		}
 		switch {

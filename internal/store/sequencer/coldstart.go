@@ -13,6 +13,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -147,7 +148,7 @@ func (s *Sequencer) collectReports(own probeResponse, addresses []string) report
 // runColdStarts lets this node vote from its disk when no leader can recruit it.
 func (s *Sequencer) runColdStarts() {
 	lastProgressTime, lastWarningTime := time.Now(), time.Now()
-	for interval := time.Millisecond; rpc.Sleep(s.ctx, interval); {
+	for interval := time.Millisecond; wait.Sleep(s.ctx, interval); {
 		interval = coldStartInterval
 		if v := s.view.Load(); v.state.GroupID == 0 || v.leaderAddress != "" {
 			_ = s.waitForChange(s.ctx, v) // Sleep ends the loop

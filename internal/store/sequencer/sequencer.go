@@ -26,6 +26,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -108,7 +109,7 @@ func (s *Sequencer) runReplicas(r *replica) {
 	for err := r.run(); s.ctx.Err() == nil; {
 		s.config.Logger.Error("sequencer disk failed; retrying", "error", err)
 		s.metrics.diskErrors.Inc()
-		if !rpc.Sleep(s.ctx, reopenDelay) {
+		if !wait.Sleep(s.ctx, reopenDelay) {
 			return
 		}
 		if r, err = openReplica(s); err == nil {
@@ -174,7 +175,7 @@ func (s *Sequencer) TransferLeadership(ctx context.Context) error {
 		if err != nil || !isPending {
 			return err
 		}
-		if !rpc.Sleep(ctx, tickInterval) {
+		if !wait.Sleep(ctx, tickInterval) {
 			return ctx.Err()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const callTimeout = 40 * time.Millisecond
@@ -153,7 +154,7 @@ func (w *workload) getRevealedVersion() kv.Version {
 }
 
 func (w *workload) submitUpdates(ctx context.Context, address string, pause time.Duration) {
-	for rpc.Sleep(ctx, pause) {
+	for wait.Sleep(ctx, pause) {
 		minVersion := w.getRevealedVersion()
 		state, err := w.getReadVersion(address)
 		if err != nil {
@@ -175,7 +176,7 @@ func (w *workload) resolveBatch(ctx context.Context, address string, request wir
 	w.mu.Unlock()
 	response, err := w.submitBatch(address, request, 2*time.Second)
 	for i := 0; err != nil; i++ {
-		if !rpc.Sleep(ctx, callTimeout) {
+		if !wait.Sleep(ctx, callTimeout) {
 			return
 		}
 		response, err = w.submitBatch(w.nodes[i%len(w.nodes)].Address, request, time.Second)
@@ -190,7 +191,7 @@ func (w *workload) resolveBatch(ctx context.Context, address string, request wir
 
 func (w *workload) followOrder(ctx context.Context, address string) {
 	var after kv.Version
-	for rpc.Sleep(ctx, 100*time.Millisecond) {
+	for wait.Sleep(ctx, 100*time.Millisecond) {
 		ended := make(chan struct{})
 		w.client.StartStream(address, wire.MethodSubscribeOrder, wire.SubscribeRequest{After: after}.Encode(),
 			func(part []byte) { after = w.addRecords(after, part) },

@@ -15,6 +15,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -72,7 +73,7 @@ func CompareReplicas(ctx context.Context, client *rpc.Client, l *locator.Locator
 		if _, err := getVersion(ctx); err != nil {
 			return nil, err
 		}
-		rpc.Sleep(ctx, locator.RetryInterval)
+		wait.Sleep(ctx, locator.RetryInterval)
 	}
 	c, topology := &comparison{client: client, locator: l, getVersion: getVersion}, l.GetTopology()
 	group, ctx := errgroup.WithContext(ctx)
@@ -90,7 +91,7 @@ func (c *comparison) compareSpan(ctx context.Context, span kv.Range) error {
 		end, err := c.comparePage(ctx, span)
 		if err == nil {
 			span.Begin, progressTime = end, time.Now()
-		} else if time.Since(progressTime) > comparisonTimeout || !rpc.Sleep(ctx, comparisonRetryInterval) {
+		} else if time.Since(progressTime) > comparisonTimeout || !wait.Sleep(ctx, comparisonRetryInterval) {
 			return fmt.Errorf("comparing replicas: %w", err)
 		}
 	}

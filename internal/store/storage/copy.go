@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -89,9 +89,9 @@ func (a *applier) startPageFetch(ctx context.Context) {
 		}
 		a.metrics.copiedBytes.Add(float64(byteCount))
 		if err != nil {
-			rpc.Sleep(ctx, pageRetryInterval)
+			wait.Sleep(ctx, pageRetryInterval)
 		} else {
-			rpc.Sleep(ctx, time.Duration(byteCount)*time.Second/copyBytesPerSecond-time.Since(startTime))
+			wait.Sleep(ctx, time.Duration(byteCount)*time.Second/copyBytesPerSecond-time.Since(startTime))
 		}
 		c.fetched <- page{result, source.ID, err}
 	})

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -67,7 +67,7 @@ func (fs *retryingFS) retryOperation(operation func() error) error {
 		if attempt == 0 {
 			fs.onDiskFull()
 		}
-		if !rpc.Sleep(fs.ctx, diskFullRetryInterval) {
+		if !wait.Sleep(fs.ctx, diskFullRetryInterval) {
 			fs.abandonDirectory()
 		}
 	}
@@ -102,7 +102,7 @@ func (fs *retryingFS) filterError(err error) error {
 func (fs *retryingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionCategory && fs.hasFailedCompactionWithin(compactionRetryDelay) && !rpc.Sleep(fs.ctx, compactionRetryDelay) {
+	if category == compactionCategory && fs.hasFailedCompactionWithin(compactionRetryDelay) && !wait.Sleep(fs.ctx, compactionRetryDelay) {
 		fs.abandonDirectory()
 	}
 	file := &retryingFile{fs: fs}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -116,7 +116,7 @@ func (a *applier) waitForBacklog(ctx context.Context) error {
 			return a.observeSizeFlushes()
 		}
 		a.publishProgress()
-		if !rpc.Sleep(ctx, stallPollInterval) {
+		if !wait.Sleep(ctx, stallPollInterval) {
 			return context.Cause(ctx)
 		}
 		a.metrics.stallSeconds.Add(stallPollInterval.Seconds())

@@ -18,6 +18,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Nodes 1 and 2 run storage. The others are scripted sequencers that also hold every batch.
@@ -86,7 +87,7 @@ func (h *harness) startSequencer(id wire.NodeID) {
 	wire.GetOrderPosition.Handle(server, func(context.Context, struct{}) (wire.OrderPosition, error) { return h.getPosition(), nil })
 	wire.WatchTopology.Handle(server, func(ctx context.Context, request wire.WatchRequest) (wire.WatchResponse, error) {
 		if request.Epoch > 0 {
-			rpc.Sleep(ctx, 50*time.Millisecond)
+			wait.Sleep(ctx, 50*time.Millisecond)
 		}
 		voters := []wire.Voter{{Address: getAddress(leaderID)}, {Address: getAddress(remoteFollower)}, {Address: getAddress(localFollower)}}
 		return wire.WatchResponse{Topology: h.getPosition().Topology, Term: 1, Leader: getAddress(leaderID), Voters: voters}, nil

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -114,7 +114,7 @@ func (t *loadTracker) addSample(key []byte, load wire.Load) {
 }
 
 func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine) {
-	for rpc.Sleep(ctx, measurementPeriod) {
+	for wait.Sleep(ctx, measurementPeriod) {
 		s.unsentLoad.Store(t.measureRanges(ctx, database))
 		database.observeSize(s.metrics)
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -134,7 +135,7 @@ func (s *Storage) runUntilClosed(ctx context.Context, started chan<- error) {
 		trySend(started, err)
 		if isEnvironmentError(err) {
 			s.config.Logger.Error("storage failed and reopens its database", "error", err)
-			if resetPosition = nil; !rpc.Sleep(ctx, reopenDelay) {
+			if resetPosition = nil; !wait.Sleep(ctx, reopenDelay) {
 				return
 			}
 			continue
@@ -189,7 +190,7 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 // no range. That frees a full disk, and ends a wait for trimmed batches.
 func (s *Storage) detectRemoval(ctx context.Context, fail context.CancelCauseFunc) {
 	var removalEpoch wire.Epoch
-	for rpc.Sleep(ctx, removalCheckInterval) {
+	for wait.Sleep(ctx, removalCheckInterval) {
 		topology, appliedEpoch := s.config.Locator.GetTopology(), s.getProgress().Epoch
 		switch {
 		case topology.Epoch <= appliedEpoch || len(topology.GetSpans(s.config.ID)) > 0:
@@ -208,7 +209,7 @@ func (s *Storage) waitForRemoval(ctx context.Context) *wire.OrderPosition {
 	isRemoved := func(topology *wire.Topology) bool {
 		return topology.Epoch >= max(1, s.getProgress().Epoch) && len(topology.GetSpans(s.config.ID)) == 0
 	}
-	for rpc.Sleep(ctx, wire.ReportInterval) {
+	for wait.Sleep(ctx, wire.ReportInterval) {
 		if !isRemoved(s.config.Locator.GetTopology()) {
 			continue
 		}

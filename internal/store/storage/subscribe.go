@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -70,7 +70,7 @@ func (s *subscriber) reportDelay(version kv.Version) {
 func (s *subscriber) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if source := s.chooseSource(); source == nil {
-			rpc.Sleep(ctx, locator.RetryInterval)
+			wait.Sleep(ctx, locator.RetryInterval)
 		} else {
 			s.startSubscription(source)
 			s.monitorSource(ctx, source)

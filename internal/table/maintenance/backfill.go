@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // runBackfill writes the entries of one segment of a table.
@@ -29,7 +30,8 @@ func (r *Runner) runBackfill(ctx context.Context, claimed *claim) (isDone bool, 
 		}
 		r.metrics.backfilledCount.Add(float64(step.itemCount))
 		// Idling as long as the batch took slows the backfill when the store is slow.
-		return remaining, walk.Sleep(ctx, time.Since(startTime))
+		wait.Sleep(ctx, time.Since(startTime))
+		return remaining, ctx.Err()
 	})
 	if isComplete {
 		err = r.runCleanup(ctx, func(transaction *kv.Transaction) error { return finishSegment(ctx, transaction, claimed) })

@@ -7,7 +7,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/walk"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // periodicTask is work that the coordinator repeats, with a fresh version and
@@ -33,7 +33,7 @@ func (r *Runner) runCoordinator(ctx context.Context) {
 		running.Go(func() {
 			for ctx.Err() == nil {
 				r.reportFailure(ctx, task.name, r.runTask(ctx, task))
-				_ = walk.Sleep(ctx, task.interval)
+				wait.Sleep(ctx, task.interval)
 			}
 		})
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/walk"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -72,7 +72,7 @@ func (r *Runner) saveClaim(ctx context.Context, claimed *claim, duration time.Du
 
 // renewLease returns when ctx ends or the lease is lost. It retries other failures.
 func (r *Runner) renewLease(ctx context.Context, claimed *claim) {
-	for walk.Sleep(ctx, renewalInterval) == nil {
+	for wait.Sleep(ctx, renewalInterval) {
 		renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		err := r.saveClaim(renewalContext, claimed, leaseDuration)
 		cancel()

@@ -12,7 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/internal/table/token"
-	"github.com/beacon-ledger/lamina/internal/table/walk"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -150,8 +150,8 @@ func (r *Runner) expireTokens(ctx context.Context, at kv.ReadVersion, _ []*catal
 	}
 	shards, err := r.findNonEmptyRanges(ctx, at, expired)
 	for i := 0; i < len(shards) && err == nil; i++ {
-		if err = r.commitCleanup(ctx, kv.ClearRange(expired[shards[i]]).WithoutConflict()); err == nil {
-			err = walk.Sleep(ctx, tokenClearDelay)
+		if err = r.commitCleanup(ctx, kv.ClearRange(expired[shards[i]]).WithoutConflict()); err == nil && !wait.Sleep(ctx, tokenClearDelay) {
+			err = ctx.Err()
 		}
 	}
 	return err

@@ -7,7 +7,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/walk"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -50,7 +50,7 @@ func (r *Runner) announceRetention(ctx context.Context) {
 			r.Logger.Warn("the longest --stream-retention of the recent API nodes applies", "applied", applied, "configured", r.StreamRetention)
 			logged = applied
 		}
-		_ = walk.Sleep(ctx, delay)
+		wait.Sleep(ctx, delay)
 	}
 }
 

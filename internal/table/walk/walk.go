@@ -13,6 +13,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Limits of one batch.
@@ -58,7 +59,7 @@ func (w Walker) VisitBatch(ctx context.Context, table *catalog.Table, remaining 
 		if err == nil {
 			return rest, nil
 		}
-		if !errors.Is(err, kv.ErrOverloaded) || Sleep(ctx, overloadDelay) != nil {
+		if !errors.Is(err, kv.ErrOverloaded) || !wait.Sleep(ctx, overloadDelay) {
 			return remaining, err
 		}
 	}
@@ -148,13 +149,4 @@ func (b *Batch) loadItems(ctx context.Context, itemRows []kv.Row, canSkipChunks 
 
 func isDamage(err error) bool {
 	return errors.Is(err, record.ErrMissingChunk) || errors.Is(err, record.ErrCorrupt) || errors.Is(err, item.ErrCorrupt)
-}
-
-// Sleep waits for duration, or returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(max(duration, time.Nanosecond)):
-	}
-	return ctx.Err()
 }
