@@ -139,7 +139,7 @@ func (m *Monitor) MeasurePeriods(ctx context.Context, start time.Time, periodEnd
 		period, periodStart := &periods[index], time.Now()
 		for time.Since(start) < end {
 			if !wait.Sleep(ctx, min(sampleInterval, end-time.Since(start))) {
-				return nil, ctx.Err()
+				return nil, context.Cause(ctx)
 			}
 			period.Extend(m.Sample())
 			period.GeneratorUtilization = period.GeneratorCPUSeconds / time.Since(periodStart).Seconds() / float64(runtime.GOMAXPROCS(0))

@@ -52,7 +52,7 @@ func WaitUntil(ctx context.Context, condition func() (bool, error)) error {
 			return err
 		}
 		if !wait.Sleep(ctx, pollInterval) {
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 }
