@@ -90,16 +90,24 @@ func TestRetryReplaysAcrossABucketBoundaryFailoversAndClockJumps(t *testing.T) {
 	})
 }
 
-// streamRetention keeps the disks full for more flushes than Pebble may have level-0 sublevels.
-const streamRetention = 10 * time.Minute
+const (
+	smallDiskBytes = 32 << 20
+	// streamRetention keeps the disks full for more flushes than Pebble may have level-0 sublevels.
+	streamRetention = 10 * time.Minute
+)
 
 func TestFullDisksRefuseWritesUntilTrimmingFreesThem(t *testing.T) {
-	for _, nodeCount := range []int{1, 3} {
-		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
-			options := storetest.Options{NodeCount: nodeCount, SyncLatency: time.Millisecond, DiskBytes: 32 << 20}
-			runScenario(t, options, table.Config{StreamRetention: streamRetention}, fillDisksWithStreamRecords)
-		})
-	}
+	options := storetest.Options{NodeCount: 3, SyncLatency: time.Millisecond, DiskBytes: smallDiskBytes}
+	runScenario(t, options, table.Config{StreamRetention: streamRetention}, fillDisksWithStreamRecords)
+}
+
+// Storage has chosen its file size for a large disk, so its compactions do not fit.
+func TestDiskThatShrinksAfterTheStartRecoversToo(t *testing.T) {
+	options := storetest.Options{NodeCount: 1, SyncLatency: time.Millisecond}
+	runScenario(t, options, table.Config{StreamRetention: streamRetention}, func(t *testing.T, s *system) {
+		s.Machines[0].Disk.SetFreeBytes(smallDiskBytes)
+		fillDisksWithStreamRecords(t, s)
+	})
 }
 
 func fillDisksWithStreamRecords(t *testing.T, s *system) {
@@ -129,7 +137,7 @@ func fillDisksWithStreamRecords(t *testing.T, s *system) {
 		}
 	}
 	// The streams alone come to exceed the disks, so trimming the commit log does not suffice.
-	for acceptedCount*itemCount*payloadBytes < s.options.DiskBytes {
+	for acceptedCount*itemCount*payloadBytes < smallDiskBytes {
 		s.waitUntil("writes are refused for lack of space", recoveryTimeout, func() bool {
 			return !writeItems() && strings.Contains(s.GetStatus().ThrottleReason, "disk space")
 		})

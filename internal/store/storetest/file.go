@@ -2,6 +2,7 @@ package storetest
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path"
@@ -41,7 +42,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f *file) Read(buffer []byte) (int, error) {
 	byteCount, err := f.ReadAt(buffer, f.offset)
-	if f.offset += int64(byteCount); byteCount > 0 && err == io.EOF {
+	if f.offset += int64(byteCount); byteCount > 0 && errors.Is(err, io.EOF) {
 		err = nil
 	}
 	return byteCount, err
