@@ -174,7 +174,7 @@ func (c *Client) sendReads(node *wire.Node, operations []*readOperation, timer c
 			if err == nil {
 				result, response, err = wire.DecodeReadResult(response)
 			}
-			isBusy = isBusy || result.Status == wire.ReadBusy
+			isBusy = isBusy || result.Status == wire.ReadBusy || result.Status == wire.ReadBehind
 			switch {
 			case err == nil && result.Status <= wire.ReadRows:
 				operation.finish(result)
@@ -219,7 +219,7 @@ func (c *Client) endRound(operation *readOperation) {
 		// The range map has had time to arrive, so the range moved after this version.
 		isLastRound && slices.Contains(attempts.refusals, wire.ReadNotOwner):
 		operation.finish(wire.ReadResult{Status: wire.ReadTooOld})
-	case isLastRound && len(attempts.refusals) == len(attempts.tried):
+	case isLastRound && len(attempts.refusals) == len(attempts.tried) && !slices.Contains(attempts.refusals, wire.ReadBehind):
 		operation.finish(wire.ReadResult{Status: wire.ReadBusy})
 	default:
 		operation.attempts = &readAttempts{roundDelay: min(2*attempts.roundDelay, maxRoundDelay)}

@@ -24,10 +24,10 @@ type fixture struct {
 	leader *storetest.Machine
 }
 
-func runFixture(t *testing.T, nodeCount int, scenario func(*testing.T, *fixture)) {
+func runFixture(t *testing.T, options storetest.Options, scenario func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := storetest.Start(t, storetest.Options{NodeCount: nodeCount})
+		cluster := storetest.Start(t, options)
 		f := &fixture{cluster, t, cluster.Connect(clientHost, storetest.GetZone(0)), cluster.FindLeader()}
 		time.Sleep(time.Second) // lets every node start its roles
 		f.requireCommit(f.client, "first")
@@ -78,7 +78,7 @@ func (f *fixture) hasKey(key string) bool {
 func isDefiniteFailure(err error) bool { return err != nil && !errors.Is(err, kv.ErrUnknownOutcome) }
 
 func TestCallDoesNotShareARoundThatWasAlreadySent(t *testing.T) {
-	runFixture(t, 3, func(t *testing.T, f *fixture) {
+	runFixture(t, storetest.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		for _, machine := range f.Machines {
 			f.Network.Block(machine.Name, clientHost)
 		}
@@ -102,7 +102,7 @@ func TestDeposedLeadersVersionIsNeverConfirmed(t *testing.T) {
 	// If the client reaches the majority, their higher term must not count as a confirmation.
 	for _, reachesMajority := range []bool{false, true} {
 		t.Run(fmt.Sprintf("reachesMajority=%t", reachesMajority), func(t *testing.T) {
-			runFixture(t, 5, func(t *testing.T, f *fixture) {
+			runFixture(t, storetest.Options{NodeCount: 5}, func(t *testing.T, f *fixture) {
 				followers := slices.DeleteFunc(slices.Clone(f.Machines), func(machine *storetest.Machine) bool { return machine == f.leader })
 				changeLinks := func(change func(source, destination string), hosts ...string) {
 					for _, machine := range followers[1:] {
@@ -135,7 +135,7 @@ func TestBatchIsSubmittedOnlyWithThreeCopiesInTwoZones(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, 9, func(t *testing.T, f *fixture) {
+			runFixture(t, storetest.Options{NodeCount: 9}, func(t *testing.T, f *fixture) {
 				for _, machine := range f.Machines {
 					if !isReachable(f, machine) {
 						f.Network.Block(clientHost, machine.Name)
@@ -153,7 +153,7 @@ func TestBatchIsSubmittedOnlyWithThreeCopiesInTwoZones(t *testing.T) {
 }
 
 func TestTimeoutBeforeSubmitWithdrawsOnlyThatTransaction(t *testing.T) {
-	runFixture(t, 3, func(t *testing.T, f *fixture) {
+	runFixture(t, storetest.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		f.Network.SetIsolated(clientHost, true)
 		version, errs := f.getVersion(), make([]error, 40) // enough calls to share batches
 		var calls sync.WaitGroup
@@ -175,7 +175,7 @@ func TestTimeoutBeforeSubmitWithdrawsOnlyThatTransaction(t *testing.T) {
 }
 
 func TestTimeoutAfterSubmitIsAnUnknownOutcome(t *testing.T) {
-	runFixture(t, 6, func(t *testing.T, f *fixture) {
+	runFixture(t, storetest.Options{NodeCount: 6}, func(t *testing.T, f *fixture) {
 		f.Network.Block(f.leader.Name, clientHost)
 		err := f.commitKey("key", f.getVersion(), time.Second)
 		if hasKey := f.hasKey("key"); !hasKey || !errors.Is(err, kv.ErrUnknownOutcome) {
@@ -185,7 +185,7 @@ func TestTimeoutAfterSubmitIsAnUnknownOutcome(t *testing.T) {
 }
 
 func TestLostVerdictComesFromTheNextLeader(t *testing.T) {
-	runFixture(t, 6, func(t *testing.T, f *fixture) {
+	runFixture(t, storetest.Options{NodeCount: 6}, func(t *testing.T, f *fixture) {
 		f.Network.Block(f.leader.Name, clientHost)
 		version, result := f.getVersion(), make(chan error, 1)
 		go func() { result <- f.commitKey("key", version, 4*time.Second) }()
@@ -194,6 +194,21 @@ func TestLostVerdictComesFromTheNextLeader(t *testing.T) {
 		f.leader.Crash()
 		if err := <-result; err != nil || !hasKey {
 			t.Errorf("error %v, committed by the first leader: %t; expected its verdict", err, hasKey)
+		}
+	})
+}
+
+func TestReadWaitsForReplicasThatAreBehind(t *testing.T) {
+	runFixture(t, storetest.Options{NodeCount: 6, StorageNodeCount: 3}, func(t *testing.T, f *fixture) {
+		for _, voter := range f.Machines[:3] {
+			for _, replica := range f.Machines[3:] {
+				f.Network.Block(voter.Name, replica.Name)
+			}
+		}
+		time.Sleep(time.Second)
+		time.AfterFunc(2*time.Second, f.Network.Heal)
+		if !f.hasKey("first") {
+			t.Error("the key is absent")
 		}
 	})
 }

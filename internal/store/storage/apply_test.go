@@ -23,7 +23,7 @@ func TestAppliesOnlyCommittedTransactionsWithTheirVersionstamps(t *testing.T) {
 func TestReadsOutsideTheHistoryAreRefused(t *testing.T) {
 	runScenario(t, func(h *harness, first *testNode) {
 		old, version := h.commitMutations(parseSet("a=1")), h.commitMutations(parseSet("a=2"))
-		first.expectStatus(version+wire.VersionsIn(stepInterval), "a", wire.ReadBusy)
+		first.expectStatus(version+wire.VersionsIn(stepInterval), "a", wire.ReadBehind)
 		for version < old+wire.VersionsIn(kv.TransactionLifetime) {
 			version = h.changeTopology()
 		}
@@ -34,7 +34,7 @@ func TestReadsOutsideTheHistoryAreRefused(t *testing.T) {
 		first.expectRows(version, allKeys, "a=2")
 
 		startTime := time.Now()
-		if first.expectStatus(version+wire.VersionsIn(time.Second), "a", wire.ReadBusy); time.Since(startTime) >= deliveryTimeout {
+		if first.expectStatus(version+wire.VersionsIn(time.Second), "a", wire.ReadBehind); time.Since(startTime) >= deliveryTimeout {
 			h.t.Errorf("a read far ahead of the node took %v", time.Since(startTime))
 		}
 	})

@@ -161,6 +161,24 @@ func TestMedianKeyHalvesTheBytes(t *testing.T) {
 	}
 }
 
+func TestRangeBelowTheResolutionOfTheSizeEstimateHasNoSplitKey(t *testing.T) {
+	n, random := newLocalNode(t, vfs.NewMem(), "/storage", 64<<20), rand.NewChaCha8([32]byte{})
+	const fileCount = 3
+	for file := range fileCount {
+		for index := file; index < 300; index += fileCount {
+			value := make([]byte, 1000)
+			_, _ = random.Read(value)
+			n.commitStep(encodeMutations(kv.Set(getRowKey(index), value)))
+		}
+		n.advanceFlush()
+		n.advanceFlush()
+	}
+	r := rangeLoad{bounds: kv.Range{Begin: getRowKey(10), End: getRowKey(14)}, periodCount: 1}
+	if r.updateSize(n.database); r.report.Bytes < minSplitBytes || r.report.SizeSplitKey != nil {
+		t.Errorf("split key %q at an estimate of %d bytes, expected none for 4 rows", r.report.SizeSplitKey, r.report.Bytes)
+	}
+}
+
 func TestLoadSplitKeyExistsOnlyIfItDividesTheLoad(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		getKey   func(period, index int) []byte

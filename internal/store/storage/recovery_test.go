@@ -175,7 +175,7 @@ func TestBatchThatNoHolderHasCausesAReset(t *testing.T) {
 			h.t.Fatal("a reset is requested although one holder has not answered")
 		}
 		h.network.Heal()
-		if first.expectStatus(h.runIdleTicks(time.Second), "a", wire.ReadBusy); !first.GetReport().NeedsReset {
+		if first.expectStatus(h.runIdleTicks(time.Second), "a", wire.ReadBehind); !first.GetReport().NeedsReset {
 			h.t.Fatal("no reset is requested")
 		}
 		h.changeTopology(newAssignChange("", []wire.NodeID{2}))

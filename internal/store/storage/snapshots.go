@@ -85,7 +85,7 @@ func (h *snapshotHistory) acquireSnapshot(version kv.Version) (*snapshot, wire.R
 	defer h.mu.Unlock()
 	index := h.searchVersion(version)
 	if index == len(h.snapshots) {
-		return nil, wire.ReadBusy
+		return nil, wire.ReadBehind
 	}
 	s := h.snapshots[index]
 	if version < s.firstVersion {

@@ -51,8 +51,10 @@ const (
 	ReadTooOld
 	// ReadNotOwner means that the keys are not assigned to this node at that version.
 	ReadNotOwner
-	// ReadBusy means that the node is overloaded or has not reached the version.
+	// ReadBusy means that the node is overloaded or has no open database.
 	ReadBusy
+	// ReadBehind means that the node has not reached the version yet.
+	ReadBehind
 )
 
 // ReadResult answers one ReadOperation. A response has one per operation, in order.
