@@ -135,8 +135,11 @@ func (a *applier) applyPage(fetched page) error {
 // wait for the periodic flush. A flush of any size adds a level-0 sublevel, and a
 // few of those make Pebble rewrite its whole base level.
 func (a *applier) needsEarlyFlush(key []byte) bool {
+	if !a.database.hasCostlyCompactions.Load() {
+		return true
+	}
 	topology := a.getNewestTopology(a.topology)
 	replicas := topology.Ranges[topology.FindRange(key)].Replicas
-	return !a.database.hasCostlyCompactions.Load() || len(replicas) < topology.ReplicationFactor ||
+	return len(replicas) < topology.ReplicationFactor ||
 		slices.ContainsFunc(replicas, func(id wire.NodeID) bool { return topology.FindNode(id).IsDown })
 }
