@@ -15,9 +15,11 @@ import (
 
 const (
 	// recordInterval is the least time between order records. It doubles above
-	// largeClusterStorageCount storage nodes, each of which receives every record.
+	// largeClusterStorageCount storage nodes, each of which receives every record,
+	// and after a record of more than busyTransactionCount transactions.
 	recordInterval           = time.Millisecond
 	largeClusterStorageCount = 20
+	busyTransactionCount     = 4
 	maxPendingRecordCount    = 512
 	// maxRecordConflictBytes bounds the time that one record keeps the leader busy.
 	maxRecordConflictBytes = 1 << 20
@@ -118,19 +120,16 @@ func (l *leader) observeApplied(applied command) {
 	if isFirst || applied.confChange != nil {
 		l.observeConfiguration()
 	}
-	if isFirst || (applied.record != nil && len(applied.record.Changes) > 0) {
-		l.minRecordInterval = chooseRecordInterval(l.state.Topology)
-	}
 }
 
-func chooseRecordInterval(topology *wire.Topology) time.Duration {
+func chooseRecordInterval(topology *wire.Topology, transactionCount int) time.Duration {
 	storageCount := 0
 	for i := range topology.Nodes {
 		if topology.Nodes[i].HasRole(wire.RoleStorage) {
 			storageCount++
 		}
 	}
-	if storageCount > largeClusterStorageCount {
+	if storageCount > largeClusterStorageCount || transactionCount > busyTransactionCount {
 		return 2 * recordInterval
 	}
 	return recordInterval
@@ -179,10 +178,12 @@ func (l *leader) proposeRecord(now time.Time) {
 	pending := pendingRecord{version: record.Version, proposalTime: now}
 
 	// Each batch takes one of the microseconds since the previous record.
-	batchCount := 0
+	batchCount, transactionCount := 0, 0
 	for byteCount := 0; batchCount < min(len(l.queue), int(record.Version-record.PreviousVersion)) && byteCount < maxRecordConflictBytes; batchCount++ {
 		byteCount += l.queue[batchCount].byteCount
+		transactionCount += len(l.queue[batchCount].request.Transactions)
 	}
+	l.minRecordInterval = chooseRecordInterval(l.state.Topology, transactionCount)
 	l.conflicts.Expire(record.Version)
 	pending.submissions = make([]*submission, 0, batchCount)
 	for i, submitted := range l.queue[:batchCount] {
