@@ -28,6 +28,8 @@ const (
 	// network or a busier store gets larger messages.
 	minTick = time.Millisecond
 	maxTick = 2 * time.Millisecond
+	// From busyCallCount concurrent calls the tick is maxTick.
+	busyCallCount = 24
 )
 
 // Client is a connection to the built-in store.
@@ -103,7 +105,10 @@ func (c *Client) runFlushLoop() {
 			return
 		}
 		var tick time.Duration
-		if c.activeCallCount.Load() > batchingThreshold {
+		callCount := int(c.activeCallCount.Load())
+		if callCount >= busyCallCount {
+			tick = maxTick
+		} else if callCount > batchingThreshold {
 			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick)
 		}
 		c.flushVersionRound()
