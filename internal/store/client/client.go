@@ -111,9 +111,12 @@ func (c *Client) runFlushLoop() {
 		} else if callCount > batchingThreshold {
 			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick)
 		}
-		c.flushVersionRound()
+		readInterval := tick / 2
+		if c.flushVersionRound() {
+			readInterval = tick // the round's callers flush the reads
+		}
 		c.flushBatch()
-		c.flushReads(tick / 2)
+		c.flushReads(readInterval)
 		if tick > 0 {
 			time.Sleep(tick)
 		}

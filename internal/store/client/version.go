@@ -82,17 +82,17 @@ func (q *versionQueue) observeState(state wire.LeaderState) {
 	}
 }
 
-func (c *Client) flushVersionRound() {
+func (c *Client) flushVersionRound() (hasStarted bool) {
 	q := &c.versions
 	if q.activeRoundCount.Load() == maxVersionRounds {
-		return
+		return false
 	}
 	q.mu.Lock()
 	round := q.next
 	q.next = nil
 	q.mu.Unlock()
 	if round == nil {
-		return
+		return false
 	}
 	q.activeRoundCount.Add(1)
 	c.workers.Go(func() {
@@ -114,6 +114,7 @@ func (c *Client) flushVersionRound() {
 			c.requestFlush()
 		}
 	})
+	return true
 }
 
 // sequencerReply is the answer of the leader or of one voter within a round.
