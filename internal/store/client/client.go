@@ -115,7 +115,7 @@ func (c *Client) runFlushLoop() {
 		if c.flushVersionRound() {
 			readInterval = tick // the round's callers flush the reads
 		}
-		c.flushBatch()
+		c.flushBatch(callCount)
 		c.flushReads(readInterval)
 		if tick > 0 {
 			time.Sleep(tick)

@@ -14,6 +14,7 @@ import (
 const (
 	// A transaction of largeTransactionBytes travels in its own batch.
 	largeTransactionBytes = 64 << 10
+	smallBatchBytes       = 64 << 10
 	maxBatchBytes         = 192 << 10
 	maxBatchTransactions  = 1024
 	maxPendingCommitBytes = 128 << 20
@@ -28,6 +29,8 @@ type commitQueue struct {
 	open *batch
 	// lastBatchSize is the capacity hint for the next batch's mutations.
 	lastBatchSize int
+	// hasJustFlushed means that the last tick started a batch.
+	hasJustFlushed bool
 }
 
 // Commit implements kv.Store.
@@ -93,7 +96,7 @@ func (c *Client) enqueueCommit(request *kv.CommitRequest, adds []kv.Add, size in
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.open == nil {
-		q.open = c.newBatch(max(size, q.lastBatchSize))
+		q.open = c.newBatch(max(size, q.lastBatchSize*5/4))
 	}
 	b = q.open
 	position = b.addTransaction(transaction, request.Mutations)
@@ -103,9 +106,18 @@ func (c *Client) enqueueCommit(request *kv.CommitRequest, adds []kv.Add, size in
 	return b, position
 }
 
-func (c *Client) flushBatch() {
-	c.commits.mu.Lock()
-	defer c.commits.mu.Unlock()
+// flushBatch starts the open batch. A batch costs three syncs and a dozen
+// messages, so a busy client starts small ones only on every second tick.
+func (c *Client) flushBatch(activeCallCount int) {
+	q := &c.commits
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	isDeferred := q.open != nil && q.hasJustFlushed && len(q.open.content.Mutations) < smallBatchBytes &&
+		activeCallCount-len(q.open.transactions) >= busyCallCount
+	if q.hasJustFlushed = q.open != nil && !isDeferred; isDeferred {
+		c.requestFlush()
+		return
+	}
 	c.startOpenBatchLocked()
 }
 
