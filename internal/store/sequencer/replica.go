@@ -40,6 +40,8 @@ type replica struct {
 	outbox       []*raftpb.Message
 	buffer       []byte
 
+	lastAcknowledgement acknowledgement
+
 	tickCount int
 	leaderID  uint64
 	election  electionTimer

@@ -41,6 +41,9 @@ func (s *Sequencer) handleRaftMessage(payload []byte, _ rpc.Reply) {
 
 func (r *replica) sendMessages() {
 	for _, message := range r.outbox {
+		if r.isRepeatedAcknowledgement(message) {
+			continue
+		}
 		r.buffer = binary.LittleEndian.AppendUint64(r.buffer[:0], r.state.GroupID)
 		r.buffer = append(binary.LittleEndian.AppendUint16(r.buffer, uint16(len(r.self.Address))), r.self.Address...)
 		r.buffer, _ = proto.MarshalOptions{}.MarshalAppend(r.buffer, message) // Message has no field that can fail
@@ -55,6 +58,23 @@ func (r *replica) sendMessages() {
 	}
 	clear(r.outbox)
 	r.outbox = r.outbox[:0]
+}
+
+// acknowledgement is a successful MsgAppResp and the tick in which it was sent.
+type acknowledgement struct {
+	from, term, index uint64
+	tickCount         int
+}
+
+// isRepeatedAcknowledgement reports whether message tells the leader nothing new,
+// as when it answers an append that only carried a commit index.
+func (r *replica) isRepeatedAcknowledgement(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() {
+		return false
+	}
+	previous := r.lastAcknowledgement
+	r.lastAcknowledgement = acknowledgement{message.GetFrom(), message.GetTerm(), message.GetIndex(), r.tickCount}
+	return r.lastAcknowledgement == previous
 }
 
 func (r *replica) stepMessage(received envelope) error {
