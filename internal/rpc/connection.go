@@ -3,6 +3,7 @@ package rpc
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -19,6 +20,15 @@ const (
 	pingInterval   = 500 * time.Millisecond
 	silenceTimeout = 3 * time.Second
 )
+
+// closeSocket never blocks. It skips the closing alert of TLS, which waits up to
+// 5 s for a peer that has stopped reading. The framing already detects truncation.
+func closeSocket(socket net.Conn) {
+	if encrypted, isTLS := socket.(*tls.Conn); isTLS {
+		socket = encrypted.NetConn()
+	}
+	_ = socket.Close()
+}
 
 type pendingCall struct {
 	onPartial func([]byte)
@@ -84,7 +94,7 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, socket net.Conn) 
 	workers.Go(func() { fail(c.readReplies(socket)) })
 	fail(c.monitorPeer(ctx))
 	c.queue.close(context.Cause(ctx))
-	_ = socket.Close()
+	closeSocket(socket)
 	workers.Wait()
 	return context.Cause(ctx)
 }

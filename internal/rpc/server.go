@@ -127,7 +127,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 	connection := &serverConnection{queue: newSendQueue(), cancel: cancel}
 	context.AfterFunc(ctx, func() {
 		connection.queue.close(ErrClosed)
-		_ = socket.Close()
+		closeSocket(socket)
 	})
 
 	reader := bufio.NewReaderSize(socket, readBufferSize)
