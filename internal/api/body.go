@@ -79,6 +79,22 @@ func (b *buffer) decompressBody(compressed []byte) error {
 	return b.readBody(source)
 }
 
+var gzipWriters = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+	return writer
+}}
+
+// compressBody fills b with the gzip form of content. The HTTP library's own
+// functions return no output, and no error, when their work queue is full.
+func (b *buffer) compressBody(content []byte) {
+	writer, output := gzipWriters.Get().(*gzip.Writer), bytes.NewBuffer(b.data)
+	writer.Reset(output)
+	_, _ = writer.Write(content) // A bytes.Buffer cannot fail.
+	_ = writer.Close()
+	b.data, *output = output.Bytes(), bytes.Buffer{} // The pooled writer must not retain the memory.
+	gzipWriters.Put(writer)
+}
+
 func translateReadError(err error) error {
 	if networkError, ok := errors.AsType[net.Error](err); ok && networkError.Timeout() {
 		return protocol.ErrRequestTimeout

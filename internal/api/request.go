@@ -58,6 +58,11 @@ func (s *Server) serveReadiness(exchange *fasthttp.RequestCtx) {
 
 // refuseUnreadableRequest answers a request whose HTTP framing is invalid or late.
 func (s *Server) refuseUnreadableRequest(exchange *fasthttp.RequestCtx, err error) {
+	if s.unusedConnections.containsConnection(exchange.Conn()) {
+		// A client with this connection in its pool would take a response for the answer to its first request.
+		_ = exchange.Conn().Close()
+		return
+	}
 	s.refuseRequest(exchange, translateReadError(err))
 }
 

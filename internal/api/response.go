@@ -33,7 +33,7 @@ func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.
 	output.data = response.Body
 	if len(output.data) >= minCompressedBytes && exchange.Request.Header.HasAcceptEncoding("gzip") {
 		compressed := acquireBuffer(&s.byteBudget)
-		compressed.data = fasthttp.AppendGzipBytesLevel(compressed.data, output.data, fasthttp.CompressBestSpeed)
+		compressed.compressBody(output.data)
 		output.release()
 		output = compressed
 		header.SetContentEncoding("gzip")

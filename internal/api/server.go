@@ -104,6 +104,7 @@ type Server struct {
 	requestBudget, byteBudget budget
 	deadlines                 deadlineSource
 	isDraining                atomic.Bool
+	unusedConnections         unusedConnections
 }
 
 // NewServer validates config and loads its files. If it fails, the caller still
@@ -123,6 +124,7 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 	s.http = &fasthttp.Server{
 		Handler:         s.routeRequest,
 		ErrorHandler:    s.refuseUnreadableRequest,
+		ConnState:       s.unusedConnections.observeState,
 		Logger:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 		Concurrency:     maxConnections,
 		ReadBufferSize:  maxHeaderBytes,
