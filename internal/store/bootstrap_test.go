@@ -21,8 +21,8 @@ func runCluster(t *testing.T, nodeCount int, scenario func(*testing.T, *storetes
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := storetest.Start(t, storetest.Options{NodeCount: nodeCount})
+		time.Sleep(time.Second) // lets every node start its roles, so that each batch has three copies
 		writeKey(t, cluster.Admin, "first")
-		time.Sleep(time.Second) // lets every node start its roles
 		scenario(t, cluster)
 	})
 }

@@ -103,3 +103,25 @@ func TestForcedRecoveryCanAcceptDivergedStorage(t *testing.T) {
 		expectFullRecovery(t, cluster)
 	})
 }
+
+func TestLostBatchIsSkippedOnlyIfTheRecoveryAcceptsIt(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		holders, survivor := cluster.Machines[:2], cluster.Machines[2]
+		cluster.Network.Block("admin", survivor.Name)
+		writeKey(t, cluster.Admin, "lost")
+		cluster.Network.Heal()
+		time.Sleep(10 * time.Millisecond)
+		crashMachines(cluster.Machines)
+		for _, machine := range holders {
+			machine.WipeDisk()
+		}
+		forceRecovery(t, cluster, survivor, false)
+		if isFound, err := findKey(t, cluster.Admin, "lost"); err == nil {
+			t.Fatalf("key exists: %t; expected an error, since its batch is lost", isFound)
+		}
+		crashMachines(cluster.Machines)
+		forceRecovery(t, cluster, survivor, true)
+		expectFullRecovery(t, cluster)
+		expectKey(t, cluster.Admin, "lost", false)
+	})
+}

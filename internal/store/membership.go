@@ -85,5 +85,8 @@ func (n *Node) sendReport(ctx context.Context, id wire.NodeID) error {
 	if err == nil && n.log != nil {
 		n.log.Trim(response.TrimVersion)
 	}
+	if err == nil && n.storage != nil {
+		n.storage.SetAcceptedLossVersion(response.AcceptedLossVersion)
+	}
 	return err
 }

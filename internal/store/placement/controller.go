@@ -146,6 +146,10 @@ func (c *Controller) registerNode(ctx context.Context, node wire.Node) (id wire.
 func (c *Controller) receiveReport(_ context.Context, report wire.Report) (response wire.ReportResponse, err error) {
 	err = c.useCluster(func(current *cluster) error {
 		response.TrimVersion = current.TrimVersion
+		// A node behind the trim version lacks batches that the other replicas have flushed.
+		if report.Storage != nil && report.Storage.AppliedVersion >= current.TrimVersion {
+			response.AcceptedLossVersion = current.AcceptedLossVersion
+		}
 		return current.observeReport(report)
 	})
 	return response, err

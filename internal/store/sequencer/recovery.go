@@ -29,6 +29,13 @@ type recoveryPoint struct {
 	AcceptsDivergedStorage bool       `json:"accepts_diverged_storage"`
 }
 
+func (p recoveryPoint) getAcceptedLossVersion() kv.Version {
+	if p.AcceptsDivergedStorage {
+		return p.Version
+	}
+	return 0
+}
+
 // RecoveryOptions are the inputs of ForceRecovery.
 type RecoveryOptions struct {
 	// NodeName is the name of the node that owns the directory.
@@ -37,8 +44,8 @@ type RecoveryOptions struct {
 	Now time.Time
 	// IsDryRun only returns the summary, to compare the surviving nodes.
 	IsDryRun bool
-	// AcceptsDivergedStorage lets storage nodes that have applied lost commits
-	// continue. Those transactions may then be partly visible, and replicas may differ.
+	// AcceptsDivergedStorage lets storage nodes that have applied lost commits, or that need a
+	// lost batch, continue. Those transactions may then be partly visible, and replicas may differ.
 	AcceptsDivergedStorage bool
 }
 

@@ -138,13 +138,14 @@ func (s *Sequencer) GetMemberAddresses() []string {
 func (s *Sequencer) GetState() wire.SequencerState {
 	v := s.view.Load()
 	return wire.SequencerState{
-		IsLeader:         v.isLeader,
-		Term:             v.term,
-		OrderPosition:    wire.OrderPosition{Version: v.state.Version, Topology: v.state.Topology},
-		TrimVersion:      v.state.TrimVersion,
-		Voters:           v.voterSets[0],
-		ActiveVoterCount: v.activeVoterCount,
-		TargetVoterCount: v.state.TargetVoterCount,
+		AcceptedLossVersion: v.state.Recovery.getAcceptedLossVersion(),
+		IsLeader:            v.isLeader,
+		Term:                v.term,
+		OrderPosition:       wire.OrderPosition{Version: v.state.Version, Topology: v.state.Topology},
+		TrimVersion:         v.state.TrimVersion,
+		Voters:              v.voterSets[0],
+		ActiveVoterCount:    v.activeVoterCount,
+		TargetVoterCount:    v.state.TargetVoterCount,
 	}
 }
 

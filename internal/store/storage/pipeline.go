@@ -232,6 +232,10 @@ func (p *pipeline) addToPull(pending *pendingSlice, at *assignment) {
 	holder := p.chooseHolder(pending)
 	if holder == nil {
 		pending.isLost = pending.absentCount == len(pending.tried)
+		if pending.isLost && uint64(pending.batch.Version) <= p.acceptedLossVersion.Load() {
+			p.config.Logger.Error("skipping a lost batch, as the forced recovery allows", "version", pending.batch.Version)
+			p.collectSlice(pending, nil)
+		}
 		pending.tried, pending.absentCount, pending.pullTime = nil, 0, time.Now().Add(pullRetryInterval)
 		pending.roundCount++
 		return

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -68,6 +69,8 @@ type Storage struct {
 	workers    sync.WaitGroup
 	closeError error
 
+	acceptedLossVersion atomic.Uint64
+
 	mu     sync.Mutex
 	report wire.StorageReport
 }
@@ -97,6 +100,11 @@ func (s *Storage) Close() error {
 	s.cancel()
 	s.workers.Wait()
 	return s.closeError
+}
+
+// SetAcceptedLossVersion lets the node skip lost batches up to version.
+func (s *Storage) SetAcceptedLossVersion(version kv.Version) {
+	s.acceptedLossVersion.Store(uint64(version))
 }
 
 // GetReport returns the node's next report to placement.

@@ -61,6 +61,9 @@ type SequencerState struct {
 	// ActiveVoterCount is the count of voters in contact with the leader.
 	ActiveVoterCount int
 	TargetVoterCount int
+	// AcceptedLossVersion is 0 unless a forced recovery accepted diverged storage.
+	// Up to it, storage skips a batch that none of its holders has.
+	AcceptedLossVersion kv.Version
 }
 
 // Proposal is a decision of placement. It takes effect only in Term and only

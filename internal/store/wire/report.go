@@ -93,6 +93,8 @@ type RangeReport struct {
 type ReportResponse struct {
 	// TrimVersion is the committed OrderRecord.TrimVersion.
 	TrimVersion kv.Version `json:"trim_version"`
+	// AcceptedLossVersion is that of SequencerState.
+	AcceptedLossVersion kv.Version `json:"accepted_loss_version,omitempty"`
 }
 
 // ClusterStatus is the leader's view of the cluster.
