@@ -44,7 +44,7 @@ type leader struct {
 		epoch                                 wire.Epoch
 	}
 	lastRecordTime    time.Time
-	minRecordInterval time.Duration
+	minRecordInterval time.Duration // always positive, so that each record has a new version
 
 	queue     []*submission
 	proposals []pendingProposal
@@ -76,7 +76,7 @@ type pendingRecord struct {
 func newLeader(r *replica, term uint64) *leader {
 	r.config.Logger.Info("sequencer became the leader", "term", term)
 	r.metrics.elections.Inc()
-	l := &leader{replica: r, term: term, pendingBatches: map[wire.BatchID]*submission{}}
+	l := &leader{replica: r, term: term, minRecordInterval: recordInterval, pendingBatches: map[wire.BatchID]*submission{}}
 	l.startSupervision()
 	return l
 }

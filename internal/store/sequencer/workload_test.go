@@ -228,8 +228,9 @@ func (w *workload) addRecords(after kv.Version, encoded []byte) kv.Version {
 		if known, isFound := w.records[after]; record.PreviousVersion != after || (isFound && !bytes.Equal(known.Append(nil), record.Append(nil))) {
 			w.t.Errorf("the order forks after version %d: %+v and %+v", after, known, record)
 		}
-		if elapsed := wire.VersionsIn(time.Since(w.startTime)); record.Version > elapsed {
-			w.t.Errorf("version %d is ahead of the elapsed time %d", record.Version, elapsed)
+		if elapsed := wire.VersionsIn(time.Since(w.startTime)); record.Version <= after || record.Version > elapsed {
+			w.t.Errorf("version %d is not between its predecessor %d and the elapsed time %d", record.Version, after, elapsed)
+			break
 		}
 		w.records[after], w.revealedVersion, after = record, max(w.revealedVersion, record.Version), record.Version
 	}
