@@ -6,18 +6,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/expiry"
+	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
 )
 
-// A sweep job has up to concurrentDeletions transactions in flight, each of
-// itemsPerDeletion items. That is at most 40 MB of the largest items.
+// A sweep job deletes a whole batch at once, in transactions of itemsPerDeletion
+// items, unless they might read more than maxSweepBytes of chunks.
 const (
-	itemsPerDeletion    = 25
-	concurrentDeletions = 4
+	itemsPerDeletion = 25
+	maxSweepBytes    = 40 << 20
 )
 
 // scheduleSweeps creates a job for each time-to-live bucket that has an expired item.
@@ -72,14 +74,20 @@ func (r *Runner) runSweep(ctx context.Context, claimed *claim) (isDone bool, err
 }
 
 func (r *Runner) deleteBatchItems(ctx context.Context, batch *walk.Batch) error {
+	batchKeys := make([][]byte, len(batch.Rows))
+	for i, entry := range batch.Rows {
+		batchKeys[i] = keys.GetExpiryItemKey(entry.Key)
+	}
+	chunkCount, err := countChunks(ctx, batch, batchKeys)
+	if err != nil {
+		return err
+	}
 	var deletions errgroup.Group
-	deletions.SetLimit(concurrentDeletions)
-	for entries := range slices.Chunk(batch.Rows, itemsPerDeletion) {
+	if chunkCount*int(r.ChunkSize) > maxSweepBytes {
+		deletions.SetLimit(maxSweepBytes / (itemsPerDeletion * item.MaxSize))
+	}
+	for itemKeys := range slices.Chunk(batchKeys, itemsPerDeletion) {
 		deletions.Go(func() error {
-			itemKeys := make([][]byte, len(entries))
-			for i, entry := range entries {
-				itemKeys[i] = keys.GetExpiryItemKey(entry.Key)
-			}
 			err := r.DeleteExpiredItems(ctx, batch.Table, itemKeys)
 			if err == nil {
 				r.metrics.expiredCount.WithLabelValues(batch.Table.Name).Add(float64(len(itemKeys)))
@@ -88,4 +96,13 @@ func (r *Runner) deleteBatchItems(ctx context.Context, batch *walk.Batch) error 
 		})
 	}
 	return deletions.Wait()
+}
+
+func countChunks(ctx context.Context, batch *walk.Batch, itemKeys [][]byte) (chunkCount int, err error) {
+	heads, err := batch.Get(ctx, itemKeys)
+	for i, head := range heads {
+		stored, _ := record.Decode(batch.Table, itemKeys[i], head) // The deletion reports a corrupt head.
+		chunkCount += stored.GetChunkCount()
+	}
+	return chunkCount, err
 }
