@@ -18,6 +18,8 @@ const (
 	readUnitsPerRange  = 3000
 	writeUnitsPerRange = 1000
 	maxPresplitRanges  = 128
+	// Most tables have no chunks, so these ranges usually stay empty.
+	maxChunkRanges = 16
 
 	presplitTimeout = 3 * time.Second
 )
@@ -60,6 +62,7 @@ func listSplitKeys(table *catalog.Table) [][]byte {
 		return splitKeys
 	}
 	splitKeys = append(splitKeys, keys.SplitPoints(keys.ItemPrefix(table.ID), rangeCount)...)
+	splitKeys = append(splitKeys, keys.SplitPoints(keys.ChunkPrefix(table.ID), min(rangeCount, maxChunkRanges))...)
 	for shard := 0; shard < keys.TokenShardCount; shard += keys.TokenShardCount / rangeCount {
 		splitKeys = append(splitKeys, keys.TokenShardPrefix(uint8(shard)))
 	}
