@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -126,7 +127,7 @@ func (c *Client) chooseReplica(topology *wire.Topology, index int, operation *re
 			if node == nil { // a former replica that has left the cluster
 				continue
 			}
-			target = &readTarget{node: node, penalty: rankFlags(node.IsDown, c.reads.peers.isSuspect(node.Address, now), node.Zone != c.zone)}
+			target = &readTarget{node: node, penalty: ranking.CombineFlags(node.IsDown, c.reads.peers.isSuspect(node.Address, now), node.Zone != c.zone)}
 			c.reads.targets[id] = target
 		}
 		if best == nil || target.penalty < best.penalty {
@@ -134,17 +135,6 @@ func (c *Client) chooseReplica(topology *wire.Topology, index int, operation *re
 		}
 	}
 	return best
-}
-
-// rankFlags returns a penalty in which each flag outweighs all later ones.
-func rankFlags(flags ...bool) int {
-	penalty := 0
-	for _, isSet := range flags {
-		if penalty *= 2; isSet {
-			penalty++
-		}
-	}
-	return penalty
 }
 
 func (c *Client) sendSharedMessage(target *readTarget) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -158,7 +159,7 @@ func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.No
 		if sharesZone && len(expected) >= topology.ReplicationFactor {
 			continue // only a second zone is missing
 		}
-		penalty := rankFlags(node.IsDown, r.client.commits.peers.isSuspect(node.Address, now), sharesZone)
+		penalty := ranking.CombineFlags(node.IsDown, r.client.commits.peers.isSuspect(node.Address, now), sharesZone)
 		if best == nil || penalty < bestPenalty {
 			bestPenalty, tieCount = penalty, 0
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -88,15 +89,8 @@ func (p *planner) planPromotion(r *rangeState) {
 // chooseSurplusReplica returns the member of replicas whose loss costs least.
 func (p *planner) chooseSurplusReplica(r *rangeState, replicas []wire.NodeID) wire.NodeID {
 	getRank := func(id wire.NodeID) int {
-		node, rank := p.findNode(id), 0
-		for _, isSet := range [...]bool{
-			!p.hasCurrentCopy(r, id), p.needsEvacuation(node), p.countInZone(replicas, node.Zone) > 1, slices.Contains(r.leaving, id),
-		} {
-			if rank *= 2; isSet {
-				rank++
-			}
-		}
-		return rank
+		node := p.findNode(id)
+		return ranking.CombineFlags(!p.hasCurrentCopy(r, id), p.needsEvacuation(node), p.countInZone(replicas, node.Zone) > 1, slices.Contains(r.leaving, id))
 	}
 	return slices.MaxFunc(replicas, func(a, b wire.NodeID) int {
 		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(p.getPlacementScore(r, p.findNode(a)), p.getPlacementScore(r, p.findNode(b))))
