@@ -29,7 +29,7 @@ type storeOptions struct {
 }
 
 func newStoreCommand() *cobra.Command {
-	options := storeOptions{cacheSize: 2 << 30, maxRangeSize: 512 << 20}
+	options := storeOptions{cacheSize: 2 << 30, maxRangeSize: placement.DefaultMaxRangeBytes}
 	command := &cobra.Command{
 		Use:   "store",
 		Short: "Run one store node",
@@ -43,7 +43,7 @@ func newStoreCommand() *cobra.Command {
 	flags.StringSliceVar(&options.roles, "roles", []string{"sequencer", "log", "storage"}, "roles of this node")
 	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and memtables")
 	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split")
-	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", 2*time.Minute, "time after which a down node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", placement.DefaultRebuildDelay, "time after which a down node's replicas are rebuilt elsewhere")
 	requireFlags(command, "data-dir", "zone")
 	return command
 }

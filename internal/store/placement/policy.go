@@ -5,12 +5,18 @@ import (
 	"time"
 )
 
+// The defaults of the Policy fields that operators can set.
+const (
+	DefaultRebuildDelay  = 2 * time.Minute
+	DefaultMaxRangeBytes = 512 << 20
+)
+
 // Policy holds the limits of placement. A zero field selects the default.
 type Policy struct {
 	// RebuildDelay is how long a storage node may be down or behind before its
-	// replicas are rebuilt elsewhere. A filling commit log shortens it. Default: 2 minutes.
+	// replicas are rebuilt elsewhere. A filling commit log shortens it.
 	RebuildDelay time.Duration
-	// MaxRangeBytes is the size at which a range is split. Default: 512 MiB.
+	// MaxRangeBytes is the size at which a range is split.
 	MaxRangeBytes int64
 	// MinSplitRate is the operations per second below which no range is split
 	// for its load. Default: 1,000.
@@ -24,8 +30,8 @@ type Policy struct {
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{
-		RebuildDelay:     cmp.Or(p.RebuildDelay, 2*time.Minute),
-		MaxRangeBytes:    cmp.Or(p.MaxRangeBytes, 512<<20),
+		RebuildDelay:     cmp.Or(p.RebuildDelay, DefaultRebuildDelay),
+		MaxRangeBytes:    cmp.Or(p.MaxRangeBytes, DefaultMaxRangeBytes),
 		MinSplitRate:     cmp.Or(p.MinSplitRate, 1000),
 		MergeDelay:       cmp.Or(p.MergeDelay, 10*time.Minute),
 		DiskReserveBytes: cmp.Or(p.DiskReserveBytes, 2<<30),
