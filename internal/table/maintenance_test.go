@@ -281,8 +281,8 @@ func TestChunksOutliveTheirLastReferenceAndNothingLeaks(t *testing.T) {
 			requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
 			time.AfterFunc(retention-time.Second, checkOldestImage)
 			time.Sleep(2*max(retention, token.MaxLifetime) + 10*time.Minute)
-			permanentCount := countRows(model, keys.LastID()) + countRows(model, keys.Checkpoint(0)[:2]) + countRows(model, keys.IndexJobPrefix(0)) +
-				countRows(model, keys.StreamRetention(retention))
+			requireEqual(t, "retention announcements", countRows(model, keys.StreamRetention(retention)), 1)
+			permanentCount := countRows(model, keys.LastID()) + countRows(model, keys.Checkpoint(0)[:2]) + countRows(model, keys.IndexJobPrefix(0)) + 1
 			requireEqual(t, "row count", countRows(model, nil), permanentCount)
 			requireEqual(t, "checkpoints are bounded", permanentCount < 250, true)
 		})
