@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func TestStoreNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
@@ -15,7 +17,7 @@ func TestStoreNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
 	runCommand(t, 0, "certs", "create", other)
 	address := "127.0.0.1:" + strconv.Itoa(findFreePorts(22200, 1))
 	server := startServer(t, "store", own, "--listen", address, "--join", address, "--zone=a", "--data-dir", t.TempDir(), "--cache-size=64MiB", "--admin-listen=127.0.0.1:0")
-	waitForLog(t, server.logPath, "(status page)")
+	laminatest.WaitForLog(t, server.logPath, "(status page)")
 	requireContains(t, runCommand(t, 1, "init", other, "--join", address, "--timeout=2s"), "failed to verify certificate")
 	requireContains(t, runCommand(t, 0, "init", own, "--join", address), "Created a cluster")
 	requireContains(t, runCommand(t, 1, "status", other, "--join", address, "--timeout=2s"), "failed to verify certificate")
@@ -27,10 +29,10 @@ func TestClusterGrowsDrainsAndRecovers(t *testing.T) {
 	target, basePort := "--data-dir="+directory, strconv.Itoa(findFreePorts(22600, 14))
 	startCluster := func(arguments ...string) (server serverProcess, endpoint string) {
 		apiLogPath := filepath.Join(directory, "api-0.log")
-		requireNoError(t, os.RemoveAll(apiLogPath))
+		laminatest.RequireNoError(t, os.RemoveAll(apiLogPath))
 		server = startServer(t, append([]string{"cluster", target, "--base-port", basePort, "--store-arg=--cache-size=64MiB", "--api-arg=--request-timeout=30s"}, arguments...)...)
-		waitForLog(t, server.logPath, "(cluster is running)")
-		return server, waitForEndpoint(t, apiLogPath)
+		laminatest.WaitForLog(t, server.logPath, "(cluster is running)")
+		return server, laminatest.WaitForEndpoint(t, apiLogPath)
 	}
 	server, endpoint := startCluster("--api-nodes=1", "--store-nodes=3")
 	createAccount(t, endpoint)
@@ -40,17 +42,17 @@ func TestClusterGrowsDrainsAndRecovers(t *testing.T) {
 	requireContains(t, runCommand(t, 1, "verify", target+"/store-0"), "holds only node")
 	requireContains(t, runCommand(t, 1, "recover", target+"/store-0", "--accept-data-loss"), "another process")
 	requireContains(t, runCommand(t, 1, "cluster", "--data-dir", t.TempDir(), "--base-port", basePort), "another --base-port")
-	requireNoError(t, server.stopWithSignal(syscall.SIGTERM))
+	laminatest.RequireNoError(t, server.stopWithSignal(syscall.SIGTERM))
 
 	server, _ = startCluster("--api-nodes=2", "--store-nodes=4")
-	waitForLog(t, filepath.Join(directory, "store-3.log"), "(joined the cluster)")
+	laminatest.WaitForLog(t, filepath.Join(directory, "store-3.log"), "(joined the cluster)")
 	requireContains(t, runCommand(t, 0, "drain", "store-3", target), "store-3 has left the cluster")
 	requireContains(t, runCommand(t, 0, "verify", target), "accounts: 1 items", "Replicas: 0 mismatches")
-	requireNoError(t, server.stopWithSignal(syscall.SIGTERM))
+	laminatest.RequireNoError(t, server.stopWithSignal(syscall.SIGTERM))
 	requireContains(t, runCommand(t, 1, "cluster", target, "--base-port", basePort, "--store-nodes=3"), "pass --store-nodes 4")
 
 	for _, name := range []string{"store-1", "store-2", "store-3"} {
-		requireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
+		laminatest.RequireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
 	}
 	requireContains(t, runCommand(t, 0, "recover", target+"/store-0", "--dry-run"), "Last version:", "not recovered")
 	// The only replica may have applied a record that its own voter had not synced.

@@ -11,12 +11,13 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func startDev(t *testing.T, directory string) (server serverProcess, endpoint string) {
 	t.Helper()
 	server = startServer(t, "dev", "--data-dir", directory, "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--log-level=debug", "--request-timeout=30s")
-	return server, waitForEndpoint(t, server.logPath)
+	return server, laminatest.WaitForEndpoint(t, server.logPath)
 }
 
 func TestDevKeepsItemsAndTokensAfterSIGKILL(t *testing.T) {
@@ -49,11 +50,11 @@ func TestCommandsUseDirectoryOfRunningAndStoppedDev(t *testing.T) {
 	requireContains(t, runCommand(t, 1, "dev", target, "--listen=127.0.0.1:0"), "another process")
 	requireContains(t, runCommand(t, 0, "status", target, "--wait=1m"), "HEALTHY", "leader dev")
 	checkCommands()
-	requireNoError(t, server.stopWithSignal(syscall.SIGTERM))
+	laminatest.RequireNoError(t, server.stopWithSignal(syscall.SIGTERM))
 	requireContains(t, runCommand(t, 1, "status", target), "is not running")
 	checkCommands()
 
-	requireNoError(t, devStore{directory: directory, logger: slog.New(slog.DiscardHandler)}.run(t.Context(), corruptItems))
+	laminatest.RequireNoError(t, devStore{directory: directory, logger: slog.New(slog.DiscardHandler)}.run(t.Context(), corruptItems))
 	requireContains(t, runCommand(t, 1, "verify", target), "item cannot be decoded", "problems found: 1")
 }
 
@@ -76,9 +77,9 @@ func TestCallsReachLogAndStatusPageWithoutItemData(t *testing.T) {
 	server, endpoint := startDev(t, t.TempDir())
 	createAccount(t, endpoint)
 	_, requestID := callAPI(t, endpoint, "GetItem", "", `{`+accountKey+`}`)
-	snapshot, _ := sendRequest(t, http.MethodGet, waitForLog(t, server.logPath, ` url=(\S+)`)+"/status.json", "", http.Header{})
+	snapshot, _ := sendRequest(t, http.MethodGet, laminatest.WaitForLog(t, server.logPath, ` url=(\S+)`)+"/status.json", "", http.Header{})
 	requireContains(t, snapshot, `"reads":{"call_count":1,`, `"writes":{"call_count":1,`, `"leader":"dev"`)
-	log := readFile(t, server.logPath)
+	log := laminatest.ReadFile(t, server.logPath)
 	requireContains(t, log, "request_id="+requestID+" operation=GetItem status=200")
 	if strings.Contains(log+snapshot, "private-account") {
 		t.Errorf("an item's key is in the log or the status:\n%s\n%s", log, snapshot)

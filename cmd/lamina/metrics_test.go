@@ -13,19 +13,20 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func registerAllMetrics(t *testing.T, registry *prometheus.Registry) {
 	identity, err := pki.CreateOrRenew(t.TempDir())
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	identity.RegisterMetrics(registry)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	defer listener.Close()
 	_, err = api.NewServer(listener, api.Config{Registerer: registry})
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	local := devStore{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), registerer: registry}
-	requireNoError(t, local.run(t.Context(), func(ctx context.Context, backend kv.Store) error {
+	laminatest.RequireNoError(t, local.run(t.Context(), func(ctx context.Context, backend kv.Store) error {
 		// A read waits until the log and storage roles have started.
 		_, err := table.NewService(table.Config{Store: backend, Registerer: registry}).LookupToken(ctx, "unused")
 		return err
@@ -37,7 +38,7 @@ func TestAlertRulesAndRunbookNameRegisteredMetrics(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	registerAllMetrics(t, registry)
 	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
-		matches := regexp.MustCompile(`(lamina_\w+?)(?:_bucket|_count)?\b`).FindAllStringSubmatch(readFile(t, path), -1)
+		matches := regexp.MustCompile(`(lamina_\w+?)(?:_bucket|_count)?\b`).FindAllStringSubmatch(laminatest.ReadFile(t, path), -1)
 		if len(matches) == 0 {
 			t.Errorf("%s names no metric", path)
 		}

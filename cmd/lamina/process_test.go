@@ -10,11 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 const (
@@ -31,13 +32,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireContains(t *testing.T, text string, expected ...string) {
 	t.Helper()
 	for _, part := range expected {
@@ -45,13 +39,6 @@ func requireContains(t *testing.T, text string, expected ...string) {
 			t.Fatalf("expected %q in:\n%s", part, text)
 		}
 	}
-}
-
-func readFile(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	requireNoError(t, err)
-	return string(content)
 }
 
 func newProcess(ctx context.Context, arguments ...string) *exec.Cmd {
@@ -87,10 +74,10 @@ func startServer(t *testing.T, arguments ...string) serverProcess {
 	t.Helper()
 	server := serverProcess{newProcess(t.Context(), arguments...), filepath.Join(t.TempDir(), "log")}
 	logFile, err := os.Create(server.logPath)
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	defer logFile.Close()
 	server.Stderr = logFile
-	requireNoError(t, server.Start())
+	laminatest.RequireNoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // the test's context has stopped it
 	return server
 }
@@ -100,24 +87,6 @@ func (s serverProcess) stopWithSignal(signal syscall.Signal) error {
 		return err
 	}
 	return s.Wait()
-}
-
-// waitForLog returns the first group of pattern once it matches the file at path.
-func waitForLog(t *testing.T, path, pattern string) string {
-	t.Helper()
-	expression := regexp.MustCompile(pattern)
-	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if match := expression.FindStringSubmatch(readFile(t, path)); match != nil {
-			return match[1]
-		}
-	}
-	t.Fatalf("no match for %s in the log:\n%s", pattern, readFile(t, path))
-	return ""
-}
-
-func waitForEndpoint(t *testing.T, logPath string) string {
-	t.Helper()
-	return "http://" + waitForLog(t, logPath, `DynamoDB protocol".* address=(\S+)\n`)
 }
 
 // findFreePorts returns the first of count consecutive free ports, searching from a random port near minPort.
@@ -138,13 +107,13 @@ func findFreePorts(minPort, count int) int {
 func sendRequest(t *testing.T, method, url, body string, header http.Header) (string, http.Header) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	request.Header, request.Close = header, true
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	laminatest.RequireNoError(t, err)
 	return response.Status + " " + string(content), response.Header
 }
 

@@ -28,10 +28,15 @@ func RequireEqual[T any](t *testing.T, description string, actual, expected T) {
 // WaitUntil polls check until it returns nil.
 func WaitUntil(t *testing.T, description string, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(WaitTimeout)
+	pollUntil(t, WaitTimeout, description, check)
+}
+
+func pollUntil(t *testing.T, timeout time.Duration, description string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v waiting for %s: %v", WaitTimeout, description, err)
+			t.Fatalf("timeout after %v waiting for %s: %v", timeout, description, err)
 		}
 		time.Sleep(20 * time.Millisecond)
 	}

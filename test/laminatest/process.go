@@ -1,17 +1,13 @@
 package laminatest
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
-
-var servingLogLine = regexp.MustCompile(`serving the DynamoDB protocol.* address=(127\.0\.0\.1:\d+)\s`)
 
 // NewCommand returns a command that is killed when the test ends.
 func NewCommand(t *testing.T, executable string, arguments ...string) *exec.Cmd {
@@ -33,28 +29,15 @@ func StartDev(t *testing.T, arguments ...string) (endpoint string) {
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "lamina.log"))
 	RequireNoError(t, err)
 	defer logFile.Close()
-	readLog := func() string {
-		content, err := os.ReadFile(logFile.Name())
-		RequireNoError(t, err)
-		return string(content)
-	}
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Logf("log of lamina dev:\n%s", readLog())
+			t.Logf("log of lamina dev:\n%s", ReadFile(t, logFile.Name()))
 		}
 	})
 	command := NewCommand(t, BuildLamina(t), append([]string{"dev", "--listen", "127.0.0.1:0", "--data-dir", t.TempDir()}, arguments...)...)
 	command.Stderr = logFile
 	StartCommand(t, command)
-	WaitUntil(t, "lamina dev", func() error {
-		match := servingLogLine.FindStringSubmatch(readLog())
-		if match == nil {
-			return fmt.Errorf("no log line matches %q", servingLogLine)
-		}
-		endpoint = "http://" + match[1]
-		return nil
-	})
-	return endpoint
+	return WaitForEndpoint(t, logFile.Name())
 }
 
 // BuildClientEnvironment returns this process's environment without the user's AWS
