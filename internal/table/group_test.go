@@ -46,7 +46,11 @@ func (c *simulatedCluster) Get(ctx context.Context, version kv.Version, keys [][
 }
 
 func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	sleepAbout(simulatedLogDelay + time.Duration(c.extraCommitDelay.Load()))
+	delay := simulatedLogDelay
+	if request.Priority != kv.PriorityCleanup { // A late heartbeat rightly moves a node's lanes.
+		delay += time.Duration(c.extraCommitDelay.Load())
+	}
+	sleepAbout(delay)
 	defer sleepAbout(simulatedReplyDelay)
 	stamp, err := c.Model.Commit(ctx, request)
 	if errors.Is(err, kv.ErrConflict) {
