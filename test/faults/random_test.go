@@ -36,6 +36,7 @@ func TestRandomFaultsUnderContention(t *testing.T) {
 	options := clusterOptions{usesProxies: true, workload: history.Config{ClientCount: 150, MaxPayloadBytes: 2000}}
 	runScenario(t, options, func(c *cluster) {
 		c.runLoadFor(longFault)
+		c.requireCounterIncrease("lamina_write_adds_total")
 		c.requireCounterIncrease("lamina_write_forwards_total")
 		c.requireCounterIncrease("lamina_write_group_calls_sum")
 		c.injectRandomFaults()

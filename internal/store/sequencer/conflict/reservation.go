@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// reservationDuration is how long an attempt reserves its conflicting keys.
+	// An attempt reserves its conflicting keys for twice the time since the previous
+	// attempt, so that a slow retry is covered too, and for at least reservationDuration.
 	reservationDuration = 100 * time.Millisecond
-	// priorityRetention is how long a reservation keeps its age without an attempt.
+	// priorityRetention is how long a reservation keeps its age, and at most its keys, without an attempt.
 	priorityRetention   = time.Second
 	maxReservationCount = 16384
 	maxReservedKeyCount = 256 // per reservation
@@ -20,10 +21,10 @@ const (
 // reservation protects the keys of one transaction across its attempts. Only an
 // older reservation can block it, and nothing waits, so there is no deadlock.
 type reservation struct {
-	id          uint64
-	sequence    uint64 // lower is older
-	lastAttempt kv.Version
-	keyHashes   []uint64
+	id                     uint64
+	sequence               uint64 // lower is older
+	lastAttempt, keyExpiry kv.Version
+	keyHashes              []uint64
 }
 
 // reservationSet methods accept a nil owner: a transaction with no reservation.
@@ -48,17 +49,17 @@ func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation
 			return nil
 		}
 		s.lastSequence++
-		owner = &reservation{id: id, sequence: s.lastSequence}
+		owner = &reservation{id: id, sequence: s.lastSequence, lastAttempt: version}
 		s.byID[id] = owner
 	}
+	owner.keyExpiry = version + max(wire.VersionsIn(reservationDuration), 2*(version-owner.lastAttempt))
 	owner.lastAttempt = version
 	return owner
 }
 
 func (s *reservationSet) isBlocked(owner *reservation, hash uint64, version kv.Version) bool {
 	holder := s.byKey[hash]
-	return holder != nil && version < holder.lastAttempt+wire.VersionsIn(reservationDuration) &&
-		(owner == nil || holder.sequence < owner.sequence)
+	return holder != nil && version < holder.keyExpiry && (owner == nil || holder.sequence < owner.sequence)
 }
 
 func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.Version) {

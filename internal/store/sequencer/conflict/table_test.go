@@ -160,3 +160,18 @@ func BenchmarkDecide(b *testing.B) {
 		})
 	}
 }
+
+func TestReservationCoversASlowRetry(t *testing.T) {
+	const fastInterval, slowInterval = 10_000, 400_000 // microseconds
+	table, key := NewTable(1), wire.Conflicts{}.Append(encodeKey(1), nil)
+	for version := kv.Version(slowInterval + fastInterval); version <= 4*slowInterval; version += fastInterval {
+		table.Expire(version)
+		table.Decide(&wire.Transaction{ReadVersion: version - 1, Writes: key}, version)
+		if version%slowInterval == 0 {
+			if verdict, _ := table.Decide(&wire.Transaction{ReadVersion: version - slowInterval, ReservationID: 1, Reads: key, Writes: key}, version); verdict == Committed {
+				return
+			}
+		}
+	}
+	t.Error("a transaction that retries every 400 ms did not commit in three attempts")
+}
