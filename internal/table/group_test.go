@@ -136,6 +136,10 @@ func TestContendedItemsNeitherFailNorLoseUpdates(t *testing.T) {
 			order := random.Perm(5)
 			return []string{formatID("hot", order[0]), formatID("hot", order[1])}
 		},
+		"hot items that often meet": func(_ int, random *rand.Rand) []string {
+			order := random.Perm(3)
+			return []string{formatID("hot", order[0]), formatID("hot", order[1])}[:1+random.IntN(3)/2]
+		},
 		"two hot items that rarely meet": func(i int, random *rand.Rand) []string {
 			if i%100 == 0 {
 				return []string{formatID("hot", 0), formatID("hot", 1)}
