@@ -21,18 +21,9 @@ const (
 	maxScore        = 60
 )
 
-// An item's sharing score rises by sharingStep for a call that has another comparably
-// hot item, and falls by 1 for any other. Above minSharingScore, so from about one
-// such call in 17, the item's own lane would mostly conflict with the shared lane.
-const (
-	sharingStep     = 16
-	minSharingScore = 4 * sharingStep
-)
-
 const (
 	setCount    = 1 << 13
 	slotsPerSet = 4
-	tagShift    = 40
 	// SharedLaneID is the lane of calls with several comparably hot items.
 	SharedLaneID = 1
 )
@@ -46,28 +37,28 @@ type Tracker struct {
 
 // itemStatistics is the content of one slot.
 type itemStatistics struct {
-	tag                 uint32 // The top 24 bits of the key hash.
-	score, sharingScore uint8
+	tag   uint32
+	score uint8
 	// writeCount is halved for every second after second.
 	writeCount uint16
 	second     uint8
 }
 
 func (s itemStatistics) pack() uint64 {
-	return uint64(s.tag)<<tagShift | uint64(s.sharingScore)<<32 | uint64(s.score)<<24 | uint64(s.writeCount)<<8 | uint64(s.second)
+	return uint64(s.tag)<<32 | uint64(s.score)<<24 | uint64(s.writeCount)<<8 | uint64(s.second)
 }
 
 // unpackStatistics returns a slot's content, aged to the present.
 func unpackStatistics(packed uint64) itemStatistics {
 	second := uint8(time.Now().Unix())
-	return itemStatistics{uint32(packed >> tagShift), uint8(packed >> 24), uint8(packed >> 32), uint16(packed>>8) >> (second - uint8(packed)), second}
+	return itemStatistics{uint32(packed >> 32), uint8(packed >> 24), uint16(packed>>8) >> (second - uint8(packed)), second}
 }
 
 // findSlot returns the slot of keyHash and its content, or nil.
 func (t *Tracker) findSlot(keyHash uint64) (*atomic.Uint64, itemStatistics) {
 	set := &t.sets[keyHash%setCount]
 	for i := range set {
-		if packed := set[i].Load(); packed>>tagShift == keyHash>>tagShift {
+		if packed := set[i].Load(); packed>>32 == keyHash>>32 {
 			return &set[i], unpackStatistics(packed)
 		}
 	}
@@ -94,7 +85,7 @@ func (t *Tracker) RecordWrite(keyHash uint64, wasContended bool) {
 		if !wasContended {
 			return
 		}
-		slot, statistics = t.findVictim(keyHash), unpackStatistics(keyHash>>tagShift<<tagShift)
+		slot, statistics = t.findVictim(keyHash), unpackStatistics(keyHash>>32<<32)
 	}
 	if wasContended {
 		statistics.score = min(statistics.score+contentionScore, maxScore)
@@ -118,7 +109,6 @@ type Route struct {
 // The lane is that of the call's most written contended item. If another is
 // written at least half as often, as in transfers among a few hot accounts, one
 // lane per item would conflict all the time, so such calls share one lane.
-// If an item has many of them, all its calls use that lane.
 func (t *Tracker) ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool) {
 	var route Route
 	topIndex, topCount, secondCount := 0, -1, -1
@@ -134,31 +124,13 @@ func (t *Tracker) ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool) 
 		}
 		route.KeyHashes = append(route.KeyHashes, keyHash)
 	}
-	if route.KeyHashes == nil {
-		return route, false
-	}
-	if topCount > 2*secondCount {
-		route.KeyHashes = route.KeyHashes[topIndex : topIndex+1]
-	}
-	route.LaneID = SharedLaneID
-	for _, keyHash := range route.KeyHashes {
-		if isShared := len(route.KeyHashes) > 1; t.updateSharingScore(keyHash, isShared) <= minSharingScore && !isShared {
-			route.LaneID = keyHash
-		}
-	}
-	return route, true
-}
-
-func (t *Tracker) updateSharingScore(keyHash uint64, isShared bool) uint8 {
-	slot, statistics := t.findSlot(keyHash)
 	switch {
-	case slot == nil, !isShared && statistics.sharingScore == 0:
-		return 0
-	case isShared:
-		statistics.sharingScore = max(statistics.sharingScore, statistics.sharingScore+sharingStep) // Saturating.
+	case route.KeyHashes == nil:
+		return route, false
+	case topCount > 2*secondCount:
+		return Route{LaneID: route.KeyHashes[topIndex], KeyHashes: route.KeyHashes[topIndex : topIndex+1]}, true
 	default:
-		statistics.sharingScore--
+		route.LaneID = SharedLaneID
+		return route, true
 	}
-	slot.Store(statistics.pack())
-	return statistics.sharingScore
 }
