@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -88,12 +89,13 @@ func runNodes(ctx context.Context, options *Options, nodes []Node, logger *slog.
 	var storeGroup, apiGroup processGroup
 	defer storeGroup.stop()
 	defer apiGroup.stop()
+	environment := buildEnvironment(len(nodes))
 	for i := range nodes {
 		group := &storeGroup
 		if i < options.APINodeCount {
 			group = &apiGroup
 		}
-		if err := group.startProcess(&nodes[i], options.Directory, logger); err != nil {
+		if err := group.startProcess(&nodes[i], environment, options.Directory, logger); err != nil {
 			return err
 		}
 	}
@@ -125,6 +127,13 @@ func waitForStore(ctx context.Context, identity *pki.Identity, addresses []strin
 	return connection.InitializeAndWait(ctx, addresses)
 }
 
+// buildEnvironment gives each node a share of the cores, unless GOMAXPROCS is set.
+// Otherwise each node's garbage collection would occupy all of them.
+func buildEnvironment(nodeCount int) []string {
+	threadCount := max((runtime.GOMAXPROCS(0)+nodeCount-1)/nodeCount, 2)
+	return slices.Concat([]string{hugePagesSetting, StartGateVariable + "=1", fmt.Sprint("GOMAXPROCS=", threadCount)}, os.Environ())
+}
+
 // processGroup is a set of node processes that start and stop together.
 type processGroup struct {
 	gates   []func() error
@@ -132,7 +141,7 @@ type processGroup struct {
 	waiters sync.WaitGroup
 }
 
-func (g *processGroup) startProcess(node *Node, logDirectory string, logger *slog.Logger) error {
+func (g *processGroup) startProcess(node *Node, environment []string, logDirectory string, logger *slog.Logger) error {
 	logFile, err := os.OpenFile(filepath.Join(logDirectory, node.Name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -141,7 +150,7 @@ func (g *processGroup) startProcess(node *Node, logDirectory string, logger *slo
 	ctx, cancel := context.WithCancel(context.Background())
 	g.cancels = append(g.cancels, cancel)
 	command := exec.CommandContext(ctx, node.Argv[0], node.Argv[1:]...)
-	command.Env, command.Stdout, command.Stderr = slices.Concat([]string{hugePagesSetting, StartGateVariable + "=1"}, os.Environ()), logFile, logFile
+	command.Env, command.Stdout, command.Stderr = environment, logFile, logFile
 	command.WaitDelay = stopTimeout
 	command.Cancel = func() error {
 		// SIGCONT lets a paused node see the SIGTERM.
