@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -27,11 +28,28 @@ type batch struct {
 	isSubmitted  bool
 }
 
+// bufferPool holds the buffers of finished batches.
+type bufferPool struct{ pool sync.Pool }
+
+func (p *bufferPool) acquireBuffer(minCapacity int) []byte {
+	if buffer, isFound := p.pool.Get().(*[]byte); isFound {
+		return slices.Grow(*buffer, minCapacity)
+	}
+	return make([]byte, 0, minCapacity)
+}
+
+func (p *bufferPool) releaseBuffer(buffer []byte) {
+	const maxPooledBytes = 1 << 20
+	if cap(buffer) <= maxPooledBytes {
+		p.pool.Put(new(buffer[:0]))
+	}
+}
+
 func (c *Client) newBatch(sizeHint int) *batch {
 	b := &batch{done: make(chan struct{})}
 	b.ctx, b.cancel = context.WithCancel(c.ctx)
 	b.content.ID = wire.BatchID{Client: c.id, Sequence: c.commits.lastSequence.Add(1)}
-	b.content.Mutations = make(wire.Mutations, 0, sizeHint)
+	b.content.Mutations = c.commits.buffers.acquireBuffer(sizeHint)
 	return b
 }
 
@@ -82,7 +100,11 @@ func (c *Client) commitBatch(b *batch) error {
 	request := wire.SubmitRequest{ID: b.content.ID, Expiry: b.content.Expiry}
 	if len(b.content.Mutations) > 0 {
 		var err error
-		if request.Holders, request.Routing, err = c.replicateBatch(b.ctx, b.content.Encode()); err != nil {
+		buffers := &c.commits.buffers
+		encoded := b.content.Append(buffers.acquireBuffer(0))
+		buffers.releaseBuffer(b.content.Mutations)
+		request.Holders, request.Routing, err = c.replicateBatch(b.ctx, encoded)
+		if buffers.releaseBuffer(encoded); err != nil {
 			return err
 		}
 	}

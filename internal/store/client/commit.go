@@ -24,11 +24,10 @@ type commitQueue struct {
 	pendingBytes atomic.Int64
 	lastSequence atomic.Uint64
 	peers        peerSet
+	buffers      bufferPool
 
 	mu   sync.Mutex
 	open *batch
-	// lastBatchSize is the capacity hint for the next batch's mutations.
-	lastBatchSize int
 	// hasJustFlushed means that the last tick started a batch.
 	hasJustFlushed bool
 }
@@ -96,7 +95,7 @@ func (c *Client) enqueueCommit(request *kv.CommitRequest, adds []kv.Add, size in
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.open == nil {
-		q.open = c.newBatch(max(size, q.lastBatchSize*5/4))
+		q.open = c.newBatch(size)
 	}
 	b = q.open
 	position = b.addTransaction(transaction, request.Mutations)
@@ -123,7 +122,6 @@ func (c *Client) flushBatch(activeCallCount int) {
 
 func (c *Client) startOpenBatchLocked() {
 	if q := &c.commits; q.open != nil {
-		q.lastBatchSize = len(q.open.content.Mutations)
 		c.startBatch(q.open)
 		q.open = nil
 	}

@@ -69,16 +69,17 @@ var ErrChecksum = errors.New("wire: batch checksum mismatch")
 
 const checksumSize = 8
 
-// Encode returns an XXH3 checksum of the rest, the header fields and the compressed mutations.
-func (b *Batch) Encode() []byte {
-	buffer := make([]byte, checksumSize, len(b.Mutations)+64)
+// Append adds an XXH3 checksum of the rest, the header fields and the compressed mutations.
+func (b *Batch) Append(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, checksumSize)...)
 	buffer = appendUint(appendUint(appendBatchID(buffer, b.ID), b.MinVersion), b.Expiry)
 	buffer = appendCompressed(buffer, b.Mutations)
-	binary.LittleEndian.PutUint64(buffer, xxh3.Hash(buffer[checksumSize:]))
+	binary.LittleEndian.PutUint64(buffer[start:], xxh3.Hash(buffer[start+checksumSize:]))
 	return buffer
 }
 
-// DecodeBatchHeader verifies the output of Batch.Encode, and decodes all but its mutations.
+// DecodeBatchHeader verifies the output of Batch.Append, and decodes all but its mutations.
 func DecodeBatchHeader(input []byte) (header Batch, compressedMutations []byte, err error) {
 	if len(input) < checksumSize || binary.LittleEndian.Uint64(input) != xxh3.Hash(input[checksumSize:]) {
 		return Batch{}, nil, ErrChecksum
@@ -91,7 +92,7 @@ func DecodeBatchHeader(input []byte) (header Batch, compressedMutations []byte, 
 	return header, d.input, nil
 }
 
-// DecodeBatch verifies and decodes the output of Batch.Encode.
+// DecodeBatch verifies and decodes the output of Batch.Append.
 func DecodeBatch(input []byte) (Batch, error) {
 	batch, compressedMutations, err := DecodeBatchHeader(input)
 	if err == nil {

@@ -90,7 +90,7 @@ func listCodecCases() map[string]codecCase {
 	return map[string]codecCase{
 		"stamped mutation": newCodecCase(stamped, encodeMutation, decodeFirstMutation),
 		"range clear":      newCodecCase(mutationEntry{1, kv.ClearRange(kv.Range{Begin: low, End: high})}, encodeMutation, decodeFirstMutation),
-		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, (*Batch).Encode, DecodeBatch),
+		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, func(b *Batch) []byte { return b.Append(nil) }, DecodeBatch),
 		"AppendResponse":   newCodecCase(AppendResponse{Holder: 7, Routing: routing}, (*AppendResponse).Encode, DecodeAppendResponse),
 		"Slices":           newCodecCase(slices, encodeSlices, DecodeSlices),
 		"Push":             newCodecCase(slices, func(pushed *[]Slice) []byte { return AppendPush(nil, encodeSlices(pushed)) }, DecodePush),
