@@ -24,15 +24,29 @@ const (
 // buffer is pooled memory for a request or response body.
 type buffer struct {
 	data          []byte
+	pool          *sync.Pool
 	budget        *budget
 	reservedBytes int
 }
 
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
+// Responses with many items have their own pool. Otherwise every buffer would grow to their size.
+var (
+	smallBuffers = sync.Pool{New: func() any { return new(buffer) }}
+	largeBuffers = sync.Pool{New: smallBuffers.New}
+)
 
-func acquireBuffer(byteBudget *budget) *buffer {
-	b := buffers.Get().(*buffer)
-	b.budget = byteBudget
+func acquireBuffer(byteBudget *budget) *buffer { return acquirePooledBuffer(&smallBuffers, byteBudget) }
+
+func acquireResponseBuffer(operation string, byteBudget *budget) *buffer {
+	if operation == "GetRecords" || operation == "Scan" {
+		return acquirePooledBuffer(&largeBuffers, byteBudget)
+	}
+	return acquireBuffer(byteBudget)
+}
+
+func acquirePooledBuffer(pool *sync.Pool, byteBudget *budget) *buffer {
+	b := pool.Get().(*buffer)
+	b.pool, b.budget = pool, byteBudget
 	return b
 }
 
@@ -41,8 +55,9 @@ func (b *buffer) release() {
 		b.budget.release(b.reservedBytes)
 	}
 	if cap(b.data) <= maxPooledBufferBytes {
+		pool := b.pool
 		*b = buffer{data: b.data[:0]}
-		buffers.Put(b)
+		pool.Put(b)
 	}
 }
 

@@ -80,7 +80,7 @@ func (s *Server) serveCall(exchange *fasthttp.RequestCtx) {
 		InvocationID:   string(header.Peek("Amz-Sdk-Invocation-Id")),
 		IsRetry:        isRetryAttempt(header.Peek("Amz-Sdk-Request")),
 	}
-	output := acquireBuffer(&s.byteBudget)
+	output := acquireResponseBuffer(request.Operation, &s.byteBudget)
 	response, err := s.executeCall(exchange, request, output.data)
 	if err != nil {
 		response = protocol.EncodeError(request, err, output.data)
