@@ -1,21 +1,11 @@
 package record
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
-	"github.com/beacon-ledger/lamina/internal/kv"
 )
-
-// ErrMissingChunk means that an image refers to a chunk that is not stored.
-var ErrMissingChunk = errors.New("record: missing chunk")
 
 // Image is one version of an item. The zero Image is an item that does not exist.
 //
@@ -140,60 +130,4 @@ func decodeChunkList(inline item.Item, data []byte) (image Image, rest []byte, e
 		chunks.ids[i], data = binary.BigEndian.Uint64(data), data[chunkIDSize:]
 	}
 	return Image{Inline: inline, chunks: chunks}, data, nil
-}
-
-// Load sets Item in each of images that lacks it, with at most one store read.
-func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Image) error {
-	var chunkKeys [][]byte
-	var incomplete []int
-	for i, image := range images {
-		if image.NeedsLoad() {
-			chunkKeys, incomplete = image.AppendChunkKeys(chunkKeys), append(incomplete, i)
-		}
-	}
-	if len(chunkKeys) == 0 {
-		return nil
-	}
-	getValues := store.Get
-	if reader, ok := store.(kv.BulkReader); ok {
-		getValues = reader.GetLargeValues
-	}
-	values, err := getValues(ctx, version, chunkKeys)
-	if err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(values, func(value []byte) bool { return value == nil }); i >= 0 {
-		return fmt.Errorf("%w: key %x", ErrMissingChunk, chunkKeys[i])
-	}
-	for _, i := range incomplete {
-		image := images[i]
-		count := len(image.chunks.ids)
-		if err := image.chunks.decodeValues(values[:count]); err != nil {
-			return err
-		}
-		image.Item, values = Merge(image.Inline, image.chunks.attributes), values[count:]
-	}
-	return nil
-}
-
-// decodeValues sets contents and attributes from the chunks' stored values.
-func (l *chunkList) decodeValues(values [][]byte) (err error) {
-	totalSize := 0
-	for _, value := range values {
-		size, err := s2.DecodedLen(value)
-		if err != nil || size > kv.MaxValueSize {
-			return ErrCorrupt
-		}
-		totalSize += size
-	}
-	encoded := make([]byte, totalSize)
-	l.contents = make([][]byte, len(values))
-	for i, offset := 0, 0; i < len(values); i++ {
-		if l.contents[i], err = s2.Decode(encoded[offset:], values[i]); err != nil {
-			return ErrCorrupt
-		}
-		offset += len(l.contents[i])
-	}
-	l.attributes, err = item.Decode(encoded)
-	return err
 }

@@ -1,0 +1,156 @@
+package sequencer
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
+)
+
+// This file stores, applies and sends the output of the Raft node.
+
+// processReady handles all output of the Raft node.
+func (r *replica) processReady() error {
+	hasOutput := false
+	for ; r.node.HasReady(); hasOutput = true {
+		ready := r.node.Ready()
+		r.observeRole()
+		if ready.HardState != nil {
+			r.setHardState(raftlog.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()})
+		}
+		for _, message := range ready.Messages {
+			var err error
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				err = r.appendToLog(message)
+			case raftpb.MsgStorageApply:
+				err = r.applyCommitted(message)
+			case raftpb.MsgVote:
+				r.deliverAfterSync(message) // a node whose disk hangs must not win
+			default:
+				r.outbox = append(r.outbox, message)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	// Read versions are served from the view. It must show a term before any
+	// vote in it leaves, and a version before any verdict, order record or
+	// commit index that reveals it.
+	if hasOutput {
+		r.publishView()
+		if r.leader != nil {
+			r.leader.sendVerdicts()
+		}
+		r.serveSubscriptions()
+	}
+	r.sendMessages()
+	r.writer.startWrite(r.hardState)
+	return nil
+}
+
+func (r *replica) appendToLog(message *raftpb.Message) error {
+	if snapshot := message.GetSnapshot(); snapshot != nil {
+		if err := r.installSnapshot(snapshot); err != nil {
+			return err
+		}
+		r.writer.addSnapshot(snapshot, true)
+	}
+	if err := r.memory.Append(message.GetEntries()); err != nil {
+		return err
+	}
+	r.writer.addEntries(message.GetEntries())
+	for _, response := range message.GetResponses() {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			// This says only that the entries are in memory. It lets a node apply
+			// what a majority has synced without waiting for its own disk.
+			r.deliverMessage(response)
+		} else {
+			r.deliverAfterSync(response)
+		}
+	}
+	return nil
+}
+
+func (r *replica) setHardState(next raftlog.HardState) {
+	if next.Term != r.hardState.Term || next.Vote != r.hardState.Vote {
+		// A node with no state is no voter, and its id ends with the process.
+		r.writer.isDirty = r.writer.isDirty || r.state.GroupID != 0
+		if next.Vote != 0 {
+			r.waitForElection()
+		}
+	}
+	r.hardState = next
+}
+
+func (r *replica) deliverAfterSync(message *raftpb.Message) {
+	r.writer.runAfterSync(func(err error) {
+		if err == nil {
+			r.deliverMessage(message)
+		}
+	})
+}
+
+func (r *replica) deliverMessage(message *raftpb.Message) {
+	if message.GetTo() == r.self.RaftID {
+		_ = r.node.Step(message) // fails only if this node was removed
+	} else {
+		r.outbox = append(r.outbox, message)
+	}
+}
+
+func (r *replica) installSnapshot(snapshot *raftpb.Snapshot) error {
+	installed, err := decodeState(snapshot)
+	if err != nil {
+		return err
+	}
+	r.state, r.history, r.recentChanges = installed, newHistory(installed.Version), nil
+	r.refreshAddresses()
+	return r.memory.ApplySnapshot(snapshot)
+}
+
+func (r *replica) applyCommitted(message *raftpb.Message) error {
+	for _, entry := range message.GetEntries() {
+		applied, err := r.applyEntry(entry)
+		if err != nil {
+			return err
+		}
+		if applied.confChange != nil {
+			if result := r.node.ApplyConfChange(applied.confChange); len(result.VotersOutgoing) > len(r.state.Configuration.Outgoing) {
+				r.node.ApplyConfChange(&raftpb.ConfChangeV2{}) // see BuildConfChange
+			}
+			r.refreshAddresses()
+		}
+		if r.leader != nil && entry.GetTerm() == r.leader.term {
+			r.leader.observeApplied(applied)
+		}
+	}
+	for _, response := range message.GetResponses() {
+		r.deliverMessage(response)
+	}
+	return r.compactLog()
+}
+
+func (r *replica) applyEntry(entry *raftpb.Entry) (command, error) {
+	applied, err := r.state.applyEntry(entry)
+	if applied.record != nil {
+		r.history.addRecord(applied, &r.state)
+		if changes := applied.record.Changes; len(changes) > 0 {
+			r.recentChanges = append(r.recentChanges[max(0, len(r.recentChanges)+1-maxRecentEpochCount):], changes)
+		}
+	}
+	return applied, err
+}
+
+func (r *replica) compactLog() error {
+	base := r.history.compact(&r.state)
+	if base == nil {
+		return nil
+	}
+	snapshot := base.buildSnapshot()
+	if _, err := r.memory.CreateSnapshot(base.Index, snapshot.GetMetadata().GetConfState(), snapshot.GetData()); err != nil {
+		return err
+	}
+	r.writer.addSnapshot(snapshot, false)
+	return r.memory.Compact(base.Index)
+}
