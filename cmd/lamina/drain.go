@@ -19,7 +19,7 @@ func newDrainCommand() *cobra.Command {
 	var skipsWait bool
 	command := &cobra.Command{
 		Use:   "drain NAME",
-		Short: "Move all data and roles off a store node, live or dead, and remove it from the cluster",
+		Short: "Move all data and roles off a store node, up or down, and remove it from the cluster",
 		Args:  requireOneArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return target.runWithCluster(command, func(ctx context.Context, connection *store.Connection) error {

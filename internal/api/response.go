@@ -79,7 +79,7 @@ func (s *Server) logCall(exchange *fasthttp.RequestCtx, requestID [32]byte, requ
 }
 
 // responseStream is a large response body. It counts as in flight until the
-// library has sent it or given up, and calls Close.
+// library has sent it or failed, and calls Close.
 type responseStream struct {
 	*bytes.Reader
 	output *buffer

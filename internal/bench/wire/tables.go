@@ -75,7 +75,7 @@ func (c *Client) EnsureTable(ctx context.Context, definition Object) error {
 	})
 }
 
-// DropTable deletes a table if it exists, and waits until it is gone.
+// DropTable deletes a table if it exists, and waits until it no longer exists.
 func (c *Client) DropTable(ctx context.Context, name string) error {
 	err := c.CallJSON(ctx, DeleteTable, Object{"TableName": name}, nil)
 	if err == nil {

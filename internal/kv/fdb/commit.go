@@ -78,7 +78,7 @@ func (s *Store) addRequest(transaction foundationdb.Transaction, request *kv.Com
 	}
 	if len(request.Mutations) == 0 {
 		// The client library reports success for a read-only transaction without
-		// sending it. A write conflict on a key that nobody reads forces validation.
+		// sending it. A write conflict on a key that is never read forces validation.
 		err = errors.Join(err, transaction.AddWriteConflictKey(s.encodeKey([]byte(validationKey))))
 	}
 	if request.ChangesMetadata {

@@ -42,7 +42,7 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 	}
 	if known := c.Topology.FindNodeByName(node.Name); known != nil {
 		c.findNode(known.ID).hasCaughtUp = false
-		// Even an unchanged node is put again: its log may be gone, and that makes storage flush.
+		// Even an unchanged node is put again: its log may be empty, and that makes storage flush.
 		if known.HasRole(wire.RoleLog) {
 			c.findNode(known.ID).restartVersion = c.Version
 		}

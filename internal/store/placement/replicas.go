@@ -58,7 +58,7 @@ func (c *cluster) needsEviction(node *nodeState, isLogOverBudget bool) bool {
 	if !isLogOverBudget {
 		maxAge += c.policy.RebuildDelay
 	}
-	// A node that has caught up flushes soon, unless its disk is stuck, in which case it falls behind.
+	// A node that has caught up flushes soon, unless its disk is stalled, in which case it falls behind.
 	blocksTrimming := c.getAge(durableVersion) > maxAge && (!c.isFollowing(node) || c.getAge(c.TrimVersion) > maxAge+minEvictionAge)
 	return c.isLost(node) || blocksTrimming || (node.IsDown && c.now.Sub(node.contactTime) > c.policy.RebuildDelay)
 }

@@ -23,7 +23,7 @@ const (
 	// standbyInterval is the time between probes while another node knows a leader.
 	standbyInterval = 500 * time.Millisecond
 	reportTimeout   = 500 * time.Millisecond
-	// liveQuorumTimeout is how long running voters get to elect a leader unaided.
+	// liveQuorumTimeout is how long running voters get to elect a leader before a cold start.
 	liveQuorumTimeout = 2 * time.Second
 	warningInterval   = 10 * time.Second
 )
@@ -207,7 +207,7 @@ func (s *Sequencer) finishColdStart(own probeResponse, firstRound []membership.R
 			return
 		}
 		s.config.Logger.Info("sequencer votes from its disk after a cold start", "term", r.hardState.Term)
-		// A vote for itself stands in for a vote in this term that the disk has lost.
+		// A vote for itself replaces a vote in this term that the disk has lost.
 		r.hardState.Vote, r.minCandidateLog = plan.RaftID, plan.MinCandidateLog
 		for _, report := range round.reports {
 			for _, member := range r.state.Configuration.GetMembers() {

@@ -16,7 +16,7 @@ import (
 
 // state is the replicated state after the entry at Index. A copy is a snapshot,
 // because nothing that it refers to is modified. Order records and verdicts are
-// not part of it: the log is compacted only past those that nobody needs.
+// not part of it: the log is compacted only past those that no node needs.
 type state struct {
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`

@@ -56,7 +56,7 @@ func (p *Peers) FindOwner(laneID uint64) *Peer {
 }
 
 // Refresh reads the other nodes' heartbeats, writes this node's, and clears
-// those of nodes that are long gone.
+// those older than heartbeatRetention.
 func (p *Peers) Refresh(ctx context.Context) error {
 	return kv.RunTransaction(ctx, p.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
 		prefix, now := keys.Heartbeat(""), transaction.At.StoreTime

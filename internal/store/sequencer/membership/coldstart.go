@@ -44,7 +44,7 @@ type ColdStart struct {
 	// IsSafe means that every majority includes a reporter with an intact
 	// disk, provided that at most one disk was rolled back or erased.
 	IsSafe bool
-	// HasLiveQuorum means that the running voters can elect a leader unaided.
+	// HasLiveQuorum means that the running voters can elect a leader without a cold start.
 	HasLiveQuorum bool
 }
 
