@@ -114,6 +114,8 @@ func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		return err
 	})
 	if err != nil {
+		// Pebble repeats the flush or compaction at once, also on a read-only file system.
+		wait.Sleep(fs.ctx, diskFullRetryInterval)
 		return nil, err
 	}
 	if file.File == nil { // discarded
