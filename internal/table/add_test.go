@@ -245,3 +245,29 @@ func TestCorrectedAddInEachStreamView(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleCallThatCannotBeCorrectedConflictsWithAnAdd(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		noteSize int
+		edit     func(*Action)
+	}{
+		"decline returns the old item": {1, func(action *Action) {
+			action.Condition, action.ReturnOldOnFailure = compileCondition("balance >= :0", 100), true
+		}},
+		"item has chunks": {50_000, func(*Action) {}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			backend := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
+			service := NewService(Config{Store: backend})
+			storeDescriptor(t, backend, "counters", makeKeySchema(1, "id:N"))
+			first := makeItem("id", 0, "balance", 0, "writer", 0, "note", strings.Repeat("x", testCase.noteSize))
+			mustWrite(t, service, makeSingleWrite(Action{TableName: "counters", Item: first}))
+			at, stale := must(backend.GetReadVersion(t.Context())), makeCounterCredit(2)
+			mustWrite(t, service, makeCounterCredit(1))
+			testCase.edit(&stale.Actions[0])
+			if err := service.runAttempt(t.Context(), at, []*writeCall{must(newWriteCall(stale))}, 0); !errors.Is(err, kv.ErrConflict) {
+				t.Errorf("%s: error %v, expected a conflict", name, err)
+			}
+		})
+	}
+}

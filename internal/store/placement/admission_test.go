@@ -31,6 +31,7 @@ func TestAdmissionSignals(t *testing.T) {
 		"most logs slow":         {reportLongQueue, []wire.NodeID{1, 2, 3, 4}, "log queue"},
 		"one full disk":          {reportFullDisk, []wire.NodeID{1}, ""},
 		"all disks full":         {reportFullDisk, []wire.NodeID{1, 2, 3, 4, 5, 6}, "disk space"},
+		"no space for a flush":   {func(report *wire.Report) { report.Storage.UnflushedBytes = int64(report.DiskFreeBytes) }, []wire.NodeID{1, 2, 3, 4, 5, 6}, "disk space"},
 	} {
 		m := newModel(t, 6)
 		m.runFor(5 * time.Second)
