@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -94,10 +96,14 @@ func TestUnprocessedRequestsCanBeResent(t *testing.T) {
 		}
 		return responses
 	}
+	// Chunks are compressed, so only random data reaches the transaction size limit.
+	randomBytes := make([]byte, 409_000*3/4)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(randomBytes) // cannot fail
+	data := base64.StdEncoding.EncodeToString(randomBytes)
 	var puts, keys []string
 	for index := range 50 {
 		keys = append(keys, fmt.Sprintf(`{"id":{"S":"%d"}}`, index))
-		puts = append(puts, fmt.Sprintf(`{"PutRequest":{"Item":{"id":{"S":"%d"},"data":{"S":"%s"}}}}`, index, strings.Repeat("x", 409_000)))
+		puts = append(puts, fmt.Sprintf(`{"PutRequest":{"Item":{"id":{"S":"%d"},"data":{"S":"%s"}}}}`, index, data))
 	}
 	for _, batch := range [][]string{puts[:25], puts[25:]} {
 		sendUntilProcessed("BatchWriteItem", `{"accounts":[`+strings.Join(batch, ",")+`]}`, "UnprocessedItems")
