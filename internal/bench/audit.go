@@ -149,7 +149,7 @@ func (a *auditInput) merge(other *auditInput) {
 func (g *generator) auditTables(input *auditInput) {
 	before, after := &input.Before, &input.After
 	if expected, actual := before.Balances.Count(), after.Balances.Count(); actual != expected {
-		g.violations.addf(CheckMoneyConserved, "the balances sum to %d cents, expected %d (%+d)", actual, expected, actual-expected)
+		g.violations.addViolation(CheckMoneyConserved, "the balances sum to %d cents, expected %d (%+d)", actual, expected, actual-expected)
 	}
 	expectedBalances := before.Balances
 	expectedBalances.Merge(&input.BalanceChanges)
@@ -180,5 +180,5 @@ func (g *generator) compareDigests(check Check, subject string, table tableID, e
 	if len(listed) > 0 {
 		detail = fmt.Sprintf("at least %d differences (+ excess, - missing): %s", len(differences), strings.Join(listed, ", "))
 	}
-	g.violations.addf(check, "%s: count %d, expected %d; %s", subject, actual.Count(), expected.Count(), detail)
+	g.violations.addViolation(check, "%s: count %d, expected %d; %s", subject, actual.Count(), expected.Count(), detail)
 }

@@ -215,6 +215,6 @@ func (c *shardConsumer) checkRecord(decoder *wire.Decoder) {
 		c.recorder.getPeriod(writtenAt).StreamLag.Record(c.getRunTime() - writtenAt)
 	}
 	if err := errors.Join(c.shard.checker.checkRecord(element.ID, record), orderErr, timestampErr); err != nil {
-		c.violations.addf(CheckStreamChain, "record %s for %s in shard %s: %v", record.sequenceNumber, c.data.formatID(table, element.ID), c.shard.ID, err)
+		c.violations.addViolation(CheckStreamChain, "record %s for %s in shard %s: %v", record.sequenceNumber, c.data.formatID(table, element.ID), c.shard.ID, err)
 	}
 }

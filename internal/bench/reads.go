@@ -42,14 +42,14 @@ func (w *worker) sendRead(ctx context.Context, call *scheduledCall) {
 func (w *worker) fetchResponse(ctx context.Context, call *scheduledCall, operation wire.Operation) ([]byte, bool) {
 	response, err := w.sendMeasured(ctx, call, wire.Request{Operation: operation, Body: w.body})
 	if err != nil && isFinalAnswer(err) {
-		w.violations.addf(CheckResponse, "%s returned %s", callKindNames[call.kind], formatResult(err))
+		w.violations.addViolation(CheckResponse, "%s returned %s", callKindNames[call.kind], formatResult(err))
 	}
 	return response.Body, err == nil
 }
 
 func (w *worker) checkSyntax(call *scheduledCall, decoder *wire.Decoder) bool {
 	if err := decoder.Err(); err != nil {
-		w.violations.addf(CheckResponse, "%s: %v", callKindNames[call.kind], err)
+		w.violations.addViolation(CheckResponse, "%s: %v", callKindNames[call.kind], err)
 	}
 	return decoder.Err() == nil
 }
@@ -81,12 +81,12 @@ func (w *worker) getAccount(ctx context.Context, call *scheduledCall) {
 		return
 	}
 	if id := w.item.values[attributeAccountID]; parseAccountID(id) != account {
-		w.violations.addf(CheckReadAfterWrite, "GetItem of %s returned account_id %q", w.data.formatID(accountsTable, account), id)
+		w.violations.addViolation(CheckReadAfterWrite, "GetItem of %s returned account_id %q", w.data.formatID(accountsTable, account), id)
 		return
 	}
 	balance := w.item.getInteger(attributeBalance)
 	if turnover := w.ledger.observeBalance(account, balance); turnover < minTurnover {
-		w.violations.addf(CheckReadAfterWrite, "GetItem of %s returned balance %d, which omits %d cents of earlier payments",
+		w.violations.addViolation(CheckReadAfterWrite, "GetItem of %s returned balance %d, which omits %d cents of earlier payments",
 			w.data.formatID(accountsTable, account), balance, minTurnover-turnover)
 	}
 }
@@ -101,7 +101,7 @@ func (w *worker) getPayment(ctx context.Context, call *scheduledCall, target *co
 	if mayBePending && w.item.hash == target.pendingHash || mayBeSettled && w.item.hash == target.settledHash {
 		return
 	}
-	w.violations.addf(CheckReadAfterWrite, "GetItem of %s differs from the acknowledged item (found: %t, status %q, Settle acknowledged: %t)",
+	w.violations.addViolation(CheckReadAfterWrite, "GetItem of %s differs from the acknowledged item (found: %t, status %q, Settle acknowledged: %t)",
 		w.data.formatID(paymentsTable, target.number), w.item.exists(), w.item.values[attributeStatus], !mayBePending)
 }
 
@@ -138,7 +138,7 @@ func (w *worker) fetchPage(ctx context.Context, call *scheduledCall, query index
 		visit()
 	})
 	if !valid || entryCount > query.limit {
-		w.violations.addf(CheckResponse, "Query of %s for %s with limit %d returned %d entries: too many, out of order or with another key",
+		w.violations.addViolation(CheckResponse, "Query of %s for %s with limit %d returned %d entries: too many, out of order or with another key",
 			query.index.name, string(key), query.limit, entryCount)
 	}
 	return lastEvaluatedKey != nil, w.checkSyntax(call, decoder)
@@ -177,7 +177,7 @@ func (w *worker) queryNewest(ctx context.Context, call *scheduledCall, index *in
 	})
 	beyondPage := truncated && lastIsNewer
 	if ok && (stale || !found && !beyondPage) {
-		w.violations.addf(CheckReadAfterWrite, "Query of %s for %s omits an acknowledged write of %s (entry found: %t)",
+		w.violations.addViolation(CheckReadAfterWrite, "Query of %s for %s omits an acknowledged write of %s (entry found: %t)",
 			index.name, string(key), w.data.formatID(paymentsTable, target.number), found)
 	}
 }
@@ -186,7 +186,7 @@ func (w *worker) queryOldestPending(ctx context.Context, call *scheduledCall, st
 	startedAt := w.getRunTime()
 	w.fetchPage(ctx, call, indexQuery{index: &paymentIndexes[statusIndex], limit: oldestPendingLimit, ascending: true}, status, func() {
 		if id := w.item.values[attributePaymentID]; w.ledger.wasSettledBefore(w.data.parsePaymentID(id), startedAt) {
-			w.violations.addf(CheckReadAfterWrite, "Query of the oldest pending payments returned %s after its Settle was acknowledged", id)
+			w.violations.addViolation(CheckReadAfterWrite, "Query of the oldest pending payments returned %s after its Settle was acknowledged", id)
 		}
 	})
 }

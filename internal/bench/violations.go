@@ -34,7 +34,7 @@ type violationLog struct {
 	byCheck map[Check]Violations
 }
 
-func (l *violationLog) addf(check Check, format string, arguments ...any) {
+func (l *violationLog) addViolation(check Check, format string, arguments ...any) {
 	l.merge(check, Violations{1, []string{fmt.Sprintf(format, arguments...)}})
 }
 

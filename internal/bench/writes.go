@@ -80,7 +80,7 @@ func (w *worker) sendPay(ctx context.Context, call *scheduledCall) {
 		case expectDecline && isDecline(err):
 			w.recorder.getPeriod(now).addCount(counterDeclines, 1)
 		default:
-			w.violations.addf(CheckResponse, "Pay of %s (amount exceeds balance: %t) returned %s",
+			w.violations.addViolation(CheckResponse, "Pay of %s (amount exceeds balance: %t) returned %s",
 				w.data.formatID(paymentsTable, p.number), expectDecline, formatResult(err))
 		}
 	})
@@ -109,7 +109,7 @@ func (w *worker) sendSettle(ctx context.Context, call *scheduledCall) {
 	request := wire.Request{Operation: wire.UpdateItem, Body: w.body, IdempotencyKey: w.generateToken()}
 	w.sendWrite(ctx, call, request, func(err error) {
 		if err != nil {
-			w.violations.addf(CheckResponse, "Settle of pending payment %s returned %s", w.data.formatID(paymentsTable, p.number), formatResult(err))
+			w.violations.addViolation(CheckResponse, "Settle of pending payment %s returned %s", w.data.formatID(paymentsTable, p.number), formatResult(err))
 			return
 		}
 		w.ledger.recordSettlement(p, w.getRunTime())
@@ -142,7 +142,7 @@ func (w *worker) sendWrite(ctx context.Context, call *scheduledCall, request wir
 	case answered && duplicateAnswered:
 		w.recorder.getPeriod(call.intendedAt).addCount(counterDuplicates, 1)
 		if !bytes.Equal(response.Body, duplicate.body) || formatResult(err) != formatResult(duplicate.err) {
-			w.violations.addf(CheckDuplicate, "%s of %s returned %s %.200q, but its duplicate returned %s %.200q", request.Operation,
+			w.violations.addViolation(CheckDuplicate, "%s of %s returned %s %.200q, but its duplicate returned %s %.200q", request.Operation,
 				w.data.formatID(paymentsTable, call.payment.number), formatResult(err), response.Body, formatResult(duplicate.err), duplicate.body)
 		}
 	case duplicateAnswered:
