@@ -22,6 +22,11 @@ func ValidationErrorf(format string, arguments ...any) error {
 	return &ValidationError{fmt.Sprintf(format, arguments...)}
 }
 
+// InvalidParameterErrorf is ValidationErrorf with InvalidParameterPrefix.
+func InvalidParameterErrorf(format string, arguments ...any) error {
+	return ValidationErrorf(InvalidParameterPrefix+format, arguments...)
+}
+
 // SerializationError is malformed JSON or a wrong JSON type, which the protocol
 // refuses with a SerializationException. Message is sent to the client unchanged.
 type SerializationError struct{ Message string }

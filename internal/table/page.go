@@ -103,13 +103,13 @@ func (p *pageReader) selectIndex() error {
 	missingOutput, missingFilter := p.listUnprojected(request.Projection.AttributeNames()), p.listUnprojected(request.Filter.AttributeNames())
 	switch {
 	case missingFilter != nil && request.KeyCondition != nil: // A Scan's filter sees unfetched attributes as absent.
-		return newInvalidParameterError("Secondary index %s does not project one or more filter attributes: [%s]", p.index.Name, strings.Join(missingFilter, ", "))
+		return item.InvalidParameterErrorf("Secondary index %s does not project one or more filter attributes: [%s]", p.index.Name, strings.Join(missingFilter, ", "))
 	case p.index.IsLocal:
 		p.fetchesItems = lacksAll || missingOutput != nil
 	case lacksAll:
-		return newInvalidParameterError("Select type ALL_ATTRIBUTES is not supported for global secondary index %s because its projection type is not ALL", p.index.Name)
+		return item.InvalidParameterErrorf("Select type ALL_ATTRIBUTES is not supported for global secondary index %s because its projection type is not ALL", p.index.Name)
 	case missingOutput != nil:
-		return newInvalidParameterError("Global secondary index %s does not project [%s]", p.index.Name, strings.Join(missingOutput, ", "))
+		return item.InvalidParameterErrorf("Global secondary index %s does not project [%s]", p.index.Name, strings.Join(missingOutput, ", "))
 	}
 	return nil
 }

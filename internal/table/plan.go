@@ -164,7 +164,7 @@ func checkSortTerms(keySchema catalog.KeySchema, terms []expr.KeyTerm) error {
 func (p keyPart) validateTerm(attribute catalog.KeyAttribute, term expr.KeyTerm, allowsRange bool) error {
 	switch {
 	case term.Value.Type() != record.GetValueType(attribute):
-		return newInvalidParameterError("Condition parameter type does not match schema type")
+		return item.InvalidParameterErrorf("Condition parameter type does not match schema type")
 	case term.Operator != expr.Equal && !allowsRange:
 		return item.ValidationErrorf("Query key condition not supported")
 	case term.Operator == expr.Between:

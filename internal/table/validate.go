@@ -21,10 +21,6 @@ func (e *keyTypeError) Error() string { return e.message }
 
 func (e *keyTypeError) Unwrap() error { return &item.ValidationError{Message: e.message} }
 
-func newInvalidParameterError(format string, arguments ...any) error {
-	return item.ValidationErrorf(item.InvalidParameterPrefix+format, arguments...)
-}
-
 func describeEmptyKey(value item.Value) string {
 	typeName := "string"
 	if value.Type() == item.TypeBinary {
@@ -51,9 +47,9 @@ func (p keyPart) validateSize(name string, value item.Value) error {
 	case size <= p.maxSize:
 		return nil
 	case p.maxSize == record.MaxPartitionKeySize:
-		return newInvalidParameterError("Size of hashkey has exceeded the maximum size limit of%d bytes", p.maxSize)
+		return item.InvalidParameterErrorf("Size of hashkey has exceeded the maximum size limit of%d bytes", p.maxSize)
 	default:
-		return newInvalidParameterError("Aggregated size of all range keys has exceeded the size limit of %d bytes", p.maxSize)
+		return item.InvalidParameterErrorf("Aggregated size of all range keys has exceeded the size limit of %d bytes", p.maxSize)
 	}
 }
 
@@ -128,7 +124,7 @@ func (p keyPart) validateIndexValues(indexName string, beforeUpdate, it item.Ite
 		}
 	}
 	if totalSize > p.maxSize && changedName != "" {
-		return newInvalidParameterError("Size limit exceeded for Index Key %s Actual Size: %d bytes Max Size: %d bytes IndexName: %s",
+		return item.InvalidParameterErrorf("Size limit exceeded for Index Key %s Actual Size: %d bytes Max Size: %d bytes IndexName: %s",
 			changedName, totalSize, p.maxSize, indexName)
 	}
 	return nil
@@ -147,7 +143,7 @@ func validateAction(table *catalog.Table, operation WriteOperation, action *Acti
 	}
 	for _, name := range action.Update.AttributeNames() {
 		if table.KeySchema.Contains(name) {
-			return newInvalidParameterError("Cannot update attribute %s. This attribute is part of the key", name)
+			return item.InvalidParameterErrorf("Cannot update attribute %s. This attribute is part of the key", name)
 		}
 	}
 	// The request alone shows an empty index key, so it does not cancel a transaction.

@@ -24,15 +24,15 @@ func (r *CreateTableRequest) BuildTable(tableName string, now time.Time) (*catal
 	}
 	switch stream := r.StreamSpecification; {
 	case r.ResourcePolicy != "" || r.VectorIndexes != nil:
-		return nil, parameterErrorf("ResourcePolicy and VectorIndexes are not supported")
+		return nil, item.InvalidParameterErrorf("ResourcePolicy and VectorIndexes are not supported")
 	case stream != nil && !*stream.StreamEnabled && stream.StreamViewType != "":
-		return nil, parameterErrorf("Table is being created with a stream disabled, UpdateViewType should not be specified")
+		return nil, item.InvalidParameterErrorf("Table is being created with a stream disabled, UpdateViewType should not be specified")
 	case len(r.AttributeDefinitions) < len(r.KeySchema):
 		return nil, item.ValidationErrorf("Invalid KeySchema: Some index key attribute have no definition")
 	case r.LocalSecondaryIndexes != nil && len(r.LocalSecondaryIndexes) == 0:
-		return nil, parameterErrorf("List of LocalSecondaryIndexes is empty")
+		return nil, item.InvalidParameterErrorf("List of LocalSecondaryIndexes is empty")
 	case r.GlobalSecondaryIndexes != nil && len(r.GlobalSecondaryIndexes) == 0:
-		return nil, parameterErrorf("List of GlobalSecondaryIndexes is empty")
+		return nil, item.InvalidParameterErrorf("List of GlobalSecondaryIndexes is empty")
 	}
 	return table, r.applyKeys(table)
 }
@@ -72,7 +72,7 @@ func (r *CreateTableRequest) applyKeys(table *catalog.Table) error {
 		}
 	}
 	if len(collectAttributeTypes(table)) != len(types) {
-		return parameterErrorf("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
+		return item.InvalidParameterErrorf("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
 	}
 	return nil
 }

@@ -2,8 +2,6 @@ package schema
 
 import (
 	"fmt"
-
-	"github.com/beacon-ledger/lamina/internal/item"
 )
 
 // Error is a refusal of a schema or stream call, as the client sees it. A
@@ -32,10 +30,6 @@ func Errorf(code, format string, arguments ...any) error {
 // NotFoundErrorf returns a ResourceNotFoundException that names the resource.
 func NotFoundErrorf(format string, arguments ...any) error {
 	return Errorf(CodeResourceNotFound, "Requested resource not found: "+format, arguments...)
-}
-
-func parameterErrorf(format string, arguments ...any) error {
-	return item.ValidationErrorf(item.InvalidParameterPrefix+format, arguments...)
 }
 
 func inUseErrorf(format string, arguments ...any) error {

@@ -3,6 +3,7 @@ package schema
 import (
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -40,7 +41,7 @@ func addIndex(table *catalog.Table, definition *SecondaryIndex, types attributeT
 		NonKeyAttributes: definition.Projection.NonKeyAttributes,
 	}
 	if table.FindIndex(index.Name) != nil {
-		return nil, parameterErrorf("Duplicate index name: %s", index.Name)
+		return nil, item.InvalidParameterErrorf("Duplicate index name: %s", index.Name)
 	}
 	var err error
 	if isLocal {
@@ -66,11 +67,11 @@ func buildLocalKeySchema(table *catalog.Table, definition *SecondaryIndex, types
 	switch {
 	case err != nil:
 	case len(table.KeySchema.Sort) == 0:
-		err = parameterErrorf("Table KeySchema does not have a range key, which is required when specifying a LocalSecondaryIndex")
+		err = item.InvalidParameterErrorf("Table KeySchema does not have a range key, which is required when specifying a LocalSecondaryIndex")
 	case len(keySchema.Sort) == 0:
-		err = parameterErrorf("Index KeySchema does not have a range key for index: %s", definition.IndexName)
+		err = item.InvalidParameterErrorf("Index KeySchema does not have a range key for index: %s", definition.IndexName)
 	case keySchema.Partition[0] != table.KeySchema.Partition[0]:
-		err = parameterErrorf("Index KeySchema does not have the same leading hash key as table KeySchema for index: %s. index hash key: %s, table hash key: %s",
+		err = item.InvalidParameterErrorf("Index KeySchema does not have the same leading hash key as table KeySchema for index: %s. index hash key: %s, table hash key: %s",
 			definition.IndexName, keySchema.Partition[0].Name, table.KeySchema.Partition[0].Name)
 	}
 	return keySchema, err
@@ -80,11 +81,11 @@ func checkProjection(index *catalog.Index) error {
 	names := index.NonKeyAttributes
 	switch isInclude := index.Projection == catalog.ProjectInclude; {
 	case isInclude && names == nil:
-		return parameterErrorf("ProjectionType is INCLUDE, but NonKeyAttributes is not specified")
+		return item.InvalidParameterErrorf("ProjectionType is INCLUDE, but NonKeyAttributes is not specified")
 	case !isInclude && names != nil:
-		return parameterErrorf("ProjectionType is %s, but NonKeyAttributes is specified", index.Projection)
+		return item.InvalidParameterErrorf("ProjectionType is %s, but NonKeyAttributes is specified", index.Projection)
 	case len(slices.Compact(slices.Sorted(slices.Values(names)))) != len(names):
-		return parameterErrorf("Duplicate element in NonKeyAttributes of index: %s", index.Name)
+		return item.InvalidParameterErrorf("Duplicate element in NonKeyAttributes of index: %s", index.Name)
 	}
 	return nil
 }
@@ -99,11 +100,11 @@ func checkIndexLimits(table *catalog.Table) error {
 	}
 	switch {
 	case localCount > maxLocalIndexes:
-		return parameterErrorf("Number of LocalSecondaryIndexes exceeds per-table limit of %d", maxLocalIndexes)
+		return item.InvalidParameterErrorf("Number of LocalSecondaryIndexes exceeds per-table limit of %d", maxLocalIndexes)
 	case len(table.Indexes)-localCount > maxGlobalIndexes:
-		return parameterErrorf("GlobalSecondaryIndex count exceeds the per-table limit of %d", maxGlobalIndexes)
+		return item.InvalidParameterErrorf("GlobalSecondaryIndex count exceeds the per-table limit of %d", maxGlobalIndexes)
 	case projectedCount > maxProjectedAttributes:
-		return parameterErrorf("Number of projected attributes in all indexes exceeds limit of %d", maxProjectedAttributes)
+		return item.InvalidParameterErrorf("Number of projected attributes in all indexes exceeds limit of %d", maxProjectedAttributes)
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (types attributeTypes) buildKeySchema(elements []KeySchemaElement, maxPerKe
 		case keySchema.Contains(attribute.Name):
 			return keySchema, item.ValidationErrorf("Invalid KeySchema: Two KeySchemaElements have the same name: %s", attribute.Name)
 		case attribute.Type == "":
-			return keySchema, parameterErrorf("Some index key attributes are not defined in AttributeDefinitions. Keys: [%s]", attribute.Name)
+			return keySchema, item.InvalidParameterErrorf("Some index key attributes are not defined in AttributeDefinitions. Keys: [%s]", attribute.Name)
 		case isHash:
 			keySchema.Partition = append(keySchema.Partition, attribute)
 		default:

@@ -52,11 +52,11 @@ func (s *TableSettings) checkCombinations() error {
 	case !slices.Contains([]string{"", "STANDARD", "STANDARD_INFREQUENT_ACCESS"}, s.TableClass):
 		return item.ValidationErrorf("Invalid table-class parameter provided. Please try again with a valid table-class value: [STANDARD, STANDARD_INFREQUENT_ACCESS].")
 	case encryption.SSEType == "AES256":
-		return parameterErrorf("SSEType AES256 is not supported")
+		return item.InvalidParameterErrorf("SSEType AES256 is not supported")
 	case encryption.Enabled:
-		return parameterErrorf("SSESpecification is not supported, because it needs AWS KMS. Encrypt the store nodes' disks instead")
+		return item.InvalidParameterErrorf("SSESpecification is not supported, because it needs AWS KMS. Encrypt the store nodes' disks instead")
 	case stream != nil && *stream.StreamEnabled && stream.StreamViewType == "":
-		return parameterErrorf("StreamViewType must be specified when StreamEnabled is true")
+		return item.InvalidParameterErrorf("StreamViewType must be specified when StreamEnabled is true")
 	}
 	return nil
 }
@@ -85,11 +85,11 @@ func (s *TableSettings) apply(table *catalog.Table, now time.Time) error {
 	s.applyCapacity(&table.Capacity)
 	switch isProvisioned := table.Capacity.Provisioned != (catalog.Throughput{}); {
 	case table.PayPerRequest && isProvisioned:
-		return parameterErrorf("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified when BillingMode is PAY_PER_REQUEST")
+		return item.InvalidParameterErrorf("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified when BillingMode is PAY_PER_REQUEST")
 	case !table.PayPerRequest && !isProvisioned:
-		return parameterErrorf("ReadCapacityUnits and WriteCapacityUnits must both be specified when BillingMode is PROVISIONED")
+		return item.InvalidParameterErrorf("ReadCapacityUnits and WriteCapacityUnits must both be specified when BillingMode is PROVISIONED")
 	case !table.PayPerRequest && s.OnDemandThroughput != nil:
-		return parameterErrorf("OnDemandThroughput cannot be specified when BillingMode is PROVISIONED")
+		return item.InvalidParameterErrorf("OnDemandThroughput cannot be specified when BillingMode is PROVISIONED")
 	}
 	return nil
 }
@@ -119,9 +119,9 @@ func applyIndexCapacity(table *catalog.Table, index *catalog.Index, settings *Ca
 func checkIndexCapacity(table *catalog.Table, index *catalog.Index) error {
 	switch isProvisioned := index.Capacity.Provisioned != (catalog.Throughput{}); {
 	case table.PayPerRequest && isProvisioned:
-		return parameterErrorf("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified for index: %s when BillingMode is PAY_PER_REQUEST", index.Name)
+		return item.InvalidParameterErrorf("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified for index: %s when BillingMode is PAY_PER_REQUEST", index.Name)
 	case !table.PayPerRequest && !isProvisioned && !index.IsLocal:
-		return parameterErrorf("Both ReadCapacityUnits and WriteCapacityUnits must be specified for index: %s", index.Name)
+		return item.InvalidParameterErrorf("Both ReadCapacityUnits and WriteCapacityUnits must be specified for index: %s", index.Name)
 	}
 	return nil
 }

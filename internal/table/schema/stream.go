@@ -65,19 +65,19 @@ func (r *GetShardIteratorRequest) Validate(now time.Time) (stream.IteratorStart,
 	switch {
 	case err != nil:
 	case !takesSequenceNumber && r.SequenceNumber != nil:
-		err = parameterErrorf("SequenceNumber should not be passed for this iterator type")
+		err = item.InvalidParameterErrorf("SequenceNumber should not be passed for this iterator type")
 	case start.Type != stream.AtTimestamp && r.Timestamp != nil:
-		err = parameterErrorf("Timestamp should not be passed for this iterator type")
+		err = item.InvalidParameterErrorf("Timestamp should not be passed for this iterator type")
 	case takesSequenceNumber:
 		var isValid bool
 		if start.Position, isValid = stream.ParseSequenceNumber(getOrDefault(r.SequenceNumber, "")); !isValid {
-			err = parameterErrorf("A SequenceNumber of the shard must be provided when the iterator type is %s", start.Type)
+			err = item.InvalidParameterErrorf("A SequenceNumber of the shard must be provided when the iterator type is %s", start.Type)
 		}
 	case start.Type != stream.AtTimestamp:
 	case getOrDefault(r.Timestamp, 0) <= 0:
-		err = parameterErrorf("Valid timestamp must be provided when the iterator type is AT_TIMESTAMP")
+		err = item.InvalidParameterErrorf("Valid timestamp must be provided when the iterator type is AT_TIMESTAMP")
 	case *r.Timestamp > NewEpochSeconds(now.Add(time.Millisecond)):
-		err = parameterErrorf("Timestamp parameter cannot be greater than the current timestamp")
+		err = item.InvalidParameterErrorf("Timestamp parameter cannot be greater than the current timestamp")
 	default:
 		start.Timestamp = time.UnixMicro(int64(math.Round(float64(*r.Timestamp) * 1e6)))
 	}

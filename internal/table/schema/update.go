@@ -29,7 +29,7 @@ func (r *UpdateTableRequest) Validate() error {
 		prefix := formatMemberPrefix("globalSecondaryIndexUpdates", i)
 		switch update {
 		case GlobalSecondaryIndexUpdate{}:
-			return parameterErrorf("One of GlobalSecondaryIndexUpdate.Update, GlobalSecondaryIndexUpdate.Create, GlobalSecondaryIndexUpdate.Delete must not be null")
+			return item.InvalidParameterErrorf("One of GlobalSecondaryIndexUpdate.Update, GlobalSecondaryIndexUpdate.Create, GlobalSecondaryIndexUpdate.Delete must not be null")
 		case GlobalSecondaryIndexUpdate{Create: update.Create}:
 			c.checkIndex(prefix+"create.", update.Create, maxGlobalIndexKeyAttributes)
 			onlineChangeCount++
@@ -40,14 +40,14 @@ func (r *UpdateTableRequest) Validate() error {
 			c.checkName(prefix+"update.indexName", update.Update.IndexName)
 			c.checkCapacity(prefix+"update.", &update.Update.CapacitySettings)
 		default:
-			return parameterErrorf("Only one global secondary index action is allowed per GlobalSecondaryIndexUpdate object")
+			return item.InvalidParameterErrorf("Only one global secondary index action is allowed per GlobalSecondaryIndexUpdate object")
 		}
 	}
 	switch err := c.getError(); {
 	case err != nil:
 		return err
 	case r.ReplicaUpdates != nil || r.VectorIndexUpdates != nil:
-		return parameterErrorf("ReplicaUpdates and VectorIndexUpdates are not supported")
+		return item.InvalidParameterErrorf("ReplicaUpdates and VectorIndexUpdates are not supported")
 	case onlineChangeCount > 1:
 		return newOnlineIndexLimitError()
 	case r.TableSettings == TableSettings{} && len(r.GlobalSecondaryIndexUpdates) == 0:
