@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -92,6 +93,7 @@ func (s *Service) runNextAttempt(ctx context.Context, calls []*writeCall, reserv
 
 // runGroup makes one attempt for the calls at the front of a lane.
 func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCall) {
+	defer s.recoverGroup(calls)
 	if s.adder != nil && s.releaseCalls(ctx, laneID, calls) {
 		return
 	}
@@ -123,6 +125,16 @@ func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCal
 	if !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
 		// One attempt may still lose to a group in flight, so the pause covers two.
 		s.pauseCompetingLanes(ctx, laneID, conflict.Keys, min(2*elapsed, maxLanePause))
+	}
+}
+
+// recoverGroup ends calls after a panic, which would otherwise leave their lane without a leader.
+func (s *Service) recoverGroup(calls []*writeCall) {
+	if cause := recover(); cause != nil {
+		s.logger.Error("a group of writes panicked", "panic", cause, "stack", string(debug.Stack()))
+		for _, call := range calls {
+			call.finish(kv.ErrUnknownOutcome)
+		}
 	}
 }
 

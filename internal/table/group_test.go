@@ -227,6 +227,25 @@ func TestTimeoutOnTheOwnerDoesNotSplitTheLane(t *testing.T) {
 	})
 }
 
+func TestLaneSurvivesAPanic(t *testing.T) {
+	f := newPaymentFixture(t)
+	hasPanicked := false
+	f.faults.SetCommitHook(func(context.Context, *kv.CommitRequest) kvtest.Fault {
+		if !hasPanicked {
+			hasPanicked = true
+			panic("injected")
+		}
+		return kvtest.NoFault
+	})
+	for _, expected := range []error{kv.ErrUnknownOutcome, nil} {
+		call := must(newWriteCall(makeSingleWrite(makeCredit("payer", 1))))
+		if f.service.executeInLane(t.Context(), call, 2); !errors.Is(call.err, expected) {
+			t.Errorf("error is %v, expected %v", call.err, expected)
+		}
+	}
+	checkBalance(t, f.service, "payer", 101)
+}
+
 func TestHotIndexValueGainsBuckets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startSimulatedCluster(t, 2)

@@ -29,7 +29,7 @@ func (m Mutations) Append(position int, mutation *kv.Mutation) Mutations {
 	buffer := append(appendUint(m, position), byte(mutation.Kind))
 	if mutation.AddNumber != 0 {
 		buffer[len(buffer)-1] |= hasAddNumber
-		buffer = append(buffer, mutation.AddNumber)
+		buffer = appendUint(buffer, mutation.AddNumber)
 	}
 	if mutation.Kind == kv.KindSetVersionstampedKey {
 		buffer = appendUint(buffer, mutation.StampOffset)
