@@ -38,4 +38,4 @@ The first version left an owner that had not answered for 200 ms. It passed in s
 Now a stalled owner gets a probe, which needs only a read version, and only a failed probe moves its lanes. A fixed 150 ms for the probe failed too, on a machine that was slower still (p99 7.3 s). The probe's timeout therefore starts after the sender has itself made three round trips to the store. With that, a run on a similarly overloaded machine had no failed forward, and p99 was 0.56 s for payments and 0.23 s for settlements (`hot-account`, 3 API and 6 store nodes, 8,000 calls a second for 8 s; one run of each version).
 
 ## The limit that remains
-A call waits for the running group and then for its own, so a busy lane's p99 is twice the read-to-commit time. Overlapping groups would halve that, but a commit has one read version and cannot depend on an earlier commit that is still in flight. That needs an extension of the store contract.
+A call waits for the running group and then for its own, so a busy lane's p99 is twice the read-to-commit time. Overlapping groups would halve that, but a commit has one read version and cannot depend on an earlier commit that is still in flight. That needs an extension of the store contract. [It was built, and lost](hot-item-commit-time-add.md) to commit-time add.
