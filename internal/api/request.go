@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -85,6 +86,9 @@ func (s *Server) serveCall(exchange *fasthttp.RequestCtx) {
 	if err != nil {
 		response = protocol.EncodeError(request, err, output.data)
 		discardBody(exchange)
+		if errors.Is(err, protocol.ErrOverloaded) {
+			time.Sleep(s.overload.reserveRefusal(time.Now()))
+		}
 	}
 	s.writeResponse(exchange, request, response, output)
 	s.metrics.observeDuration(request.Operation, time.Since(exchange.Time()))
@@ -128,7 +132,7 @@ func (s *Server) executeCall(exchange *fasthttp.RequestCtx, request *protocol.Re
 		return response, protocol.NewUnreadableRequestError("the body is shorter than Content-Length")
 	}
 	// Only a completely received call counts, so slow senders cannot exhaust this budget.
-	if !s.requestBudget.tryAcquire(1) {
+	if s.requestBudget.used.Load() >= s.overload.limit.Load() || !s.requestBudget.tryAcquire(1) {
 		return response, protocol.ErrOverloaded
 	}
 	defer s.requestBudget.release(1)

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,7 @@ type Server struct {
 	logLimiter  *rate.Limiter
 
 	requestBudget, byteBudget budget
+	overload                  *overloadControl
 	deadlines                 deadlineSource
 	isDraining                atomic.Bool
 	unusedConnections         unusedConnections
@@ -116,6 +118,7 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 	s := &Server{config: config, listener: listener, logLimiter: rate.NewLimiter(maxWarningsPerSecond, maxWarningsPerSecond)}
 	s.requestBudget.limit = cmp.Or(config.MaxInFlightRequests, DefaultMaxInFlightRequests)
 	s.byteBudget.limit = cmp.Or(config.MaxInFlightBytes, DefaultMaxInFlightBytes)
+	s.overload = newOverloadControl(s.requestBudget.limit, runtime.GOMAXPROCS(0))
 	s.deadlines.timeout = config.RequestTimeout
 	if err := errors.Join(s.loadCredentials(), s.loadCertificate()); err != nil {
 		return nil, err
@@ -186,6 +189,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	defer watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	watchers.Go(func() { s.overload.run(ctx, &s.requestBudget.used) })
 	if s.credentials != nil {
 		watchers.Go(func() { s.credentials.watchFiles(ctx, s.config.Logger) })
 	}
