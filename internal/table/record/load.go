@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,11 +19,19 @@ var ErrMissingChunk = errors.New("record: missing chunk")
 // Load sets Item in each of images that lacks it, with at most one store read.
 func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Image) error {
 	var chunkKeys [][]byte
-	var incomplete []int
-	for i, image := range images {
-		if image.NeedsLoad() {
-			chunkKeys, incomplete = image.AppendChunkKeys(chunkKeys), append(incomplete, i)
+	var lists []*chunkList
+	var previous *chunkList
+	for _, image := range images {
+		if !image.NeedsLoad() {
+			continue
 		}
+		// The two images of a stream record have the same chunks after most updates.
+		if previous != nil && slices.Equal(image.chunks.ids, previous.ids) && bytes.Equal(image.chunks.keyPrefix, previous.keyPrefix) {
+			image.chunks = previous
+		} else {
+			chunkKeys, lists = image.AppendChunkKeys(chunkKeys), append(lists, image.chunks)
+		}
+		previous = image.chunks
 	}
 	if len(chunkKeys) == 0 {
 		return nil
@@ -38,13 +47,16 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 	if i := slices.IndexFunc(values, func(value []byte) bool { return value == nil }); i >= 0 {
 		return fmt.Errorf("%w: key %x", ErrMissingChunk, chunkKeys[i])
 	}
-	for _, i := range incomplete {
-		image := images[i]
-		count := len(image.chunks.ids)
-		if err := image.chunks.decodeValues(values[:count]); err != nil {
+	for _, list := range lists {
+		if err := list.decodeValues(values[:len(list.ids)]); err != nil {
 			return err
 		}
-		image.Item, values = Merge(image.Inline, image.chunks.attributes), values[count:]
+		values = values[len(list.ids):]
+	}
+	for _, image := range images {
+		if image.NeedsLoad() {
+			image.Item = Merge(image.Inline, image.chunks.attributes)
+		}
 	}
 	return nil
 }
