@@ -83,8 +83,8 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 	return body(ctx, connection)
 }
 
-// waitForReplay returns once the only replica answers a read. While it replays
-// the commit log after a crash, it refuses reads as overloaded.
+// waitForReplay returns once the only replica answers a read. It refuses reads as
+// overloaded until its database is open, and then replays the commit log.
 func waitForReplay(ctx context.Context, backend kv.Store) error {
 	for {
 		err := kv.RunTransaction(ctx, backend, kv.PriorityDefault, func(transaction *kv.Transaction) error {
