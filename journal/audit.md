@@ -1,0 +1,61 @@
+# Audit of the finished code
+
+Fault tests find only what their faults reach. So the request path, the store, the maintenance jobs and the FoundationDB adapter were read once more, with the source of fasthttp 1.80 and Pebble 2.1.7 open for the calls whose failure behaviour matters. The use of the Raft library was reviewed from our side of the calls only. The benchmark, the history checker, the expression parser and schema validation were not read line by line.
+
+## Library assumptions that did not hold
+
+Each test failed before its fix.
+
+| Assumption | Actual behaviour | Fix | Test |
+|---|---|---|---|
+| `fasthttp.AppendGzipBytesLevel` returns the compressed input | It queues the work, and beyond 2,048 calls per core returns no output and no error. 3,483 of 8,192 concurrent responses on two cores had status 200, a valid checksum and no body. The Go SDK reports a deserialization error for that, so a committed write would look failed | A pool of gzip writers | `TestConcurrentCompressedResponsesAreComplete` |
+| fasthttp answers only requests | It writes a 408 on a new connection that stays silent for the read timeout. A client with a connection pool reads it as the answer to its first request. A fault run had seen such answers | Close without a response | `TestUnusedConnectionIsClosedWithoutAResponse` |
+| `tls.Conn.Close` returns at once | It writes an alert with a 5 s deadline. With a full send buffer, the connection's calls failed 5 s late | Close the TCP socket | `TestCloseDoesNotWaitForATLSPeerThatHasStoppedReading` |
+| A flush fails only with a full disk or an I/O error | On any other error, such as a read-only file system, Pebble retries with no delay, and we logged every attempt | 250 ms after a failed file creation | `TestFailedFlushesAreRetriedAfterADelay` |
+
+## Other defects
+
+- The HTTP layer recovers a panic, but one inside a group left its lane without a leader, so the hot item stayed unwritable on that node. The group's calls now end as unknown outcomes. No input that causes such a panic is known.
+- A mutation's add number was written as a byte and read as a varint. They differ from 128, which the store's contract allows and 100 actions do not reach.
+- Chunk compression had made the items of `TestUnprocessedRequestsCanBeResent` too small to exceed a transaction. It now writes random data of the same length, with the same assertions.
+
+## Fast paths
+
+No wrong answer was found in them. These are the conditions that were checked.
+
+| Path | Why it holds |
+|---|---|
+| Write buffer | A view is an offset into append-only chunks. A drain writes range clears before rows, in one batch with the applied version |
+| Recent-writes index | An eviction replaces only a set's oldest slot, so any slot bounds a missing key's last write. The iterator over flushed data is opened before the lookup, and Pebble closes the flush channel last. Copied pages count as newer than the applied version, and a lost range as a range clear |
+| Batch compression | The checksum covers the compressed bytes, the decoded length is bounded, and sending copies a pooled buffer |
+| Chunk skipping | The placeholder's empty name is refused in items, expression names and legacy parameters. The placeholder is too large for a head or an index entry. Index keys, projected attributes and the TTL attribute force a load |
+| Commit-time add | Corrections are in the replicated order record, and storage writes whole values, so a replay or a copy repeats them exactly. A new leader aborts earlier reads. Calls whose recorded result could depend on a counter are not adds |
+
+To learn whether the simulation would notice a defect in adds, storage was changed to drop their corrections. Each row ran the same 30 seeds, from 900000.
+
+| Corrections dropped | Failed seeds |
+|---|---|
+| Never | 0 |
+| With more than 100 order records pending, as in a replay | 18 |
+| While the node copies a range | 2 |
+
+So adds during a range move are covered, but only by runs of many seeds.
+
+`TestReplacingAnyMemberCausesNoServerError` sends 3,237 requests, each with one member replaced by a null, an empty value, another type or an extreme number. None caused a panic or a server error.
+
+The table leak test had gained the stream-retention key as a permanent row. The exemption is one exact 10-byte key, so any other leaked row, or a second retention row, still failed the test. It now also requires that row to exist.
+
+## Maintenance
+
+- `deadcode` found no unreachable function, and no flag or environment variable is left from an experiment.
+- Four sleep functions, two flag-ranking loops, two invalid-parameter constructors, the placement defaults and the process tests' log assertions now have one copy each.
+- The Raft output handling and the chunk loading have their own files.
+- The package map listed `catalog` above packages that import it.
+
+## Left as it is
+
+- Storage's `rankPeer` is a priority list with failure ages. The shared flag ranking would change its order among down nodes.
+- The examples keep their own sleep function, so that they can be copied. The benchmark and the history checker each compare sequence numbers themselves.
+- Order records hold the counter offsets and constants of adds, and range boundaries hold item keys. Sequencer disks therefore need the same protection as storage disks.
+- The sequencer keeps order records in memory until every replica has flushed them, so its memory grows with the write rate while a storage node is down, for up to the rebuild delay. This was not measured at peak.
+- Some validation errors quote the request's own values, as DynamoDB's do. They go only to the caller and are not logged.
