@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 )
 
@@ -149,6 +150,8 @@ func (r *CommitRequest) Validate() error {
 
 func (m Mutation) validate() error {
 	switch {
+	case len(m.Key) == 0 && m.Kind != KindClearRange:
+		return errors.New("the key is empty")
 	case len(m.Key) > MaxKeySize:
 		return fmt.Errorf("key size %d exceeds %d", len(m.Key), MaxKeySize)
 	case len(m.Value) > MaxValueSize:

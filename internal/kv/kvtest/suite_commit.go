@@ -113,6 +113,7 @@ func (s Suite) checkLargestRequest(t, _ *tester) {
 func checkInvalidRequests(t, _ *tester) {
 	valid := newSet("valid", "1")
 	for name, request := range map[string]kv.CommitRequest{
+		"empty key":             newWriteRequest(valid, newSet("", "")),
 		"oversized key":         newWriteRequest(valid, newSet(strings.Repeat("k", kv.MaxKeySize+1), "")),
 		"oversized value":       newWriteRequest(valid, newSet("k", strings.Repeat("v", kv.MaxValueSize+1))),
 		"reserved key":          newWriteRequest(valid, kv.Set(kv.MaxKey, nil)),

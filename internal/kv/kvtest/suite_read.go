@@ -8,14 +8,14 @@ import (
 )
 
 func checkAbsentAndEmptyValues(t, _ *tester) {
-	t.commitMutations(newSet("", "lowest"), newSet("empty", ""), kv.Set([]byte("nil"), nil), newSet("\xfd\xff", "highest"))
+	t.commitMutations(newSet("\x00", "lowest"), newSet("empty", ""), kv.Set([]byte("nil"), nil), newSet("\xfd\xff", "highest"))
 	at := t.getReadVersion()
-	keys := newKeys("\xfd\xff", "absent", "empty", "nil", "", "\xfd\xff")
+	keys := newKeys("\xfd\xff", "absent", "empty", "nil", "\x00", "\xfd\xff")
 	expected := [][]byte{[]byte("highest"), nil, {}, {}, []byte("lowest"), []byte("highest")}
 	if actual := t.getValues(at, keys); !slices.EqualFunc(actual, expected, areValuesEqual) {
 		t.Fatalf("Get(%q) = %#v, expected %#v", keys, actual, expected)
 	}
-	t.requireContents(at, "", "lowest", "empty", "", "nil", "", "\xfd\xff", "highest")
+	t.requireContents(at, "\x00", "lowest", "empty", "", "nil", "", "\xfd\xff", "highest")
 	t.getValues(at, nil)
 	t.getRanges(at)
 }

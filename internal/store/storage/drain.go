@@ -97,6 +97,9 @@ func (a *applier) startDrain(shouldFlush bool) error {
 func commitLayer(batch *pebble.Batch, source layer, state *pebble.Batch) error {
 	defer batch.Reset()
 	for _, span := range source.cleared {
+		if len(span.Begin) == 0 { // Pebble can take an empty start key for nil, and then drops the tombstone
+			span.Begin = kv.KeyAfter(nil)
+		}
 		_ = batch.DeleteRange(span.Begin, span.End, nil) // only an indexed batch can fail
 	}
 	for cursor := source.NewCursor(nil, false); cursor.IsValid; cursor.Advance() {
