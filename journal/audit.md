@@ -21,7 +21,7 @@ Each test failed before its fix.
 
 ## Fast paths
 
-No wrong answer was found in them. These are the conditions that were checked.
+Reading found no wrong answer in them, and missed one. A simulation under the race detector later showed that Pebble, with its invariant checks on, drops a range tombstone that starts at the empty key. Storage no longer writes one. These are the conditions that were checked.
 
 | Path | Why it holds |
 |---|---|
