@@ -106,6 +106,9 @@ func (c *Client) runFlushLoop() {
 		}
 		var tick time.Duration
 		callCount := int(c.activeCallCount.Load())
+		if callCount < busyCallCount && len(c.locator.GetTopology().Nodes) == 1 {
+			callCount = 1 // a call to a one-node store takes too few messages to be worth a tick
+		}
 		if callCount >= busyCallCount {
 			tick = maxTick
 		} else if callCount > batchingThreshold {
