@@ -20,6 +20,7 @@ Each role had its own fault tests, against stubs of the others. Tests on real pr
 | The full-disk scenario | Disks that our own writes filled never recovered. A compaction took the last bytes and waited for more, so the flush could not finish and the log was never trimmed. | See below. |
 | Seeds 415 and 546 | With a 64 KiB range limit, ranges split down to single rows (2,334 ranges), since the size estimate counts a block of every file. Rebuilds copied one range limit per round, slower than the writes. | No split below the estimate's resolution, and a fixed copy budget. |
 | Seed 418 | Storage that closed on a full disk waited for a read's timeout while Pebble retried a flush in a busy loop. That is 100 ms in real time, and forever in a bubble. | The read ends with its context. |
+| Seed 100613, the only failure of 3,000 | On a disk that filled during `pebble.Open`, storage waited for space under Pebble's mutex. That is harmless in real time, but stops a bubble's clock. | The open is abandoned and repeated. |
 | 6 of 20 seeds under `-race` | A node that lost and regained the first range served deleted rows. Pebble's debug iterator copies an empty start key to nil, which invalidates the range tombstone. We suspected a scheduling race until `-tags invariants` alone reproduced it. No normal build showed it. | The empty key never reaches Pebble. |
 | A store test on one thread | After a tuning change, a new leader's first record could repeat the previous version, and a new single node crashed. | The record interval starts positive. |
 | Forced recovery with real storage, 5 of 40 runs | A batch whose two holders were both lost kept the surviving replica from ever serving again. | The last-resort recovery skips such batches. The original test now starts with three copies, and a new one loses a batch on purpose. |

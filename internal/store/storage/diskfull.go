@@ -67,7 +67,8 @@ func (fs *retryingFS) retryOperation(operation func() error) error {
 		if attempt == 0 {
 			fs.onDiskFull()
 		}
-		if !wait.Sleep(fs.ctx, diskFullRetryInterval) {
+		// pebble.Open holds its mutex, so it is repeated instead of delayed.
+		if fs.isOpening.Load() || !wait.Sleep(fs.ctx, diskFullRetryInterval) {
 			fs.abandonDirectory()
 		}
 	}

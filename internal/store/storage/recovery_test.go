@@ -137,6 +137,24 @@ func newFillableDisk(namePart string, isFull *atomic.Bool) vfs.FS {
 	}))
 }
 
+// Pebble writes its options to a ".dbtmp" file at the end of Open.
+func TestDiskThatFillsDuringOpenRecovers(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		var isFull atomic.Bool
+		first.stop()
+		first = h.startNode(1, newFillableDisk(".dbtmp", &isFull))
+		first.expectRows(h.commitMutations(parseSet("a=1")), allKeys, "a=1")
+		first.stop()
+		isFull.Store(true)
+		first = h.startNode(1, first.config.FS)
+		if h.runIdleTicks(3 * reopenDelay); !first.GetReport().IsOpening {
+			h.t.Fatalf("report %+v on a full disk, expected IsOpening", first.GetReport())
+		}
+		isFull.Store(false)
+		first.expectRows(h.runIdleTicks(3*reopenDelay), allKeys, "a=1")
+	})
+}
+
 func TestFullDiskRecoversUnattended(t *testing.T) {
 	for _, namePart := range []string{"storage", "MANIFEST"} {
 		t.Run(namePart, func(t *testing.T) {

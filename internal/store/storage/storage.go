@@ -12,12 +12,14 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -175,7 +177,7 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 	database, err := openEngine(disk, &s.config, fail)
 	if err != nil {
 		if disk.isAbandoned() {
-			return context.Cause(ctx)
+			return cmp.Or[error](context.Cause(ctx), syscall.ENOSPC)
 		}
 		return err
 	}
