@@ -4,6 +4,7 @@ import "context"
 
 // Adder is an optional Store interface that changes speed, never results. It lets
 // transactions that only add to the counters in a value commit without conflicts.
+// An Adder also applies CommitRequest.ReservationID, oldest reservation first.
 type Adder interface {
 	// CommitWithAdds is Store.Commit with up to 255 adds, in ascending order of ReadIndex.
 	CommitWithAdds(ctx context.Context, request *CommitRequest, adds []Add) (Versionstamp, error)

@@ -112,7 +112,7 @@ type CommitRequest struct {
 	ChangesMetadata bool
 	Priority        Priority
 	// ReservationID, if not 0, is a hint against starvation: when this request
-	// conflicts, a Store may briefly abort other writers of the conflicting
+	// conflicts, a Store may briefly abort other writers of its read
 	// keys until a request with the same random ReservationID commits.
 	ReservationID uint64
 }

@@ -17,6 +17,8 @@ const (
 	maxUnansweredForwards = 2
 	maxPausedLanes        = 8
 	maxLanePause          = 100 * time.Millisecond
+	// maxOpenGroupConflicts is the conflict count from which a group takes no new call.
+	maxOpenGroupConflicts = 2 * kv.ReservationThreshold
 )
 
 // routeCall returns the lane of a call that touches a contended item.
@@ -97,8 +99,7 @@ func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCal
 	if s.adder != nil && s.releaseCalls(ctx, laneID, calls) {
 		return
 	}
-	// The chance that some member's other item conflicts grows with the group.
-	calls = calls[:max(1, len(calls)>>max(0, calls[0].memberConflictCount-1))]
+	calls = calls[:s.chooseGroupSize(calls)]
 	// A lane that is starving itself ignores a pause, or two could yield to each other.
 	if calls[0].failureCount < kv.ReservationThreshold {
 		time.Sleep(s.lanes.GetRemainingPause(laneID))
@@ -117,15 +118,36 @@ func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCal
 	if !ok {
 		return
 	}
-	if laneID != hotkey.SharedLaneID && !slices.ContainsFunc(conflict.Keys, func(key []byte) bool { return hashItemKey(key) == laneID }) {
-		for _, call := range calls {
+	isMemberConflict := laneID != hotkey.SharedLaneID && !slices.ContainsFunc(conflict.Keys, func(key []byte) bool { return hashItemKey(key) == laneID })
+	for _, call := range calls {
+		if call.groupConflictCount++; isMemberConflict {
 			call.memberConflictCount++
 		}
 	}
-	if !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
+	if !s.hasReservations() && !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
 		// One attempt may still lose to a group in flight, so the pause covers two.
 		s.pauseCompetingLanes(ctx, laneID, conflict.Keys, min(2*elapsed, maxLanePause))
 	}
+}
+
+// hasReservations reports whether the store applies kv.CommitRequest.ReservationID.
+func (s *Service) hasReservations() bool { return s.adder != nil }
+
+// chooseGroupSize returns how many of a lane's first calls the next attempt takes.
+func (s *Service) chooseGroupSize(calls []*writeCall) int {
+	if !s.hasReservations() {
+		// The chance that some member's other item conflicts grows with the group.
+		return max(1, len(calls)>>max(0, calls[0].memberConflictCount-1))
+	}
+	// Lanes that share items commit in the order of their reservations, so a smaller
+	// group would wait as long and commit fewer calls. New members add keys that are
+	// not reserved yet, so a group that keeps conflicting takes none.
+	if calls[0].groupConflictCount >= maxOpenGroupConflicts {
+		if i := slices.IndexFunc(calls, func(call *writeCall) bool { return call.groupConflictCount == 0 }); i > 0 {
+			return i
+		}
+	}
+	return len(calls)
 }
 
 // recoverGroup ends calls after a panic, which would otherwise leave their lane without a leader.

@@ -50,8 +50,9 @@ type writeCall struct {
 	needsGroup bool
 	// isReleased is true if the call's lane has told it to run by itself.
 	isReleased bool
-	// memberConflictCount counts its groups that a key other than the lane's aborted.
-	memberConflictCount int
+	// groupConflictCount counts its groups that conflicted, and memberConflictCount
+	// those of them that a key other than the lane's aborted.
+	groupConflictCount, memberConflictCount int
 }
 
 func newWriteCall(request *WriteRequest) (*writeCall, error) {

@@ -1,7 +1,6 @@
 package conflict
 
 import (
-	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -15,7 +14,10 @@ const (
 	// priorityRetention is how long a reservation keeps its age, and at most its keys, without an attempt.
 	priorityRetention   = time.Second
 	maxReservationCount = 16384
-	maxReservedKeyCount = 256 // per reservation
+	maxReservedKeyCount = 1 << 20 // in all reservations
+	// From this attempt on, a reservation takes all its point reads: a transaction
+	// with many keys could otherwise conflict on another of them each time.
+	fullReservationAttemptCount = 3
 )
 
 // reservation protects the keys of one transaction across its attempts. Only an
@@ -24,6 +26,7 @@ type reservation struct {
 	id                     uint64
 	sequence               uint64 // lower is older
 	lastAttempt, keyExpiry kv.Version
+	attemptCount           int
 	keyHashes              []uint64
 }
 
@@ -31,6 +34,7 @@ type reservation struct {
 type reservationSet struct {
 	byID         map[uint64]*reservation
 	byKey        map[uint64]*reservation
+	keyCount     int // the total length of all keyHashes
 	lastSequence uint64
 	nextExpiry   kv.Version
 }
@@ -54,6 +58,7 @@ func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation
 	}
 	owner.keyExpiry = version + max(wire.VersionsIn(reservationDuration), 2*(version-owner.lastAttempt))
 	owner.lastAttempt = version
+	owner.attemptCount++
 	return owner
 }
 
@@ -63,15 +68,11 @@ func (s *reservationSet) isBlocked(owner *reservation, hash uint64, version kv.V
 }
 
 func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.Version) {
-	if owner == nil || s.isBlocked(owner, hash, version) {
+	if owner == nil || s.byKey[hash] == owner || s.keyCount == maxReservedKeyCount || s.isBlocked(owner, hash, version) {
 		return
 	}
-	if !slices.Contains(owner.keyHashes, hash) {
-		if len(owner.keyHashes) == maxReservedKeyCount {
-			return
-		}
-		owner.keyHashes = append(owner.keyHashes, hash)
-	}
+	owner.keyHashes = append(owner.keyHashes, hash)
+	s.keyCount++
 	s.byKey[hash] = owner
 }
 
@@ -80,6 +81,7 @@ func (s *reservationSet) release(owner *reservation) {
 		return
 	}
 	delete(s.byID, owner.id)
+	s.keyCount -= len(owner.keyHashes)
 	for _, hash := range owner.keyHashes {
 		if s.byKey[hash] == owner {
 			delete(s.byKey, hash)

@@ -105,6 +105,9 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 		}
 	}
 	if isBlocked || len(readIndexes) > 0 {
+		if owner != nil && owner.attemptCount >= fullReservationAttemptCount {
+			t.reserveReads(owner, transaction.Reads, version)
+		}
 		return Conflicted, readIndexes
 	}
 	t.reservations.release(owner)
@@ -115,6 +118,15 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 
 func (t *Table) isRangeWritten(keyRange kv.Range, after kv.Version) bool {
 	return !keyRange.IsEmpty() && (t.ranges.intersects(keyRange, after) || t.keys.intersects(keyRange, after))
+}
+
+func (t *Table) reserveReads(owner *reservation, reads wire.Conflicts, version kv.Version) {
+	var begin, end []byte
+	for len(reads) > 0 {
+		if begin, end, reads = reads.DecodeNext(); len(end) == 0 {
+			t.reservations.reserveKey(owner, maphash.Bytes(t.seed, begin), version)
+		}
+	}
 }
 
 func (t *Table) findReservedWrite(writes wire.Conflicts, owner *reservation, version kv.Version) (hash uint64, isFound bool) {

@@ -175,3 +175,24 @@ func TestReservationCoversASlowRetry(t *testing.T) {
 	}
 	t.Error("a transaction that retries every 400 ms did not commit in three attempts")
 }
+
+func TestReservationCoversKeysThatHaveNotConflicted(t *testing.T) {
+	const keyCount = 5000
+	table := NewTable(1)
+	var reads wire.Conflicts
+	for i := range keyCount {
+		reads = reads.Append(fmt.Append(nil, i), nil)
+	}
+	for attempt := 1; attempt <= fullReservationAttemptCount+1; attempt++ {
+		// Another transaction writes a different key during each attempt.
+		version := kv.Version(10 * attempt)
+		table.Decide(&wire.Transaction{ReadVersion: version, Writes: wire.Conflicts{}.Append(fmt.Append(nil, keyCount-attempt), nil)}, version+1)
+		verdict, _ := table.Decide(&wire.Transaction{ReadVersion: version, ReservationID: 1, Reads: reads}, version+2)
+		if (verdict == Committed) != (attempt > fullReservationAttemptCount) {
+			t.Fatalf("attempt %d has verdict %d, expected only attempt %d to commit", attempt, verdict, fullReservationAttemptCount+1)
+		}
+	}
+	if set := &table.reservations; set.keyCount != 0 || len(set.byKey) != 0 {
+		t.Errorf("keyCount is %d and byKey has %d entries after the commit, expected 0", set.keyCount, len(set.byKey))
+	}
+}
