@@ -74,6 +74,11 @@ func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wr
 	}
 	evaluated := attempt.evaluateCalls()
 	if len(attempt.commit.ReadKeys) == 0 {
+		if reservationID != 0 && calls[0].failureCount > 0 && s.hasReservations() {
+			// An empty commit ends the previous attempt's reservation, which otherwise expires.
+			attempt.commit.Priority = kv.PriorityCleanup
+			_, _ = s.store.Commit(ctx, &attempt.commit)
+		}
 		return nil
 	}
 	s.indexMonitor.CountMutations(len(attempt.commit.Mutations))

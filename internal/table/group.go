@@ -96,7 +96,8 @@ func (s *Service) runNextAttempt(ctx context.Context, calls []*writeCall, reserv
 // runGroup makes one attempt for the calls at the front of a lane.
 func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCall) {
 	defer s.recoverGroup(calls)
-	if s.adder != nil && s.releaseCalls(ctx, laneID, calls) {
+	// After a conflict, the lane's own reservation would abort released calls.
+	if s.adder != nil && calls[0].groupConflictCount == 0 && s.releaseCalls(ctx, laneID, calls) {
 		return
 	}
 	calls = calls[:s.chooseGroupSize(calls)]
