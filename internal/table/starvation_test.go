@@ -147,30 +147,32 @@ func (h *hookedAdder) CommitWithAdds(ctx context.Context, request *kv.CommitRequ
 
 func TestLaneLeavesNoReservationAfterAConflict(t *testing.T) {
 	for name, competingToken := range map[string]string{"the retry is a replay": "token", "the retry could be an add": "other"} {
-		synctest.Test(t, func(t *testing.T) {
-			connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
-			storePaymentDescriptors(t, connection)
-			backend := &hookedAdder{Connection: connection}
-			owner, otherNode := NewService(Config{Store: backend}), NewService(Config{Store: connection})
-			makeCall := func(clientToken string) *writeCall {
-				request := makeSingleWrite(makeCredit("hot", 1))
-				request.Identity.ClientToken = clientToken
-				return must(newWriteCall(request))
-			}
-			call, commitCount := makeCall("token"), 0
-			call.needsGroup = true
-			backend.beforeCommit = func() {
-				if commitCount++; commitCount == 1 {
-					otherNode.executeCall(t.Context(), makeCall(competingToken))
-					// The lane's hold ends with this group.
-					for call.needsGroup = false; owner.lanes.ContinueGrouping(hotkey.SharedLaneID, 1); {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
+				storePaymentDescriptors(t, connection)
+				backend := &hookedAdder{Connection: connection}
+				owner, otherNode := NewService(Config{Store: backend}), NewService(Config{Store: connection})
+				makeCall := func(clientToken string) *writeCall {
+					request := makeSingleWrite(makeCredit("hot", 1))
+					request.Identity.ClientToken = clientToken
+					return must(newWriteCall(request))
+				}
+				call, commitCount := makeCall("token"), 0
+				call.needsGroup = true
+				backend.beforeCommit = func() {
+					if commitCount++; commitCount == 1 {
+						otherNode.executeCall(t.Context(), makeCall(competingToken))
+						// The lane's hold ends with this group.
+						for call.needsGroup = false; owner.lanes.ContinueGrouping(hotkey.SharedLaneID, 1); {
+						}
 					}
 				}
-			}
-			owner.executeInLane(t.Context(), call, hotkey.SharedLaneID)
-			if err := otherNode.runNextAttempt(t.Context(), []*writeCall{makeCall("later")}, 0); err != nil || call.err != nil || commitCount > 2 {
-				t.Errorf("%s: a later write has error %v and the call has error %v after %d commits, expected no error after 2", name, err, call.err, commitCount)
-			}
+				owner.executeInLane(t.Context(), call, hotkey.SharedLaneID)
+				if err := otherNode.runNextAttempt(t.Context(), []*writeCall{makeCall("later")}, 0); err != nil || call.err != nil || commitCount > 2 {
+					t.Errorf("a later write has error %v and the call has error %v after %d commits, expected no error after 2", err, call.err, commitCount)
+				}
+			})
 		})
 	}
 }
