@@ -31,5 +31,5 @@ Chunks are 16 KiB because a nested edit rewrites at least two (its own and the o
 
 ## Costs
 - An item over 8 KiB takes a second read, and so does an index entry whose projection exceeds 2 KiB.
-- An update reads all of an item's chunks, even if its expression names only attributes in the head.
+- An update at first read all of an item's chunks, even if its expression named only attributes in the head. [operation-breadth.md](operation-breadth.md) has the fix.
 - Dropped chunks stay until the stream's retention has passed.
