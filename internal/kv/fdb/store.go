@@ -31,6 +31,8 @@ import (
 const (
 	apiVersion = 730
 
+	maxIdleTransactions = 256
+
 	clockKey        = "\xfec"
 	metadataKey     = "\xfem"
 	validationKey   = "\xfev"
@@ -62,6 +64,8 @@ type Store struct {
 	keyPrefix []byte
 	wallClock WallClock
 
+	idleTransactions chan foundationdb.Transaction
+
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
 	state atomic.Pointer[state]
@@ -77,6 +81,7 @@ type Store struct {
 func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallClock, logger *slog.Logger) *Store {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{database: database, keyPrefix: keyPrefix, wallClock: wallClock, cancel: cancel}
+	s.idleTransactions = make(chan foundationdb.Transaction, maxIdleTransactions)
 	s.versions.queue = make(chan *versionBatch, 1)
 	for range versionRequestsInFlight {
 		s.goroutines.Go(func() { s.versions.serveBatches(ctx, s.fetchReadVersion) })
@@ -109,12 +114,13 @@ func (s *Store) encodeRange(keyRange kv.Range) foundationdb.KeyRange {
 	return foundationdb.KeyRange{Begin: s.encodeKey(keyRange.Begin), End: s.encodeKey(keyRange.End)}
 }
 
-// runAttempt calls body with a new transaction, whose futures fail when ctx ends.
+// runAttempt calls body with an empty transaction, whose futures fail when ctx
+// ends. Neither the transaction nor its futures may be used after body returns.
 func (s *Store) runAttempt(ctx context.Context, body func(foundationdb.Transaction) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	transaction, err := s.database.CreateTransaction()
+	transaction, err := s.acquireTransaction()
 	if err != nil {
 		return err
 	}
@@ -122,6 +128,29 @@ func (s *Store) runAttempt(ctx context.Context, body func(foundationdb.Transacti
 		return err
 	}
 	stopCancellation := context.AfterFunc(ctx, transaction.Cancel)
-	defer stopCancellation()
-	return body(transaction)
+	err = body(transaction)
+	// A Cancel that has started could reach the transaction's next user.
+	if stopCancellation() {
+		s.releaseTransaction(transaction)
+	}
+	return err
+}
+
+func (s *Store) acquireTransaction() (foundationdb.Transaction, error) {
+	select {
+	case transaction := <-s.idleTransactions:
+		return transaction, nil
+	default:
+		return s.database.CreateTransaction()
+	}
+}
+
+// releaseTransaction frees the transaction's native memory, which the bindings
+// would otherwise hold until a garbage collection, and keeps it for reuse.
+func (s *Store) releaseTransaction(transaction foundationdb.Transaction) {
+	transaction.Reset()
+	select {
+	case s.idleTransactions <- transaction:
+	default:
+	}
 }
