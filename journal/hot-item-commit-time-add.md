@@ -53,7 +53,7 @@ Adds stay, beside groups. Pipelining is removed.
 - **Not built:** corrections in results and index projections. Those calls use groups.
 
 ## The collapse of slow lanes
-A call that timed out on the owner ran on its sender, so an overloaded lane split into 40 whose groups aborted each other for good. It is now forwarded again. Groups are twice as large, and are halved when members' other items abort them. A reservation lasted 100 ms, less than a slow retry; it now follows the retry interval.
+A call that timed out on the owner ran on its sender, so an overloaded lane split into 40 whose groups aborted each other for good. It is now forwarded again. Groups are twice as large, and were halved when members' other items aborted them, which [caused starvation](hot-item-starvation.md). A reservation lasted 100 ms, less than a slow retry; it now follows the retry interval.
 
 One simulated run each, before the reservation change, with 40 API nodes, 5,000 calls a second on one account, a jittery 100 ms cycle, 5% duplicates and a descriptor change every second. No call failed.
 
