@@ -89,13 +89,12 @@ func runNodes(ctx context.Context, options *Options, nodes []Node, logger *slog.
 	var storeGroup, apiGroup processGroup
 	defer storeGroup.stop()
 	defer apiGroup.stop()
-	environment := buildEnvironment(len(nodes))
 	for i := range nodes {
 		group := &storeGroup
 		if i < options.APINodeCount {
 			group = &apiGroup
 		}
-		if err := group.startProcess(&nodes[i], environment, options.Directory, logger); err != nil {
+		if err := group.startProcess(nodes, i, options.Directory, logger); err != nil {
 			return err
 		}
 	}
@@ -141,7 +140,8 @@ type processGroup struct {
 	waiters sync.WaitGroup
 }
 
-func (g *processGroup) startProcess(node *Node, environment []string, logDirectory string, logger *slog.Logger) error {
+func (g *processGroup) startProcess(nodes []Node, index int, logDirectory string, logger *slog.Logger) error {
+	node := &nodes[index]
 	logFile, err := os.OpenFile(filepath.Join(logDirectory, node.Name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -150,7 +150,7 @@ func (g *processGroup) startProcess(node *Node, environment []string, logDirecto
 	ctx, cancel := context.WithCancel(context.Background())
 	g.cancels = append(g.cancels, cancel)
 	command := exec.CommandContext(ctx, node.Argv[0], node.Argv[1:]...)
-	command.Env, command.Stdout, command.Stderr = environment, logFile, logFile
+	command.Env, command.Stdout, command.Stderr = buildEnvironment(len(nodes)), logFile, logFile
 	command.WaitDelay = stopTimeout
 	command.Cancel = func() error {
 		// SIGCONT lets a paused node see the SIGTERM.
@@ -160,7 +160,7 @@ func (g *processGroup) startProcess(node *Node, environment []string, logDirecto
 	if err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	if err := startOnCores(command, index, len(nodes)); err != nil {
 		return err
 	}
 	node.PID, g.gates = command.Process.Pid, append(g.gates, gate.Close)
