@@ -43,7 +43,6 @@ type engine struct {
 	isLarge atomic.Bool
 	// hasCostlyCompactions means that the table files exceed cheapCompactionBytes.
 	hasCostlyCompactions atomic.Bool
-	isCompactionBehind   atomic.Bool
 }
 
 // newEngineOptions returns the tuning that journal/pebble-tuning.md explains.
@@ -79,9 +78,7 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 // or the disk fails.
 func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, error) {
 	options := newEngineOptions(config.CacheBytes)
-	e := &engine{disk: disk, memtableBytes: options.MemTableSize, cacheBytes: options.CacheSize}
-	options.FS = tableBufferingFS{pacingFS{disk, disk.ctx, &e.isCompactionBehind}}
-	options.Logger = engineLogger{config.Logger, disk, fail}
+	options.FS, options.Logger = tableBufferingFS{disk}, engineLogger{config.Logger, disk, fail}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			fail(fmt.Errorf("file %s is corrupt", info.Path)) // the details may hold keys
@@ -106,8 +103,7 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 	if err == nil && disk.isAbandoned() {
 		return nil, errors.Join(errAbandoned, database.Close())
 	}
-	e.DB = database
-	return e, err
+	return &engine{DB: database, disk: disk, memtableBytes: options.MemTableSize, cacheBytes: options.CacheSize}, err
 }
 
 // isEnvironmentError reports whether err, such as a missing permission, is no evidence of damaged data.
@@ -127,7 +123,6 @@ func (e *engine) getBacklogPercent() int {
 	// One memtable that fills while another is flushed is no backlog.
 	const normalCount = 2
 	queuedPercent := int(100*current.MemTable.Size/e.memtableBytes) - 100*normalCount
-	e.isCompactionBehind.Store(current.Levels[0].Sublevels >= unpacedSublevelCount)
 	sublevelPercent := 100 * int(current.Levels[0].Sublevels) / maxSublevelCount
 	if e.disk.hasFailedCompactionWithin(time.Minute) {
 		sublevelPercent = min(sublevelPercent, 99) // a stall would block the clears that free space
