@@ -27,6 +27,29 @@ Each role had its own fault tests, against stubs of the others. Tests on real pr
 | A wrong first guess at that failure | A read failed as overloaded after 0.3 s if all replicas were catching up. | It waits until its deadline. |
 | The codec fuzz test | An unknown mutation kind was decoded. | It is malformed. |
 
+## Long runs
+
+| Seeds | Commit | Failures |
+|---|---|---|
+| 3,000 from 100000 | ea7bb80 | 100613, above |
+| 10,020 from 200000 | aad5b15 | 202806 and 207848 reached the 3-minute timeout, before their history check |
+| 300 from 300000 | With the fix below | None |
+
+### Two timeouts were a second leader
+
+We expected another stopped clock, but neither dump had a goroutine waiting for a mutex. The clock advanced slowly while a sequencer's log writer stayed idle. A trace of the Raft messages showed a follower that rejected an append at an index it had acknowledged. The leader resent at once, and each heartbeat added one more such loop. The logs had diverged below the commit index.
+
+A bootstrap starts the log with a snapshot whose only voter is the node that ran it. In both seeds that node lost its disk, received this snapshot from the new leader, and crashed before it stored any entry. Its cold start then needed no other report, so it elected itself with an empty order. Real processes would do the same: in 202806 commits never resumed. The exposure lasts until the first log compaction, at least 50 s after a bootstrap. A forced recovery writes the same kind of snapshot. The model check missed it because its voter set is fixed.
+
+| Rule for the sole voter of a group with a larger target | Test that failed before the fix |
+|---|---|
+| A received snapshot is marked on disk, and a cold start then needs a report of a later log. | `TestErasedBootstrapNodeDoesNotElectItself`, `TestErasedRecoveredNodeDoesNotElectItself` |
+| During a bootstrap, a cold start needs reports from all the first voters. | `TestNodeRolledBackToItsBootstrapDoesNotElectItself` |
+
+Before the fix, 202806 failed 6 of 6 repetitions and 207848 failed 1 of 6, with a 30 s timeout. After it, each passed 20 of 20.
+
+One case remains. A disk that is rolled back to just after its own forced recovery elects itself again, since it cannot be told from a new recovery.
+
 ## The full disk
 
 Each part was removed in turn, with both scenarios on 32 MiB disks.

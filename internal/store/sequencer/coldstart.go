@@ -82,6 +82,14 @@ func (r *replica) buildProbeResponse() probeResponse {
 			report.Configurations = append(report.Configurations, configuration)
 		}
 	}
+	if r.state.TargetVoterCount > 1 && report.IsSoleVoter() {
+		report.IsSuperseded = r.state.IsReceived
+		if r.state.Bootstrap != nil {
+			for _, voter := range r.state.Bootstrap.Voters {
+				report.BootstrapVoters = append(report.BootstrapVoters, membership.Member{Name: voter.Name, Address: voter.Address})
+			}
+		}
+	}
 	return probeResponse{report, r.state.GroupID, r.HasState(), r.leaderID != 0, r.config.WallClock().UnixMicro()}
 }
 
@@ -128,6 +136,9 @@ func (s *Sequencer) collectReports(own probeResponse, addresses []string) report
 	probed := []string{own.Address}
 	for !round.hasLeader {
 		for _, report := range round.reports {
+			for _, voter := range report.BootstrapVoters {
+				addresses = append(addresses, voter.Address)
+			}
 			for _, configuration := range report.Configurations {
 				for _, member := range configuration.GetMembers() {
 					addresses = append(addresses, member.Address)

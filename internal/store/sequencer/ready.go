@@ -54,7 +54,8 @@ func (r *replica) appendToLog(message *raftpb.Message) error {
 		if err := r.installSnapshot(snapshot); err != nil {
 			return err
 		}
-		r.writer.addSnapshot(snapshot, true)
+		r.state.IsReceived = true
+		r.writer.addSnapshot(r.state.buildSnapshot(), true)
 	}
 	if err := r.memory.Append(message.GetEntries()); err != nil {
 		return err

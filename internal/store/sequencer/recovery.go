@@ -112,6 +112,7 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 	addEntry(appendRecordEntry(nil, options.Now, &record))
 	base.Configuration = membership.Configuration{Voters: membership.Set{members[ownIndex]}}
 	base.Configuration.Voters[0].RaftID = generateID()
+	base.IsReceived = false
 	base.Recovery = recoveryPoint{record.Version, options.AcceptsDivergedStorage}
 	hardState := raftlog.HardState{Term: base.Term, Commit: base.Index + uint64(len(entries))}
 	return summary, log.Write(&raftlog.Update{HardState: hardState, Snapshot: base.buildSnapshot(), IsReset: true, Entries: entries})

@@ -27,6 +27,9 @@ type state struct {
 	// Bootstrap is set until the first order record.
 	Bootstrap *wire.BootstrapRequest `json:"bootstrap,omitempty"`
 	Recovery  recoveryPoint          `json:"recovery,omitzero"`
+	// IsReceived means that this node's log started with a snapshot from another
+	// node, not with its own bootstrap or forced recovery. It differs between nodes.
+	IsReceived bool `json:"is_received,omitempty"`
 
 	Version         kv.Version     `json:"version"`
 	MetadataVersion kv.Version     `json:"metadata_version"`

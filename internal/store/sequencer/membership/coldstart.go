@@ -25,6 +25,23 @@ type Report struct {
 	// Configurations holds the applied configuration, then those later in the
 	// log. It is empty if the node has no state.
 	Configurations []Configuration `json:"configurations"`
+
+	// A bootstrap or a forced recovery starts a larger group with one voter, so a
+	// prefix of the log makes that node a majority. Only such a node sets these fields.
+
+	// IsSuperseded means that another node has led since, so the group has more voters.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
+	// BootstrapVoters must all report, since any of them may have a later log.
+	BootstrapVoters Set `json:"bootstrap_voters,omitempty"`
+}
+
+// IsSoleVoter reports whether the node is the only voter of the last configuration in its log.
+func (r *Report) IsSoleVoter() bool {
+	if len(r.Configurations) == 0 {
+		return false
+	}
+	voters := r.Configurations[len(r.Configurations)-1].Voters
+	return len(voters) == 1 && voters[0].Name == r.Name
 }
 
 // ColdStart is the state in which a restarted node may vote from its disk.
@@ -69,7 +86,9 @@ func PlanColdStart(name string, reports []Report) ColdStart {
 	plan.HasLiveQuorum = applied.HasQuorum(func(voter Member) bool {
 		return slices.ContainsFunc(reports, func(report Report) bool { return report.RaftID == voter.RaftID })
 	})
-	plan.IsSafe = true
+	plan.IsSafe = !newest.IsSuperseded && !slices.ContainsFunc(newest.BootstrapVoters, func(voter Member) bool {
+		return !slices.ContainsFunc(reports, func(report Report) bool { return report.Name == voter.Name })
+	})
 	for _, configuration := range newest.Configurations {
 		for _, voters := range configuration.GetVoterSets() {
 			plan.addVoterSet(voters, reports)
