@@ -45,6 +45,24 @@ So adds during a range move are covered, but only by runs of many seeds.
 
 The table leak test had gained the stream-retention key as a permanent row. The exemption is one exact 10-byte key, so any other leaked row, or a second retention row, still failed the test. It now also requires that row to exist.
 
+## Promises
+
+[The guarantees](../docs/guarantees.md) list each promise with its tests, and those with none. Writing that list found:
+
+- Five voters alone do not tolerate two lost disks. With fewer than five log nodes a batch may have two copies. With five voters and exactly four log nodes, `lamina status` nevertheless computed a tolerance of 2. This was found by reading; the default roles cannot reach it.
+- The README said that a retry never charges twice, which needs the same token within ten minutes. The testing page said that every fault test ends with `lamina verify`; three do not.
+
+Two changed tests were checked by removing guards.
+
+| Change | Result |
+|---|---|
+| `runCluster` writes its key after the roles have started | No assertion changed. The old and new versions both fail without the check for files and without `isInitialized`, and both pass without the check for a range map. The old one could erase both copies of a two-copy batch, which three nodes do not tolerate; `TestLostBatchIsSkippedOnlyIfTheRecoveryAcceptsIt` now does that on purpose |
+| The store suite's lowest key is `\x00` | The contract now excludes the empty key. The suite fails if the empty key is accepted, and if `\x00` is refused. But the store and storage tests pass without the range tombstone workaround, even with `-tags invariants`, so no directed test covers it |
+
+## Fault runs
+
+The full set of fault tests passed at 432bfe3 on its first run, in 249 s, with no test skipped.
+
 ## Maintenance
 
 - `deadcode` found no unreachable function, and no flag or environment variable is left from an experiment.
