@@ -25,9 +25,7 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 	}
 	liveLogCount := countMatches(c.nodes, func(node *nodeState) bool { return node.AcceptsBatches() && c.isLive(node) })
 	tolerance := min(c.ActiveVoterCount-len(c.Voters)/2-1, liveLogCount-c.Topology.GetMinBatchCopies())
-	if restartCount := countMatches(c.nodes, c.mayLackBatches); restartCount > 0 {
-		tolerance = min(tolerance, max(0, c.Topology.GetMinBatchCopies()-1-restartCount))
-	}
+	tolerance = min(tolerance, max(0, c.Topology.GetMinBatchCopies()-1-countMatches(c.nodes, c.mayLackBatches)))
 	for _, r := range c.ranges {
 		copyCount := c.countCurrentCopies(r, r.Replicas)
 		tolerance = min(tolerance, min(copyCount, c.Topology.ReplicationFactor)-1)
