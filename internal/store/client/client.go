@@ -28,7 +28,9 @@ const (
 	// network or a busier store gets larger messages.
 	minTick = time.Millisecond
 	maxTick = 2 * time.Millisecond
-	// From busyCallCount concurrent calls the tick is maxTick.
+	// From busyCallCount concurrent calls the tick is a third of the read
+	// latency, between maxTick and maxBusyTick.
+	maxBusyTick   = 5 * time.Millisecond
 	busyCallCount = 24
 )
 
@@ -110,7 +112,7 @@ func (c *Client) runFlushLoop() {
 			callCount = 1 // a call to a one-node store takes too few messages to be worth a tick
 		}
 		if callCount >= busyCallCount {
-			tick = maxTick
+			tick = min(max(c.reads.peers.getMeanLatency()/3, maxTick), maxBusyTick)
 		} else if callCount > batchingThreshold {
 			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick)
 		}

@@ -90,7 +90,7 @@ func (c *Client) flushReads(minInterval time.Duration) {
 		case target == nil:
 			c.endRound(operation)
 		case operation.IsScan && (operation.RowLimit == 0 || operation.RowLimit > maxSharedScanRows):
-			c.sendReads(target.node, []*readOperation{operation}, callTimer{}, maxHedgeDelay)
+			c.sendReads(target.node, []*readOperation{operation}, callTimer{}, max(fixedHedgeDelay, q.peers.getHedgeDelay()))
 		case operation.isLarge:
 			target.largeMessage = append(target.largeMessage, operation)
 		default:
@@ -102,7 +102,7 @@ func (c *Client) flushReads(minInterval time.Duration) {
 	for _, target := range q.targets {
 		c.sendSharedMessage(target)
 		for operations := range slices.Chunk(target.largeMessage, maxLargeValuesPerMessage) {
-			c.sendReads(target.node, operations, callTimer{}, maxHedgeDelay)
+			c.sendReads(target.node, operations, callTimer{}, max(fixedHedgeDelay, q.peers.getHedgeDelay()))
 		}
 	}
 	clear(q.targets)
@@ -157,7 +157,7 @@ func (c *Client) sendReads(node *wire.Node, operations []*readOperation, timer c
 		}
 	})
 	c.transport.Start(node.Address, wire.MethodRead, request, func(response []byte, err error) {
-		timer.stop()
+		timer.stop(err)
 		ownsOperations, isBusy := hedge.Stop(), false
 		for _, operation := range operations {
 			var result wire.ReadResult

@@ -10,7 +10,10 @@ const (
 	// A call is hedged after hedgeFactor times the mean latency, within these bounds.
 	hedgeFactor   = 3
 	minHedgeDelay = 4 * time.Millisecond
-	maxHedgeDelay = 100 * time.Millisecond
+	// A smaller maximum would repeat every call on a congested network, and keep it congested.
+	maxHedgeDelay = time.Second
+	// fixedHedgeDelay applies where the mean latency is no guide.
+	fixedHedgeDelay = 100 * time.Millisecond
 
 	// A peer is avoided after a failed call, and for avoidanceFactor times the
 	// latency of a slow one, so a slow peer delays a bounded share of the calls.
@@ -85,7 +88,7 @@ func (s *peerSet) startTimer(address string) callTimer {
 	return timer
 }
 
-func (t callTimer) stop() {
+func (t callTimer) stop(callErr error) {
 	if t.set == nil {
 		return
 	}
@@ -97,6 +100,9 @@ func (t callTimer) stop() {
 	t.peer.lastProgress = now
 	if latency > hedgeDelay {
 		t.peer.avoidUntil = now.Add(min(avoidanceFactor*(latency-hedgeDelay), maxAvoidance))
+	}
+	if callErr != nil {
+		return
 	}
 	// The cap keeps one stalled peer from raising the hedge delay for all.
 	t.set.meanLatency.Add(int64(min(latency, hedgeDelay)-t.set.getMeanLatency()) / latencySampleWeight)

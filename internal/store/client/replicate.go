@@ -54,7 +54,11 @@ func (c *Client) replicateBatch(ctx context.Context, encoded []byte) ([]wire.Nod
 		return nil, wire.Routing{}, err
 	}
 	r := replication{client: c, encoded: encoded, results: make(chan appendResult, maxAppendAttempts)}
-	hedgeDelay := c.commits.peers.getHedgeDelay() + time.Duration(len(encoded))*transferTimePerByte
+	maxDelay := maxHedgeDelay
+	if topology.GetMinBatchCopies() < topology.ReplicationFactor {
+		maxDelay = fixedHedgeDelay // a slow node cannot be avoided, so it raises the mean latency
+	}
+	hedgeDelay := min(c.commits.peers.getHedgeDelay(), maxDelay) + time.Duration(len(encoded))*transferTimePerByte
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
 	for isFirstRound := true; ; isFirstRound = false {
@@ -65,7 +69,7 @@ func (c *Client) replicateBatch(ctx context.Context, encoded []byte) ([]wire.Nod
 		case <-hedge.C:
 			r.expireAttempts()
 			topology = c.locator.GetTopology()
-			hedgeDelay = max(hedgeDelay, min(2*hedgeDelay, maxHedgeDelay))
+			hedgeDelay = max(hedgeDelay, min(2*hedgeDelay, fixedHedgeDelay))
 			hedge.Reset(hedgeDelay)
 		case <-ctx.Done():
 			return nil, wire.Routing{}, wrapUnavailable(ctx.Err())
@@ -139,7 +143,7 @@ func (r *replication) startAppends(topology *wire.Topology, isFirstRound bool) {
 		}
 		results := r.results
 		r.client.transport.Start(node.Address, method, r.encoded, func(payload []byte, err error) {
-			timer.stop()
+			timer.stop(err)
 			results <- appendResult{node.ID, payload, err}
 		})
 	}

@@ -140,7 +140,7 @@ func (c *Client) fetchConfirmedState(ctx context.Context, leader string) (wire.L
 		asked = append(asked, address)
 		timer := peers.startTimer(address)
 		c.transport.Start(address, wire.MethodGetTerm, nil, func(payload []byte, err error) {
-			if timer.stop(); err != nil {
+			if timer.stop(err); err != nil {
 				peers.recordFailure(address)
 			}
 			replies <- sequencerReply{false, payload, err}
