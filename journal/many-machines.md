@@ -12,7 +12,7 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | 3ea408f with the scatter fix | Full size | The hottest merchants' payments timed out from about 275,000 calls/s and never recovered |
 | 26d3ec6 | Data size | As in the docs. The generator's machine stopped answering soon after the low-memory run, so that row may be pessimistic |
 | 84e9cd1 | Full size, with commit-time add | 547,101 calls/s, no refusal, write p50 98 ms |
-| ea7bb80 | 1,005 processes, sequencers on their own machines; endurance | As in the docs. The first 14 minutes shared the hosts with other large clusters |
+| ea7bb80 | 1,005 processes, sequencers on their own machines; endurance | As in the docs. Its first 14 minutes overlapped with other large runs |
 | a263392 | Full size, four kills | The load table and three kills in the docs. The leader's kill halved the throughput |
 | a263392, API nodes with the hedge change | Full size, one storage node down | The leader's kill in the docs |
 
