@@ -49,7 +49,7 @@ The table leak test had gained the stream-retention key as a permanent row. The 
 
 [The guarantees](../docs/guarantees.md) list each promise with its tests, and those with none. Writing that list found:
 
-- Five voters alone do not tolerate two lost disks. With fewer than five log nodes a batch may have two copies. With five voters and exactly four log nodes, `lamina status` nevertheless computed a tolerance of 2. This was found by reading; the default roles cannot reach it.
+- Five voters alone do not tolerate two lost disks. With fewer than five log nodes a batch may have two copies. With five voters and exactly four log nodes, `lamina status` nevertheless computed a tolerance of 2; it now reports 1. This was found by reading; the default roles cannot reach it.
 - The README said that a retry never charges twice, which needs the same token within ten minutes. The testing page said that every fault test ends with `lamina verify`; three do not.
 
 Two changed tests were checked by removing guards.
@@ -62,6 +62,22 @@ Two changed tests were checked by removing guards.
 ## Fault runs
 
 The full set of fault tests passed at 432bfe3 on its first run, in 249 s, with no test skipped.
+
+The release archive of 1c50185 then ran on nine separate machines. [The guarantees](../docs/guarantees.md#stalls) have the load, the faults and each stall.
+
+| Run | Attempts | Commits | Result |
+|---|---|---|---|
+| 240 s, with eleven faults | 290,788 | 104,413 | All ten checks passed. Error codes were checked, but not the deadline |
+| 24 s, with the leader's power loss, which the first run lacked | 33,879 | 12,645 | All ten passed, with a deadline of 6.5 s |
+
+- Beside the first run, `token-only` committed 63,737 payments and `hot-account` 63,222, with no violation. `lamina verify` found no problem after either run.
+- The fast paths ran. Before the final power loss the API nodes counted 190,157 adds, 41,870 forwards and 28,619 groups of 97,016 calls, although two of them had restarted.
+- Leader failures stalled commits for 414 to 460 ms, and no fault of the store nodes alone failed an attempt. The term changed only when the leader failed.
+- When a zone returned with empty disks, one write took 290 ms, above the 250 ms target. Contended writes took up to 247 ms with no fault.
+- Nine attempts took over 5.5 s. Each was in flight on an API machine that lost power, and ended with a connection reset, after up to 15 s.
+- Both benchmarks failed their latency and refusal gates, since their measured time includes the 5 s outage. Each had about 112,000 attempts refused in the 2 s after it, while its backlog drained.
+
+An earlier run at cca0188, of 140 s and 156,351 attempts, also passed all ten checks, with leader stalls of 408 to 427 ms.
 
 ## Maintenance
 
