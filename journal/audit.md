@@ -61,7 +61,7 @@ Two changed tests were checked by removing guards.
 
 ## Fault runs
 
-The full set of fault tests passed at 432bfe3 on its first run, in 249 s, with no test skipped.
+The full set of fault tests ran once at 432bfe3 and once at 1c50185, and passed both times with no test skipped. A paused API node stalled commits for 78 ms in the first run and for 319 ms, above the 250 ms target, in the second, which shared a busy machine.
 
 The release archive of 1c50185 then ran on nine separate machines. [The guarantees](../docs/guarantees.md#stalls) have the load, the faults and each stall.
 
@@ -74,6 +74,7 @@ The release archive of 1c50185 then ran on nine separate machines. [The guarante
 - The fast paths ran. Before the final power loss the API nodes counted 190,157 adds, 41,870 forwards and 28,619 groups of 97,016 calls, although two of them had restarted.
 - Leader failures stalled commits for 414 to 460 ms, and no fault of the store nodes alone failed an attempt. The term changed only when the leader failed.
 - When a zone returned with empty disks, one write took 290 ms, above the 250 ms target. Contended writes took up to 247 ms with no fault.
+- Open: 6 s after a one-way partition of 7 s had ended, placement removed the replicas of both affected nodes and rebuilt them, although the rebuild delay is 2 minutes. No call failed, but the cluster tolerated one failure instead of two for about 9 s. The cause is unknown, since the log does not say which condition of `needsEviction` held.
 - Nine attempts took over 5.5 s. Each was in flight on an API machine that lost power, and ended with a connection reset, after up to 15 s.
 - Both benchmarks failed their latency and refusal gates, since their measured time includes the 5 s outage. Each had about 112,000 attempts refused in the 2 s after it, while its backlog drained.
 
