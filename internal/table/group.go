@@ -114,6 +114,10 @@ func (s *Service) runGroup(ctx context.Context, laneID uint64, calls []*writeCal
 	s.writeMetrics.groupSize.Observe(float64(len(calls)))
 	elapsed := time.Since(start)
 	s.writeMetrics.groupSeconds.Observe(elapsed.Seconds())
+	if err != nil && ctx.Err() != nil {
+		s.writeMetrics.observeAttemptError(err)
+		return // The lane removes the expired member, and the others run again.
+	}
 	s.handleAttemptError(ctx, calls, err)
 	conflict, ok := errors.AsType[*kv.ConflictError](err)
 	if !ok {

@@ -155,7 +155,7 @@ func (s *Service) getWriteVersion(ctx context.Context, lastErr error) (kv.ReadVe
 const maxRetryDelay = 20 * time.Millisecond
 
 // handleAttemptError finishes the calls that must not run again after err, which
-// may be nil, and delays the others if they keep failing. ctx is that of calls[0].
+// may be nil, and delays the others if they keep failing. An ended ctx must be that of calls[0].
 func (s *Service) handleAttemptError(ctx context.Context, calls []*writeCall, err error) {
 	if err == nil {
 		return

@@ -175,3 +175,23 @@ func TestSlowStoreFailsNoProbe(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberReturnsAtItsOwnDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lanes := NewLanes(func(ctx context.Context, _ uint64, _ []*testCall) { <-ctx.Done() })
+		var callers sync.WaitGroup
+		// The second call leads a group whose other member expires sooner.
+		for _, timeout := range []time.Duration{time.Second, 5 * time.Second, 2 * time.Second} {
+			callers.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				start := time.Now()
+				if _, err := lanes.Execute(ctx, 1, &testCall{}); err == nil || time.Since(start) != timeout {
+					t.Errorf("a call with timeout %v returned %v after %v", timeout, err, time.Since(start))
+				}
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
+	})
+}

@@ -58,7 +58,7 @@ type member[C Call] struct {
 }
 
 // NewLanes returns empty lanes. runGroup makes one attempt for calls, under the
-// context of calls[0]; those that are not done afterwards are in the next group.
+// context with the earliest deadline; those that are not done afterwards are in the next group.
 func NewLanes[C Call](runGroup func(ctx context.Context, laneID uint64, calls []C)) *Lanes[C] {
 	return &Lanes[C]{runGroup: runGroup, lanes: map[uint64]*lane[C]{}}
 }
@@ -75,7 +75,8 @@ func (l *Lanes[C]) Execute(ctx context.Context, laneID uint64, call C) (wasQueue
 	wasQueued = self.signal != nil
 	for isLeader := !wasQueued || l.awaitLeadership(queue, self); isLeader; isLeader = l.finishGroup(laneID, queue) {
 		if ctx.Err() == nil {
-			l.runGroup(ctx, laneID, l.startGroup(queue))
+			groupContext, calls := l.startGroup(queue)
+			l.runGroup(groupContext, laneID, calls)
 		}
 	}
 	if call.IsDone() {
@@ -156,7 +157,9 @@ func (l *Lanes[C]) awaitLeadership(queue *lane[C], self *member[C]) bool {
 	return <-self.signal
 }
 
-func (l *Lanes[C]) startGroup(queue *lane[C]) []C {
+// startGroup returns the next group, and the context of its member with the
+// earliest deadline, because no member can leave a running group.
+func (l *Lanes[C]) startGroup(queue *lane[C]) (context.Context, []C) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	calls := make([]C, 0, len(queue.members))
@@ -165,7 +168,19 @@ func (l *Lanes[C]) startGroup(queue *lane[C]) []C {
 		calls, weight = append(calls, call), weight+call.GetWeight()
 	}
 	queue.runningCount = len(calls)
-	return calls
+	earliest := queue.members[0].ctx
+	for _, running := range queue.members[1:len(calls)] {
+		if hasEarlierDeadline(running.ctx, earliest) {
+			earliest = running.ctx
+		}
+	}
+	return earliest, calls
+}
+
+func hasEarlierDeadline(ctx, other context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	otherDeadline, otherHasDeadline := other.Deadline()
+	return hasDeadline && (!otherHasDeadline || deadline.Before(otherDeadline))
 }
 
 // finishGroup removes the members that are done or whose context has ended, and
