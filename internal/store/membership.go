@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/commitlog"
@@ -26,8 +27,10 @@ func (n *Node) runMembership(ctx context.Context) error {
 		return err
 	}
 	n.config.Logger.Info("joined the cluster", "node_id", id, "roles", n.config.Self.Roles)
+	header := wire.Report{Node: id, ProcessID: rand.Uint64()}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, wire.ReportInterval) {
-		err := n.sendReport(ctx, id)
+		header.Sequence++
+		err := n.sendReport(ctx, header)
 		if wasMember := n.isMember.Swap(err == nil); wasMember && err != nil && ctx.Err() == nil {
 			n.config.Logger.Warn("reporting to the leader failed", "error", err)
 		}
@@ -67,12 +70,12 @@ func (n *Node) openRoles(id wire.NodeID) (err error) {
 	return err
 }
 
-func (n *Node) sendReport(ctx context.Context, id wire.NodeID) error {
+func (n *Node) sendReport(ctx context.Context, report wire.Report) error {
 	usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
 	if err != nil {
 		return err
 	}
-	report := wire.Report{Node: id, DiskTotalBytes: usage.TotalBytes, DiskFreeBytes: usage.AvailBytes}
+	report.DiskTotalBytes, report.DiskFreeBytes = usage.TotalBytes, usage.AvailBytes
 	if n.log != nil {
 		report.Log = n.log.GetReport()
 	}

@@ -162,6 +162,9 @@ func (c *cluster) observeReport(report wire.Report) error {
 	if node == nil {
 		return fmt.Errorf("node id %d was removed from the cluster; stop the node", report.Node)
 	}
+	if report.ProcessID == node.report.ProcessID && report.Sequence < node.report.Sequence {
+		return nil
+	}
 	node.report, node.contactTime = report, c.now
 	storage := node.getStorage()
 	if storage == nil {

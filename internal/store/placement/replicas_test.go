@@ -194,3 +194,17 @@ func TestNodeWithLittleFreeSpaceIsEvacuated(t *testing.T) {
 	m.runFor(time.Second)
 	m.expectReplicas(2, 3, 4)
 }
+
+func TestDelayedReportDoesNotEvictAHealthyNode(t *testing.T) {
+	m := newModel(t, 3)
+	m.editReport = func(report *wire.Report) { report.Sequence = uint64(m.roundCount) }
+	m.runFor(time.Second)
+	delayed := m.nodes[0].report
+	m.runFor(3 * wire.FlushInterval)
+	if delayed.Storage.AppliedVersion >= m.TrimVersion {
+		t.Fatal("the trim version has not passed the delayed report")
+	}
+	if err := m.observeReport(delayed); err != nil || m.isLost(m.nodes[0]) {
+		t.Errorf("a delayed report marked the node as lost; error %v", err)
+	}
+}

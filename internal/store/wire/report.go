@@ -14,6 +14,11 @@ const FlushInterval = 10 * time.Second
 
 // Report is a store node's heartbeat.
 type Report struct {
+	// ProcessID is random, and Sequence counts that process's reports. A report
+	// can arrive after later ones, on a connection that a partition had blocked.
+	ProcessID uint64 `json:"process_id"`
+	Sequence  uint64 `json:"sequence"`
+
 	Node           NodeID         `json:"node"`
 	DiskTotalBytes uint64         `json:"disk_total_bytes"`
 	DiskFreeBytes  uint64         `json:"disk_free_bytes"`
