@@ -70,6 +70,9 @@ func (c *writeCall) buildResponse() (WriteResponse, error) {
 // IsDone implements hotkey.Call.
 func (c *writeCall) IsDone() bool { return c.isDone || c.isReleased }
 
+// IsForwarded implements hotkey.Call.
+func (c *writeCall) IsForwarded() bool { return c.isForwarded }
+
 // GetWeight implements hotkey.Call.
 func (c *writeCall) GetWeight() int { return len(c.request.Actions) }
 

@@ -53,6 +53,8 @@ type testCall struct{ isDone, hasReturned bool }
 
 func (c *testCall) IsDone() bool { return c.isDone }
 
+func (c *testCall) IsForwarded() bool { return false }
+
 func (c *testCall) GetWeight() int { return 100 }
 
 func TestLaneSurvivesAbortsTimeoutsAndOverload(t *testing.T) {

@@ -27,6 +27,8 @@ type Call interface {
 	IsDone() bool
 	// GetWeight returns the number of items that the call touches.
 	GetWeight() int
+	// IsForwarded reports whether another node enforces the client's deadline.
+	IsForwarded() bool
 }
 
 // Lanes runs at most one group of calls at a time in each lane. It starts no
@@ -58,7 +60,7 @@ type member[C Call] struct {
 }
 
 // NewLanes returns empty lanes. runGroup makes one attempt for calls, under the
-// context with the earliest deadline; those that are not done afterwards are in the next group.
+// context of one of them; those that are not done afterwards are in the next group.
 func NewLanes[C Call](runGroup func(ctx context.Context, laneID uint64, calls []C)) *Lanes[C] {
 	return &Lanes[C]{runGroup: runGroup, lanes: map[uint64]*lane[C]{}}
 }
@@ -157,8 +159,8 @@ func (l *Lanes[C]) awaitLeadership(queue *lane[C], self *member[C]) bool {
 	return <-self.signal
 }
 
-// startGroup returns the next group, and the context of its member with the
-// earliest deadline, because no member can leave a running group.
+// startGroup returns the next group, and its leader's context. No member can
+// leave a running group, so a local member's earlier deadline takes precedence.
 func (l *Lanes[C]) startGroup(queue *lane[C]) (context.Context, []C) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -170,7 +172,7 @@ func (l *Lanes[C]) startGroup(queue *lane[C]) (context.Context, []C) {
 	queue.runningCount = len(calls)
 	earliest := queue.members[0].ctx
 	for _, running := range queue.members[1:len(calls)] {
-		if hasEarlierDeadline(running.ctx, earliest) {
+		if !running.call.IsForwarded() && hasEarlierDeadline(running.ctx, earliest) {
 			earliest = running.ctx
 		}
 	}
