@@ -74,11 +74,13 @@ The release archive of 1c50185 then ran on nine separate machines. [The guarante
 - The fast paths ran. Before the final power loss the API nodes counted 190,157 adds, 41,870 forwards and 28,619 groups of 97,016 calls, although two of them had restarted.
 - Leader failures stalled commits for 414 to 460 ms, and no fault of the store nodes alone failed an attempt. The term changed only when the leader failed.
 - When a zone returned with empty disks, one write took 290 ms, above the 250 ms target. Contended writes took up to 247 ms with no fault.
-- Open: 6 s after a one-way partition of 7 s had ended, placement removed the replicas of both affected nodes and rebuilt them, although the rebuild delay is 2 minutes. No call failed, but the cluster tolerated one failure instead of two for about 9 s. The likely cause, not reproduced, is a report from the start of the partition that TCP retransmitted 13 s later. `observeReport` accepts reports in any order, and `isLost` then finds an applied version below the trim version.
+- 6 s after a one-way partition of 7 s had ended, placement removed the replicas of both affected nodes and rebuilt them, although the rebuild delay is 2 minutes. No call failed, but the cluster tolerated one failure instead of two for about 9 s. The likely cause, not reproduced, is a report from the start of the partition that TCP retransmitted 13 s later. `observeReport` accepted reports in any order, and `isLost` then found an applied version below the trim version. Reports now carry a sequence number.
 - Nine attempts took over 5.5 s. Each was in flight on an API machine that lost power, and ended with a connection reset, after up to 15 s.
 - Both benchmarks failed their latency and refusal gates, since their measured time includes the 5 s outage. Each had about 112,000 attempts refused in the 2 s after it, while its backlog drained.
 
 An earlier run at cca0188, of 140 s and 156,351 attempts, also passed all ten checks, with leader stalls of 408 to 427 ms.
+
+Seed 201391, one of 4,000 run at 1c50185, answered a call after 5.19 s against a limit of 5.1 s. A call cannot leave a running group, and the group ran under its leader's later deadline. The first fix used the earliest deadline of all members. `TestTimeoutOnTheOwnerDoesNotSplitTheLane` then failed: after a stall, some forwarded call is always about to expire, so no attempt had time to finish. Only local members bound a group now.
 
 ## Maintenance
 

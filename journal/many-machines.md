@@ -29,7 +29,7 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | Before | 281,568 | 5,302,456 | 543,296 | 12.3 s |
 | After | 549,626 | 76,681 | 0 | 0.79 s |
 
-With no fault, write p50 moved from 94 to 88 ms, which is within the noise.
+With no fault, write p50 moved from 94 to 88 ms, which is within the noise. On one machine, alternately and with verified signatures, payments per CPU-second were 544, 544 and 544 before, and 547, 550 and 536 after; two of each three runs were inside the gates.
 
 ## Why the gates are missed
 
