@@ -82,6 +82,8 @@ An earlier run at cca0188, of 140 s and 156,351 attempts, also passed all ten ch
 
 Seed 201391, one of 4,000 run at 1c50185, answered a call after 5.19 s against a limit of 5.1 s. A call cannot leave a running group, and the group ran under its leader's later deadline. The first fix used the earliest deadline of all members. `TestTimeoutOnTheOwnerDoesNotSplitTheLane` then failed: after a stall, some forwarded call is always about to expire, so no attempt had time to finish. Only local members bound a group now.
 
+After that last fix, 05d002d passed the full set of fault tests, 10,020 simulation seeds from 200000, and all ten checks on separate machines: 167,290 attempts under power loss of the leader and of all nodes, a wiped zone, a paused zone, a one-way partition, a killed API node, a clock jump and a slow disk. Only the wiped nodes were rebuilt.
+
 ## Maintenance
 
 - `deadcode` found no unreachable function, and no flag or environment variable is left from an experiment.
