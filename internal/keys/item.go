@@ -72,6 +72,11 @@ func SegmentRange(prefix []byte, segment, segmentCount int) kv.Range {
 	return segmentRange
 }
 
+// FindHashSegment returns the segment whose SegmentRange holds the keys with valueHash.
+func FindHashSegment(valueHash uint64, segmentCount int) int {
+	return int(((valueHash>>32+1)*uint64(segmentCount) - 1) >> 32)
+}
+
 // SplitPoints returns the first key of each of segmentCount segments of prefix.
 func SplitPoints(prefix []byte, segmentCount int) [][]byte {
 	points := make([][]byte, segmentCount)

@@ -56,6 +56,10 @@ func TestSegmentsCoverThePrefixExactly(t *testing.T) {
 			if !bytes.Equal(segmentRange.Begin, expectedBegin) || segmentRange.IsEmpty() {
 				t.Fatalf("segment %d of %d is %x", segment, segmentCount, segmentRange)
 			}
+			if firstHash := uint64(segment) << 32 / uint64(segmentCount) << 32; FindHashSegment(firstHash, segmentCount) != segment ||
+				FindHashSegment(firstHash-1, segmentCount) != (segment+segmentCount-1)%segmentCount {
+				t.Fatalf("FindHashSegment does not start segment %d of %d at hash %x", segment, segmentCount, firstHash)
+			}
 			expectedBegin = segmentRange.End
 		}
 		if !bytes.Equal(expectedBegin, kv.PrefixEnd(prefix)) {

@@ -21,20 +21,13 @@ type rowMerger struct {
 	results []kv.RangeResult
 }
 
-// newRowMerger returns a merger for read, which is in bucket 0, and its copies in
-// the other buckets. With one bucket, bucketOffset is ignored.
-func newRowMerger(store kv.Store, version kv.Version, read kv.RangeRead, bucketOffset, bucketCount int) rowMerger {
-	reads := make([]kv.RangeRead, bucketCount)
-	for bucket := range reads {
-		if reads[bucket] = read; bucket > 0 {
-			// Adding also moves an End that is the start of the next bucket.
-			begin, end := slices.Clone(read.Begin), slices.Clone(read.End)
-			begin[bucketOffset] += uint8(bucket)
-			end[bucketOffset] += uint8(bucket)
-			reads[bucket].Range = kv.Range{Begin: begin, End: end}
-		}
-	}
-	return rowMerger{store: store, version: version, suffixOffset: bucketOffset + 1, reads: reads}
+// moveToBucket returns a range of bucket 0 as the same range of bucket.
+func moveToBucket(keyRange kv.Range, bucketOffset, bucket int) kv.Range {
+	// Adding also moves an End that is the start of the next bucket.
+	begin, end := slices.Clone(keyRange.Begin), slices.Clone(keyRange.End)
+	begin[bucketOffset] += uint8(bucket)
+	end[bucketOffset] += uint8(bucket)
+	return kv.Range{Begin: begin, End: end}
 }
 
 // readRows returns the next 1 to rowLimit rows, or none at the end. It reads
@@ -92,14 +85,14 @@ func (m *rowMerger) findNextBucket() int {
 func (m *rowMerger) fillBuffers(ctx context.Context, rowLimit, byteLimit int) (err error) {
 	isFirstRead := m.results == nil
 	if bucketCount := len(m.reads); isFirstRead && bucketCount > 1 {
-		// Entries are spread at random, so a bucket rarely has much over its share.
+		// Entries are spread by a hash, so a bucket rarely has much over its share.
 		const spareRowCount = 3
-		rowLimit, byteLimit = min(rowLimit, 2*rowLimit/bucketCount+spareRowCount), 2*byteLimit/bucketCount+1
+		rowLimit, byteLimit = min(rowLimit, 2*rowLimit/bucketCount+spareRowCount), 3*byteLimit/(2*bucketCount)+1
 	}
 	var reads []kv.RangeRead
 	for bucket, read := range m.reads {
 		if isFirstRead || m.needsRead(bucket) {
-			read.RowLimit, read.ByteLimit = rowLimit, byteLimit
+			read.RowLimit, read.ByteLimit = min(rowLimit, maxRowsPerRead), byteLimit
 			reads = append(reads, read)
 		}
 	}

@@ -44,9 +44,8 @@ type pageReader struct {
 	readSize, fetchedUnitCount int
 }
 
-// rangePlanner returns the range that a page reads in bucket 0, and the number of
-// buckets to merge.
-type rangePlanner func(*pageReader) (read kv.RangeRead, bucketCount int, err error)
+// rangePlanner returns the non-empty ranges that a page merges, at most one per bucket.
+type rangePlanner func(*pageReader) ([]kv.RangeRead, error)
 
 // Query returns one page of the items with one partition value, in sort order.
 func (s *Service) Query(ctx context.Context, request *PageRequest) (PageResponse, error) {
@@ -73,11 +72,11 @@ func (s *Service) readPage(ctx context.Context, request *PageRequest, planRange 
 			}
 			bucketOffset = keys.GetIndexBucketOffset(reader.index.ID)
 		}
-		read, bucketCount, err := planRange(&reader)
-		if err != nil || read.IsEmpty() {
+		reads, err := planRange(&reader)
+		if err != nil || len(reads) == 0 {
 			return err
 		}
-		merger := newRowMerger(s.store, at.Version, read, bucketOffset, bucketCount)
+		merger := rowMerger{store: s.store, version: at.Version, suffixOffset: bucketOffset + 1, reads: reads}
 		return reader.readItems(ctx, &merger)
 	})
 	if err != nil {
@@ -148,7 +147,7 @@ func (p *pageReader) getRemainingSize() int {
 
 func (p *pageReader) readItems(ctx context.Context, merger *rowMerger) error {
 	for {
-		rowLimit := maxRowsPerRead
+		rowLimit := maxPageSize // A row has at least one byte.
 		if p.request.Limit > 0 {
 			rowLimit = min(rowLimit, p.request.Limit-p.response.ScannedCount)
 		}

@@ -14,59 +14,79 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
-// This file turns a Query or Scan into a key range. It does no I/O.
+// This file turns a Query or Scan into key ranges. It does no I/O.
 
 const invalidStartKeyMessage = "The provided starting key is invalid"
 
 // planScan is the rangePlanner of Scan.
-func (p *pageReader) planScan() (read kv.RangeRead, bucketCount int, err error) {
-	prefix, bucketCount := keys.ItemPrefix(p.table.ID), 1
+func (p *pageReader) planScan() ([]kv.RangeRead, error) {
+	startKey, err := p.encodeStartKey()
+	if err != nil {
+		return nil, err
+	}
+	segmentCount := max(1, p.request.TotalSegments)
+	prefix, parts := keys.ItemPrefix(p.table.ID), []index.SegmentPart{{HashSegment: p.request.Segment}}
 	if p.index != nil {
-		prefix = keys.IndexBucketPrefix(p.index.ID, 0)
-		for _, count := range p.index.BucketCounts {
-			bucketCount = max(bucketCount, count)
+		prefix, parts = keys.IndexBucketPrefix(p.index.ID, 0), index.ListSegmentParts(p.index, p.request.Segment, segmentCount)
+	}
+	var reads []kv.RangeRead
+	isStartInSegment := startKey == nil
+	for _, part := range parts {
+		keyRange := keys.SegmentRange(prefix, part.HashSegment, segmentCount)
+		if startKey != nil {
+			isStartInSegment = isStartInSegment || keyRange.Contains(startKey)
+			keyRange = keyRange.Intersect(kv.Range{Begin: kv.KeyAfter(startKey), End: kv.MaxKey})
+		}
+		if part.Bucket > 0 {
+			keyRange = moveToBucket(keyRange, keys.GetIndexBucketOffset(p.index.ID), part.Bucket)
+		}
+		if !keyRange.IsEmpty() {
+			reads = append(reads, kv.RangeRead{Range: keyRange})
 		}
 	}
-	read.Range = keys.SegmentRange(prefix, p.request.Segment, max(1, p.request.TotalSegments))
-	startKey, err := p.encodeStartKey()
-	switch {
-	case startKey == nil:
-		return read, bucketCount, err
-	case !read.Contains(startKey):
-		return read, 0, item.ValidationErrorf(
+	if !isStartInSegment {
+		return nil, item.ValidationErrorf(
 			invalidStartKeyMessage+": Invalid ExclusiveStartKey. Please use ExclusiveStartKey with correct Segment. TotalSegments: %d Segment: %d",
 			p.request.TotalSegments, p.request.Segment)
 	}
-	return read.ResumeAfter(startKey), bucketCount, nil
+	return reads, nil
 }
 
 // planQuery is the rangePlanner of Query.
-func (p *pageReader) planQuery() (read kv.RangeRead, bucketCount int, err error) {
+func (p *pageReader) planQuery() ([]kv.RangeRead, error) {
 	startKey, err := p.encodeStartKey()
 	if err != nil {
-		return read, 0, err
+		return nil, err
 	}
 	keySchema := p.getKeySchema()
 	terms, err := orderKeyTerms(make([]expr.KeyTerm, 0, 2), keySchema, p.request.KeyCondition)
 	if err != nil {
-		return read, 0, err
+		return nil, err
 	}
 	for _, name := range p.request.Filter.AttributeNames() {
 		if keySchema.Contains(name) {
-			return read, 0, item.ValidationErrorf("Filter Expression can only contain non-primary key attributes: Primary key attribute: %s", name)
+			return nil, item.ValidationErrorf("Filter Expression can only contain non-primary key attributes: Primary key attribute: %s", name)
 		}
 	}
 	prefix, bucketCount := p.encodePartition(terms[:len(keySchema.Partition)])
-	read = kv.RangeRead{Range: buildSortRange(prefix, terms[len(keySchema.Partition):]), Reverse: p.request.Descending}
+	read := kv.RangeRead{Range: buildSortRange(prefix, terms[len(keySchema.Partition):]), Reverse: p.request.Descending}
 	switch {
 	case startKey == nil:
-		return read, bucketCount, nil
 	case !bytes.HasPrefix(startKey, prefix):
-		return read, 0, item.ValidationErrorf("The provided starting key is outside query boundaries based on provided conditions")
+		return nil, item.ValidationErrorf("The provided starting key is outside query boundaries based on provided conditions")
 	case !read.Contains(startKey):
-		return read, 0, item.ValidationErrorf("The provided starting key does not match the range key predicate")
+		return nil, item.ValidationErrorf("The provided starting key does not match the range key predicate")
+	default:
+		read = read.ResumeAfter(startKey)
 	}
-	return read.ResumeAfter(startKey), bucketCount, nil
+	if read.IsEmpty() {
+		return nil, nil
+	}
+	reads := slices.Repeat([]kv.RangeRead{read}, bucketCount)
+	for bucket := 1; bucket < bucketCount; bucket++ {
+		reads[bucket].Range = moveToBucket(read.Range, keys.GetIndexBucketOffset(p.index.ID), bucket)
+	}
+	return reads, nil
 }
 
 // encodeStartKey returns the key of ExclusiveStartKey in bucket 0, or nil.

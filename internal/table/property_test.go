@@ -206,8 +206,9 @@ func (r *propertyRun) checkSameItems(description string, actual []item.Item, ind
 	}
 }
 
-// checkReads compares a Query and a parallel Scan with the naive table. Between
-// pages, buckets grow and an item is written again, which moves its entries.
+// checkReads compares a Query and Scans with the naive table. Between pages,
+// buckets grow and an item is deleted and put again, which moves its entries.
+// That may change their segment, so a parallel Scan has updates in place instead.
 func (r *propertyRun) checkReads() {
 	index := *pickOne(r.random, append([]*catalog.Index{{KeySchema: r.table.KeySchema, Projection: catalog.ProjectAll}}, r.table.Indexes...)...)
 	text, values := r.generateKeyCondition(index.KeySchema)
@@ -215,26 +216,36 @@ func (r *propertyRun) checkReads() {
 	for _, value := range values[:len(index.KeySchema.Partition)] {
 		partition = append(partition, toValue(value))
 	}
-	moveEntries := func() {
+	rewriteItem := func(makeChange func(key, it item.Item) Action) {
 		r.growBuckets(&index, partition)
 		key := makeItem("pk", r.generateValue("pk"), "sk", r.generateValue("sk"))
 		if it := r.naive.items[encodeItem(key)]; it != nil {
-			for _, action := range []Action{{Kind: ActionDelete, TableName: r.table.Name, Item: key}, {TableName: r.table.Name, Item: it}} {
+			for _, action := range []Action{makeChange(key, it), {TableName: r.table.Name, Item: it}} {
 				mustWrite(r, pickOne(r.random, r.nodes...), makeSingleWrite(action))
 				r.naive.applyActions(r.table.KeySchema, []Action{action})
 			}
 		}
 	}
+	moveEntries := func() {
+		rewriteItem(func(key, _ item.Item) Action { return Action{Kind: ActionDelete, TableName: r.table.Name, Item: key} })
+	}
 	request := PageRequest{TableName: r.table.Name, IndexName: index.Name}
 	if index.IsLocal && r.random.IntN(2) == 0 {
 		request.Select, index.Projection = SelectAllAttributes, catalog.ProjectAll
 	}
+	r.checkSameItems("Scan", r.readAllPages(request, moveEntries), &index, nil)
+
+	updateEntries := func() {
+		rewriteItem(func(_, it item.Item) Action {
+			return Action{TableName: r.table.Name, Item: slices.Clone(it).With("note", toValue("temporary"))}
+		})
+	}
 	var scanned []item.Item
 	for scan := request; scan.Segment < 3; scan.Segment++ {
 		scan.TotalSegments = 3
-		scanned = append(scanned, r.readAllPages(scan, moveEntries)...)
+		scanned = append(scanned, r.readAllPages(scan, updateEntries)...)
 	}
-	r.checkSameItems("Scan", scanned, &index, nil)
+	r.checkSameItems("parallel Scan", scanned, &index, nil)
 
 	request.KeyCondition = compileKeyCondition(text, values...)
 	ascending := r.readAllPages(request, moveEntries)

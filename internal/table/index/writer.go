@@ -1,7 +1,7 @@
 package index
 
 import (
-	"math/rand/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -42,8 +42,9 @@ func (w Writer) AppendMutations(mutations []kv.Mutation, table *catalog.Table, b
 		if value, hasChanged := w.buildValue(table, index, previous, after.Item); hasChanged {
 			key, valueHash := newKey.appendEntryKey(w.Arena.Reserve(0), table, index, after.Item, bucket)
 			if !hasSameKey {
-				bucket = uint8(rand.IntN(index.GetBucketCount(valueHash)))
-				key[keys.GetIndexBucketOffset(index.ID)] = bucket
+				bucketOffset := keys.GetIndexBucketOffset(index.ID)
+				bucket = chooseBucket(key[bucketOffset+1:], index.GetBucketCount(valueHash))
+				key[bucketOffset] = bucket
 			}
 			mutations = append(mutations, kv.Set(w.Arena.Retain(key), value).WithoutConflict())
 			w.Monitor.sampleWrite(table, index, valueHash, &newKey)
@@ -53,6 +54,15 @@ func (w Writer) AppendMutations(mutations []kv.Mutation, table *catalog.Table, b
 		}
 	}
 	return mutations
+}
+
+// chooseBucket hashes the part of an entry's key after the bucket, so that an entry
+// that is removed and added again stays in its Scan segment at the same bucketCount.
+func chooseBucket(keySuffix []byte, bucketCount int) uint8 {
+	if bucketCount == 1 {
+		return 0
+	}
+	return uint8(xxh3.Hash(keySuffix) % uint64(bucketCount))
 }
 
 // buildValue returns the entry value of current, unless previous, which may be
