@@ -110,7 +110,7 @@ func (o *benchOptions) runBreadth(command *cobra.Command, client *wire.Client) e
 		return err
 	}
 	report.Command = formatBenchCommand(command)
-	return o.printReport(command.OutOrStdout(), report)
+	return o.printReport(command.OutOrStdout(), report, report.WriteText)
 }
 
 func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) (err error) {
@@ -130,6 +130,13 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 		}
 		defer func() { err = errors.Join(err, timeline.Close()) }()
 	}
+	config.OnMeasured = func(report *bench.Report) error {
+		report.Command = formatBenchCommand(command)
+		if err := report.WriteFigures(command.OutOrStdout()); err != nil || timeline == nil {
+			return err
+		}
+		return report.WriteTimeline(timeline)
+	}
 
 	tuneRuntime()
 	if os.Getenv("GOMAXPROCS") == "" {
@@ -141,10 +148,7 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 	}
 	if config.GeneratorIndex == 0 {
 		report.Command = formatBenchCommand(command)
-		err = o.printReport(command.OutOrStdout(), report)
-	}
-	if timeline != nil {
-		err = errors.Join(err, report.WriteTimeline(timeline))
+		err = o.printReport(command.OutOrStdout(), report, report.WriteVerdict)
 	}
 	if report.Violations > 0 {
 		err = errors.Join(err, fmt.Errorf("the checks found %d violations", report.Violations))
@@ -152,8 +156,8 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 	return err
 }
 
-func (o *benchOptions) printReport(output io.Writer, report interface{ WriteText(io.Writer) error }) error {
-	if err := report.WriteText(output); err != nil || !o.printJSON {
+func (o *benchOptions) printReport(output io.Writer, report any, writeText func(io.Writer) error) error {
+	if err := writeText(output); err != nil || !o.printJSON {
 		return err
 	}
 	return json.NewEncoder(output).Encode(report)

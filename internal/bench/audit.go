@@ -14,7 +14,7 @@ import (
 
 const (
 	segmentsPerGenerator = 16
-	scanConcurrency      = 24
+	scanConcurrency      = 32
 	maxListedDifferences = 10
 )
 
@@ -68,8 +68,8 @@ const noIndex = -1
 
 func listScanSources() []scanSource {
 	var sources []scanSource
-	// Indexes come first because their segments are the least even.
-	for index := range paymentIndexes {
+	// The indexes with hot values come first because their segments are the least even.
+	for _, index := range [indexCount]int{merchantIndex, statusIndex, payerIndex, orderIndex, deviceIndex} {
 		sources = append(sources, scanSource{paymentsTable, index})
 	}
 	return append(sources, scanSource{paymentsTable, noIndex}, scanSource{accountsTable, noIndex})

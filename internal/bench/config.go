@@ -74,6 +74,9 @@ type Config struct {
 	AttemptTimeout time.Duration
 	Gates          string // a key of gateProfiles
 	NodesFile      string // optional nodes.json of a cluster on this machine
+	// OnMeasured, if set, receives the merged figures on generator 0 before the final
+	// checks run. That report has no data size, and counts no violation yet.
+	OnMeasured func(*Report) error
 }
 
 // NewConfig returns the default configuration.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/beacon-ledger/lamina/internal/bench/digest"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
@@ -50,7 +51,7 @@ func (g *generator) getStreamPosition(ctx context.Context, table tableID) (strea
 		return streamPosition{}, err
 	}
 	position := streamPosition{ARN: description.LatestStreamArn}
-	shards, err := g.client.ListShards(ctx, position.ARN)
+	shards, err := g.client.ListShards(ctx, position.ARN, "")
 	if err != nil {
 		return position, err
 	}
@@ -59,14 +60,19 @@ func (g *generator) getStreamPosition(ctx context.Context, table tableID) (strea
 	for _, shard := range shards {
 		covered[shard.ID] = covered[shard.ParentID] || shard.SequenceNumberRange.EndingSequenceNumber == ""
 		if covered[shard.ID] && !covered[shard.ParentID] {
-			iterator, err := g.client.GetShardIterator(ctx, position.ARN, shard.ID, "LATEST")
-			if err != nil {
-				return position, err
-			}
-			position.Shards = append(position.Shards, shardPosition{shard.ID, iterator})
+			position.Shards = append(position.Shards, shardPosition{ID: shard.ID})
 		}
 	}
-	return position, nil
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupConcurrency)
+	for index := range position.Shards {
+		group.Go(func() (err error) {
+			shard := &position.Shards[index]
+			shard.Iterator, err = g.client.GetShardIterator(ctx, position.ARN, shard.ID, "LATEST")
+			return err
+		})
+	}
+	return position, group.Wait()
 }
 
 // consumeStream reads this generator's shards from position until g.writesFinished
@@ -85,11 +91,14 @@ func (g *generator) consumeStream(ctx context.Context, table tableID, position s
 	}
 	var changes digest.Digest
 	results := make(chan shardResult)
-	for runningCount := 0; ; {
+	for runningCount, lastListedID := 0, ""; ; {
 		isFinalListing := g.writesFinished.Load()
-		listing, err := g.client.ListShards(ctx, position.ARN)
+		listing, err := g.client.ListShards(ctx, position.ARN, lastListedID)
 		if err != nil {
 			return nil, err
+		}
+		if len(listing) > 0 {
+			lastListedID = listing[len(listing)-1].ID // A later shard has a higher id.
 		}
 		assignChildShards(shards, listing, g.config.GeneratorCount)
 		for _, shard := range shards {

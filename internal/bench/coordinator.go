@@ -10,11 +10,13 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 )
 
 const (
-	coordinationFormatVersion = 1
+	coordinationFormatVersion = 2
 	coordinationChunkSize     = 300_000
 	// Generators leave a barrier, and so start their run clocks, within about this interval.
 	barrierPollInterval = 10 * time.Millisecond
@@ -22,6 +24,8 @@ const (
 	pollsPerFailureRead = 50
 	failureWriteTimeout = 2 * time.Second
 	failureTopic        = "failure"
+	// setupConcurrency bounds the concurrent small calls of generator 0 between phases.
+	setupConcurrency = 64
 )
 
 // coordinator exchanges values between the generators of a run through a table.
@@ -187,11 +191,19 @@ func gatherValues[T any](ctx context.Context, c *coordinator, phase string, valu
 	if err := c.waitAtBarrier(ctx, phase); err != nil {
 		return err
 	}
-	for index := 1; index < c.config.GeneratorCount; index++ {
-		other, err := readValue[T](ctx, c, phase, index)
-		if err != nil {
+	others := make([]*T, c.config.GeneratorCount-1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupConcurrency)
+	for index := range others {
+		group.Go(func() (err error) {
+			others[index], err = readValue[T](ctx, c, phase, index+1)
 			return err
-		}
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, other := range others {
 		merge(other)
 	}
 	return nil

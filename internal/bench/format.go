@@ -16,12 +16,11 @@ var latencyRows = []string{
 	"oldest_pending", "stream_lag", "scheduler_delay",
 }
 
-// WriteText writes the report for a terminal.
-func (r *Report) WriteText(output io.Writer) error {
+// WriteFigures writes the part of the report that is known before the final checks.
+func (r *Report) WriteFigures(output io.Writer) error {
 	writer := bufio.NewWriter(output)
 	fmt.Fprintf(writer, "Command:     %s\n", r.Command)
 	fmt.Fprintf(writer, "Workload:    %s, seed %d, %g s measured after %g s of warm-up\n", r.Workload, r.Seed, r.DurationSeconds, r.WarmupSeconds)
-	fmt.Fprintf(writer, "Data:        %d accounts, %d payments, %.1f MB of items\n", r.Accounts, r.PaymentItems, float64(r.ItemBytes)/1e6)
 	fmt.Fprintf(writer, "Generators:  %d (%s)\n", r.Generators, r.Hardware)
 	for index, step := range r.Steps {
 		fmt.Fprintf(writer, "\nStep %d: %g calls/s offered for %g s\n", index+1, step.OfferedRate, step.DurationSeconds)
@@ -31,6 +30,14 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, note := range r.Notes {
 		fmt.Fprintf(writer, "Note: %s.\n", note)
 	}
+	fmt.Fprintln(writer, "NOT YET CHECKED: these figures are valid only if a result with 0 violations follows.")
+	return writer.Flush()
+}
+
+// WriteVerdict writes the part of the report that follows from the final checks.
+func (r *Report) WriteVerdict(output io.Writer) error {
+	writer := bufio.NewWriter(output)
+	fmt.Fprintf(writer, "Checked: %d accounts, %d payments, %.1f MB of items\n", r.Accounts, r.PaymentItems, float64(r.ItemBytes)/1e6)
 	writeViolations(writer, r.ViolationsByCheck)
 	fmt.Fprintf(writer, "Result: %.0f payments/s, %d violations, gates %s\n", r.PaymentsPerSecond, r.Violations, formatVerdict(r.GatesPassed))
 	return writer.Flush()
@@ -66,6 +73,9 @@ func (f *Figures) writeText(writer io.Writer, gateProfile string) {
 	}
 	fmt.Fprintf(writer, "  Gates (%s)\n", gateProfile)
 	for _, gate := range f.Gates {
+		if gate.Name == violationsGate {
+			continue // It is part of the verdict.
+		}
 		fmt.Fprintf(writer, "    %s  %-27s %9.2f  (limit %g)\n", formatVerdict(gate.Passed), gate.Name, gate.Value, gate.Limit)
 	}
 }

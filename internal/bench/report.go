@@ -16,6 +16,7 @@ const (
 	// Tokens are deleted between 10 and a little over 20 minutes after they are written.
 	steadyStateDuration = 25 * time.Minute
 
+	violationsGate            = "violations"
 	streamLagGateMilliseconds = 500
 	failedAttemptsGatePercent = 0.1
 
@@ -104,8 +105,8 @@ type TimelineRow struct {
 	CommitStall    time.Duration // the longest time since a write was answered
 }
 
-func (g *generator) buildReport(result *generatorResult) *Report {
-	config, after := &g.config, &result.Audit.After
+func (g *generator) buildReport(result *loadResult, violationsByCheck map[Check]Violations) *Report {
+	config, after := &g.config, &g.audit.After
 	report := &Report{
 		FormatVersion:     reportFormatVersion,
 		Workload:          config.Workload,
@@ -118,7 +119,7 @@ func (g *generator) buildReport(result *generatorResult) *Report {
 		PaymentItems:      after.Items[paymentsTable].Count(),
 		ItemBytes:         after.ItemBytes,
 		GateProfile:       config.Gates,
-		ViolationsByCheck: g.violations.byCheck,
+		ViolationsByCheck: violationsByCheck,
 		Timeline:          buildTimeline(&result.Measurements),
 	}
 	for _, violations := range report.ViolationsByCheck {
@@ -250,5 +251,5 @@ func (f *Figures) evaluateGates(profile string, violationCount int64) {
 	addGate("read_p99_ms", f.ReadP99, limits.readP99)
 	addGate("stream_lag_p99_ms", f.StreamLagP99, streamLagGateMilliseconds)
 	addGate("refused_or_unknown_percent", failedPercent, failedAttemptsGatePercent)
-	addGate("violations", float64(violationCount), 0)
+	addGate(violationsGate, float64(violationCount), 0)
 }

@@ -27,7 +27,7 @@ func TestReportAttributesStallToItsStep(t *testing.T) {
 	}
 	recorders[0].merge(&recorders[1].measurements)
 	g := &generator{config: config, recorder: recorders[0], monitor: &usage.Monitor{}}
-	report := g.buildReport(&generatorResult{Measurements: recorders[0].measurements, Usage: []usage.Interval{{}, {}, {GeneratorUtilization: 0.95}}})
+	report := g.buildReport(&loadResult{Measurements: recorders[0].measurements, Usage: []usage.Interval{{}, {}, {GeneratorUtilization: 0.95}}}, nil)
 
 	if healthy := report.Steps[0]; !healthy.GatesPassed || healthy.CallsPerSecond != 1000 || healthy.CommitStall != 0 || len(healthy.GeneratorLimits) != 0 {
 		t.Errorf("step 1 is %+v, expected 1000 calls/s inside the gates", healthy)

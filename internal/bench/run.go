@@ -30,6 +30,8 @@ type generator struct {
 	ledger         *ledger
 	recorder       *recorder
 	violations     violationLog
+	audit          auditInput
+	phaseStart     time.Time
 	start          time.Time   // run time 0, the start of the warm-up
 	writesFinished atomic.Bool // set when every write of every generator has ended
 }
@@ -46,12 +48,16 @@ type runStart struct {
 	Streams [tableCount]streamPosition
 }
 
-// generatorResult is what each generator sends to generator 0 at the end.
-type generatorResult struct {
+// loadResult is what each generator sends to generator 0 when the load has ended.
+type loadResult struct {
 	Measurements measurements
 	Usage        []usage.Interval
-	Audit        auditInput
-	Violations   map[Check]Violations
+}
+
+// checkResult is what each generator sends to generator 0 after its scans.
+type checkResult struct {
+	Audit      auditInput
+	Violations map[Check]Violations
 }
 
 // Run executes one generator's part of a run and writes progress messages to progress.
@@ -77,6 +83,7 @@ func Run(ctx context.Context, client *wire.Client, config Config, progress io.Wr
 		monitor:     monitor,
 		progress:    progress,
 		abort:       abort,
+		phaseStart:  time.Now(),
 		tableNames:  [tableCount]string{config.TablePrefix + "-accounts", config.TablePrefix + "-payments"},
 		recorder:    newRecorder(&config.Plan),
 	}
@@ -95,25 +102,28 @@ func (g *generator) getRunTime() time.Duration { return time.Since(g.start) }
 
 func (g *generator) isLeader() bool { return g.config.GeneratorIndex == 0 }
 
+// logPhase writes the time since the end of the previous phase to g.progress.
+func (g *generator) logPhase(description string) {
+	fmt.Fprintf(g.progress, "%s in %.1f s\n", description, time.Since(g.phaseStart).Seconds())
+	g.phaseStart = time.Now()
+}
+
 func (g *generator) runPhases(ctx context.Context) (*Report, error) {
 	if err := g.setUpRun(ctx); err != nil {
 		return nil, err
 	}
-	result := &generatorResult{}
-	start, err := g.prepareAccounts(ctx, result)
+	start, err := g.prepareAccounts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := g.runWorkload(ctx, start, result); err != nil {
-		return nil, err
-	}
-	fmt.Fprintln(g.progress, "Checking tables, indexes and streams")
-	after, err := g.scanSources(ctx, listScanSources()...)
+	result, err := g.runWorkload(ctx, start)
 	if err != nil {
 		return nil, err
 	}
-	result.Audit.After = *after
-	return g.mergeResults(ctx, result)
+	if err := g.mergeMeasurements(ctx, result); err != nil {
+		return nil, err
+	}
+	return g.runFinalChecks(ctx, result)
 }
 
 // setUpRun creates the tables and agrees on the seed.
@@ -125,6 +135,7 @@ func (g *generator) setUpRun(ctx context.Context) error {
 	if err := g.coordinator.waitAtBarrier(ctx, "joined"); err != nil {
 		return err
 	}
+	g.logPhase("Joined the run")
 	if g.isLeader() {
 		if err := g.createTables(ctx); err != nil {
 			return err
@@ -140,12 +151,13 @@ func (g *generator) setUpRun(ctx context.Context) error {
 	g.config.Seed = setup.Seed
 	g.data = newDataset(&g.config.Plan)
 	g.ledger = newLedger(g.data, g.config.GeneratorCount)
+	g.logPhase("Created the tables")
 	fmt.Fprintf(g.progress, "Workload %s, seed %d\n", g.config.Workload, g.config.Seed)
 	return nil
 }
 
-// prepareAccounts loads or scans the accounts into result.Audit.Before, and finds the end of each stream.
-func (g *generator) prepareAccounts(ctx context.Context, result *generatorResult) (*runStart, error) {
+// prepareAccounts loads or scans the accounts into g.audit.Before, and finds the end of each stream.
+func (g *generator) prepareAccounts(ctx context.Context) (*runStart, error) {
 	var before *tableSummary
 	var err error
 	if g.config.ReuseAccounts {
@@ -157,15 +169,19 @@ func (g *generator) prepareAccounts(ctx context.Context, result *generatorResult
 	if err != nil {
 		return nil, err
 	}
-	result.Audit.Before = *before
+	g.audit.Before = *before
 	accountCount := before.Items[accountsTable].Count()
 	if err := gatherValues(ctx, g.coordinator, "loaded", &accountCount, func(other *int64) { accountCount += *other }); err != nil {
 		return nil, err
 	}
+	g.logPhase("Prepared the accounts")
 	var start runStart
 	if g.isLeader() {
 		if accountCount != g.config.AccountCount {
 			return nil, fmt.Errorf("--reuse-accounts: table %s has %d accounts, but --accounts is %d", g.tableNames[accountsTable], accountCount, g.config.AccountCount)
+		}
+		if err := g.enableAccountStream(ctx); err != nil {
+			return nil, err
 		}
 		for table := range tableCount {
 			if start.Streams[table], err = g.getStreamPosition(ctx, table); err != nil {
@@ -178,20 +194,22 @@ func (g *generator) prepareAccounts(ctx context.Context, result *generatorResult
 }
 
 // runWorkload drives the load and consumes both streams to their ends.
-func (g *generator) runWorkload(ctx context.Context, start *runStart, result *generatorResult) error {
+func (g *generator) runWorkload(ctx context.Context, start *runStart) (*loadResult, error) {
 	if err := g.coordinator.waitAtBarrier(ctx, "started"); err != nil {
-		return err
+		return nil, err
 	}
+	g.logPhase(fmt.Sprintf("Found the ends of %d account and %d payment shards", len(start.Streams[accountsTable].Shards), len(start.Streams[paymentsTable].Shards)))
 	// Timestamps are the shared epoch plus the local run time, so the generators' wall clocks need not agree.
 	g.data.epoch, g.start = start.Epoch, time.Now()
 	fmt.Fprintf(g.progress, "Running: %s of warm-up, then %s measured\n", g.config.Warmup, g.recorder.getEndTime()-g.config.Warmup)
 
+	result := &loadResult{}
 	group, ctx := errgroup.WithContext(ctx)
 	for table := range tableCount {
 		group.Go(func() error {
 			changes, err := g.consumeStream(ctx, table, start.Streams[table])
 			if err == nil {
-				result.Audit.StreamChanges[table] = *changes
+				g.audit.StreamChanges[table] = *changes
 			}
 			return err
 		})
@@ -203,21 +221,45 @@ func (g *generator) runWorkload(ctx context.Context, start *runStart, result *ge
 	group.Go(func() error {
 		defer g.writesFinished.Store(true)
 		g.driveLoad(ctx)
+		g.logPhase("Sent the load")
 		return g.coordinator.waitAtBarrier(ctx, "written")
 	})
-	err := group.Wait()
-	result.Measurements, result.Violations = g.recorder.measurements, g.violations.byCheck
-	result.Audit.AcknowledgedPayments, result.Audit.BalanceChanges = g.ledger.payments, g.ledger.balanceChanges
-	return err
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	g.logPhase("Read the remaining stream records")
+	result.Measurements = g.recorder.measurements
+	g.audit.AcknowledgedPayments, g.audit.BalanceChanges = g.ledger.payments, g.ledger.balanceChanges
+	return result, nil
 }
 
-func (g *generator) mergeResults(ctx context.Context, result *generatorResult) (*Report, error) {
-	err := gatherValues(ctx, g.coordinator, "scanned", result, func(other *generatorResult) {
+// mergeMeasurements adds the results of the other generators to that of generator 0.
+func (g *generator) mergeMeasurements(ctx context.Context, result *loadResult) error {
+	err := gatherValues(ctx, g.coordinator, "measured", result, func(other *loadResult) {
 		result.Measurements.merge(&other.Measurements)
-		result.Audit.merge(&other.Audit)
 		for index, interval := range other.Usage {
 			result.Usage[index].AddGeneratorUsage(interval)
 		}
+	})
+	if err != nil {
+		return err
+	}
+	g.logPhase("Merged the measurements")
+	if !g.isLeader() || g.config.OnMeasured == nil {
+		return nil
+	}
+	return g.config.OnMeasured(g.buildReport(result, nil))
+}
+
+func (g *generator) runFinalChecks(ctx context.Context, result *loadResult) (*Report, error) {
+	after, err := g.scanSources(ctx, listScanSources()...)
+	if err != nil {
+		return nil, err
+	}
+	g.audit.After = *after
+	g.logPhase("Scanned the tables and indexes")
+	err = gatherValues(ctx, g.coordinator, "scanned", &checkResult{g.audit, g.violations.byCheck}, func(other *checkResult) {
+		g.audit.merge(&other.Audit)
 		for check, violations := range other.Violations {
 			g.violations.merge(check, violations)
 		}
@@ -225,10 +267,11 @@ func (g *generator) mergeResults(ctx context.Context, result *generatorResult) (
 	if err != nil {
 		return nil, err
 	}
+	g.logPhase("Merged the scans")
 	var report *Report
 	if g.isLeader() {
-		g.auditTables(&result.Audit)
-		report = g.buildReport(result)
+		g.auditTables(&g.audit)
+		report = g.buildReport(result, g.violations.byCheck)
 	}
 	return broadcastValue(ctx, g.coordinator, "reported", report)
 }

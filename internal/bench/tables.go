@@ -76,6 +76,20 @@ func listAttributeNames(attributes []attribute) []string {
 	return names
 }
 
+func newStreamSpecification() wire.Object {
+	return wire.Object{"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}
+}
+
+// enableAccountStream follows the load, whose rate would otherwise set the number of shards.
+func (g *generator) enableAccountStream(ctx context.Context) error {
+	name := g.tableNames[accountsTable]
+	table, err := g.client.DescribeTable(ctx, name)
+	if err != nil || table.StreamSpecification.StreamEnabled {
+		return err
+	}
+	return g.client.CallJSON(ctx, wire.UpdateTable, wire.Object{"TableName": name, "StreamSpecification": newStreamSpecification()}, nil)
+}
+
 // createTables replaces the tables of an earlier run.
 func (g *generator) createTables(ctx context.Context) error {
 	peakRate := g.config.findPeakRate()
@@ -86,11 +100,8 @@ func (g *generator) createTables(ctx context.Context) error {
 			"WriteUnitsPerSecond": max(int64(peakRate*writeUnits/callsPerMix), 4_000),
 		}
 	}
-	stream := wire.Object{"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}
-
 	if !g.config.ReuseAccounts {
 		accounts := wire.NewTableDefinition(g.tableNames[accountsTable], "account_id")
-		accounts["StreamSpecification"] = stream
 		accounts["WarmThroughput"] = newWarmThroughput(8, 12)
 		if err := g.client.RecreateTable(ctx, accounts); err != nil {
 			return err
@@ -117,7 +128,7 @@ func (g *generator) createTables(ctx context.Context) error {
 	payments["AttributeDefinitions"] = wire.DefineStringAttributes("payer_id", "payment_id", "created_at", "status", "order_id", "device_id", "merchant_id")
 	payments["LocalSecondaryIndexes"] = localIndexes
 	payments["GlobalSecondaryIndexes"] = globalIndexes
-	payments["StreamSpecification"] = stream
+	payments["StreamSpecification"] = newStreamSpecification()
 	payments["WarmThroughput"] = newWarmThroughput(6, 12)
 	return g.client.RecreateTable(ctx, payments)
 }

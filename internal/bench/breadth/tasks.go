@@ -25,7 +25,7 @@ func (t *table) deleteTable(ctx context.Context, _ *wire.Caller) (transfer, erro
 
 // readStream reads the INSERT record of every item, one shard after another.
 func (t *table) readStream(ctx context.Context, caller *wire.Caller) (moved transfer, err error) {
-	if t.shards, err = t.client.ListShards(ctx, t.description.LatestStreamArn); err != nil {
+	if t.shards, err = t.client.ListShards(ctx, t.description.LatestStreamArn, ""); err != nil {
 		return moved, err
 	}
 	for _, shard := range t.shards {

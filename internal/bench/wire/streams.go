@@ -9,10 +9,13 @@ type Shard struct {
 	SequenceNumberRange struct{ EndingSequenceNumber string }
 }
 
-// ListShards returns every shard of a stream in ascending id order.
-func (c *Client) ListShards(ctx context.Context, streamARN string) ([]Shard, error) {
+// ListShards returns the shards of a stream after exclusiveStartID, which may be empty, in ascending id order.
+func (c *Client) ListShards(ctx context.Context, streamARN, exclusiveStartID string) ([]Shard, error) {
 	var shards []Shard
 	for input := (Object{"StreamArn": streamARN}); ; {
+		if exclusiveStartID != "" {
+			input["ExclusiveStartShardId"] = exclusiveStartID
+		}
 		var output struct {
 			StreamDescription struct {
 				Shards               []Shard
@@ -23,10 +26,9 @@ func (c *Client) ListShards(ctx context.Context, streamARN string) ([]Shard, err
 			return nil, err
 		}
 		shards = append(shards, output.StreamDescription.Shards...)
-		if output.StreamDescription.LastEvaluatedShardID == "" {
+		if exclusiveStartID = output.StreamDescription.LastEvaluatedShardID; exclusiveStartID == "" {
 			return shards, nil
 		}
-		input["ExclusiveStartShardId"] = output.StreamDescription.LastEvaluatedShardID
 	}
 }
 

@@ -14,6 +14,7 @@ type TableDescription struct {
 	TableArn               string
 	TableStatus            string
 	LatestStreamArn        string
+	StreamSpecification    struct{ StreamEnabled bool }
 	GlobalSecondaryIndexes []struct{ IndexStatus string }
 }
 
