@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -22,7 +23,7 @@ type applier struct {
 	appliedState
 	database        *engine
 	fail            func(error)
-	owned, readable spanSet
+	owned, readable spanset.Set
 
 	subscriber *subscriber
 	pipeline   *pipeline
@@ -61,7 +62,7 @@ func newApplier(s *Storage, database *engine, resetPosition *wire.OrderPosition,
 		a.flusher.requestFlush(0)
 	}
 	current := newAssignment(a.topology, s.config.ID)
-	a.owned, a.readable = current.owned, current.owned.subtractSpans(a.missing)
+	a.owned, a.readable = current.owned, current.owned.SubtractSpans(a.missing)
 	a.subscriber, a.pipeline = newSubscriber(s, a.version, fail), newPipeline(s, current)
 	a.load.setRanges(a.topology, s.config.ID)
 	a.publishVersion()
@@ -180,7 +181,7 @@ func (s *step) appendCommitted(mutations []kv.Mutation) ([]kv.Mutation, error) {
 			if mutation.AddNumber != 0 {
 				mutation.Value = append(mutation.Value, batch.FindCorrection(position, mutation.AddNumber)...) // Value has no spare capacity
 			}
-			mutations = s.before.owned.appendClipped(mutations, &mutation)
+			mutations = s.before.owned.AppendClipped(mutations, &mutation)
 		}
 	}
 	return mutations, nil
@@ -188,7 +189,7 @@ func (s *step) appendCommitted(mutations []kv.Mutation) ([]kv.Mutation, error) {
 
 // changeAssignment deletes the keys that the node loses, and marks those that it gains as missing.
 func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
-	lost, gained := a.owned.subtractSpans(next.owned), next.owned.subtractSpans(a.owned)
+	lost, gained := a.owned.SubtractSpans(next.owned), next.owned.SubtractSpans(a.owned)
 	if a.topology.Epoch == 0 {
 		gained = nil // the first assignment is of an empty store
 	}
@@ -198,7 +199,7 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 		a.writeMutations([]kv.Mutation{kv.ClearRange(span)}, a.version)
 	}
 	a.copier.discardPageIn(lost)
-	a.setMissing(a.missing.subtractSpans(lost).addRanges(gained))
+	a.setMissing(a.missing.SubtractSpans(lost).AddRanges(gained))
 	a.flusher.changeIncomplete(lost, gained)
 	a.load.setRanges(a.topology, a.config.ID)
 	if changesLogNode(changes) {
@@ -206,8 +207,8 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 	}
 }
 
-func (a *applier) setMissing(missing spanSet) {
-	a.missing, a.readable, a.isSnapshotStale = missing, a.owned.subtractSpans(missing), true
+func (a *applier) setMissing(missing spanset.Set) {
+	a.missing, a.readable, a.isSnapshotStale = missing, a.owned.SubtractSpans(missing), true
 	writeJSON(a.stateBatch, missingKey, missing)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -31,7 +32,7 @@ type copier struct {
 	fetched    chan page
 	isFetching bool
 	// requested holds the keys of the fetch in progress. It is nil if the page must be discarded.
-	requested      spanSet
+	requested      spanset.Set
 	laterMutations []kv.Mutation
 	// cursor rotates over the missing ranges, so that none waits for a large or unavailable one.
 	cursor       []byte
@@ -50,13 +51,13 @@ func newCopier() copier {
 
 func (c *copier) recordMutations(mutations []kv.Mutation) {
 	for i := 0; c.requested != nil && i < len(mutations); i++ {
-		c.laterMutations = c.requested.appendClipped(c.laterMutations, &mutations[i])
+		c.laterMutations = c.requested.AppendClipped(c.laterMutations, &mutations[i])
 	}
 }
 
 // discardPageIn invalidates a fetch of lost keys, whose mutations no longer arrive.
-func (c *copier) discardPageIn(lost spanSet) {
-	if c.requested != nil && len(lost.getOverlapping(c.requested[0])) > 0 {
+func (c *copier) discardPageIn(lost spanset.Set) {
+	if c.requested != nil && len(lost.GetOverlapping(c.requested[0])) > 0 {
 		c.requested = nil
 	}
 }
@@ -66,10 +67,10 @@ func (a *applier) startPageFetch(ctx context.Context) {
 	if len(a.missing) == 0 || c.isFetching || a.flusher.backlogPercent >= maxCopyBacklogPercent {
 		return
 	}
-	if a.missing.searchKey(c.cursor) == len(a.missing) {
+	if a.missing.SearchKey(c.cursor) == len(a.missing) {
 		c.cursor = nil
 	}
-	span := a.missing[a.missing.searchKey(c.cursor)].Intersect(kv.Range{Begin: c.cursor, End: kv.MaxKey})
+	span := a.missing[a.missing.SearchKey(c.cursor)].Intersect(kv.Range{Begin: c.cursor, End: kv.MaxKey})
 	topology := a.getNewestTopology(a.topology)
 	index := topology.FindRange(span.Begin)
 	span = span.Intersect(topology.GetBounds(index))
@@ -78,7 +79,7 @@ func (a *applier) startPageFetch(ctx context.Context) {
 	if source == nil {
 		return
 	}
-	c.isFetching, c.requested = true, spanSet{span}
+	c.isFetching, c.requested = true, spanset.Set{span}
 	scan := wire.ReadOperation{Version: a.version, IsScan: true, RangeRead: kv.RangeRead{Range: span, RowLimit: pageRows, ByteLimit: pageBytes}}
 	a.workers.Go(func() {
 		startTime := time.Now()
@@ -110,17 +111,17 @@ func (a *applier) applyPage(fetched page) error {
 		return nil
 	}
 	if fetched.More {
-		copied = spanSet{{Begin: copied[0].Begin, End: kv.KeyAfter(fetched.Rows[len(fetched.Rows)-1].Key)}}
+		copied = spanset.Set{{Begin: copied[0].Begin, End: kv.KeyAfter(fetched.Rows[len(fetched.Rows)-1].Key)}}
 	}
 	mutations := make([]kv.Mutation, 0, len(fetched.Rows))
 	for _, row := range fetched.Rows {
 		mutations = append(mutations, kv.Set(row.Key, row.Value))
 	}
 	for i := range laterMutations {
-		mutations = copied.appendClipped(mutations, &laterMutations[i])
+		mutations = copied.AppendClipped(mutations, &laterMutations[i])
 	}
 	a.writeMutations(mutations, a.version+1) // a.version may already be flushed
-	a.setMissing(a.missing.subtractSpans(copied))
+	a.setMissing(a.missing.SubtractSpans(copied))
 	switch {
 	case fetched.More || !a.needsEarlyFlush(copied[0].Begin):
 	case len(a.missing) == 0:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -127,7 +128,7 @@ func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
 
 // copyRow applies a page that holds one row.
 func (n *localNode) copyRow(key []byte) {
-	n.copier.requested = spanSet{kv.PrefixRange(key)}
+	n.copier.requested = spanset.Set{kv.PrefixRange(key)}
 	requireNoError(n.t, n.applyPage(page{RangeResult: kv.RangeResult{Rows: []kv.Row{{Key: key}}}}))
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
 )
 
@@ -21,7 +22,7 @@ const (
 // memtable's skiplist, and no read waits for those inserts.
 type drainer struct {
 	active  *writebuffer.Buffer
-	cleared spanSet
+	cleared spanset.Set
 	// frozen is empty unless a drain is in progress. base does not include it.
 	frozen layer
 	base   *baseSnapshot
@@ -55,7 +56,7 @@ func (d *drainer) addMutations(mutations []kv.Mutation) {
 		}
 	}
 	if len(cleared) > 0 {
-		d.cleared = d.cleared.addRanges(cleared)
+		d.cleared = d.cleared.AddRanges(cleared)
 	}
 }
 
@@ -105,7 +106,7 @@ func commitLayer(batch *pebble.Batch, source layer, state *pebble.Batch) error {
 	for cursor := source.NewCursor(nil, false); cursor.IsValid; cursor.Advance() {
 		if !cursor.IsClear {
 			_ = batch.Set(cursor.Key, cursor.Value, nil)
-		} else if !source.cleared.containsKey(cursor.Key) {
+		} else if !source.cleared.ContainsKey(cursor.Key) {
 			_ = batch.Delete(cursor.Key, nil)
 		}
 	}

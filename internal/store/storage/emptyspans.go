@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 )
 
 const (
@@ -34,7 +35,7 @@ type probe struct {
 // for its channels it belongs to the applier.
 type emptySpanIndex struct {
 	// spans holds no row in the newest state. Each snapshot keeps the value of its time.
-	spans          spanSet
+	spans          spanset.Set
 	probes         chan probe
 	searchFinished chan []kv.Range
 
@@ -57,7 +58,7 @@ func (e *emptySpanIndex) recordMutations(mutations []kv.Mutation) {
 				e.laterKeys = append(e.laterKeys, key)
 			}
 		} else if e.clearCount++; e.clearCount%clearsPerProbe == 0 {
-			if index := e.spans.searchKey(key); index > 0 {
+			if index := e.spans.SearchKey(key); index > 0 {
 				trySend(e.probes, probe{kv.Range{Begin: e.spans[index-1].End, End: kv.MaxKey}, extensionRowLimit})
 			}
 		}
@@ -65,7 +66,7 @@ func (e *emptySpanIndex) recordMutations(mutations []kv.Mutation) {
 }
 
 func (e *emptySpanIndex) excludeKey(key []byte) {
-	index, isFound := e.spans.findKey(key)
+	index, isFound := e.spans.FindKey(key)
 	if !isFound {
 		return
 	}
@@ -73,20 +74,20 @@ func (e *emptySpanIndex) excludeKey(key []byte) {
 	if e.splitCount++; e.splitCount <= splitsPerSearch {
 		excluded.End = kv.KeyAfter(key)
 	}
-	e.spans = slices.Concat(e.spans[:index], spanSet{excluded}.appendUncovered(nil, e.spans[index]), e.spans[index+1:])
+	e.spans = slices.Concat(e.spans[:index], spanset.Set{excluded}.AppendUncovered(nil, e.spans[index]), e.spans[index+1:])
 }
 
 func (e *emptySpanIndex) finishSearch(found []kv.Range) {
 	if len(e.spans) > maxEmptySpans {
 		// Scans rediscover the spans that still matter.
-		var retained spanSet
+		var retained spanset.Set
 		for i := 0; i < len(e.spans); i += 2 {
 			retained = append(retained, e.spans[i])
 		}
 		e.spans = retained
 	}
 	if len(found) > 0 {
-		e.spans, e.splitCount = e.spans.addRanges(found), 0
+		e.spans, e.splitCount = e.spans.AddRanges(found), 0
 		for _, key := range e.laterKeys {
 			e.excludeKey(key)
 		}
@@ -123,8 +124,8 @@ func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
 	defer iterator.close()
 	var found []kv.Range
 	for _, next := range probes {
-		for _, part := range at.empty.appendUncovered(nil, next.Range) {
-			index := at.empty.searchKey(part.Begin)
+		for _, part := range at.empty.AppendUncovered(nil, next.Range) {
+			index := at.empty.SearchKey(part.Begin)
 			isExtension := index > 0 && bytes.Equal(at.empty[index-1].End, part.Begin)
 			if found = appendDeadRuns(found, iterator, part, isExtension, &next.rowLimit); iterator.getError() != nil {
 				return nil

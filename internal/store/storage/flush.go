@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -20,13 +21,13 @@ const (
 type flusher struct {
 	durableVersion kv.Version
 	// incomplete holds the owned keys whose copy is not flushed.
-	incomplete spanSet
+	incomplete spanset.Set
 
 	// A flush makes nextDurableVersion and nextIncomplete current. It starts with
 	// a drain, after which finished is not nil.
 	finished           <-chan struct{}
 	nextDurableVersion kv.Version
-	nextIncomplete     spanSet
+	nextIncomplete     spanset.Set
 	startTime, dueTime time.Time
 	// isRequested means that dueTime must not be postponed.
 	isRequested bool
@@ -52,9 +53,9 @@ func (f *flusher) requestFlush(delay time.Duration) {
 	}
 }
 
-func (f *flusher) changeIncomplete(lost, gained spanSet) {
-	f.incomplete = f.incomplete.subtractSpans(lost).addRanges(gained)
-	f.nextIncomplete = f.nextIncomplete.subtractSpans(lost).addRanges(gained)
+func (f *flusher) changeIncomplete(lost, gained spanset.Set) {
+	f.incomplete = f.incomplete.SubtractSpans(lost).AddRanges(gained)
+	f.nextIncomplete = f.nextIncomplete.SubtractSpans(lost).AddRanges(gained)
 }
 
 func (f *flusher) finishFlush() {

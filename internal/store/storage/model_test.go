@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -24,20 +25,20 @@ func newRandomRange(random *rand.Rand, maxLength int) kv.Range {
 
 func TestSpanSetMatchesKeySet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var spans spanSet
+	var spans spanset.Set
 	var expected [2 * modelKeyCount]bool
 	for range 1000 {
 		changed, isAdded := newRandomRange(random, 40), random.IntN(2) == 0
 		if isAdded {
-			spans = spans.addRanges([]kv.Range{changed})
+			spans = spans.AddRanges([]kv.Range{changed})
 		} else {
-			spans = spans.subtractSpans(spanSet{}.addRanges([]kv.Range{changed}))
+			spans = spans.SubtractSpans(spanset.Set{}.AddRanges([]kv.Range{changed}))
 		}
 		for index := range expected {
 			if changed.Contains(getRowKey(index)) {
 				expected[index] = isAdded
 			}
-			if spans.containsKey(getRowKey(index)) != expected[index] {
+			if spans.ContainsKey(getRowKey(index)) != expected[index] {
 				t.Fatalf("key %d in %q: expected %t", index, spans, expected[index])
 			}
 		}

@@ -84,9 +84,9 @@ func (w *readWorker) selectSnapshot(operation *wire.ReadOperation) (refusal wire
 		}
 	}
 	switch {
-	case w.snapshot.readable.containsRange(operation.Range):
+	case w.snapshot.readable.ContainsRange(operation.Range):
 		return 0, true
-	case w.snapshot.owned.containsRange(operation.Range):
+	case w.snapshot.owned.ContainsRange(operation.Range):
 		return wire.ReadTooOld, false // the copy is of a later version
 	default:
 		return wire.ReadNotOwner, false
@@ -169,7 +169,7 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 		return err
 	}
 	defer iterator.close()
-	w.parts = w.snapshot.empty.appendUncovered(w.parts[:0], scan.Range)
+	w.parts = w.snapshot.empty.AppendUncovered(w.parts[:0], scan.Range)
 	if scan.Reverse {
 		slices.Reverse(w.parts)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -28,7 +29,7 @@ const (
 type assignment struct {
 	topology *wire.Topology
 	node     *wire.Node // not nil if owned is not empty
-	owned    spanSet
+	owned    spanset.Set
 }
 
 func newAssignment(topology *wire.Topology, id wire.NodeID) *assignment {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
 )
 
@@ -24,7 +25,7 @@ type rowSet struct {
 type layer struct {
 	writebuffer.View
 	// cleared hides the rows of older layers, but not those of this one.
-	cleared spanSet
+	cleared spanset.Set
 }
 
 // baseSnapshot is the state of Pebble between two drains.
@@ -51,7 +52,7 @@ func (r *rowSet) findBufferedWrite(key []byte) (writebuffer.Write, bool) {
 		if write, isFound := r.layers[i].FindWrite(key); isFound {
 			return write, true
 		}
-		if r.layers[i].cleared.containsKey(key) {
+		if r.layers[i].cleared.ContainsKey(key) {
 			return writebuffer.Write{IsClear: true}, true
 		}
 	}
@@ -61,7 +62,7 @@ func (r *rowSet) findBufferedWrite(key []byte) (writebuffer.Write, bool) {
 // findClearedSpan returns a cleared span of layers that contains key.
 func findClearedSpan(layers []layer, key []byte) (kv.Range, bool) {
 	for i := range layers {
-		if index, isFound := layers[i].cleared.findKey(key); isFound {
+		if index, isFound := layers[i].cleared.FindKey(key); isFound {
 			return layers[i].cleared[index], true
 		}
 	}

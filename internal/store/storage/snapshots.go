@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -21,9 +22,9 @@ type snapshot struct {
 	firstVersion kv.Version
 	lastVersion  kv.Version // guarded by snapshotHistory.mu
 	// readable is owned without the keys that are not copied yet.
-	owned, readable spanSet
+	owned, readable spanset.Set
 	// empty holds none of rows.
-	empty          spanSet
+	empty          spanset.Set
 	referenceCount atomic.Int32
 }
 

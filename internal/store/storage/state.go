@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -37,7 +38,7 @@ type appliedState struct {
 	topology *wire.Topology
 	// missing holds the assigned keys that are not copied yet. Mutations are
 	// applied to them too, so any row there is current, but rows may be absent.
-	missing spanSet
+	missing spanset.Set
 }
 
 func getChangesKey(epoch wire.Epoch) string {
