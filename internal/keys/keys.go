@@ -18,6 +18,7 @@ const (
 	classToken         = 0x14
 	classTokenConflict = 0x15
 	classHeartbeat     = 0x16
+	classTokenResult   = 0x17
 )
 
 // ErrCorrupt means that a stored key does not have the layout of its class.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -31,6 +33,12 @@ func TokenPart(recordKey []byte, partIndex uint8) []byte {
 // names no time bucket. Half the digest suffices: a collision costs one retry.
 func AppendTokenConflict(dst []byte, digest TokenDigest) []byte {
 	return append(append(dst, classTokenConflict), digest[:8]...)
+}
+
+// AppendTokenResult appends the conflict key of one result of a token. It holds no
+// data, and depends on the half of the digest that the token's conflict key lacks.
+func AppendTokenResult(dst []byte, digest TokenDigest, record []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, classTokenResult), xxh3.HashSeed(record, binary.BigEndian.Uint64(digest[8:])))
 }
 
 // TokensBefore returns the range of a shard's tokens in buckets below timeBucket.

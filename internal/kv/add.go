@@ -5,6 +5,9 @@ import "context"
 // Adder is an optional Store interface that changes speed, never results. It lets
 // transactions that only add to the counters in a value commit without conflicts.
 // An Adder also applies CommitRequest.ReservationID, oldest reservation first.
+// Its ConflictError names a key only if a committed transaction wrote that key after
+// the read version, or a request with a ReservationID read it. It may compare keys by
+// a randomly seeded hash of at least 64 bits.
 type Adder interface {
 	// CommitWithAdds is Store.Commit with up to 255 adds, in ascending order of ReadIndex.
 	CommitWithAdds(ctx context.Context, request *CommitRequest, adds []Add) (Versionstamp, error)

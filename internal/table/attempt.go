@@ -39,6 +39,8 @@ type writeAttempt struct {
 	changeCount     uint16
 	changeTime      time.Time
 	adds            []kv.Add
+	// resultKey is nil unless addResultKey has put it in the conflict sets.
+	resultKey []byte
 }
 
 // itemState is an item as the attempt's next call sees it.
@@ -83,6 +85,10 @@ func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wr
 	}
 	s.indexMonitor.CountMutations(len(attempt.commit.Mutations))
 	_, err := attempt.sendCommit(ctx)
+	if attempt.hasLostToDuplicate(err) {
+		s.writeMetrics.observeAttemptError(err)
+		calls[0].isReplay, err = true, nil
+	}
 	for _, call := range evaluated {
 		if !call.isDone {
 			call.applyCommitOutcome(err)
@@ -201,7 +207,7 @@ func (a *writeAttempt) evaluateCalls() []*writeCall {
 		}
 	}
 	a.commit.Mutations = make([]kv.Mutation, 0, mutationCount)
-	readKeyStart := descriptorsPerAttempt + len(a.calls)
+	readKeyStart := descriptorsPerAttempt + len(a.calls) + 1 // The tokens and the result key.
 	keyLists := make([][]byte, 2*readKeyStart+len(a.states))
 	a.descriptorKeys = keyLists[:0:descriptorsPerAttempt]
 	a.commit.WriteKeys = keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]

@@ -69,9 +69,11 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 		if appliedCount > 0 {
 			call.describeSuccess(appliedCount)
 		}
-		a.commit.Mutations = appendResultMutations(a.commit.Mutations, &a.arena, call.token, call.tokenKeys.GetRecordKey(), &call.result)
+		var tokenRecord []byte
+		a.commit.Mutations, tokenRecord = appendResultMutations(a.commit.Mutations, &a.arena, call.token, call.tokenKeys.GetRecordKey(), &call.result)
 		size := a.measureCommit()
 		if size <= kv.MaxTransactionSize {
+			a.addResultKey(call.token, tokenRecord)
 			break
 		}
 		a.commit.Mutations = a.commit.Mutations[:firstMutation]

@@ -15,12 +15,14 @@ import (
 // maxResultPartSize leaves room in a store value for the token record's header.
 const maxResultPartSize = kv.MaxValueSize - 100
 
-// appendResultMutations appends the writes that record result under recordKey.
-// A result that exceeds one value, such as a cancellation with 100 old images,
-// is cut into parts, and the record holds tagParts, their count and recordKey.
-func appendResultMutations(mutations []kv.Mutation, arena *keys.Arena, callToken token.Token, recordKey []byte, result *writeResult) []kv.Mutation {
+// appendResultMutations appends the writes that record result under recordKey, and
+// also returns the whole record. A result that exceeds one value, such as a
+// cancellation with 100 old images, is cut into parts, and the stored record holds
+// tagParts, their count and recordKey.
+func appendResultMutations(mutations []kv.Mutation, arena *keys.Arena, callToken token.Token, recordKey []byte, result *writeResult) (_ []kv.Mutation, wholeRecord []byte) {
 	header := callToken.AppendRecord(arena.Reserve(0), nil)
-	value := arena.Retain(result.appendEncoded(header))
+	wholeRecord = arena.Retain(result.appendEncoded(header))
+	value := wholeRecord
 	if encoded := value[len(header):]; len(encoded) > maxResultPartSize {
 		var partCount uint8
 		for part := range slices.Chunk(encoded, maxResultPartSize) {
@@ -29,7 +31,29 @@ func appendResultMutations(mutations []kv.Mutation, arena *keys.Arena, callToken
 		}
 		value = callToken.AppendRecord(nil, append([]byte{tagParts, partCount}, recordKey...))
 	}
-	return append(mutations, kv.Set(recordKey, value).WithoutConflict())
+	return append(mutations, kv.Set(recordKey, value).WithoutConflict()), wholeRecord
+}
+
+// addResultKey lets the loser of two concurrent duplicates answer with no further read.
+// Each reads and writes a conflict key that is a hash of its token record.
+//
+// Invariant: no request with a ReservationID reads a result key, so a conflict on
+// one always means that a transaction with an equal token record has committed.
+func (a *writeAttempt) addResultKey(callToken token.Token, wholeRecord []byte) {
+	if a.service.adder == nil || a.commit.ReservationID != 0 || len(a.calls) > 1 || callToken.Source == token.SourceGenerated {
+		return
+	}
+	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.Digest, wholeRecord))
+	if a.measureCommit()+2*kv.ConflictKeySize(key) <= kv.MaxTransactionSize {
+		a.resultKey, a.commit.ReadKeys, a.commit.WriteKeys = key, append(a.commit.ReadKeys, key), append(a.commit.WriteKeys, key)
+	}
+}
+
+// hasLostToDuplicate reports whether commitErr shows that another attempt has
+// committed the token record of this one.
+func (a *writeAttempt) hasLostToDuplicate(commitErr error) bool {
+	conflict, ok := errors.AsType[*kv.ConflictError](commitErr)
+	return ok && a.resultKey != nil && containsKey(conflict.Keys, a.resultKey) && containsKey(conflict.Keys, a.calls[0].tokenKeys.Conflict)
 }
 
 // loadResult decodes a token's recorded result and reads what it refers to.
