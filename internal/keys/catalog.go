@@ -26,6 +26,9 @@ func TableDescriptor(tableName string) []byte {
 	return append([]byte{classCatalog, catalogTable}, tableName...)
 }
 
+// SchemaConflict returns the conflict key of a table's schema. It holds no data.
+func SchemaConflict(tableID uint32) []byte { return appendPrefix(nil, classSchemaConflict, tableID) }
+
 // TableTags returns the key of a table's tags.
 func TableTags(tableID uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{classCatalog, catalogTags}, tableID)

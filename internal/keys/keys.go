@@ -11,14 +11,15 @@ import (
 )
 
 const (
-	classItem          = 0x10
-	classIndexEntry    = 0x11
-	classChunk         = 0x12
-	classDroppedChunks = 0x13
-	classToken         = 0x14
-	classTokenConflict = 0x15
-	classHeartbeat     = 0x16
-	classTokenResult   = 0x17
+	classItem           = 0x10
+	classIndexEntry     = 0x11
+	classChunk          = 0x12
+	classDroppedChunks  = 0x13
+	classToken          = 0x14
+	classTokenConflict  = 0x15
+	classHeartbeat      = 0x16
+	classTokenResult    = 0x17
+	classSchemaConflict = 0x18
 )
 
 // ErrCorrupt means that a stored key does not have the layout of its class.

@@ -248,7 +248,7 @@ func (a *writeAttempt) addCall(call *writeCall) bool {
 	commit.ReadKeys = append(commit.ReadKeys, call.tokenKeys.Conflict)
 	commit.WriteKeys = append(commit.WriteKeys, call.tokenKeys.Conflict)
 	for _, state := range call.states {
-		a.addDescriptorKey(state.table.Key)
+		a.addDescriptorKey(state.table.ConflictKey)
 		if call.bindErr == nil && !state.isInReadSet {
 			state.readIndex = len(commit.ReadKeys)
 			state.isInReadSet, commit.ReadKeys = true, append(commit.ReadKeys, state.key)

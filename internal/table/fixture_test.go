@@ -101,9 +101,19 @@ func storeDescriptor(t testing.TB, store kv.Store, name string, keySchema catalo
 	return table
 }
 
+func updateDescriptor(ctx context.Context, store kv.Store, tableName string, change func(*catalog.Table) bool) error {
+	return kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		table, err := catalog.Read(ctx, transaction, tableName)
+		if err != nil || !change(table) {
+			return err
+		}
+		return catalog.Write(transaction, table)
+	})
+}
+
 func removeStream(t testing.TB, store kv.Store, tableName string) {
 	t.Helper()
-	if err := catalog.Update(t.Context(), store, tableName, func(table *catalog.Table) bool { table.Stream = nil; return true }); err != nil {
+	if err := updateDescriptor(t.Context(), store, tableName, func(table *catalog.Table) bool { table.Stream = nil; return true }); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -129,7 +129,7 @@ func (r *propertyRun) writeGroup() {
 
 func (r *propertyRun) growBuckets(index *catalog.Index, partition []item.Value) {
 	_, valueHash := keys.AppendIndexPartition(nil, index.ID, 0, partition)
-	err := catalog.Update(r.Context(), r.store, r.table.Name, func(table *catalog.Table) bool {
+	err := catalog.RaiseBucketCounts(r.Context(), r.store, r.table.Name, func(table *catalog.Table) bool {
 		stored := table.FindIndexByID(index.ID)
 		if stored == nil {
 			return false

@@ -201,7 +201,7 @@ func TestWriteInFlightCannotMissANewIndex(t *testing.T) {
 	f := newPaymentFixture(t)
 	f.faults.SetCommitHook(func(ctx context.Context, _ *kv.CommitRequest) kvtest.Fault {
 		f.faults.SetCommitHook(nil)
-		err := catalog.Update(ctx, f.store, "accounts", func(table *catalog.Table) bool {
+		err := updateDescriptor(ctx, f.store, "accounts", func(table *catalog.Table) bool {
 			table.Indexes = []*catalog.Index{{ID: 99, Name: "by_balance", KeySchema: makeKeySchema(1, "balance:N"), Projection: catalog.ProjectKeysOnly, State: catalog.IndexBackfilling}}
 			return true
 		})
@@ -219,7 +219,7 @@ func TestWriteInFlightCannotMissANewIndex(t *testing.T) {
 
 func TestTableCanRequireAToken(t *testing.T) {
 	f := newPaymentFixture(t)
-	if err := catalog.Update(t.Context(), f.store, "accounts", func(table *catalog.Table) bool { table.RequiresToken = true; return true }); err != nil {
+	if err := updateDescriptor(t.Context(), f.store, "accounts", func(table *catalog.Table) bool { table.RequiresToken = true; return true }); err != nil {
 		t.Fatal(err)
 	}
 	request := makeSingleWrite(makeCredit("payer", 1))

@@ -13,9 +13,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 var peakDuration = flag.Duration("peak-duration", 150*time.Millisecond, "simulated duration of TestPeakCallsTakeTwoRoundTrips")
@@ -192,22 +196,22 @@ func TestConcurrentDuplicateWithAnotherResultReadsTheRecord(t *testing.T) {
 		storePaymentDescriptors(t, cluster.Admin)
 		slowStore := &interceptingStore{Connection: cluster.Admin}
 		winner, loser := NewService(Config{Store: cluster.Admin}), NewService(Config{Store: slowStore})
-		mustWrite(t, winner, makeSingleWrite(makeCredit("payer", 10)))
+		mustWrite(t, winner, makeSingleWrite(makeCredit("payer", 12)))
 
 		// The loser evaluates a success, but the winner records a decline.
 		slowStore.beforeCommit = func() {
 			mustWrite(t, winner, makeSingleWrite(makeCredit("payer", -5)))
 			_, err := winner.Write(t.Context(), makePayment("first", "payer", "merchant", 10))
-			requireErrorCode(t, err, CodeTransactionCanceled)
+			_ = requireErrorCode(t, err, CodeTransactionCanceled)
 		}
 		_, err := loser.Write(t.Context(), makePayment("first", "payer", "merchant", 10))
-		requireErrorCode(t, err, CodeTransactionCanceled)
+		_ = requireErrorCode(t, err, CodeTransactionCanceled)
 
 		// Both evaluate a success, but of different requests.
 		slowStore.beforeCommit = func() { mustWrite(t, winner, makePayment("second", "payer", "merchant", 1)) }
 		_, err = loser.Write(t.Context(), makePayment("second", "payer", "merchant", 2))
-		requireErrorCode(t, err, CodeTokenMismatch)
-		checkBalance(t, winner, "payer", 4)
+		_ = requireErrorCode(t, err, CodeTokenMismatch)
+		checkBalance(t, winner, "payer", 12-5-1)
 	})
 }
 
@@ -223,4 +227,26 @@ func (s *interceptingStore) CommitWithAdds(ctx context.Context, request *kv.Comm
 		beforeCommit()
 	}
 	return s.Connection.CommitWithAdds(ctx, request, adds)
+}
+
+func TestBucketGrowthAbortsNoWrite(t *testing.T) {
+	f, commitCount := newPaymentFixture(t), 0
+	f.faults.SetCommitHook(func(ctx context.Context, _ *kv.CommitRequest) kvtest.Fault {
+		commitCount++
+		err := catalog.RaiseBucketCounts(ctx, f.store, "payments", func(table *catalog.Table) bool {
+			index := table.FindIndex("by_stage")
+			_, valueHash := keys.AppendIndexPartition(nil, index.ID, 0, []item.Value{item.String("PENDING")})
+			index.BucketCounts = map[uint64]int{valueHash: 8}
+			return commitCount == 1
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		return kvtest.NoFault
+	})
+	mustWrite(t, f.service, makePayment("payment", "payer", "merchant", 1))
+	page := must(f.service.Query(t.Context(), &PageRequest{TableName: "payments", IndexName: "by_stage", KeyCondition: compileKeyCondition("stage = :0", "PENDING")}))
+	if commitCount != 1 || page.Count != 1 {
+		t.Errorf("%d commits wrote %d index entries, expected 1 and 1", commitCount, page.Count)
+	}
 }

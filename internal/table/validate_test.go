@@ -78,7 +78,7 @@ func TestInvalidQueries(t *testing.T) {
 func TestExpiryDeletesOnlyItemsThatAreStillExpired(t *testing.T) {
 	f := newPaymentFixture(t)
 	table := storeDescriptor(t, f.store, "sessions", makeKeySchema(1, "id:N"))
-	err := catalog.Update(t.Context(), f.store, table.Name, func(table *catalog.Table) bool {
+	err := updateDescriptor(t.Context(), f.store, table.Name, func(table *catalog.Table) bool {
 		table.TimeToLive = &catalog.TimeToLive{AttributeName: "expires_at", IndexID: 99}
 		return true
 	})

@@ -103,7 +103,7 @@ func (r *randomRun) growBuckets() {
 		r.operations.Go(func() {
 			ctx, cancel := context.WithTimeout(r.t.Context(), requestTimeout)
 			defer cancel()
-			r.logEvent("add index buckets to %s: error %v", tableName, catalog.Update(ctx, r.Admin, tableName, addBuckets))
+			r.logEvent("add index buckets to %s: error %v", tableName, catalog.RaiseBucketCounts(ctx, r.Admin, tableName, addBuckets))
 		})
 	}
 }

@@ -107,7 +107,7 @@ func (c *Cache) loadTable(ctx context.Context, at kv.ReadVersion, key []byte) (*
 	}
 	if slot != nil && bytes.Equal(newest.encoded, entry.encoded) {
 		entry.table = newest.table
-	} else if entry.table, err = decodeTable(key, entry.encoded); err != nil {
+	} else if entry.table, err = decodeTable(entry.encoded); err != nil {
 		if slot != nil && newest.metadataVersion < entry.metadataVersion {
 			c.replaceSlot(tableName, nil)
 		}

@@ -1,9 +1,9 @@
 // Package catalog stores table descriptors and caches them per API node.
 //
 // A descriptor holds everything that a write needs to derive its index entries
-// and stream record. Every write has Table.Key in its read set, so a descriptor
-// change aborts the writes in flight instead of letting them miss it. Data that
-// writes do not need (tags, statistics, shard lineage) is stored under other keys.
+// and stream record. Every write has Table.ConflictKey in its read set, so Write
+// and Delete abort the writes in flight instead of letting them miss a change. Data
+// that writes do not need (tags, statistics, shard lineage) is stored under other keys.
 //
 // A *Table returned by Cache is shared and read-only. One returned by Read is
 // the caller's own. Every catalog value is a format version byte and JSON.
@@ -51,8 +51,8 @@ func (s KeySchema) Contains(name string) bool {
 
 // Table is a table's descriptor.
 type Table struct {
-	// Key is the descriptor's store key, for the read set of a write.
-	Key []byte `json:"-"`
+	// ConflictKey is keys.SchemaConflict(ID), for the read set of a write.
+	ConflictKey []byte `json:"-"`
 
 	// ID is never 0, and never reused by any table, index or stream.
 	ID        uint32

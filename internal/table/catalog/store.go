@@ -11,7 +11,7 @@ import (
 // ErrTableNotFound means that no table has the name at the version read.
 var ErrTableNotFound = errors.New("catalog: table not found")
 
-func decodeTable(key, encoded []byte) (*Table, error) {
+func decodeTable(encoded []byte) (*Table, error) {
 	if encoded == nil {
 		return nil, ErrTableNotFound
 	}
@@ -19,18 +19,17 @@ func decodeTable(key, encoded []byte) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	table.Key = key
+	table.ConflictKey = keys.SchemaConflict(table.ID)
 	return table, nil
 }
 
 // Read returns a private copy of a descriptor and adds it to the read set.
 func Read(ctx context.Context, transaction *kv.Transaction, tableName string) (*Table, error) {
-	key := keys.TableDescriptor(tableName)
-	values, err := transaction.Get(ctx, key)
+	values, err := transaction.Get(ctx, keys.TableDescriptor(tableName))
 	if err != nil {
 		return nil, err
 	}
-	return decodeTable(key, values[0])
+	return decodeTable(values[0])
 }
 
 // List returns up to limit descriptors (all, if limit is 0) in name order,
@@ -39,37 +38,43 @@ func List(ctx context.Context, transaction *kv.Transaction, exclusiveStartName s
 	read := kv.RangeRead{Range: kv.PrefixRange(keys.TableDescriptor("")), RowLimit: limit}
 	tables, err := ReadValues[Table](ctx, transaction, read.ResumeAfter(keys.TableDescriptor(exclusiveStartName)))
 	for _, table := range tables {
-		table.Key = keys.TableDescriptor(table.Name)
+		table.ConflictKey = keys.SchemaConflict(table.ID)
 	}
 	return tables, err
 }
 
-// Write stores a descriptor and advances the metadata version.
+// invalidateDescriptor advances the metadata version and aborts the table's writes in flight.
+func invalidateDescriptor(transaction *kv.Transaction, table *Table) {
+	request := &transaction.Request
+	request.ChangesMetadata, request.WriteKeys = true, append(request.WriteKeys, keys.SchemaConflict(table.ID))
+}
+
+// Write stores a descriptor.
 func Write(transaction *kv.Transaction, table *Table) error {
-	table.Key = keys.TableDescriptor(table.Name)
-	transaction.Request.ChangesMetadata = true
-	return WriteValue(transaction, table.Key, table)
+	invalidateDescriptor(transaction, table)
+	return WriteValue(transaction, keys.TableDescriptor(table.Name), table)
 }
 
-// Delete removes a descriptor, its tags and its statistics, and advances the
-// metadata version.
+// Delete removes a descriptor, its tags and its statistics.
 func Delete(transaction *kv.Transaction, table *Table) {
-	transaction.Request.ChangesMetadata = true
-	transaction.Write(kv.Clear(table.Key), kv.Clear(keys.TableTags(table.ID)), kv.Clear(keys.TableStatistics(table.ID)))
+	invalidateDescriptor(transaction, table)
+	transaction.Write(kv.Clear(keys.TableDescriptor(table.Name)), kv.Clear(keys.TableTags(table.ID)), kv.Clear(keys.TableStatistics(table.ID)))
 }
 
-// Update changes a descriptor in its own transaction. It calls change on a
-// private copy, possibly several times, and commits only if change returns true.
-// A commit aborts the table's writes in flight, so callers should combine
-// changes. After kv.ErrUnknownOutcome only an idempotent change may be repeated.
-func Update(ctx context.Context, store kv.Store, tableName string, change func(*Table) bool) error {
+// RaiseBucketCounts changes a descriptor in its own transaction. It calls raise on
+// a private copy, possibly several times, and commits only if raise returns true.
+//
+// raise may only increase Index.BucketCounts. The table's writes in flight are not
+// aborted, because a bucket below an earlier count is below every later count.
+func RaiseBucketCounts(ctx context.Context, store kv.Store, tableName string, raise func(*Table) bool) error {
 	// These changes relieve overload, so admission control must not refuse them.
 	return kv.RunTransaction(ctx, store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
 		table, err := Read(ctx, transaction, tableName)
-		if err != nil || !change(table) {
+		if err != nil || !raise(table) {
 			return err
 		}
-		return Write(transaction, table)
+		transaction.Request.ChangesMetadata = true
+		return WriteValue(transaction, keys.TableDescriptor(tableName), table)
 	})
 }
 

@@ -144,7 +144,7 @@ func (m *Monitor) GrowBuckets(ctx context.Context, store kv.Store, elapsed time.
 			errs = append(errs, splitter.SplitAt(splitContext, plan.splitKeys))
 			cancel()
 		}
-		errs = append(errs, catalog.Update(ctx, store, tableName, plan.applyTo))
+		errs = append(errs, catalog.RaiseBucketCounts(ctx, store, tableName, plan.applyTo))
 	}
 	return errors.Join(errs...)
 }

@@ -63,7 +63,7 @@ func (s *backfillStep) writeEntries(ctx context.Context, batch *walk.Batch) erro
 	}
 	s.itemCount = len(items)
 	request := &batch.Transaction.Request
-	request.ReadKeys = append(request.ReadKeys, batch.Table.Key)
+	request.ReadKeys = append(request.ReadKeys, batch.Table.ConflictKey)
 	for i, row := range batch.Rows {
 		if items[i].Err != nil {
 			return fmt.Errorf("table %s has a damaged item: %w", batch.Table.Name, items[i].Err)
