@@ -19,7 +19,7 @@ func MakeDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncParent(fs, path)
+	return SyncDirectory(fs, fs.PathDir(path))
 }
 
 // WriteFile atomically replaces the file at path.
@@ -47,13 +47,14 @@ func replaceFile(fs vfs.FS, path string, content []byte, prepare func(temporaryP
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncParent(fs, path)
+	return SyncDirectory(fs, fs.PathDir(path))
 }
 
-func syncParent(fs vfs.FS, path string) error {
-	parent, err := fs.OpenDir(fs.PathDir(path))
+// SyncDirectory makes the creations, renames and removals in the directory at path durable.
+func SyncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

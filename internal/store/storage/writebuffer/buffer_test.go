@@ -60,7 +60,11 @@ func TestViewsMatchModelWhileTheBufferChanges(t *testing.T) {
 		if isReverse {
 			slices.Reverse(expectedKeys)
 		}
-		cursor := view.NewCursor(bound, isReverse)
+		bounds := kv.Range{Begin: bound, End: []byte(strings.Repeat("\xff", 100))}
+		if isReverse {
+			bounds = kv.Range{End: bound}
+		}
+		cursor := view.NewCursor(bounds, isReverse)
 		for _, key := range expectedKeys {
 			if !cursor.IsValid || string(cursor.Key) != key || formatValue(cursor.Write) != expected[key] {
 				t.Fatalf("round %d: cursor at %q (valid: %t), expected %q", round, cursor.Key, cursor.IsValid, key)

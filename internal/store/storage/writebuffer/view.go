@@ -1,12 +1,18 @@
 package writebuffer
 
+import (
+	"bytes"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
 // Write is the last set or clear of a key. Its slices must not be modified.
 type Write struct {
 	Key, Value []byte
 	IsClear    bool
 }
 
-// View is the state of a Buffer at one time.
+// View is the state of a Buffer at one time. The zero View is empty.
 type View struct {
 	buffer    *Buffer
 	endOffset int
@@ -17,6 +23,9 @@ func (v View) GetSize() int { return v.endOffset }
 
 // FindWrite returns the last write of key.
 func (v View) FindWrite(key []byte) (Write, bool) {
+	if v.endOffset == 0 {
+		return Write{}, false
+	}
 	v.buffer.mu.RLock()
 	defer v.buffer.mu.RUnlock()
 	if at, isFound := v.buffer.searchKey(key); isFound {
@@ -43,23 +52,26 @@ type Cursor struct {
 	Write
 	IsValid bool
 
-	view View
-	step int
+	view   View
+	bounds kv.Range
+	step   int
 	// at is the position of Key while the buffer has keyCount keys.
 	at       position
 	keyCount int
 }
 
-// NewCursor returns a cursor at the first key that is at least bound or, with
-// isReverse, at the last key below bound.
-func (v View) NewCursor(bound []byte, isReverse bool) Cursor {
+// NewCursor returns a cursor at the first key of bounds or, with isReverse, at the last.
+func (v View) NewCursor(bounds kv.Range, isReverse bool) Cursor {
+	if v.endOffset == 0 {
+		return Cursor{}
+	}
 	v.buffer.mu.RLock()
 	defer v.buffer.mu.RUnlock()
-	c, firstStep := Cursor{view: v, step: 1}, 0
+	c, startKey, firstStep := Cursor{view: v, bounds: bounds, step: 1}, bounds.Begin, 0
 	if isReverse {
-		c.step, firstStep = -1, -1
+		c.step, startKey, firstStep = -1, bounds.End, -1
 	}
-	c.at, _ = v.buffer.searchKey(bound)
+	c.at, _ = v.buffer.searchKey(startKey)
 	c.moveToVisibleKey(firstStep)
 	return c
 }
@@ -80,6 +92,7 @@ func (c *Cursor) moveToVisibleKey(firstStep int) {
 	c.keyCount, c.IsValid = buffer.keyCount, false
 	for c.at = buffer.movePosition(c.at, firstStep); buffer.isValidPosition(c.at); c.at = buffer.movePosition(c.at, c.step) {
 		if c.Write, c.IsValid = c.view.readSlot(c.at); c.IsValid {
+			c.IsValid = (c.step > 0 && bytes.Compare(c.Key, c.bounds.End) < 0) || (c.step < 0 && bytes.Compare(c.Key, c.bounds.Begin) >= 0)
 			return
 		}
 	}

@@ -1,0 +1,202 @@
+package sstable
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// ErrCorrupt marks a file whose content is not what was written.
+var ErrCorrupt = errors.New("corrupt storage file")
+
+// Table is an open table file. It is safe for concurrent use.
+type Table struct {
+	Number uint32
+	Size   int64
+	// DataSize is the result of Reader.EstimateSize for all keys.
+	DataSize int64
+
+	file     io.ReaderAt
+	cache    *Cache
+	topIndex block
+}
+
+// getPartID returns the cache key and checksum seed of a part.
+func getPartID(tableNumber uint32, h handle) uint64 {
+	return uint64(tableNumber)<<32 | uint64(h.offset)
+}
+
+// OpenTable reads the top index of file. number must be unique among the users of cache.
+func OpenTable(file io.ReaderAt, number uint32, size int64, cache *Cache) (*Table, error) {
+	r := Reader{table: &Table{Number: number, Size: size, file: file, cache: cache}}
+	footerOffset := uint32(size - footerSize)
+	footer, err := r.readBytes(footerOffset, footerSize)
+	if err != nil {
+		return nil, err
+	}
+	indexSize := binary.LittleEndian.Uint32(footer)
+	if indexSize < checksumSize || indexSize > footerOffset {
+		return nil, r.table.newCorruptionError(footerOffset)
+	}
+	content, err := r.readPart(handle{offset: footerOffset - indexSize, size: indexSize})
+	if err != nil {
+		return nil, err
+	}
+	t := r.table
+	t.topIndex = decodeBlock(content)
+	t.DataSize = int64(t.topIndex.getHandle(t.topIndex.rowCount - 1).offset)
+	return t, nil
+}
+
+func (t *Table) newCorruptionError(offset uint32) error {
+	return fmt.Errorf("%w: table %d at offset %d", ErrCorrupt, t.Number, offset)
+}
+
+// Reader holds the buffers with which one goroutine reads any tables of one cache.
+// The zero Reader is ready for use.
+type Reader struct {
+	table *Table
+	// isSequential makes reads fetch transferSize bytes, and keeps data blocks out of the cache.
+	isSequential bool
+	// window holds the bytes of table from windowOffset.
+	window       []byte
+	windowOffset uint32
+	// data is the current data block.
+	data block
+}
+
+func (r *Reader) setTable(t *Table) {
+	if r.table != t {
+		r.table, r.window = t, r.window[:0]
+	}
+}
+
+func (r *Reader) readBytes(offset, size uint32) ([]byte, error) {
+	if offset < r.windowOffset || int(offset-r.windowOffset)+int(size) > len(r.window) {
+		windowSize := int(size)
+		if r.isSequential {
+			windowSize = max(windowSize, min(transferSize, int(r.table.Size)-int(offset)))
+		}
+		r.window, r.windowOffset = slices.Grow(r.window[:0], windowSize), offset
+		if byteCount, err := r.table.file.ReadAt(r.window[:windowSize], int64(offset)); byteCount < windowSize {
+			if err == nil || errors.Is(err, io.EOF) {
+				err = r.table.newCorruptionError(offset)
+			}
+			return nil, err
+		}
+		r.window = r.window[:windowSize]
+	}
+	return r.window[offset-r.windowOffset:][:size], nil
+}
+
+// readPart returns the verified content of a part. It is valid until the next read.
+func (r *Reader) readPart(h handle) ([]byte, error) {
+	stored, err := r.readBytes(h.offset, h.size)
+	if err != nil {
+		return nil, err
+	}
+	content := stored[:len(stored)-checksumSize]
+	if xxh3.HashSeed(content, getPartID(r.table.Number, h)) != binary.LittleEndian.Uint64(stored[len(content):]) {
+		return nil, r.table.newCorruptionError(h.offset)
+	}
+	return content, nil
+}
+
+// visitIndex passes the filter and index of a section to visit, which must not block or retain them.
+func (r *Reader) visitIndex(section int, visit func(filter []byte, index block)) (err error) {
+	t := r.table
+	h := t.topIndex.getHandle(section)
+	content, lock := t.cache.lockEntry(getPartID(t.Number, h))
+	if lock != nil {
+		defer lock.Unlock()
+	} else {
+		source := r
+		if r.isSequential {
+			source = &Reader{table: t} // the index follows its data blocks, which window must keep
+		}
+		if content, err = source.readPart(h); err != nil {
+			return err
+		}
+		t.cache.addEntry(getPartID(t.Number, h), content)
+	}
+	visit(content[:h.filterSize], decodeBlock(content[h.filterSize:]))
+	return nil
+}
+
+// loadDataBlock sets r.data.
+func (r *Reader) loadDataBlock(h handle) error {
+	t := r.table
+	if !r.isSequential {
+		if cached, lock := t.cache.lockEntry(getPartID(t.Number, h)); lock != nil {
+			r.data = decodeBlock(append(r.data.data[:0], cached...))
+			lock.Unlock()
+			return nil
+		}
+	}
+	compressed, err := r.readPart(h)
+	if err != nil {
+		return err
+	}
+	buffer := slices.Grow(r.data.data[:0], blockSize*3/2)
+	data, err := s2.Decode(buffer[:cap(buffer)], compressed)
+	if err != nil {
+		return t.newCorruptionError(h.offset)
+	}
+	if r.data = decodeBlock(data); !r.isSequential {
+		t.cache.addEntry(getPartID(t.Number, h), data)
+	}
+	return nil
+}
+
+// findDataBlock returns the block that may hold key, or false if the filter excludes keyHash.
+func (r *Reader) findDataBlock(t *Table, key []byte, keyHash uint64) (h handle, mayContain bool, err error) {
+	r.setTable(t)
+	err = r.visitIndex(t.topIndex.findChild(key), func(filter []byte, index block) {
+		if mayContain = mayContainHash(filter, keyHash); mayContain {
+			h = index.getHandle(index.findChild(key))
+		}
+	})
+	return h, mayContain, err
+}
+
+// MayContainKey returns false only if t has no entry of key. keyHash is HashKey(key).
+func (r *Reader) MayContainKey(t *Table, key []byte, keyHash uint64) (bool, error) {
+	_, mayContain, err := r.findDataBlock(t, key, keyHash)
+	return mayContain, err
+}
+
+// FindEntry returns the entry of key in t, which is valid until the next use of r.
+// keyHash is HashKey(key).
+func (r *Reader) FindEntry(t *Table, key []byte, keyHash uint64) (entry Entry, isFound bool, err error) {
+	h, mayContain, err := r.findDataBlock(t, key, keyHash)
+	if !mayContain {
+		return entry, false, err
+	}
+	if err := r.loadDataBlock(h); err != nil {
+		return entry, false, err
+	}
+	index, isFound := r.data.searchKey(key)
+	if isFound {
+		r.data.readEntry(index, &entry)
+	}
+	return entry, isFound, nil
+}
+
+// EstimateSize returns the file size of the blocks of t that may hold keys of bounds, which is not empty.
+func (r *Reader) EstimateSize(t *Table, bounds kv.Range) (int64, error) {
+	r.setTable(t)
+	var handles [2]handle
+	for i, key := range [...][]byte{bounds.Begin, bounds.End} {
+		if err := r.visitIndex(t.topIndex.findChild(key), func(_ []byte, index block) { handles[i] = index.getHandle(index.findChild(key)) }); err != nil {
+			return 0, err
+		}
+	}
+	return int64(handles[1].offset + handles[1].size - handles[0].offset), nil
+}
