@@ -126,6 +126,7 @@ func (a *applier) closeDatabase() error {
 }
 
 func (a *applier) applyStep(s *step) error {
+	startTime := time.Now()
 	mutations, err := s.appendCommitted(a.mutations[:0])
 	if err != nil {
 		return err
@@ -140,6 +141,9 @@ func (a *applier) applyStep(s *step) error {
 		a.changeAssignment(s.after, s.record.Changes)
 	}
 	a.publishVersion()
+	if len(mutations) > 0 {
+		a.metrics.stepDuration.Observe(time.Since(startTime).Seconds())
+	}
 	a.startFlushIfFull()
 	return nil
 }

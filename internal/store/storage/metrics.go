@@ -10,6 +10,7 @@ type metrics struct {
 	reads, refusedReads, skippedEntries                     prometheus.Counter
 	copiedBytes, stallSeconds, resets                       prometheus.Counter
 	diskBytes, readAmplification, writeAmplification        prometheus.Gauge
+	stepDuration, readDuration                              prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -20,7 +21,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newGauge := func(name, help string) prometheus.Gauge {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: "lamina_storage_" + name, Help: help})
 	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: "lamina_storage_" + name, Help: help, Buckets: prometheus.ExponentialBuckets(25e-6, 2, 14)})
+	}
 	return &metrics{
+		stepDuration:       newHistogram("step_duration_seconds", "Time to apply an order record that has mutations for this node."),
+		readDuration:       newHistogram("read_duration_seconds", "Time to execute a read message once its version is applied."),
 		appliedKeys:        newCounter("applied_keys", "Committed mutations applied to this node's ranges."),
 		appliedBytes:       newCounter("applied_bytes", "Key and value bytes of the applied mutations."),
 		pulledSlices:       newCounter("pulled_slices", "Slices fetched from a log node because no usable push arrived."),

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/storage/lsm"
@@ -52,7 +53,7 @@ func (w *readWorker) executeRequest(request []byte) (err error) {
 	w.waitForVersion(maxVersion)
 	defer w.releaseSnapshot()
 	w.response = w.response[:0]
-	servedCount := 0
+	servedCount, startTime := 0, time.Now()
 	for i := 0; i < len(w.operations) && err == nil; i++ {
 		operation := &w.operations[i]
 		if refusal, isReadable := w.selectSnapshot(operation); isReadable {
@@ -64,6 +65,7 @@ func (w *readWorker) executeRequest(request []byte) (err error) {
 		}
 	}
 	w.metrics.reads.Add(float64(servedCount))
+	w.metrics.readDuration.Observe(time.Since(startTime).Seconds())
 	return err
 }
 
