@@ -15,7 +15,7 @@ func TestParallelScanSpreadsAHotIndexValue(t *testing.T) {
 	store := kvtest.NewModel()
 	storeDescriptor(t, store, "jobs", makeKeySchema(1, "id:N"),
 		&catalog.Index{Name: "by_stage", KeySchema: makeKeySchema(1, "stage:S", "id:N"), Projection: catalog.ProjectKeysOnly})
-	err := catalog.Update(t.Context(), store, "jobs", func(table *catalog.Table) bool {
+	err := catalog.RaiseBucketCounts(t.Context(), store, "jobs", func(table *catalog.Table) bool {
 		_, valueHash := keys.AppendIndexPartition(nil, table.Indexes[0].ID, 0, []item.Value{item.String("DONE")})
 		table.Indexes[0].BucketCounts = map[uint64]int{valueHash: bucketCount}
 		return true
