@@ -31,38 +31,42 @@ type cursor struct {
 	isDrained bool
 }
 
-// readStream returns once the run is quiescent and every record has been read.
+// readStream returns once the run is quiescent and every lineage has been followed
+// to a shard that is still open and has no further record.
 func (c *consumer) readStream() error {
 	c.cursorsByID = map[string]*cursor{"": {hasEnded: true}}
-	for needsShards := true; !c.run.isQuiescent.Load(); {
-		if needsShards {
-			if err := c.listShards(); err != nil {
+	for needsShards, wasQuiescent := true, false; ; {
+		isQuiescent := c.run.isQuiescent.Load()
+		if needsShards || isQuiescent != wasQuiescent {
+			if err := c.listShards(wasQuiescent); err != nil {
 				return err
 			}
 		}
 		readable := c.listReadableCursors()
+		if wasQuiescent = isQuiescent; isQuiescent && len(readable) == 0 {
+			return nil
+		}
 		if err := c.readPages(readable); err != nil {
 			return err
 		}
 		needsShards = slices.ContainsFunc(readable, func(cursor *cursor) bool { return cursor.hasEnded })
-		if !wait.Sleep(c.run.ctx, pollIntervalFactor*c.run.config.CallInterval) {
+		if !isQuiescent && !wait.Sleep(c.run.ctx, pollIntervalFactor*c.run.config.CallInterval) {
 			return c.run.ctx.Err()
 		}
 	}
-	// A shard that is created after this listing holds no record.
-	err := c.listShards()
-	for readable := c.listReadableCursors(); err == nil && len(readable) > 0; readable = c.listReadableCursors() {
-		err = c.readPages(readable)
-	}
-	return err
 }
 
 func (c *consumer) executeCall(call Call, body object) (reply, error) {
 	return c.run.executeCall(call, body, delivery{firstNode: c.passCount})
 }
 
-func (c *consumer) listShards() error {
+// listShards adds a cursor for each new shard. With skipsKnownShards it usually takes
+// one call, so that a consumer on a busy machine is faster than the shards roll over.
+func (c *consumer) listShards(skipsKnownShards bool) error {
 	request := object{"StreamArn": c.run.streamARNs[c.table]}
+	if skipsKnownShards && len(c.cursors) > 0 {
+		request["ExclusiveStartShardId"] = c.cursors[len(c.cursors)-1].ShardID
+	}
 	for {
 		page, err := c.executeCall(c.run.newCall("DescribeStream"), request)
 		if err != nil {
