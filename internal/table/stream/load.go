@@ -70,7 +70,8 @@ func ReadLoadSamples(ctx context.Context, store kv.Store, after, through kv.Vers
 
 // PlanSplits returns the hashes at which new shards should start, given the
 // partition hashes sampled during window. An overloaded shard is divided into as
-// many children as its load needs at once, since each split aborts writes.
+// many children as its load needs at once, since each split aborts writes. The
+// same plan isolates every hot hash, which would otherwise cause a later split.
 func PlanSplits(shardStarts, sampledHashes []uint16, window time.Duration) []uint16 {
 	samplesPerRate := window.Seconds() / recordsPerSample
 	// Sample counts are Poisson distributed. Shards never merge, so the threshold
@@ -86,18 +87,23 @@ func PlanSplits(shardStarts, sampledHashes []uint16, window time.Duration) []uin
 	for hash, count := range countByHash {
 		load := &loads[findShardIndex(shardStarts, hash)]
 		load.total, load.hottest = load.total+count, max(load.hottest, count)
-		if count > threshold/2 {
+		if count > targetCount/2 {
 			load.hotHashes = append(load.hotHashes, hash)
 		} else {
 			load.divisible += count
 		}
 	}
+	// A split cannot help a shard whose load is nearly all one partition's.
+	isOverloaded := func(load shardLoad) bool { return load.total > threshold && load.total-load.hottest > threshold/16 }
+	if !slices.ContainsFunc(loads, isOverloaded) {
+		return nil
+	}
 	var newStarts []uint16
 	for i, load := range loads {
-		// A split cannot help a shard whose load is nearly all one partition's.
-		if load.total > threshold && load.total-load.hottest > threshold/4 {
-			newStarts = append(newStarts, load.planChildStarts(int(shardStarts[i]), getShardEnd(shardStarts, i), targetCount)[1:]...)
+		if !isOverloaded(load) {
+			load.divisible = 0
 		}
+		newStarts = append(newStarts, load.planChildStarts(int(shardStarts[i]), getShardEnd(shardStarts, i), targetCount)[1:]...)
 	}
 	return newStarts[:min(len(newStarts), MaxOpenShards-len(shardStarts))]
 }

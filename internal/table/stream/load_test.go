@@ -10,9 +10,9 @@ import (
 
 // simulateSplits applies PlanSplits to ten minutes of sampled load, with the
 // coordinator's two windows, and returns the seconds at which it split.
-func simulateSplits(rate int, drawHash func(*rand.Rand) uint16) (shardStarts []uint16, splitSeconds []int) {
-	random := rand.New(rand.NewPCG(1, uint64(rate)))
-	shardStarts = []uint16{0}
+func simulateSplits(seed uint64, initialShardCount, rate int, drawHash func(*rand.Rand) uint16) (shardStarts []uint16, splitSeconds []int) {
+	random := rand.New(rand.NewPCG(seed, uint64(rate)))
+	shardStarts = divideHashRange(0, hashSpaceSize, initialShardCount)
 	var longWindow []uint16
 	for second := 2; second <= 600; second += 2 {
 		var shortWindow []uint16
@@ -56,10 +56,33 @@ func TestSplitsSettleWithFewDescriptorChanges(t *testing.T) {
 		"one hot item":  {10_000, func(*rand.Rand) uint16 { return 7 }, 1, 1, 0},
 		"beyond limit":  {1_000_000, drawUniformHash, MaxOpenShards, MaxOpenShards, 1},
 	} {
-		shardStarts, splitSeconds := simulateSplits(testCase.rate, testCase.drawHash)
+		shardStarts, splitSeconds := simulateSplits(1, 1, testCase.rate, testCase.drawHash)
 		t.Logf("%s: %d shards after splits at seconds %v", name, len(shardStarts), splitSeconds)
 		if len(shardStarts) < testCase.minShards || len(shardStarts) > testCase.maxShards || len(splitSeconds) > testCase.maxSplits {
 			t.Errorf("%s: expected %d to %d shards after at most %d splits", name, testCase.minShards, testCase.maxShards, testCase.maxSplits)
 		}
+	}
+}
+
+// Half the records go to a million merchants, the hottest of which takes about 5,000 a second.
+func TestPresplitStreamIsolatesHotKeysAtOnce(t *testing.T) {
+	const seedCount = 8
+	lateSplitCount := 0
+	for seed := range uint64(seedCount) {
+		merchants := rand.NewZipf(rand.New(rand.NewPCG(seed, 0)), 1.001, 1, 1e6)
+		shardStarts, splitSeconds := simulateSplits(seed, 500, 150_000, func(random *rand.Rand) uint16 {
+			if random.IntN(2) == 0 {
+				return drawUniformHash(random)
+			}
+			return uint16(uint32(merchants.Uint64()+1) * 2654435761 >> 16)
+		})
+		t.Logf("%d shards after splits at seconds %v", len(shardStarts), splitSeconds)
+		if len(shardStarts) > 600 || len(splitSeconds) == 0 || splitSeconds[0] > 4 {
+			t.Errorf("seed %d: expected at most 600 shards and a split within 4 s", seed)
+		}
+		lateSplitCount += len(splitSeconds) - 1
+	}
+	if lateSplitCount > seedCount/4 {
+		t.Errorf("%d runs had %d splits after their first, expected at most %d", seedCount, lateSplitCount, seedCount/4)
 	}
 }
