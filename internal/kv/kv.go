@@ -56,7 +56,7 @@ type Store interface {
 	// GetRecentReadVersion returns a possibly stale version, usually without
 	// I/O. It includes every commit acknowledged through this Store, and every
 	// write that caused a ConflictError from it. Nothing read at this version
-	// may be shown to a user until a commit has validated it.
+	// may be shown to a user until a commit has validated it, unless it is immutable.
 	GetRecentReadVersion(ctx context.Context) (ReadVersion, error)
 
 	// Get returns the value of each key at version: nil if the key is absent,

@@ -274,3 +274,42 @@ func TestIteratorOfTrimmedShardDoesNotEnterItsChild(t *testing.T) {
 		requireEqual(t, "metadata version after a rollover", must(node.store.GetReadVersion(t.Context())).MetadataVersion, metadataVersion)
 	})
 }
+
+// staleStore reports recent as its recent version, and counts the requests for a fresh one.
+type staleStore struct {
+	kv.Store
+	recent            kv.ReadVersion
+	freshVersionCount int
+}
+
+func (s *staleStore) GetRecentReadVersion(context.Context) (kv.ReadVersion, error) {
+	return s.recent, nil
+}
+
+func (s *staleStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	s.freshVersionCount++
+	return s.Store.GetReadVersion(ctx)
+}
+
+func TestOnlyFullPagesOfABacklogAreReadAtAStaleVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, staleRecordCount, pageSize = 45, 35, 10
+		store := &staleStore{Store: kvtest.NewModel()}
+		writer := newOrdersNode(t, Config{Store: store.Store})
+		iterator := writer.openFirstShard(writer.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
+		for i := range recordCount {
+			if time.Sleep(time.Millisecond); i == staleRecordCount {
+				store.recent = must(store.Store.GetReadVersion(t.Context()))
+			}
+			writer.putOrder(formatID("order", i))
+		}
+		expected, reader := joinRecordIDs(writer.drainShard(iterator)), stream.NewReader(store, nil)
+		var records []stream.Record
+		for range recordCount/pageSize + 1 {
+			page := must(reader.GetRecords(t.Context(), iterator, pageSize))
+			records, iterator = append(records, page.Records...), page.NextShardIterator
+		}
+		requireEqual(t, "records", joinRecordIDs(records, ""), expected)
+		requireEqual(t, "fresh versions, for pages 1, 4 and 5", store.freshVersionCount, 3)
+	})
+}

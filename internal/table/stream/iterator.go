@@ -44,6 +44,8 @@ type IteratorStart struct {
 	Timestamp time.Time
 }
 
+const iteratorFormatVersion = 2
+
 // cursor is the fixed-size part of a shard iterator. The table name follows it.
 type cursor struct {
 	FormatVersion uint8
@@ -56,7 +58,9 @@ type cursor struct {
 	// FollowsTrimHorizon is true until a TRIM_HORIZON iterator returns a record.
 	// Trimming then moves the cursor instead of invalidating it.
 	FollowsTrimHorizon bool
-	IssuedAt           time.Duration
+	// HasBacklog predicts that the next page is full. It changes speed, never results.
+	HasBacklog bool
+	IssuedAt   time.Duration
 }
 
 func (c *cursor) formatIterator(tableName string) string {
@@ -70,7 +74,7 @@ func parseIterator(iterator string) (parsed cursor, tableName string, err error)
 		return parsed, "", ErrInvalidIterator
 	}
 	size, err := binary.Decode(encoded, binary.BigEndian, &parsed)
-	if err != nil || parsed.FormatVersion != formatVersion || size == len(encoded) {
+	if err != nil || parsed.FormatVersion != iteratorFormatVersion || size == len(encoded) {
 		return parsed, "", ErrInvalidIterator
 	}
 	return parsed, string(encoded[size:]), nil
@@ -79,7 +83,7 @@ func parseIterator(iterator string) (parsed cursor, tableName string, err error)
 // CreateIterator returns an iterator over shard that begins at start.
 func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transaction, shard *Shard, start IteratorStart) (string, error) {
 	result := cursor{
-		FormatVersion: formatVersion, StreamID: d.ID, ShardNumber: shard.Number, ShardStart: shard.Start,
+		FormatVersion: iteratorFormatVersion, StreamID: d.ID, ShardNumber: shard.Number, ShardStart: shard.Start,
 		IssuedAt: transaction.At.StoreTime,
 	}
 	copy(result.Label[:], d.FormatLabel())

@@ -58,7 +58,7 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 	if err != nil {
 		return nil, err
 	}
-	err = kv.RunTransaction(ctx, r.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+	readPage := func(transaction *kv.Transaction) error {
 		if transaction.At.StoreTime-position.IssuedAt > IteratorLifetime {
 			return ErrExpiredIterator
 		}
@@ -67,7 +67,17 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 			page, err = descriptor.readPage(ctx, transaction, position, limit)
 		}
 		return err
-	})
+	}
+	// A log only grows at its end, so a full page is the same at every version and needs
+	// no round trip for a fresh one. Any other result is discarded.
+	hasFullPage := false
+	if position.HasBacklog {
+		at, err := r.store.GetRecentReadVersion(ctx)
+		hasFullPage = err == nil && readPage(kv.NewTransaction(r.store, at)) == nil && page.isFull
+	}
+	if !hasFullPage {
+		err = kv.RunTransaction(ctx, r.store, kv.PriorityDefault, readPage)
+	}
 	if errors.Is(err, ErrStreamNotFound) || errors.Is(err, ErrShardNotFound) {
 		err = ErrTrimmed // Both existed when the iterator was issued.
 	}
@@ -126,10 +136,15 @@ func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, 
 		return nil, err
 	}
 	page := &Page{StreamID: d.ID, TableName: d.TableName, View: d.View, Records: decoder.records}
+	position.HasBacklog = false
 	if count := len(page.Records); count > 0 {
 		header, _, _ := decodeHeader(rows[0].Value) // decodeRow accepted it.
 		page.Lag = max(0, at.WallTime.Sub(time.UnixMilli(header.unixMillis)))
-		position.Next, position.FollowsTrimHorizon = page.Records[count-1].Position.getSuccessor(), false
+		page.isFull = count == limit || decoder.sizeBytes >= maxPageBytes
+		first, last := page.Records[0].Position, page.Records[count-1].Position
+		position.Next, position.FollowsTrimHorizon = last.getSuccessor(), false
+		// At a steady rate, the next page spans about as many versions as this one.
+		position.HasBacklog = page.isFull && at.Version-last.getVersion() > last.getVersion()-first.getVersion()
 	}
 	if !isShardEnd {
 		position.IssuedAt = at.StoreTime

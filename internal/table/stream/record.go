@@ -41,6 +41,8 @@ type Page struct {
 	NextShardIterator string
 	// Lag is the age of the first record, or 0 if there is none.
 	Lag time.Duration
+	// isFull is true if the page reached its record limit or maxPageBytes.
+	isFull bool
 }
 
 // AppendEventID appends the eventID of change, 32 hexadecimal digits, to dst.
