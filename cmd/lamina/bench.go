@@ -65,6 +65,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&config.MaxInFlight, "max-in-flight", config.MaxInFlight, "limit on the concurrent calls of this generator")
 	flags.DurationVar(&config.AttemptTimeout, "attempt-timeout", config.AttemptTimeout, "time after which an attempt is repeated on another endpoint")
 	flags.DurationVar(&config.SettleDelay, "settle-delay", config.SettleDelay, "time from Pay to Settle")
+	flags.BoolVar(&options.client.GzipRecords, "gzip-records", false, "request stream records with gzip: fewer bytes, more CPU")
 	flags.IntVar(&options.breadth.ItemCount, "items", 100_000, "number of small items (breadth only)")
 	flags.IntVar(&options.breadth.Concurrency, "concurrency", 8, "concurrent calls (breadth only)")
 	flags.StringVar(&options.breadth.CasePattern, "cases", "", "regular expression that selects cases by name (breadth only)")

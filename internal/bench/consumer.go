@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -183,6 +184,9 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 		if shard.Iterator, err = g.client.GetShardIterator(ctx, streamARN, shard.ID, "TRIM_HORIZON"); err != nil {
 			return nil, err
 		}
+	} else {
+		// Without random delays, all consumers of all generators would poll in one burst.
+		time.Sleep(rand.N(recordPollInterval))
 	}
 	caller := g.client.AcquireCaller()
 	defer caller.Release()
@@ -190,14 +194,16 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 	policy := wire.NewPersistentPolicy(g.config.AttemptTimeout)
 	for iterator := shard.Iterator; ; {
 		// A read sees every acknowledged record, so an empty page after the last write is the end.
-		writesFinished := g.writesFinished.Load()
+		writesFinished, startedAt := g.writesFinished.Load(), g.getRunTime()
 		page, err := caller.GetRecords(ctx, iterator, policy, consumer.checkRecord)
 		if err != nil || page.NextIterator == "" || writesFinished && page.RecordCount == 0 {
 			return &consumer.changes, err
 		}
 		iterator = page.NextIterator
-		if !writesFinished && page.Size < backlogResponseSize {
-			time.Sleep(recordPollInterval)
+		if page.Size >= backlogResponseSize {
+			g.recorder.getPeriod(startedAt).LargePages.Record(g.getRunTime() - startedAt)
+		} else if !writesFinished {
+			time.Sleep(recordPollInterval*3/4 + rand.N(recordPollInterval/2))
 		}
 	}
 }

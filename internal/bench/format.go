@@ -13,7 +13,7 @@ import (
 var latencyRows = []string{
 	"write", "  pay", "  settle", "  large_write",
 	"read", "  get_account", "  get_payment", "  query_payer", "  query_merchant", "  query_order",
-	"oldest_pending", "stream_lag", "scheduler_delay",
+	"oldest_pending", "stream_lag", "  large_page", "scheduler_delay",
 }
 
 // WriteFigures writes the part of the report that is known before the final checks.

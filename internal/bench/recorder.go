@@ -37,6 +37,7 @@ type periodStats struct {
 	Latencies      [callKindCount]histogram.Histogram // without LargeWrites
 	LargeWrites    histogram.Histogram
 	StreamLag      histogram.Histogram
+	LargePages     histogram.Histogram // fetching and checking a GetRecords response of at least backlogResponseSize
 	SchedulerDelay histogram.Histogram
 }
 
@@ -55,6 +56,7 @@ func (s *periodStats) merge(other *periodStats) {
 	}
 	s.LargeWrites.Merge(&other.LargeWrites)
 	s.StreamLag.Merge(&other.StreamLag)
+	s.LargePages.Merge(&other.LargePages)
 	s.SchedulerDelay.Merge(&other.SchedulerDelay)
 }
 

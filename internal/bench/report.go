@@ -192,6 +192,7 @@ func newFigures(step Step, stats *periodStats) Figures {
 		"large_write":     stats.LargeWrites.Summarize(),
 		"read":            summarizeHistograms(stats.Latencies[callGetAccount:callOldestPending]...),
 		"stream_lag":      stats.StreamLag.Summarize(),
+		"large_page":      stats.LargePages.Summarize(),
 		"scheduler_delay": stats.SchedulerDelay.Summarize(),
 	}
 	for kind, name := range callKindNames {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/bench/usage"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 )
+
+// A generator keeps the connections open that its peak rate needs if calls take reservedCallDuration.
+const reservedCallDuration = 50 * time.Millisecond
 
 // generator is one process's part of a run.
 type generator struct {
@@ -195,6 +199,8 @@ func (g *generator) prepareAccounts(ctx context.Context) (*runStart, error) {
 
 // runWorkload drives the load and consumes both streams to their ends.
 func (g *generator) runWorkload(ctx context.Context, start *runStart) (*loadResult, error) {
+	g.client.ReserveConnections(min(g.config.MaxInFlight, int(g.config.findPeakRate()*reservedCallDuration.Seconds())/g.config.GeneratorCount))
+	runtime.GC() // The load allocates little, so the next collection is then minutes away.
 	if err := g.coordinator.waitAtBarrier(ctx, "started"); err != nil {
 		return nil, err
 	}

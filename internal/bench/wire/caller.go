@@ -67,6 +67,10 @@ type Request struct {
 	IdempotencyKey []byte
 	FirstEndpoint  *Endpoint    // nil lets the client select
 	Policy         *RetryPolicy // nil retries for several minutes
+	// KeepsConnection makes the Caller's next call use the same connection, whose
+	// TCP windows have then grown to the size of the responses.
+	KeepsConnection bool
+	AcceptsGzip     bool
 }
 
 // NewRequest returns a request that has a random idempotency key if it is a write.
@@ -92,6 +96,10 @@ type Caller struct {
 	client   *Client
 	signer   signer
 	response fasthttp.Response
+	// pinned is the connection of the last request with KeepsConnection, or nil.
+	pinned       *connection
+	requestBody  []byte
+	decompressed []byte
 }
 
 // AcquireCaller returns a pooled Caller.
@@ -103,7 +111,31 @@ func (c *Client) AcquireCaller() *Caller {
 }
 
 // Release returns the Caller to the pool, which invalidates its last response body.
-func (c *Caller) Release() { c.client.callers.Put(c) }
+func (c *Caller) Release() {
+	c.pinned.release()
+	c.pinned = nil
+	c.client.callers.Put(c)
+}
+
+// sendAttempt returns the response body. After an error, sent says whether endpoint may have received request.
+func (c *Caller) sendAttempt(request *Request, endpoint *Endpoint, now time.Time, timeout time.Duration) (body []byte, sent bool, err error) {
+	conn := c.pinned
+	if c.pinned = nil; conn == nil || conn.endpoint != endpoint {
+		conn.release()
+		conn = endpoint.takeIdleConnection()
+	}
+	conn, sent, err = endpoint.roundTrip(conn, c.signer.buildMessage(request, endpoint.address, now), &c.response, now, timeout)
+	if request.KeepsConnection {
+		c.pinned = conn
+	} else {
+		conn.release()
+	}
+	if err != nil || string(c.response.Header.ContentEncoding()) != "gzip" {
+		return c.response.Body(), sent, err
+	}
+	c.decompressed, err = fasthttp.AppendGunzipBytes(c.decompressed[:0], c.response.Body())
+	return c.decompressed, true, err
+}
 
 // Call sends request until it has a final answer. The error is an *APIError,
 // wraps ErrRefused or ErrUnknownOutcome, or is the cause of the cancellation of ctx.
@@ -113,23 +145,28 @@ func (c *Caller) Call(ctx context.Context, request Request) (Response, error) {
 		policy = &defaultPolicy
 	}
 	response := Response{Endpoint: request.FirstEndpoint}
-	if response.Endpoint == nil {
+	if c.pinned != nil && c.pinned.endpoint.unhealthy.Load() {
+		c.pinned.Close()
+		c.pinned = nil
+	}
+	if c.pinned != nil {
+		response.Endpoint = c.pinned.endpoint
+	} else if response.Endpoint == nil {
 		response.Endpoint = c.client.SelectEndpoint(nil)
 	}
 	throttledAttempts := 0
 	start := time.Now()
 	for now := start; ctx.Err() == nil; now = time.Now() {
 		response.Attempts++
-		message := c.signer.buildMessage(&request, response.Endpoint.address, now)
-		unknown, err := response.Endpoint.roundTrip(message, &c.response, now, policy.AttemptTimeout)
+		body, unknown, err := c.sendAttempt(&request, response.Endpoint, now, policy.AttemptTimeout)
 		var retryAfter time.Duration
 		if err == nil {
 			status := c.response.StatusCode()
 			if status == fasthttp.StatusOK {
-				response.Body = c.response.Body()
+				response.Body = body
 				return response, nil
 			}
-			apiError := decodeAPIError(c.response.Body())
+			apiError := decodeAPIError(body)
 			switch {
 			case apiError.Code == "ThrottlingException":
 				unknown = false

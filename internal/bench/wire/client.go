@@ -6,7 +6,6 @@
 package wire
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,19 +13,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
-	"time"
-
-	"github.com/valyala/fasthttp"
-
-	"github.com/beacon-ledger/lamina/internal/wait"
-)
-
-const (
-	healthCheckInterval = 100 * time.Millisecond
-	healthCheckTimeout  = time.Second
-	// An older idle connection is discarded before the server can close it.
-	maxConnectionIdleTime = 20 * time.Second
 )
 
 // Options configures a Client.
@@ -35,6 +21,9 @@ type Options struct {
 	AccessKey string
 	SecretKey string
 	TLS       *tls.Config // nil selects plain HTTP
+	// GzipRecords requests compressed GetRecords responses, which trades CPU for bytes. It is off,
+	// as in the AWS SDKs, and suits a network that is the limit. See journal/stream-consumers.md.
+	GzipRecords bool
 	// Dial defaults to TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -46,23 +35,6 @@ type Client struct {
 	callers      sync.Pool
 	cancel       context.CancelFunc
 	healthChecks sync.WaitGroup
-}
-
-// Endpoint is one API node.
-type Endpoint struct {
-	address   string
-	options   *Options
-	inFlight  atomic.Int32
-	unhealthy atomic.Bool // set by a transport error, cleared by a health check
-
-	mutex sync.Mutex
-	idle  []*connection // most recently used last
-}
-
-type connection struct {
-	net.Conn
-	reader   *bufio.Reader
-	lastUsed time.Time
 }
 
 // NewClient validates options and starts the health checks. It opens no connection.
@@ -99,11 +71,28 @@ func (c *Client) Close() {
 	}
 }
 
+// ReserveConnections opens count connections, divided among the endpoints, and keeps
+// them open, so that a burst of calls does not wait for handshakes.
+func (c *Client) ReserveConnections(count int) {
+	var dialers sync.WaitGroup
+	for _, endpoint := range c.endpoints {
+		endpoint.reservedCount.Store(int32(count / len(c.endpoints)))
+		for first := range dialConcurrency {
+			dialers.Go(func() {
+				for index := first; index < count/len(c.endpoints); index += dialConcurrency {
+					endpoint.addReservedConnection()
+				}
+			})
+		}
+	}
+	dialers.Wait()
+}
+
 // CheckReachable returns an error unless at least one endpoint answers HTTP.
 func (c *Client) CheckReachable() error {
 	var failures []error
 	for _, endpoint := range c.endpoints {
-		_, err := endpoint.getHealthStatus()
+		_, err := endpoint.getHealthStatus(nil)
 		if err == nil {
 			return nil
 		}
@@ -137,91 +126,4 @@ func (c *Client) SelectEndpoint(excluded *Endpoint) *Endpoint {
 		return excluded
 	}
 	return c.endpoints[start]
-}
-
-func (e *Endpoint) runHealthChecks(ctx context.Context) {
-	for wait.Sleep(ctx, healthCheckInterval) {
-		if e.unhealthy.Load() {
-			status, err := e.getHealthStatus()
-			e.unhealthy.Store(err != nil || status != fasthttp.StatusOK)
-		}
-	}
-}
-
-func (e *Endpoint) getHealthStatus() (int, error) {
-	var response fasthttp.Response
-	_, err := e.roundTrip([]byte("GET / HTTP/1.1\r\nHost: "+e.address+"\r\n\r\n"), &response, time.Now(), healthCheckTimeout)
-	return response.StatusCode(), err
-}
-
-// roundTrip sends one HTTP message. After an error, sent says whether the server may have received it.
-func (e *Endpoint) roundTrip(message []byte, response *fasthttp.Response, now time.Time, timeout time.Duration) (sent bool, err error) {
-	e.inFlight.Add(1)
-	defer func() {
-		e.inFlight.Add(-1)
-		if err != nil {
-			e.unhealthy.Store(true)
-		}
-		// A timeout says nothing about the other connections, and reopening them would add to an overload.
-		if err != nil && time.Since(now) < timeout {
-			e.closeIdleConnections()
-		}
-	}()
-	conn, err := e.acquireConnection(now, timeout)
-	if err != nil {
-		return false, err
-	}
-	if err = conn.SetDeadline(now.Add(timeout)); err == nil {
-		_, err = conn.Write(message)
-	}
-	if err == nil {
-		err = response.Read(conn.reader)
-	}
-	if err != nil || response.ConnectionClose() {
-		conn.Close()
-		return true, err
-	}
-	conn.lastUsed = now
-	e.mutex.Lock()
-	e.idle = append(e.idle, conn)
-	e.mutex.Unlock()
-	return true, nil
-}
-
-func (e *Endpoint) acquireConnection(now time.Time, timeout time.Duration) (*connection, error) {
-	e.mutex.Lock()
-	if last := len(e.idle) - 1; last >= 0 && now.Sub(e.idle[last].lastUsed) < maxConnectionIdleTime {
-		conn := e.idle[last]
-		e.idle = e.idle[:last]
-		e.mutex.Unlock()
-		return conn, nil
-	}
-	expired := len(e.idle) > 0
-	e.mutex.Unlock()
-	if expired {
-		e.closeIdleConnections()
-	}
-
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	conn, err := e.options.Dial(ctx, e.address)
-	if err != nil {
-		return nil, err
-	}
-	if e.options.TLS != nil {
-		config := e.options.TLS.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(e.address)
-		conn = tls.Client(conn, config)
-	}
-	return &connection{Conn: conn, reader: bufio.NewReader(conn)}, nil
-}
-
-func (e *Endpoint) closeIdleConnections() {
-	e.mutex.Lock()
-	idle := e.idle
-	e.idle = nil
-	e.mutex.Unlock()
-	for _, conn := range idle {
-		conn.Close()
-	}
 }

@@ -81,6 +81,9 @@ func (s *signer) buildMessage(request *Request, host string, now time.Time) []by
 	message = Append(message, "\r\nContent-Type: "+contentType+"\r\nX-Amz-Date: ", s.timestamp, "\r\nX-Amz-Target: ", target,
 		"\r\nAuthorization: AWS4-HMAC-SHA256 Credential=", s.accessKey, "/", s.date, scopeSuffix+", SignedHeaders=", signedHeaders, ", Signature=")
 	message = hex.AppendEncode(message, s.scratch)
+	if request.AcceptsGzip {
+		message = append(message, "\r\nAccept-Encoding: gzip"...)
+	}
 	message = strconv.AppendInt(append(message, "\r\nContent-Length: "...), int64(len(request.Body)), 10)
 	s.message = append(append(message, "\r\n\r\n"...), request.Body...)
 	return s.message

@@ -48,7 +48,8 @@ type RecordPage struct {
 
 // GetRecords fetches one page and calls decodeRecord, which must consume one value, for each record.
 func (c *Caller) GetRecords(ctx context.Context, iterator string, policy *RetryPolicy, decodeRecord func(*Decoder)) (RecordPage, error) {
-	response, err := c.Call(ctx, Request{Operation: GetRecords, Body: []byte(`{"ShardIterator":"` + iterator + `"}`), Policy: policy})
+	c.requestBody = Append(c.requestBody[:0], `{"ShardIterator":"`, iterator, `"}`)
+	response, err := c.Call(ctx, Request{Operation: GetRecords, Body: c.requestBody, Policy: policy, KeepsConnection: true, AcceptsGzip: c.client.options.GzipRecords})
 	if err != nil {
 		return RecordPage{}, err
 	}

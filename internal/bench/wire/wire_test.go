@@ -12,12 +12,14 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/valyala/fasthttp"
 )
 
 func TestSignatureMatchesAWSSDK(t *testing.T) {
@@ -157,6 +159,33 @@ func TestDecoderReportsTruncatedDocument(t *testing.T) {
 		decoder := NewDecoder(document[:length])
 		if decoder.SkipValue(); decoder.Err() == nil {
 			t.Errorf("no error for %q", document[:length])
+		}
+	}
+}
+
+func TestConsumerKeepsItsReservedConnectionAndDecodesGzip(t *testing.T) {
+	var healthChecked sync.Map
+	client := newTestClient(t, Options{GzipRecords: true}, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			healthChecked.Store(request.RemoteAddr, true)
+		} else if request.Header.Get("Accept-Encoding") == "gzip" {
+			writer.Header().Set("Content-Encoding", "gzip")
+			_, _ = writer.Write(fasthttp.AppendGzipBytes(nil, fmt.Appendf(nil, `{"NextShardIterator":%q}`, request.RemoteAddr)))
+		} else {
+			fmt.Fprint(writer, request.RemoteAddr)
+		}
+	})
+	client.ReserveConnections(2)
+	consumer, addresses := client.AcquireCaller(), map[string]bool{}
+	for range 3 {
+		page, err := consumer.GetRecords(t.Context(), "iterator", nil, nil)
+		if _, isReserved := healthChecked.Load(page.NextIterator); err != nil || !isReserved {
+			t.Fatalf("GetRecords came from %q with error %v, expected a reserved connection", page.NextIterator, err)
+		}
+		addresses[page.NextIterator] = true
+		response, err := client.AcquireCaller().Call(t.Context(), Request{Operation: GetItem})
+		if err != nil || len(addresses) != 1 || addresses[string(response.Body)] {
+			t.Fatalf("GetRecords came from %v and GetItem from %s with error %v, expected one address each", addresses, response.Body, err)
 		}
 	}
 }
