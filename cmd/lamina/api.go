@@ -12,6 +12,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store"
 )
 
 // backendOptions select the built-in store or FoundationDB.
@@ -23,7 +24,7 @@ func (o *backendOptions) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.foundationDBClusterFile, "fdb-cluster-file", "", "use the FoundationDB cluster in this file instead of the built-in store")
 }
 
-func (o *backendOptions) openStore(cluster *clusterOptions, zone string, logger *slog.Logger) (store kv.Store, closeStore func(), err error) {
+func (o *backendOptions) openStore(cluster *clusterOptions, zone string, logger *slog.Logger) (backend kv.Store, closeStore func(), err error) {
 	if o.foundationDBClusterFile != "" {
 		if len(cluster.seeds) > 0 {
 			return nil, nil, errors.New("--join and --fdb-cluster-file select different stores; give one of them")
@@ -66,13 +67,16 @@ func (o *apiOptions) run(ctx context.Context) error {
 		return err
 	}
 	logger := o.startProcess(o.name)
-	store, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone, logger)
+	backend, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone, logger)
 	if err != nil {
 		return err
 	}
 	defer closeStore()
+	if connection, isBuiltIn := backend.(*store.Connection); isBuiltIn {
+		connection.RegisterMetrics(prometheus.DefaultRegisterer)
+	}
 	if o.certificateDirectory == "" {
-		return o.serve.serveAPI(ctx, &o.processOptions, store, nil, logger)
+		return o.serve.serveAPI(ctx, &o.processOptions, backend, nil, logger)
 	}
 	identity, err := o.loadIdentity()
 	if err != nil {
@@ -86,5 +90,5 @@ func (o *apiOptions) run(ctx context.Context) error {
 	peers := &peerEndpoint{o.getAdvertisedAddress(listener), rpc.NewServer(listener), rpc.NewClient(identity.Dial)}
 	defer peers.client.Close()
 	defer peers.server.Close()
-	return o.serve.serveAPI(ctx, &o.processOptions, store, peers, logger)
+	return o.serve.serveAPI(ctx, &o.processOptions, backend, peers, logger)
 }

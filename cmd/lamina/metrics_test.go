@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/pki"
+	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -27,6 +28,7 @@ func registerAllMetrics(t *testing.T, registry *prometheus.Registry) {
 	laminatest.RequireNoError(t, err)
 	local := devStore{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), registerer: registry}
 	laminatest.RequireNoError(t, local.run(t.Context(), func(ctx context.Context, backend kv.Store) error {
+		backend.(*store.Connection).RegisterMetrics(registry)
 		// A read waits until the log and storage roles have started.
 		_, err := table.NewService(table.Config{Store: backend, Registerer: registry}).LookupToken(ctx, "unused")
 		return err

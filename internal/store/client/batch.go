@@ -114,6 +114,7 @@ func (c *Client) commitBatch(b *batch) error {
 	const typicalTransactionSize = 384
 	payload := request.Append(make([]byte, 0, typicalTransactionSize*len(request.Transactions)))
 
+	defer c.startStepTimer("submit").ObserveDuration()
 	err := c.locator.RetryOnLeader(b.ctx, func(ctx context.Context, leader string) error {
 		encoded, err := c.transport.Call(ctx, leader, wire.MethodSubmit, payload)
 		if err == nil {

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
@@ -45,6 +47,8 @@ type Client struct {
 	reads    readQueue
 	commits  commitQueue
 
+	stepSeconds *prometheus.HistogramVec
+
 	activeCallCount atomic.Int32
 	wakeup          chan struct{}
 	ctx             context.Context
@@ -59,7 +63,7 @@ var (
 
 // New returns a Client that prefers the replicas in zone. It does not wait for the store.
 func New(transport *rpc.Client, cluster *locator.Locator, zone string) *Client {
-	c := &Client{transport: transport, locator: cluster, zone: zone, id: rand.Uint64(), wakeup: make(chan struct{}, 1)}
+	c := &Client{transport: transport, locator: cluster, zone: zone, id: rand.Uint64(), wakeup: make(chan struct{}, 1), stepSeconds: newStepHistograms()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.workers.Go(c.runFlushLoop)
 	return c

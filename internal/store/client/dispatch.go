@@ -156,7 +156,9 @@ func (c *Client) sendReads(node *wire.Node, operations []*readOperation, timer c
 			c.retryRead(operation, node.ID)
 		}
 	})
+	stepTimer := c.startStepTimer("read")
 	c.transport.Start(node.Address, wire.MethodRead, request, func(response []byte, err error) {
+		stepTimer.ObserveDuration()
 		timer.stop(err)
 		ownsOperations, isBusy := hedge.Stop(), false
 		for _, operation := range operations {

@@ -49,6 +49,7 @@ type replication struct {
 // in at least two zones if the cluster has them. Any nodes will do, so it adds
 // another instead of waiting for a slow one.
 func (c *Client) replicateBatch(ctx context.Context, encoded []byte) ([]wire.NodeID, wire.Routing, error) {
+	defer c.startStepTimer("append").ObserveDuration()
 	topology, err := c.getTopology(ctx)
 	if err != nil {
 		return nil, wire.Routing{}, err

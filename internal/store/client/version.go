@@ -127,6 +127,7 @@ type sequencerReply struct {
 // fetchConfirmedState asks the leader for its version and, in parallel, just
 // enough voters for their terms. It asks the others if those do not confirm.
 func (c *Client) fetchConfirmedState(ctx context.Context, leader string) (wire.LeaderState, error) {
+	defer c.startStepTimer("version").ObserveDuration()
 	const maxReplies = 32 // more than the voters of any three configurations
 	replies := make(chan sequencerReply, maxReplies)
 	c.transport.Start(leader, wire.MethodGetReadVersion, nil, func(payload []byte, err error) {
