@@ -34,7 +34,7 @@ const (
 )
 
 const (
-	preface    = "LMNR\x03"
+	preface    = "LMNR\x04"
 	headerSize = 14
 
 	// MaxPayloadSize bounds one request or reply.

@@ -2,9 +2,10 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -12,6 +13,10 @@ import (
 
 // transferTimePerByte extends the hedge delay of a large batch (50 MB/s).
 const transferTimePerByte = 20 * time.Nanosecond
+
+// logAffinityDuration is how long a client prefers the same random log nodes, so
+// that each node has few active connections.
+const logAffinityDuration = time.Second
 
 // maxAppendAttempts bounds the appends of one batch that are in progress at once.
 const maxAppendAttempts = 16
@@ -26,8 +31,10 @@ const (
 )
 
 type appendAttempt struct {
-	node  *wire.Node
-	state appendState
+	node        *wire.Node
+	state       appendState
+	isSuspect   bool
+	pushTargets wire.Bitmap // of NodeID
 }
 
 type appendResult struct {
@@ -62,8 +69,8 @@ func (c *Client) replicateBatch(ctx context.Context, encoded []byte) ([]wire.Nod
 	hedgeDelay := min(c.commits.peers.getHedgeDelay(), maxDelay) + time.Duration(len(encoded))*transferTimePerByte
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
-	for isFirstRound := true; ; isFirstRound = false {
-		r.startAppends(topology, isFirstRound)
+	for {
+		r.startAppends(topology)
 		select {
 		case result := <-r.results:
 			r.recordResult(result)
@@ -125,36 +132,58 @@ func (r *replication) findAttempt(id wire.NodeID) int {
 }
 
 // startAppends adds log nodes until those expected to answer are a safe placement.
-func (r *replication) startAppends(topology *wire.Topology, isFirstRound bool) {
-	expected := r.selectNodes(appendPending, appendDurable)
+func (r *replication) startAppends(topology *wire.Topology) {
+	expected, previousCount := r.selectNodes(appendPending, appendDurable), len(r.attempts)
 	for !isSafePlacement(topology, expected, topology.ReplicationFactor) && len(r.attempts) < maxAppendAttempts {
-		node := r.chooseLogNode(topology, expected)
-		if node == nil {
-			return
+		attempt := r.chooseLogNode(topology, expected)
+		if attempt.node == nil {
+			break
 		}
-		// Every replacement pushes until one has, so any safe placement includes a pusher.
-		method := wire.MethodAppend
-		if r.routing.Epoch == 0 && (!isFirstRound || len(expected) == 0) {
-			method = wire.MethodAppendAndPush
-		}
-		expected, r.attempts = append(expected, node), append(r.attempts, appendAttempt{node: node})
-		var timer callTimer
-		if len(r.encoded) <= maxBatchBytes {
-			timer = r.client.commits.peers.startTimer(node.Address)
-		}
-		results := r.results
-		r.client.transport.Start(node.Address, method, r.encoded, func(payload []byte, err error) {
-			timer.stop(err)
-			results <- appendResult{node.ID, payload, err}
-		})
+		expected, r.attempts = append(expected, attempt.node), append(r.attempts, attempt)
+	}
+	added := r.attempts[previousCount:]
+	if len(added) > 0 {
+		assignPushTargets(topology, r.attempts[:previousCount], added)
+	}
+	for _, attempt := range added {
+		r.sendAppend(attempt.node, attempt.pushTargets)
 	}
 }
 
-// chooseLogNode returns a random one of the best unused log nodes, or nil.
-func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.Node) *wire.Node {
-	var best *wire.Node
-	var bestPenalty, tieCount int
+// assignPushTargets gives each storage node that no live one of previous pushes
+// to a pusher among added, in its own zone if possible. Slices then stay in their
+// zone, and a log node sends to a third of the storage nodes.
+func assignPushTargets(topology *wire.Topology, previous, added []appendAttempt) {
+	for i := range topology.Nodes {
+		node := &topology.Nodes[i]
+		isCovered := slices.ContainsFunc(previous, func(attempt appendAttempt) bool {
+			return (attempt.state == appendPending || attempt.state == appendDurable) && attempt.pushTargets.Contains(int(node.ID))
+		})
+		if isCovered || !node.HasRole(wire.RoleStorage) {
+			continue
+		}
+		index := slices.IndexFunc(added, func(attempt appendAttempt) bool { return attempt.node.Zone == node.Zone && !attempt.isSuspect })
+		added[max(index, 0)].pushTargets.Add(int(node.ID))
+	}
+}
+
+func (r *replication) sendAppend(node *wire.Node, pushTargets wire.Bitmap) {
+	var timer callTimer
+	if len(r.encoded) <= maxBatchBytes {
+		timer = r.client.commits.peers.startTimer(node.Address)
+	}
+	results := r.results
+	r.client.transport.Start(node.Address, wire.MethodAppend, wire.AppendPushTargets(r.encoded, pushTargets), func(payload []byte, err error) {
+		timer.stop(err)
+		results <- appendResult{node.ID, payload, err}
+	})
+}
+
+// chooseLogNode returns the best unused log node. Its node is nil if there is none.
+func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.Node) (best appendAttempt) {
+	var bestRank uint64
 	now := time.Now()
+	period := (uint64(now.UnixNano()) + r.client.id) / uint64(logAffinityDuration)
 	for i := range topology.Nodes {
 		node := &topology.Nodes[i]
 		if !node.AcceptsBatches() || r.findAttempt(node.ID) >= 0 {
@@ -164,14 +193,10 @@ func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.No
 		if sharesZone && len(expected) >= topology.ReplicationFactor {
 			continue // only a second zone is missing
 		}
-		penalty := ranking.CombineFlags(node.IsDown, r.client.commits.peers.isSuspect(node.Address, now), sharesZone)
-		if best == nil || penalty < bestPenalty {
-			bestPenalty, tieCount = penalty, 0
-		}
-		if penalty == bestPenalty {
-			if tieCount++; rand.IntN(tieCount) == 0 {
-				best = node
-			}
+		isSuspect := r.client.commits.peers.isSuspect(node.Address, now)
+		rank := uint64(ranking.CombineFlags(node.IsDown, isSuspect, sharesZone))<<32 | xxh3.HashStringSeed(node.Name, period)>>32
+		if best.node == nil || rank < bestRank {
+			best, bestRank = appendAttempt{node: node, isSuspect: isSuspect || node.IsDown}, rank
 		}
 	}
 	return best

@@ -90,8 +90,7 @@ func Open(config Config) (*Log, error) {
 	}
 	l.workers.Go(func() { l.runWriter(ctx) })
 	l.workers.Go(func() { l.pusher.run(ctx) })
-	config.Server.Handle(wire.MethodAppend, func(request []byte, reply rpc.Reply) { l.handleAppend(request, reply, false) })
-	config.Server.Handle(wire.MethodAppendAndPush, func(request []byte, reply rpc.Reply) { l.handleAppend(request, reply, true) })
+	config.Server.Handle(wire.MethodAppend, l.handleAppend)
 	config.Server.HandleBlocking(wire.MethodPullSlices, l.handlePull)
 	return l, nil
 }
@@ -118,17 +117,21 @@ func (l *Log) GetReport() *wire.LogReport {
 	return report
 }
 
-func (l *Log) handleAppend(request []byte, reply rpc.Reply, shouldPush bool) {
+func (l *Log) handleAppend(request []byte, reply rpc.Reply) {
 	if queuedBytes := l.queuedBytes.Load(); queuedBytes >= maxQueuedBytes {
 		reply.Fail(fmt.Errorf("%d bytes are waiting for the log's disk", queuedBytes))
 		return
 	}
-	pending := pendingAppend{encoded: request, reply: reply}
-	var err error
-	if !shouldPush {
-		pending.batch, _, err = wire.DecodeBatchHeader(request)
-	} else if pending.batch, err = wire.DecodeBatch(request); err == nil {
-		pending.routing, pending.delivery, err = l.pusher.pushBatch(&pending.batch)
+	encoded, targets, err := wire.SplitPushTargets(request)
+	if err != nil {
+		reply.Fail(err)
+		return
+	}
+	pending := pendingAppend{encoded: encoded, reply: reply}
+	if len(targets) == 0 {
+		pending.batch, _, err = wire.DecodeBatchHeader(encoded)
+	} else if pending.batch, err = wire.DecodeBatch(encoded); err == nil {
+		pending.routing, pending.delivery, err = l.pusher.pushBatch(&pending.batch, targets)
 	}
 	if err != nil {
 		reply.Fail(err)
@@ -136,7 +139,7 @@ func (l *Log) handleAppend(request []byte, reply rpc.Reply, shouldPush bool) {
 	}
 	select {
 	case l.appends <- pending:
-		l.queuedBytes.Add(int64(len(request)))
+		l.queuedBytes.Add(int64(len(encoded)))
 	default:
 		reply.Fail(fmt.Errorf("%d batches are waiting for the log's disk", maxQueuedAppends))
 	}

@@ -78,7 +78,7 @@ func (f *fixture) appendBatch(sequence uint64, expiry kv.Version, mutations ...k
 	for i := range mutations {
 		batch.Mutations = batch.Mutations.Append(0, &mutations[i])
 	}
-	payload, err := f.client.Call(f.t.Context(), logAddress, wire.MethodAppendAndPush, batch.Append(nil))
+	payload, err := f.client.Call(f.t.Context(), logAddress, wire.MethodAppend, wire.AppendPushTargets(batch.Append(nil), wire.Bitmap{1 << 1}))
 	f.requireNoError(err)
 	response, err := wire.DecodeAppendResponse(payload)
 	f.requireNoError(err)

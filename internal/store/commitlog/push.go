@@ -51,23 +51,24 @@ func newPusher(client *rpc.Client, getTopology func() *wire.Topology) *pusher {
 	return &pusher{client: client, getTopology: getTopology, wakeup: make(chan struct{}, 1)}
 }
 
-// pushBatch queues the slices of batch. For a large batch it sends them at
-// once, and delivery ends when they have arrived.
-func (p *pusher) pushBatch(batch *wire.Batch) (routing wire.Routing, delivery context.Context, err error) {
+// pushBatch queues the slices of batch for targets. For a large batch it sends them
+// at once, and delivery ends when they have arrived. routing covers all storage nodes.
+func (p *pusher) pushBatch(batch *wire.Batch, targets wire.Bitmap) (routing wire.Routing, delivery context.Context, err error) {
 	topology := p.getTopology()
 	if topology.Epoch == 0 {
 		return routing, nil, errors.New("the log node has no range map yet")
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err := p.cutBatch(topology, batch); err != nil {
+	if err := p.cutBatch(topology, batch, targets); err != nil {
 		return routing, nil, err
 	}
 	routing.Epoch = topology.Epoch
 	for _, id := range p.touched {
 		routing.Touched.Add(int(id))
-		box := &p.outboxes[id]
-		box.slices = (&wire.Slice{ID: batch.ID, Epoch: topology.Epoch, Mutations: box.mutations}).Append(box.slices)
+		if box := &p.outboxes[id]; len(box.mutations) > 0 {
+			box.slices = (&wire.Slice{ID: batch.ID, Epoch: topology.Epoch, Mutations: box.mutations}).Append(box.slices)
+		}
 	}
 	if len(batch.Mutations) >= largeBatchBytes {
 		return routing, p.sendAcknowledged(topology), nil
@@ -79,8 +80,8 @@ func (p *pusher) pushBatch(batch *wire.Batch) (routing wire.Routing, delivery co
 	return routing, nil, nil
 }
 
-// cutBatch fills p.touched and the mutations of those outboxes.
-func (p *pusher) cutBatch(topology *wire.Topology, batch *wire.Batch) error {
+// cutBatch fills p.touched and the mutations of the outboxes of targets.
+func (p *pusher) cutBatch(topology *wire.Topology, batch *wire.Batch, targets wire.Bitmap) error {
 	if missing := int(topology.LastNodeID) + 1 - len(p.outboxes); missing > 0 {
 		p.outboxes = append(p.outboxes, make([]outbox, missing)...)
 	}
@@ -92,9 +93,10 @@ func (p *pusher) cutBatch(topology *wire.Topology, batch *wire.Batch) error {
 			if box.lastEntry <= entryCountBefore {
 				box.mutations, p.touched = box.mutations[:0], append(p.touched, id)
 			}
-			if box.lastEntry != p.entryCount {
-				box.mutations, box.lastEntry = append(box.mutations, entry...), p.entryCount
+			if box.lastEntry != p.entryCount && targets.Contains(int(id)) {
+				box.mutations = append(box.mutations, entry...)
 			}
+			box.lastEntry = p.entryCount
 		}
 	}
 	return visitEntries(batch, func(entry []byte, extent kv.Range) {

@@ -101,6 +101,22 @@ func DecodeBatch(input []byte) (Batch, error) {
 	return batch, err
 }
 
+// AppendPushTargets completes the payload of MethodAppend: after an encoded batch,
+// the storage nodes that this holder sends slices to, and that bitmap's size.
+func AppendPushTargets(encodedBatch []byte, targets Bitmap) []byte {
+	return binary.LittleEndian.AppendUint32(append(encodedBatch, targets...), uint32(len(targets)))
+}
+
+// SplitPushTargets reverses AppendPushTargets.
+func SplitPushTargets(input []byte) (encodedBatch []byte, targets Bitmap, err error) {
+	end := len(input) - 4
+	if end < 0 || int(binary.LittleEndian.Uint32(input[end:])) > end {
+		return nil, nil, ErrMalformed
+	}
+	begin := end - int(binary.LittleEndian.Uint32(input[end:]))
+	return input[:begin], input[begin:end], nil
+}
+
 // Routing names the storage nodes that a batch touches in the topology of Epoch.
 type Routing struct {
 	Epoch   Epoch
@@ -122,7 +138,7 @@ func (d *decoder) readRouting() Routing { return Routing{Epoch(d.readUint()), d.
 // AppendResponse confirms that Holder has synced a batch to disk.
 type AppendResponse struct {
 	Holder  NodeID
-	Routing Routing // only from MethodAppendAndPush
+	Routing Routing // zero if the request had no push targets
 }
 
 // Encode returns the binary form of r.

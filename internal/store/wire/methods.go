@@ -4,7 +4,7 @@
 // A commit takes four steps:
 //
 //  1. The client appends a Batch to log nodes (MethodAppend).
-//  2. One of them cuts it into a Slice per storage node (MethodPushSlices).
+//  2. Each sends a Slice of it to the storage nodes of its zone (MethodPushSlices).
 //  3. The client submits the conflict sets to the sequencer's leader
 //     (MethodSubmit), which commits an OrderRecord through Raft.
 //  4. Storage nodes receive the order records (MethodSubscribeOrder) and apply
@@ -21,8 +21,7 @@ import "github.com/beacon-ledger/lamina/internal/rpc"
 // Methods with binary payloads. Values from 64 to 95 are private to the
 // sequencer, and from 96 to 127 to storage.
 const (
-	MethodAppend         rpc.Method = 1 // log: Batch -> AppendResponse
-	MethodAppendAndPush  rpc.Method = 2 // log: as MethodAppend, and pushes the slices
+	MethodAppend         rpc.Method = 1 // log: Batch and push targets -> AppendResponse
 	MethodPullSlices     rpc.Method = 3 // log: PullRequest -> Slices
 	MethodPushSlices     rpc.Method = 4 // storage: compressed Slices -> empty; usually one-way
 	MethodRead           rpc.Method = 5 // storage: ReadOperations -> ReadResults
