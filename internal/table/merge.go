@@ -11,8 +11,7 @@ import (
 // rowMerger reads one key range in each of several buckets, at one version, and
 // returns the rows in the order that they would have in a single bucket.
 type rowMerger struct {
-	store   kv.Store
-	version kv.Version
+	snapshot *kv.Snapshot
 	// suffixOffset is the offset in a key of the first byte after its bucket.
 	suffixOffset int
 	// reads[i] is the part of bucket i's range that has not been read, and
@@ -99,7 +98,7 @@ func (m *rowMerger) fillBuffers(ctx context.Context, rowLimit, byteLimit int) (e
 	if len(reads) == 0 {
 		return nil
 	}
-	results, err := m.store.GetRanges(ctx, m.version, reads)
+	results, err := m.snapshot.GetRanges(ctx, reads)
 	if err != nil || isFirstRead {
 		m.results = slices.Clone(results)
 		return err

@@ -24,10 +24,10 @@ const (
 
 // pageReader produces one page of a Query or Scan from one snapshot.
 type pageReader struct {
-	service *Service
-	version kv.Version
-	request *PageRequest
-	table   *catalog.Table
+	service  *Service
+	snapshot *kv.Snapshot
+	request  *PageRequest
+	table    *catalog.Table
 	// index and decoder are nil when the table itself is read.
 	index   *catalog.Index
 	decoder *index.Decoder
@@ -59,12 +59,12 @@ func (s *Service) Scan(ctx context.Context, request *PageRequest) (PageResponse,
 
 func (s *Service) readPage(ctx context.Context, request *PageRequest, planRange rangePlanner) (PageResponse, error) {
 	var reader pageReader
-	err := s.readSnapshot(ctx, func(at kv.ReadVersion) error {
-		table, err := s.catalog.Get(ctx, at, request.TableName)
+	err := kv.ReadSnapshot(ctx, s.store, func(snapshot *kv.Snapshot) error {
+		table, err := s.catalog.Get(ctx, snapshot.At, request.TableName)
 		if err != nil {
 			return err
 		}
-		reader = pageReader{service: s, version: at.Version, request: request, table: table}
+		reader = pageReader{service: s, snapshot: snapshot, request: request, table: table}
 		bucketOffset := 0
 		if request.IndexName != "" {
 			if err := reader.selectIndex(); err != nil {
@@ -76,7 +76,7 @@ func (s *Service) readPage(ctx context.Context, request *PageRequest, planRange 
 		if err != nil || len(reads) == 0 {
 			return err
 		}
-		merger := rowMerger{store: s.store, version: at.Version, suffixOffset: bucketOffset + 1, reads: reads}
+		merger := rowMerger{snapshot: snapshot, suffixOffset: bucketOffset + 1, reads: reads}
 		return reader.readItems(ctx, &merger)
 	})
 	if err != nil {
@@ -174,7 +174,7 @@ func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
 	}
 	p.skipUnusedChunks(images)
 	for i := 0; i < len(images) && p.response.LastEvaluatedKey == nil; i++ {
-		it, err := p.service.loadFirstImage(ctx, p.version, images[i:])
+		it, err := p.service.loadFirstImage(ctx, p.snapshot.At.Version, images[i:])
 		if err != nil {
 			return err
 		}
@@ -212,7 +212,7 @@ func (p *pageReader) decodeRows(ctx context.Context, rows []kv.Row) ([]record.Im
 		return images, nil
 	}
 	p.hasFetched = true
-	fetched, err := p.service.readHeads(ctx, p.version, targets)
+	fetched, err := readHeads(ctx, p.snapshot, targets)
 	if err != nil {
 		return nil, err
 	}

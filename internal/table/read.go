@@ -2,7 +2,6 @@ package table
 
 import (
 	"context"
-	"errors"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -16,29 +15,16 @@ const (
 	chunkReadAheadSize = 1 << 20
 )
 
-// readSnapshot calls read with a fresh version, again if that becomes too old.
-func (s *Service) readSnapshot(ctx context.Context, read func(at kv.ReadVersion) error) error {
-	for {
-		at, err := s.store.GetReadVersion(ctx)
-		if err != nil {
-			return err
-		}
-		if err = read(at); !errors.Is(err, kv.ErrVersionTooOld) || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
 // Read executes a GetItem, BatchGetItem or TransactGetItems on one snapshot.
 func (s *Service) Read(ctx context.Context, request *ReadRequest) (response ReadResponse, err error) {
-	err = s.readSnapshot(ctx, func(at kv.ReadVersion) error {
-		targets, err := s.bindGets(ctx, at, request)
+	err = kv.ReadSnapshot(ctx, s.store, func(snapshot *kv.Snapshot) error {
+		targets, err := s.bindGets(ctx, snapshot.At, request)
 		if err != nil {
 			return err
 		}
-		images, err := s.readHeads(ctx, at.Version, targets)
+		images, err := readHeads(ctx, snapshot, targets)
 		if err == nil {
-			response, err = s.buildReadResponse(ctx, at.Version, request, images)
+			response, err = s.buildReadResponse(ctx, snapshot.At.Version, request, images)
 		}
 		return err
 	})
@@ -69,12 +55,12 @@ func (s *Service) bindGets(ctx context.Context, at kv.ReadVersion, request *Read
 }
 
 // readHeads returns the image of each target, without reading chunks.
-func (s *Service) readHeads(ctx context.Context, version kv.Version, targets []target) ([]record.Image, error) {
+func readHeads(ctx context.Context, snapshot *kv.Snapshot, targets []target) ([]record.Image, error) {
 	itemKeys := make([][]byte, len(targets))
 	for i := range targets {
 		itemKeys[i] = targets[i].key
 	}
-	heads, err := s.store.Get(ctx, version, itemKeys)
+	heads, err := snapshot.Get(ctx, itemKeys)
 	if err != nil {
 		return nil, err
 	}

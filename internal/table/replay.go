@@ -82,15 +82,18 @@ func (s *Service) loadResult(ctx context.Context, version kv.Version, encoded []
 // findResult reads a token's result at a fresh version. With token.ErrMismatch
 // it returns the result of the request that used the token.
 func (s *Service) findResult(ctx context.Context, callToken token.Token) (result writeResult, found bool, err error) {
-	err = s.readSnapshot(ctx, func(at kv.ReadVersion) error {
-		tokenKeys := callToken.GetKeys(at.StoreTime)
-		values, err := s.store.Get(ctx, at.Version, tokenKeys.Lookup[:])
+	err = kv.ReadSnapshot(ctx, s.store, func(snapshot *kv.Snapshot) error {
+		if err := snapshot.FinalizeVersion(ctx); err != nil {
+			return err
+		}
+		tokenKeys := callToken.GetKeys(snapshot.At.StoreTime)
+		values, err := snapshot.Get(ctx, tokenKeys.Lookup[:])
 		if err != nil {
 			return err
 		}
 		encoded, isRecorded, decodeErr := callToken.DecodeResult(values)
 		if found = isRecorded; found {
-			if result, err = s.loadResult(ctx, at.Version, encoded); err != nil {
+			if result, err = s.loadResult(ctx, snapshot.At.Version, encoded); err != nil {
 				return err
 			}
 		}

@@ -13,6 +13,7 @@ import (
 // batch carries transactions through the commit log and the sequencer.
 type batch struct {
 	content wire.Batch
+	written wire.PrefixHashes
 	// ctx ends when no caller waits for the batch any more.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -63,6 +64,7 @@ func (b *batch) addTransaction(transaction wire.Transaction, mutations []kv.Muta
 	b.content.Expiry = b.content.MinVersion + wire.VersionsIn(kv.TransactionLifetime)
 	for i := range mutations {
 		b.content.Mutations = b.content.Mutations.Append(position, &mutations[i])
+		b.written = b.written.AppendWritten(&mutations[i])
 	}
 	return position
 }
@@ -97,7 +99,7 @@ func (c *Client) startBatch(b *batch) {
 }
 
 func (c *Client) commitBatch(b *batch) error {
-	request := wire.SubmitRequest{ID: b.content.ID, Expiry: b.content.Expiry}
+	request := wire.SubmitRequest{ID: b.content.ID, Expiry: b.content.Expiry, Written: b.written}
 	if len(b.content.Mutations) > 0 {
 		var err error
 		buffers := &c.commits.buffers

@@ -3,8 +3,6 @@
 // Messages cost more than bytes, so a Client gathers the work of its concurrent
 // callers and flushes it on one tick: one read version request, one read message
 // per storage node, and one commit batch. With few callers it flushes at once.
-// The callers that shared a read version do not wait for a second tick: the last
-// of them flushes the reads.
 package client
 
 import (
@@ -14,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
@@ -47,7 +43,7 @@ type Client struct {
 	reads    readQueue
 	commits  commitQueue
 
-	stepSeconds *prometheus.HistogramVec
+	metrics metrics
 
 	activeCallCount atomic.Int32
 	wakeup          chan struct{}
@@ -63,7 +59,7 @@ var (
 
 // New returns a Client that prefers the replicas in zone. It does not wait for the store.
 func New(transport *rpc.Client, cluster *locator.Locator, zone string) *Client {
-	c := &Client{transport: transport, locator: cluster, zone: zone, id: rand.Uint64(), wakeup: make(chan struct{}, 1), stepSeconds: newStepHistograms()}
+	c := &Client{transport: transport, locator: cluster, zone: zone, id: rand.Uint64(), wakeup: make(chan struct{}, 1), metrics: newMetrics()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.workers.Go(c.runFlushLoop)
 	return c
@@ -120,12 +116,9 @@ func (c *Client) runFlushLoop() {
 		} else if callCount > batchingThreshold {
 			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick)
 		}
-		readInterval := tick / 2
-		if c.flushVersionRound() {
-			readInterval = tick // the round's callers flush the reads
-		}
+		c.flushVersionRound()
+		c.flushReads()
 		c.flushBatch(callCount)
-		c.flushReads(readInterval)
 		if tick > 0 {
 			time.Sleep(tick)
 		}

@@ -25,24 +25,14 @@ const (
 type readQueue struct {
 	peers peerSet
 
-	flushMu       sync.Mutex
-	lastFlushTime time.Time
-	flushing      []*readOperation
-	targets       map[wire.NodeID]*readTarget
+	// flushing is a buffer of the flush loop.
+	flushing []*readOperation
+
+	dispatchMu sync.Mutex
+	targets    map[wire.NodeID]*readTarget
 
 	mu      sync.Mutex
 	pending []*readOperation
-	// expectedCallCount counts callers that have got a read version and not read yet.
-	expectedCallCount int
-}
-
-// expectCall adds a caller to those for which the next flush is waiting, if any.
-func (q *readQueue) expectCall() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.expectedCallCount > 0 {
-		q.expectedCallCount++
-	}
 }
 
 // readTarget is a storage node during one flush.
@@ -59,25 +49,25 @@ type readAttempts struct {
 	roundDelay time.Duration
 }
 
-// flushReads sends the pending operations, or leaves them to the next tick if
-// the last flush was less than minInterval ago.
-func (c *Client) flushReads(minInterval time.Duration) {
+func (c *Client) flushReads() {
 	q := &c.reads
-	q.flushMu.Lock()
-	defer q.flushMu.Unlock()
-	topology, now := c.locator.GetTopology(), time.Now()
-	if now.Sub(q.lastFlushTime) < minInterval {
-		c.requestFlush()
-		return
-	}
-	q.lastFlushTime = now
 	q.mu.Lock()
 	q.flushing, q.pending = q.pending, q.flushing[:0]
 	q.mu.Unlock()
+	c.dispatchReads(q.flushing)
+	clear(q.flushing)
+}
+
+// dispatchReads sends operations in as few messages as possible.
+func (c *Client) dispatchReads(operations []*readOperation) {
+	q := &c.reads
+	q.dispatchMu.Lock()
+	defer q.dispatchMu.Unlock()
+	topology, now := c.locator.GetTopology(), time.Now()
 	if q.targets == nil {
 		q.targets = map[wire.NodeID]*readTarget{}
 	}
-	for _, operation := range q.flushing {
+	for _, operation := range operations {
 		if operation.isFinished.Load() {
 			continue
 		}
@@ -90,7 +80,7 @@ func (c *Client) flushReads(minInterval time.Duration) {
 		case target == nil:
 			c.endRound(operation)
 		case operation.IsScan && (operation.RowLimit == 0 || operation.RowLimit > maxSharedScanRows):
-			c.sendReads(target.node, []*readOperation{operation}, callTimer{}, max(fixedHedgeDelay, q.peers.getHedgeDelay()))
+			c.sendLargeMessage(target.node, []*readOperation{operation})
 		case operation.isLarge:
 			target.largeMessage = append(target.largeMessage, operation)
 		default:
@@ -102,11 +92,10 @@ func (c *Client) flushReads(minInterval time.Duration) {
 	for _, target := range q.targets {
 		c.sendSharedMessage(target)
 		for operations := range slices.Chunk(target.largeMessage, maxLargeValuesPerMessage) {
-			c.sendReads(target.node, operations, callTimer{}, max(fixedHedgeDelay, q.peers.getHedgeDelay()))
+			c.sendLargeMessage(target.node, operations)
 		}
 	}
 	clear(q.targets)
-	clear(q.flushing)
 }
 
 // chooseReplica returns the best untried replica of the range at index, or nil.
@@ -142,6 +131,11 @@ func (c *Client) sendSharedMessage(target *readTarget) {
 		c.sendReads(target.node, target.message, c.reads.peers.startTimer(target.node.Address), c.reads.peers.getHedgeDelay())
 		target.message = nil
 	}
+}
+
+// sendLargeMessage sends operations whose transfer time says nothing about node.
+func (c *Client) sendLargeMessage(node *wire.Node, operations []*readOperation) {
+	c.sendReads(node, operations, callTimer{}, max(fixedHedgeDelay, c.reads.peers.getHedgeDelay()))
 }
 
 // sendReads sends one message. Whichever comes first, the hedge timer or the

@@ -2,19 +2,30 @@ package client
 
 import "github.com/prometheus/client_golang/prometheus"
 
-func newStepHistograms() *prometheus.HistogramVec {
-	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "lamina_store_step_seconds",
-		Help:    "Duration of one exchange with the store: a read version, a read message, the appends of a batch, or its submission.",
-		Buckets: prometheus.ExponentialBuckets(0.0005, 1.4, 22),
-	}, []string{"step"})
+type metrics struct {
+	stepSeconds   *prometheus.HistogramVec
+	repeatedReads prometheus.Counter
+}
+
+func newMetrics() metrics {
+	return metrics{
+		stepSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "lamina_store_step_seconds",
+			Help:    "Duration of one exchange with the store: a read version, a read message, the appends of a batch, or its submission.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 1.4, 22),
+		}, []string{"step"}),
+		repeatedReads: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "lamina_store_repeated_reads_total",
+			Help: "Reads that took a second round trip, because their keys may have changed during the first.",
+		}),
+	}
 }
 
 // RegisterMetrics adds the Client's metrics to registerer.
 func (c *Client) RegisterMetrics(registerer prometheus.Registerer) {
-	registerer.MustRegister(c.stepSeconds)
+	registerer.MustRegister(c.metrics.stepSeconds, c.metrics.repeatedReads)
 }
 
 func (c *Client) startStepTimer(step string) *prometheus.Timer {
-	return prometheus.NewTimer(c.stepSeconds.WithLabelValues(step))
+	return prometheus.NewTimer(c.metrics.stepSeconds.WithLabelValues(step))
 }

@@ -11,8 +11,15 @@ import (
 
 // readCall is a set of operations that one caller waits for.
 type readCall struct {
+	// pendingCount has a share for each operation, and another until its validation.
 	pendingCount atomic.Int32
 	done         chan struct{}
+}
+
+func (c *readCall) releaseShare() {
+	if c.pendingCount.Add(-1) == 0 {
+		close(c.done)
+	}
 }
 
 // readOperation is in at most one queue or unhedged message at a time, whose
@@ -24,34 +31,42 @@ type readOperation struct {
 	attempts   *readAttempts // nil until the first attempt has failed
 	isFinished atomic.Bool
 	result     wire.ReadResult // written by whoever sets isFinished
+	// repetition, if not nil, has the result, because this speculative one may be stale.
+	repetition *readOperation
 }
 
 func (o *readOperation) finish(result wire.ReadResult) {
 	if o.isFinished.CompareAndSwap(false, true) {
 		o.result = result
-		if o.call.pendingCount.Add(-1) == 0 {
-			close(o.call.done)
-		}
+		o.call.releaseShare()
 	}
 }
 
-// executeReads returns once each of operations has a result with data.
-func (c *Client) executeReads(ctx context.Context, operations []readOperation) error {
+// executeReads returns once each of operations has a result with data as of at.
+// It replaces an at of freshVersion with a new read version.
+func (c *Client) executeReads(ctx context.Context, at *kv.ReadVersion, operations []readOperation) (err error) {
+	isFresh := at.Version == freshVersion
 	if len(operations) == 0 {
-		return nil
+		if isFresh {
+			*at, err = c.GetReadVersion(ctx)
+		}
+		return err
 	}
 	call := &readCall{done: make(chan struct{})}
-	call.pendingCount.Store(int32(len(operations)))
-	c.reads.mu.Lock()
 	for i := range operations {
-		operations[i].call = call
-		c.reads.pending = append(c.reads.pending, &operations[i])
+		operations[i].call, operations[i].Version = call, at.Version
 	}
-	c.reads.expectedCallCount--
-	isLastExpected := c.reads.expectedCallCount == 0
-	c.reads.mu.Unlock()
-	if isLastExpected {
-		c.flushReads(0)
+	var round *versionRound
+	if isFresh {
+		call.pendingCount.Store(2 * int32(len(operations)))
+		round = c.versions.joinNextRound(operations)
+	} else {
+		call.pendingCount.Store(int32(len(operations)))
+		c.reads.mu.Lock()
+		for i := range operations {
+			c.reads.pending = append(c.reads.pending, &operations[i])
+		}
+		c.reads.mu.Unlock()
 	}
 	if !c.waitForFlush(ctx, call.done) {
 		for i := range operations {
@@ -59,7 +74,20 @@ func (c *Client) executeReads(ctx context.Context, operations []readOperation) e
 		}
 		return wrapUnavailable(ctx.Err())
 	}
+	if isFresh {
+		if round.err != nil {
+			return kv.ErrVersionTooOld
+		}
+		*at = round.result
+	}
+	return collectResults(operations)
+}
+
+func collectResults(operations []readOperation) error {
 	for i := range operations {
+		if repetition := operations[i].repetition; repetition != nil {
+			operations[i].result = repetition.result
+		}
 		switch operations[i].result.Status {
 		case wire.ReadTooOld:
 			return kv.ErrVersionTooOld
@@ -84,7 +112,7 @@ func (c *Client) getTopology(ctx context.Context) (*wire.Topology, error) {
 
 // Get implements kv.Store.
 func (c *Client) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
-	return c.getValues(ctx, version, keys, false)
+	return c.getValues(ctx, &kv.ReadVersion{Version: version}, keys, false)
 }
 
 var _ kv.BulkReader = (*Client)(nil)
@@ -92,18 +120,18 @@ var _ kv.BulkReader = (*Client)(nil)
 // GetLargeValues implements kv.BulkReader. Its reads delay no small read's reply,
 // and their transfer time is not mistaken for a slow node.
 func (c *Client) GetLargeValues(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
-	return c.getValues(ctx, version, keys, true)
+	return c.getValues(ctx, &kv.ReadVersion{Version: version}, keys, true)
 }
 
-func (c *Client) getValues(ctx context.Context, version kv.Version, keys [][]byte, isLarge bool) ([][]byte, error) {
+func (c *Client) getValues(ctx context.Context, at *kv.ReadVersion, keys [][]byte, isLarge bool) ([][]byte, error) {
 	if _, err := c.getTopology(ctx); err != nil {
 		return nil, err
 	}
 	operations := make([]readOperation, len(keys))
 	for i, key := range keys {
-		operations[i].Version, operations[i].Begin, operations[i].isLarge = version, key, isLarge
+		operations[i].Begin, operations[i].isLarge = key, isLarge
 	}
-	if err := c.executeReads(ctx, operations); err != nil {
+	if err := c.executeReads(ctx, at, operations); err != nil {
 		return nil, err
 	}
 	values := make([][]byte, len(keys))
@@ -119,8 +147,13 @@ type scanCursor struct {
 	result *kv.RangeResult
 }
 
-// GetRanges implements kv.Store. Each round reads the next page of every scan.
+// GetRanges implements kv.Store.
 func (c *Client) GetRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
+	return c.scanRanges(ctx, &kv.ReadVersion{Version: version}, reads)
+}
+
+// scanRanges reads the next page of every unfinished scan in each round.
+func (c *Client) scanRanges(ctx context.Context, at *kv.ReadVersion, reads []kv.RangeRead) ([]kv.RangeResult, error) {
 	results := make([]kv.RangeResult, len(reads))
 	cursors := make([]scanCursor, 0, len(reads))
 	for i, read := range reads {
@@ -128,16 +161,16 @@ func (c *Client) GetRanges(ctx context.Context, version kv.Version, reads []kv.R
 			cursors = append(cursors, scanCursor{read, &results[i]})
 		}
 	}
-	for len(cursors) > 0 {
+	for len(cursors) > 0 || at.Version == freshVersion {
 		topology, err := c.getTopology(ctx)
 		if err != nil {
 			return nil, err
 		}
 		pages := make([]readOperation, len(cursors))
 		for i := range cursors {
-			pages[i].ReadOperation = wire.ReadOperation{Version: version, IsScan: true, RangeRead: cursors[i].getNextPage(topology)}
+			pages[i].ReadOperation = wire.ReadOperation{IsScan: true, RangeRead: cursors[i].getNextPage(topology)}
 		}
-		if err := c.executeReads(ctx, pages); err != nil {
+		if err := c.executeReads(ctx, at, pages); err != nil {
 			return nil, err
 		}
 		unfinished := cursors[:0]

@@ -21,10 +21,11 @@ const (
 
 // versionRound is one read version request and its outcome.
 type versionRound struct {
-	waiterCount int
-	done        chan struct{}
-	result      kv.ReadVersion
-	err         error
+	// operations belong to fresh reads, which the round validates.
+	operations []*readOperation
+	done       chan struct{}
+	result     kv.ReadVersion
+	err        error
 }
 
 type observedState struct {
@@ -43,17 +44,23 @@ type versionQueue struct {
 	next *versionRound
 }
 
+func (q *versionQueue) joinNextRound(operations []readOperation) *versionRound {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.next == nil {
+		q.next = &versionRound{done: make(chan struct{})}
+	}
+	for i := range operations {
+		q.next.operations = append(q.next.operations, &operations[i])
+	}
+	return q.next
+}
+
 // GetReadVersion implements kv.Store.
 func (c *Client) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 	var roundError error
 	for {
-		c.versions.mu.Lock()
-		if c.versions.next == nil {
-			c.versions.next = &versionRound{done: make(chan struct{})}
-		}
-		round := c.versions.next
-		round.waiterCount++
-		c.versions.mu.Unlock()
+		round := c.versions.joinNextRound(nil)
 		if !c.waitForFlush(ctx, round.done) {
 			return kv.ReadVersion{}, wrapUnavailable(errors.Join(ctx.Err(), roundError))
 		}
@@ -66,7 +73,6 @@ func (c *Client) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 // GetRecentReadVersion implements kv.Store.
 func (c *Client) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 	if state := c.versions.newest.Load(); state != nil && time.Since(state.receiveTime) < maxRecentAge {
-		c.reads.expectCall()
 		return state.ReadVersion(), nil
 	}
 	return c.GetReadVersion(ctx)
@@ -82,39 +88,38 @@ func (q *versionQueue) observeState(state wire.LeaderState) {
 	}
 }
 
-func (c *Client) flushVersionRound() (hasStarted bool) {
+func (c *Client) flushVersionRound() {
 	q := &c.versions
 	if q.activeRoundCount.Load() == maxVersionRounds {
-		return false
+		return
 	}
 	q.mu.Lock()
 	round := q.next
 	q.next = nil
 	q.mu.Unlock()
 	if round == nil {
-		return false
+		return
 	}
 	q.activeRoundCount.Add(1)
+	request := c.startSpeculativeReads(round)
 	c.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(c.ctx, roundTimeout)
 		defer cancel()
-		round.err = c.locator.RetryOnLeader(ctx, func(ctx context.Context, leader string) error {
-			state, err := c.fetchConfirmedState(ctx, leader)
-			if err == nil {
-				q.observeState(state)
-				round.result = state.ReadVersion()
-			}
+		var response wire.ReadVersionResponse
+		round.err = c.locator.RetryOnLeader(ctx, func(ctx context.Context, leader string) (err error) {
+			response, err = c.fetchConfirmedVersion(ctx, leader, request.Encode())
 			return err
 		})
-		c.reads.mu.Lock()
-		c.reads.expectedCallCount = round.waiterCount
-		c.reads.mu.Unlock()
+		if round.err == nil {
+			q.observeState(response.State)
+			round.result = response.State.ReadVersion()
+		}
+		c.finishSpeculativeReads(round, response.Unchanged)
 		close(round.done)
 		if q.activeRoundCount.Add(-1) == maxVersionRounds-1 {
 			c.requestFlush()
 		}
 	})
-	return true
 }
 
 // sequencerReply is the answer of the leader or of one voter within a round.
@@ -124,13 +129,13 @@ type sequencerReply struct {
 	err          error
 }
 
-// fetchConfirmedState asks the leader for its version and, in parallel, just
+// fetchConfirmedVersion asks the leader for its version and, in parallel, just
 // enough voters for their terms. It asks the others if those do not confirm.
-func (c *Client) fetchConfirmedState(ctx context.Context, leader string) (wire.LeaderState, error) {
+func (c *Client) fetchConfirmedVersion(ctx context.Context, leader string, request []byte) (wire.ReadVersionResponse, error) {
 	defer c.startStepTimer("version").ObserveDuration()
 	const maxReplies = 32 // more than the voters of any three configurations
 	replies := make(chan sequencerReply, maxReplies)
-	c.transport.Start(leader, wire.MethodGetReadVersion, nil, func(payload []byte, err error) {
+	c.transport.Start(leader, wire.MethodGetReadVersion, request, func(payload []byte, err error) {
 		replies <- sequencerReply{true, payload, err}
 	})
 	peers, asked := &c.versions.peers, append(make([]string, 0, 8), leader)
@@ -162,16 +167,16 @@ func (c *Client) fetchConfirmedState(ctx context.Context, leader string) (wire.L
 		case reply := <-replies:
 			replyCount++
 			if err := tally.addReply(reply); err != nil {
-				return wire.LeaderState{}, err
+				return wire.ReadVersionResponse{}, err
 			}
 		case <-hedge.C:
 			isHedging = true
 		case <-ctx.Done():
-			return wire.LeaderState{}, ctx.Err()
+			return wire.ReadVersionResponse{}, ctx.Err()
 		}
 		if tally.isConfirmed() {
 			c.locator.ObserveLeader(tally.leader.Term, leader, tally.leader.VoterSets[0])
-			return tally.leader.State, nil
+			return tally.leader, nil
 		}
 		if isHedging || replyCount == len(asked) {
 			for _, voter := range slices.Concat(tally.leader.VoterSets...) {
@@ -179,7 +184,7 @@ func (c *Client) fetchConfirmedState(ctx context.Context, leader string) (wire.L
 			}
 		}
 	}
-	return wire.LeaderState{}, errors.New("no majority of the voters confirmed the leader's term")
+	return wire.ReadVersionResponse{}, errors.New("no majority of the voters confirmed the leader's term")
 }
 
 // termTally collects the replies of one round.

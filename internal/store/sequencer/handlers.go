@@ -36,13 +36,21 @@ func (s *Sequencer) handleSubmit(payload []byte, reply rpc.Reply) {
 	}
 }
 
-func (s *Sequencer) handleGetReadVersion(_ []byte, reply rpc.Reply) {
+func (s *Sequencer) handleGetReadVersion(payload []byte, reply rpc.Reply) {
 	v := s.view.Load()
 	if !v.isLeader {
 		reply.Fail(errNotLeader)
 		return
 	}
-	response := wire.ReadVersionResponse{State: s.getLeaderState(v), Term: v.term, RaftID: v.voterID, VoterSets: v.voterSets}
+	request, err := wire.DecodeReadVersionRequest(payload)
+	if err != nil {
+		reply.Fail(err)
+		return
+	}
+	response := wire.ReadVersionResponse{
+		State: s.getLeaderState(v), Term: v.term, RaftID: v.voterID, VoterSets: v.voterSets,
+		Unchanged: v.prefixes.findUnchanged(request, v.state.Version),
+	}
 	reply.Send(response.Append(make([]byte, 0, 256)))
 }
 

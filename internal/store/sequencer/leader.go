@@ -32,9 +32,10 @@ type leader struct {
 	supervision
 	term uint64
 
-	// conflicts is nil until an entry of term is applied, and with it every
+	// conflicts and prefixes are nil until an entry of term is applied, and with it every
 	// entry of earlier terms.
 	conflicts    *conflict.Table
+	prefixes     *prefixTable
 	startTime    time.Time
 	startVersion kv.Version
 
@@ -112,6 +113,7 @@ func (l *leader) observeApplied(applied command) {
 	isFirst := l.conflicts == nil
 	if isFirst {
 		l.conflicts = conflict.NewTable(max(l.state.Version, 1))
+		l.prefixes = &prefixTable{startVersion: l.state.Version}
 		l.startTime, l.startVersion = time.Now(), l.state.Version
 		l.lastRecordTime = l.startTime
 		l.proposed.version, l.proposed.metadataVersion = l.state.Version, l.state.MetadataVersion
@@ -231,6 +233,7 @@ func (l *leader) decideBatch(submitted *submission, version kv.Version, record *
 		return fmt.Errorf("batch expiry %d is more than %v ahead of version %d", request.Expiry, maxBatchLifetime, version)
 	}
 	corrections := l.decideTransactions(request.Transactions, version, response)
+	l.prefixes.recordWrites(request.Written, version)
 	l.pendingBatches[request.ID] = submitted
 	record.Batches = append(record.Batches, wire.OrderedBatch{ID: request.ID, Version: version, Holders: request.Holders, Routing: request.Routing, Committed: response.Committed, Corrections: corrections})
 	return nil

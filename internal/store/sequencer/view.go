@@ -19,6 +19,7 @@ type view struct {
 	voterSets        [][]wire.Voter
 	activeVoterCount int
 	clock            clockSample
+	prefixes         *prefixTable // not nil if isLeader
 	// changed is closed when the role, the voters or the topology change.
 	changed chan struct{}
 }
@@ -44,7 +45,7 @@ func (r *replica) buildView() *view {
 		v.isServing = r.leaderID != 0 && r.state.Version > 0
 	}
 	if l := r.leader; l != nil {
-		v.isElected, v.isLeader, v.clock = true, l.isServing(), l.clock
+		v.isElected, v.isLeader, v.clock, v.prefixes = true, l.isServing(), l.clock, l.prefixes
 		v.activeVoterCount = r.state.Configuration.Voters.CountMembers(l.isActive)
 	}
 	return v

@@ -29,7 +29,7 @@ func callMethod[Response any](c *testCluster, address string, method rpc.Method,
 
 // getReadVersion returns the state of the leader at address, confirmed by its voters.
 func (c *testCluster) getReadVersion(address string) (wire.LeaderState, error) {
-	response, err := callMethod(c, address, wire.MethodGetReadVersion, nil, callTimeout, wire.DecodeReadVersionResponse)
+	response, err := callMethod(c, address, wire.MethodGetReadVersion, new(wire.ReadVersionRequest).Encode(), callTimeout, wire.DecodeReadVersionResponse)
 	for _, voters := range response.VoterSets {
 		confirmationCount := 0
 		for i := 0; i < len(voters) && confirmationCount <= len(voters)/2; i++ {

@@ -96,12 +96,13 @@ func listCodecCases() map[string]codecCase {
 		"Push":             newCodecCase(slices, func(pushed *[]Slice) []byte { return AppendPush(nil, encodeSlices(pushed)) }, DecodePush),
 		"PullRequest": newCodecCase(PullRequest{IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
 			(*PullRequest).Encode, DecodePullRequest),
-		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, Routing: routing, Transactions: []Transaction{{
+		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
 			ReadVersion: 10, ReservationID: 11, ChangesMetadata: true, Reads: Conflicts{}.Append(low, nil), Writes: Conflicts{}.Append(low, high),
 		}}}, newEncoder((*SubmitRequest).Append), DecodeSubmitRequest),
 		"SubmitResponse": newCodecCase(SubmitResponse{Outcome: OutcomeUnknown, State: state, Version: 7, Committed: Bitmap{8}, Aborts: []Abort{{9, []int{0, 200}}}},
 			newEncoder((*SubmitResponse).Append), DecodeSubmitResponse),
-		"ReadVersionResponse": newCodecCase(ReadVersionResponse{State: state, Term: 7, RaftID: 8, VoterSets: [][]Voter{{{9, "a:1"}, {10, "b:1"}}, {{11, "c:1"}}}},
+		"ReadVersionRequest": newCodecCase(ReadVersionRequest{Since: 7, Prefixes: PrefixHashes{}.Append(8)}, (*ReadVersionRequest).Encode, DecodeReadVersionRequest),
+		"ReadVersionResponse": newCodecCase(ReadVersionResponse{State: state, Term: 7, RaftID: 8, Unchanged: Bitmap{5}, VoterSets: [][]Voter{{{9, "a:1"}, {10, "b:1"}}, {{11, "c:1"}}}},
 			newEncoder((*ReadVersionResponse).Append), DecodeReadVersionResponse),
 		"TermResponse": newCodecCase(TermResponse{RaftID: 7, Term: 8, Leader: "a:1"}, newEncoder((*TermResponse).Append), DecodeTermResponse),
 		"OrderRecords": newCodecCase([]OrderRecord{

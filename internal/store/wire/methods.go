@@ -26,7 +26,7 @@ const (
 	MethodPushSlices     rpc.Method = 4 // storage: compressed Slices -> empty; usually one-way
 	MethodRead           rpc.Method = 5 // storage: ReadOperations -> ReadResults
 	MethodSubmit         rpc.Method = 6 // leader: SubmitRequest -> SubmitResponse
-	MethodGetReadVersion rpc.Method = 7 // leader: empty -> ReadVersionResponse
+	MethodGetReadVersion rpc.Method = 7 // leader: ReadVersionRequest -> ReadVersionResponse
 	MethodGetTerm        rpc.Method = 8 // any sequencer: empty -> TermResponse
 	MethodSubscribeOrder rpc.Method = 9 // any sequencer: SubscribeRequest -> stream of OrderRecords, then SubscribeEnd
 )

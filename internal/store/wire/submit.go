@@ -54,10 +54,12 @@ type Transaction struct {
 // It is idempotent. A sequencer that cannot decide it now (not the leader, or
 // overloaded) fails the call, and the client submits it again.
 type SubmitRequest struct {
-	ID           BatchID
-	Expiry       kv.Version
-	Holders      []NodeID // empty if the batch has no mutations
-	Routing      Routing
+	ID      BatchID
+	Expiry  kv.Version
+	Holders []NodeID // empty if the batch has no mutations
+	Routing Routing
+	// Written covers every key that the batch can change, in a conflict set or not.
+	Written      PrefixHashes
 	Transactions []Transaction
 }
 
@@ -65,7 +67,7 @@ type SubmitRequest struct {
 func (r *SubmitRequest) Append(buffer []byte) []byte {
 	buffer = appendUint(appendBatchID(buffer, r.ID), r.Expiry)
 	buffer = appendRouting(appendUints(buffer, r.Holders), r.Routing)
-	buffer = appendUint(buffer, len(r.Transactions))
+	buffer = appendUint(appendBytes(buffer, r.Written), len(r.Transactions))
 	for i := range r.Transactions {
 		t := &r.Transactions[i]
 		buffer = appendBool(appendUint(appendUint(buffer, t.ReadVersion), t.ReservationID), t.ChangesMetadata)
@@ -77,7 +79,7 @@ func (r *SubmitRequest) Append(buffer []byte) []byte {
 // DecodeSubmitRequest reverses SubmitRequest.Append.
 func DecodeSubmitRequest(input []byte) (SubmitRequest, error) {
 	d := decoder{input: input}
-	request := SubmitRequest{ID: d.readBatchID(), Expiry: d.readVersion(), Holders: readUints[NodeID](&d), Routing: d.readRouting()}
+	request := SubmitRequest{ID: d.readBatchID(), Expiry: d.readVersion(), Holders: readUints[NodeID](&d), Routing: d.readRouting(), Written: d.readBytes()}
 	request.Transactions = make([]Transaction, d.readCount())
 	for i := range request.Transactions {
 		request.Transactions[i] = Transaction{d.readVersion(), d.readUint(), d.readBool(), d.readConflicts(), d.readConflicts(), d.readAdds()}

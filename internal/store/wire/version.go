@@ -48,6 +48,24 @@ type Voter struct {
 	Address string `json:"address"`
 }
 
+// ReadVersionRequest also asks which of Prefixes were not written after Since.
+type ReadVersionRequest struct {
+	Since    kv.Version
+	Prefixes PrefixHashes
+}
+
+// Encode returns the binary form of r.
+func (r *ReadVersionRequest) Encode() []byte {
+	return appendBytes(appendUint(make([]byte, 0, 16+len(r.Prefixes)), r.Since), r.Prefixes)
+}
+
+// DecodeReadVersionRequest reverses ReadVersionRequest.Encode.
+func DecodeReadVersionRequest(input []byte) (ReadVersionRequest, error) {
+	d := decoder{input: input}
+	request := ReadVersionRequest{d.readVersion(), d.readBytes()}
+	return request, d.finish()
+}
+
 // ReadVersionResponse is the leader's newest committed version. It is a valid
 // read version for a call once a majority of each of VoterSets, asked after the
 // call began, has reported a term of at most Term. The leader counts as one.
@@ -55,6 +73,8 @@ type ReadVersionResponse struct {
 	State  LeaderState
 	Term   uint64
 	RaftID uint64
+	// Unchanged has the indexes of the request's prefixes that have no write up to State.Version.
+	Unchanged Bitmap
 	// VoterSets has one set, or two during a joint configuration.
 	VoterSets [][]Voter
 }
@@ -62,6 +82,7 @@ type ReadVersionResponse struct {
 // Append adds the binary form of r to buffer.
 func (r *ReadVersionResponse) Append(buffer []byte) []byte {
 	buffer = appendUint(appendUint(appendLeaderState(buffer, &r.State), r.Term), r.RaftID)
+	buffer = appendBytes(buffer, r.Unchanged)
 	for _, voters := range r.VoterSets {
 		buffer = appendUint(buffer, len(voters))
 		for _, voter := range voters {
@@ -74,7 +95,7 @@ func (r *ReadVersionResponse) Append(buffer []byte) []byte {
 // DecodeReadVersionResponse reverses ReadVersionResponse.Append.
 func DecodeReadVersionResponse(input []byte) (ReadVersionResponse, error) {
 	d := decoder{input: input}
-	response := ReadVersionResponse{State: d.readLeaderState(), Term: d.readUint(), RaftID: d.readUint()}
+	response := ReadVersionResponse{State: d.readLeaderState(), Term: d.readUint(), RaftID: d.readUint(), Unchanged: d.readBytes()}
 	for d.hasMore() {
 		voters := make([]Voter, d.readCount())
 		for i := range voters {
