@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -30,9 +29,9 @@ func newInvalidError(message string) error    { return &Error{"InvalidSignatureE
 
 // Headers gives access to a request's headers.
 type Headers interface {
-	// PeekAll returns the values of the header with the case-insensitive name.
-	// The result is valid until the next call.
-	PeekAll(name string) [][]byte
+	// FindHeader returns the value of one of the fields with the lower-case name.
+	// valueIndex is 0 for the first of them.
+	FindHeader(name string, valueIndex int) (value string, found bool)
 }
 
 // Signature is the unverified content of an Authorization header.
@@ -84,12 +83,11 @@ func isRegionName(name string) bool {
 // Verify returns an *Error unless signature was made with k's secret, within
 // 15 minutes of now, over a POST to "/" with these headers and this body.
 func (k *AccessKey) Verify(signature *Signature, headers Headers, body []byte, now time.Time) error {
-	timestamps := headers.PeekAll("X-Amz-Date")
-	if len(timestamps) != 1 {
+	timestamp, found := headers.FindHeader("x-amz-date", 0)
+	if _, isRepeated := headers.FindHeader("x-amz-date", 1); !found || isRepeated {
 		return newIncompleteError("Authorization header requires exactly one 'X-Amz-Date' header")
 	}
-	timestamp := timestamps[0]
-	if err := checkTimestamp(string(timestamp), signature.scope[:dateLength], now); err != nil {
+	if err := checkTimestamp(timestamp, signature.scope[:dateLength], now); err != nil {
 		return err
 	}
 
@@ -156,11 +154,15 @@ func appendCanonicalRequest(dst []byte, signedHeaders string, headers Headers, b
 		signsHost = signsHost || name == "host"
 		signsTarget = signsTarget || name == "x-amz-target"
 		dst = append(append(dst, name...), ':')
-		for index, value := range headers.PeekAll(name) {
+		for index := 0; ; index++ {
+			value, found := headers.FindHeader(name, index)
+			if !found {
+				break
+			}
 			if index > 0 {
 				dst = append(dst, ',')
 			}
-			dst = appendCollapsingSpaces(dst, bytes.TrimSpace(value))
+			dst = appendCollapsingSpaces(dst, strings.TrimSpace(value))
 		}
 		dst = append(dst, '\n')
 	}
@@ -173,13 +175,13 @@ func appendCanonicalRequest(dst []byte, signedHeaders string, headers Headers, b
 	return hex.AppendEncode(dst, bodyDigest[:]), nil
 }
 
-func appendCollapsingSpaces(dst, value []byte) []byte {
+func appendCollapsingSpaces(dst []byte, value string) []byte {
 	for {
-		before, after, found := bytes.Cut(value, []byte("  "))
+		before, after, found := strings.Cut(value, "  ")
 		dst = append(dst, before...)
 		if !found {
 			return dst
 		}
-		dst, value = append(dst, ' '), bytes.TrimLeft(after, " ")
+		dst, value = append(dst, ' '), strings.TrimLeft(after, " ")
 	}
 }
