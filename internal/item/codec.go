@@ -84,18 +84,20 @@ func Decode(data []byte) (Item, error) {
 
 // DecodePrefix decodes the item at the start of data, in one allocation, and
 // returns the bytes after it. The result refers to data and is never nil.
-func DecodePrefix(data []byte) (it Item, rest []byte, err error) { return DecodePrefixWith(data, nil) }
+func DecodePrefix(data []byte) (it Item, rest []byte, err error) {
+	return DecodePrefixWith(nil, data, nil)
+}
 
 // DecodePrefixWith is DecodePrefix, and also merges in the attributes of extra,
-// whose names must not be in data.
-func DecodePrefixWith(data []byte, extra Item) (it Item, rest []byte, err error) {
+// whose names must not be in data. arena may be nil.
+func DecodePrefixWith(arena *Arena, data []byte, extra Item) (it Item, rest []byte, err error) {
 	const minAttributeSize = 2
 	input := reader{rest: viewString(data)}
 	count := input.readUvarint()
 	if input.failed || count > uint64(len(input.rest)/minAttributeSize) {
 		return nil, nil, ErrCorrupt
 	}
-	it = make(Item, 0, int(count)+len(extra))
+	it = arena.allocateItem(int(count) + len(extra))
 	for range count {
 		name, value := input.readName(), input.readValue()
 		for len(extra) > 0 && extra[0].Name <= name {

@@ -40,10 +40,10 @@ func AppendDifference(dst []byte, base, target Item) []byte {
 
 // ApplyDifference applies the difference at the start of data to base, and
 // returns the target and the bytes after the difference. The target refers to
-// base and data.
-func ApplyDifference(base Item, data []byte) (target Item, rest []byte, err error) {
+// base and data. arena may be nil.
+func ApplyDifference(arena *Arena, base Item, data []byte) (target Item, rest []byte, err error) {
 	input := reader{rest: viewString(data)}
-	target = make(Item, 0, len(base))
+	target = arena.allocateItem(len(base))
 	for edit := input.readUvarint(); edit != editEnd; edit = input.readUvarint() {
 		skipCount, operation := edit>>2, edit&3
 		if skipCount > uint64(len(base)) {

@@ -15,11 +15,11 @@ func TestDifferenceRoundTrip(t *testing.T) {
 			}
 		}
 		encoded := AppendDifference(nil, base, expected)
-		actual, rest, err := ApplyDifference(base, append(encoded, "suffix"...))
+		actual, rest, err := ApplyDifference(nil, base, append(encoded, "suffix"...))
 		if err != nil || !actual.Equal(expected) || string(rest) != "suffix" {
 			t.Fatalf("%s to %s: result %v, rest %q, error %v", AppendJSON(nil, base), AppendJSON(nil, expected), actual, rest, err)
 		}
-		if _, _, err := ApplyDifference(base, encoded[:random.IntN(len(encoded))]); !errors.Is(err, ErrCorrupt) {
+		if _, _, err := ApplyDifference(nil, base, encoded[:random.IntN(len(encoded))]); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("truncation of %x: error %v", encoded, err)
 		}
 	}
@@ -39,7 +39,7 @@ func FuzzApplyDifference(f *testing.F) {
 	base := mustDecodeJSON(f, allTypesJSON)
 	f.Add(AppendDifference(nil, base, base.Without("f").With("g", Int(1)).With("s", Null())))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		target, _, err := ApplyDifference(base, data)
+		target, _, err := ApplyDifference(nil, base, data)
 		if err != nil {
 			return
 		}

@@ -12,13 +12,13 @@ import (
 func AppendJSON(dst []byte, it Item) []byte {
 	dst = append(dst, '{')
 	for i := range it {
-		dst = appendAttributeJSON(dst, it[i])
+		dst = AppendAttributeJSON(dst, it[i])
 	}
 	return closeJSON(dst, '}')
 }
 
-// appendAttributeJSON appends an object member and a comma.
-func appendAttributeJSON(dst []byte, attribute Attribute) []byte {
+// AppendAttributeJSON appends an object member and a comma.
+func AppendAttributeJSON(dst []byte, attribute Attribute) []byte {
 	dst = append(AppendJSONString(dst, attribute.Name), ':')
 	return append(AppendValueJSON(dst, attribute.Value), ',')
 }
@@ -52,7 +52,7 @@ func appendContentJSON(dst []byte, v Value) []byte {
 	case TypeMap:
 		dst = append(dst, '{')
 		for entry := range v.Entries() {
-			dst = appendAttributeJSON(dst, entry)
+			dst = AppendAttributeJSON(dst, entry)
 		}
 		return closeJSON(dst, '}')
 	}

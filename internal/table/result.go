@@ -184,11 +184,11 @@ func decodeWriteResult(encoded []byte) (writeResult, error) {
 		case tag == tagFailure:
 			result.failures = append(result.failures, actionFailure{actionIndex: reader.readNumber(), validationMessage: reader.readString()})
 		case tag == tagFailureImage && len(result.failures) > 0:
-			result.failures[len(result.failures)-1].oldImage, reader.rest, reader.err = record.DecodeImage(reader.rest)
+			result.failures[len(result.failures)-1].oldImage, reader.rest, reader.err = record.DecodeImage(nil, reader.rest)
 		case tag == tagSizeMessage:
 			result.sizeMessage = reader.readString()
 		case tag == tagAttributes:
-			result.attributes, reader.rest, reader.err = record.DecodeImage(reader.rest)
+			result.attributes, reader.rest, reader.err = record.DecodeImage(nil, reader.rest)
 		case tag == tagUnprocessedCount:
 			result.unprocessedCount = reader.readNumber()
 		case tag == tagCapacity:

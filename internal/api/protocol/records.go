@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
@@ -29,13 +30,15 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer page.Release()
 	// An iterator grants nothing: each page needs the right on the table that it came from.
 	if err := c.checkRight(auth.Read, page.TableName); err != nil {
 		return nil, err
 	}
 	dst = append(dst, `{"Records":[`...)
+	encoder := newRecordEncoder(page, c.request.Region)
 	for index := range page.Records {
-		dst = c.appendRecord(appendSeparator(dst), page, &page.Records[index])
+		dst = encoder.appendRecord(appendSeparator(dst), &page.Records[index])
 	}
 	dst = append(dst, ']')
 	if page.NextShardIterator != "" {
@@ -44,20 +47,58 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	return append(dst, '}'), nil
 }
 
-func (c *call) appendRecord(dst []byte, page *stream.Page, record *stream.Record) []byte {
-	dst = page.AppendEventID(append(dst, `{"eventID":"`...), record)
-	dst = append(dst, `","eventVersion":"1.1","eventSource":"aws:dynamodb"`...)
-	dst = appendStringMember(dst, "eventName", record.EventName)
-	dst = appendStringMember(dst, "awsRegion", c.request.Region)
+// recordEncoder writes the records of one page.
+type recordEncoder struct {
+	page *stream.Page
+	// sharedMembers is the text that all records have between eventName and the sequence number.
+	sharedMembers []byte
+	// offsets[i] is where attribute i of the current NewImage starts in the output.
+	offsets []int
+}
+
+func newRecordEncoder(page *stream.Page, region string) recordEncoder {
+	members := append(make([]byte, 0, 192), `,"eventVersion":"1.1","eventSource":"aws:dynamodb"`...)
+	members = append(appendStringMember(members, "awsRegion", region), `,"dynamodb":{`...)
+	members = append(appendStringMember(members, "StreamViewType", string(page.View)), `,"SequenceNumber":"`...)
+	return recordEncoder{page: page, sharedMembers: members, offsets: make([]int, 0, 32)}
+}
+
+func (e *recordEncoder) appendRecord(dst []byte, record *stream.Record) []byte {
+	dst = e.page.AppendEventID(append(dst, `{"eventID":"`...), record)
+	dst = append(append(append(dst, `","eventName":"`...), record.EventName...), '"')
 	if record.IsExpiry {
 		dst = append(dst, `,"userIdentity":{"Type":"Service","PrincipalId":"dynamodb.amazonaws.com"}`...)
 	}
-	dst = append(record.Position.AppendSequenceNumber(append(dst, `,"dynamodb":{"SequenceNumber":"`...)), '"')
+	dst = append(record.Position.AppendSequenceNumber(append(dst, e.sharedMembers...)), '"')
 	dst = appendIntegerMember(dst, "ApproximateCreationDateTime", record.CreatedAtSeconds)
 	dst = appendIntegerMember(dst, "SizeBytes", int64(record.SizeBytes))
-	dst = appendStringMember(dst, "StreamViewType", string(page.View))
 	dst = appendItemMember(dst, "Keys", record.Keys)
-	dst = appendItemMember(dst, "NewImage", record.NewImage)
-	dst = appendItemMember(dst, "OldImage", record.OldImage)
+	if len(record.NewImage) > 0 && len(record.OldImage) > 0 {
+		dst = e.appendBothImages(dst, record.NewImage, record.OldImage)
+	} else {
+		dst = appendItemMember(appendItemMember(dst, "NewImage", record.NewImage), "OldImage", record.OldImage)
+	}
 	return append(dst, "}}"...)
+}
+
+// appendBothImages copies the text of each attribute that is unchanged and at the same index.
+func (e *recordEncoder) appendBothImages(dst []byte, newImage, oldImage item.Item) []byte {
+	dst = append(dst, `,"NewImage":{`...)
+	e.offsets = append(e.offsets[:0], len(dst))
+	for _, attribute := range newImage {
+		dst = item.AppendAttributeJSON(dst, attribute)
+		e.offsets = append(e.offsets, len(dst))
+	}
+	newImageEnd := len(dst) - 1
+	dst = append(dst, `,"OldImage":{`...)
+	for index, attribute := range oldImage {
+		if index < len(newImage) && attribute == newImage[index] {
+			dst = append(dst, dst[e.offsets[index]:e.offsets[index+1]]...)
+		} else {
+			dst = item.AppendAttributeJSON(dst, attribute)
+		}
+	}
+	// Each image ends in a comma.
+	dst[newImageEnd], dst[len(dst)-1] = '}', '}'
+	return dst
 }

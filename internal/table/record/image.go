@@ -67,8 +67,8 @@ func AppendImage(dst []byte, image *Image) []byte {
 }
 
 // DecodeImage parses the image at the start of data and returns the bytes after it.
-func DecodeImage(data []byte) (image Image, rest []byte, err error) {
-	inline, rest, err := item.DecodePrefix(data)
+func DecodeImage(arena *item.Arena, data []byte) (image Image, rest []byte, err error) {
+	inline, rest, err := item.DecodePrefixWith(arena, data, nil)
 	if err != nil {
 		return Image{}, nil, err
 	}
@@ -81,8 +81,8 @@ func AppendImageDifference(dst []byte, base, target *Image) []byte {
 }
 
 // ApplyImageDifference parses what AppendImageDifference appended for base.
-func ApplyImageDifference(base *Image, data []byte) (target Image, rest []byte, err error) {
-	inline, rest, err := item.ApplyDifference(base.Inline, data)
+func ApplyImageDifference(arena *item.Arena, base *Image, data []byte) (target Image, rest []byte, err error) {
+	inline, rest, err := item.ApplyDifference(arena, base.Inline, data)
 	if err != nil {
 		return Image{}, nil, err
 	}

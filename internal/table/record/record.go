@@ -92,7 +92,7 @@ func Decode(table *catalog.Table, key, head []byte) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	inline, rest, err := item.DecodePrefixWith(head, keyAttributes)
+	inline, rest, err := item.DecodePrefixWith(nil, head, keyAttributes)
 	if err != nil {
 		return Record{}, err
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -27,6 +26,7 @@ type Reader struct {
 	store       kv.Store
 	lagSeconds  *prometheus.HistogramVec
 	recordCount *prometheus.CounterVec
+	decoders    sync.Pool // of *pageDecoder
 
 	mutex sync.RWMutex
 	// descriptors is keyed by stream id, and used only for the fields that never change.
@@ -38,6 +38,7 @@ func NewReader(store kv.Store, registerer prometheus.Registerer) *Reader {
 	metrics := promauto.With(registerer)
 	return &Reader{
 		store:       store,
+		decoders:    sync.Pool{New: func() any { return new(pageDecoder) }},
 		descriptors: map[uint32]*Descriptor{},
 		lagSeconds: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "lamina_stream_consumer_lag_seconds",
@@ -64,7 +65,7 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 		}
 		descriptor, err := r.findDescriptor(ctx, transaction, tableName, &position)
 		if err == nil {
-			page, err = descriptor.readPage(ctx, transaction, position, limit)
+			page, err = descriptor.readPage(ctx, transaction, position, limit, &r.decoders)
 		}
 		return err
 	}
@@ -112,17 +113,14 @@ func (r *Reader) findDescriptor(ctx context.Context, transaction *kv.Transaction
 	return descriptor, nil
 }
 
-func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, position cursor, limit int) (*Page, error) {
+func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, position cursor, limit int, decoders *sync.Pool) (*Page, error) {
 	at := transaction.At
 	rows, err := d.readPageRows(ctx, transaction, position, limit)
 	if err != nil {
 		return nil, err
 	}
-	decoder := pageDecoder{
-		keySchema:     d.KeySchema,
-		records:       make([]Record, 0, len(rows)),
-		keyAttributes: make(item.Item, 0, len(rows)*(1+len(d.KeySchema.Sort))),
-	}
+	decoder := decoders.Get().(*pageDecoder)
+	decoder.keySchema = d.KeySchema
 	isShardEnd := false
 	for _, row := range rows {
 		if isShardEnd = getRowKind(row) == rowEndMarker; isShardEnd || decoder.sizeBytes >= maxPageBytes {
@@ -135,7 +133,7 @@ func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, 
 	if err := decoder.loadChunks(ctx, transaction.Store, at.Version); err != nil {
 		return nil, err
 	}
-	page := &Page{StreamID: d.ID, TableName: d.TableName, View: d.View, Records: decoder.records}
+	page := &Page{StreamID: d.ID, TableName: d.TableName, View: d.View, Records: decoder.records, decoder: decoder, pool: decoders}
 	position.HasBacklog = false
 	if count := len(page.Records); count > 0 {
 		header, _, _ := decodeHeader(rows[0].Value) // decodeRow accepted it.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -43,6 +44,16 @@ type Page struct {
 	Lag time.Duration
 	// isFull is true if the page reached its record limit or maxPageBytes.
 	isFull bool
+	// decoder holds the memory of Records until Release puts it in pool.
+	decoder *pageDecoder
+	pool    *sync.Pool
+}
+
+// Release lets later pages reuse the memory of p.Records. Calling it is optional.
+func (p *Page) Release() {
+	p.decoder.reset()
+	p.pool.Put(p.decoder)
+	p.Records, p.decoder = nil, nil
 }
 
 // AppendEventID appends the eventID of change, 32 hexadecimal digits, to dst.
@@ -98,6 +109,16 @@ type pageDecoder struct {
 	keyAttributes item.Item
 	// chunked lists the records that loadChunks has yet to complete.
 	chunked []recordImages
+	// arena backs the images of all records.
+	arena item.Arena
+}
+
+// reset keeps the buffers but not the rows that they refer to.
+func (d *pageDecoder) reset() {
+	clear(d.records)
+	clear(d.keyAttributes)
+	d.arena.Reset()
+	*d = pageDecoder{records: d.records[:0], keyAttributes: d.keyAttributes[:0], arena: d.arena}
 }
 
 func (d *pageDecoder) decodeRow(row kv.Row) error {
@@ -115,14 +136,14 @@ func (d *pageDecoder) decodeRow(row kv.Row) error {
 	keySource := &images.newImage
 	switch header.layout {
 	case hasNewImage | hasOldImage:
-		if images.newImage, data, err = record.DecodeImage(data); err == nil {
-			images.oldImage, data, err = record.ApplyImageDifference(&images.newImage, data)
+		if images.newImage, data, err = record.DecodeImage(&d.arena, data); err == nil {
+			images.oldImage, data, err = record.ApplyImageDifference(&d.arena, &images.newImage, data)
 		}
 	case hasNewImage:
-		images.newImage, data, err = record.DecodeImage(data)
+		images.newImage, data, err = record.DecodeImage(&d.arena, data)
 	case hasOldImage:
 		keySource = &images.oldImage
-		images.oldImage, data, err = record.DecodeImage(data)
+		images.oldImage, data, err = record.DecodeImage(&d.arena, data)
 	default:
 		decoded.Keys, data, err = item.DecodePrefix(data)
 	}
