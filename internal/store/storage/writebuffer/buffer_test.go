@@ -22,7 +22,15 @@ func newRandomKey(random *rand.Rand) []byte {
 	return key
 }
 
-func addRandomMutation(random *rand.Rand, buffer *Buffer, model map[string]string) {
+func addRandomMutations(random *rand.Rand, buffer *Buffer, model map[string]string, count int) {
+	var mutations []kv.Mutation
+	for range count {
+		mutations = append(mutations, applyRandomMutation(random, model))
+	}
+	buffer.AddMutations(mutations)
+}
+
+func applyRandomMutation(random *rand.Rand, model map[string]string) kv.Mutation {
 	key := newRandomKey(random)
 	mutation := kv.Clear(key)
 	switch choice := random.IntN(100); {
@@ -40,7 +48,7 @@ func addRandomMutation(random *rand.Rand, buffer *Buffer, model map[string]strin
 		model[string(key)] = strings.Repeat(fmt.Sprint(choice), random.IntN(100))
 		mutation = kv.Set(key, []byte(model[string(key)]))
 	}
-	buffer.AddMutations([]kv.Mutation{mutation})
+	return mutation
 }
 
 func formatValue(write Write) string {
@@ -54,7 +62,7 @@ func TestViewsMatchModelWhileTheBufferChanges(t *testing.T) {
 	random, buffer, model := rand.New(rand.NewPCG(1, 1)), &Buffer{}, map[string]string{}
 	for round := range 400 {
 		view, expected := buffer.NewView(), maps.Clone(model)
-		addRandomMutation(random, buffer, model)
+		addRandomMutations(random, buffer, model, 1+random.IntN(3*groupSize))
 		bound, isReverse := newRandomKey(random), random.IntN(2) == 0
 		expectedKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return (key < string(bound)) != isReverse })
 		if isReverse {
@@ -70,7 +78,7 @@ func TestViewsMatchModelWhileTheBufferChanges(t *testing.T) {
 				t.Fatalf("round %d: cursor at %q (valid: %t), expected %q", round, cursor.Key, cursor.IsValid, key)
 			}
 			if random.IntN(10) == 0 {
-				addRandomMutation(random, buffer, model)
+				addRandomMutations(random, buffer, model, 1)
 			}
 			cursor.Advance()
 		}
@@ -85,7 +93,7 @@ func TestViewsMatchModelWhileTheBufferChanges(t *testing.T) {
 			}
 		}
 	}
-	if len(buffer.leaves) < 10 || len(buffer.chunks) < 3 {
-		t.Errorf("the workload produced only %d leaves and %d chunks", len(buffer.leaves), len(buffer.chunks))
+	if buffer.height < 2 || len(buffer.chunks) < 3 {
+		t.Errorf("the workload produced only height %d and %d chunks", buffer.height, len(buffer.chunks))
 	}
 }

@@ -36,7 +36,7 @@ func (v View) FindWrite(key []byte) (Write, bool) {
 
 // readSlot returns the newest entry of a key that is not newer than the view.
 func (v View) readSlot(at position) (Write, bool) {
-	offset := v.buffer.leaves[at.leaf][at.index].offset
+	offset := at.leaf.slots[at.index].offset
 	for offset != 0 && offset >= v.endOffset {
 		offset = v.buffer.getEntry(offset).getPreviousOffset()
 	}
@@ -55,9 +55,12 @@ type Cursor struct {
 	view   View
 	bounds kv.Range
 	step   int
-	// at is the position of Key while the buffer has keyCount keys.
-	at       position
-	keyCount int
+	// at is the position of Key while Buffer.moveCount equals moveCount.
+	at        position
+	moveCount int
+	// advanceCount identifies a long scan, which prefetches. See Buffer.prefetchSum.
+	advanceCount int
+	prefetchSum  byte
 }
 
 // NewCursor returns a cursor at the first key of bounds or, with isReverse, at the last.
@@ -81,16 +84,20 @@ func (c *Cursor) Advance() {
 	buffer := c.view.buffer
 	buffer.mu.RLock()
 	defer buffer.mu.RUnlock()
-	if c.keyCount != buffer.keyCount {
+	if c.moveCount != buffer.moveCount {
 		c.at, _ = buffer.searchKey(c.Key)
 	}
+	previousLeaf := c.at.leaf
 	c.moveToVisibleKey(c.step)
+	if c.advanceCount++; c.IsValid && c.at.leaf != previousLeaf && c.advanceCount > nodeCapacity {
+		c.prefetchSum += buffer.prefetchEntries(c.at.leaf)
+	}
 }
 
 func (c *Cursor) moveToVisibleKey(firstStep int) {
 	buffer := c.view.buffer
-	c.keyCount, c.IsValid = buffer.keyCount, false
-	for c.at = buffer.movePosition(c.at, firstStep); buffer.isValidPosition(c.at); c.at = buffer.movePosition(c.at, c.step) {
+	c.moveCount, c.IsValid = buffer.moveCount, false
+	for c.at = buffer.movePosition(c.at, firstStep); c.at.leaf != nil; c.at = buffer.movePosition(c.at, c.step) {
 		if c.Write, c.IsValid = c.view.readSlot(c.at); c.IsValid {
 			c.IsValid = (c.step > 0 && bytes.Compare(c.Key, c.bounds.End) < 0) || (c.step < 0 && bytes.Compare(c.Key, c.bounds.Begin) >= 0)
 			return
