@@ -30,6 +30,7 @@ type tableBuilder struct {
 	readCount  int
 	isFinished bool
 	filters    sstable.Reader
+	writer     sstable.Writer
 }
 
 func (b *tableBuilder) startInput(layers []Layer, runs []run, bounds kv.Range) {
@@ -51,7 +52,7 @@ func (b *tableBuilder) readEntry(ctx context.Context) (*sstable.Entry, error) {
 		keyHash := sstable.HashKey(entry.Key)
 		for i := range b.older {
 			if table := b.older[i].Extents.findTable(entry.Key); table != nil {
-				if mayContain, err := b.filters.MayContainKey(table, entry.Key, keyHash); err != nil {
+				if mayContain, err := b.filters.MayContainHash(table, keyHash); err != nil {
 					return nil, err
 				} else if mayContain {
 					return entry, nil
@@ -91,7 +92,8 @@ func (b *tableBuilder) writeTable(ctx context.Context) (extentList, error) {
 // fillTable writes entry and those that follow it, and syncs and closes file.
 func (b *tableBuilder) fillTable(ctx context.Context, file vfs.File, number uint32, entry *sstable.Entry) (summary sstable.Summary, err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
-	writer, maxSize := sstable.NewWriter(file, number), b.tree.options.GetTableSize()
+	writer, maxSize := &b.writer, b.tree.options.GetTableSize()
+	writer.StartTable(file, number)
 	for entry != nil {
 		if writer.AddEntry(entry); writer.IsFull(maxSize) {
 			break

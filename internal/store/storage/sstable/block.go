@@ -1,13 +1,14 @@
 // Package sstable reads and writes immutable files of sorted entries.
 //
-//	table   = section* top-index footer
+//	table   = section* filter-page* top-index footer
 //	section = data-block* index
 //	footer  = stored size of the top index (4)
 //
 // Each part but the footer ends with an XXH3 checksum, seeded with its table and
-// offset. A data block is compressed with S2. An index is a Bloom filter of its
-// section, followed by a block that maps lower bounds to data blocks. The top index
-// maps lower bounds to indexes. Only it stays in memory: about 1/10,000 of the data.
+// offset. A data block is compressed with S2. An index is a block that maps lower
+// bounds to data blocks. The top index is the count (4) and size (4) of the filter
+// pages, and a block that maps lower bounds to indexes. Only it stays in memory:
+// less than 1/10,000 of the data.
 //
 //	block = row* offset(4)* row-count(4)
 //	row   = key length << 1 | is-clear (2), key, value
@@ -83,13 +84,11 @@ func (b *block) findChild(key []byte) int {
 type handle struct {
 	// size includes the checksum.
 	offset, size uint32
-	// filterSize is 0 unless the part is a section's index.
-	filterSize uint32
 }
 
 func (b *block) getHandle(index int) handle {
-	value := b.data[b.getOffset(index+1)-12:]
-	return handle{binary.LittleEndian.Uint32(value), binary.LittleEndian.Uint32(value[4:]), binary.LittleEndian.Uint32(value[8:])}
+	value := b.data[b.getOffset(index+1)-8:]
+	return handle{binary.LittleEndian.Uint32(value), binary.LittleEndian.Uint32(value[4:])}
 }
 
 type blockBuilder struct{ rows, offsets []byte }
@@ -107,9 +106,7 @@ func (b *blockBuilder) addEntry(entry *Entry) {
 
 func (b *blockBuilder) addHandle(lowerBound []byte, h handle) {
 	b.addEntry(&Entry{Key: lowerBound})
-	for _, field := range [...]uint32{h.offset, h.size, h.filterSize} {
-		b.rows = binary.LittleEndian.AppendUint32(b.rows, field)
-	}
+	b.rows = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b.rows, h.offset), h.size)
 }
 
 // finishBlock resets the builder. The result is valid until the next addition.

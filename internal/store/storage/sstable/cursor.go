@@ -33,18 +33,17 @@ type Cursor struct {
 func (c *Cursor) SeekRange(t *Table, bounds kv.Range, isReverse bool) (*Entry, error) {
 	c.reader.setTable(t)
 	c.bounds, c.step, c.loadCount, c.reader.isSequential = bounds, 1, 0, c.IsSequential
-	startKey, stopKey := bounds.Begin, bounds.End
+	if haveSamePrefix(bounds.Begin, bounds.End) {
+		if mayContain, err := c.reader.MayContainHash(t, HashKey(bounds.Begin[:prefixSize])); !mayContain {
+			return nil, err
+		}
+	}
+	startKey := bounds.Begin
 	if isReverse {
-		c.step, startKey, stopKey = -1, stopKey, startKey
+		c.step, startKey = -1, bounds.End
 	}
 	c.section = t.topIndex.findChild(startKey)
-	isExcluded := haveSamePrefix(startKey, stopKey) && t.topIndex.findChild(stopKey) == c.section
-	err := c.reader.visitIndex(c.section, func(filter []byte, index block) {
-		if isExcluded = isExcluded && !mayContainHash(filter, HashKey(startKey[:prefixSize])); !isExcluded {
-			c.selectBlock(&index, index.findChild(startKey))
-		}
-	})
-	if err != nil || isExcluded {
+	if err := c.reader.visitIndex(c.section, func(index block) { c.selectBlock(&index, index.findChild(startKey)) }); err != nil {
 		return nil, err
 	}
 	if err := c.loadBlock(); err != nil {
@@ -79,7 +78,7 @@ func (c *Cursor) loadNextBlock() (hasBlock bool, err error) {
 		}
 		next = min(next, 0) // -1 stands for the last block
 	}
-	err = c.reader.visitIndex(c.section, func(_ []byte, index block) { c.selectBlock(&index, (next+index.rowCount)%index.rowCount) })
+	err = c.reader.visitIndex(c.section, func(index block) { c.selectBlock(&index, (next+index.rowCount)%index.rowCount) })
 	if err != nil {
 		return false, err
 	}

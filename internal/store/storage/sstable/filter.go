@@ -8,12 +8,13 @@ import (
 
 // A filter is a Bloom filter in which all bits of a hash share a CPU cache line.
 // It holds each key and its first prefixSize bytes, so a scan within one such
-// prefix skips a table as a point read does.
+// prefix skips a table as a point read does. It is stored and cached in pages.
 const (
-	filterLineSize = 64
-	bitsPerHash    = 12
-	probeCount     = 6
-	prefixSize     = 8
+	filterLineSize  = 64
+	maxLinesPerPage = 64
+	bitsPerHash     = 12
+	probeCount      = 6
+	prefixSize      = 8
 )
 
 // HashKey returns the filter hash of key.
@@ -23,31 +24,39 @@ func haveSamePrefix(a, b []byte) bool {
 	return len(a) >= prefixSize && len(b) >= prefixSize && bytes.Equal(a[:prefixSize], b[:prefixSize])
 }
 
-// selectLine returns the line of hash, and its bit positions as 9-bit fields from the top.
-func selectLine(filter []byte, hash uint64) (line *[filterLineSize]byte, positions uint64) {
-	lineIndex := (hash >> 32) * uint64(len(filter)/filterLineSize) >> 32
-	return (*[filterLineSize]byte)(filter[lineIndex*filterLineSize:]), hash * 0x9E3779B97F4A7C15
+// locateHash returns the offset of the line of hash, and its bit positions as 9-bit fields from the top.
+func locateHash(filterSize uint32, hash uint64) (lineOffset uint32, positions uint64) {
+	return uint32((hash>>32)*uint64(filterSize/filterLineSize)>>32) * filterLineSize, hash * 0x9E3779B97F4A7C15
 }
 
-func appendFilter(buffer []byte, hashes []uint64) []byte {
-	start, lineCount := len(buffer), len(hashes)*bitsPerHash/(8*filterLineSize)+1
-	buffer = append(buffer, make([]byte, lineCount*filterLineSize)...)
+// buildFilter returns a filter whose size is a multiple of pageSize.
+func buildFilter(hashes []uint64) (filter []byte, pageSize int) {
+	minSize := (len(hashes)*bitsPerHash/(8*filterLineSize) + 1) * filterLineSize
+	pageSize = min(minSize, maxLinesPerPage*filterLineSize)
+	filter = make([]byte, (minSize+pageSize-1)/pageSize*pageSize)
 	for _, hash := range hashes {
-		line, positions := selectLine(buffer[start:], hash)
+		lineOffset, positions := locateHash(uint32(len(filter)), hash)
+		line := filter[lineOffset:][:filterLineSize]
 		for range probeCount {
 			line[positions>>58] |= 1 << (positions >> 55 & 7)
 			positions <<= 9
 		}
 	}
-	return buffer
+	return filter, pageSize
 }
 
-func mayContainHash(filter []byte, hash uint64) bool {
-	line, positions := selectLine(filter, hash)
-	result := byte(1)
-	for range probeCount {
-		result &= line[positions>>58] >> (positions >> 55 & 7)
-		positions <<= 9
-	}
-	return result != 0
+// MayContainHash returns false only if t has no key with the given HashKey.
+func (r *Reader) MayContainHash(t *Table, hash uint64) (mayContain bool, err error) {
+	r.setTable(t)
+	lineOffset, positions := locateHash(t.filterSize, hash)
+	storedSize := t.filterPageSize + checksumSize
+	err = r.visitPart(handle{t.filterOffset + lineOffset/t.filterPageSize*storedSize, storedSize}, func(page []byte) {
+		line, result := page[lineOffset%t.filterPageSize:][:filterLineSize], byte(1)
+		for range probeCount {
+			result &= line[positions>>58] >> (positions >> 55 & 7)
+			positions <<= 9
+		}
+		mayContain = result != 0
+	})
+	return mayContain, err
 }

@@ -26,6 +26,8 @@ type Table struct {
 	file     io.ReaderAt
 	cache    *Cache
 	topIndex block
+	// The sizes exclude the checksums.
+	filterOffset, filterSize, filterPageSize uint32
 }
 
 // getPartID returns the cache key and checksum seed of a part.
@@ -50,8 +52,11 @@ func OpenTable(file io.ReaderAt, number uint32, size int64, cache *Cache) (*Tabl
 		return nil, err
 	}
 	t := r.table
-	t.topIndex = decodeBlock(content)
-	t.DataSize = int64(t.topIndex.getHandle(t.topIndex.rowCount - 1).offset)
+	t.topIndex = decodeBlock(content[8:])
+	t.filterPageSize = binary.LittleEndian.Uint32(content[4:])
+	t.filterSize = binary.LittleEndian.Uint32(content) * t.filterPageSize
+	lastIndex := t.topIndex.getHandle(t.topIndex.rowCount - 1)
+	t.DataSize, t.filterOffset = int64(lastIndex.offset), lastIndex.offset+lastIndex.size
 	return t, nil
 }
 
@@ -109,10 +114,9 @@ func (r *Reader) readPart(h handle) ([]byte, error) {
 	return content, nil
 }
 
-// visitIndex passes the filter and index of a section to visit, which must not block or retain them.
-func (r *Reader) visitIndex(section int, visit func(filter []byte, index block)) (err error) {
+// visitPart passes an index or a filter page to visit, which must not block or retain it.
+func (r *Reader) visitPart(h handle, visit func(content []byte)) (err error) {
 	t := r.table
-	h := t.topIndex.getHandle(section)
 	content, lock := t.cache.lockEntry(getPartID(t.Number, h))
 	if lock != nil {
 		defer lock.Unlock()
@@ -126,8 +130,12 @@ func (r *Reader) visitIndex(section int, visit func(filter []byte, index block))
 		}
 		t.cache.addEntry(getPartID(t.Number, h), content)
 	}
-	visit(content[:h.filterSize], decodeBlock(content[h.filterSize:]))
+	visit(content)
 	return nil
+}
+
+func (r *Reader) visitIndex(section int, visit func(index block)) error {
+	return r.visitPart(r.table.topIndex.getHandle(section), func(content []byte) { visit(decodeBlock(content)) })
 }
 
 // loadDataBlock sets r.data.
@@ -155,28 +163,20 @@ func (r *Reader) loadDataBlock(h handle) error {
 	return nil
 }
 
-// findDataBlock returns the block that may hold key, or false if the filter excludes keyHash.
-func (r *Reader) findDataBlock(t *Table, key []byte, keyHash uint64) (h handle, mayContain bool, err error) {
-	r.setTable(t)
-	err = r.visitIndex(t.topIndex.findChild(key), func(filter []byte, index block) {
-		if mayContain = mayContainHash(filter, keyHash); mayContain {
-			h = index.getHandle(index.findChild(key))
-		}
-	})
-	return h, mayContain, err
-}
-
-// MayContainKey returns false only if t has no entry of key. keyHash is HashKey(key).
-func (r *Reader) MayContainKey(t *Table, key []byte, keyHash uint64) (bool, error) {
-	_, mayContain, err := r.findDataBlock(t, key, keyHash)
-	return mayContain, err
+// findDataBlock returns the only block that may hold key.
+func (r *Reader) findDataBlock(key []byte) (h handle, err error) {
+	err = r.visitIndex(r.table.topIndex.findChild(key), func(index block) { h = index.getHandle(index.findChild(key)) })
+	return h, err
 }
 
 // FindEntry returns the entry of key in t, which is valid until the next use of r.
 // keyHash is HashKey(key).
 func (r *Reader) FindEntry(t *Table, key []byte, keyHash uint64) (entry Entry, isFound bool, err error) {
-	h, mayContain, err := r.findDataBlock(t, key, keyHash)
-	if !mayContain {
+	if mayContain, err := r.MayContainHash(t, keyHash); !mayContain {
+		return entry, false, err
+	}
+	h, err := r.findDataBlock(key)
+	if err != nil {
 		return entry, false, err
 	}
 	if err := r.loadDataBlock(h); err != nil {
@@ -192,11 +192,10 @@ func (r *Reader) FindEntry(t *Table, key []byte, keyHash uint64) (entry Entry, i
 // EstimateSize returns the file size of the blocks of t that may hold keys of bounds, which is not empty.
 func (r *Reader) EstimateSize(t *Table, bounds kv.Range) (int64, error) {
 	r.setTable(t)
-	var handles [2]handle
-	for i, key := range [...][]byte{bounds.Begin, bounds.End} {
-		if err := r.visitIndex(t.topIndex.findChild(key), func(_ []byte, index block) { handles[i] = index.getHandle(index.findChild(key)) }); err != nil {
-			return 0, err
-		}
+	first, err := r.findDataBlock(bounds.Begin)
+	if err != nil {
+		return 0, err
 	}
-	return int64(handles[1].offset + handles[1].size - handles[0].offset), nil
+	last, err := r.findDataBlock(bounds.End)
+	return int64(last.offset + last.size - first.offset), err
 }

@@ -28,7 +28,7 @@ type Summary struct {
 	Size, EntryCount, ClearCount int64
 }
 
-// Writer writes one table of less than 4 GiB.
+// Writer writes one table at a time, of less than 4 GiB.
 type Writer struct {
 	// output keeps its first error, and then ignores all writes.
 	output  *bufio.Writer
@@ -41,13 +41,13 @@ type Writer struct {
 	// blockBound and sectionBound are the lower bounds of data and index.
 	blockBound, sectionBound []byte
 	lastKey                  []byte
-	hashes                   []uint64 // of the current section
+	hashes                   []uint64
 	buffer                   []byte
 }
 
-// NewWriter returns a writer of the table with the given number.
-func NewWriter(output io.Writer, number uint32) *Writer {
-	return &Writer{output: bufio.NewWriterSize(output, transferSize), number: number}
+// StartTable starts the table with the given number.
+func (w *Writer) StartTable(output io.Writer, number uint32) {
+	*w = Writer{output: bufio.NewWriterSize(output, transferSize), number: number, hashes: w.hashes[:0]}
 }
 
 // IsFull reports whether the table has reached maxSize, or a write has failed.
@@ -78,7 +78,7 @@ func (w *Writer) setBlockBound(firstKey []byte) {
 
 func (w *Writer) recordEntry(entry *Entry) {
 	w.hashes = append(w.hashes, HashKey(entry.Key))
-	if len(entry.Key) > prefixSize && (len(w.hashes) == 1 || !haveSamePrefix(entry.Key, w.lastKey)) {
+	if len(entry.Key) > prefixSize && !haveSamePrefix(entry.Key, w.lastKey) {
 		w.hashes = append(w.hashes, HashKey(entry.Key[:prefixSize]))
 	}
 	w.lastKey = append(w.lastKey[:0], entry.Key...)
@@ -105,14 +105,9 @@ func (w *Writer) writeDataBlock(compressed []byte) {
 }
 
 func (w *Writer) finishSection() {
-	if w.index.getRowCount() == 0 {
-		return
+	if w.index.getRowCount() > 0 {
+		w.topIndex.addHandle(w.sectionBound, w.writePart(w.index.finishBlock()))
 	}
-	filter := appendFilter(w.buffer[:0], w.hashes)
-	w.buffer, w.hashes = append(filter, w.index.finishBlock()...), w.hashes[:0]
-	h := w.writePart(w.buffer)
-	h.filterSize = uint32(len(filter))
-	w.topIndex.addHandle(w.sectionBound, h)
 }
 
 func (w *Writer) writePart(content []byte) handle {
@@ -128,7 +123,12 @@ func (w *Writer) writePart(content []byte) handle {
 func (w *Writer) Finish() (Summary, error) {
 	w.finishDataBlock()
 	w.finishSection()
-	h := w.writePart(w.topIndex.finishBlock())
+	filter, pageSize := buildFilter(w.hashes)
+	for page := range slices.Chunk(filter, pageSize) {
+		w.writePart(page)
+	}
+	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(filter)/pageSize)), uint32(pageSize))
+	h := w.writePart(append(header, w.topIndex.finishBlock()...))
 	_, _ = w.output.Write(binary.LittleEndian.AppendUint32(nil, h.size))
 	w.summary.Bounds.End, w.summary.Size = kv.KeyAfter(w.lastKey), int64(w.size)+footerSize
 	return w.summary, w.output.Flush()
