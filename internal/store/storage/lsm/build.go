@@ -95,7 +95,12 @@ func (b *tableBuilder) fillTable(ctx context.Context, file vfs.File, number uint
 	writer, maxSize := &b.writer, b.tree.options.GetTableSize()
 	writer.StartTable(file, number)
 	for entry != nil {
-		if writer.AddEntry(entry); writer.IsFull(maxSize) {
+		if cursor := b.input.findCopyableBlock(); cursor == nil {
+			writer.AddEntry(entry)
+		} else if err := writer.CopyBlock(cursor); err != nil {
+			return summary, err
+		}
+		if writer.IsFull(maxSize) {
 			break
 		}
 		if entry, err = b.readEntry(ctx); err != nil {

@@ -154,6 +154,19 @@ func (it *Iterator) readEntry() *sstable.Entry {
 	return nil
 }
 
+// findCopyableBlock returns the cursor of the last entry read, if the rest of its
+// block is exactly what readEntry would return next.
+func (it *Iterator) findCopyableBlock() *sstable.Cursor {
+	if len(it.layers) > 0 {
+		return nil
+	}
+	cursor := &it.queue[0].tableCursor
+	if lastKey := cursor.GetCopyableEnd(); lastKey == nil || (len(it.queue) > 1 && bytes.Compare(it.queue[1].entry.Key, lastKey) <= 0) {
+		return nil
+	}
+	return cursor
+}
+
 // skipClearedSpan moves the first source past a newer range clear of its key, if there is one.
 func (it *Iterator) skipClearedSpan() (hasSkipped bool) {
 	s := it.queue[0]

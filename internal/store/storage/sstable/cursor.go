@@ -106,3 +106,19 @@ func (c *Cursor) loadBlock() error {
 	}
 	return nil
 }
+
+// GetCopyableEnd returns the last key of the current block, or nil unless the cursor moves
+// forward from the first entry of a full block that is within bounds and has no tombstone.
+func (c *Cursor) GetCopyableEnd() []byte {
+	data := &c.reader.data
+	if c.row != 0 || c.step < 0 || c.endRow < data.rowCount || len(data.data) < blockSize {
+		return nil
+	}
+	var entry Entry
+	for row := range data.rowCount {
+		if data.readEntry(row, &entry); entry.IsClear {
+			return nil
+		}
+	}
+	return entry.Key
+}

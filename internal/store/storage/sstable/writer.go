@@ -64,6 +64,23 @@ func (w *Writer) AddEntry(entry *Entry) {
 	}
 }
 
+// CopyBlock adds the current block of source without compressing it again, and
+// moves source to its last entry. source.GetCopyableEnd must have returned a key.
+func (w *Writer) CopyBlock(source *Cursor) error {
+	compressed, err := source.reader.readPart(source.handle)
+	if err != nil {
+		return err
+	}
+	w.finishDataBlock()
+	w.setBlockBound(source.entry.Key)
+	for source.row = range source.endRow {
+		source.reader.data.readEntry(source.row, &source.entry)
+		w.recordEntry(&source.entry)
+	}
+	w.writeDataBlock(compressed)
+	return nil
+}
+
 // setBlockBound sets blockBound to the shortest prefix of firstKey that is above lastKey.
 func (w *Writer) setBlockBound(firstKey []byte) {
 	length := 0
