@@ -8,10 +8,9 @@ const (
 	// the data grows by that factor.
 	minMergeWidth = 6
 	minGrowth     = 5.0
-	// A merge of the oldest minFullWidth or more runs needs only minFullGrowth,
-	// which bounds the space of overwritten values.
-	minFullWidth  = 10
-	minFullGrowth = 2.0
+	// A merge that includes the oldest run needs only minFullGrowth, which bounds
+	// the space of overwritten values.
+	minFullGrowth = 2.5
 	// Above maxIdleRunCount adjacent runs, a merge needs no growth.
 	maxIdleRunCount = 24
 	// Runs below minRunSize count as that size.
@@ -54,7 +53,7 @@ func chooseMerge(runs []run) (best interval, isFound bool) {
 			for end := begin + 1; end <= candidates.end; end++ {
 				total, largest = total+sizes[end-1], max(largest, sizes[end-1])
 				growth := total / largest
-				isEnough := isForced || growth >= minGrowth || (begin == 0 && end >= minFullWidth && growth >= minFullGrowth)
+				isEnough := isForced || growth >= minGrowth || (begin == 0 && growth >= minFullGrowth)
 				if isEnough && end-begin >= minMergeWidth && growth > bestGrowth {
 					best, bestGrowth = interval{begin, end}, growth
 				}
