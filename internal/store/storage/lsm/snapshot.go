@@ -25,7 +25,6 @@ type Snapshot struct {
 
 // GetValue returns the value of key, which is valid until the next use of reader.
 func (s *Snapshot) GetValue(reader *sstable.Reader, key []byte) (value []byte, isPresent bool, err error) {
-	keyHash := sstable.HashKey(key)
 	for i := range s.Layers {
 		if write, isFound := s.Layers[i].FindWrite(key); isFound {
 			return write.Value, !write.IsClear, nil
@@ -34,11 +33,16 @@ func (s *Snapshot) GetValue(reader *sstable.Reader, key []byte) (value []byte, i
 			return nil, false, nil
 		}
 	}
+	tables, keyHash := make([]*sstable.Table, 0, 32), sstable.HashKey(key)
 	for _, r := range slices.Backward(s.Runs.runs) {
 		if table := r.Extents.findTable(key); table != nil {
-			if entry, isFound, err := reader.FindEntry(table, key, keyHash); isFound || err != nil {
-				return entry.Value, isFound && !entry.IsClear, err
-			}
+			tables = append(tables, table)
+		}
+	}
+	sstable.PrefetchFilters(tables, keyHash)
+	for _, table := range tables {
+		if entry, isFound, err := reader.FindEntry(table, key, keyHash); isFound || err != nil {
+			return entry.Value, isFound && !entry.IsClear, err
 		}
 	}
 	return nil, false, nil

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/store/storage/prefetch"
 )
 
 // A filter is a Bloom filter in which all bits of a hash share a CPU cache line.
@@ -45,13 +47,35 @@ func buildFilter(hashes []uint64) (filter []byte, pageSize int) {
 	return filter, pageSize
 }
 
+// findFilterLine is locateHash with the page, and the offset within that.
+func (t *Table) findFilterLine(hash uint64) (page handle, lineOffset uint32, positions uint64) {
+	lineOffset, positions = locateHash(t.filterSize, hash)
+	storedSize := t.filterPageSize + checksumSize
+	return handle{t.filterOffset + lineOffset/t.filterPageSize*storedSize, storedSize}, lineOffset % t.filterPageSize, positions
+}
+
+// PrefetchFilters overlaps the CPU cache misses of testing hash in each of tables.
+func PrefetchFilters(tables []*Table, hash uint64) {
+	for _, t := range tables {
+		page, _, _ := t.findFilterLine(hash)
+		_, set := t.cache.findSet(getPartID(t.Number, page))
+		prefetch.LoadValue(set)
+	}
+	for _, t := range tables {
+		page, lineOffset, _ := t.findFilterLine(hash)
+		if content, lock := t.cache.lockEntry(getPartID(t.Number, page)); lock != nil {
+			prefetch.LoadBytes(content[lineOffset:][:filterLineSize])
+			lock.Unlock()
+		}
+	}
+}
+
 // MayContainHash returns false only if t has no key with the given HashKey.
 func (r *Reader) MayContainHash(t *Table, hash uint64) (mayContain bool, err error) {
 	r.setTable(t)
-	lineOffset, positions := locateHash(t.filterSize, hash)
-	storedSize := t.filterPageSize + checksumSize
-	err = r.visitPart(handle{t.filterOffset + lineOffset/t.filterPageSize*storedSize, storedSize}, func(page []byte) {
-		line, result := page[lineOffset%t.filterPageSize:][:filterLineSize], byte(1)
+	page, lineOffset, positions := t.findFilterLine(hash)
+	err = r.visitPart(page, func(content []byte) {
+		line, result := content[lineOffset:][:filterLineSize], byte(1)
 		for range probeCount {
 			result &= line[positions>>58] >> (positions >> 55 & 7)
 			positions <<= 9

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/prefetch"
 )
 
 // ErrCorrupt marks a file whose content is not what was written.
@@ -135,7 +136,10 @@ func (r *Reader) visitPart(h handle, visit func(content []byte)) (err error) {
 }
 
 func (r *Reader) visitIndex(section int, visit func(index block)) error {
-	return r.visitPart(r.table.topIndex.getHandle(section), func(content []byte) { visit(decodeBlock(content)) })
+	return r.visitPart(r.table.topIndex.getHandle(section), func(content []byte) {
+		prefetch.LoadBytes(content)
+		visit(decodeBlock(content))
+	})
 }
 
 // loadDataBlock sets r.data.
