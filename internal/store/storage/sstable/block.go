@@ -71,6 +71,14 @@ func (b *block) searchKey(key []byte) (index int, isFound bool) {
 	return index, false
 }
 
+func (b *block) findEntry(key []byte) (entry Entry, isFound bool) {
+	index, isFound := b.searchKey(key)
+	if isFound {
+		b.readEntry(index, &entry)
+	}
+	return entry, isFound
+}
+
 // findChild returns the row of an index whose child may hold key.
 func (b *block) findChild(key []byte) int {
 	index, isFound := b.searchKey(key)

@@ -76,6 +76,8 @@ type Reader struct {
 	windowOffset uint32
 	// data is the current data block.
 	data block
+	// value holds a copy of the last value found in the cache.
+	value []byte
 }
 
 func (r *Reader) setTable(t *Table) {
@@ -183,13 +185,17 @@ func (r *Reader) FindEntry(t *Table, key []byte, keyHash uint64) (entry Entry, i
 	if err != nil {
 		return entry, false, err
 	}
+	if cached, lock := t.cache.lockEntry(getPartID(t.Number, h)); lock != nil {
+		defer lock.Unlock()
+		data := decodeBlock(cached)
+		entry, isFound = data.findEntry(key)
+		r.value = append(r.value[:0], entry.Value...)
+		return Entry{key, r.value, entry.IsClear}, isFound, nil
+	}
 	if err := r.loadDataBlock(h); err != nil {
 		return entry, false, err
 	}
-	index, isFound := r.data.searchKey(key)
-	if isFound {
-		r.data.readEntry(index, &entry)
-	}
+	entry, isFound = r.data.findEntry(key)
 	return entry, isFound, nil
 }
 
