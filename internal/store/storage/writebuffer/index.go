@@ -11,8 +11,6 @@ import (
 const (
 	nodeCapacity = 32
 	nodesPerSlab = 64
-	// slotsPerLine slots fit in a CPU cache line.
-	slotsPerLine = 2
 )
 
 // keyPrefix is the first 16 bytes of a key, padded with zeros.
