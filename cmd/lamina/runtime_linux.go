@@ -2,23 +2,57 @@ package main
 
 import (
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
+	hugePageBytes           = 2 << 20
 	hugePageHeapBytes       = 2 << 30
 	reservedDescriptorCount = 8192
+	prefaultInterval        = 250 * time.Millisecond
 )
 
 // reserveKernelResources only affects speed, so it ignores errors.
 func reserveKernelResources() {
 	// The advice stays with the address range, which the heap then grows into.
-	_ = unix.Madvise(make([]byte, hugePageHeapBytes), unix.MADV_HUGEPAGE)
+	heapRange := make([]byte, hugePageHeapBytes)
+	_ = unix.Madvise(heapRange, unix.MADV_HUGEPAGE)
+	heapAddress := uintptr(unsafe.Pointer(&heapRange[0]))
 	debug.FreeOSMemory()
+	go prefaultHeap(heapAddress, uint64(len(heapBallast)))
 
 	// Each doubling of the descriptor table blocks new connections for an RCU grace period.
 	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, reservedDescriptorCount); err == nil {
 		_ = unix.Close(descriptor)
+	}
+}
+
+// prefaultHeap maps the pages that the heap is about to grow into, and changes no
+// content. In a virtual machine the first access to a huge page can take 10 ms,
+// which would otherwise stall whichever goroutine allocates there.
+func prefaultHeap(heapAddress uintptr, ballastBytes uint64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	var mappedBytes, peakBytes, previousReleasedBytes uint64
+	for range time.Tick(prefaultInterval) {
+		metrics.Read(samples)
+		goalBytes, objectBytes := max(samples[0].Value.Uint64(), ballastBytes)-ballastBytes, max(samples[1].Value.Uint64(), ballastBytes)-ballastBytes
+		stackBytes, releasedBytes := samples[2].Value.Uint64(), samples[3].Value.Uint64()
+		if releasedBytes > previousReleasedBytes {
+			mappedBytes = 0
+		}
+		peakBytes, previousReleasedBytes = max(peakBytes, objectBytes), releasedBytes
+		// The allocator takes the lowest free address. The first bound keeps an idle node small.
+		for ; mappedBytes < min(2*peakBytes+stackBytes, goalBytes+goalBytes/8+stackBytes, hugePageHeapBytes); mappedBytes += hugePageBytes {
+			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, heapAddress+uintptr(mappedBytes), hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+				return // Linux before 5.14 lacks this advice.
+			}
+		}
 	}
 }
