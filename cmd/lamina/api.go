@@ -66,7 +66,7 @@ func (o *apiOptions) run(ctx context.Context) error {
 	if err := o.serve.validate(); err != nil {
 		return err
 	}
-	logger := o.startProcess(o.name, chooseAPIBallastBytes())
+	logger := o.startProcess(o.name)
 	backend, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone, logger)
 	if err != nil {
 		return err

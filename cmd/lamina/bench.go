@@ -139,7 +139,7 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 		return report.WriteTimeline(timeline)
 	}
 
-	tuneRuntime(defaultBallastBytes)
+	tuneRuntime()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.EstimateThreadCount()))
 	}

@@ -35,7 +35,7 @@ func (o *devOptions) run(ctx context.Context) error {
 	if err := o.serve.validate(); err != nil {
 		return err
 	}
-	logger := o.process.startProcess(devNodeName, defaultBallastBytes)
+	logger := o.process.startProcess(devNodeName)
 	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, acceptsOperators: true}
 	return local.run(ctx, func(ctx context.Context, backend kv.Store) error {
 		return o.serve.serveAPI(ctx, &o.process, backend, nil, logger)

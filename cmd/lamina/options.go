@@ -106,8 +106,8 @@ func (o *processOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 // startProcess waits for the start gate, if there is one, and returns the node's logger.
-func (o *processOptions) startProcess(name string, ballastBytes int) *slog.Logger {
-	tuneRuntime(ballastBytes)
+func (o *processOptions) startProcess(name string) *slog.Logger {
+	tuneRuntime()
 	if os.Getenv(localcluster.StartGateVariable) != "" {
 		_, _ = io.Copy(io.Discard, os.Stdin) // an error also ends the wait
 	}

@@ -2,22 +2,18 @@ package main
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 )
 
-const defaultBallastBytes = 256 << 20
+// ballastBytes of untouched memory count as live heap, so a garbage collection
+// starts only after at least that much allocation. An API node's own live heap
+// is small, and would be collected several times a second.
+const ballastBytes = 256 << 20
 
-// heapBallast is untouched memory that counts as live heap, so a garbage
-// collection starts only after at least that much allocation.
-var heapBallast []byte
-
-// chooseAPIBallastBytes keeps a busy API node's collections, which delay its calls,
-// well under 1% of the time. Its own live heap is small.
-func chooseAPIBallastBytes() int { return defaultBallastBytes * min(runtime.GOMAXPROCS(0), 4) }
+var heapBallast []byte //nolint:unused // only the garbage collector reads it
 
 // tuneRuntime prepares a process that serves or generates load.
-func tuneRuntime(ballastBytes int) {
+func tuneRuntime() {
 	heapBallast = make([]byte, ballastBytes)
 	reserveKernelResources()
 }
