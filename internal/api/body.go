@@ -99,7 +99,8 @@ var gzipWriters = sync.Pool{New: func() any {
 	return writer
 }}
 
-// compressBody fills b with the gzip form of content.
+// compressBody fills b with the gzip form of content. The HTTP library's own
+// functions return no output, and no error, when their work queue is full.
 func (b *buffer) compressBody(content []byte) {
 	writer, output := gzipWriters.Get().(*gzip.Writer), bytes.NewBuffer(b.data)
 	writer.Reset(output)

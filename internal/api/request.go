@@ -1,15 +1,16 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
+	"github.com/valyala/fasthttp"
+
 	"github.com/beacon-ledger/lamina/internal/api/auth"
-	"github.com/beacon-ledger/lamina/internal/api/http1"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/loopback"
 )
@@ -23,36 +24,31 @@ const (
 
 var allRights = auth.GrantAll()
 
-// newConnectionHandler returns a handler that reuses one protocol.Request.
-func (s *Server) newConnectionHandler() func(*http1.Exchange) {
-	request := new(protocol.Request)
-	return func(exchange *http1.Exchange) { s.routeRequest(exchange, request) }
-}
-
-func (s *Server) routeRequest(exchange *http1.Exchange, request *protocol.Request) {
-	isProbe := exchange.Method == http.MethodGet || exchange.Method == http.MethodHead
-	switch {
-	case exchange.Err != nil:
-		s.refuseRequest(exchange, translateReadError(exchange.Err))
+func (s *Server) routeRequest(exchange *fasthttp.RequestCtx) {
+	isProbe := exchange.IsGet() || exchange.IsHead()
+	switch path := exchange.Path(); {
 	// A web page can reach loopback under its own host name by DNS rebinding.
-	case s.credentials == nil && !loopback.IsHost(exchange.Host):
+	case s.credentials == nil && !loopback.IsHost(string(exchange.Request.Header.Host())):
 		s.refuseRequest(exchange, protocol.ErrForeignHost)
-	case exchange.Method == http.MethodPost && exchange.Path == "/":
-		s.serveCall(exchange, request)
-	case isProbe && exchange.Path == "/":
-		writeText(exchange, http.StatusOK, "healthy: "+exchange.Host)
-	case isProbe && exchange.Path == "/ready":
+	case exchange.IsPost() && string(path) == "/":
+		s.serveCall(exchange)
+	case isProbe && string(path) == "/":
+		writeText(exchange, http.StatusOK, "healthy: "+string(exchange.Host()))
+	case isProbe && string(path) == "/ready":
 		s.serveReadiness(exchange)
 	default:
 		s.refuseRequest(exchange, protocol.ErrUnknownPath)
 	}
+	if s.isDraining.Load() {
+		exchange.SetConnectionClose()
+	}
 }
 
-func (s *Server) serveReadiness(exchange *http1.Exchange) {
+func (s *Server) serveReadiness(exchange *fasthttp.RequestCtx) {
 	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
 	defer cancel()
 	switch {
-	case s.http.IsDraining():
+	case s.isDraining.Load():
 		writeText(exchange, http.StatusServiceUnavailable, "not ready: draining")
 	case s.config.CheckReady != nil && s.config.CheckReady(ctx) != nil:
 		writeText(exchange, http.StatusServiceUnavailable, "not ready: the store is unreachable")
@@ -61,82 +57,79 @@ func (s *Server) serveReadiness(exchange *http1.Exchange) {
 	}
 }
 
-func (s *Server) refuseRequest(exchange *http1.Exchange, err error) {
+// refuseUnreadableRequest answers a request whose HTTP framing is invalid or late.
+func (s *Server) refuseUnreadableRequest(exchange *fasthttp.RequestCtx, err error) {
+	if s.unusedConnections.containsConnection(exchange.Conn()) {
+		// A client with this connection in its pool would take a response for the answer to its first request.
+		_ = exchange.Conn().Close()
+		return
+	}
+	s.refuseRequest(exchange, translateReadError(err))
+}
+
+func (s *Server) refuseRequest(exchange *fasthttp.RequestCtx, err error) {
 	request := &protocol.Request{}
-	discardBody(exchange)
 	s.writeResponse(exchange, request, protocol.EncodeError(request, err, nil), acquireBuffer(&s.byteBudget))
 }
 
-func (s *Server) serveCall(exchange *http1.Exchange, request *protocol.Request) {
-	request.Operation = protocol.ParseTarget(exchange.GetHeader("x-amz-target"))
-	updateString(&request.Host, exchange.Host)
-	updateString(&request.IdempotencyKey, exchange.GetHeader("idempotency-key"))
-	updateString(&request.InvocationID, exchange.GetHeader("amz-sdk-invocation-id"))
-	request.IsRetry = isRetryAttempt(exchange.GetHeader("amz-sdk-request"))
+func (s *Server) serveCall(exchange *fasthttp.RequestCtx) {
+	header := &exchange.Request.Header
+	request := &protocol.Request{
+		Operation:      protocol.ParseTarget(header.Peek("X-Amz-Target")),
+		Host:           header.Host(),
+		IdempotencyKey: string(header.Peek("Idempotency-Key")),
+		InvocationID:   string(header.Peek("Amz-Sdk-Invocation-Id")),
+		IsRetry:        isRetryAttempt(header.Peek("Amz-Sdk-Request")),
+	}
 	output := acquireResponseBuffer(request.Operation, &s.byteBudget)
 	response, err := s.executeCall(exchange, request, output.data)
-	if request.Body = nil; err != nil {
-		if discardBody(exchange); exchange.Err != nil {
-			err = translateReadError(exchange.Err)
-		}
+	if err != nil {
 		response = protocol.EncodeError(request, err, output.data)
+		discardBody(exchange)
 		if errors.Is(err, protocol.ErrOverloaded) {
 			time.Sleep(s.overload.reserveRefusal(time.Now()))
 		}
 	}
-	s.metrics.observeDuration(request.Operation, time.Since(exchange.StartTime))
 	s.writeResponse(exchange, request, response, output)
-}
-
-// updateString sets *field to a copy of value, which may refer to the input buffer.
-// It allocates only if value differs from that of the connection's previous call.
-func updateString(field *string, value string) {
-	if *field != value {
-		*field = strings.Clone(value)
-	}
+	s.metrics.observeDuration(request.Operation, time.Since(exchange.Time()))
 }
 
 // isRetryAttempt reads an amz-sdk-request header such as "attempt=2; max=4".
-func isRetryAttempt(header string) bool {
-	_, rest, found := strings.Cut(header, "attempt=")
-	attempt, _, _ := strings.Cut(rest, ";")
-	return found && strings.TrimSpace(attempt) != "1"
+func isRetryAttempt(header []byte) bool {
+	_, rest, found := bytes.Cut(header, []byte("attempt="))
+	attempt, _, _ := bytes.Cut(rest, []byte(";"))
+	return found && string(bytes.TrimSpace(attempt)) != "1"
 }
 
 // executeCall admits, receives and authenticates a call, and runs the Handler.
-func (s *Server) executeCall(exchange *http1.Exchange, request *protocol.Request, output []byte) (response protocol.Response, err error) {
+func (s *Server) executeCall(exchange *fasthttp.RequestCtx, request *protocol.Request, output []byte) (response protocol.Response, err error) {
 	defer protocol.RecoverPanic(&err)
-	if exchange.ContentLength > protocol.MaxRequestBytes {
+	header := &exchange.Request.Header
+	if header.ContentLength() > protocol.MaxRequestBytes {
 		return response, protocol.ErrRequestTooLarge
 	}
-	signature, err := auth.ParseSignature(exchange.GetHeader("authorization"))
+	signature, err := auth.ParseSignature(string(header.Peek("Authorization")))
 	if err != nil {
 		return response, err
 	}
-	updateString(&request.AccessKeyID, signature.AccessKeyID)
-	updateString(&request.Region, signature.Region)
-	request.Rights = allRights
+	request.AccessKeyID, request.Region, request.Rights = signature.AccessKeyID, signature.Region, allRights
 	var key *auth.AccessKey
 	if s.credentials != nil {
-		if key, err = s.credentials.current.Load().FindKey(request.AccessKeyID); err != nil {
+		if key, err = s.credentials.current.Load().FindKey(signature.AccessKeyID); err != nil {
 			return response, err
 		}
 		request.Rights = &key.Rights
 	}
 
-	var isBuffered bool
-	if request.Body, isBuffered = exchange.TakeBufferedBody(); isBuffered {
-		if !s.byteBudget.tryAcquire(bodyReadIncrement) {
-			return response, protocol.ErrOverloaded
-		}
-		defer s.byteBudget.release(bodyReadIncrement)
-	} else {
-		body := acquireBuffer(&s.byteBudget)
-		defer body.release()
-		if err := body.readBody(exchange); err != nil {
+	body := acquireBuffer(&s.byteBudget)
+	defer body.release()
+	if source := exchange.RequestBodyStream(); source != nil {
+		if err := body.readBody(source); err != nil {
 			return response, err
 		}
-		request.Body = body.data
+	}
+	if len(body.data) < header.ContentLength() {
+		return response, protocol.NewUnreadableRequestError("the body is shorter than Content-Length")
 	}
 	// Only a completely received call counts, so slow senders cannot exhaust this budget.
 	if s.requestBudget.used.Load() >= s.overload.limit.Load() || !s.requestBudget.tryAcquire(1) {
@@ -145,17 +138,18 @@ func (s *Server) executeCall(exchange *http1.Exchange, request *protocol.Request
 	defer s.requestBudget.release(1)
 	now := time.Now()
 	if key != nil {
-		if err := key.Verify(&signature, exchange, request.Body, now); err != nil {
+		if err := key.Verify(&signature, header, body.data, now); err != nil {
 			return response, err
 		}
 	}
 
-	switch encoding := exchange.GetHeader("content-encoding"); {
-	case encoding == "" || strings.EqualFold(encoding, "identity"):
-	case strings.EqualFold(encoding, "gzip"):
+	request.Body = body.data
+	switch encoding := header.ContentEncoding(); {
+	case len(encoding) == 0 || bytes.EqualFold(encoding, []byte("identity")):
+	case bytes.EqualFold(encoding, []byte("gzip")):
 		decompressed := acquireBuffer(&s.byteBudget)
 		defer decompressed.release()
-		if err := decompressed.decompressBody(request.Body); err != nil {
+		if err := decompressed.decompressBody(body.data); err != nil {
 			return response, err
 		}
 		request.Body = decompressed.data
@@ -165,10 +159,10 @@ func (s *Server) executeCall(exchange *http1.Exchange, request *protocol.Request
 	return s.config.Handler.Handle(s.deadlines.getContext(now), request, output), nil
 }
 
-// discardBody reads the rest of a refused request. Most clients read no response
-// until they have sent the whole body.
-func discardBody(exchange *http1.Exchange) {
-	if exchange.ContentLength <= maxDiscardedBytes {
-		_, _ = io.CopyN(io.Discard, exchange, maxDiscardedBytes) // After a read error the response closes the connection.
+// discardBody reads the rest of a refused request. Closing a connection with
+// unread data resets it, and the client would lose the error response.
+func discardBody(exchange *fasthttp.RequestCtx) {
+	if source := exchange.RequestBodyStream(); source != nil && exchange.Request.Header.ContentLength() <= maxDiscardedBytes {
+		_, _ = io.CopyN(io.Discard, source, maxDiscardedBytes) // After a read error the library closes the connection.
 	}
 }

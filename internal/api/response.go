@@ -1,17 +1,18 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"strconv"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/api/http1"
+	"github.com/valyala/fasthttp"
+
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
 
@@ -20,51 +21,73 @@ const (
 
 	// maxWarningsPerSecond keeps an outage of the store from flooding the log.
 	maxWarningsPerSecond = 20
+
+	// maxCopiedBytes is the largest response that is copied to the connection's
+	// own buffer, which the library keeps while the connection is idle.
+	maxCopiedBytes = 32 << 10
 )
 
 // writeResponse sends response, whose body was appended to output, and releases output.
-func (s *Server) writeResponse(exchange *http1.Exchange, request *protocol.Request, response protocol.Response, output *buffer) {
-	header := append(make([]byte, 0, 192), "Content-Type: application/x-amz-json-1.0"...)
+func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.Request, response protocol.Response, output *buffer) {
+	header := &exchange.Response.Header
 	output.data = response.Body
-	if len(output.data) >= minCompressedBytes && http1.ContainsToken(exchange.GetHeader("accept-encoding"), "gzip") {
+	if len(output.data) >= minCompressedBytes && exchange.Request.Header.HasAcceptEncoding("gzip") {
 		compressed := acquireBuffer(&s.byteBudget)
 		compressed.compressBody(output.data)
 		output.release()
-		output, header = compressed, append(header, "\r\nContent-Encoding: gzip"...)
+		output = compressed
+		header.SetContentEncoding("gzip")
 	}
-	defer output.release()
 
+	var digits [20]byte
 	requestID := generateRequestID()
-	header = append(append(header, "\r\nx-amzn-RequestId: "...), requestID[:]...)
-	header = strconv.AppendUint(append(header, "\r\nx-amz-crc32: "...), uint64(crc32.ChecksumIEEE(output.data)), 10)
+	header.SetStatusCode(response.Status)
+	header.SetContentType("application/x-amz-json-1.0")
+	header.SetCanonical([]byte("x-amzn-RequestId"), requestID[:])
+	header.SetCanonical([]byte("x-amz-crc32"), strconv.AppendUint(digits[:0], uint64(crc32.ChecksumIEEE(output.data)), 10))
 	if response.RetryAfter > 0 {
-		header = strconv.AppendInt(append(header, "\r\nx-amz-retry-after: "...), response.RetryAfter.Milliseconds(), 10)
+		header.SetCanonical([]byte("x-amz-retry-after"), strconv.AppendInt(digits[:0], response.RetryAfter.Milliseconds(), 10))
 	}
 	if response.ErrorCode != "" {
 		s.metrics.countError(request.Operation, response.ErrorCode)
 	}
 	s.logCall(exchange, requestID, request, &response)
 
-	if len(output.data) > http1.MaxCopiedBytes { // A large response counts as in flight until it is sent.
-		output.reservedBytes = len(output.data)
-		s.byteBudget.acquire(output.reservedBytes)
+	if len(output.data) <= maxCopiedBytes {
+		exchange.Response.SetBody(output.data)
+		output.release()
+		return
 	}
-	exchange.WriteResponse(response.Status, append(header, "\r\n"...), output.data)
+	output.reservedBytes = len(output.data)
+	s.byteBudget.acquire(output.reservedBytes)
+	exchange.Response.SetBodyStream(&responseStream{bytes.NewReader(output.data), output}, len(output.data))
 }
 
 // logCall logs internal faults as errors, other 5xx responses as warnings, and
 // the remaining calls at the debug level. It logs no item data.
-func (s *Server) logCall(exchange *http1.Exchange, requestID [32]byte, request *protocol.Request, response *protocol.Response) {
+func (s *Server) logCall(exchange *fasthttp.RequestCtx, requestID [32]byte, request *protocol.Request, response *protocol.Response) {
 	level, message := slog.LevelDebug, "call answered"
 	if response.InternalError != nil {
 		level, message = slog.LevelError, "call failed"
-	} else if response.Status >= http.StatusInternalServerError && s.logLimiter.Allow() {
+	} else if response.Status >= fasthttp.StatusInternalServerError && s.logLimiter.Allow() {
 		level, message = slog.LevelWarn, "call failed"
 	}
 	if ctx := context.Background(); s.config.Logger.Enabled(ctx, level) {
 		s.config.Logger.Log(ctx, level, message, "request_id", string(requestID[:]), "operation", s.metrics.getLabel(request.Operation),
-			"status", response.Status, "code", response.ErrorCode, "duration", time.Since(exchange.StartTime), "error", response.InternalError)
+			"status", response.Status, "code", response.ErrorCode, "duration", time.Since(exchange.Time()), "error", response.InternalError)
 	}
+}
+
+// responseStream is a large response body. It counts as in flight until the
+// library has sent it or failed, and calls Close.
+type responseStream struct {
+	*bytes.Reader
+	output *buffer
+}
+
+func (s *responseStream) Close() error {
+	s.output.release()
+	return nil
 }
 
 func generateRequestID() (id [32]byte) {
@@ -75,6 +98,9 @@ func generateRequestID() (id [32]byte) {
 	return id
 }
 
-func writeText(exchange *http1.Exchange, status int, text string) {
-	exchange.WriteResponse(status, []byte("Content-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\n"), []byte(text))
+func writeText(exchange *fasthttp.RequestCtx, status int, text string) {
+	exchange.SetStatusCode(status)
+	exchange.SetContentType("text/plain; charset=utf-8")
+	exchange.Response.Header.Set("X-Content-Type-Options", "nosniff")
+	exchange.SetBodyString(text)
 }

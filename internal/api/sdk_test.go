@@ -130,7 +130,7 @@ func TestSDKRetryOnAnotherNodeReplaysTheResult(t *testing.T) {
 	first, config := startNode(t, stores[0])
 	second, _ := startNode(t, stores[1])
 	config.HTTPClient = httpClientFunc(func(request *http.Request) (*http.Response, error) {
-		if isRetryAttempt(request.Header.Get("Amz-Sdk-Request")) {
+		if isRetryAttempt([]byte(request.Header.Get("Amz-Sdk-Request"))) {
 			return second.forwardRequest(request)
 		}
 		response, err := first.forwardRequest(request)
@@ -152,7 +152,7 @@ func TestDrainUnderLoadFailsNoSDKCall(t *testing.T) {
 	second, _ := startNode(t, stores[1])
 	// Like a TCP load balancer, this connects to the second node once the first is not ready.
 	transport := &http.Transport{DialContext: func(_ context.Context, network, _ string) (net.Conn, error) {
-		if first.http.IsDraining() {
+		if first.isDraining.Load() {
 			return net.Dial(network, second.address)
 		}
 		return net.Dial(network, first.address)

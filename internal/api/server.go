@@ -18,13 +18,14 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
 	"golang.org/x/time/rate"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
-	"github.com/beacon-ledger/lamina/internal/api/http1"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/loopback"
 )
@@ -39,10 +40,11 @@ const (
 
 const (
 	maxConnections = 32768
+	maxHeaderBytes = 8 << 10
 
 	// idleTimeout exceeds the idle timeouts of the SDKs and of common load
 	// balancers, so that the client closes first and no request races the close.
-	idleTimeout = 13 * time.Minute
+	idleTimeout = 11 * time.Minute
 )
 
 // ErrCredentialsRequired means that a Server without a credentials file was
@@ -94,7 +96,7 @@ func (c *Config) CheckAddress(address string) error {
 type Server struct {
 	config      Config
 	listener    net.Listener
-	http        *http1.Server
+	http        *fasthttp.Server
 	credentials *reloader[auth.Credentials] // Nil if any key is accepted.
 	certificate *reloader[tls.Certificate]  // Nil without TLS.
 	metrics     *metrics
@@ -103,6 +105,8 @@ type Server struct {
 	requestBudget, byteBudget budget
 	overload                  *overloadControl
 	deadlines                 deadlineSource
+	isDraining                atomic.Bool
+	unusedConnections         unusedConnections
 }
 
 // NewServer validates config and loads its files. If it fails, the caller still
@@ -120,12 +124,25 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 		return nil, err
 	}
 	s.metrics = newMetrics(config.Registerer, &s.requestBudget, &s.byteBudget)
-	s.http = &http1.Server{
-		NewHandler:        s.newConnectionHandler,
-		ReportAcceptError: s.logAcceptError,
-		TransferTimeout:   config.TransferTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxConnections:    maxConnections,
+	s.http = &fasthttp.Server{
+		Handler:         s.routeRequest,
+		ErrorHandler:    s.refuseUnreadableRequest,
+		ConnState:       s.unusedConnections.observeState,
+		Logger:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		Concurrency:     maxConnections,
+		ReadBufferSize:  maxHeaderBytes,
+		WriteBufferSize: 16 << 10,
+		ReadTimeout:     config.TransferTimeout,
+		WriteTimeout:    config.TransferTimeout,
+		IdleTimeout:     idleTimeout,
+		// The library would allocate a declared Content-Length before admission
+		// control. With these two it reads one byte, and readBody the rest.
+		StreamRequestBody:            true,
+		MaxRequestBodySize:           1,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		SecureErrorLogMessage:        true,
+		CloseOnShutdown:              true,
 	}
 	return s, nil
 }
@@ -170,6 +187,8 @@ func (s *Server) loadCertificate() (err error) {
 func (s *Server) Serve(ctx context.Context) error {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	watchers.Go(func() { s.overload.run(ctx, &s.requestBudget.used) })
 	if s.credentials != nil {
 		watchers.Go(func() { s.credentials.watchFiles(ctx, s.config.Logger) })
@@ -178,19 +197,21 @@ func (s *Server) Serve(ctx context.Context) error {
 		watchers.Go(func() { s.certificate.watchFiles(ctx, s.config.Logger) })
 	}
 
-	var acceptor sync.WaitGroup
-	acceptor.Go(func() { s.http.Serve(s.listener) })
-	<-ctx.Done()
-	s.http.StartDraining()
+	acceptResult := make(chan error, 1)
+	go func() { acceptResult <- s.http.Serve(s.listener) }()
+	select {
+	case err := <-acceptResult:
+		return errors.Join(err, s.closeConnections())
+	case <-ctx.Done():
+	}
+	s.isDraining.Store(true)
 	time.Sleep(s.config.DrainDelay)
-	err := s.listener.Close()
-	acceptor.Wait()
-	s.http.Shutdown()
-	return err
+	return errors.Join(s.closeConnections(), <-acceptResult)
 }
 
-func (s *Server) logAcceptError(err error) {
-	if s.logLimiter.Allow() {
-		s.config.Logger.Warn("client connection not accepted", "error", err)
-	}
+func (s *Server) closeConnections() error {
+	defer s.listener.Close() // The library closes it only if its accept loop has started.
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.RequestTimeout+2*s.config.TransferTimeout)
+	defer cancel()
+	return s.http.ShutdownWithContext(ctx)
 }

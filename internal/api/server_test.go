@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
-	"github.com/beacon-ledger/lamina/internal/api/http1"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -70,7 +69,7 @@ func compressText(text string) string { return string(fasthttp.AppendGzipBytes(n
 func TestCompressionAndChecksum(t *testing.T) {
 	server := startServer(t, Config{Handler: echoHandler})
 	requestIDs := map[string]bool{"": true}
-	for _, size := range []int{0, 1, minCompressedBytes, bodyReadIncrement, http1.MaxCopiedBytes + 1, protocol.MaxRequestBytes} {
+	for _, size := range []int{0, 1, minCompressedBytes, bodyReadIncrement, maxCopiedBytes + 1, protocol.MaxRequestBytes} {
 		body := strings.Repeat("x", size)
 		for encoding, response := range map[string]testResponse{
 			"identity": server.sendCall(body),
@@ -130,7 +129,7 @@ func TestBadBodiesNeverReachTheHandler(t *testing.T) {
 	server.sendCall(compressText(oversized), "Content-Encoding", "gzip").requireContent(t, 413, "exceeds the limit")
 	server.sendCall("this is not gzip", "Content-Encoding", "gzip").requireContent(t, 400, "gzip")
 	server.sendCall("{}", "Content-Encoding", "br").requireContent(t, 400, "Content-Encoding")
-	server.sendCall("", "X-Padding", strings.Repeat("x", http1.MaxHeadBytes)).requireContent(t, 400, "SerializationException")
+	server.sendCall("", "X-Padding", strings.Repeat("x", maxHeaderBytes)).requireContent(t, 400, "SerializationException")
 
 	connection, receiveResponse := server.startUpload(1<<40, "")
 	fmt.Fprint(connection, "{")

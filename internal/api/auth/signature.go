@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -29,9 +30,9 @@ func newInvalidError(message string) error    { return &Error{"InvalidSignatureE
 
 // Headers gives access to a request's headers.
 type Headers interface {
-	// FindHeader returns the value of one of the fields with the lower-case name.
-	// valueIndex is 0 for the first of them.
-	FindHeader(name string, valueIndex int) (value string, found bool)
+	// PeekAll returns the values of the header with the case-insensitive name.
+	// The result is valid until the next call.
+	PeekAll(name string) [][]byte
 }
 
 // Signature is the unverified content of an Authorization header.
@@ -83,11 +84,12 @@ func isRegionName(name string) bool {
 // Verify returns an *Error unless signature was made with k's secret, within
 // 15 minutes of now, over a POST to "/" with these headers and this body.
 func (k *AccessKey) Verify(signature *Signature, headers Headers, body []byte, now time.Time) error {
-	timestamp, found := headers.FindHeader("x-amz-date", 0)
-	if _, isRepeated := headers.FindHeader("x-amz-date", 1); !found || isRepeated {
+	timestamps := headers.PeekAll("X-Amz-Date")
+	if len(timestamps) != 1 {
 		return newIncompleteError("Authorization header requires exactly one 'X-Amz-Date' header")
 	}
-	if err := checkTimestamp(timestamp, signature.scope[:dateLength], now); err != nil {
+	timestamp := timestamps[0]
+	if err := checkTimestamp(string(timestamp), signature.scope[:dateLength], now); err != nil {
 		return err
 	}
 
@@ -154,15 +156,11 @@ func appendCanonicalRequest(dst []byte, signedHeaders string, headers Headers, b
 		signsHost = signsHost || name == "host"
 		signsTarget = signsTarget || name == "x-amz-target"
 		dst = append(append(dst, name...), ':')
-		for index := 0; ; index++ {
-			value, found := headers.FindHeader(name, index)
-			if !found {
-				break
-			}
+		for index, value := range headers.PeekAll(name) {
 			if index > 0 {
 				dst = append(dst, ',')
 			}
-			dst = appendCollapsingSpaces(dst, strings.TrimSpace(value))
+			dst = appendCollapsingSpaces(dst, bytes.TrimSpace(value))
 		}
 		dst = append(dst, '\n')
 	}
@@ -175,13 +173,13 @@ func appendCanonicalRequest(dst []byte, signedHeaders string, headers Headers, b
 	return hex.AppendEncode(dst, bodyDigest[:]), nil
 }
 
-func appendCollapsingSpaces(dst []byte, value string) []byte {
+func appendCollapsingSpaces(dst, value []byte) []byte {
 	for {
-		before, after, found := strings.Cut(value, "  ")
+		before, after, found := bytes.Cut(value, []byte("  "))
 		dst = append(dst, before...)
 		if !found {
 			return dst
 		}
-		dst, value = append(dst, ' '), strings.TrimLeft(after, " ")
+		dst, value = append(dst, ' '), bytes.TrimLeft(after, " ")
 	}
 }

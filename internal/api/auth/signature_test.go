@@ -10,6 +10,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/valyala/fasthttp"
 )
 
 const testSecret = "0123456789abcdef0123456789abcdef"
@@ -18,7 +19,7 @@ var signingTime = time.Date(2027, 1, 8, 23, 59, 0, 0, time.UTC)
 
 // signedRequest is a request signed by the AWS SDK, and the state that verifies it.
 type signedRequest struct {
-	headers http.Header
+	headers fasthttp.RequestHeader
 	body    []byte
 	key     *AccessKey
 	now     time.Time
@@ -36,28 +37,27 @@ func signRequest(t testing.TB, body string) *signedRequest {
 	if err := v4.NewSigner().SignHTTP(t.Context(), credentials, request, hex.EncodeToString(digest[:]), "dynamodb", "eu-west-1", signingTime); err != nil {
 		t.Fatal(err)
 	}
-	request.Header.Set("Host", request.Host)
-	return &signedRequest{headers: request.Header, body: []byte(body), key: &AccessKey{secret: testSecret}, now: signingTime}
-}
-
-func (r *signedRequest) FindHeader(name string, valueIndex int) (string, bool) {
-	if values := r.headers.Values(name); valueIndex < len(values) {
-		return values[valueIndex], true
+	signed := &signedRequest{body: []byte(body), key: &AccessKey{secret: testSecret}, now: signingTime}
+	signed.headers.SetHost(request.Host)
+	for name, values := range request.Header {
+		for _, value := range values {
+			signed.headers.Add(name, value)
+		}
 	}
-	return "", false
+	return signed
 }
 
 func (r *signedRequest) verifySignature() error {
-	signature, err := ParseSignature(r.headers.Get("Authorization"))
+	signature, err := ParseSignature(string(r.headers.Peek("Authorization")))
 	if err != nil {
 		return err
 	}
-	return r.key.Verify(&signature, r, r.body, r.now)
+	return r.key.Verify(&signature, &r.headers, r.body, r.now)
 }
 
 func replaceInHeader(name, old, replacement string) func(*signedRequest) {
 	return func(r *signedRequest) {
-		r.headers.Set(name, strings.ReplaceAll(r.headers.Get(name), old, replacement))
+		r.headers.Set(name, strings.ReplaceAll(string(r.headers.Peek(name)), old, replacement))
 	}
 }
 

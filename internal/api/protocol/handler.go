@@ -5,11 +5,11 @@
 package protocol
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
@@ -32,7 +32,7 @@ const (
 type Request struct {
 	Operation string // Such as "PutItem".
 	Body      []byte // JSON; not used after Handle returns.
-	Host      string // The address that the client called.
+	Host      []byte // The address that the client called; not used after Handle returns.
 
 	AccessKeyID string
 	Region      string       // Of the signature; the region in ARNs.
@@ -129,24 +129,12 @@ var operations = map[string]operation{
 // ListOperations returns the names of the supported operations.
 func ListOperations() []string { return slices.Sorted(maps.Keys(operations)) }
 
-// operationNames maps the name of each supported operation to itself.
-var operationNames = func() map[string]string {
-	names := map[string]string{}
-	for name := range operations {
-		names[name] = name
-	}
-	return names
-}()
-
 // ParseTarget returns the operation that an X-Amz-Target header names, or "" if
-// the header belongs to another service. The result does not refer to target.
-func ParseTarget(target string) string {
-	service, name, _ := strings.Cut(target, ".")
-	if service != "DynamoDB_20120810" && service != "DynamoDBStreams_20120810" {
+// the header belongs to another service.
+func ParseTarget(target []byte) string {
+	service, name, _ := bytes.Cut(target, []byte("."))
+	if string(service) != "DynamoDB_20120810" && string(service) != "DynamoDBStreams_20120810" {
 		return ""
 	}
-	if interned, isSupported := operationNames[name]; isSupported {
-		return interned
-	}
-	return strings.Clone(name)
+	return string(name)
 }

@@ -48,7 +48,7 @@ var validCalls = []struct{ operation, body, expected string }{
 
 func TestResponseShapes(t *testing.T) {
 	f := newFixture(t, teststore.Open(t))
-	f.caller.Host = "localhost:8000"
+	f.caller.Host = []byte("localhost:8000")
 	for _, valid := range validCalls {
 		f.checkResult(valid.operation, valid.body, valid.expected)
 	}

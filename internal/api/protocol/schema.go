@@ -157,6 +157,6 @@ func (c *call) describeLimits(_ context.Context, dst []byte) ([]byte, error) {
 
 // describeEndpoints returns the address that the client called.
 func (c *call) describeEndpoints(_ context.Context, dst []byte) ([]byte, error) {
-	dst = appendStringMember(append(dst, `{"Endpoints":[{"CachePeriodInMinutes":1440`...), "Address", strings.ToValidUTF8(c.request.Host, ""))
+	dst = appendStringMember(append(dst, `{"Endpoints":[{"CachePeriodInMinutes":1440`...), "Address", strings.ToValidUTF8(string(c.request.Host), ""))
 	return append(dst, "}]}"...), c.unmarshalBody(&struct{}{})
 }
