@@ -10,7 +10,7 @@ import (
 // is small, and would be collected several times a second.
 const ballastBytes = 256 << 20
 
-var heapBallast []byte //nolint:unused // only the garbage collector reads it
+var heapBallast []byte
 
 // tuneRuntime prepares a process that serves or generates load.
 func tuneRuntime() {

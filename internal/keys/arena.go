@@ -1,7 +1,7 @@
 package keys
 
 // Arena lets many short keys and values share one allocation. The zero Arena is
-// ready to use. Its memory is never reused, so results stay valid.
+// ready to use. It never overwrites a retained result.
 type Arena struct{ free []byte }
 
 const (
@@ -14,6 +14,9 @@ func NewArena(keyCount int) Arena {
 	const typicalKeySize = 64
 	return Arena{free: make([]byte, 0, arenaMinFreeSize+typicalKeySize*max(0, keyCount-1))}
 }
+
+// NewArenaIn returns an Arena that first fills block. Its results are valid until block is reused.
+func NewArenaIn(block []byte) Arena { return Arena{free: block[:0]} }
 
 // Reserve returns an empty slice to append about sizeHint bytes to.
 func (a *Arena) Reserve(sizeHint int) []byte {

@@ -56,7 +56,7 @@ func (a *writeAttempt) planAdds(call *writeCall, hasFailed bool) {
 			state.refusesAdd = state.current.Exists()
 		} else if len(a.calls) == 1 {
 			a.adds = append(slices.Grow(a.adds, len(call.states)-i), add)
-			state.addNumber = uint8(len(a.adds))
+			state.addNumber, state.trailer = uint8(len(a.adds)), a.arena.Retain(record.AppendTrailer(a.arena.Reserve(0), add.Shape))
 		}
 	}
 }
@@ -109,15 +109,6 @@ func buildCounter(action *Action, old item.Attribute, updated item.Value, hasFai
 	counter.Value, counter.Delta = oldValue, newValue-oldValue
 	counter.Min, counter.Max, ok = action.Condition.FindBounds(old.Name, oldValue)
 	return counter, ok && counter.Min < counter.Max
-}
-
-// appendTrailer lets the store correct mutation, if the item's change is an add.
-func (a *writeAttempt) appendTrailer(mutation *kv.Mutation, state *itemState) {
-	if state.addNumber != 0 {
-		shape := a.adds[state.addNumber-1].Shape
-		value := append(a.arena.Reserve(len(mutation.Value)+1+len(shape)), mutation.Value...)
-		mutation.Value, mutation.AddNumber = a.arena.Retain(record.AppendTrailer(value, shape)), state.addNumber
-	}
 }
 
 func (a *writeAttempt) sendCommit(ctx context.Context) (kv.Versionstamp, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -41,6 +42,35 @@ type writeAttempt struct {
 	adds            []kv.Add
 	// resultKey is nil unless addResultKey has put it in the conflict sets.
 	resultKey []byte
+	// These back the arena, the calls' states and the lists of keys.
+	arenaBlock    []byte
+	statePointers []*itemState
+	keyLists      [][]byte
+}
+
+const (
+	attemptArenaSize    = 6 << 10
+	maxPooledStateCount = 32
+)
+
+var writeAttempts = sync.Pool{New: func() any { return &writeAttempt{arenaBlock: make([]byte, attemptArenaSize)} }}
+
+// release lets another attempt reuse a's memory. The commit must have succeeded;
+// otherwise the store or its error may still refer to that memory.
+func (a *writeAttempt) release() {
+	for _, call := range a.calls {
+		call.states = nil
+	}
+	if len(a.statePointers) > maxPooledStateCount {
+		return
+	}
+	clear(a.states)
+	clear(a.commit.Mutations)
+	*a = writeAttempt{
+		arenaBlock: a.arenaBlock, keyLists: a.keyLists, states: a.states[:0], statePointers: a.statePointers[:0],
+		adds: a.adds[:0], commit: kv.CommitRequest{Mutations: a.commit.Mutations[:0]},
+	}
+	writeAttempts.Put(a)
 }
 
 // itemState is an item as the attempt's next call sees it.
@@ -56,16 +86,19 @@ type itemState struct {
 	isDecoded, isInReadSet   bool
 	// readIndex is the index of key in the read set.
 	readIndex int
-	// addNumber is the kv.Mutation.AddNumber of the item's change.
+	// addNumber is the kv.Mutation.AddNumber of the item's change. If it is not 0, trailer
+	// lets the store correct the head and the stream record.
 	addNumber uint8
+	trailer   []byte
 }
 
 // runAttempt executes calls as one store transaction at the given version. It
 // finishes each call whose answer is then certain. After a nil error, the
 // unfinished calls are those that did not fit.
 func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*writeCall, reservationID uint64) error {
-	attempt := &writeAttempt{service: s, at: at, calls: calls}
-	attempt.commit = kv.CommitRequest{ReadVersion: at.Version, Priority: kv.PriorityBackground, ReservationID: reservationID}
+	attempt := writeAttempts.Get().(*writeAttempt)
+	attempt.service, attempt.at, attempt.calls, attempt.arena = s, at, calls, keys.NewArenaIn(attempt.arenaBlock)
+	attempt.commit.ReadVersion, attempt.commit.Priority, attempt.commit.ReservationID = at.Version, kv.PriorityBackground, reservationID
 	for _, call := range calls {
 		if err := s.bindCall(ctx, at, call); err != nil {
 			return err
@@ -85,7 +118,9 @@ func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wr
 	}
 	s.indexMonitor.CountMutations(len(attempt.commit.Mutations))
 	_, err := attempt.sendCommit(ctx)
-	if attempt.hasLostToDuplicate(err) {
+	if err == nil {
+		defer attempt.release()
+	} else if attempt.hasLostToDuplicate(err) {
 		s.writeMetrics.observeAttemptError(err)
 		calls[0].isReplay, err = true, nil
 	}
@@ -103,16 +138,15 @@ func (a *writeAttempt) assignStates() {
 	for _, call := range a.calls {
 		targetCount += len(call.targets)
 	}
-	a.states = make([]itemState, 0, targetCount)
-	pointers := make([]*itemState, 0, targetCount)
+	a.states, a.statePointers = slices.Grow(a.states, targetCount), slices.Grow(a.statePointers, targetCount)
 	if len(a.calls) > 1 {
 		a.statesByHash = make(map[uint64]*itemState, targetCount)
 	}
 	for _, call := range a.calls {
 		for i := range call.targets {
-			pointers = append(pointers, a.getOrCreateState(&call.targets[i]))
+			a.statePointers = append(a.statePointers, a.getOrCreateState(&call.targets[i]))
 		}
-		call.states = pointers[len(pointers)-len(call.targets):]
+		call.states = a.statePointers[len(a.statePointers)-len(call.targets):]
 	}
 }
 
@@ -206,12 +240,12 @@ func (a *writeAttempt) evaluateCalls() []*writeCall {
 			mutationCount += 2 + len(state.table.Indexes) // The head and the stream record.
 		}
 	}
-	a.commit.Mutations = make([]kv.Mutation, 0, mutationCount)
+	a.commit.Mutations = slices.Grow(a.commit.Mutations, mutationCount)
 	readKeyStart := descriptorsPerAttempt + len(a.calls) + 1 // The tokens and the result key.
-	keyLists := make([][]byte, 2*readKeyStart+len(a.states))
-	a.descriptorKeys = keyLists[:0:descriptorsPerAttempt]
-	a.commit.WriteKeys = keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]
-	a.commit.ReadKeys = keyLists[readKeyStart:readKeyStart]
+	a.keyLists = slices.Grow(a.keyLists, 2*readKeyStart+len(a.states))
+	a.descriptorKeys = a.keyLists[:0:descriptorsPerAttempt]
+	a.commit.WriteKeys = a.keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]
+	a.commit.ReadKeys = a.keyLists[readKeyStart:readKeyStart]
 	a.changeTime = stream.GetChangeTime(a.at)
 	var callsByToken map[keys.TokenDigest]*writeCall
 	if len(a.calls) > 1 {

@@ -133,16 +133,16 @@ func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
 	mutations = index.Writer{Arena: &a.arena, ChunkSize: chunkSize, Monitor: &a.service.indexMonitor}.AppendMutations(mutations, table, before, after)
 	mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.key, before.Item, newItem)
 	recordIndex := len(mutations)
-	mutations = stream.AppendMutations(mutations, table, &stream.Change{
-		Old: &before.Image, New: &after.Image,
+	mutations = stream.AppendMutations(mutations, &a.arena, table, &stream.Change{
+		Old: &before.Image, New: &after.Image, Trailer: state.trailer,
 		PartitionHash: uint16(state.partitionHash >> 48), Ordinal: a.changeCount, Time: a.changeTime, IsExpiry: isExpiry,
 	})
 	head := kv.Clear(state.key)
 	if newItem != nil {
-		head = kv.Set(state.key, a.arena.Retain(after.AppendHead(a.arena.Reserve(after.Inline.EncodedSize()), table)))
+		head = kv.Set(state.key, a.arena.Retain(append(after.AppendHead(a.arena.Reserve(after.Inline.EncodedSize()), table), state.trailer...)))
 	}
-	if a.appendTrailer(&head, state); table.Stream != nil {
-		a.appendTrailer(&mutations[recordIndex], state)
+	if head.AddNumber = state.addNumber; table.Stream != nil {
+		mutations[recordIndex].AddNumber = state.addNumber
 	}
 	state.nextHeadIndex = len(mutations)
 	a.commit.Mutations = append(mutations, head)

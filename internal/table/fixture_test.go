@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -218,11 +219,21 @@ func (f *paymentFixture) listRows(t testing.TB, prefix []byte) []kv.Row {
 	return must(f.store.GetRanges(t.Context(), at.Version, []kv.RangeRead{{Range: kv.PrefixRange(prefix)}}))[0].Rows
 }
 
-// captureCommits makes the returned request a copy of the last one sent to store.
+// captureCommits makes the returned request a copy of the keys and mutations of the last one sent to store.
 func captureCommits(store *kvtest.FaultStore) *kv.CommitRequest {
 	last := new(kv.CommitRequest)
 	store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
-		*last = *request
+		*last = kv.CommitRequest{}
+		for _, key := range request.ReadKeys {
+			last.ReadKeys = append(last.ReadKeys, bytes.Clone(key))
+		}
+		for _, key := range request.WriteKeys {
+			last.WriteKeys = append(last.WriteKeys, bytes.Clone(key))
+		}
+		for _, mutation := range request.Mutations {
+			mutation.Key, mutation.Value = bytes.Clone(mutation.Key), bytes.Clone(mutation.Value)
+			last.Mutations = append(last.Mutations, mutation)
+		}
 		return kvtest.NoFault
 	})
 	return last

@@ -17,7 +17,8 @@ type frozenStore struct {
 	values map[string][]byte
 	model  *kvtest.Model
 	ranges []kv.RangeResult // The answer to the first range read.
-	commit *kv.CommitRequest
+	// These describe the last commit.
+	keyCount, byteCount int
 }
 
 func (s *frozenStore) GetReadVersion(context.Context) (kv.ReadVersion, error) { return s.at, nil }
@@ -40,7 +41,7 @@ func (s *frozenStore) GetRanges(_ context.Context, _ kv.Version, reads []kv.Rang
 }
 
 func (s *frozenStore) Commit(_ context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	s.commit = request
+	s.keyCount, s.byteCount = len(request.Mutations), countWrittenBytes(request)
 	return kv.Versionstamp{}, nil
 }
 
@@ -84,8 +85,8 @@ func BenchmarkWrite(b *testing.B) {
 			for b.Loop() {
 				must(service.Write(b.Context(), request))
 			}
-			b.ReportMetric(float64(len(store.commit.Mutations)), "keys/op")
-			b.ReportMetric(float64(countWrittenBytes(store.commit)), "written-B/op")
+			b.ReportMetric(float64(store.keyCount), "keys/op")
+			b.ReportMetric(float64(store.byteCount), "written-B/op")
 		})
 	}
 }

@@ -84,6 +84,9 @@ func (s *snapshot) applyRequest(request *kv.CommitRequest, stamp kv.Versionstamp
 			s.writeRanges = append(s.writeRanges, writeRange)
 		}
 	}
+	for i, writeRange := range s.writeRanges {
+		s.writeRanges[i] = kv.Range{Begin: slices.Clone(writeRange.Begin), End: slices.Clone(writeRange.End)}
+	}
 }
 
 // applyMutation returns the widest conflict range that the contract allows.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -34,7 +35,7 @@ func makeSettlement() (*catalog.Table, *Change) {
 
 func TestRecordOfSmallUpdateCostsLittleMoreThanOneImage(t *testing.T) {
 	table, change := makeSettlement()
-	imageSize, recordSize := change.New.Item.EncodedSize(), len(AppendMutations(nil, table, change)[0].Value)
+	imageSize, recordSize := change.New.Item.EncodedSize(), len(AppendMutations(nil, new(keys.Arena), table, change)[0].Value)
 	if t.Logf("image %d bytes, record %d bytes", imageSize, recordSize); recordSize > imageSize+24 {
 		t.Error("the record exceeds one image by more than 24 bytes")
 	}
@@ -67,7 +68,7 @@ func FuzzSequenceNumbersKeepOrder(f *testing.F) {
 
 func FuzzDecodeRowReturnsRecordOrError(f *testing.F) {
 	table, change := makeSettlement()
-	mutation := AppendMutations(nil, table, change)[0]
+	mutation := AppendMutations(nil, new(keys.Arena), table, change)[0]
 	for _, size := range []int{0, 2, 5, 100, len(mutation.Value) - 1, len(mutation.Value)} {
 		f.Add(mutation.Value[:size])
 	}
@@ -82,9 +83,10 @@ func FuzzDecodeRowReturnsRecordOrError(f *testing.F) {
 func BenchmarkAppendMutations(b *testing.B) {
 	table, change := makeSettlement()
 	var mutations []kv.Mutation
+	var arena keys.Arena
 	b.ReportAllocs()
 	for b.Loop() {
-		mutations = AppendMutations(mutations[:0], table, change)
+		mutations = AppendMutations(mutations[:0], &arena, table, change)
 	}
 }
 
@@ -100,7 +102,7 @@ func (s fixedRowStore) GetRanges(context.Context, kv.Version, []kv.RangeRead) ([
 
 func BenchmarkGetRecords(b *testing.B) {
 	table, change := makeSettlement()
-	mutation := AppendMutations(nil, table, change)[0]
+	mutation := AppendMutations(nil, new(keys.Arena), table, change)[0]
 	for _, recordCount := range []int{0, 100, 500} {
 		b.Run("records="+strconv.Itoa(recordCount), func(b *testing.B) {
 			rows := slices.Repeat([]kv.Row{{Key: mutation.Key, Value: mutation.Value}}, recordCount)

@@ -48,6 +48,8 @@ type Change struct {
 	Time time.Time
 	// IsExpiry marks a deletion by time to live.
 	IsExpiry bool
+	// Trailer comes from record.AppendTrailer for a commit-time add, and is otherwise empty.
+	Trailer []byte
 }
 
 // GetChangeTime returns the time for a change that is evaluated now, at a
@@ -60,7 +62,7 @@ func GetChangeTime(at kv.ReadVersion) time.Time {
 
 // AppendMutations appends the writes that record change in the table's stream,
 // if it has one. They are blind and in no conflict set.
-func AppendMutations(mutations []kv.Mutation, table *catalog.Table, change *Change) []kv.Mutation {
+func AppendMutations(mutations []kv.Mutation, arena *keys.Arena, table *catalog.Table, change *Change) []kv.Mutation {
 	stream := table.Stream
 	if stream == nil {
 		return mutations
@@ -68,12 +70,9 @@ func AppendMutations(mutations []kv.Mutation, table *catalog.Table, change *Chan
 	shardStart := stream.ShardStarts[findShardIndex(stream.ShardStarts, change.PartitionHash)]
 	position := newUnstampedPosition(change.Ordinal)
 
-	// The key and the value share one allocation of the exact size.
-	var scratch [2048]byte
-	row := keys.AppendStreamLogKey(scratch[:0], stream.ID, shardStart, position)
-	row = appendRecord(row, table, change)
-	stored := make([]byte, len(row))
-	copy(stored, row)
+	const maxHeaderSize = keys.StreamLogKeySize + 16
+	row := keys.AppendStreamLogKey(arena.Reserve(maxHeaderSize+change.New.Inline.EncodedSize()), stream.ID, shardStart, position)
+	stored := arena.Retain(append(appendRecord(row, table, change), change.Trailer...))
 	key, value := stored[:keys.StreamLogKeySize:keys.StreamLogKeySize], stored[keys.StreamLogKeySize:]
 	mutations = append(mutations, setStampedKey(key, value))
 
