@@ -19,7 +19,7 @@ func MakeDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return syncParent(fs, path)
 }
 
 // WriteFile atomically replaces the file at path.
@@ -47,14 +47,13 @@ func replaceFile(fs vfs.FS, path string, content []byte, prepare func(temporaryP
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return syncParent(fs, path)
 }
 
-// SyncDirectory makes the creations, renames and removals in the directory at path durable.
-func SyncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
+func syncParent(fs vfs.FS, path string) error {
+	parent, err := fs.OpenDir(fs.PathDir(path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(parent.Sync(), parent.Close())
 }

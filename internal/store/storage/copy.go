@@ -21,8 +21,6 @@ const (
 	maxCopyBacklogPercent = 35
 	// copyFlushDelay lets the ranges that finish close together share a flush.
 	copyFlushDelay = time.Second
-	// Up to cheapCompactionBytes of tables, further flushes cost little.
-	cheapCompactionBytes = 16 << 20
 )
 
 // copier fills the missing spans from other replicas, one page at a time. A page
@@ -100,17 +98,17 @@ func (a *applier) startPageFetch(ctx context.Context) {
 	})
 }
 
-func (a *applier) applyPage(fetched page) {
+func (a *applier) applyPage(fetched page) error {
 	c := &a.copier
 	copied, laterMutations := c.requested, c.laterMutations
 	c.isFetching, c.requested, c.laterMutations = false, nil, nil
 	if fetched.err != nil {
 		c.failureTimes[fetched.source] = time.Now()
-		return
+		return nil
 	}
 	delete(c.failureTimes, fetched.source)
 	if copied == nil {
-		return
+		return nil
 	}
 	if fetched.More {
 		copied = spanset.Set{{Begin: copied[0].Begin, End: kv.KeyAfter(fetched.Rows[len(fetched.Rows)-1].Key)}}
@@ -122,7 +120,7 @@ func (a *applier) applyPage(fetched page) {
 	for i := range laterMutations {
 		mutations = copied.AppendClipped(mutations, &laterMutations[i])
 	}
-	a.writeMutations(mutations)
+	a.writeMutations(mutations, a.version+1) // a.version may already be flushed
 	a.setMissing(a.missing.SubtractSpans(copied))
 	switch {
 	case fetched.More || !a.needsEarlyFlush(copied[0].Begin):
@@ -131,14 +129,14 @@ func (a *applier) applyPage(fetched page) {
 	default:
 		a.flusher.requestFlush(copyFlushDelay)
 	}
-	a.startFlushIfFull()
+	return a.startDrainIfFull()
 }
 
 // needsEarlyFlush reports whether the copied range that contains key should not
-// wait for the periodic flush. Each flush adds a sorted run, and smaller
-// runs are merged more often.
+// wait for the periodic flush. A flush of any size adds a level-0 sublevel, and a
+// few of those make Pebble rewrite its whole base level.
 func (a *applier) needsEarlyFlush(key []byte) bool {
-	if a.database.DiskBytes.Load() <= cheapCompactionBytes {
+	if !a.database.hasCostlyCompactions.Load() {
 		return true
 	}
 	topology := a.getNewestTopology(a.topology)

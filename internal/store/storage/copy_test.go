@@ -7,13 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
-	"github.com/beacon-ledger/lamina/internal/store/storage/lsm"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
-	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -130,7 +129,7 @@ func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
 // copyRow applies a page that holds one row.
 func (n *localNode) copyRow(key []byte) {
 	n.copier.requested = spanset.Set{kv.PrefixRange(key)}
-	n.applyPage(page{RangeResult: kv.RangeResult{Rows: []kv.Row{{Key: key}}}})
+	requireNoError(n.t, n.applyPage(page{RangeResult: kv.RangeResult{Rows: []kv.Row{{Key: key}}}}))
 }
 
 func TestPageWrittenAfterAFlushOfItsVersionIsVisible(t *testing.T) {
@@ -163,11 +162,9 @@ func TestCompareReplicasFindsADifferentRow(t *testing.T) {
 		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
 		h.loadRows()
 		second.stop()
-		database, state, err := openEngine(second.config.FS, &second.config, func(err error) { h.t.Error(err) })
+		database, err := pebble.Open("/storage", &pebble.Options{FS: second.config.FS, Logger: engineLogger{}})
 		requireNoError(h.t, err)
-		var buffer writebuffer.Buffer
-		buffer.AddMutations([]kv.Mutation{kv.Set(getRowKey(1500), append(make([]byte, 999), 1))})
-		requireNoError(h.t, database.Flush(lsm.Layer{View: buffer.NewView()}, encodeState(state)))
+		requireNoError(h.t, database.Set(getRowKey(1500), append(make([]byte, 999), 1), nil))
 		requireNoError(h.t, database.Close())
 		h.startNode(2, second.config.FS)
 		if mismatches := h.compareReplicas(); len(mismatches) != 1 || !mismatches[0].Contains(getRowKey(1500)) || mismatches[0].Contains(getRowKey(0)) {

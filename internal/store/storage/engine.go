@@ -2,81 +2,176 @@ package storage
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
 	"syscall"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/beacon-ledger/lamina/internal/store/storage/lsm"
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 const (
-	// A write buffer gets 1 / bufferDivisor of the memory budget. Two are in memory
-	// for part of the time, and the garbage collector needs room too.
-	bufferDivisor  = 6
-	minBufferBytes = 256 << 10
-	maxBufferBytes = 384 << 20
-	// The block cache gets 1 / cacheDivisor of the memory budget.
-	cacheDivisor = 3
-	// A table is at most 1 / tableDivisor of the free space, so that a merge fits on a nearly full disk.
-	tableDivisor  = 256
-	minTableBytes = 64 << 10
-	maxTableBytes = 32 << 20
+	minMemtableBytes = 256 << 10
+	maxMemtableBytes = 256 << 20
+	// recentWrites gets 1 / recentWritesDivisor of the memory budget.
+	recentWritesDivisor = 16
+	// Filters are about 1% of the data, so at this ratio they fill a third of the cache.
+	largeDataToCacheRatio = 32
+	cheapCompactionBytes  = 16 << 20
+	// Writes stall at either of these limits.
+	maxMemtableCount = 4
+	maxSublevelCount = 40
+	// Files shrink to 1 / diskToFileRatio of a small disk, so that a compaction fits in its reserve.
+	diskToFileRatio = 1000
+	minFileBytes    = 64 << 10
 )
 
-// engine is an LSM tree with this package's options.
+// engine is a Pebble database with this package's options.
 type engine struct {
-	*lsm.Tree
-	// bufferBytes is the size at which a write buffer is flushed.
-	bufferBytes int
+	*pebble.DB
+	disk          *retryingFS
+	memtableBytes uint64
+	cacheBytes    int64
+	// isLarge means that the bottom level's Bloom filters do not fit in the cache.
+	// Loading one then costs far more than the data block that it could save.
+	isLarge atomic.Bool
+	// hasCostlyCompactions means that the table files exceed cheapCompactionBytes.
+	hasCostlyCompactions atomic.Bool
 }
 
-// openEngine opens the database. It calls fail when a compaction finds corrupt data or the disk fails.
-func openEngine(disk vfs.FS, config *Config, fail func(error)) (*engine, appliedState, error) {
-	tree, encodedState, err := lsm.Open(lsm.Options{
-		FS: disk, Directory: config.Directory, CacheBytes: config.CacheBytes / cacheDivisor,
-		GetTableSize: func() int64 {
-			usage, err := disk.GetDiskUsage(config.Directory)
-			if err != nil { // the node's report fails too
-				return maxTableBytes
-			}
-			return int64(min(max(usage.AvailBytes/tableDivisor, minTableBytes), maxTableBytes))
+// newEngineOptions returns the tuning that journal/pebble-tuning.md explains.
+func newEngineOptions(cacheBytes int64) *pebble.Options {
+	memtableBytes := min(max(cacheBytes/8, minMemtableBytes), maxMemtableBytes)
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		CacheSize:          cacheBytes - cacheBytes/recentWritesDivisor, // Pebble charges the memtables to it
+		MemTableSize:       uint64(memtableBytes),
+		MaxOpenFiles:       16384,
+		// Pebble's own write stalls cannot be cancelled, so the applier stalls instead.
+		MemTableStopWritesThreshold: 1 << 20,
+		L0StopWritesThreshold:       1 << 20,
+		L0CompactionThreshold:       16, // Pebble compacts at half as many sublevels
+		LBaseMaxBytes:               8 * memtableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
+		BlockSize:      16 << 10,
+		IndexBlockSize: 64 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 4)
+	options.Experimental.L0CompactionConcurrency = 12
+	options.Experimental.ReadSamplingMultiplier = -1
+	return options
+}
+
+// openEngine opens the database. It calls fail when Pebble finds corrupt data
+// or the disk fails.
+func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, error) {
+	options := newEngineOptions(config.CacheBytes)
+	options.FS, options.Logger = tableBufferingFS{disk}, engineLogger{config.Logger, disk, fail}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			fail(fmt.Errorf("file %s is corrupt", info.Path)) // the details may hold keys
 		},
-		OnBackgroundError: func(err error) {
-			if isDataError(err) || errors.Is(err, lsm.ErrCommitFailed) {
+		BackgroundError: func(err error) {
+			if errors.Is(err, syscall.EIO) {
 				fail(err)
-			} else {
-				config.Logger.Error("a compaction failed", "error", err)
+			} else if disk.filterError(err) != nil && !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err) {
+				config.Logger.Error("a flush or compaction failed", "error", err.Error()) // without Pebble's stack trace
 			}
 		},
-	})
-	if err != nil {
-		return nil, appliedState{}, err
 	}
-	state, err := decodeState(encodedState)
-	if err != nil {
-		return nil, state, errors.Join(err, tree.Close())
+	if err := disk.waitForSpace(config.Directory); err != nil {
+		return nil, err
 	}
-	return &engine{tree, int(min(max(config.CacheBytes/bufferDivisor, minBufferBytes), maxBufferBytes))}, state, nil
-}
-
-// isDataError reports whether err shows that stored data is damaged.
-func isDataError(err error) bool {
-	return errors.Is(err, lsm.ErrCorrupt) || errors.Is(err, syscall.EIO)
+	if usage, err := disk.GetDiskUsage(config.Directory); err == nil { // the node's report fails on an error
+		options.TargetFileSizes[0] = min(options.TargetFileSizes[0], max(int64(usage.TotalBytes/diskToFileRatio), minFileBytes))
+	}
+	disk.isOpening.Store(true)
+	defer disk.isOpening.Store(false)
+	database, err := pebble.Open(config.Directory, options)
+	if err == nil && disk.isAbandoned() {
+		return nil, errors.Join(errAbandoned, database.Close())
+	}
+	return &engine{DB: database, disk: disk, memtableBytes: options.MemTableSize, cacheBytes: options.CacheSize}, err
 }
 
 // isEnvironmentError reports whether err, such as a missing permission, is no evidence of damaged data.
 func isEnvironmentError(err error) bool {
 	var code syscall.Errno
-	return errors.Is(err, lsm.ErrUnknownFormat) || (!isDataError(err) && errors.As(err, &code) && code != syscall.ENOENT)
+	return errors.Is(err, errUnknownFormat) || (errors.As(err, &code) && code != syscall.ENOENT && code != syscall.EIO)
 }
 
-// observeSize updates the gauges.
-func (e *engine) observeSize(m *metrics) {
-	runs := e.AcquireRuns()
-	defer runs.ReleaseReference()
-	m.diskBytes.Set(float64(e.DiskBytes.Load()))
-	m.readAmplification.Set(float64(runs.CountRuns()))
-	if flushedBytes := e.FlushedBytes.Load(); flushedBytes > 0 {
-		m.writeAmplification.Set(1 + float64(e.CompactedBytes.Load())/float64(flushedBytes))
+// newFlushedIterator returns an iterator for point reads that ignores the memtables.
+func (e *engine) newFlushedIterator() (*pebble.Iterator, error) {
+	return e.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true, UseL6Filters: !e.isLarge.Load()})
+}
+
+// getBacklogPercent returns wire.StorageReport.BacklogPercent.
+func (e *engine) getBacklogPercent() int {
+	current := e.Metrics()
+	// One memtable that fills while another is flushed is no backlog.
+	const normalCount = 2
+	queuedPercent := int(100*current.MemTable.Size/e.memtableBytes) - 100*normalCount
+	sublevelPercent := 100 * int(current.Levels[0].Sublevels) / maxSublevelCount
+	if e.disk.hasFailedCompactionWithin(time.Minute) {
+		sublevelPercent = min(sublevelPercent, 99) // a stall would block the clears that free space
 	}
+	return max(queuedPercent/(maxMemtableCount+1-normalCount), sublevelPercent)
+}
+
+// observeSize updates isLarge and the gauges.
+func (e *engine) observeSize(m *metrics) {
+	current := e.Metrics()
+	total := current.Total()
+	e.isLarge.Store(total.TablesSize > largeDataToCacheRatio*e.cacheBytes)
+	e.hasCostlyCompactions.Store(total.TablesSize > cheapCompactionBytes)
+	m.diskBytes.Set(float64(current.DiskSpaceUsage()))
+	m.readAmplification.Set(float64(current.ReadAmp()))
+	if flushedBytes := current.Levels[0].TableBytesFlushed; flushedBytes > 0 {
+		m.writeAmplification.Set(1 + float64(total.TableBytesCompacted)/float64(flushedBytes))
+	}
+}
+
+// setBounds limits iterator to keys. Under the race detector Pebble panics on a seek to the empty key.
+func setBounds(iterator *pebble.Iterator, keys kv.Range) {
+	if len(keys.Begin) == 0 {
+		keys.Begin = nil
+	}
+	iterator.SetBounds(keys.Begin, keys.End)
+}
+
+type engineLogger struct {
+	logger *slog.Logger
+	disk   *retryingFS
+	fail   func(error)
+}
+
+func (engineLogger) Infof(string, ...any) {}
+
+func (l engineLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage engine error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf stops all changes to the directory, as the exit that Pebble expects
+// would, but leaves the node's other roles running.
+func (l engineLogger) Fatalf(format string, arguments ...any) {
+	l.disk.abandonDirectory()
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			l.fail(fmt.Errorf("storage engine failure: %w", err))
+			return
+		}
+	}
+	panic(fmt.Sprintf(format, arguments...)) // a broken invariant of Pebble
 }

@@ -30,12 +30,13 @@ func requireNoError(t testing.TB, err error) {
 func newLocalNode(t testing.TB, fs vfs.FS, directory string, cacheBytes int64) *localNode {
 	s := &Storage{config: Config{ID: 1, Directory: directory, CacheBytes: cacheBytes, Logger: slog.Default()}, metrics: newMetrics(nil)}
 	fail := func(err error) { t.Error(err) }
-	database, state, err := openEngine(newRetryingFS(t.Context(), fs, func() { t.Error("the disk is full") }), &s.config, fail)
+	database, err := openEngine(newRetryingFS(t.Context(), fs, func() { t.Error("the disk is full") }), &s.config, fail)
 	requireNoError(t, err)
 	topology := new(wire.Topology).Apply([]wire.Change{
 		{Initialize: 1}, {PutNode: &wire.Node{ID: 1}}, {Assign: &wire.KeyRange{Replicas: []wire.NodeID{1}}},
 	})
-	a := newApplier(s, database, state, &wire.OrderPosition{Version: 1, Topology: topology}, fail)
+	a, err := newApplier(s, database, &wire.OrderPosition{Version: 1, Topology: topology}, fail)
+	requireNoError(t, err)
 	t.Cleanup(func() {
 		a.workers.Wait()
 		requireNoError(t, a.closeDatabase())
@@ -87,9 +88,12 @@ func newScan(version kv.Version, keys kv.Range, rowLimit int, isReverse bool) wi
 
 // advanceFlush finishes the flush that is in progress, or starts one.
 func (n *localNode) advanceFlush() {
+	requireNoError(n.t, n.waitForDrain())
 	if n.flusher.finished != nil {
-		requireNoError(n.t, n.waitForFlush())
+		<-n.flusher.finished
+		n.flusher.finishFlush()
+		n.publishProgress()
 	} else {
-		n.startFlush()
+		requireNoError(n.t, n.startFlush())
 	}
 }

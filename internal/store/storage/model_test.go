@@ -89,6 +89,9 @@ func TestReadsMatchModelAtEveryVersion(t *testing.T) {
 		if random.IntN(40) == 0 {
 			n.advanceFlush()
 		}
+		if random.IntN(20) == 0 {
+			requireNoError(t, n.startDrain(false))
+		}
 		maxSpanCount = max(maxSpanCount, len(n.emptySpans.spans))
 		for _, age := range []int{0, random.IntN(min(step, 3) + 1), random.IntN(min(step, 300) + 1)} {
 			version, expectedRows := n.version-kv.Version(age)*wire.VersionsIn(stepInterval), history[step-age]

@@ -2,32 +2,36 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store/storage/lsm"
-	"github.com/beacon-ledger/lamina/internal/store/storage/sstable"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // readWorker executes the operations of one call at a time.
 type readWorker struct {
 	*reader
-	operations  []wire.ReadOperation
-	parts       []kv.Range
-	iterator    lsm.Iterator
-	tableReader sstable.Reader
-	response    []byte
+	operations []wire.ReadOperation
+	parts      []kv.Range
+	iterator   rowIterator
+	response   []byte
 
 	// Consecutive operations at one version share a snapshot.
 	version  kv.Version
 	snapshot *snapshot
+	// flushed reads data that includes flushedVersion. The point reads of a call share it.
+	flushed        *pebble.Iterator
+	flushedVersion kv.Version
 }
 
 func (w *readWorker) serveCall(call readCall) {
 	if err := w.executeRequest(call.request); err != nil {
-		if isDataError(err) {
+		if errors.Is(err, syscall.EIO) {
 			w.fail(err)
 		}
 		call.reply.Fail(err)
@@ -51,7 +55,7 @@ func (w *readWorker) executeRequest(request []byte) (err error) {
 		maxVersion = max(maxVersion, w.operations[i].Version)
 	}
 	w.waitForVersion(maxVersion)
-	defer w.releaseSnapshot()
+	defer w.finishCall()
 	w.response = w.response[:0]
 	servedCount, startTime := 0, time.Now()
 	for i := 0; i < len(w.operations) && err == nil; i++ {
@@ -98,6 +102,13 @@ func (w *readWorker) releaseSnapshot() {
 	}
 }
 
+func (w *readWorker) finishCall() {
+	if w.releaseSnapshot(); w.flushed != nil {
+		_ = w.flushed.Close() // each operation has checked its error
+		w.flushed = nil
+	}
+}
+
 func (w *readWorker) executeOperation(operation *wire.ReadOperation) error {
 	if w.load.recordRead(operation.Begin); operation.IsScan {
 		return w.scanRange(&operation.RangeRead)
@@ -105,21 +116,61 @@ func (w *readWorker) executeOperation(operation *wire.ReadOperation) error {
 	return w.getValue(operation.Begin)
 }
 
-func (w *readWorker) getValue(key []byte) error {
-	value, isPresent, err := w.snapshot.rows.GetValue(&w.tableReader, key)
-	if isPresent {
-		w.response = wire.AppendReadValue(w.response, value)
-	} else {
-		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+func (w *readWorker) getValue(key []byte) (err error) {
+	if w.flushed == nil {
+		w.flushedVersion = kv.Version(w.recent.flushedVersion.Load())
+		if w.flushed, err = w.database.newFlushedIterator(); err != nil {
+			return err
+		}
 	}
+	var location keyLocation
+	switch w.response, location = w.recent.lookUpKey(w.response, key, w.version, w.flushedVersion); location {
+	case inResponse:
+		return nil
+	case inFlushedData:
+		return w.getFromFlushedData(key)
+	default:
+		return w.getFromSnapshot(key)
+	}
+}
+
+func (w *readWorker) getFromFlushedData(key []byte) error {
+	if !w.flushed.SeekPrefixGE(key) {
+		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+		return w.flushed.Error()
+	}
+	value, err := w.flushed.ValueAndErr()
+	w.response = wire.AppendReadValue(w.response, value)
 	return err
+}
+
+// getFromSnapshot uses Get, which unlike an iterator stops at the memtable if key is there.
+func (w *readWorker) getFromSnapshot(key []byte) error {
+	if write, isFound := w.snapshot.rows.findBufferedWrite(key); write.IsClear {
+		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+		return nil
+	} else if isFound {
+		w.response = wire.AppendReadValue(w.response, write.Value)
+		return nil
+	}
+	value, closer, err := w.snapshot.rows.base.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	w.response = wire.AppendReadValue(w.response, value)
+	return closer.Close()
 }
 
 // scanRange reads the parts of scan that are not known to be empty.
 func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 	iterator := &w.iterator
-	iterator.SetSnapshot(&w.snapshot.rows)
-	defer iterator.ReleaseSnapshot()
+	if err := iterator.open(&w.snapshot.rows); err != nil {
+		return err
+	}
+	defer iterator.close()
 	w.parts = w.snapshot.empty.AppendUncovered(w.parts[:0], scan.Range)
 	if scan.Reverse {
 		slices.Reverse(w.parts)
@@ -127,7 +178,7 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 	w.response = wire.AppendReadStatus(w.response, wire.ReadRows)
 	rowCount, byteCount := 0, 0
 	for _, part := range w.parts {
-		for iterator.StartScan(part, scan.Reverse); iterator.ReadRow(); {
+		for iterator.startScan(part, scan.Reverse); iterator.readRow(); {
 			w.response = wire.AppendReadRow(w.response, iterator.Key, iterator.Value)
 			rowCount++
 			if byteCount += len(iterator.Key) + len(iterator.Value); rowCount == scan.RowLimit || byteCount >= min(scan.ByteLimit, wire.MaxScanBytes) {
@@ -135,7 +186,7 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 				return nil
 			}
 		}
-		if err := iterator.GetError(); err != nil {
+		if err := iterator.getError(); err != nil {
 			return err
 		}
 	}
@@ -144,9 +195,9 @@ func (w *readWorker) scanRange(scan *kv.RangeRead) error {
 }
 
 // finishScan ends the result, and requests a probe if the scan met many dead entries.
-func (w *readWorker) finishScan(iterator *lsm.Iterator, scan *kv.RangeRead, rowCount int, hasReachedLimit bool) {
+func (w *readWorker) finishScan(iterator *rowIterator, scan *kv.RangeRead, rowCount int, hasReachedLimit bool) {
 	w.response = wire.AppendReadRowsEnd(w.response, hasReachedLimit)
-	skippedCount := iterator.VisitedCount - rowCount
+	skippedCount := iterator.countVisitedEntries() - rowCount
 	if skippedCount <= 0 {
 		return
 	}

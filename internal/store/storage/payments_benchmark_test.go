@@ -127,7 +127,9 @@ func BenchmarkPayments(b *testing.B) {
 			w.mutations = nil
 		}
 	}
-	requireNoError(b, n.flushBeforeClose())
+	requireNoError(b, n.startDrain(false))
+	requireNoError(b, n.waitForDrain())
+	requireNoError(b, n.database.Compact(b.Context(), nil, kv.MaxKey, false))
 	var applyTime, readTime time.Duration
 	var request []byte
 	startCPUTime := getProcessCPUTime(b)
@@ -146,13 +148,15 @@ func BenchmarkPayments(b *testing.B) {
 		readTime, startTime = readTime+time.Since(startTime), time.Now()
 		n.commitStep(w.mutations)
 		select {
-		case err := <-n.flusher.finished:
-			n.finishFlush(err)
-			requireNoError(b, err)
+		case result := <-n.drainer.finished:
+			requireNoError(b, n.finishDrain(result))
+		case <-n.flusher.finished:
+			n.flusher.finishFlush()
+			n.publishProgress()
 		default:
 		}
-		if w.paymentCount%(paymentsPerStep*uint64(wire.FlushInterval/stepInterval)) == 0 && n.flusher.finished == nil && n.flusher.active.GetSize() > n.database.bufferBytes/2 {
-			n.startFlush()
+		if w.paymentCount%(paymentsPerStep*uint64(wire.FlushInterval/stepInterval)) == 0 {
+			requireNoError(b, n.startFlush())
 		}
 		applyTime += time.Since(startTime)
 		w.mutations, w.reads = make(wire.Mutations, 0, len(w.mutations)), w.reads[:0]
@@ -160,5 +164,5 @@ func BenchmarkPayments(b *testing.B) {
 	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(applyTime.Microseconds())/float64(b.N), "apply-µs/op")
 	b.ReportMetric(float64(readTime.Microseconds())/float64(b.N), "read-µs/op")
-	b.ReportMetric(float64(n.database.DiskBytes.Load()>>20), "disk-MiB")
+	b.ReportMetric(float64(n.database.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
 }

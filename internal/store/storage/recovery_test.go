@@ -116,7 +116,7 @@ func TestCorruptionFoundByAReadCausesAReset(t *testing.T) {
 		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
 		h.commitMutations(parseSet("a=1"))
 		h.changeTopology(newLogFailureChange())
-		scan := newScan(h.runIdleTicks(2*wire.IdleTickInterval), allKeys, 0, false) // a version after the flush
+		scan := newScan(h.runIdleTicks(0), allKeys, 0, false)
 		corruptFiles(h.t, first.config.FS, ".sst")
 		if _, err := h.client.Call(h.t.Context(), getAddress(1), wire.MethodRead, scan.Append(nil)); err == nil {
 			h.t.Fatal("a scan of a corrupt block succeeded")
@@ -137,45 +137,21 @@ func newFillableDisk(namePart string, isFull *atomic.Bool) vfs.FS {
 	}))
 }
 
-func TestDiskThatIsFullDuringOpenRecovers(t *testing.T) {
+// Pebble writes its options to a ".dbtmp" file at the end of Open.
+func TestDiskThatFillsDuringOpenRecovers(t *testing.T) {
 	runScenario(t, func(h *harness, first *testNode) {
 		var isFull atomic.Bool
 		first.stop()
+		first = h.startNode(1, newFillableDisk(".dbtmp", &isFull))
+		first.expectRows(h.commitMutations(parseSet("a=1")), allKeys, "a=1")
+		first.stop()
 		isFull.Store(true)
-		first = h.startNode(1, newFillableDisk("storage", &isFull))
-		h.commitMutations(parseSet("a=1"))
+		first = h.startNode(1, first.config.FS)
 		if h.runIdleTicks(3 * reopenDelay); !first.GetReport().IsOpening {
-			h.t.Fatalf("report %+v on a full disk with no database, expected IsOpening", first.GetReport())
+			h.t.Fatalf("report %+v on a full disk, expected IsOpening", first.GetReport())
 		}
 		isFull.Store(false)
 		first.expectRows(h.runIdleTicks(3*reopenDelay), allKeys, "a=1")
-		first.stop()
-		isFull.Store(true)
-		h.startNode(1, first.config.FS).expectRows(h.changeTopology(), allKeys, "a=1")
-	})
-}
-
-func TestFailedFlushesAreRetriedAfterADelayAndLoseNothing(t *testing.T) {
-	runScenario(t, func(h *harness, first *testNode) {
-		const failureCount = 5
-		var attemptCount atomic.Int32
-		first.stop()
-		first = h.startNode(1, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") && attemptCount.Add(1) <= failureCount {
-				return syscall.EROFS
-			}
-			return nil
-		})))
-		version, startTime := h.commitMutations(parseSet("a=1")), time.Now()
-		for h.changeTopology(newLogFailureChange()); first.GetReport().DurableVersion < version; h.runIdleTicks(0) {
-			if first.GetReport().NeedsReset || time.Since(startTime) > time.Minute {
-				h.t.Fatalf("report %+v, expected durable version %d", first.GetReport(), version)
-			}
-		}
-		if elapsed := time.Since(startTime); elapsed < failureCount*reopenDelay {
-			h.t.Fatalf("%d failed flushes took %v, expected a delay of %v after each", failureCount, elapsed, reopenDelay)
-		}
-		first.expectRows(h.changeTopology(), allKeys, "a=1")
 	})
 }
 

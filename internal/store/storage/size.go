@@ -5,11 +5,10 @@ import (
 	"math/big"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store/storage/lsm"
 )
 
 const (
-	// minSplitBytes is a few blocks, the resolution of the size estimate.
+	// minSplitBytes is a few blocks, the resolution of Pebble's size estimate.
 	minSplitBytes = 16 << 10
 	// Sizes change only with flushes and compactions, so most periods reuse them.
 	periodsPerSizeEstimate = 2
@@ -22,25 +21,24 @@ func (r *rangeLoad) updateSize(database *engine) {
 	if r.periodCount%periodsPerSizeEstimate != 1 {
 		return
 	}
-	runs := database.AcquireRuns()
-	defer runs.ReleaseReference()
-	size, err := runs.EstimateSize(r.bounds)
+	estimate, err := database.EstimateDiskUsage(r.bounds.Begin, r.bounds.End)
 	if err != nil {
-		return // a read or compaction of the same table reports the error
+		return // Pebble reports corruption to its event listener
 	}
+	size := int64(estimate)
 	r.report.Bytes = size
 	if size < minSplitBytes {
 		r.report.SizeSplitKey, r.bytesAtSplitSearch = nil, 0
 	} else if change := size - r.bytesAtSplitSearch; max(change, -change) > r.bytesAtSplitSearch/4 {
-		r.report.SizeSplitKey, r.bytesAtSplitSearch = findSizeSplitKey(runs, r.bounds, size), size
+		r.report.SizeSplitKey, r.bytesAtSplitSearch = findSizeSplitKey(database, r.bounds, estimate), size
 	}
 }
 
 // findSizeSplitKey returns nil if the range is below the resolution of the
 // estimate, which counts a block of each file around the median in both halves.
-func findSizeSplitKey(runs *lsm.RunSet, bounds kv.Range, totalBytes int64) []byte {
-	median := findMedianKey(runs, bounds, totalBytes)
-	if sharedBytes, err := runs.EstimateSize(kv.Range{Begin: median, End: kv.KeyAfter(median)}); err != nil || sharedBytes > totalBytes/2 {
+func findSizeSplitKey(database *engine, bounds kv.Range, totalBytes uint64) []byte {
+	median := findMedianKey(database, bounds, totalBytes)
+	if sharedBytes, err := database.EstimateDiskUsage(median, median); err != nil || sharedBytes > totalBytes/2 {
 		return nil
 	}
 	return median
@@ -48,33 +46,32 @@ func findSizeSplitKey(runs *lsm.RunSet, bounds kv.Range, totalBytes int64) []byt
 
 // findMedianKey returns the key of a row, other than the first, with about half
 // of totalBytes below it. It returns nil if there is no such row.
-func findMedianKey(runs *lsm.RunSet, bounds kv.Range, totalBytes int64) []byte {
-	var iterator lsm.Iterator
-	iterator.SetSnapshot(&lsm.Snapshot{Runs: runs})
-	seekRow := func(begin, end []byte, isReverse bool) bool {
-		iterator.StartScan(kv.Range{Begin: begin, End: end}, isReverse)
-		return iterator.ReadRow()
-	}
-	if !seekRow(bounds.Begin, bounds.End, false) {
+func findMedianKey(database *engine, bounds kv.Range, totalBytes uint64) []byte {
+	iterator, err := database.NewIter(nil)
+	if err != nil {
 		return nil
 	}
-	low := bytes.Clone(iterator.Key)
-	if !seekRow(bounds.Begin, bounds.End, true) {
+	defer iterator.Close()
+	if setBounds(iterator, bounds); !iterator.First() {
 		return nil
 	}
-	high := bytes.Clone(iterator.Key)
+	low := bytes.Clone(iterator.Key())
+	if !iterator.Last() {
+		return nil
+	}
+	high := bytes.Clone(iterator.Key())
 	var median []byte
 	for range maxBisectionSteps {
 		middle := kv.KeyAfter(getMidpoint(low, high))
-		if bytes.Compare(low, high) >= 0 || !seekRow(middle, bounds.End, false) {
+		if bytes.Compare(low, high) >= 0 || !iterator.SeekGE(middle) {
 			break
 		}
-		median = bytes.Clone(iterator.Key)
-		switch lowerBytes, err := runs.EstimateSize(kv.Range{Begin: bounds.Begin, End: median}); {
+		median = bytes.Clone(iterator.Key())
+		switch lowerBytes, err := database.EstimateDiskUsage(bounds.Begin, median); {
 		case err == nil && lowerBytes < totalBytes*45/100:
 			low = median
-		case err == nil && lowerBytes > totalBytes*55/100 && seekRow(bounds.Begin, middle, true):
-			high = bytes.Clone(iterator.Key)
+		case err == nil && lowerBytes > totalBytes*55/100 && iterator.SeekLT(middle):
+			high = bytes.Clone(iterator.Key())
 		default:
 			return median
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store/storage/lsm"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -19,7 +18,7 @@ const expiryGranularity = 100 * time.Millisecond
 // snapshot is the state of the readable keys at each version from firstVersion
 // to lastVersion.
 type snapshot struct {
-	rows         lsm.Snapshot
+	rows         rowSet
 	firstVersion kv.Version
 	lastVersion  kv.Version // guarded by snapshotHistory.mu
 	// readable is owned without the keys that are not copied yet.
@@ -31,7 +30,7 @@ type snapshot struct {
 
 func (s *snapshot) releaseReference() {
 	if s.referenceCount.Add(-1) == 0 {
-		s.rows.Runs.ReleaseReference()
+		s.rows.base.releaseReference()
 	}
 }
 

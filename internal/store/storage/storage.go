@@ -1,10 +1,11 @@
-// Package storage keeps a node's replicas in an LSM tree and serves snapshot reads.
+// Package storage keeps a node's replicas in Pebble and serves snapshot reads.
 //
 // One goroutine, the applier, adds each order record to a write buffer, and keeps
-// a snapshot of the result for kv.TransactionLifetime. A flush writes the buffer
-// and the applied version atomically. After a crash the node replays the commit log
-// from its last flush. Range copies and drops take the same path, so a flush always
-// holds the exact state at one version.
+// a snapshot of the result for kv.TransactionLifetime. A full buffer is drained
+// into Pebble as one batch that also holds the applied version. Pebble's WAL is
+// off: after a crash the node replays the commit log from its last flush. Range
+// copies and drops take the same path, so a flush always holds the exact state at
+// one version.
 //
 // A read at a version is answered only from a snapshot that holds exactly the
 // state of its keys at that version. A stale node is slow, never wrong.
@@ -18,6 +19,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -172,11 +174,17 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 		s.config.Logger.Error("the disk is full; storage waits for free space", "directory", s.config.Directory)
 		trySend(started, nil)
 	})
-	database, state, err := openEngine(disk, &s.config, fail)
+	database, err := openEngine(disk, &s.config, fail)
 	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+		if disk.isAbandoned() {
+			return cmp.Or[error](context.Cause(ctx), syscall.ENOSPC)
+		}
+		return err
 	}
-	a := newApplier(s, database, state, resetPosition, fail)
+	a, err := newApplier(s, database, resetPosition, fail)
+	if err != nil {
+		return errors.Join(err, database.Close())
+	}
 	trySend(started, nil)
 	fail(a.run(ctx))
 	a.stopWorkers()
@@ -184,7 +192,7 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 		_ = a.closeDatabase() // err is the cause of any failure
 		return err
 	}
-	s.closeError = errors.Join(a.flushBeforeClose(), a.closeDatabase())
+	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(disk), a.closeDatabase()))
 	return nil
 }
 

@@ -6,10 +6,13 @@ import (
 	"io"
 	"os"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // file implements vfs.File on a Disk.
@@ -79,7 +82,9 @@ func (f *file) Sync() error {
 	if isInterrupted {
 		interrupt()
 	}
-	if latency > 0 {
+	// Pebble syncs files other than tables under a mutex, and a bubble's clock
+	// stops while a goroutine waits for a mutex.
+	if latency > 0 && (path.Ext(f.name) == ".sst" || !strings.HasPrefix(f.name, GetRoleDirectory(wire.RoleStorage))) {
 		time.Sleep(latency)
 	}
 	d.mu.Lock()

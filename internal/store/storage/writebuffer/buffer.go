@@ -16,18 +16,13 @@ import (
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store/storage/prefetch"
 )
 
 const (
 	// chunkSize exceeds the size of the largest entry.
-	chunkSize = 256 << 10
-	groupSize = 16
-	// The levels above the lowest uncachedLevelCount are small enough to stay in the CPU cache.
-	uncachedLevelCount = 3
-	// These many bytes of an entry are prefetched for its key, and for all of it.
-	typicalKeyEnd    = 64
-	typicalEntrySize = 256
+	chunkSize     = 256 << 10
+	groupSize     = 16
+	cacheLineSize = 64
 
 	// An entry is the offset of its key's previous entry or 0 (8 bytes), the value
 	// length (4), the key length (2), the mutation kind (1), the key and the value.
@@ -50,6 +45,8 @@ type Buffer struct {
 	height, keyCount int
 	// moveCount counts the insertions and splits, which move slots.
 	moveCount int
+	// prefetchSum keeps the compiler from removing the loads that prefetch nodes.
+	prefetchSum uint64
 }
 
 // GetSize returns the approximate memory use in bytes.
@@ -81,16 +78,13 @@ func (b *Buffer) addGroup(group []kv.Mutation) {
 	for level := b.height; level > 0; level-- { // the only writer needs no lock to read
 		for i := range group {
 			_, nodes[i] = b.findChild(nodes[i], prefixes[i], group[i].Key)
-			if level <= uncachedLevelCount {
-				prefetch.LoadValue(nodes[i])
-			}
+		}
+		if level <= 2 { // the higher levels are small enough to stay cached
+			b.prefetchSum += prefetchNodes(nodes[:len(group)], level > 1)
 		}
 	}
 	for i := range group {
 		nextIDs[i] = nodes[i].next
-		if begin, end := nodes[i].findCandidates(prefixes[i]); begin < end {
-			b.prefetchEntry(nodes[i].slots[end-1].offset, typicalKeyEnd)
-		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -113,6 +107,19 @@ func (b *Buffer) addGroup(group []kv.Mutation) {
 	}
 }
 
+// prefetchNodes loads from each cache line of nodes. No load depends on another, so they overlap.
+func prefetchNodes(nodes []*node, hasChildren bool) (sum uint64) {
+	for _, n := range nodes {
+		for i := 0; i < nodeCapacity; i += slotsPerLine {
+			sum += n.slots[i].high
+		}
+		if hasChildren {
+			sum += uint64(n.children[0] + n.children[nodeCapacity/2] + n.children[nodeCapacity])
+		}
+	}
+	return sum
+}
+
 func (b *Buffer) clearRange(begin, end []byte) {
 	at, _ := b.searchKey(begin)
 	for at = b.movePosition(at, 0); at.leaf != nil; at = b.movePosition(at, 1) {
@@ -127,9 +134,21 @@ func (b *Buffer) clearRange(begin, end []byte) {
 	}
 }
 
-func (b *Buffer) prefetchEntry(offset, maxSize int) {
-	e := b.getEntry(offset)
-	prefetch.LoadBytes(e[:min(len(e), maxSize)])
+// prefetchEntries is prefetchNodes for the newest entries of a leaf.
+func (b *Buffer) prefetchEntries(leaf *node) (sum byte) {
+	const maxPrefetchedBytes = 1024
+	var entries [nodeCapacity]entry
+	for i := range leaf.slotCount {
+		entries[i] = b.getEntry(leaf.slots[i].offset)
+		sum += entries[i][entryHeaderSize-1]
+	}
+	for _, e := range entries[:leaf.slotCount] {
+		write := e.decodeWrite()
+		for i := min(entryHeaderSize+len(write.Key)+len(write.Value), maxPrefetchedBytes) - 1; i > 0; i -= cacheLineSize {
+			sum += e[i]
+		}
+	}
+	return sum
 }
 
 func (b *Buffer) appendEntry(mutation *kv.Mutation, previousOffset int) (offset int) {

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-
-	"github.com/beacon-ledger/lamina/internal/store/storage/prefetch"
 )
 
 const (
 	nodeCapacity = 32
 	nodesPerSlab = 64
+	// slotsPerLine slots fit in a CPU cache line.
+	slotsPerLine = 2
 )
 
 // keyPrefix is the first 16 bytes of a key, padded with zeros.
@@ -59,26 +59,22 @@ func (b *Buffer) addNode() (nodeID, *node) {
 	return b.lastNodeID, b.getNode(b.lastNodeID)
 }
 
-// findCandidates returns the slots that have prefix.high, and are not above prefix.
-func (n *node) findCandidates(prefix keyPrefix) (begin, end int) {
-	slots := n.slots[:n.slotCount]
-	for begin < len(slots) && slots[begin].high < prefix.high {
-		begin++
-	}
-	for end = begin; end < len(slots) && slots[end].high == prefix.high && slots[end].low <= prefix.low; {
-		end++
-	}
-	return begin, end
-}
-
 // searchNode returns the index of the first slot of n at or above key.
 func (b *Buffer) searchNode(n *node, prefix keyPrefix, key []byte) (index int, isFound bool) {
-	index, end := n.findCandidates(prefix)
+	// A linear search lets the CPU fetch the node's cache lines in parallel.
+	slots := n.slots[:n.slotCount]
+	for index < len(slots) && slots[index].high < prefix.high {
+		index++
+	}
+	end := index
+	for end < len(slots) && slots[end].high == prefix.high && slots[end].low <= prefix.low {
+		end++
+	}
 	// Keys with a long common prefix mostly arrive in order, so the last is compared first.
 	for middle := end - 1; index < end; middle = (index + end) / 2 {
-		order := cmp.Compare(n.slots[middle].low, prefix.low)
+		order := cmp.Compare(slots[middle].low, prefix.low)
 		if order == 0 {
-			order = bytes.Compare(b.getEntry(n.slots[middle].offset).getKey(), key)
+			order = bytes.Compare(b.getEntry(slots[middle].offset).getKey(), key)
 		}
 		switch {
 		case order < 0:
@@ -103,10 +99,8 @@ func (b *Buffer) findChild(n *node, prefix keyPrefix, key []byte) (index int, ch
 // searchKey returns the position at which key is or would be inserted. The tree must have a root.
 func (b *Buffer) searchKey(key []byte) (at position, isFound bool) {
 	n, prefix := b.getNode(b.root), newKeyPrefix(key)
-	for level := b.height; level > 0; level-- {
-		if _, n = b.findChild(n, prefix, key); level <= uncachedLevelCount {
-			prefetch.LoadValue(n)
-		}
+	for range b.height {
+		_, n = b.findChild(n, prefix, key)
 	}
 	index, isFound := b.searchNode(n, prefix, key)
 	return position{n, index}, isFound

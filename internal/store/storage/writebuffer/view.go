@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store/storage/prefetch"
 )
 
 // Write is the last set or clear of a key. Its slices must not be modified.
@@ -59,8 +58,9 @@ type Cursor struct {
 	// at is the position of Key while Buffer.moveCount equals moveCount.
 	at        position
 	moveCount int
-	// advanceCount identifies a long scan, which prefetches.
+	// advanceCount identifies a long scan, which prefetches. See Buffer.prefetchSum.
 	advanceCount int
+	prefetchSum  byte
 }
 
 // NewCursor returns a cursor at the first key of bounds or, with isReverse, at the last.
@@ -87,23 +87,11 @@ func (c *Cursor) Advance() {
 	if c.moveCount != buffer.moveCount {
 		c.at, _ = buffer.searchKey(c.Key)
 	}
+	previousLeaf := c.at.leaf
 	c.moveToVisibleKey(c.step)
-	if c.advanceCount++; c.IsValid && c.advanceCount > nodeCapacity && c.step > 0 && c.at.leaf.next != 0 {
-		c.prefetchAhead()
+	if c.advanceCount++; c.IsValid && c.at.leaf != previousLeaf && c.advanceCount > nodeCapacity {
+		c.prefetchSum += buffer.prefetchEntries(c.at.leaf)
 	}
-}
-
-// prefetchAhead requests an entry half a leaf ahead, and the leaf after the next.
-func (c *Cursor) prefetchAhead() {
-	buffer, leaf := c.view.buffer, c.at.leaf
-	next, index := buffer.getNode(leaf.next), c.at.index+nodeCapacity/2
-	if c.at.index == 0 {
-		prefetch.LoadValue(buffer.getNode(next.next))
-	}
-	if index >= leaf.slotCount { // a leaf that has a neighbour is at least half full
-		leaf, index = next, index-leaf.slotCount
-	}
-	buffer.prefetchEntry(leaf.slots[index].offset, typicalEntrySize)
 }
 
 func (c *Cursor) moveToVisibleKey(firstStep int) {
