@@ -2,24 +2,86 @@ package api
 
 import (
 	"net"
-	"sync"
+	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
 
-// unusedConnections holds the connections that have not sent a byte of a request.
-type unusedConnections struct{ members sync.Map }
+// connectionListener returns each connection as a *connection.
+type connectionListener struct{ net.Listener }
 
-func (u *unusedConnections) observeState(connection net.Conn, state fasthttp.ConnState) {
-	switch state {
-	case fasthttp.StateNew:
-		u.members.Store(connection, nil)
-	case fasthttp.StateActive, fasthttp.StateClosed:
-		u.members.Delete(connection)
+func (l connectionListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &connection{Conn: accepted}, nil
+}
+
+// connection is a client's connection. Except for Close, only its own goroutine uses it.
+type connection struct {
+	net.Conn
+	readDeadline, writeDeadline lazyDeadline
+	hasReceivedInput            bool
+	// output holds the current response's body until the library has written it, or is nil.
+	output *buffer
+	// request is reused by each call.
+	request protocol.Request
+}
+
+func getConnection(exchange *fasthttp.RequestCtx) *connection { return exchange.Conn().(*connection) }
+
+// releaseOutput is the library's ConnState callback.
+func releaseOutput(accepted net.Conn, state fasthttp.ConnState) {
+	if c := accepted.(*connection); (state == fasthttp.StateIdle || state == fasthttp.StateClosed) && c.output != nil {
+		c.output.release()
+		c.output = nil
 	}
 }
 
-func (u *unusedConnections) containsConnection(connection net.Conn) bool {
-	_, isFound := u.members.Load(connection)
-	return isFound
+// lazyDeadline saves the three timer changes that the library requests for each
+// call. An operation may time out early, by 1/8 of the time that it had left.
+type lazyDeadline struct{ requested, applied time.Time }
+
+// applyIfChanged precedes each operation that the deadline bounds.
+func (d *lazyDeadline) applyIfChanged(setDeadline func(time.Time) error) error {
+	shortfall := d.requested.Sub(d.applied)
+	if shortfall == 0 || (shortfall > 0 && shortfall <= time.Until(d.requested)/8) {
+		return nil
+	}
+	d.applied = d.requested
+	return setDeadline(d.applied)
+}
+
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline.requested = deadline
+	return nil
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	c.writeDeadline.requested = deadline
+	return nil
+}
+
+func (c *connection) SetDeadline(deadline time.Time) error {
+	c.readDeadline.requested, c.writeDeadline.requested = deadline, deadline
+	return nil
+}
+
+func (c *connection) Read(dst []byte) (int, error) {
+	if err := c.readDeadline.applyIfChanged(c.Conn.SetReadDeadline); err != nil {
+		return 0, err
+	}
+	byteCount, err := c.Conn.Read(dst)
+	c.hasReceivedInput = c.hasReceivedInput || byteCount > 0
+	return byteCount, err
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	if err := c.writeDeadline.applyIfChanged(c.Conn.SetWriteDeadline); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
 }

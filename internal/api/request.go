@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"time"
+	"unsafe"
 
 	"github.com/valyala/fasthttp"
 
@@ -59,7 +60,7 @@ func (s *Server) serveReadiness(exchange *fasthttp.RequestCtx) {
 
 // refuseUnreadableRequest answers a request whose HTTP framing is invalid or late.
 func (s *Server) refuseUnreadableRequest(exchange *fasthttp.RequestCtx, err error) {
-	if s.unusedConnections.containsConnection(exchange.Conn()) {
+	if !getConnection(exchange).hasReceivedInput {
 		// A client with this connection in its pool would take a response for the answer to its first request.
 		_ = exchange.Conn().Close()
 		return
@@ -73,17 +74,17 @@ func (s *Server) refuseRequest(exchange *fasthttp.RequestCtx, err error) {
 }
 
 func (s *Server) serveCall(exchange *fasthttp.RequestCtx) {
-	header := &exchange.Request.Header
-	request := &protocol.Request{
-		Operation:      protocol.ParseTarget(header.Peek("X-Amz-Target")),
+	header, request := &exchange.Request.Header, &getConnection(exchange).request
+	*request = protocol.Request{
+		Operation:      protocol.ParseTarget(header.PeekCanonical([]byte("X-Amz-Target"))),
 		Host:           header.Host(),
-		IdempotencyKey: string(header.Peek("Idempotency-Key")),
-		InvocationID:   string(header.Peek("Amz-Sdk-Invocation-Id")),
-		IsRetry:        isRetryAttempt(header.Peek("Amz-Sdk-Request")),
+		IdempotencyKey: string(header.PeekCanonical([]byte("Idempotency-Key"))),
+		InvocationID:   string(header.PeekCanonical([]byte("Amz-Sdk-Invocation-Id"))),
+		IsRetry:        isRetryAttempt(header.PeekCanonical([]byte("Amz-Sdk-Request"))),
 	}
 	output := acquireResponseBuffer(request.Operation, &s.byteBudget)
 	response, err := s.executeCall(exchange, request, output.data)
-	if err != nil {
+	if request.Body = nil; err != nil {
 		response = protocol.EncodeError(request, err, output.data)
 		discardBody(exchange)
 		if errors.Is(err, protocol.ErrOverloaded) {
@@ -108,7 +109,8 @@ func (s *Server) executeCall(exchange *fasthttp.RequestCtx, request *protocol.Re
 	if header.ContentLength() > protocol.MaxRequestBytes {
 		return response, protocol.ErrRequestTooLarge
 	}
-	signature, err := auth.ParseSignature(string(header.Peek("Authorization")))
+	authorization := header.PeekCanonical([]byte("Authorization"))
+	signature, err := auth.ParseSignature(unsafe.String(unsafe.SliceData(authorization), len(authorization)))
 	if err != nil {
 		return response, err
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -22,12 +21,11 @@ const (
 	// maxWarningsPerSecond keeps an outage of the store from flooding the log.
 	maxWarningsPerSecond = 20
 
-	// maxCopiedBytes is the largest response that is copied to the connection's
-	// own buffer, which the library keeps while the connection is idle.
-	maxCopiedBytes = 32 << 10
+	// A response above maxUncountedBytes counts as in flight until it is sent.
+	maxUncountedBytes = 32 << 10
 )
 
-// writeResponse sends response, whose body was appended to output, and releases output.
+// writeResponse sends response, whose body was appended to output, and takes ownership of output.
 func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.Request, response protocol.Response, output *buffer) {
 	header := &exchange.Response.Header
 	output.data = response.Body
@@ -53,14 +51,12 @@ func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.
 	}
 	s.logCall(exchange, requestID, request, &response)
 
-	if len(output.data) <= maxCopiedBytes {
-		exchange.Response.SetBody(output.data)
-		output.release()
-		return
+	if len(output.data) > maxUncountedBytes {
+		output.reservedBytes = len(output.data)
+		s.byteBudget.acquire(output.reservedBytes)
 	}
-	output.reservedBytes = len(output.data)
-	s.byteBudget.acquire(output.reservedBytes)
-	exchange.Response.SetBodyStream(&responseStream{bytes.NewReader(output.data), output}, len(output.data))
+	exchange.Response.SetBodyRaw(output.data)
+	getConnection(exchange).output = output
 }
 
 // logCall logs internal faults as errors, other 5xx responses as warnings, and
@@ -76,18 +72,6 @@ func (s *Server) logCall(exchange *fasthttp.RequestCtx, requestID [32]byte, requ
 		s.config.Logger.Log(ctx, level, message, "request_id", string(requestID[:]), "operation", s.metrics.getLabel(request.Operation),
 			"status", response.Status, "code", response.ErrorCode, "duration", time.Since(exchange.Time()), "error", response.InternalError)
 	}
-}
-
-// responseStream is a large response body. It counts as in flight until the
-// library has sent it or failed, and calls Close.
-type responseStream struct {
-	*bytes.Reader
-	output *buffer
-}
-
-func (s *responseStream) Close() error {
-	s.output.release()
-	return nil
 }
 
 func generateRequestID() (id [32]byte) {

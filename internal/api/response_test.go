@@ -5,7 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,8 +12,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
 
 // The HTTP library's own gzip functions drop their input beyond 2,048 waiting calls per core.
@@ -29,13 +26,12 @@ func TestConcurrentCompressedResponsesAreComplete(t *testing.T) {
 	var calls sync.WaitGroup
 	start := make(chan struct{})
 	for range 8192 {
-		exchange := &fasthttp.RequestCtx{}
-		exchange.Request.Header.Set("Accept-Encoding", "gzip")
-		response := protocol.Response{Status: http.StatusOK, Body: bytes.Clone(body)}
 		calls.Go(func() {
 			<-start
-			server.writeResponse(exchange, &protocol.Request{}, response, acquireBuffer(&server.byteBudget))
-			if actual, err := exchange.Response.BodyGunzip(); err != nil || !bytes.Equal(actual, body) {
+			compressed := acquireBuffer(&server.byteBudget)
+			defer compressed.release()
+			compressed.compressBody(body)
+			if actual, err := fasthttp.AppendGunzipBytes(nil, compressed.data); err != nil || !bytes.Equal(actual, body) {
 				incompleteCount.Add(1)
 			}
 		})

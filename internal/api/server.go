@@ -44,7 +44,8 @@ const (
 
 	// idleTimeout exceeds the idle timeouts of the SDKs and of common load
 	// balancers, so that the client closes first and no request races the close.
-	idleTimeout = 11 * time.Minute
+	// With a lazyDeadline it is at least 11 minutes.
+	idleTimeout = 13 * time.Minute
 )
 
 // ErrCredentialsRequired means that a Server without a credentials file was
@@ -106,7 +107,6 @@ type Server struct {
 	overload                  *overloadControl
 	deadlines                 deadlineSource
 	isDraining                atomic.Bool
-	unusedConnections         unusedConnections
 }
 
 // NewServer validates config and loads its files. If it fails, the caller still
@@ -127,7 +127,7 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 	s.http = &fasthttp.Server{
 		Handler:         s.routeRequest,
 		ErrorHandler:    s.refuseUnreadableRequest,
-		ConnState:       s.unusedConnections.observeState,
+		ConnState:       releaseOutput,
 		Logger:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 		Concurrency:     maxConnections,
 		ReadBufferSize:  maxHeaderBytes,
@@ -198,7 +198,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	}
 
 	acceptResult := make(chan error, 1)
-	go func() { acceptResult <- s.http.Serve(s.listener) }()
+	go func() { acceptResult <- s.http.Serve(connectionListener{s.listener}) }()
 	select {
 	case err := <-acceptResult:
 		return errors.Join(err, s.closeConnections())

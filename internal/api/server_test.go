@@ -69,7 +69,7 @@ func compressText(text string) string { return string(fasthttp.AppendGzipBytes(n
 func TestCompressionAndChecksum(t *testing.T) {
 	server := startServer(t, Config{Handler: echoHandler})
 	requestIDs := map[string]bool{"": true}
-	for _, size := range []int{0, 1, minCompressedBytes, bodyReadIncrement, maxCopiedBytes + 1, protocol.MaxRequestBytes} {
+	for _, size := range []int{0, 1, minCompressedBytes, bodyReadIncrement, maxUncountedBytes + 1, protocol.MaxRequestBytes} {
 		body := strings.Repeat("x", size)
 		for encoding, response := range map[string]testResponse{
 			"identity": server.sendCall(body),
@@ -94,6 +94,7 @@ func TestCompressionAndChecksum(t *testing.T) {
 			}
 		}
 	}
+	waitUntil(t, "sent responses leave the byte budget", func() bool { return server.byteBudget.used.Load() == 0 })
 }
 
 // startUpload sends the headers of a call and returns the connection.

@@ -44,7 +44,8 @@ type Signature struct {
 	hexDigest     string
 }
 
-// ParseSignature reads an Authorization header, or returns an *Error.
+// ParseSignature reads an Authorization header, or returns an *Error. The result
+// refers to authorization, and Verify retains none of it.
 func ParseSignature(authorization string) (Signature, error) {
 	var s Signature
 	if authorization == "" {
@@ -107,7 +108,7 @@ func (k *AccessKey) Verify(signature *Signature, headers Headers, body []byte, n
 
 	key, isCached := k.signingKeys.find(signature.scope)
 	if !isCached {
-		key = deriveSigningKey(k.secret, signature.scope)
+		key = deriveSigningKey(k.secret, strings.Clone(signature.scope))
 	}
 	*buffer = key.appendMAC(text[:0], text)
 	var expected [2 * sha256.Size]byte

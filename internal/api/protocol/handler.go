@@ -34,6 +34,7 @@ type Request struct {
 	Body      []byte // JSON; not used after Handle returns.
 	Host      []byte // The address that the client called; not used after Handle returns.
 
+	// AccessKeyID and Region may refer to a header buffer, and are not used after Handle returns.
 	AccessKeyID string
 	Region      string       // Of the signature; the region in ARNs.
 	Rights      *auth.Rights // Nil allows nothing.
