@@ -18,6 +18,8 @@ import (
 const (
 	recordPollInterval = 100 * time.Millisecond
 	shardPollInterval  = 250 * time.Millisecond
+	// A busy shard is polled more often, since a large response delays the other packets of both machines.
+	targetResponseSize = 128 << 10
 	// After a response of this size more records are likely, so the consumer polls again at once.
 	backlogResponseSize = 512 << 10
 )
@@ -192,7 +194,7 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 	defer caller.Release()
 	consumer := &shardConsumer{generator: g, shard: shard}
 	policy := wire.NewPersistentPolicy(g.config.AttemptTimeout)
-	for iterator := shard.Iterator; ; {
+	for iterator, previousStart := shard.Iterator, g.getRunTime(); ; {
 		// A read sees every acknowledged record, so an empty page after the last write is the end.
 		writesFinished, startedAt := g.writesFinished.Load(), g.getRunTime()
 		page, err := caller.GetRecords(ctx, iterator, policy, consumer.checkRecord)
@@ -203,9 +205,18 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 		if page.Size >= backlogResponseSize {
 			g.recorder.getPeriod(startedAt).LargePages.Record(g.getRunTime() - startedAt)
 		} else if !writesFinished {
-			time.Sleep(recordPollInterval*3/4 + rand.N(recordPollInterval/2))
+			delay := choosePollDelay(page.Size, startedAt-previousStart, g.getRunTime()-startedAt)
+			time.Sleep(delay*3/4 + rand.N(delay/2+1))
 		}
+		previousStart = startedAt
 	}
+}
+
+// choosePollDelay returns the pause after a call that took callDuration and
+// returned responseSize bytes of records, which accumulated during interval.
+func choosePollDelay(responseSize int, interval, callDuration time.Duration) time.Duration {
+	targetInterval := max(interval, time.Millisecond) * targetResponseSize / time.Duration(max(responseSize, 1))
+	return min(max(targetInterval-callDuration, 0), recordPollInterval)
 }
 
 func (c *shardConsumer) checkRecord(decoder *wire.Decoder) {

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 )
@@ -62,6 +63,19 @@ func TestEachDescendantShardHasOneConsumerAfterItsParent(t *testing.T) {
 	for _, shard := range listing[1:] {
 		if consumerCounts[shard.ID] != 1 {
 			t.Errorf("shard %s has %d consumers, expected 1", shard.ID, consumerCounts[shard.ID])
+		}
+	}
+}
+
+func TestPollDelayFallsWithTheShardRate(t *testing.T) {
+	for responseSize, expected := range map[int]time.Duration{
+		100:                    recordPollInterval,
+		targetResponseSize / 2: recordPollInterval,
+		2 * targetResponseSize: 20 * time.Millisecond,
+		4 * targetResponseSize: 0,
+	} {
+		if actual := choosePollDelay(responseSize, 100*time.Millisecond, 30*time.Millisecond); actual != expected {
+			t.Errorf("the delay after %d bytes is %s, expected %s", responseSize, actual, expected)
 		}
 	}
 }
