@@ -28,3 +28,34 @@ The aim was 40 µs a call, and it was not reached. All figures are from a 32-cor
 - The generator therefore sets its thread count from its rate.
 - The gain of the stack is inside the noise. It stays because, with one channel, calls rotate over every worker that an earlier burst started.
 - Closing an endpoint's idle connections after any error was a mistake: under overload, timeouts made the generator spend 32% of its CPU time closing and dialing. It now does so only after errors that are not timeouts.
+
+## Three minutes of final checks
+
+At full size the checks took three minutes on a nearly idle cluster, and no figure was printed before they ended. A Scan segment was a range of partition hashes, so one segment held all 8 million `SETTLED` entries, about a thousand serial pages. Every segment also read every bucket, and refilled them one at a time.
+
+| Option | Verdict |
+|---|---|
+| Segment by a hash of the entry | Every segment would read and filter all cold values |
+| Divide a hot value by its current bucket count | Counts grow during a Scan, which would lose or repeat untouched entries |
+| Segment of the value plus the entry's bucket | Chosen. A bucket never changes while its entry exists |
+
+The cost is a weaker promise: an entry that is removed and added again during a parallel Scan can change its segment. The property test found this at once. The bucket is now a hash of the entry's key instead of random, so it happens only to an entry written before its value last gained buckets. The test still moves entries under a Query and an unsegmented Scan, and updates them in place under a parallel Scan.
+
+With an [18 ms round trip](stream-consumers.md), 50,000 accounts and 292,000 payments of one status, the scans took 8.9, 9.1 and 8.8 s before and 2.9, 2.4 and 3.1 s after, alternating.
+
+Generator 0 also fetched 1,500 shard iterators and 29 results one by one; these calls are now concurrent. In one run of two generators on 7 cores with no added delay, loading a million accounts took 5.8 s, scanning them for `--reuse-accounts` 0.9 s, and each rendezvous at most 0.1 s. The figures are printed before the checks, and each phase logs its duration.
+
+## Pauses of the generator
+
+- The HTTP library dropped a large response buffer after each call, so stream pages were most of the allocation. One collection marked for 51 ms. The generator now keeps the buffer and collects once before the load, and allocates about 2 MB a second at 18,000 calls.
+- All consumers started together with the same pause, so they polled in bursts. The phase and the pause are now random.
+- Connections were opened, and expired ones closed, inside measured calls. They are now opened before the load and expire in the background. The most recently used connection was already taken first.
+
+| 60,000 calls a second for 20 s, 3 API and 6 store nodes on an otherwise idle 32-core VM, alternating | Before | After |
+|---|---|---|
+| Collections during the load | 5, 5, 5 | 0, 0, 0 |
+| µs per call | 56.9, 55.9, 55.7 | 54.9, 55.3, 54.6 |
+| Dispatch delay p99, ms | 2.2, 1.5, 1.7 | 1.4, 1.6, 1.9 |
+| Read p99, ms | 20.0, 11.5, 13.3 | 10.5, 14.1, 16.9 |
+
+The three changes were measured together. No latency gain shows: the VM's cores waited 24 to 165 s for the host in these runs. System calls are 37% of the remaining CPU time, signing 10% and the consumers 5%.

@@ -30,3 +30,5 @@ Halving would need nine descriptor changes to get from one shard to the peak. An
 The first version assumed that a shard with a hot merchant needed one or two halvings. It stayed over the threshold after each, and sampling noise kept triggering more for minutes. Giving a hot hash a shard of width one ends that in a single step, and cut the changes from 14 to 6.
 
 On a real cluster of 3 API and 6 store nodes, loading 200,000 accounts took the stream to 56 shards in one change. They stayed open under the much lighter traffic that followed: that is the cost of reacting within 2 s with no merges.
+
+A pre-split stream still split about four times in its first minute; [stream-consumers.md](stream-consumers.md#splits-during-a-peak) has the fix.
