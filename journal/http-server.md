@@ -29,3 +29,7 @@ Calls that arrive within 1% of the timeout of each other share one context and o
 ## A wrong guess
 
 We assumed that a bound on body bytes bounds memory. A 16 MB string set of five million empty members allocated 714 MB and took 1.9 s to refuse, because three bytes of JSON become a 24-byte value in a growing slice. Every element adds to an item's size, so the decoder now stops collecting at 409,600 of them: 63 MB and 0.3 s, including the test's own copy of the body. Batches, transactions and legacy maps are capped while decoding for the same reason.
+
+## Later changes
+
+A server of our own saved another 10% of an API node's CPU, and was removed. Every response is now sent from a pooled buffer. See [the API node's cost](api-cost.md#cpu).

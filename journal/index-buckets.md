@@ -7,7 +7,7 @@ Every payment enters and leaves `status=PENDING`, ordered by time. Entries are b
 | Option | Verdict |
 |---|---|
 | A fixed bucket count per index | Every Query of a cold value, such as an order id, would read every bucket. |
-| A bucket count per value, in the descriptor | Chosen. Cold values keep one range read. A change aborts the table's writes in flight, so changes must be few. |
+| A bucket count per value, in the descriptor | Chosen. Cold values keep one range read. A change makes every node reload the descriptor, and [at first](api-cost.md) aborted the writes in flight, so changes must be few. |
 | Counts that also shrink | Needs entries to be moved or empty buckets to be proved empty. Not built, so a table is limited to 2,000 hot values. |
 
 ## The first layout was wrong

@@ -58,9 +58,10 @@ A test of an invariant means little unless it fails when the code that keeps the
 |---|---|---|---|
 | A version travels with its metadata version | `decideTransactions` advances it | The store's `TestConformance` | Fails |
 | A descriptor is used only under its metadata version | `Cache.findTable` | `TestCacheReturnsTheDescriptorOfEachVersion` | Fails |
-| No write misses a new index | Descriptors are in the read set | `TestWriteInFlightCannotMissANewIndex` | Fails |
+| No write misses a new index | Schema conflict keys are in the read set | `TestWriteInFlightCannotMissANewIndex` | Fails |
 | Attempts across a bucket boundary conflict | The conflict key has no bucket | `TestAttemptsRacingAcrossABucketBoundaryConflict` | Fails |
 | A token lasts ten minutes | A lookup reads two buckets; they follow store time, not the leader's clock | `TestRetryReplaysAcrossABucketBoundaryFailoversAndClockJumps` | Both fail |
+| A losing duplicate returns the winner's result | `hasLostToDuplicate` needs a conflict on the result key | `TestConcurrentDuplicateWithAnotherResultReadsTheRecord` | Fails |
 | Group members see earlier items and tokens | `acceptChange`; `callsByToken` | `TestGroupMembersSeeEarlierItemsAndTokens` | Both fail |
 | An unanswered forward is an unknown outcome | `mayHaveCommitted` | `TestUnansweredForwardAppliesOnce` | Fails |
 | Adds equal a serial execution | The shape; no other write since the read | `TestAddsMatchNaiveModel` | Both fail |

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -22,7 +23,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
-var peakDuration = flag.Duration("peak-duration", 150*time.Millisecond, "simulated duration of TestPeakCallsTakeTwoRoundTrips")
+var peakDuration = flag.Duration("peak-duration", 150*time.Millisecond, "simulated duration of TestPeakCallsTakeNoExtraRoundTrip")
 
 // callTrace holds the store calls of one table call. It is a context value.
 type callTrace struct {
@@ -53,6 +54,16 @@ func (s tracingStore) Get(ctx context.Context, version kv.Version, keys [][]byte
 func (s tracingStore) GetRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
 	defer recordRoundTrip(ctx, time.Now())
 	return s.Connection.GetRanges(ctx, version, reads)
+}
+
+func (s tracingStore) GetFresh(ctx context.Context, keys [][]byte) ([][]byte, kv.ReadVersion, error) {
+	defer recordRoundTrip(ctx, time.Now())
+	return s.Connection.GetFresh(ctx, keys)
+}
+
+func (s tracingStore) GetFreshRanges(ctx context.Context, reads []kv.RangeRead) ([]kv.RangeResult, kv.ReadVersion, error) {
+	defer recordRoundTrip(ctx, time.Now())
+	return s.Connection.GetFreshRanges(ctx, reads)
 }
 
 func (s tracingStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
@@ -136,7 +147,7 @@ func (r *roundTripRun) sendPayment(number int, payer, merchant string) {
 
 // The merchants are every 32nd of a million with a Zipf skew, the hottest included,
 // and each has its rate at 75,000 payments a second. A write takes about 25 ms.
-func TestPeakCallsTakeTwoRoundTrips(t *testing.T) {
+func TestPeakCallsTakeNoExtraRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount, paymentRate, merchantStride, oneWayDelay = 12, 75_000, 32, 2500 * time.Microsecond
 		cluster := storetest.Start(t, storetest.Options{NodeCount: 3})
@@ -182,9 +193,12 @@ func TestPeakCallsTakeTwoRoundTrips(t *testing.T) {
 		}
 		run.calls.Wait()
 		for _, callType := range slices.Sorted(maps.Keys(run.histograms)) {
-			histogram := run.histograms[callType]
-			if t.Logf("%s: calls by round trip count: %v", callType, histogram); slices.Max(slices.Collect(maps.Keys(histogram))) > 2 {
-				t.Errorf("a call of type %s took more than 2 round trips", callType)
+			histogram, limit := run.histograms[callType], 2
+			if callType == "GetItem" || strings.HasPrefix(callType, "Query") {
+				limit = 1 // One store call gets the version and the data.
+			}
+			if t.Logf("%s: calls by round trip count: %v", callType, histogram); slices.Max(slices.Collect(maps.Keys(histogram))) > limit {
+				t.Errorf("a call of type %s took more than %d round trips", callType, limit)
 			}
 		}
 	})
