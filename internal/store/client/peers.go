@@ -21,7 +21,13 @@ const (
 	avoidanceFactor  = 4
 	maxAvoidance     = 2 * time.Second
 
+	// A peer whose recent calls exceed the mean latency by slowPeerPercent is
+	// avoided for slowPeerAvoidance, and then measured again.
+	slowPeerPercent   = 60
+	slowPeerAvoidance = 100 * time.Millisecond
+
 	latencySampleWeight = 32
+	excessSampleWeight  = 8
 )
 
 // peerSet tracks the responsiveness of the nodes that serve one kind of call.
@@ -37,6 +43,8 @@ type peer struct {
 	// lastProgress is the time of the last reply, or of the first call since.
 	lastProgress time.Time
 	avoidUntil   time.Time
+	// excessLatency is the exponentially weighted difference from the mean latency.
+	excessLatency time.Duration
 }
 
 func (s *peerSet) getMeanLatency() time.Duration { return time.Duration(s.meanLatency.Load()) }
@@ -105,5 +113,11 @@ func (t callTimer) stop(callErr error) {
 		return
 	}
 	// The cap keeps one stalled peer from raising the hedge delay for all.
-	t.set.meanLatency.Add(int64(min(latency, hedgeDelay)-t.set.getMeanLatency()) / latencySampleWeight)
+	meanLatency := t.set.getMeanLatency()
+	excess := min(latency, hedgeDelay) - meanLatency
+	t.set.meanLatency.Add(int64(excess) / latencySampleWeight)
+	t.peer.excessLatency += (excess - t.peer.excessLatency) / excessSampleWeight
+	if t.peer.excessLatency > max(meanLatency*slowPeerPercent/100, minTick) && now.After(t.peer.avoidUntil) {
+		t.peer.excessLatency, t.peer.avoidUntil = 0, now.Add(slowPeerAvoidance)
+	}
 }
