@@ -56,11 +56,33 @@ func startLoopbackGroup(b *testing.B, voterCount int) (leader *Sequencer) {
 	return leader
 }
 
-// BenchmarkSubmit commits batches of eight transactions, each of which reads
-// and writes five random keys, through five voters in one process.
+// buildTransaction reuses previous for a transaction with the keys of a payment, or of its settlement.
+func buildTransaction(previous *wire.Transaction, readVersion kv.Version, isPayment bool) wire.Transaction {
+	var key [64]byte
+	reads := previous.Reads[:0].Append([]byte{1, 1}, nil)
+	writesOffset := len(reads)
+	addKey := func(id uint64, size int) {
+		binary.LittleEndian.PutUint64(key[1:], id)
+		reads = reads.Append(key[:size], nil)
+	}
+	addKey(rand.Uint64(), 9)
+	addKey(rand.Uint64(), 9)
+	addKey(rand.Uint64(), 60)
+	adds := previous.Adds
+	if isPayment {
+		addKey(rand.Uint64(), 28)
+		addKey(rand.Uint64N(1<<rand.N(20)), 28)
+		for index := 4 + len(adds); index <= 5; index++ {
+			adds = append(adds, kv.Add{ReadIndex: index, Shape: []byte{1, 2}, Constants: make([]byte, 26), Counters: []kv.Counter{{Delta: 1, Max: 1 << 60}}})
+		}
+	}
+	return wire.Transaction{ReadVersion: readVersion, Reads: reads, Writes: reads[writesOffset:], Adds: adds}
+}
+
+// BenchmarkSubmit commits batches of payments and settlements through five voters in one process.
 func BenchmarkSubmit(b *testing.B) {
-	const transactionCount = 8
-	for _, parallelism := range []int{1, 128} {
+	const transactionCount, keysPerTransaction = 20, 9
+	for _, parallelism := range []int{1, 32} {
 		b.Run(fmt.Sprint("parallelism=", parallelism), func(b *testing.B) {
 			leader, client := startLoopbackGroup(b, 5), newLoopbackClient(b)
 			latencies := make([]time.Duration, b.N)
@@ -69,18 +91,17 @@ func BenchmarkSubmit(b *testing.B) {
 			b.ResetTimer()
 			for range parallelism {
 				workers.Go(func() {
-					request, key := wire.SubmitRequest{Holders: []wire.NodeID{1, 2, 3}, Transactions: make([]wire.Transaction, transactionCount)}, make([]byte, 32)
+					request := wire.SubmitRequest{Holders: []wire.NodeID{1, 2, 3}, Transactions: make([]wire.Transaction, transactionCount)}
 					var buffer []byte
 					for request.ID.Sequence = lastSequence.Add(1); request.ID.Sequence <= uint64(b.N); request.ID.Sequence = lastSequence.Add(1) {
 						readVersion := leader.GetState().Version
 						request.Expiry = readVersion + wire.VersionsIn(kv.TransactionLifetime)
 						for i := range request.Transactions {
-							keys := request.Transactions[i].Reads[:0]
-							for range 5 {
-								binary.LittleEndian.PutUint64(key, rand.Uint64())
-								keys = keys.Append(key, nil)
-							}
-							request.Transactions[i] = wire.Transaction{ReadVersion: readVersion, Reads: keys, Writes: keys}
+							request.Transactions[i] = buildTransaction(&request.Transactions[i], readVersion, i%2 == 0)
+						}
+						request.Written = request.Written[:0]
+						for range transactionCount * keysPerTransaction {
+							request.Written = request.Written.Append(wire.PrefixHash(rand.Uint32()))
 						}
 						buffer = request.Append(buffer[:0])
 						startTime := time.Now()
