@@ -113,7 +113,7 @@ func (l *leader) observeApplied(applied command) {
 	isFirst := l.conflicts == nil
 	if isFirst {
 		l.conflicts = conflict.NewTable(max(l.state.Version, 1))
-		l.prefixes = &prefixTable{startVersion: l.state.Version}
+		l.prefixes = newPrefixTable(l.state.Version)
 		l.startTime, l.startVersion = time.Now(), l.state.Version
 		l.lastRecordTime = l.startTime
 		l.proposed.version, l.proposed.metadataVersion = l.state.Version, l.state.MetadataVersion

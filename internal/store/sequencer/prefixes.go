@@ -15,21 +15,43 @@ const prefixSlotCount = 1 << 20
 // committed version after startVersion. It is safe for concurrent use.
 type prefixTable struct {
 	startVersion kv.Version
+	// queue moves the cost of recording a batch off the leader's goroutine.
+	queue chan writtenPrefixes
 
 	mu          sync.Mutex
 	byFirstByte [256]kv.Version
 	byHash      [prefixSlotCount]kv.Version
 }
 
-// recordWrites must be called with increasing versions.
-func (t *prefixTable) recordWrites(written wire.PrefixHashes, version kv.Version) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for i := range written.Len() {
-		if hash := written.Get(i); hash.IsWildcard() {
-			t.byFirstByte[hash.GetFirstByte()] = version
-		} else {
-			t.byHash[hash%prefixSlotCount] = version
+type writtenPrefixes struct {
+	hashes  wire.PrefixHashes
+	version kv.Version
+}
+
+func newPrefixTable(startVersion kv.Version) *prefixTable {
+	const maxQueuedBatches = 64
+	return &prefixTable{startVersion: startVersion, queue: make(chan writtenPrefixes, maxQueuedBatches)}
+}
+
+// recordWrites must be called by one goroutine, with increasing versions.
+func (t *prefixTable) recordWrites(hashes wire.PrefixHashes, version kv.Version) {
+	if len(t.queue) == cap(t.queue) {
+		t.mu.Lock()
+		t.drainQueueLocked()
+		t.mu.Unlock()
+	}
+	t.queue <- writtenPrefixes{hashes, version}
+}
+
+func (t *prefixTable) drainQueueLocked() {
+	for range len(t.queue) {
+		written := <-t.queue
+		for i := range written.hashes.Len() {
+			if hash := written.hashes.Get(i); hash.IsWildcard() {
+				t.byFirstByte[hash.GetFirstByte()] = written.version
+			} else {
+				t.byHash[hash%prefixSlotCount] = written.version
+			}
 		}
 	}
 }
@@ -42,6 +64,7 @@ func (t *prefixTable) findUnchanged(request wire.ReadVersionRequest, committedVe
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.drainQueueLocked()
 	for i := range request.Prefixes.Len() {
 		if hash := request.Prefixes.Get(i); max(t.byFirstByte[hash.GetFirstByte()], t.byHash[hash%prefixSlotCount]) <= request.Since {
 			unchanged.Add(i)

@@ -23,6 +23,9 @@ func (c Conflicts) Append(begin, end []byte) Conflicts {
 // DecodeNext returns the first entry of c and the remaining entries. The list
 // must come from Append or from DecodeSubmitRequest, which validates it.
 func (c Conflicts) DecodeNext() (begin, end []byte, remaining Conflicts) {
+	if size := int(c[0]); size < 0x80 && c[size+1] == 0 { // a short key, the leader's hot path
+		return c[1 : size+1 : size+1], nil, c[size+2:]
+	}
 	d := decoder{input: c}
 	begin, end = d.readBytes(), d.readBytes()
 	return begin, end, d.input

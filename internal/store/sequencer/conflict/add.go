@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -12,6 +13,10 @@ import (
 // maxAddSegmentBytes holds about a second of 150,000 adds per second. An add
 // that needs a dropped state conflicts.
 const maxAddSegmentBytes = 16 << 20
+
+// addLookback is the least history that an add searches for its key's last write.
+// Another add of that key may conflict needlessly if its read version is older.
+const addLookback = 100 * time.Millisecond
 
 // addState is a key's state after an add. Every write of the key after
 // baseVersion was an add of the same shape.
@@ -115,7 +120,7 @@ func (t *Table) checkAdd(transaction *wire.Transaction, index int, key []byte, l
 func (t *Table) recordAdds(version kv.Version) {
 	for i := range t.pending.states {
 		state := &t.pending.states[i]
-		t.points.add(slot{maphash.Bytes(t.seed, state.key), version, t.adds.appendState(state)}, t.horizon)
+		t.points.add(slot{maphash.Bytes(t.seed, state.key), version, t.adds.appendState(state)})
 	}
 }
 

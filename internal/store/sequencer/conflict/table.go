@@ -53,6 +53,7 @@ func NewTable(horizon kv.Version) *Table {
 func (t *Table) Expire(version kv.Version) {
 	horizon := max(t.horizon, version-min(version, wire.VersionsIn(kv.TransactionLifetime)))
 	t.horizon = max(t.keys.expire(horizon), t.ranges.expire(horizon))
+	t.points.expire(t.horizon)
 	t.reservations.expire(version)
 }
 
@@ -61,15 +62,17 @@ func (t *Table) Expire(version kv.Version) {
 func (t *Table) PrefetchKeys(transactions []wire.Transaction) {
 	t.hashBuffer = t.hashBuffer[:0]
 	var key []byte
+	readsMerged := false
 	for i := range transactions {
-		for _, keys := range [...]wire.Conflicts{transactions[i].Reads, transactions[i].Writes} {
-			for len(keys) > 0 {
-				key, _, keys = keys.DecodeNext()
-				t.hashBuffer = append(t.hashBuffer, maphash.Bytes(t.seed, key))
-			}
+		readsMerged = readsMerged || transactions[i].ReadVersion < t.points.mergedVersion
+		for keys := transactions[i].Reads; len(keys) > 0; { // most written keys are also read
+			key, _, keys = keys.DecodeNext()
+			t.hashBuffer = append(t.hashBuffer, maphash.Bytes(t.seed, key))
 		}
 	}
-	t.points.loadSlots(t.hashBuffer)
+	if t.points.loadRecentSlots(t.hashBuffer); readsMerged {
+		t.points.loadMergedSlots(t.hashBuffer)
+	}
 }
 
 // Decide validates transaction and, if it commits, records its writes at
@@ -93,11 +96,13 @@ func (t *Table) Decide(transaction *wire.Transaction, version kv.Version) (Verdi
 			continue
 		}
 		hash := maphash.Bytes(t.seed, begin)
-		last := t.points.findLastWrite(hash)
-		isStale := last.version > transaction.ReadVersion
+		var isStale bool
 		if addIndex < len(transaction.Adds) && transaction.Adds[addIndex].ReadIndex == index {
-			isStale = !t.checkAdd(transaction, addIndex, begin, last)
+			after := min(transaction.ReadVersion, version-min(version, wire.VersionsIn(addLookback)))
+			isStale = !t.checkAdd(transaction, addIndex, begin, t.points.findLastWrite(hash, after))
 			addIndex++
+		} else {
+			isStale = t.points.findLastWrite(hash, transaction.ReadVersion).version > transaction.ReadVersion
 		}
 		if (isBlocked && hash == blockedHash) || isStale || t.ranges.containsKey(begin, transaction.ReadVersion) {
 			readIndexes = append(readIndexes, index)
@@ -146,7 +151,7 @@ func (t *Table) recordWrites(writes wire.Conflicts, version kv.Version) {
 	var begin, end []byte
 	for len(writes) > 0 {
 		if begin, end, writes = writes.DecodeNext(); len(end) == 0 {
-			t.points.add(slot{hash: maphash.Bytes(t.seed, begin), version: version}, t.horizon)
+			t.points.add(slot{hash: maphash.Bytes(t.seed, begin), version: version})
 			t.keys.add(begin, version)
 		} else if bytes.Compare(begin, end) < 0 {
 			ranges = append(ranges, kv.Range{Begin: bytes.Clone(begin), End: bytes.Clone(end)})
