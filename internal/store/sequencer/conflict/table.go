@@ -62,17 +62,13 @@ func (t *Table) Expire(version kv.Version) {
 func (t *Table) PrefetchKeys(transactions []wire.Transaction) {
 	t.hashBuffer = t.hashBuffer[:0]
 	var key []byte
-	readsMerged := false
 	for i := range transactions {
-		readsMerged = readsMerged || transactions[i].ReadVersion < t.points.mergedVersion
 		for keys := transactions[i].Reads; len(keys) > 0; { // most written keys are also read
 			key, _, keys = keys.DecodeNext()
 			t.hashBuffer = append(t.hashBuffer, maphash.Bytes(t.seed, key))
 		}
 	}
-	if t.points.loadRecentSlots(t.hashBuffer); readsMerged {
-		t.points.loadMergedSlots(t.hashBuffer)
-	}
+	t.points.loadSlots(t.hashBuffer)
 }
 
 // Decide validates transaction and, if it commits, records its writes at

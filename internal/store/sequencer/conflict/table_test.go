@@ -32,7 +32,7 @@ func generateConflicts(random *rand.Rand, keyCount, rangePeriod int) (intervals 
 }
 
 func TestTableMatchesNaiveModel(t *testing.T) {
-	for _, test := range []struct{ keyCount, stepCount, maxVersionStep, rangeWritePeriod int }{{50, 20_000, 50_000, 4}, {2_000_000, 150_000, 100, 500}, {4_000_000, 400_000, 40, 5000}} {
+	for _, test := range []struct{ keyCount, stepCount, maxVersionStep, rangeWritePeriod int }{{50, 20_000, 50_000, 4}, {2_000_000, 150_000, 100, 500}} {
 		t.Run(fmt.Sprint("keys=", test.keyCount), func(t *testing.T) {
 			random, table := rand.New(rand.NewPCG(1, 2)), NewTable(1000)
 			version, writeVersions, verdictCounts := kv.Version(2000), make([]kv.Version, test.keyCount), map[Verdict]int{}
@@ -70,8 +70,8 @@ func TestTableMatchesNaiveModel(t *testing.T) {
 			if min(verdictCounts[Committed], verdictCounts[Conflicted], verdictCounts[TooOld]) < 100 {
 				t.Errorf("verdict counts %v; expected at least 100 of each", verdictCounts)
 			}
-			if test.stepCount > 300_000 && table.points.mergedVersion == 0 {
-				t.Error("no generation was merged, so the merged table is untested")
+			if test.keyCount > generationKeyCount && int(table.points.newestNumber) < len(table.points.generations) {
+				t.Error("no generation has expired")
 			}
 		})
 	}
