@@ -8,7 +8,7 @@ import (
 
 const (
 	// A call is hedged after hedgeFactor times the mean latency, within these bounds.
-	hedgeFactor   = 3
+	hedgeFactor   = 2
 	minHedgeDelay = 4 * time.Millisecond
 	// A smaller maximum would repeat every call on a congested network, and keep it congested.
 	maxHedgeDelay = time.Second
