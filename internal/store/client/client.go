@@ -22,12 +22,11 @@ import (
 const (
 	// batchingThreshold is the count of concurrent calls above which flushes wait for a tick.
 	batchingThreshold = 4
-	// The tick is half of the read latency within these bounds, so a slower
+	// The tick is half of the read latency, from minTick to minBusyTick, so a slower
 	// network or a busier store gets larger messages.
 	minTick = time.Millisecond
-	maxTick = 2 * time.Millisecond
-	// From busyCallCount concurrent calls the tick is a third of the read
-	// latency, between maxTick and maxBusyTick.
+	// From busyCallCount concurrent calls it is the read latency, within these bounds.
+	minBusyTick   = 2 * time.Millisecond
 	maxBusyTick   = 5 * time.Millisecond
 	busyCallCount = 24
 )
@@ -112,9 +111,9 @@ func (c *Client) runFlushLoop() {
 			callCount = 1 // a call to a one-node store takes too few messages to be worth a tick
 		}
 		if callCount >= busyCallCount {
-			tick = min(max(c.reads.peers.getMeanLatency()/3, maxTick), maxBusyTick)
+			tick = min(max(c.reads.peers.getMeanLatency(), minBusyTick), maxBusyTick)
 		} else if callCount > batchingThreshold {
-			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), maxTick)
+			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), minBusyTick)
 		}
 		c.flushVersionRound()
 		c.flushReads()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -18,6 +19,7 @@ const (
 	maxBatchBytes         = 192 << 10
 	maxBatchTransactions  = 1024
 	maxPendingCommitBytes = 128 << 20
+	minBatchInterval      = 3 * time.Millisecond
 )
 
 type commitQueue struct {
@@ -26,10 +28,9 @@ type commitQueue struct {
 	peers        peerSet
 	buffers      bufferPool
 
-	mu   sync.Mutex
-	open *batch
-	// hasJustFlushed means that the last tick started a batch.
-	hasJustFlushed bool
+	mu            sync.Mutex
+	open          *batch
+	lastFlushTime time.Time
 }
 
 // Commit implements kv.Store.
@@ -106,17 +107,20 @@ func (c *Client) enqueueCommit(request *kv.CommitRequest, adds []kv.Add, size in
 }
 
 // flushBatch starts the open batch. A batch costs three syncs and a dozen
-// messages, so a busy client starts small ones only on every second tick.
+// messages, so a busy client starts small ones at least minBatchInterval apart.
 func (c *Client) flushBatch(activeCallCount int) {
 	q := &c.commits
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	isDeferred := q.open != nil && q.hasJustFlushed && len(q.open.content.Mutations) < smallBatchBytes &&
-		activeCallCount-len(q.open.transactions) >= busyCallCount
-	if q.hasJustFlushed = q.open != nil && !isDeferred; isDeferred {
+	if q.open == nil {
+		return
+	}
+	isBusy := activeCallCount-len(q.open.transactions) >= busyCallCount
+	if isBusy && len(q.open.content.Mutations) < smallBatchBytes && time.Since(q.lastFlushTime) < minBatchInterval {
 		c.requestFlush()
 		return
 	}
+	q.lastFlushTime = time.Now()
 	c.startOpenBatchLocked()
 }
 
