@@ -60,9 +60,13 @@ func (i *Identity) RegisterMetrics(registerer prometheus.Registerer) {
 
 // Listen accepts connections from the cluster's nodes on a TCP address.
 func (i *Identity) Listen(address string) (net.Listener, error) {
-	return tls.Listen("tcp", address, &tls.Config{
+	listener, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, &tls.Config{
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return i.loadConfig() },
-	})
+	}), nil
 }
 
 // Dial connects to a node of the cluster. It implements rpc.Dialer.
@@ -71,7 +75,7 @@ func (i *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	return (&tls.Dialer{NetDialer: &net.Dialer{Control: configureSocket}, Config: config}).DialContext(ctx, "tcp", address)
 }
 
 func (i *Identity) loadConfig() (*tls.Config, error) {
