@@ -115,20 +115,20 @@ func refuseRead(request []byte, reply rpc.Reply) int {
 
 // waitForVersion returns when version is applied, or is not expected soon.
 func (r *reader) waitForVersion(version kv.Version) {
-	distance, advanced := r.history.watchVersion(version)
-	if distance == 0 {
+	reached, isPublished := r.history.watchVersion(version)
+	if isPublished {
 		return
 	}
-	if distance > wire.VersionsIn(maxVersionLag) {
+	if reached == nil {
 		r.subscriber.reportDelay(version)
 		return
 	}
 	ticker := time.NewTicker(deliveryTimeout)
 	defer ticker.Stop()
-	for waited := time.Duration(0); distance > 0 && waited < versionTimeout; {
+	for waited := time.Duration(0); waited < versionTimeout; {
 		select {
-		case <-advanced:
-			distance, advanced = r.history.watchVersion(version)
+		case <-reached:
+			return
 		case <-ticker.C:
 			waited += deliveryTimeout
 			r.subscriber.reportDelay(version)

@@ -40,8 +40,9 @@ type snapshotHistory struct {
 	mu        sync.Mutex
 	snapshots []*snapshot // by version
 	version   kv.Version
-	// advanced, if not nil, is closed when version increases.
-	advanced chan struct{}
+	// watchers are closed when their version is reached. Waking every waiting read
+	// at each step would keep a node that lags from catching up.
+	watchers map[kv.Version]chan struct{}
 }
 
 // publishVersion makes version readable from next, or from the newest snapshot if next is nil.
@@ -53,13 +54,14 @@ func (h *snapshotHistory) publishVersion(version kv.Version, next *snapshot) {
 		h.snapshots = append(h.snapshots, next)
 	}
 	h.version, h.snapshots[len(h.snapshots)-1].lastVersion = version, version
-	advanced := h.advanced
-	h.advanced = nil
+	for watched, reached := range h.watchers {
+		if watched <= version {
+			close(reached)
+			delete(h.watchers, watched)
+		}
+	}
 	hasExpired := h.snapshots[0].lastVersion+wire.VersionsIn(kv.TransactionLifetime+expiryGranularity) < version
 	h.mu.Unlock()
-	if advanced != nil {
-		close(advanced)
-	}
 	if hasExpired {
 		h.expireBefore(version - wire.VersionsIn(kv.TransactionLifetime))
 	}
@@ -96,16 +98,19 @@ func (h *snapshotHistory) acquireSnapshot(version kv.Version) (*snapshot, wire.R
 	return s, wire.ReadValue
 }
 
-// watchVersion returns the distance to version and, if that is not 0, a channel
-// that is closed at the next advance.
-func (h *snapshotHistory) watchVersion(version kv.Version) (distance kv.Version, advanced <-chan struct{}) {
+// watchVersion returns a channel that is closed when version is published. It
+// returns nil if version is published already, or is more than maxVersionLag ahead.
+func (h *snapshotHistory) watchVersion(version kv.Version) (reached <-chan struct{}, isPublished bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if version <= h.version {
-		return 0, nil
+	if version <= h.version || version-h.version > wire.VersionsIn(maxVersionLag) {
+		return nil, version <= h.version
 	}
-	if h.advanced == nil {
-		h.advanced = make(chan struct{})
+	if h.watchers == nil {
+		h.watchers = map[kv.Version]chan struct{}{}
 	}
-	return version - h.version, h.advanced
+	if h.watchers[version] == nil {
+		h.watchers[version] = make(chan struct{})
+	}
+	return h.watchers[version], false
 }
