@@ -24,7 +24,7 @@ var formats = []format{
 	{"Data directory", 1, "store/directory.go"},
 	{"Sequencer log", 2, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
-	{"Storage database", 1, "store/storage/state.go"},
+	{"Storage database", 3, "store/storage/state.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
 	{"Catalog and job values", 1, "table/catalog/codec.go"},
 	{"Item head and chunks", 1, "table/record/record.go"},

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -30,35 +28,22 @@ type applier struct {
 	history    snapshotHistory
 	load       loadTracker
 	emptySpans emptySpanIndex
-	recent     *recentWrites
 	copier     copier
-	drainer    drainer
 	flusher    flusher
 	workers    sync.WaitGroup
 
-	// stateBatch holds the changes of appliedState since the last drain.
-	stateBatch *pebble.Batch
-	mutations  []kv.Mutation // a reused buffer
+	mutations []kv.Mutation // a reused buffer
 	// isSnapshotStale means that the data has changed since the newest snapshot.
 	isSnapshotStale bool
 }
 
-func newApplier(s *Storage, database *engine, resetPosition *wire.OrderPosition, fail func(error)) (*applier, error) {
-	state, err := loadState(database)
-	if err != nil {
-		return nil, err
-	}
+func newApplier(s *Storage, database *engine, state appliedState, resetPosition *wire.OrderPosition, fail func(error)) *applier {
 	a := &applier{
-		Storage: s, appliedState: state, database: database, fail: fail, stateBatch: database.NewBatch(), drainer: newDrainer(database),
+		Storage: s, appliedState: state, database: database, fail: fail, flusher: newFlusher(database, state, s.config.ID),
 		emptySpans: newEmptySpanIndex(), copier: newCopier(), isSnapshotStale: true,
-		recent:  newRecentWrites(min(max(s.config.CacheBytes/recentWritesDivisor, maxEntrySize), maxMemtableBytes)),
-		flusher: flusher{durableVersion: state.version, incomplete: state.missing},
 	}
-	a.flusher.dueTime = time.Now().Add(getFirstFlushDelay(s.config.ID))
-	writeJSON(a.stateBatch, formatKey, formatVersion)
 	if resetPosition != nil {
 		a.version, a.topology = resetPosition.Version, resetPosition.Topology
-		writeJSON(a.stateBatch, topologyKey, a.topology)
 		a.flusher.requestFlush(0)
 	}
 	current := newAssignment(a.topology, s.config.ID)
@@ -67,7 +52,7 @@ func newApplier(s *Storage, database *engine, resetPosition *wire.OrderPosition,
 	a.load.setRanges(a.topology, s.config.ID)
 	a.publishVersion()
 	a.publishProgress()
-	return a, nil
+	return a
 }
 
 // run serves reads and applies the order until ctx ends or a write fails.
@@ -85,14 +70,13 @@ func (a *applier) run(ctx context.Context) error {
 		case <-a.pipeline.pullFinished:
 		case <-timer.C:
 		case page := <-a.copier.fetched:
-			err = a.applyPage(page)
+			a.applyPage(page)
 		case found := <-a.emptySpans.searchFinished:
 			a.emptySpans.finishSearch(found)
 			a.isSnapshotStale = a.isSnapshotStale || len(found) > 0
-		case result := <-a.drainer.finished:
-			err = a.finishDrain(result)
-		case <-a.flusher.finished:
-			a.flusher.finishFlush()
+		case result := <-a.flusher.finished:
+			a.finishFlush(result)
+			err = result.err
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -124,9 +108,9 @@ func (a *applier) runTurn(ctx context.Context) error {
 	}
 	a.startEmptySpanSearch()
 	a.startPageFetch(ctx)
-	err := a.startFlushIfDue()
+	a.startFlushIfDue()
 	a.publishProgress()
-	return err
+	return nil
 }
 
 // stopWorkers waits for every other user of the database. The context of run must have ended.
@@ -138,7 +122,8 @@ func (a *applier) stopWorkers() {
 // closeDatabase must follow stopWorkers.
 func (a *applier) closeDatabase() error {
 	a.history.expireBefore(math.MaxUint64)
-	a.drainer.base.releaseReference()
+	_ = a.waitForFlush() // its result may hold a snapshot
+	a.flusher.base.releaseReference()
 	return a.database.Close()
 }
 
@@ -151,7 +136,7 @@ func (a *applier) applyStep(s *step) error {
 	a.metrics.appliedKeys.Add(float64(len(mutations)))
 	a.metrics.appliedBytes.Add(float64(a.load.recordWrites(mutations)))
 	a.copier.recordMutations(mutations)
-	a.writeMutations(mutations, s.record.Version)
+	a.writeMutations(mutations)
 	clear(mutations)
 	a.mutations, a.version = mutations, s.record.Version
 	if s.after != s.before {
@@ -161,7 +146,8 @@ func (a *applier) applyStep(s *step) error {
 	if len(mutations) > 0 {
 		a.metrics.stepDuration.Observe(time.Since(startTime).Seconds())
 	}
-	return a.startDrainIfFull()
+	a.startFlushIfFull()
+	return nil
 }
 
 // appendCommitted appends the committed mutations of owned keys, with their versionstamps filled in.
@@ -198,9 +184,8 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 		gained = nil // the first assignment is of an empty store
 	}
 	a.topology, a.owned = next.topology, next.owned
-	a.writeTopology(a.stateBatch, changes)
 	for _, span := range lost {
-		a.writeMutations([]kv.Mutation{kv.ClearRange(span)}, a.version)
+		a.writeMutations([]kv.Mutation{kv.ClearRange(span)})
 	}
 	a.copier.discardPageIn(lost)
 	a.setMissing(a.missing.SubtractSpans(lost).AddRanges(gained))
@@ -213,34 +198,28 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 
 func (a *applier) setMissing(missing spanset.Set) {
 	a.missing, a.readable, a.isSnapshotStale = missing, a.owned.SubtractSpans(missing), true
-	writeJSON(a.stateBatch, missingKey, missing)
 }
 
-// writeMutations is the only path by which rows change. Reads see the change from version on.
-func (a *applier) writeMutations(mutations []kv.Mutation, version kv.Version) {
-	a.recent.recordMutations(mutations, version)
+// writeMutations is the only path by which rows change. Reads see the change from the next published version.
+func (a *applier) writeMutations(mutations []kv.Mutation) {
 	a.emptySpans.recordMutations(mutations)
-	a.drainer.addMutations(mutations)
-	for i := range mutations {
-		a.flusher.unflushedBytes += int64(len(mutations[i].Key) + len(mutations[i].Value))
-	}
+	a.flusher.addMutations(mutations)
 	a.isSnapshotStale = a.isSnapshotStale || len(mutations) > 0
 }
 
 func (a *applier) publishVersion() {
 	var next *snapshot
 	if a.isSnapshotStale {
-		next = &snapshot{rows: a.drainer.acquireRows(), owned: a.owned, readable: a.readable, empty: a.emptySpans.spans}
+		next = &snapshot{rows: a.flusher.acquireRows(), owned: a.owned, readable: a.readable, empty: a.emptySpans.spans}
 	}
 	a.history.publishVersion(a.version, next)
 	a.isSnapshotStale = false
 }
 
 func (a *applier) publishProgress() {
-	a.recent.flushedVersion.Store(uint64(a.flusher.durableVersion))
 	a.setProgress(wire.StorageReport{
 		Epoch: a.topology.Epoch, AppliedVersion: a.version, DurableVersion: a.flusher.durableVersion,
-		Incomplete: a.flusher.incomplete, BacklogPercent: a.flusher.backlogPercent, UnflushedBytes: a.flusher.unflushedBytes,
+		Incomplete: a.flusher.incomplete, BacklogPercent: a.flusher.backlogPercent, UnflushedBytes: a.flusher.getUnflushedBytes(),
 		// Pulls continue, in case a holder returns with its disk before placement removes this node.
 		NeedsReset: a.pipeline.isBatchLost(),
 	})

@@ -98,17 +98,17 @@ func (a *applier) startPageFetch(ctx context.Context) {
 	})
 }
 
-func (a *applier) applyPage(fetched page) error {
+func (a *applier) applyPage(fetched page) {
 	c := &a.copier
 	copied, laterMutations := c.requested, c.laterMutations
 	c.isFetching, c.requested, c.laterMutations = false, nil, nil
 	if fetched.err != nil {
 		c.failureTimes[fetched.source] = time.Now()
-		return nil
+		return
 	}
 	delete(c.failureTimes, fetched.source)
 	if copied == nil {
-		return nil
+		return
 	}
 	if fetched.More {
 		copied = spanset.Set{{Begin: copied[0].Begin, End: kv.KeyAfter(fetched.Rows[len(fetched.Rows)-1].Key)}}
@@ -120,7 +120,7 @@ func (a *applier) applyPage(fetched page) error {
 	for i := range laterMutations {
 		mutations = copied.AppendClipped(mutations, &laterMutations[i])
 	}
-	a.writeMutations(mutations, a.version+1) // a.version may already be flushed
+	a.writeMutations(mutations)
 	a.setMissing(a.missing.SubtractSpans(copied))
 	switch {
 	case fetched.More || !a.needsEarlyFlush(copied[0].Begin):
@@ -129,7 +129,7 @@ func (a *applier) applyPage(fetched page) error {
 	default:
 		a.flusher.requestFlush(copyFlushDelay)
 	}
-	return a.startDrainIfFull()
+	a.startFlushIfFull()
 }
 
 // needsEarlyFlush reports whether the copied range that contains key should not

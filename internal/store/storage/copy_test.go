@@ -129,7 +129,7 @@ func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
 // copyRow applies a page that holds one row.
 func (n *localNode) copyRow(key []byte) {
 	n.copier.requested = spanset.Set{kv.PrefixRange(key)}
-	requireNoError(n.t, n.applyPage(page{RangeResult: kv.RangeResult{Rows: []kv.Row{{Key: key}}}}))
+	n.applyPage(page{RangeResult: kv.RangeResult{Rows: []kv.Row{{Key: key}}}})
 }
 
 func TestPageWrittenAfterAFlushOfItsVersionIsVisible(t *testing.T) {

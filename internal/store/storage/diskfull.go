@@ -147,6 +147,10 @@ func (fs *retryingFS) Rename(oldName, newName string) error {
 	return fs.retryOperation(func() error { return fs.FS.Rename(oldName, newName) })
 }
 
+func (fs *retryingFS) Link(oldName, newName string) error {
+	return fs.retryOperation(func() error { return fs.FS.Link(oldName, newName) })
+}
+
 func (fs *retryingFS) Remove(name string) error {
 	return fs.retryOperation(func() error { return fs.FS.Remove(name) })
 }

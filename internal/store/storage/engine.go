@@ -17,15 +17,15 @@ import (
 )
 
 const (
-	minMemtableBytes = 256 << 10
-	maxMemtableBytes = 256 << 20
-	// recentWrites gets 1 / recentWritesDivisor of the memory budget.
-	recentWritesDivisor = 16
-	// Filters are about 1% of the data, so at this ratio they fill a third of the cache.
-	largeDataToCacheRatio = 32
-	cheapCompactionBytes  = 16 << 20
-	// Writes stall at either of these limits.
-	maxMemtableCount = 4
+	// A write buffer gets 1 / bufferDivisor of the memory budget. Two are in memory
+	// for part of the time, and the garbage collector needs room too.
+	bufferDivisor  = 6
+	minBufferBytes = 256 << 10
+	maxBufferBytes = 384 << 20
+	// The block cache gets the memory budget less this many write buffers.
+	reservedBufferCount  = 3
+	cheapCompactionBytes = 16 << 20
+	// Writes stall at maxSublevelCount.
 	maxSublevelCount = 40
 	// Files shrink to 1 / diskToFileRatio of a small disk, so that a compaction fits in its reserve.
 	diskToFileRatio = 1000
@@ -35,31 +35,35 @@ const (
 // engine is a Pebble database with this package's options.
 type engine struct {
 	*pebble.DB
-	disk          *retryingFS
-	memtableBytes uint64
-	cacheBytes    int64
-	// isLarge means that the bottom level's Bloom filters do not fit in the cache.
-	// Loading one then costs far more than the data block that it could save.
-	isLarge atomic.Bool
+	disk      *retryingFS
+	options   *pebble.Options
+	directory string
+	// bufferBytes is the size at which a write buffer is flushed.
+	bufferBytes int
+	// observeSize sets the remaining fields. The applier avoids Metrics, which waits for manifest syncs.
+	sublevelCount atomic.Int32
 	// hasCostlyCompactions means that the table files exceed cheapCompactionBytes.
 	hasCostlyCompactions atomic.Bool
 }
 
+func getBufferBytes(cacheBytes int64) int64 {
+	return min(max(cacheBytes/bufferDivisor, minBufferBytes), maxBufferBytes)
+}
+
 // newEngineOptions returns the tuning that journal/pebble-tuning.md explains.
 func newEngineOptions(cacheBytes int64) *pebble.Options {
-	memtableBytes := min(max(cacheBytes/8, minMemtableBytes), maxMemtableBytes)
+	bufferBytes := getBufferBytes(cacheBytes)
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
-		CacheSize:          cacheBytes - cacheBytes/recentWritesDivisor, // Pebble charges the memtables to it
-		MemTableSize:       uint64(memtableBytes),
+		CacheSize:          max(cacheBytes-reservedBufferCount*bufferBytes, cacheBytes/2),
+		MemTableSize:       minBufferBytes, // it stays empty
 		MaxOpenFiles:       16384,
 		// Pebble's own write stalls cannot be cancelled, so the applier stalls instead.
-		MemTableStopWritesThreshold: 1 << 20,
-		L0StopWritesThreshold:       1 << 20,
-		L0CompactionThreshold:       16, // Pebble compacts at half as many sublevels
-		LBaseMaxBytes:               8 * memtableBytes,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+		L0StopWritesThreshold:      1 << 20,
+		L0CompactionThreshold:      16, // Pebble compacts at half as many sublevels
+		LBaseMaxBytes:              6 * bufferBytes,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
@@ -91,19 +95,23 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 			}
 		},
 	}
+	if err := removeFlushFiles(disk, config.Directory); err != nil {
+		return nil, err
+	}
 	if err := disk.waitForSpace(config.Directory); err != nil {
 		return nil, err
 	}
 	if usage, err := disk.GetDiskUsage(config.Directory); err == nil { // the node's report fails on an error
 		options.TargetFileSizes[0] = min(options.TargetFileSizes[0], max(int64(usage.TotalBytes/diskToFileRatio), minFileBytes))
 	}
+	options.EnsureDefaults()
 	disk.isOpening.Store(true)
 	defer disk.isOpening.Store(false)
 	database, err := pebble.Open(config.Directory, options)
 	if err == nil && disk.isAbandoned() {
 		return nil, errors.Join(errAbandoned, database.Close())
 	}
-	return &engine{DB: database, disk: disk, memtableBytes: options.MemTableSize, cacheBytes: options.CacheSize}, err
+	return &engine{DB: database, disk: disk, options: options, directory: config.Directory, bufferBytes: int(getBufferBytes(config.CacheBytes))}, err
 }
 
 // isEnvironmentError reports whether err, such as a missing permission, is no evidence of damaged data.
@@ -112,33 +120,24 @@ func isEnvironmentError(err error) bool {
 	return errors.Is(err, errUnknownFormat) || (errors.As(err, &code) && code != syscall.ENOENT && code != syscall.EIO)
 }
 
-// newFlushedIterator returns an iterator for point reads that ignores the memtables.
-func (e *engine) newFlushedIterator() (*pebble.Iterator, error) {
-	return e.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true, UseL6Filters: !e.isLarge.Load()})
-}
-
-// getBacklogPercent returns wire.StorageReport.BacklogPercent.
-func (e *engine) getBacklogPercent() int {
-	current := e.Metrics()
-	// One memtable that fills while another is flushed is no backlog.
-	const normalCount = 2
-	queuedPercent := int(100*current.MemTable.Size/e.memtableBytes) - 100*normalCount
-	sublevelPercent := 100 * int(current.Levels[0].Sublevels) / maxSublevelCount
+// getSublevelPercent returns the share of maxSublevelCount that level 0 has.
+func (e *engine) getSublevelPercent() int {
+	percent := 100 * int(e.sublevelCount.Load()) / maxSublevelCount
 	if e.disk.hasFailedCompactionWithin(time.Minute) {
-		sublevelPercent = min(sublevelPercent, 99) // a stall would block the clears that free space
+		return min(percent, 99) // a stall would block the clears that free space
 	}
-	return max(queuedPercent/(maxMemtableCount+1-normalCount), sublevelPercent)
+	return percent
 }
 
-// observeSize updates isLarge and the gauges.
+// observeSize updates the fields that describe the tables, and the gauges.
 func (e *engine) observeSize(m *metrics) {
 	current := e.Metrics()
 	total := current.Total()
-	e.isLarge.Store(total.TablesSize > largeDataToCacheRatio*e.cacheBytes)
+	e.sublevelCount.Store(current.Levels[0].Sublevels)
 	e.hasCostlyCompactions.Store(total.TablesSize > cheapCompactionBytes)
 	m.diskBytes.Set(float64(current.DiskSpaceUsage()))
 	m.readAmplification.Set(float64(current.ReadAmp()))
-	if flushedBytes := current.Levels[0].TableBytesFlushed; flushedBytes > 0 {
+	if flushedBytes := total.TableBytesIngested; flushedBytes > 0 {
 		m.writeAmplification.Set(1 + float64(total.TableBytesCompacted)/float64(flushedBytes))
 	}
 }

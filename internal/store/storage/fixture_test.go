@@ -35,8 +35,7 @@ func newLocalNode(t testing.TB, fs vfs.FS, directory string, cacheBytes int64) *
 	topology := new(wire.Topology).Apply([]wire.Change{
 		{Initialize: 1}, {PutNode: &wire.Node{ID: 1}}, {Assign: &wire.KeyRange{Replicas: []wire.NodeID{1}}},
 	})
-	a, err := newApplier(s, database, &wire.OrderPosition{Version: 1, Topology: topology}, fail)
-	requireNoError(t, err)
+	a := newApplier(s, database, appliedState{}, &wire.OrderPosition{Version: 1, Topology: topology}, fail)
 	t.Cleanup(func() {
 		a.workers.Wait()
 		requireNoError(t, a.closeDatabase())
@@ -88,12 +87,9 @@ func newScan(version kv.Version, keys kv.Range, rowLimit int, isReverse bool) wi
 
 // advanceFlush finishes the flush that is in progress, or starts one.
 func (n *localNode) advanceFlush() {
-	requireNoError(n.t, n.waitForDrain())
 	if n.flusher.finished != nil {
-		<-n.flusher.finished
-		n.flusher.finishFlush()
-		n.publishProgress()
+		requireNoError(n.t, n.waitForFlush())
 	} else {
-		requireNoError(n.t, n.startFlush())
+		n.startFlush()
 	}
 }

@@ -6,48 +6,84 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
+	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
 	// minFlushInterval spaces early flushes, each of which adds a level-0 sublevel.
-	minFlushInterval     = 250 * time.Millisecond
-	backlogCheckInterval = 500 * time.Millisecond
-	stallPollInterval    = 10 * time.Millisecond
+	minFlushInterval  = 250 * time.Millisecond
+	stallPollInterval = 10 * time.Millisecond
+	// A write buffer is full at maxClearedSpans, each of which slows the next range clear.
+	maxClearedSpans = 1024
 )
 
-// flusher tracks what a crash would preserve.
+// flusher collects writes in a buffer, flushes it in the background, and tracks
+// what a crash would preserve.
 type flusher struct {
+	active  *writebuffer.Buffer
+	cleared spanset.Set
+	// frozen is empty unless a flush is in progress. base does not include it.
+	frozen layer
+	base   *baseSnapshot
+
 	durableVersion kv.Version
 	// incomplete holds the owned keys whose copy is not flushed.
 	incomplete spanset.Set
 
-	// A flush makes nextDurableVersion and nextIncomplete current. It starts with
-	// a drain, after which finished is not nil.
-	finished           <-chan struct{}
+	// finished is not nil during a flush, which makes nextDurableVersion and nextIncomplete current.
+	finished           chan flushResult
 	nextDurableVersion kv.Version
 	nextIncomplete     spanset.Set
 	startTime, dueTime time.Time
-	// isRequested means that dueTime must not be postponed.
-	isRequested bool
+	// err is the failure of a flush. No other may follow, because it would omit frozen.
+	err error
 
-	backlogPercent   int
-	backlogCheckTime time.Time
-	uncheckedBytes   uint64
-	// unflushedBytes estimates the data in memory. flushingBytes is its part in the flush in progress.
-	unflushedBytes, flushingBytes int64
+	backlogPercent int
 }
 
-// getFirstFlushDelay staggers the flushes of nodes that start together.
-func getFirstFlushDelay(id wire.NodeID) time.Duration {
-	const phaseCount = 16
-	return wire.FlushInterval * time.Duration(1+id*7%phaseCount) / phaseCount
+type flushResult struct {
+	base *baseSnapshot // nil after an error
+	err  error
+}
+
+func newFlusher(database *engine, state appliedState, id wire.NodeID) flusher {
+	const phaseCount = 16 // staggers the flushes of nodes that start together
+	return flusher{
+		active: &writebuffer.Buffer{}, base: newBaseSnapshot(database), durableVersion: state.version, incomplete: state.missing,
+		dueTime: time.Now().Add(wire.FlushInterval * time.Duration(1+id*7%phaseCount) / phaseCount),
+	}
+}
+
+func (f *flusher) addMutations(mutations []kv.Mutation) {
+	f.active.AddMutations(mutations)
+	var cleared []kv.Range
+	for i := range mutations {
+		if mutations[i].Kind == kv.KindClearRange {
+			cleared = append(cleared, kv.Range{Begin: mutations[i].Key, End: mutations[i].Value})
+		}
+	}
+	if len(cleared) > 0 {
+		f.cleared = f.cleared.AddRanges(cleared)
+	}
+}
+
+func (f *flusher) newActiveLayer() layer {
+	return layer{f.active.NewView(), f.cleared}
+}
+
+// acquireRows returns the newest state, with a reference to its base.
+func (f *flusher) acquireRows() rowSet {
+	f.base.referenceCount.Add(1)
+	return rowSet{[...]layer{f.newActiveLayer(), f.frozen}, f.base}
+}
+
+func (f *flusher) getUnflushedBytes() int64 {
+	return int64(f.active.NewView().GetSize() + f.frozen.GetSize())
 }
 
 // requestFlush schedules a flush to start within delay.
 func (f *flusher) requestFlush(delay time.Duration) {
-	f.isRequested = true
 	if dueTime := time.Now().Add(delay); dueTime.Before(f.dueTime) {
 		f.dueTime = dueTime
 	}
@@ -58,68 +94,88 @@ func (f *flusher) changeIncomplete(lost, gained spanset.Set) {
 	f.nextIncomplete = f.nextIncomplete.SubtractSpans(lost).AddRanges(gained)
 }
 
-func (f *flusher) finishFlush() {
-	f.finished, f.durableVersion, f.incomplete = nil, f.nextDurableVersion, f.nextIncomplete
-	f.unflushedBytes = max(0, f.unflushedBytes-f.flushingBytes)
-}
-
-func (a *applier) startFlushIfDue() error {
-	if f := &a.flusher; f.finished != nil || a.drainer.finished != nil || time.Now().Before(f.dueTime) || time.Since(f.startTime) < minFlushInterval {
-		return nil
+func (a *applier) startFlushIfDue() {
+	if f := &a.flusher; f.finished == nil && !time.Now().Before(f.dueTime) && time.Since(f.startTime) >= minFlushInterval {
+		a.startFlush()
 	}
-	return a.startFlush()
 }
 
-func (a *applier) startFlush() error {
+func (a *applier) startFlushIfFull() {
+	if f := &a.flusher; f.finished == nil && (f.active.GetSize() >= a.database.bufferBytes || len(f.cleared) >= maxClearedSpans) {
+		a.startFlush()
+	}
+}
+
+// startFlush requires that all earlier flushes have succeeded.
+func (a *applier) startFlush() {
 	f := &a.flusher
-	f.nextDurableVersion, f.nextIncomplete, f.flushingBytes = a.version, a.missing, f.unflushedBytes
-	f.startTime, f.dueTime, f.isRequested = time.Now(), time.Now().Add(wire.FlushInterval), false
-	return a.startDrain(true)
+	frozen, state, finished := f.newActiveLayer(), a.appliedState, make(chan flushResult, 1)
+	f.active, f.cleared, f.frozen, f.finished = &writebuffer.Buffer{}, nil, frozen, finished
+	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
+	f.startTime, f.dueTime = time.Now(), time.Now().Add(wire.FlushInterval)
+	a.workers.Go(func() {
+		if err := a.database.ingestLayer(frozen, state); err != nil {
+			finished <- flushResult{err: err}
+			return
+		}
+		a.database.observeSize(a.metrics)
+		finished <- flushResult{base: newBaseSnapshot(a.database)}
+	})
+}
+
+// finishFlush takes the value received from flusher.finished.
+func (a *applier) finishFlush(result flushResult) {
+	f := &a.flusher
+	if f.finished, f.err = nil, result.err; f.err == nil {
+		f.base.releaseReference()
+		f.base = result.base
+		f.frozen, f.durableVersion, f.incomplete, a.isSnapshotStale = layer{}, f.nextDurableVersion, f.nextIncomplete, true
+	}
+}
+
+// waitForFlush returns the result of the last flush.
+func (a *applier) waitForFlush() error {
+	if a.flusher.finished != nil {
+		a.finishFlush(<-a.flusher.finished)
+	}
+	return a.flusher.err
 }
 
 // flushBeforeClose flushes, unless the disk is full. The commit log has the unflushed data.
-func (a *applier) flushBeforeClose(disk *retryingFS) error {
-	if err := a.startFlush(); err != nil {
-		return err
+func (a *applier) flushBeforeClose() error {
+	if a.waitForFlush() == nil {
+		a.startFlush()
 	}
-	if err := a.waitForDrain(); err != nil {
-		return err
-	}
-	select {
-	case <-a.flusher.finished:
-	case <-disk.usable.Done():
-	}
-	return nil
+	return a.waitForFlush()
 }
 
-// observeSizeFlushes advances the durable version after Pebble has flushed a
-// full memtable, which makes the next periodic flush unnecessary.
-func (a *applier) observeSizeFlushes() error {
-	version, err := loadFlushedVersion(a.database)
-	if f := &a.flusher; version > max(f.durableVersion, f.nextDurableVersion) && f.finished == nil {
-		f.durableVersion, f.unflushedBytes = version, min(f.unflushedBytes, int64(a.database.Metrics().MemTable.Size))
-		if !f.isRequested {
-			f.dueTime = time.Now().Add(wire.FlushInterval)
-		}
+// getBacklogPercent returns wire.StorageReport.BacklogPercent.
+func (a *applier) getBacklogPercent() int {
+	f := &a.flusher
+	percent := a.database.getSublevelPercent()
+	if limit := a.database.bufferBytes; f.finished != nil { // the next buffer may grow to 1.5 times limit
+		percent = max(percent, 100*(f.active.GetSize()-limit/2)/limit)
 	}
-	return err
+	return percent
 }
 
 // waitForBacklog stalls the applier while flushes or compactions are too far behind.
 func (a *applier) waitForBacklog(ctx context.Context) error {
-	f := &a.flusher
-	if f.uncheckedBytes < a.database.memtableBytes/2 && time.Since(f.backlogCheckTime) < backlogCheckInterval {
-		return nil
-	}
-	for {
-		f.backlogPercent, f.backlogCheckTime, f.uncheckedBytes = a.database.getBacklogPercent(), time.Now(), 0
-		if f.backlogPercent < 100 {
-			return a.observeSizeFlushes()
+	for f := &a.flusher; f.err == nil; {
+		if f.backlogPercent = a.getBacklogPercent(); f.backlogPercent < 100 {
+			break
 		}
 		a.publishProgress()
-		if !wait.Sleep(ctx, stallPollInterval) {
+		startTime := time.Now()
+		select {
+		case result := <-f.finished:
+			a.finishFlush(result)
+		case <-time.After(stallPollInterval):
+			a.database.observeSize(a.metrics)
+		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		a.metrics.stallSeconds.Add(stallPollInterval.Seconds())
+		a.metrics.stallSeconds.Add(time.Since(startTime).Seconds())
 	}
+	return a.flusher.err
 }

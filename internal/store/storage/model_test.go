@@ -80,6 +80,7 @@ func scanModel(rows map[string]string, scan kv.RangeRead) (expected []string) {
 
 func TestReadsMatchModelAtEveryVersion(t *testing.T) {
 	n, random := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20), rand.New(rand.NewPCG(1, 1))
+	n.database.options.TargetFileSizes[0] = 1 // range clears then span several files of a flush
 	rows, history, maxSpanCount := map[string]string{}, []map[string]string{}, 0
 	for step := range 3000 {
 		n.commitStep(encodeMutations(applyRandomMutations(random, rows)...))
@@ -88,9 +89,6 @@ func TestReadsMatchModelAtEveryVersion(t *testing.T) {
 		}
 		if random.IntN(40) == 0 {
 			n.advanceFlush()
-		}
-		if random.IntN(20) == 0 {
-			requireNoError(t, n.startDrain(false))
 		}
 		maxSpanCount = max(maxSpanCount, len(n.emptySpans.spans))
 		for _, age := range []int{0, random.IntN(min(step, 3) + 1), random.IntN(min(step, 300) + 1)} {

@@ -24,9 +24,6 @@ type readWorker struct {
 	// Consecutive operations at one version share a snapshot.
 	version  kv.Version
 	snapshot *snapshot
-	// flushed reads data that includes flushedVersion. The point reads of a call share it.
-	flushed        *pebble.Iterator
-	flushedVersion kv.Version
 }
 
 func (w *readWorker) serveCall(call readCall) {
@@ -55,7 +52,7 @@ func (w *readWorker) executeRequest(request []byte) (err error) {
 		maxVersion = max(maxVersion, w.operations[i].Version)
 	}
 	w.waitForVersion(maxVersion)
-	defer w.finishCall()
+	defer w.releaseSnapshot()
 	w.response = w.response[:0]
 	servedCount, startTime := 0, time.Now()
 	for i := 0; i < len(w.operations) && err == nil; i++ {
@@ -102,13 +99,6 @@ func (w *readWorker) releaseSnapshot() {
 	}
 }
 
-func (w *readWorker) finishCall() {
-	if w.releaseSnapshot(); w.flushed != nil {
-		_ = w.flushed.Close() // each operation has checked its error
-		w.flushed = nil
-	}
-}
-
 func (w *readWorker) executeOperation(operation *wire.ReadOperation) error {
 	if w.load.recordRead(operation.Begin); operation.IsScan {
 		return w.scanRange(&operation.RangeRead)
@@ -116,36 +106,8 @@ func (w *readWorker) executeOperation(operation *wire.ReadOperation) error {
 	return w.getValue(operation.Begin)
 }
 
-func (w *readWorker) getValue(key []byte) (err error) {
-	if w.flushed == nil {
-		w.flushedVersion = kv.Version(w.recent.flushedVersion.Load())
-		if w.flushed, err = w.database.newFlushedIterator(); err != nil {
-			return err
-		}
-	}
-	var location keyLocation
-	switch w.response, location = w.recent.lookUpKey(w.response, key, w.version, w.flushedVersion); location {
-	case inResponse:
-		return nil
-	case inFlushedData:
-		return w.getFromFlushedData(key)
-	default:
-		return w.getFromSnapshot(key)
-	}
-}
-
-func (w *readWorker) getFromFlushedData(key []byte) error {
-	if !w.flushed.SeekPrefixGE(key) {
-		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
-		return w.flushed.Error()
-	}
-	value, err := w.flushed.ValueAndErr()
-	w.response = wire.AppendReadValue(w.response, value)
-	return err
-}
-
-// getFromSnapshot uses Get, which unlike an iterator stops at the memtable if key is there.
-func (w *readWorker) getFromSnapshot(key []byte) error {
+// getValue uses Get, which unlike an iterator stops at the first level that has key.
+func (w *readWorker) getValue(key []byte) error {
 	if write, isFound := w.snapshot.rows.findBufferedWrite(key); write.IsClear {
 		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
 		return nil

@@ -127,9 +127,7 @@ func BenchmarkPayments(b *testing.B) {
 			w.mutations = nil
 		}
 	}
-	requireNoError(b, n.startDrain(false))
-	requireNoError(b, n.waitForDrain())
-	requireNoError(b, n.database.Compact(b.Context(), nil, kv.MaxKey, false))
+	requireNoError(b, n.flushBeforeClose())
 	var applyTime, readTime time.Duration
 	var request []byte
 	startCPUTime := getProcessCPUTime(b)
@@ -148,15 +146,13 @@ func BenchmarkPayments(b *testing.B) {
 		readTime, startTime = readTime+time.Since(startTime), time.Now()
 		n.commitStep(w.mutations)
 		select {
-		case result := <-n.drainer.finished:
-			requireNoError(b, n.finishDrain(result))
-		case <-n.flusher.finished:
-			n.flusher.finishFlush()
-			n.publishProgress()
+		case result := <-n.flusher.finished:
+			n.finishFlush(result)
+			requireNoError(b, result.err)
 		default:
 		}
-		if w.paymentCount%(paymentsPerStep*uint64(wire.FlushInterval/stepInterval)) == 0 {
-			requireNoError(b, n.startFlush())
+		if w.paymentCount%(paymentsPerStep*uint64(wire.FlushInterval/stepInterval)) == 0 && n.flusher.finished == nil && n.flusher.active.GetSize() > n.database.bufferBytes/2 {
+			n.startFlush()
 		}
 		applyTime += time.Since(startTime)
 		w.mutations, w.reads = make(wire.Mutations, 0, len(w.mutations)), w.reads[:0]

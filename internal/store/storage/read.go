@@ -37,8 +37,6 @@ type reader struct {
 	history    *snapshotHistory
 	subscriber *subscriber
 	load       *loadTracker
-	database   *engine
-	recent     *recentWrites
 	probes     chan<- probe
 	fail       func(error)
 	// idleWorkers is unbuffered, so a call never queues behind one that waits for its version.
@@ -52,7 +50,7 @@ type reader struct {
 func newReader(ctx context.Context, a *applier) *reader {
 	return &reader{
 		ctx: ctx, metrics: a.metrics, history: &a.history, subscriber: a.subscriber, load: &a.load,
-		database: a.database, recent: a.recent, probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
+		probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
 	}
 }
 

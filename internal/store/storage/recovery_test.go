@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -54,11 +55,11 @@ func listFiles(t *testing.T, disk vfs.FS, namePart string) (paths []string) {
 	return paths
 }
 
-func corruptFiles(t *testing.T, disk vfs.FS, namePart string) {
+func corruptFiles(t *testing.T, disk vfs.FS, namePart string, offset int64) {
 	for _, path := range listFiles(t, disk, namePart) {
 		file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		requireNoError(t, err)
-		_, err = file.WriteAt([]byte("corrupt"), 10)
+		_, err = file.WriteAt([]byte("corrupt"), offset)
 		requireNoError(t, err)
 		requireNoError(t, file.Close())
 	}
@@ -68,8 +69,8 @@ func TestUnusableDiskIsResetOnlyAfterRemoval(t *testing.T) {
 	for name, damageDisk := range map[string]func(t *testing.T, current, old vfs.FS) vfs.FS{
 		"wiped":            func(*testing.T, vfs.FS, vfs.FS) vfs.FS { return vfs.NewMem() },
 		"rolled back":      func(_ *testing.T, _, old vfs.FS) vfs.FS { return old },
-		"corrupt tables":   func(t *testing.T, disk, _ vfs.FS) vfs.FS { corruptFiles(t, disk, ".sst"); return disk },
-		"corrupt manifest": func(t *testing.T, disk, _ vfs.FS) vfs.FS { corruptFiles(t, disk, "MANIFEST"); return disk },
+		"corrupt tables":   func(t *testing.T, disk, _ vfs.FS) vfs.FS { corruptFiles(t, disk, ".sst", 10); return disk },
+		"corrupt manifest": func(t *testing.T, disk, _ vfs.FS) vfs.FS { corruptFiles(t, disk, "MANIFEST", 10); return disk },
 		"missing table": func(t *testing.T, disk, _ vfs.FS) vfs.FS {
 			requireNoError(t, disk.Remove(listFiles(t, disk, ".sst")[0]))
 			return disk
@@ -115,14 +116,14 @@ func TestCorruptionFoundByAReadCausesAReset(t *testing.T) {
 		h.startNode(2, vfs.NewMem())
 		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
 		h.commitMutations(parseSet("a=1"))
-		h.changeTopology(newLogFailureChange())
+		h.loadRows()
 		scan := newScan(h.runIdleTicks(0), allKeys, 0, false)
-		corruptFiles(h.t, first.config.FS, ".sst")
+		corruptFiles(h.t, first.config.FS, ".sst", 5000) // an ingestion caches the first block
 		if _, err := h.client.Call(h.t.Context(), getAddress(1), wire.MethodRead, scan.Append(nil)); err == nil {
 			h.t.Fatal("a scan of a corrupt block succeeded")
 		}
 		expectResetAfterRemoval(h, first)
-		first.expectRows(h.changeTopology(), allKeys, "a=1")
+		first.expectRows(h.changeTopology(), kv.PrefixRange([]byte("a")), "a=1")
 	})
 }
 
@@ -152,6 +153,30 @@ func TestDiskThatFillsDuringOpenRecovers(t *testing.T) {
 		}
 		isFull.Store(false)
 		first.expectRows(h.runIdleTicks(3*reopenDelay), allKeys, "a=1")
+	})
+}
+
+func TestFailedFlushesAreRetriedAfterADelayAndLoseNothing(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		const failureCount = 5
+		var attemptCount atomic.Int32
+		first.stop()
+		first = h.startNode(1, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") && attemptCount.Add(1) <= failureCount {
+				return syscall.EROFS
+			}
+			return nil
+		})))
+		version, startTime := h.commitMutations(parseSet("a=1")), time.Now()
+		for h.changeTopology(newLogFailureChange()); first.GetReport().DurableVersion < version; h.runIdleTicks(0) {
+			if first.GetReport().NeedsReset || time.Since(startTime) > time.Minute {
+				h.t.Fatalf("report %+v, expected durable version %d", first.GetReport(), version)
+			}
+		}
+		if elapsed := time.Since(startTime); elapsed < failureCount*reopenDelay {
+			h.t.Fatalf("%d failed flushes took %v, expected a delay of %v after each", failureCount, elapsed, reopenDelay)
+		}
+		first.expectRows(h.changeTopology(), allKeys, "a=1")
 	})
 }
 

@@ -16,19 +16,19 @@ const layerCount = 2
 // rowSet is an immutable state of the rows.
 type rowSet struct {
 	// layers holds the buffer that receives writes, then the one that is being
-	// drained. Each overrides those after it, and base.
+	// flushed. Each overrides those after it, and base.
 	layers [layerCount]layer
 	base   *baseSnapshot
 }
 
-// layer is a write buffer at one time.
+// layer is a write buffer at one time. The zero layer is empty.
 type layer struct {
 	writebuffer.View
 	// cleared hides the rows of older layers, but not those of this one.
 	cleared spanset.Set
 }
 
-// baseSnapshot is the state of Pebble between two drains.
+// baseSnapshot is the state of Pebble between two flushes.
 type baseSnapshot struct {
 	*pebble.Snapshot
 	referenceCount atomic.Int32

@@ -1,38 +1,30 @@
 package storage
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// The node's own state is stored as JSON above kv.MaxKey.
 const (
-	formatKey  = "\xFEformat"
-	versionKey = "\xFEversion"
-	missingKey = "\xFEmissing"
-	// topologyKey holds a checkpoint. changesPrefix, followed by an epoch, holds
-	// the changes of each later epoch.
-	topologyKey   = "\xFEtopology"
-	changesPrefix = "\xFEchanges"
+	// The node's own keys are above kv.MaxKey, and hold JSON.
+	formatKey = "\xFEformat"
+	stateKey  = "\xFEstate"
 
-	formatVersion       = 1
-	epochsPerCheckpoint = 256
+	formatVersion = 3
 )
 
 var errUnknownFormat = errors.New("unknown storage format")
 
-// appliedState describes the data in the database. Each of its changes is in
-// the same Pebble batch as the data that it describes.
+// appliedState describes the rows in the database. Each flush stores it atomically with them.
 type appliedState struct {
 	version  kv.Version
 	topology *wire.Topology
@@ -41,8 +33,11 @@ type appliedState struct {
 	missing spanset.Set
 }
 
-func getChangesKey(epoch wire.Epoch) string {
-	return string(binary.BigEndian.AppendUint64([]byte(changesPrefix), uint64(epoch)))
+// storedState is the JSON form of appliedState.
+type storedState struct {
+	Version  kv.Version
+	Topology *wire.Topology
+	Missing  spanset.Set
 }
 
 // readJSON leaves target unchanged if key is absent.
@@ -57,56 +52,21 @@ func readJSON(database *engine, key string, target any) error {
 	return json.Unmarshal(value, target)
 }
 
-func writeJSON(batch *pebble.Batch, key string, value any) {
-	encoded, _ := json.Marshal(value) // the state has no type that can fail
-	_ = batch.Set([]byte(key), encoded, nil)
+func writeState(writer *sstable.Writer, state appliedState) error {
+	format, _ := json.Marshal(formatVersion)
+	encoded, _ := json.Marshal(storedState{state.version, state.topology, state.missing}) // no field can fail
+	return errors.Join(writer.Set([]byte(formatKey), format), writer.Set([]byte(stateKey), encoded))
 }
 
 // loadState returns the stored state. That of an empty database is version 0.
 func loadState(database *engine) (appliedState, error) {
-	state, format := appliedState{topology: &wire.Topology{}}, formatVersion
+	stored, format := storedState{Topology: &wire.Topology{}}, formatVersion
 	err := readJSON(database, formatKey, &format)
 	if format != formatVersion {
-		return state, fmt.Errorf("%w: version %d, expected %d", errUnknownFormat, format, formatVersion)
+		return appliedState{}, fmt.Errorf("%w: version %d, expected %d", errUnknownFormat, format, formatVersion)
 	}
-	err = errors.Join(err, readJSON(database, versionKey, &state.version),
-		readJSON(database, missingKey, &state.missing), readJSON(database, topologyKey, state.topology))
-	for err == nil {
-		var changes []wire.Change
-		if err = readJSON(database, getChangesKey(state.topology.Epoch+1), &changes); len(changes) == 0 {
-			break
-		}
-		state.topology = state.topology.Apply(changes)
-	}
-	return state, err
-}
-
-// loadFlushedVersion returns the version that a crash would leave.
-func loadFlushedVersion(database *engine) (version kv.Version, err error) {
-	iterator, err := database.newFlushedIterator()
-	if err != nil {
-		return 0, err
-	}
-	if iterator.SeekPrefixGE([]byte(versionKey)) {
-		err = json.Unmarshal(iterator.Value(), &version)
-	}
-	return version, errors.Join(err, iterator.Close())
-}
-
-func (s *appliedState) writeVersion(batch *pebble.Batch) {
-	var buffer [20]byte
-	_ = batch.Set([]byte(versionKey), strconv.AppendUint(buffer[:0], uint64(s.version), 10), nil)
-}
-
-// writeTopology stores s.topology, which changes produced.
-func (s *appliedState) writeTopology(batch *pebble.Batch, changes []wire.Change) {
-	key := getChangesKey(s.topology.Epoch)
-	if s.topology.Epoch%epochsPerCheckpoint != 0 {
-		writeJSON(batch, key, changes)
-		return
-	}
-	writeJSON(batch, topologyKey, s.topology)
-	_ = batch.DeleteRange([]byte(changesPrefix), []byte(key), nil)
+	err = errors.Join(err, readJSON(database, stateKey, &stored))
+	return appliedState{stored.Version, stored.Topology, stored.Missing}, err
 }
 
 // changesLogNode reports whether a log node may have failed, restarted with

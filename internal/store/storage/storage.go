@@ -1,11 +1,11 @@
 // Package storage keeps a node's replicas in Pebble and serves snapshot reads.
 //
 // One goroutine, the applier, adds each order record to a write buffer, and keeps
-// a snapshot of the result for kv.TransactionLifetime. A full buffer is drained
-// into Pebble as one batch that also holds the applied version. Pebble's WAL is
-// off: after a crash the node replays the commit log from its last flush. Range
-// copies and drops take the same path, so a flush always holds the exact state at
-// one version.
+// a snapshot of the result for kv.TransactionLifetime. A flush writes the buffer and
+// the applied version to table files, which Pebble ingests atomically. Pebble's WAL
+// and memtables are unused: after a crash the node replays the commit log from its
+// last flush. Range copies and drops take the same path, so a flush always holds the
+// exact state at one version.
 //
 // A read at a version is answered only from a snapshot that holds exactly the
 // state of its keys at that version. A stale node is slow, never wrong.
@@ -181,10 +181,11 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 		}
 		return err
 	}
-	a, err := newApplier(s, database, resetPosition, fail)
+	state, err := loadState(database)
 	if err != nil {
 		return errors.Join(err, database.Close())
 	}
+	a := newApplier(s, database, state, resetPosition, fail)
 	trySend(started, nil)
 	fail(a.run(ctx))
 	a.stopWorkers()
@@ -192,7 +193,7 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 		_ = a.closeDatabase() // err is the cause of any failure
 		return err
 	}
-	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(disk), a.closeDatabase()))
+	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(), a.closeDatabase()))
 	return nil
 }
 

@@ -42,6 +42,7 @@ type inode struct {
 	// data differs from syncedData only from dirtyOffset to dirtyEnd.
 	dirtyOffset, dirtyEnd int
 	isUnlinked            bool
+	extraLinkCount        int
 }
 
 // NewDisk returns an empty disk.
@@ -160,7 +161,9 @@ func newNotFoundError(name string) error {
 func (d *Disk) unlinkEntry(entries map[string]*inode, base string) {
 	if entries[base] != nil {
 		for _, file := range entries[base].listFiles() {
-			d.freeBytes, file.isUnlinked = d.freeBytes+len(file.data), true
+			if file.extraLinkCount--; file.extraLinkCount < 0 {
+				d.freeBytes, file.isUnlinked = d.freeBytes+len(file.data), true
+			}
 		}
 		delete(entries, base)
 	}
@@ -297,8 +300,21 @@ func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func (d *Disk) OpenDir(name string) (vfs.File, error) { return d.Open(name) }
-func (*Disk) Link(string, string) error               { return errors.ErrUnsupported }
-func (*Disk) PathBase(name string) string             { return path.Base(name) }
-func (*Disk) PathJoin(parts ...string) string         { return path.Join(parts...) }
-func (*Disk) PathDir(name string) string              { return path.Dir(name) }
-func (*Disk) Unwrap() vfs.FS                          { return nil }
+
+func (d *Disk) Link(oldName, newName string) error {
+	return d.changeDirectory(newName, func(entries map[string]*inode, base string) error {
+		linked := d.findInode(oldName)
+		if linked == nil {
+			return newNotFoundError(oldName)
+		} else if entries[base] != nil {
+			return os.ErrExist
+		}
+		entries[base] = linked
+		linked.extraLinkCount++
+		return nil
+	})
+}
+func (*Disk) PathBase(name string) string     { return path.Base(name) }
+func (*Disk) PathJoin(parts ...string) string { return path.Join(parts...) }
+func (*Disk) PathDir(name string) string      { return path.Dir(name) }
+func (*Disk) Unwrap() vfs.FS                  { return nil }
