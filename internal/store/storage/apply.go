@@ -123,6 +123,7 @@ func (a *applier) stopWorkers() {
 func (a *applier) closeDatabase() error {
 	a.history.expireBefore(math.MaxUint64)
 	_ = a.waitForFlush() // its result may hold a snapshot
+	a.workers.Wait()     // it may have started the scan for a filter
 	a.flusher.base.releaseReference()
 	return a.database.Close()
 }

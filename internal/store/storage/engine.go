@@ -40,6 +40,7 @@ type engine struct {
 	directory string
 	// bufferBytes is the size at which a write buffer is flushed.
 	bufferBytes int
+	filters     keyFilters
 	// observeSize sets the remaining fields. The applier avoids Metrics, which waits for manifest syncs.
 	sublevelCount atomic.Int32
 	// hasCostlyCompactions means that the table files exceed cheapCompactionBytes.

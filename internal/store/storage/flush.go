@@ -119,7 +119,9 @@ func (a *applier) startFlush() {
 			return
 		}
 		a.database.observeSize(a.metrics)
-		finished <- flushResult{base: newBaseSnapshot(a.database)}
+		base := newBaseSnapshot(a.database)
+		base.filters = a.database.updateFilters(base, &a.workers)
+		finished <- flushResult{base: base}
 	})
 }
 

@@ -24,9 +24,10 @@ const (
 
 // layerWriter writes a layer to table files with disjoint key ranges.
 type layerWriter struct {
-	source layer
-	state  appliedState
-	cursor writebuffer.Cursor
+	source  layer
+	state   appliedState
+	filters filterList
+	cursor  writebuffer.Cursor
 	// nextKey is the lower bound of the next file.
 	nextKey []byte
 }
@@ -34,7 +35,7 @@ type layerWriter struct {
 // ingestLayer makes source and state durable. After an error, a restart finds both or neither.
 func (e *engine) ingestLayer(source layer, state appliedState) error {
 	// Pebble can take an empty start key for nil, and then drops the range tombstone.
-	w := layerWriter{source, state, source.NewCursor(kv.Range{End: kv.MaxKey}, false), kv.KeyAfter(nil)}
+	w := layerWriter{source, state, e.filters.maintained, source.NewCursor(kv.Range{End: kv.MaxKey}, false), kv.KeyAfter(nil)}
 	fs, options := e.options.FS, e.options.MakeWriterOptions(0, e.TableFormat())
 	var paths []string
 	for len(paths) == 0 || w.cursor.IsValid {
@@ -68,6 +69,9 @@ func (w *layerWriter) fillTable(writer *sstable.Writer, maxBytes int64) (err err
 		}
 		if uncheckedBytes += len(cursor.Key) + len(cursor.Value); !cursor.IsClear {
 			err = writer.Set(cursor.Key, cursor.Value)
+			if filter := w.filters.findFilter(cursor.Key); filter != nil {
+				filter.addKey(cursor.Key)
+			}
 		} else if !w.source.cleared.ContainsKey(cursor.Key) {
 			err = writer.Delete(cursor.Key)
 		}

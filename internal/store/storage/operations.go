@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -115,8 +116,17 @@ func (w *readWorker) getValue(key []byte) error {
 		w.response = wire.AppendReadValue(w.response, write.Value)
 		return nil
 	}
-	value, closer, err := w.snapshot.rows.base.Get(key)
+	base := w.snapshot.rows.base
+	filter := base.filters.findFilter(key)
+	if filter != nil && !filter.hashes.Has(xxh3.Hash(key)) {
+		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
+		return nil
+	}
+	value, closer, err := base.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
+		if filter == nil && len(key) > 0 {
+			w.filters.absentReadCounts[key[0]].Add(1)
+		}
 		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
 		return nil
 	} else if err != nil {

@@ -37,6 +37,7 @@ type reader struct {
 	history    *snapshotHistory
 	subscriber *subscriber
 	load       *loadTracker
+	filters    *keyFilters
 	probes     chan<- probe
 	fail       func(error)
 	// idleWorkers is unbuffered, so a call never queues behind one that waits for its version.
@@ -50,7 +51,7 @@ type reader struct {
 func newReader(ctx context.Context, a *applier) *reader {
 	return &reader{
 		ctx: ctx, metrics: a.metrics, history: &a.history, subscriber: a.subscriber, load: &a.load,
-		probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
+		filters: &a.database.filters, probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
 	}
 }
 

@@ -32,6 +32,7 @@ type layer struct {
 type baseSnapshot struct {
 	*pebble.Snapshot
 	referenceCount atomic.Int32
+	filters        filterList
 }
 
 func newBaseSnapshot(database *engine) *baseSnapshot {
