@@ -21,6 +21,7 @@ const (
 	paymentsPerStep = 10
 	accountCount    = 1_000_000
 	settlementDelay = 15_000 // payments
+	replicaCount    = 3
 	readsPerCall    = 8
 )
 
@@ -99,6 +100,9 @@ func (w *paymentWorkload) addPayment(position int, version kv.Version) {
 		key := slices.Concat([]byte{0x03, byte(w.random.IntN(8))}, make([]byte, kv.VersionstampSize), []byte{byte(ordinal)})
 		w.addWrites(position, kv.SetVersionstampedKey(key, 2, w.newValue(size)))
 	}
+	if w.random.IntN(replicaCount) != 0 { // another replica serves the reads
+		return
+	}
 	getRecentPayment := func() uint64 { return id - min(id-1, 20+uint64(w.random.ExpFloat64()*50_000)) }
 	for _, key := range [][]byte{
 		getTokenKey(2*id, 0), getTokenKey(2*id, 1), getTokenKey(2*id+1, 0), getTokenKey(2*id+1, 1), getPaymentKey(id),
@@ -128,6 +132,7 @@ func BenchmarkPayments(b *testing.B) {
 		}
 	}
 	requireNoError(b, n.flushBeforeClose())
+	requireNoError(b, n.database.Compact(b.Context(), nil, kv.MaxKey, false))
 	var applyTime, readTime time.Duration
 	var request []byte
 	startCPUTime := getProcessCPUTime(b)
@@ -161,4 +166,5 @@ func BenchmarkPayments(b *testing.B) {
 	b.ReportMetric(float64(applyTime.Microseconds())/float64(b.N), "apply-µs/op")
 	b.ReportMetric(float64(readTime.Microseconds())/float64(b.N), "read-µs/op")
 	b.ReportMetric(float64(n.database.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
+	b.ReportMetric(float64(n.database.Metrics().Total().TableBytesCompacted>>20), "compacted-MiB")
 }
