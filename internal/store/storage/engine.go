@@ -41,6 +41,8 @@ type engine struct {
 	// bufferBytes is the size at which a write buffer is flushed.
 	bufferBytes int
 	filters     keyFilters
+	// fileBoundaries belongs to the flush in progress.
+	fileBoundaries [][]byte
 	// observeSize sets the remaining fields. The applier avoids Metrics, which waits for manifest syncs.
 	sublevelCount atomic.Int32
 	// hasCostlyCompactions means that the table files exceed cheapCompactionBytes.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,12 +31,17 @@ type layerWriter struct {
 	cursor  writebuffer.Cursor
 	// nextKey is the lower bound of the next file.
 	nextKey []byte
+	// boundaries holds the keys from nextKey on at which the last flush has asked to end files.
+	boundaries, nextBoundaries [][]byte
 }
 
 // ingestLayer makes source and state durable. After an error, a restart finds both or neither.
 func (e *engine) ingestLayer(source layer, state appliedState) error {
 	// Pebble can take an empty start key for nil, and then drops the range tombstone.
-	w := layerWriter{source, state, e.filters.maintained, source.NewCursor(kv.Range{End: kv.MaxKey}, false), kv.KeyAfter(nil)}
+	w := layerWriter{
+		source: source, state: state, filters: e.filters.maintained, boundaries: e.fileBoundaries,
+		cursor: source.NewCursor(kv.Range{End: kv.MaxKey}, false), nextKey: kv.KeyAfter(nil),
+	}
 	fs, options := e.options.FS, e.options.MakeWriterOptions(0, e.TableFormat())
 	var paths []string
 	for len(paths) == 0 || w.cursor.IsValid {
@@ -51,31 +57,61 @@ func (e *engine) ingestLayer(source layer, state appliedState) error {
 		}
 		paths = append(paths, path)
 	}
+	e.fileBoundaries = w.nextBoundaries
 	if err := e.Ingest(context.Background(), paths); err != nil || !e.disk.isAbandoned() {
 		return err
 	}
 	return errAbandoned // Pebble continues after engineLogger.Fatalf as if it had succeeded
 }
 
-// fillTable writes about maxBytes of rows, and the range clears up to the next row.
-// The entries of an ingestion have one sequence number, so those clears hide only older rows.
-func (w *layerWriter) fillTable(writer *sstable.Writer, maxBytes int64) (err error) {
-	cursor := &w.cursor
-	for uncheckedBytes := 0; cursor.IsValid && err == nil; cursor.Advance() {
+// writeRows writes between a quarter of targetBytes and twice that, and ends at a
+// boundary of the last flush if it can. Pebble compacts a file only with all older
+// ones that overlap it, so unaligned files make it rewrite the base level more often.
+func (w *layerWriter) writeRows(writer *sstable.Writer, targetBytes uint64) error {
+	var middleKey []byte
+	var size uint64
+	for uncheckedBytes := 0; w.cursor.IsValid; w.cursor.Advance() {
+		key := w.cursor.Key
 		if uncheckedBytes >= bytesPerSizeCheck {
-			if uncheckedBytes = 0; writer.Raw().EstimatedSize() >= uint64(maxBytes) {
-				break
+			if uncheckedBytes, size = 0, writer.Raw().EstimatedSize(); size >= targetBytes && middleKey == nil {
+				middleKey = bytes.Clone(key)
 			}
 		}
-		if uncheckedBytes += len(cursor.Key) + len(cursor.Value); !cursor.IsClear {
-			err = writer.Set(cursor.Key, cursor.Value)
-			if filter := w.filters.findFilter(cursor.Key); filter != nil {
-				filter.addKey(cursor.Key)
+		for ; len(w.boundaries) > 0 && bytes.Compare(w.boundaries[0], key) <= 0; w.boundaries = w.boundaries[1:] {
+			if 4*size >= targetBytes {
+				w.nextBoundaries = append(w.nextBoundaries, w.boundaries[0])
+				return nil
 			}
-		} else if !w.source.cleared.ContainsKey(cursor.Key) {
-			err = writer.Delete(cursor.Key)
+		}
+		if size >= 2*targetBytes {
+			w.nextBoundaries = append(w.nextBoundaries, middleKey, bytes.Clone(key))
+			return nil
+		}
+		uncheckedBytes += len(key) + len(w.cursor.Value)
+		if err := w.writeRow(writer, w.cursor.Write); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (w *layerWriter) writeRow(writer *sstable.Writer, row writebuffer.Write) error {
+	if !row.IsClear {
+		if filter := w.filters.findFilter(row.Key); filter != nil {
+			filter.addKey(row.Key)
+		}
+		return writer.Set(row.Key, row.Value)
+	}
+	if w.source.cleared.ContainsKey(row.Key) {
+		return nil
+	}
+	return writer.Delete(row.Key)
+}
+
+// fillTable writes the next rows, and the range clears up to the row after them.
+// The entries of an ingestion have one sequence number, so those clears hide only older rows.
+func (w *layerWriter) fillTable(writer *sstable.Writer, targetBytes int64) error {
+	cursor, err := &w.cursor, w.writeRows(writer, uint64(targetBytes))
 	bounds := kv.Range{Begin: w.nextKey, End: cursor.Key}
 	if !cursor.IsValid {
 		bounds.End, err = kv.MaxKey, errors.Join(err, writeState(writer, w.state))
