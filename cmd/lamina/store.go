@@ -73,6 +73,7 @@ func (o *storeOptions) validateLimits() error {
 func (o *storeOptions) run(ctx context.Context) error {
 	logger := o.startProcess(o.name)
 	limitHeapGrowth()
+	go prefaultBlockCache()
 	roles, err := parseRoles(o.roles)
 	if err := errors.Join(err, o.validateSeeds(), o.validateLimits()); err != nil {
 		return err

@@ -26,10 +26,6 @@ import (
 // input before it starts. That lets nodes.json exist before any node serves.
 const StartGateVariable = "LAMINA_START_GATE"
 
-// hugePagesSetting lets glibc put Pebble's cache and memtables in transparent huge pages.
-// Without top_pad, its arenas grow in steps that are too small for one.
-const hugePagesSetting = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864"
-
 const (
 	startTimeout = time.Minute
 	stopTimeout  = 20 * time.Second
@@ -130,7 +126,7 @@ func waitForStore(ctx context.Context, identity *pki.Identity, addresses []strin
 // Otherwise each node's garbage collection would occupy all of them.
 func buildEnvironment(nodeCount int) []string {
 	threadCount := max((runtime.GOMAXPROCS(0)+nodeCount-1)/nodeCount, 2)
-	return slices.Concat([]string{hugePagesSetting, StartGateVariable + "=1", fmt.Sprint("GOMAXPROCS=", threadCount)}, os.Environ())
+	return slices.Concat([]string{StartGateVariable + "=1", fmt.Sprint("GOMAXPROCS=", threadCount)}, os.Environ())
 }
 
 // processGroup is a set of node processes that start and stop together.
