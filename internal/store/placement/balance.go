@@ -13,6 +13,9 @@ const (
 	imbalanceThreshold = 1.08
 	// bytesPerKey is the count of written bytes that costs as much CPU as one more key.
 	bytesPerKey = 512
+	// Bytes are compared with at least minScaleRangeCount full ranges, so that a small,
+	// growing data set causes no moves.
+	minScaleRangeCount = 8
 	// moveInterval is the least time between balancing moves of one range.
 	moveInterval = 15 * time.Second
 	// A move must exceed the noise of the measurements by this share of the mean load.
@@ -51,7 +54,7 @@ func (r *rangeState) getCost() cost {
 // getScale returns the mean cost of a node, raised to the level below which differences do not matter.
 func (p *planner) getScale() cost {
 	rate := float64(p.policy.MinSplitRate)
-	scale := cost{writeDimension: rate, readDimension: rate, byteDimension: float64(p.policy.MaxRangeBytes), countDimension: 2}
+	scale := cost{writeDimension: rate, readDimension: rate, byteDimension: float64(minScaleRangeCount * p.policy.MaxRangeBytes), countDimension: 2}
 	for i := range scale {
 		scale[i] = max(scale[i], p.meanCost[i])
 	}

@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -47,6 +49,64 @@ func TestRequestedSplitsAreScatteredQuickly(t *testing.T) {
 	}
 	if m.runFor(time.Minute); len(m.ranges) != 601 {
 		t.Errorf("%d ranges remain of 601 that never held data", len(m.ranges))
+	}
+}
+
+// While the other nodes have their limit of learners, the first replicas must not keep the remaining ranges.
+func TestScatteringWaitsForBusyNodes(t *testing.T) {
+	m := newModel(t, 12)
+	m.editReport = func(report *wire.Report) {
+		report.Storage.Load = nil // balancing would hide the result
+		for _, r := range m.ranges {
+			if slices.Contains(r.Learners, report.Node) && m.clock.Sub(r.moveTime) < 2*time.Second {
+				report.Storage.Incomplete = append(report.Storage.Incomplete, kv.Range{Begin: r.Begin, End: r.end})
+			}
+		}
+	}
+	m.splitEvenly(10 * maxLearnersPerNode)
+	m.runFor(30 * time.Second)
+	if m.expectSettled(); m.getMaxRatio(getReplicaCount) > 1.05 {
+		t.Errorf("a node has %.2f times the mean replica count", m.getMaxRatio(getReplicaCount))
+	}
+}
+
+func TestRangesOfADroppedTableMergeEvenIfTheyWereSmall(t *testing.T) {
+	m := newModel(t, 12)
+	m.splitEvenly(200)
+	m.runFor(10 * time.Second)
+	m.editReport = func(report *wire.Report) {
+		for i := range report.Storage.Load.Ranges {
+			report.Storage.Load.Ranges[i].WasCleared = getCell(report.Storage.Load.Ranges[i].Begin) > cellCount/2
+		}
+	}
+	m.runFor(10 * time.Second)
+	m.editReportsOf(nil) // new replicas have not seen the clear
+	m.policy.MergeDelay = time.Minute
+	if m.runFor(2 * time.Minute); len(m.ranges) != 101 {
+		t.Errorf("%d ranges remain, expected the 101 that were not cleared", len(m.ranges))
+	}
+}
+
+func TestSmallGrowingDataCausesNoMovesUnderSteadyLoad(t *testing.T) {
+	m := newModel(t, 42)
+	m.splitEvenly(1000)
+	growthRates := make([]int64, 1000)
+	for i := range growthRates {
+		growthRates[i] = m.random.Int64N(2) * 8000 // 250 MB a second in all, in half of the ranges
+	}
+	runWithGrowth := func(secondCount int) {
+		for range secondCount {
+			for cell := range m.cells {
+				m.cells[cell].WriteKeys = 20
+				m.cells[cell].Bytes += growthRates[cell*len(growthRates)/cellCount]
+			}
+			m.runFor(time.Second)
+		}
+	}
+	runWithGrowth(10)
+	moveCount := m.moveCount
+	if runWithGrowth(120); m.moveCount > moveCount {
+		t.Errorf("%d moves in 2 minutes, expected none", m.moveCount-moveCount)
 	}
 }
 

@@ -82,12 +82,12 @@ func (c *cluster) isIdle(r *rangeState) bool {
 }
 
 // planMerges merges each emptied range into its predecessor, after moving it to
-// the same nodes. A range that was split off ahead of its data stays.
+// the same nodes. A range that was split off ahead of its data stays until it is cleared.
 func (p *planner) planMerges() {
 	hasTooManyRanges := len(p.ranges)*p.Topology.ReplicationFactor > maxReplicasPerNode*len(p.targets)
 	for i := 1; i < len(p.ranges) && len(p.changes) < maxChangesPerPlan; i++ {
 		lower, upper := p.ranges[i-1], p.ranges[i]
-		wasEmptied := upper.peakBytes > max(emptiedDivisor*upper.load.Bytes, p.policy.MaxRangeBytes/smallRangeDivisor)
+		wasEmptied := upper.wasCleared || upper.peakBytes > max(emptiedDivisor*upper.load.Bytes, p.policy.MaxRangeBytes/smallRangeDivisor)
 		if p.now.Sub(upper.activeTime) < p.policy.MergeDelay || (!wasEmptied && !hasTooManyRanges) {
 			continue
 		}

@@ -72,6 +72,8 @@ type rangeState struct {
 	load wire.Load
 	// peakBytes is the largest size that a replica has reported.
 	peakBytes int64
+	// wasCleared means that a replica has reported wire.RangeReport.WasCleared.
+	wasCleared bool
 	// activeTime is when the range last held data or received writes.
 	activeTime time.Time
 	// leaving holds the replicas that the learners are meant to replace.
@@ -142,7 +144,7 @@ func (c *cluster) updateRanges() {
 			partCount := max(1, c.Topology.FindRange(parent.end)-c.Topology.FindRange(parent.Begin))
 			c.ranges[i].load, c.ranges[i].leaving = parent.load.Divide(int64(partCount)), parent.leaving
 			if bytes.Compare(parent.end, bounds.End) < 0 { // a merge
-				c.ranges[i].peakBytes = parent.peakBytes
+				c.ranges[i].peakBytes, c.ranges[i].wasCleared, c.ranges[i].activeTime = parent.peakBytes, parent.wasCleared, parent.activeTime
 			}
 		}
 		c.ranges[i].KeyRange = &c.Topology.Ranges[i]
@@ -189,7 +191,7 @@ func (c *cluster) observeRange(r *rangeState, id wire.NodeID, measured wire.Rang
 	if r.reports == nil {
 		r.reports = map[wire.NodeID]wire.RangeReport{}
 	}
-	r.reports[id], r.peakBytes = measured, max(r.peakBytes, measured.Bytes)
+	r.reports[id], r.peakBytes, r.wasCleared = measured, max(r.peakBytes, measured.Bytes), r.wasCleared || measured.WasCleared
 	var sum wire.Load
 	for replica, report := range r.reports {
 		if replica == id || (slices.Contains(r.Replicas, replica) && !c.findNode(replica).IsDown) {

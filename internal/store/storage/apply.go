@@ -130,12 +130,14 @@ func (a *applier) closeDatabase() error {
 
 func (a *applier) applyStep(s *step) error {
 	startTime := time.Now()
-	mutations, err := s.appendCommitted(a.mutations[:0])
+	mutations, err := s.appendCommitted(a.mutations[:0], &a.load)
 	if err != nil {
 		return err
 	}
 	a.metrics.appliedKeys.Add(float64(len(mutations)))
-	a.metrics.appliedBytes.Add(float64(a.load.recordWrites(mutations)))
+	byteCount := a.load.recordWrites(mutations)
+	a.metrics.appliedBytes.Add(float64(byteCount))
+	a.copier.appliedBytes += byteCount
 	a.copier.recordMutations(mutations)
 	a.writeMutations(mutations)
 	clear(mutations)
@@ -152,7 +154,7 @@ func (a *applier) applyStep(s *step) error {
 }
 
 // appendCommitted appends the committed mutations of owned keys, with their versionstamps filled in.
-func (s *step) appendCommitted(mutations []kv.Mutation) ([]kv.Mutation, error) {
+func (s *step) appendCommitted(mutations []kv.Mutation, load *loadTracker) ([]kv.Mutation, error) {
 	var mutation kv.Mutation
 	for i := range s.slices {
 		batch := s.slices[i].batch
@@ -168,6 +170,9 @@ func (s *step) appendCommitted(mutations []kv.Mutation) ([]kv.Mutation, error) {
 				stamp := kv.NewVersionstamp(batch.Version, uint16(position))
 				copy(mutation.Key[mutation.StampOffset:], stamp[:])
 				mutation.Kind = kv.KindSet
+			}
+			if mutation.Kind == kv.KindClearRange {
+				load.recordRangeClear(kv.Range{Begin: mutation.Key, End: mutation.Value})
 			}
 			if mutation.AddNumber != 0 {
 				mutation.Value = append(mutation.Value, batch.FindCorrection(position, mutation.AddNumber)...) // Value has no spare capacity

@@ -16,7 +16,11 @@ const (
 	pageBytes          = 256 << 10
 	pageRows           = 4096
 	copyBytesPerSecond = 32 << 20
-	pageRetryInterval  = 25 * time.Millisecond
+	// Unless the range lacks a replica, the node's own writes count towards that
+	// rate, down to minCopyBytesPerSecond. While they exceed the copy, pages are smaller.
+	minCopyBytesPerSecond = 6 << 20
+	smallPageBytes        = 64 << 10
+	pageRetryInterval     = 25 * time.Millisecond
 	// Copying pauses at maxCopyBacklogPercent, before admission control sheds commits.
 	maxCopyBacklogPercent = 35
 	// copyFlushDelay lets the ranges that finish close together share a flush.
@@ -34,6 +38,8 @@ type copier struct {
 	// requested holds the keys of the fetch in progress. It is nil if the page must be discarded.
 	requested      spanset.Set
 	laterMutations []kv.Mutation
+	// appliedBytes counts the mutations since the last fetch started, with the given byteLimit.
+	appliedBytes, byteLimit int
 	// cursor rotates over the missing ranges, so that none waits for a large or unavailable one.
 	cursor       []byte
 	failureTimes map[wire.NodeID]time.Time
@@ -80,7 +86,16 @@ func (a *applier) startPageFetch(ctx context.Context) {
 		return
 	}
 	c.isFetching, c.requested = true, spanset.Set{span}
-	scan := wire.ReadOperation{Version: a.version, IsScan: true, RangeRead: kv.RangeRead{Range: span, RowLimit: pageRows, ByteLimit: pageBytes}}
+	appliedBytes := c.appliedBytes
+	if lacksReplica(topology, index) {
+		appliedBytes = 0
+	}
+	if c.appliedBytes = 0; appliedBytes > c.byteLimit {
+		c.byteLimit = smallPageBytes
+	} else {
+		c.byteLimit = pageBytes
+	}
+	scan := wire.ReadOperation{Version: a.version, IsScan: true, RangeRead: kv.RangeRead{Range: span, RowLimit: pageRows, ByteLimit: c.byteLimit}}
 	a.workers.Go(func() {
 		startTime := time.Now()
 		result, err := callScan(ctx, a.config.Client, source, wire.MethodRead, &scan)
@@ -92,7 +107,8 @@ func (a *applier) startPageFetch(ctx context.Context) {
 		if err != nil {
 			wait.Sleep(ctx, pageRetryInterval)
 		} else {
-			wait.Sleep(ctx, time.Duration(byteCount)*time.Second/copyBytesPerSecond-time.Since(startTime))
+			duration := min(time.Duration(byteCount+appliedBytes)*(time.Second/copyBytesPerSecond), time.Duration(byteCount)*(time.Second/minCopyBytesPerSecond))
+			wait.Sleep(ctx, duration-time.Since(startTime))
 		}
 		c.fetched <- page{result, source.ID, err}
 	})
@@ -140,7 +156,11 @@ func (a *applier) needsEarlyFlush(key []byte) bool {
 		return true
 	}
 	topology := a.getNewestTopology(a.topology)
-	replicas := topology.Ranges[topology.FindRange(key)].Replicas
+	return lacksReplica(topology, topology.FindRange(key))
+}
+
+func lacksReplica(topology *wire.Topology, rangeIndex int) bool {
+	replicas := topology.Ranges[rangeIndex].Replicas
 	return len(replicas) < topology.ReplicationFactor ||
 		slices.ContainsFunc(replicas, func(id wire.NodeID) bool { return topology.FindNode(id).IsDown })
 }

@@ -35,8 +35,9 @@ type periodCounts struct {
 
 // rangeLoad describes one replica.
 type rangeLoad struct {
-	bounds kv.Range
-	counts periodCounts // guarded by loadTracker.mu
+	bounds     kv.Range
+	counts     periodCounts // guarded by loadTracker.mu
+	wasCleared bool         // guarded by loadTracker.mu
 
 	// The measurement goroutine owns the remaining fields.
 	periodStart        time.Time
@@ -91,6 +92,18 @@ func (t *loadTracker) recordWrites(mutations []kv.Mutation) (byteCount int) {
 	return byteCount
 }
 
+// recordRangeClear marks the ranges whose first boundary has lost its purpose, as
+// when a table is dropped. cleared must not be clipped to the node's keys.
+func (t *loadTracker) recordRangeClear(cleared kv.Range) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range t.ranges {
+		if cleared.Contains(r.bounds.Begin) && (!bytes.Equal(cleared.Begin, r.bounds.Begin) || bytes.Compare(r.bounds.End, cleared.End) <= 0) {
+			r.wasCleared = true
+		}
+	}
+}
+
 func (t *loadTracker) recordRead(key []byte) {
 	if rand.N(samplingInterval) == 0 {
 		t.addSample(key, wire.Load{Reads: 1})
@@ -130,7 +143,7 @@ func (t *loadTracker) measureRanges(ctx context.Context, database *engine) *wire
 		}
 		t.mu.Lock()
 		counts := r.counts
-		r.counts = periodCounts{}
+		r.counts, r.report.WasCleared = periodCounts{}, r.wasCleared
 		t.mu.Unlock()
 		r.updateRates(counts.Load)
 		r.updateLoadSplitKey(counts.keys)

@@ -92,6 +92,8 @@ type RangeReport struct {
 	SizeSplitKey []byte `json:"size_split,omitempty"`
 	// LoadSplitKey, if set, has divided the operations about evenly for several periods.
 	LoadSplitKey []byte `json:"load_split,omitempty"`
+	// WasCleared means that one range clear has covered Begin and the keys around it, or the whole range.
+	WasCleared bool `json:"cleared,omitempty"`
 }
 
 // ReportResponse answers a Report.
