@@ -22,6 +22,8 @@ type applier struct {
 	database        *engine
 	fail            func(error)
 	owned, readable spanset.Set
+	// deferred holds the missing keys whose mutations are not applied yet, so their copy must wait.
+	deferred spanset.Set
 
 	subscriber *subscriber
 	pipeline   *pipeline
@@ -177,7 +179,7 @@ func (s *step) appendCommitted(mutations []kv.Mutation, load *loadTracker) ([]kv
 			if mutation.AddNumber != 0 {
 				mutation.Value = append(mutation.Value, batch.FindCorrection(position, mutation.AddNumber)...) // Value has no spare capacity
 			}
-			mutations = s.before.owned.AppendClipped(mutations, &mutation)
+			mutations = s.before.received.keys.AppendClipped(mutations, &mutation)
 		}
 	}
 	return mutations, nil
@@ -189,7 +191,7 @@ func (a *applier) changeAssignment(next *assignment, changes []wire.Change) {
 	if a.topology.Epoch == 0 {
 		gained = nil // the first assignment is of an empty store
 	}
-	a.topology, a.owned = next.topology, next.owned
+	a.topology, a.owned, a.deferred = next.topology, next.owned, next.owned.SubtractSpans(next.received.keys)
 	for _, span := range lost {
 		a.writeMutations([]kv.Mutation{kv.ClearRange(span)})
 	}

@@ -59,6 +59,22 @@ func TestSliceAndRoutingOfAnEarlierEpochAreNotTrusted(t *testing.T) {
 	})
 }
 
+func TestSliceCutJustBeforeAGainNeedsNoPullAndTheCopyFillsItsGap(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		second := h.startNode(2, vfs.NewMem())
+		h.changeTopology(wire.Change{Split: []byte("m")}, newAssignChange("", []wire.NodeID{1, 2}))
+		h.runIdleTicks(time.Second)
+		batch, kept, gained := h.newBatch(), parseSet("a=new"), parseSet("x=new")
+		h.pushSlice(1, wire.Slice{ID: batch.ID, Epoch: 2, Mutations: encodeMutations(kept, gained, kv.Clear([]byte("y")))})
+		h.pushSlice(2, wire.Slice{ID: batch.ID, Epoch: 2, Mutations: encodeMutations(kept)})
+		h.changeTopology(newAssignChange("m", []wire.NodeID{1}, 2))
+		h.commitMutations(parseSet("x=old"), parseSet("y=old"))
+		time.Sleep(gainDelay / 2)
+		second.expectRows(h.orderBatch(batch, nil), kv.Range{End: []byte("m")}, "a=new") // no holder has the batch
+		second.expectRows(h.runIdleTicks(time.Second), allKeys, "a=new", "x=new")
+	})
+}
+
 func TestSliceOfALaterEpochIsNotTrusted(t *testing.T) {
 	runScenario(t, func(h *harness, first *testNode) {
 		batch := h.newBatch()

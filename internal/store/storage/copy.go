@@ -73,10 +73,14 @@ func (a *applier) startPageFetch(ctx context.Context) {
 	if len(a.missing) == 0 || c.isFetching || a.flusher.backlogPercent >= maxCopyBacklogPercent {
 		return
 	}
-	if a.missing.SearchKey(c.cursor) == len(a.missing) {
+	missing := a.missing.SubtractSpans(a.deferred)
+	if len(missing) == 0 {
+		return
+	}
+	if missing.SearchKey(c.cursor) == len(missing) {
 		c.cursor = nil
 	}
-	span := a.missing[a.missing.SearchKey(c.cursor)].Intersect(kv.Range{Begin: c.cursor, End: kv.MaxKey})
+	span := missing[missing.SearchKey(c.cursor)].Intersect(kv.Range{Begin: c.cursor, End: kv.MaxKey})
 	topology := a.getNewestTopology(a.topology)
 	index := topology.FindRange(span.Begin)
 	span = span.Intersect(topology.GetBounds(index))

@@ -205,7 +205,7 @@ func TestLoadSplitKeyExistsOnlyIfItDividesTheLoad(t *testing.T) {
 func TestOnlyBoundariesInsideARangeClearAreReportedAsCleared(t *testing.T) {
 	for cleared, expected := range map[string]bool{"a-c": true, "b-d": true, "b-c": false, "c-e": false, "a-b": false} {
 		n, tracked := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20), &rangeLoad{bounds: kv.Range{Begin: []byte("b"), End: []byte("d")}}
-		n.load.ranges, n.pipeline.assignment.owned = []*rangeLoad{tracked}, spanset.Set{tracked.bounds}
+		n.load.ranges, n.pipeline.assignment.received.keys = []*rangeLoad{tracked}, spanset.Set{tracked.bounds}
 		n.commitStep(encodeMutations(kv.ClearRange(kv.Range{Begin: []byte(cleared[:1]), End: []byte(cleared[2:])})))
 		if actual := n.load.measureRanges(t.Context(), n.database).Ranges[0].WasCleared; actual != expected {
 			t.Errorf("range b-d after a clear of %s: WasCleared is %t, expected %t", cleared, actual, expected)

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -24,17 +23,6 @@ const (
 	// From maxCollectedBytes of unapplied slices, only those of the next step are pulled.
 	maxCollectedBytes = 32 << 20
 )
-
-// assignment is a topology and this node's keys in it.
-type assignment struct {
-	topology *wire.Topology
-	node     *wire.Node // not nil if owned is not empty
-	owned    spanset.Set
-}
-
-func newAssignment(topology *wire.Topology, id wire.NodeID) *assignment {
-	return &assignment{topology, topology.FindNode(id), topology.GetSpans(id)}
-}
 
 // step is an order record with this node's slices of its batches.
 type step struct {
@@ -94,14 +82,12 @@ func (p *pipeline) addRecords(records []wire.OrderRecord) {
 	pullTime := time.Now().Add(pushTimeout)
 	for i := range records {
 		record, before := &records[i], p.assignment
-		if len(record.Changes) > 0 {
-			p.assignment = newAssignment(before.topology.Apply(record.Changes), p.config.ID)
-		}
+		p.assignment = before.applyChanges(record.Changes, p.config.ID)
 		next := &step{record, before, p.assignment, make([]pendingSlice, 0, len(record.Batches))}
 		for j := range record.Batches {
 			batch := &record.Batches[j]
 			hasCommits := slices.ContainsFunc(batch.Committed, func(bits byte) bool { return bits != 0 })
-			if hasCommits && len(batch.Holders) > 0 && len(before.owned) > 0 && batch.Routing.MayTouch(before.node) {
+			if hasCommits && len(batch.Holders) > 0 && len(before.received.keys) > 0 && batch.Routing.MayTouch(before.received.node) {
 				next.slices = append(next.slices, pendingSlice{batch: batch, pullTime: pullTime})
 			}
 		}
@@ -132,7 +118,7 @@ func (p *pipeline) collectPushes(s *step) (isComplete bool) {
 		}
 		slice, isFound := p.pushed.takeSlice(pending.batch.ID, isComplete && s == p.steps[0])
 		// A slice that was cut for another epoch may lack some of this node's keys.
-		if isFound && s.before.node.GrownEpoch <= slice.Epoch && slice.Epoch <= s.before.topology.Epoch {
+		if isFound && s.before.received.node.GrownEpoch <= slice.Epoch && slice.Epoch <= s.before.topology.Epoch {
 			p.collectSlice(pending, slice.Mutations)
 		} else {
 			isComplete = false
@@ -257,7 +243,7 @@ func (p *pipeline) chooseHolder(pending *pendingSlice) *wire.Node {
 }
 
 func (p *pipeline) sendPull(call *pull) {
-	request := wire.PullRequest{Spans: call.assignment.owned}
+	request := wire.PullRequest{Spans: call.assignment.received.keys}
 	for _, pending := range call.slices {
 		request.IDs = append(request.IDs, pending.batch.ID)
 	}

@@ -28,8 +28,8 @@ var errUnknownFormat = errors.New("unknown storage format")
 type appliedState struct {
 	version  kv.Version
 	topology *wire.Topology
-	// missing holds the assigned keys that are not copied yet. Mutations are
-	// applied to them too, so any row there is current, but rows may be absent.
+	// missing holds the assigned keys that are not copied yet. Any row there
+	// is current, but rows may be absent.
 	missing spanset.Set
 }
 
