@@ -25,6 +25,9 @@ const (
 	maxCopyBacklogPercent = 35
 	// copyFlushDelay lets the ranges that finish close together share a flush.
 	copyFlushDelay = time.Second
+	// minScatteredRangeCount copies between two flushes are those of a new table, whose
+	// load stays on a few nodes until they are flushed.
+	minScatteredRangeCount = 8
 )
 
 // copier fills the missing spans from other replicas, one page at a time. A page
@@ -43,6 +46,8 @@ type copier struct {
 	// cursor rotates over the missing ranges, so that none waits for a large or unavailable one.
 	cursor       []byte
 	failureTimes map[wire.NodeID]time.Time
+	// unflushedRangeCount counts the copies that have finished since the last flush started.
+	unflushedRangeCount int
 }
 
 type page struct {
@@ -142,6 +147,9 @@ func (a *applier) applyPage(fetched page) {
 	}
 	a.writeMutations(mutations)
 	a.setMissing(a.missing.SubtractSpans(copied))
+	if !fetched.More {
+		c.unflushedRangeCount++
+	}
 	switch {
 	case fetched.More || !a.needsEarlyFlush(copied[0].Begin):
 	case len(a.missing) == 0:
@@ -156,7 +164,7 @@ func (a *applier) applyPage(fetched page) {
 // wait for the periodic flush. A flush of any size adds a level-0 sublevel, and a
 // few of those make Pebble rewrite its whole base level.
 func (a *applier) needsEarlyFlush(key []byte) bool {
-	if !a.database.hasCostlyCompactions.Load() {
+	if !a.database.hasCostlyCompactions.Load() || (len(a.missing) == 0 && a.copier.unflushedRangeCount >= minScatteredRangeCount) {
 		return true
 	}
 	topology := a.getNewestTopology(a.topology)

@@ -52,7 +52,7 @@ func TestCopyUnderWritesAndPowerLossEqualsItsSource(t *testing.T) {
 			} else {
 				h.commitMutations(kv.Set(getRowKey(index), getRowKey(step)), kv.Clear(getRowKey(random.IntN(loadedRowCount))))
 			}
-			if time.Sleep(stepInterval); step == 150 {
+			if time.Sleep(stepInterval); step == 150+int(gainDelay/stepInterval) {
 				if second = h.startNode(2, second.cutPower()); len(second.GetReport().Incomplete) == 0 {
 					h.t.Fatal("the copy is reported complete after a restart in its middle")
 				}
@@ -82,6 +82,7 @@ func TestCopyReportedCompleteSurvivesPowerLoss(t *testing.T) {
 		h.commitMutations(parseSet("a=1"))
 		h.changeTopology(newLogFailureChange(), newAssignChange("", []wire.NodeID{1}, 2)) // a flush precedes the copy
 		for report := second.GetReport(); report.Epoch < 2 || len(report.Incomplete) > 0; report = second.GetReport() {
+			h.changeTopology()
 			time.Sleep(time.Millisecond)
 		}
 		disk := second.cutPower()
@@ -116,7 +117,7 @@ func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
 		h.commitMutations(parseSet("a=old"))
 		h.network.Block(getHostName(1), getHostName(2))
 		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
-		h.runIdleTicks(0)
+		h.runIdleTicks(gainDelay + 2*wire.IdleTickInterval)
 		h.changeTopology(newAssignChange("", []wire.NodeID{1}))
 		h.commitMutations(parseSet("a=new"))
 		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))

@@ -56,8 +56,8 @@ func getBufferBytes(cacheBytes int64) int64 {
 }
 
 // newEngineOptions returns the tuning that journal/pebble-tuning.md explains.
-func newEngineOptions(cacheBytes int64) *pebble.Options {
-	bufferBytes := getBufferBytes(cacheBytes)
+func newEngineOptions(config *Config) *pebble.Options {
+	cacheBytes, bufferBytes := config.CacheBytes, getBufferBytes(config.CacheBytes)
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
@@ -65,8 +65,9 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 		MemTableSize:       minBufferBytes, // it stays empty
 		MaxOpenFiles:       16384,
 		// Pebble's own write stalls cannot be cancelled, so the applier stalls instead.
-		L0StopWritesThreshold:      1 << 20,
-		L0CompactionThreshold:      16, // Pebble compacts at half as many sublevels
+		L0StopWritesThreshold: 1 << 20,
+		// Pebble compacts at half as many sublevels. Nodes differ, so that they do not all compact together.
+		L0CompactionThreshold:      2 * (7 + int(config.ID%4)),
 		LBaseMaxBytes:              6 * bufferBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
@@ -78,7 +79,9 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
 	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 4)
-	options.Experimental.L0CompactionConcurrency = 12
+	// A second compaction starts only when one falls behind. The debt includes the whole base level.
+	options.Experimental.L0CompactionConcurrency = 14
+	options.Experimental.CompactionDebtConcurrency = uint64(4 * options.LBaseMaxBytes)
 	options.Experimental.ReadSamplingMultiplier = -1
 	return options
 }
@@ -86,7 +89,7 @@ func newEngineOptions(cacheBytes int64) *pebble.Options {
 // openEngine opens the database. It calls fail when Pebble finds corrupt data
 // or the disk fails.
 func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, error) {
-	options := newEngineOptions(config.CacheBytes)
+	options := newEngineOptions(config)
 	options.FS, options.Logger = tableBufferingFS{disk}, engineLogger{config.Logger, disk, fail}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -111,7 +111,7 @@ func (a *applier) startFlush() {
 	f := &a.flusher
 	frozen, state, finished := f.newActiveLayer(), a.appliedState, make(chan flushResult, 1)
 	f.active, f.cleared, f.frozen, f.finished = &writebuffer.Buffer{}, nil, frozen, finished
-	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
+	f.nextDurableVersion, f.nextIncomplete, a.copier.unflushedRangeCount = a.version, a.missing, 0
 	f.startTime, f.dueTime = time.Now(), time.Now().Add(wire.FlushInterval)
 	a.workers.Go(func() {
 		if err := a.database.ingestLayer(frozen, state); err != nil {

@@ -57,7 +57,9 @@ func (e *engine) ingestLayer(source layer, state appliedState) error {
 		}
 		paths = append(paths, path)
 	}
-	e.fileBoundaries = w.nextBoundaries
+	if len(paths) > 1 {
+		e.fileBoundaries = w.nextBoundaries
+	}
 	if err := e.Ingest(context.Background(), paths); err != nil || !e.disk.isAbandoned() {
 		return err
 	}
