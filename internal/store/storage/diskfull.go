@@ -16,6 +16,7 @@ import (
 
 const (
 	diskFullRetryInterval = 250 * time.Millisecond
+	closingRetryInterval  = 10 * time.Millisecond
 	spaceProbeBytes       = 256 << 10
 
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
@@ -115,8 +116,10 @@ func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		return err
 	})
 	if err != nil {
-		// Pebble repeats the flush or compaction at once, also on a read-only file system.
-		wait.Sleep(fs.ctx, diskFullRetryInterval)
+		// Pebble repeats a compaction at once, also on a read-only file system.
+		if !wait.Sleep(fs.ctx, diskFullRetryInterval) && category == compactionCategory {
+			time.Sleep(closingRetryInterval)
+		}
 		return nil, err
 	}
 	if file.File == nil { // discarded

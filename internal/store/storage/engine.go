@@ -25,8 +25,6 @@ const (
 	// The block cache gets the memory budget less this many write buffers.
 	reservedBufferCount  = 3
 	cheapCompactionBytes = 16 << 20
-	// corruptionDelay spaces the retries of a compaction that reads corrupt data, until the database is closed.
-	corruptionDelay = 10 * time.Millisecond
 	// Writes stall at maxSublevelCount.
 	maxSublevelCount = 40
 	// Files shrink to 1 / diskToFileRatio of a small disk, so that a compaction fits in its reserve.
@@ -94,7 +92,6 @@ func openEngine(disk *retryingFS, config *Config, fail func(error)) (*engine, er
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			fail(fmt.Errorf("file %s is corrupt", info.Path)) // the details may hold keys
-			time.Sleep(corruptionDelay)
 		},
 		BackgroundError: func(err error) {
 			if errors.Is(err, syscall.EIO) {
