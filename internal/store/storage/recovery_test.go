@@ -116,6 +116,7 @@ func TestCorruptionFoundByAReadCausesAReset(t *testing.T) {
 		h.startNode(2, vfs.NewMem())
 		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
 		h.commitMutations(parseSet("a=1"))
+		h.runIdleTicks(time.Second) // a later copy would read the rows into the cache
 		h.loadRows()
 		scan := newScan(h.runIdleTicks(0), allKeys, 0, false)
 		corruptFiles(h.t, first.config.FS, ".sst", 5000) // an ingestion caches the first block
