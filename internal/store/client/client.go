@@ -29,6 +29,8 @@ const (
 	minBusyTick   = 2 * time.Millisecond
 	maxBusyTick   = 5 * time.Millisecond
 	busyCallCount = 24
+	// Under congestion it is half of the read latency again, so that messages take less CPU.
+	maxCongestedTick = 15 * time.Millisecond
 )
 
 // Client is a connection to the built-in store.
@@ -105,22 +107,27 @@ func (c *Client) runFlushLoop() {
 		case <-c.ctx.Done():
 			return
 		}
-		var tick time.Duration
 		callCount := int(c.activeCallCount.Load())
 		if callCount < busyCallCount && len(c.locator.GetTopology().Nodes) == 1 {
 			callCount = 1 // a call to a one-node store takes too few messages to be worth a tick
 		}
-		if callCount >= busyCallCount {
-			tick = min(max(c.reads.peers.getMeanLatency(), minBusyTick), maxBusyTick)
-		} else if callCount > batchingThreshold {
-			tick = min(max(c.reads.peers.getMeanLatency()/2, minTick), minBusyTick)
-		}
 		c.flushVersionRound()
 		c.flushReads()
 		c.flushBatch(callCount)
-		if tick > 0 {
+		if tick := chooseTick(callCount, c.reads.peers.getMeanLatency()); tick > 0 {
 			time.Sleep(tick)
 		}
+	}
+}
+
+func chooseTick(callCount int, readLatency time.Duration) time.Duration {
+	switch {
+	case callCount >= busyCallCount:
+		return max(minBusyTick, min(readLatency, maxBusyTick), min(readLatency/2, maxCongestedTick))
+	case callCount > batchingThreshold:
+		return max(minTick, min(readLatency/2, minBusyTick))
+	default:
+		return 0
 	}
 }
 
