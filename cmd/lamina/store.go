@@ -41,7 +41,7 @@ func newStoreCommand() *cobra.Command {
 	flags.StringVar(&options.listenAddress, "listen", ":7000", "HOST:PORT for other nodes, with mutual TLS")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for this node's data (required)")
 	flags.StringSliceVar(&options.roles, "roles", []string{"sequencer", "log", "storage"}, "roles of this node")
-	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and memtables")
+	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and write buffers")
 	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split")
 	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", placement.DefaultRebuildDelay, "time after which a down node's replicas are rebuilt elsewhere")
 	requireFlags(command, "data-dir", "zone")

@@ -49,7 +49,7 @@ type Config struct {
 	Zone      string
 	FS        vfs.FS
 	Directory string
-	// CacheBytes is the memory budget for the block cache and the memtables.
+	// CacheBytes is the memory budget for the block cache and the write buffers.
 	CacheBytes int64
 	Server     *rpc.Server
 	Client     *rpc.Client
