@@ -37,11 +37,12 @@ At full size the checks took three minutes on a nearly idle cluster, and no figu
 |---|---|
 | Segment by a hash of the entry | Every segment would read and filter all cold values |
 | Divide a hot value by its current bucket count | Counts grow during a Scan, which would lose or repeat untouched entries |
-| Segment of the value plus the entry's bucket | Chosen. A bucket never changes while its entry exists |
+| Segment of the value plus the entry's bucket | Built in commit 3711579, and removed: segments were not disjoint |
+| Segment of the value, reading only the buckets that its hot values have | Chosen |
 
-The cost is a weaker promise: an entry that is removed and added again during a parallel Scan can change its segment. The property test found this at once. The bucket is now a hash of the entry's key instead of random, so it happens only to an entry written before its value last gained buckets. The test still moves entries under a Query and an unsegmented Scan, and updates them in place under a parallel Scan.
+With the bucket in the segment, an entry that is removed and added again during a parallel Scan can change its segment. The property test found this at once, and weakening it was a mistake: a Scan then returned as few as 14 of 60 items that existed at every page, some twice.
 
-With an [18 ms round trip](stream-consumers.md), 50,000 accounts and 292,000 payments of one status, the scans took 8.9, 9.1 and 8.8 s before and 2.9, 2.4 and 3.1 s after, alternating.
+With an [18 ms round trip](stream-consumers.md), 50,000 accounts and 292,000 payments of one status, the scans took 8.9, 9.1 and 8.8 s before and 2.9, 2.4 and 3.1 s with the removed design, alternating. The chosen one was not timed.
 
 Generator 0 also fetched 1,500 shard iterators and 29 results one by one; these calls are now concurrent. In one run of two generators on 7 cores with no added delay, loading a million accounts took 5.8 s, scanning them for `--reuse-accounts` 0.9 s, and each rendezvous at most 0.1 s. The figures are printed before the checks, and each phase logs its duration.
 

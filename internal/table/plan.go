@@ -25,31 +25,27 @@ func (p *pageReader) planScan() ([]kv.RangeRead, error) {
 		return nil, err
 	}
 	segmentCount := max(1, p.request.TotalSegments)
-	prefix, parts := keys.ItemPrefix(p.table.ID), []index.SegmentPart{{HashSegment: p.request.Segment}}
+	prefix, bucketCount := keys.ItemPrefix(p.table.ID), 1
 	if p.index != nil {
-		prefix, parts = keys.IndexBucketPrefix(p.index.ID, 0), index.ListSegmentParts(p.index, p.request.Segment, segmentCount)
-	}
-	var reads []kv.RangeRead
-	isStartInSegment := startKey == nil
-	for _, part := range parts {
-		keyRange := keys.SegmentRange(prefix, part.HashSegment, segmentCount)
-		if startKey != nil {
-			isStartInSegment = isStartInSegment || keyRange.Contains(startKey)
-			keyRange = keyRange.Intersect(kv.Range{Begin: kv.KeyAfter(startKey), End: kv.MaxKey})
-		}
-		if part.Bucket > 0 {
-			keyRange = moveToBucket(keyRange, keys.GetIndexBucketOffset(p.index.ID), part.Bucket)
-		}
-		if !keyRange.IsEmpty() {
-			reads = append(reads, kv.RangeRead{Range: keyRange})
+		prefix = keys.IndexBucketPrefix(p.index.ID, 0)
+		// A segment has all buckets of its values, because an entry that is added again can change its bucket.
+		for valueHash, count := range p.index.BucketCounts {
+			if keys.FindHashSegment(valueHash, segmentCount) == p.request.Segment {
+				bucketCount = max(bucketCount, count)
+			}
 		}
 	}
-	if !isStartInSegment {
+	read := kv.RangeRead{Range: keys.SegmentRange(prefix, p.request.Segment, segmentCount)}
+	switch {
+	case startKey == nil:
+	case !read.Contains(startKey):
 		return nil, item.ValidationErrorf(
 			invalidStartKeyMessage+": Invalid ExclusiveStartKey. Please use ExclusiveStartKey with correct Segment. TotalSegments: %d Segment: %d",
 			p.request.TotalSegments, p.request.Segment)
+	default:
+		read = read.ResumeAfter(startKey)
 	}
-	return reads, nil
+	return p.listBucketReads(read, bucketCount), nil
 }
 
 // planQuery is the rangePlanner of Query.
@@ -79,14 +75,19 @@ func (p *pageReader) planQuery() ([]kv.RangeRead, error) {
 	default:
 		read = read.ResumeAfter(startKey)
 	}
+	return p.listBucketReads(read, bucketCount), nil
+}
+
+// listBucketReads returns read, which is in bucket 0, for each bucket, or nil if it is empty.
+func (p *pageReader) listBucketReads(read kv.RangeRead, bucketCount int) []kv.RangeRead {
 	if read.IsEmpty() {
-		return nil, nil
+		return nil
 	}
 	reads := slices.Repeat([]kv.RangeRead{read}, bucketCount)
 	for bucket := 1; bucket < bucketCount; bucket++ {
 		reads[bucket].Range = moveToBucket(read.Range, keys.GetIndexBucketOffset(p.index.ID), bucket)
 	}
-	return reads, nil
+	return reads
 }
 
 // encodeStartKey returns the key of ExclusiveStartKey in bucket 0, or nil.

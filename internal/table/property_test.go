@@ -208,7 +208,7 @@ func (r *propertyRun) checkSameItems(description string, actual []item.Item, ind
 
 // checkReads compares a Query and Scans with the naive table. Between pages,
 // buckets grow and an item is deleted and put again, which moves its entries.
-// That may change their segment, so a parallel Scan has updates in place instead.
+// A parallel Scan is also compared under updates in place.
 func (r *propertyRun) checkReads() {
 	index := *pickOne(r.random, append([]*catalog.Index{{KeySchema: r.table.KeySchema, Projection: catalog.ProjectAll}}, r.table.Indexes...)...)
 	text, values := r.generateKeyCondition(index.KeySchema)
@@ -240,12 +240,14 @@ func (r *propertyRun) checkReads() {
 			return Action{TableName: r.table.Name, Item: slices.Clone(it).With("note", toValue("temporary"))}
 		})
 	}
-	var scanned []item.Item
-	for scan := request; scan.Segment < 3; scan.Segment++ {
-		scan.TotalSegments = 3
-		scanned = append(scanned, r.readAllPages(scan, updateEntries)...)
+	for _, changeEntries := range []func(){updateEntries, moveEntries} {
+		var scanned []item.Item
+		for scan := request; scan.Segment < 3; scan.Segment++ {
+			scan.TotalSegments = 3
+			scanned = append(scanned, r.readAllPages(scan, changeEntries)...)
+		}
+		r.checkSameItems("parallel Scan", scanned, &index, nil)
 	}
-	r.checkSameItems("parallel Scan", scanned, &index, nil)
 
 	request.KeyCondition = compileKeyCondition(text, values...)
 	ascending := r.readAllPages(request, moveEntries)

@@ -56,8 +56,7 @@ func (w Writer) AppendMutations(mutations []kv.Mutation, table *catalog.Table, b
 	return mutations
 }
 
-// chooseBucket hashes the part of an entry's key after the bucket, so that an entry
-// that is removed and added again stays in its Scan segment at the same bucketCount.
+// chooseBucket hashes the part of an entry's key after the bucket.
 func chooseBucket(keySuffix []byte, bucketCount int) uint8 {
 	if bucketCount == 1 {
 		return 0
