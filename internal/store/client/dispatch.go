@@ -68,7 +68,7 @@ func (c *Client) dispatchReads(operations []*readOperation) {
 		q.targets = map[wire.NodeID]*readTarget{}
 	}
 	for _, operation := range operations {
-		if operation.isFinished.Load() {
+		if operation.isFinished.Load() || operation.call.isAbandoned.Load() {
 			continue
 		}
 		index := topology.FindRange(operation.Begin)

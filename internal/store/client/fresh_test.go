@@ -1,11 +1,15 @@
 package client_test
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 )
 
@@ -111,6 +115,34 @@ func TestSnapshotRunsAgainAfterAMetadataChange(t *testing.T) {
 			if err != nil || usedVersion <= before.Version {
 				t.Errorf("readsKey=%t: metadata version %d, error %v; expected one above %d", readsKey, usedVersion, err, before.Version)
 			}
+		}
+	})
+}
+
+func TestRepeatedReadEndsWithItsCall(t *testing.T) {
+	runFixture(t, storetest.Options{NodeCount: 6, StorageNodeCount: 3}, func(t *testing.T, f *fixture) {
+		registry := prometheus.NewRegistry()
+		f.client.(*store.Connection).RegisterMetrics(registry)
+		countMessages := func() (messageCount uint64) {
+			families, _ := registry.Gather()
+			for _, family := range families {
+				for _, metric := range family.GetMetric() {
+					messageCount += metric.GetHistogram().GetSampleCount()
+				}
+			}
+			return messageCount
+		}
+		f.requireCommit(f.Admin, "key")
+		for _, machine := range f.Machines[3:] {
+			machine.Crash()
+		}
+		if _, _, err := f.client.(kv.FreshReader).GetFresh(f.newContext(time.Second), [][]byte{[]byte("key")}); !errors.Is(err, kv.ErrUnavailable) {
+			t.Fatalf("error %v without storage nodes, expected %v", err, kv.ErrUnavailable)
+		}
+		time.Sleep(30 * time.Second) // the messages in flight fail
+		expected := countMessages()
+		if time.Sleep(30 * time.Second); expected == 0 || countMessages() != expected {
+			t.Errorf("the message count rose from %d to %d with no call in progress", expected, countMessages())
 		}
 	})
 }

@@ -14,6 +14,8 @@ type readCall struct {
 	// pendingCount has a share for each operation, and another until its validation.
 	pendingCount atomic.Int32
 	done         chan struct{}
+	// isAbandoned means that the caller has returned, so no operation or repetition is sent again.
+	isAbandoned atomic.Bool
 }
 
 func (c *readCall) releaseShare() {
@@ -69,9 +71,7 @@ func (c *Client) executeReads(ctx context.Context, at *kv.ReadVersion, operation
 		c.reads.mu.Unlock()
 	}
 	if !c.waitForFlush(ctx, call.done) {
-		for i := range operations {
-			operations[i].isFinished.Store(true)
-		}
+		call.isAbandoned.Store(true)
 		return wrapUnavailable(ctx.Err())
 	}
 	if isFresh {
