@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/greatroar/blobloom"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -46,5 +47,16 @@ func TestKeyFilterHidesNoRowWhileItIsBuiltAndRebuilt(t *testing.T) {
 	}
 	if len(usedFilters) < 3 {
 		t.Errorf("reads used %d filters, expected at least 3", len(usedFilters))
+	}
+}
+
+func TestKeyFilterIsNotUsedWhileItsScanIsInProgress(t *testing.T) {
+	n := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20)
+	n.commitStep(encodeMutations(parseSet("a=1")))
+	requireNoError(t, n.flushBeforeClose())
+	n.database.filters.maintained = filterList{{class: 'a', hashes: blobloom.NewSync(1, filterHashCount)}}
+	requireNoError(t, n.flushBeforeClose())
+	if n.commitStep(nil); n.runRead(newGet(n.version, []byte("a"))).Status != wire.ReadValue {
+		t.Error("a row from before the filter's creation is absent")
 	}
 }
