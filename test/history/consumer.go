@@ -12,6 +12,13 @@ import (
 // multiple of Config.CallInterval.
 const pollIntervalFactor = 10
 
+// The final consumer limits the first smallPageCount pages of each shard to
+// smallPageLimit records, because a server reads full pages of a backlog differently.
+const (
+	smallPageCount = 3
+	smallPageLimit = 4
+)
+
 // consumer reads one stream from its start. It reads a shard only after it has
 // read the shard's parent to its end.
 type consumer struct {
@@ -25,8 +32,9 @@ type consumer struct {
 
 type cursor struct {
 	wireShard
-	iterator string
-	hasEnded bool
+	iterator  string
+	pageCount int
+	hasEnded  bool
 	// isDrained means that a page requested after the last write was empty.
 	isDrained bool
 }
@@ -115,7 +123,11 @@ func (c *consumer) readPage(cursor *cursor) error {
 	}
 	call, wasQuiescent := c.run.newCall("GetRecords"), c.run.isQuiescent.Load()
 	call.Shard = &ShardRead{Consumer: c.name, Table: c.table, ShardID: cursor.ShardID}
-	page, err := c.executeCall(call, object{"ShardIterator": cursor.iterator})
+	body := object{"ShardIterator": cursor.iterator}
+	if cursor.pageCount++; c.name == finalConsumer && cursor.pageCount <= smallPageCount {
+		body["Limit"] = smallPageLimit
+	}
+	page, err := c.executeCall(call, body)
 	if err != nil {
 		return err
 	}

@@ -108,8 +108,11 @@ func (r *Run) Finish(ctx context.Context) (*History, error) {
 	r.clients.Wait()
 	r.isQuiescent.Store(true)
 	r.startConsumers(finalConsumer)
-	for _, scan := range listFinalScans() {
-		r.consumers.Go(func() error { return r.scanAll(&scan) })
+	for index, scan := range listFinalScans() {
+		segmentCount := 1 + int((r.seed+uint64(index))%maxSegmentCount)
+		for segment := range segmentCount {
+			r.consumers.Go(func() error { return r.scanSegment(&scan, segment, segmentCount) })
+		}
 	}
 	err := r.consumers.Wait()
 	r.openAttempts.Wait()
@@ -129,8 +132,14 @@ func listFinalScans() []Scan {
 	return []Scan{{Table: accountsTable}, {Table: paymentsTable}, {paymentsTable, statusIndex}, {paymentsTable, rankIndex}}
 }
 
-func (r *Run) scanAll(scan *Scan) error {
+// maxSegmentCount bounds the segments of a final scan. The seed selects their count.
+const maxSegmentCount = 3
+
+func (r *Run) scanSegment(scan *Scan, segment, segmentCount int) error {
 	body := r.encodeScan(scan)
+	if segmentCount > 1 {
+		body["Segment"], body["TotalSegments"] = segment, segmentCount
+	}
 	for pageIndex := 0; ; pageIndex++ {
 		call := r.newCall("Scan")
 		call.Scan = scan
