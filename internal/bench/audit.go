@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -83,47 +84,64 @@ func (g *generator) scanSources(ctx context.Context, sources ...scanSource) (*ta
 	)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(scanConcurrency)
+	startPart := func(table tableID, read func() (*tableSummary, error)) {
+		group.Go(func() error {
+			summary, err := read()
+			if err != nil {
+				return fmt.Errorf("scan %s: %w", g.tableNames[table], err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.merge(summary)
+			return nil
+		})
+	}
+	lastWindow := int(slices.Max(g.config.listPeriodEnds())/settledWindow) + 1
 	for _, source := range sources {
-		for segment := range segmentsPerGenerator {
-			group.Go(func() error {
-				summary, err := g.scanSegment(ctx, source, segment*g.config.GeneratorCount+g.config.GeneratorIndex)
-				if err != nil {
-					return fmt.Errorf("scan %s: %w", g.tableNames[source.table], err)
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				total.merge(summary)
-				return nil
-			})
+		for segment := g.config.GeneratorIndex; segment < segmentsPerGenerator*g.config.GeneratorCount; segment += g.config.GeneratorCount {
+			startPart(source.table, func() (*tableSummary, error) { return g.scanSegment(ctx, source, segment) })
+		}
+		for window := 1 + g.config.GeneratorIndex; source.index == statusIndex && window <= lastWindow; window += g.config.GeneratorCount {
+			startPart(source.table, func() (*tableSummary, error) { return g.querySettledWindow(ctx, window, window == lastWindow) })
 		}
 	}
 	return &total, group.Wait()
 }
 
 func (g *generator) scanSegment(ctx context.Context, source scanSource, segment int) (*tableSummary, error) {
-	caller := g.client.AcquireCaller()
-	defer caller.Release()
-	var (
-		summary tableSummary
-		item    image
-	)
+	var summary tableSummary
 	prefix := fmt.Sprintf(`{"TableName":%q,"Segment":%d,"TotalSegments":%d`, g.tableNames[source.table], segment, segmentsPerGenerator*g.config.GeneratorCount)
-	visit := func() { summary.addItem(g.data, source.table, &item) }
+	visit := func(item *image) { summary.addItem(g.data, source.table, item) }
 	if source.index != noIndex {
 		prefix += fmt.Sprintf(`,"IndexName":%q`, paymentIndexes[source.index].name)
-		visit = func() { summary.Entries[source.index].Add(g.data.newElement(source.table, &item), 1) }
+		visit = func(item *image) { summary.Entries[source.index].Add(g.data.newElement(source.table, item), 1) }
 	}
+	if source.index == statusIndex {
+		return g.scanStatusSegment(ctx, prefix)
+	}
+	return &summary, g.readPages(ctx, wire.Scan, prefix, visit, nil)
+}
+
+// readPages visits every item of the Scan or Query whose body starts with prefix.
+// chooseStartKey, if not nil, may replace each LastEvaluatedKey.
+func (g *generator) readPages(ctx context.Context, operation wire.Operation, prefix string, visit func(*image), chooseStartKey func([]byte) []byte) error {
+	caller := g.client.AcquireCaller()
+	defer caller.Release()
+	var item image
 	for body := []byte(prefix + "}"); ; {
-		response, err := caller.Call(ctx, wire.NewRequest(wire.Scan, body))
+		response, err := caller.Call(ctx, wire.NewRequest(operation, body))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		decoder := wire.NewDecoder(response.Body)
-		lastEvaluatedKey := decodePage(decoder, &item, visit)
-		if lastEvaluatedKey == nil || decoder.Err() != nil {
-			return &summary, decoder.Err()
+		startKey := decodePage(decoder, &item, func() { visit(&item) })
+		if startKey == nil || decoder.Err() != nil {
+			return decoder.Err()
 		}
-		body = fmt.Appendf(body[:0], `%s,"ExclusiveStartKey":%s}`, prefix, lastEvaluatedKey)
+		if chooseStartKey != nil {
+			startKey = chooseStartKey(startKey)
+		}
+		body = fmt.Appendf(body[:0], `%s,"ExclusiveStartKey":%s}`, prefix, startKey)
 	}
 }
 

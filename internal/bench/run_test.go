@@ -195,3 +195,11 @@ func TestConsumersFollowShardSplits(t *testing.T) {
 		})
 	}
 }
+
+func TestScanAndWindowQueriesCoverTheStatusIndexOnce(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		config := newTestConfig(Workloads[0])
+		config.Steps[0].Duration = 3 * settledWindow
+		assertCorrectRun(t, runGenerator(t, server.newClient(t, noFault), config))
+	})
+}

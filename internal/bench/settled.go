@@ -1,0 +1,57 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/bench/wire"
+)
+
+// Nearly all of the status index is one partition, and so one Scan segment. The Scan
+// reads that partition's first window of created_at, and parallel queries read the others.
+const settledWindow = time.Second
+
+// formatWindowStart returns a timestamp without its final Z, which no entry equals.
+func (g *generator) formatWindowStart(window int) []byte {
+	return bytes.TrimSuffix(g.data.appendTimestamp(nil, time.Duration(window)*settledWindow), []byte("Z"))
+}
+
+// scanStatusSegment summarizes the entries of a segment that no window's query returns.
+func (g *generator) scanStatusSegment(ctx context.Context, prefix string) (*tableSummary, error) {
+	var (
+		summary   tableSummary
+		isQueried bool
+	)
+	firstQueried := g.formatWindowStart(1)
+	return &summary, g.readPages(ctx, wire.Scan, prefix, func(item *image) {
+		isQueried = string(item.values[attributeStatus]) == statusSettled && bytes.Compare(item.values[attributeCreatedAt], firstQueried) >= 0 &&
+			string(item.values[attributeCreatedAt]) < lastWindowEnd
+		if !isQueried {
+			summary.Entries[statusIndex].Add(g.data.newElement(paymentsTable, item), 1)
+		}
+	}, func(lastEvaluatedKey []byte) []byte {
+		if !isQueried {
+			return lastEvaluatedKey
+		}
+		return fmt.Appendf(nil, `{"status":{"S":%q},"created_at":{"S":%q},"payer_id":{"S":"0"},"payment_id":{"S":"0"}}`, statusSettled, lastWindowEnd)
+	})
+}
+
+// lastWindowEnd sorts after every timestamp.
+const lastWindowEnd = "~"
+
+func (g *generator) querySettledWindow(ctx context.Context, window int, isLast bool) (*tableSummary, error) {
+	end := g.formatWindowStart(window + 1)
+	if isLast {
+		end = []byte(lastWindowEnd)
+	}
+	prefix := fmt.Sprintf(`{"TableName":%q,"IndexName":%q,"KeyConditionExpression":"#s = :s AND created_at BETWEEN :begin AND :end",`+
+		`"ExpressionAttributeNames":{"#s":"status"},"ExpressionAttributeValues":{":s":{"S":%q},":begin":{"S":%q},":end":{"S":%q}}`,
+		g.tableNames[paymentsTable], paymentIndexes[statusIndex].name, statusSettled, g.formatWindowStart(window), end)
+	var summary tableSummary
+	return &summary, g.readPages(ctx, wire.Query, prefix, func(item *image) {
+		summary.Entries[statusIndex].Add(g.data.newElement(paymentsTable, item), 1)
+	}, nil)
+}
