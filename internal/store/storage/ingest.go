@@ -60,10 +60,7 @@ func (e *engine) ingestLayer(source layer, state appliedState) error {
 	if len(paths) > 1 {
 		e.fileBoundaries = w.nextBoundaries
 	}
-	if err := e.Ingest(context.Background(), paths); err != nil || !e.disk.isAbandoned() {
-		return err
-	}
-	return errAbandoned // Pebble continues after engineLogger.Fatalf as if it had succeeded
+	return e.Ingest(context.Background(), paths)
 }
 
 // writeRows writes between a quarter of targetBytes and twice that, and ends at a
