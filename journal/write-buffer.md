@@ -30,3 +30,5 @@ A whole cluster gains 4% in [short runs](one-machine-speed.md), in which memtabl
 Snapshots keep the last 5 s of writes on the Go heap, and a scan merges two buffers with Pebble.
 
 An ordinary merge reads one row ahead in each source. A scan that the buffer can answer would then still walk a queue's tombstones in Pebble. So the Pebble iterator moves only up to the next buffered key, with `NextWithLimit`.
+
+This design has since been replaced by [ingestion](storage-cost.md), which is atomic when the applied version is in one of the ingested files.
