@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
 
 // The HTTP library's own gzip functions drop their input beyond 2,048 waiting calls per core.
@@ -26,12 +29,14 @@ func TestConcurrentCompressedResponsesAreComplete(t *testing.T) {
 	var calls sync.WaitGroup
 	start := make(chan struct{})
 	for range 8192 {
+		exchange := &fasthttp.RequestCtx{}
+		exchange.Init2(&connection{}, nil, false)
+		exchange.Request.Header.Set("Accept-Encoding", "gzip")
+		response := protocol.Response{Status: http.StatusOK, Body: bytes.Clone(body)}
 		calls.Go(func() {
 			<-start
-			compressed := acquireBuffer(&server.byteBudget)
-			defer compressed.release()
-			compressed.compressBody(body)
-			if actual, err := fasthttp.AppendGunzipBytes(nil, compressed.data); err != nil || !bytes.Equal(actual, body) {
+			server.writeResponse(exchange, &protocol.Request{}, response, acquireBuffer(&server.byteBudget))
+			if actual, err := exchange.Response.BodyGunzip(); err != nil || !bytes.Equal(actual, body) {
 				incompleteCount.Add(1)
 			}
 		})

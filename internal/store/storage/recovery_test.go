@@ -126,6 +126,10 @@ func TestCorruptionFoundByAReadCausesAReset(t *testing.T) {
 		}
 		expectResetAfterRemoval(h, first)
 		first.expectRows(h.changeTopology(), kv.PrefixRange([]byte("a")), "a=1")
+		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
+		if mismatches := h.compareReplicas(); len(mismatches) > 0 {
+			h.t.Fatal(mismatches)
+		}
 	})
 }
 
