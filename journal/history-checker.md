@@ -38,3 +38,9 @@ Wiping one zone's disks after another, each time waiting for a healthy status, l
 ## A wrong failure
 
 The growth test once timed out in its final reads although every call succeeded. The consumer read 16 shards one after another, and on a busy machine a generation of shards took longer than the 5 s rollover, so it never reached the open ones. It now reads shards concurrently and stops at those listed after the last write, which hold every record.
+
+## Paths that no run reached
+
+Broken guards showed that the history covers overlapped reads, losing duplicates, key filters and gained ranges ([results](invariant-guards.md#review-of-the-latency-changes)). But no call had a `Segment`, and no `GetRecords` a `Limit`, so a page was rarely full. The final scans now use one to three segments, and the final consumer starts each shard with three pages of four records. A defect in each path then failed 4 and 20 of 20 seeds.
+
+Only directed tests cover a Scan during writes, a schema change within one call's round trip, and the wrap of the conflict table's generations.

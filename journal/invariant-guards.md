@@ -69,7 +69,7 @@ A test of an invariant means little unless it fails when the code that keeps the
 | | No old item in a decline; no chunks | `TestStaleCallThatCannotBeCorrectedConflictsWithAnAdd` | Both fail (4) |
 
 1. Not shown. The option is redundant: only the goroutine that owns the Raft node proposes, and only while it leads.
-2. Storage uses neither ingest nor excise, so the hazards of those do not arise.
+2. Storage ingests the applied version together with its rows, and never excises.
 3. Not shown. An empty node that knows the range map also joins and creates files within a second, and the test does not hit the time in between.
 4. No test failed at first, so this one was added.
 
@@ -97,3 +97,40 @@ Twenty seeds miss more than half of these. The likely causes are that tokens hid
 | The Raft log's generator | It rightly never truncates without appending. But its entries were all zeros, like a new segment, so a lost block inside one was invisible. They are now non-zero. It fails without the sync and without the checksum. |
 | The sequencer's workload | A trimmed subscriber resumes at the last known record, but the check still needs a gapless order from version 0. It fails if verdicts leave early. It did not require versions to increase, and now does. |
 | `TestSizeCheckIsExact` | It fails if the limit is off by one byte either way, or if the write conflict keys are not counted. Its chunked item has no stream, so that combination is not covered. |
+
+## Review of the latency changes
+
+One edit each, against the directed tests and simulation seeds 0 to 19.
+
+| Guard removed | Test that fails | Failed seeds |
+|---|---|---|
+| The leader records written prefixes | `TestFreshScanSeesEveryKindOfWrite` | 20 |
+| It vouches only for its own term | `TestFreshScanSeesAWriteOfThePreviousLeader` | 3 |
+| A snapshot keeps its metadata version | `TestSnapshotRunsAgainAfterAMetadataChange` | 0 |
+| A losing duplicate needs the result key; that key hashes the record | `TestConcurrentDuplicateWithAnotherResultReadsTheRecord` | 20; 20 |
+| A descriptor change writes the schema conflict key | `TestWriteInFlightCannotMissANewIndex` | 0 |
+| The key filter gets each flush's keys; the older keys | `TestKeyFilterHidesNoRowWhileItIsBuiltAndRebuilt` | 17; 16 |
+| A gained range is copied only once its mutations arrive | `TestSliceCutJustBeforeAGainNeedsNoPullAndTheCopyFillsItsGap` | 18 |
+| A backlog page starts at its cursor | `TestOnlyFullPagesOfABacklogAreReadAtAStaleVersion` | 20 |
+| A Scan segment reads all buckets of its values | `TestScanSegmentsStayDisjointWhileEntriesChangeBuckets` | 4 |
+| Generation numbers wrap; a chain of adds starts where the search ended | `TestAddsMatchNaiveModelAcrossGenerations` and `TestPointIndexMatchesModelAcrossTheGenerationWrap`, added because no test of the package failed | 0; 0 |
+
+Overwriting a pooled write attempt's arena on release failed no table test and no seed, so nothing was seen to use it afterwards. A data directory of storage format 1 is refused with both version numbers, after a clean stop and after a kill, and the older program still reads it.
+
+The review found two defects:
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| An index entry could change its Scan segment | 11 of 12 seeds of the original property test failed | A segment holds all buckets of its values |
+| A timeout did not cancel the repetition of a speculative read | With storage down, one abandoned read still sent 19 messages a second after a minute | `readCall.isAbandoned`, and `TestRepeatedReadEndsWithItsCall` |
+
+| Changed test | Finding |
+|---|---|
+| `TestServiceMatchesNaiveTable` | Weaker: no entry moved during a parallel Scan. Restored |
+| `TestConcurrentCompressedResponsesAreComplete` | Weaker: it bypassed `writeResponse`. Restored |
+| `TestCorruptionFoundByAReadCausesAReset` | Weaker: it checked 1 of 3,001 rows after the reset. It now compares the replicas |
+| Three copy tests that allow for `gainDelay` | As strict: each fails without a guard that it covers |
+| The hedge delay test | Its bound fell from 2 to 1.5 times the latency, with the delay itself. It still excludes hedging an ordinary call |
+| The flush retry test | 5 failures instead of 20, but through a whole node, and it checks the rows |
+| The history's consumer; the storage, write buffer and conflict models; the send queue and compression tests | Stricter or equal |
+| All others | Follow a changed signature or format, or add cases |
