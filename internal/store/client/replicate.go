@@ -2,10 +2,9 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -13,10 +12,6 @@ import (
 
 // transferTimePerByte extends the hedge delay of a large batch (50 MB/s).
 const transferTimePerByte = 20 * time.Nanosecond
-
-// logAffinityDuration is how long a client prefers the same random log nodes, so
-// that each node has few active connections.
-const logAffinityDuration = time.Second
 
 // maxAppendAttempts bounds the appends of one batch that are in progress at once.
 const maxAppendAttempts = 16
@@ -179,11 +174,10 @@ func (r *replication) sendAppend(node *wire.Node, pushTargets wire.Bitmap) {
 	})
 }
 
-// chooseLogNode returns the best unused log node. Its node is nil if there is none.
+// chooseLogNode returns a random one of the best unused log nodes. Its node is nil if there is none.
 func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.Node) (best appendAttempt) {
 	var bestRank uint64
 	now := time.Now()
-	period := (uint64(now.UnixNano()) + r.client.id) / uint64(logAffinityDuration)
 	for i := range topology.Nodes {
 		node := &topology.Nodes[i]
 		if !node.AcceptsBatches() || r.findAttempt(node.ID) >= 0 {
@@ -194,7 +188,7 @@ func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.No
 			continue // only a second zone is missing
 		}
 		isSuspect := r.client.commits.peers.isSuspect(node.Address, now)
-		rank := uint64(ranking.CombineFlags(node.IsDown, isSuspect, sharesZone))<<32 | xxh3.HashStringSeed(node.Name, period)>>32
+		rank := uint64(ranking.CombineFlags(node.IsDown, isSuspect, sharesZone))<<32 | uint64(rand.Uint32())
 		if best.node == nil || rank < bestRank {
 			best, bestRank = appendAttempt{node: node, isSuspect: isSuspect || node.IsDown}, rank
 		}
