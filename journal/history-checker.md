@@ -44,3 +44,7 @@ The growth test once timed out in its final reads although every call succeeded.
 Broken guards showed that the history covers overlapped reads, losing duplicates, key filters and gained ranges ([results](invariant-guards.md#review-of-the-latency-changes)). But no call had a `Segment`, and no `GetRecords` a `Limit`, so a page was rarely full. The final scans now use one to three segments, and the final consumer starts each shard with three pages of four records. A defect in each path then failed 4 and 20 of 20 seeds.
 
 Only directed tests cover a Scan during writes, a schema change within one call's round trip, and the wrap of the conflict table's generations.
+
+## A delayed leader shed commits
+
+Two of 2,500 simulation seeds refused 95% of commits for 30 s. Both delayed the leader's network by about 330 ms. Storage lag is the age of a reported version on arrival, so every node seemed to exceed the 250 ms target. Seed 1469 failed 24 of 24 runs, also on the code from before the latency changes. Admission now subtracts the round trip of the node's reports, and both seeds pass 24 of 24.

@@ -28,9 +28,16 @@ func (n *Node) runMembership(ctx context.Context) error {
 	}
 	n.config.Logger.Info("joined the cluster", "node_id", id, "roles", n.config.Self.Roles)
 	header := wire.Report{Node: id, ProcessID: rand.Uint64()}
+	var previousDuration time.Duration
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, wire.ReportInterval) {
 		header.Sequence++
+		startTime := time.Now()
 		err := n.sendReport(ctx, header)
+		duration := time.Since(startTime)
+		if err != nil {
+			duration = 0
+		}
+		header.RoundTrip, previousDuration = min(duration, previousDuration), duration
 		if wasMember := n.isMember.Swap(err == nil); wasMember && err != nil && ctx.Err() == nil {
 			n.config.Logger.Warn("reporting to the leader failed", "error", err)
 		}

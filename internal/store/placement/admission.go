@@ -87,7 +87,8 @@ func (c *cluster) updateAdmission() wire.Admission {
 }
 
 func (c *cluster) getReplicaSignal(node *nodeState) signal {
-	lagPressure := float64(node.lag) / float64(targetLag)
+	// The network delay to the leader is part of lag, but shedding commits does not shorten it.
+	lagPressure := float64(max(0, node.lag-node.report.RoundTrip)) / float64(targetLag)
 	switch backlogPressure := float64(node.getStorage().BacklogPercent) / targetBacklogPercent; {
 	case c.isDiskFull(node):
 		return newDiskFullSignal(node)

@@ -12,6 +12,13 @@ func reportLag(lag time.Duration) func(*wire.Report) {
 	return func(report *wire.Report) { report.Storage.AppliedVersion -= wire.VersionsIn(lag) }
 }
 
+func reportLagAndDelay(lag, roundTrip time.Duration) func(*wire.Report) {
+	return func(report *wire.Report) {
+		reportLag(lag + roundTrip)(report)
+		report.RoundTrip = roundTrip
+	}
+}
+
 func reportFullDisk(report *wire.Report)  { report.DiskFreeBytes = 1 << 30 }
 func reportBacklog(report *wire.Report)   { report.Storage.BacklogPercent = 100 }
 func reportLongQueue(report *wire.Report) { report.Log.QueuedBytes = 60 << 20 }
@@ -26,6 +33,8 @@ func TestAdmissionSignals(t *testing.T) {
 		"two slow replicas":      {reportLag(700 * time.Millisecond), []wire.NodeID{1, 2}, "applying"},
 		"two restarted replicas": {reportLag(4 * time.Second), []wire.NodeID{1, 2}, ""},
 		"all replicas restarted": {reportLag(4 * time.Second), []wire.NodeID{1, 2, 3}, "applying"},
+		"delayed leader":         {reportLagAndDelay(0, 400*time.Millisecond), []wire.NodeID{1, 2, 3, 4, 5, 6}, ""},
+		"lag beyond the delay":   {reportLagAndDelay(400*time.Millisecond, 400*time.Millisecond), []wire.NodeID{1, 2}, "applying"},
 		"write stalls":           {reportBacklog, []wire.NodeID{1, 2}, "compactions"},
 		"two slow logs":          {reportLongQueue, []wire.NodeID{1, 2}, ""},
 		"most logs slow":         {reportLongQueue, []wire.NodeID{1, 2, 3, 4}, "log queue"},

@@ -18,6 +18,8 @@ type Report struct {
 	// can arrive after later ones, on a connection that a partition had blocked.
 	ProcessID uint64 `json:"process_id"`
 	Sequence  uint64 `json:"sequence"`
+	// RoundTrip is the shorter duration of the two previous reports, or 0 if one failed.
+	RoundTrip time.Duration `json:"round_trip,omitempty"`
 
 	Node           NodeID         `json:"node"`
 	DiskTotalBytes uint64         `json:"disk_total_bytes"`
