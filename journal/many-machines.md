@@ -13,8 +13,13 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | 26d3ec6 | Data size | As in the docs. The generator's machine stopped answering soon after the low-memory run, so that row may be pessimistic |
 | 84e9cd1 | Full size, with commit-time add | 547,101 calls/s, no refusal, write p50 98 ms |
 | ea7bb80 | 1,005 processes, sequencers on their own machines; endurance | As in the docs. Its first 14 minutes overlapped with other large runs |
-| a263392 | Full size, four kills | The load table and three kills in the docs. The leader's kill halved the throughput |
-| a263392, API nodes with the hedge change | Full size, one storage node down | The leader's kill in the docs |
+| a263392 | Full size, four kills | 548,974 calls/s; write p50 / p99 94 / 524 ms, read 53 / 508 ms, stream lag p99 over 12 s. The leader's kill halved the throughput |
+| a263392, API nodes with the hedge change | Full size, one storage node down | The leader's kill stalled commits for 343 ms, and throughput recovered |
+| About e55e3e1, with the storage engine and HTTP server that were later removed | Full size, 4 cores, two endpoints per generator, settings varied | The leader saturated; read p50 34 ms, p99 2.2 s |
+| 47bc0ce | Full size, 4 to 8 cores, settings varied | Three storage nodes lagged, and 43% of attempts were refused |
+| b2611a5 | Full size, 4 cores, settings varied | API nodes saturated: 512,762 calls/s, 15% refused, and worse after a 0.6 s pause of three storage nodes |
+| 04f09a0 | A fifth, 8 cores | 110,000 calls/s: write 28 / 54 ms, read 11 / 28 ms. Still unsaturated at 240,000 |
+| 80b22a6 | Full size; 8-core API nodes and sequencers, 13 log nodes with 4 cores, 42 storage nodes with 6; two endpoints per generator | 550,096 calls/s: write 44 / 117 ms, read 17 / 54 ms, and 39 / 70 and 14 / 34 in a later 12 s. After the API node's kill one generator had a single endpoint, whose host then withheld 3 to 4 cores; p99 stayed at 2 s. Refusals from 700,000 calls/s |
 
 ## What only size showed
 
@@ -31,22 +36,14 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 
 With no fault, write p50 moved from 94 to 88 ms, which is within the noise. On one machine, alternately and with verified signatures, payments per CPU-second were 544, 544 and 544 before, and 547, 550 and 536 after; two of each three runs were inside the gates.
 
-## Why the gates are missed
+**Three storage nodes stayed 400 ms behind for good.** Each applied step woke all 1,024 waiting reads, which took 2.4 ms, the interval between order records. Admission then refused 94% of commits, and their retries doubled the reads. A read now wakes only at its own version (f3ca762).
 
-A probe made empty HTTP calls from a generator to the API nodes during the runs.
+**The leader's goroutine saturated** on four cores; see [the conflict table](conflict-table.md#saturation-at-full-size).
 
-| Load at full size | Probe p50 / p99 (ms) | Read p50 (ms) | Write p50 (ms) |
-|---|---|---|---|
-| Idle | 2.3 / 7 | | |
-| 137,000 calls/s | about 3 / 11 | 22 | 50 |
-| 550,000 calls/s | 18 / 50 | 53 | 94 |
+**Four-core API nodes collapsed** when their CPU ran out. The next four-core run held the rate with a tick of up to 15 ms and gzip for stream pages. Their separate gains are unknown.
 
-At the peak, reads and writes take three and five probe times, so the tunnels are the limit, and one round trip's p99 exceeds both gates. At a quarter of the peak they take 7 and 17 probe times, so that gap is partly ours: ticks, a Raft commit of about 9 ms, and the relay of order records to storage.
-
-A wrong guess: that the generators' tunnels were the queue. Going from 20 to 30 generators did not lower the probe's time.
-
-Not tried: reading in parallel with the read version, and letting log nodes acknowledge to the leader. Each saves one round trip. The first cannot cover index queries and hot items, about 30% of reads, so it would move p50 but hardly p99.
+[Latency on a slow network](network-latency.md) explains the latency that remains.
 
 ## Experiments that were lost
 
-Two runs were to compare ticks of 2, 4 and 6 ms, switched every few seconds. One started while a sequencer's machine was unresponsive, so the cluster was never created. The other was stopped by our own timeout during the final checks. Those take about three minutes at full size with the cluster nearly idle, probably because one Scan segment holds a whole value of the status index. The benchmark prints nothing before they end.
+Two runs were to compare ticks of 2, 4 and 6 ms, switched every few seconds. One started while a sequencer's machine was unresponsive, so the cluster was never created. The other was stopped by our own timeout during the final checks. Those took three minutes then; see [the generator](benchmark-generator.md).
