@@ -44,6 +44,7 @@ type pusher struct {
 	outboxes   []outbox // by NodeID
 	entryCount uint64
 	touched    []wire.NodeID
+	payload    []byte // a reused buffer
 }
 
 func newPusher(client *rpc.Client, getTopology func() *wire.Topology) *pusher {
@@ -116,7 +117,8 @@ func (p *pusher) drainOutboxes(topology *wire.Topology, send func(address string
 			continue
 		}
 		if node := topology.FindNode(wire.NodeID(id)); node != nil && !node.IsDown {
-			send(node.Address, box.slices)
+			p.payload = wire.AppendPush(p.payload[:0], box.slices)
+			send(node.Address, p.payload)
 		}
 		box.slices = box.slices[:0]
 	}

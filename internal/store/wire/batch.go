@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rpc"
 )
 
 // BatchID identifies a batch: a random id of the client process, and a counter.
@@ -75,7 +74,7 @@ func (b *Batch) Append(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, checksumSize)...)
 	buffer = appendUint(appendUint(appendBatchID(buffer, b.ID), b.MinVersion), b.Expiry)
-	buffer = rpc.AppendCompressed(buffer, b.Mutations)
+	buffer = appendCompressed(buffer, b.Mutations)
 	binary.LittleEndian.PutUint64(buffer[start:], xxh3.Hash(buffer[start+checksumSize:]))
 	return buffer
 }
@@ -97,7 +96,7 @@ func DecodeBatchHeader(input []byte) (header Batch, compressedMutations []byte, 
 func DecodeBatch(input []byte) (Batch, error) {
 	batch, compressedMutations, err := DecodeBatchHeader(input)
 	if err == nil {
-		batch.Mutations, err = rpc.DecompressBlock(compressedMutations)
+		batch.Mutations, err = decompressBlock(compressedMutations)
 	}
 	return batch, err
 }
