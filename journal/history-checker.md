@@ -48,3 +48,11 @@ Only directed tests cover a Scan during writes, a schema change within one call'
 ## A delayed leader shed commits
 
 Two of 2,500 simulation seeds refused 95% of commits for 30 s. Both delayed the leader's network by about 330 ms. Storage lag is the age of a reported version on arrival, so every node seemed to exceed the 250 ms target. Seed 1469 failed 24 of 24 runs, also on the code from before the latency changes. Admission now subtracts the round trip of the node's reports, and both seeds pass 24 of 24.
+
+## The check of commit 703eaa0
+
+The full fault suite passed on its first run, as did simulation seeds 3000 to 5999.
+
+The one run on separate machines was incomplete. It had 3 API and 6 store nodes, 36 clients and 68,224 commits in 165 s. One store node, one zone and, five times, all store nodes lost power. The leader was isolated, an API node killed, a store node paused, a disk slowed, and the leader's clock set an hour ahead.
+
+`lamina-check` exited with 1: its final stream reading got `TrimmedDataAccessException`, which failed two checks and skipped seven, including those for lost writes and serializability. The probable cause is that the API nodes had `--stream-retention 60s`, while the check reads each stream from its start. The age of the trimmed records was not verified, and the run was not repeated. The retry check passed 21,456 comparisons, the cluster became healthy unattended, and `lamina verify` found no problem. So for storage that ingests table files, only simulated disks show that a power loss keeps every acknowledged write.
