@@ -56,3 +56,7 @@ The full fault suite passed on its first run, as did simulation seeds 3000 to 59
 The one run on separate machines was incomplete. It had 3 API and 6 store nodes, 36 clients and 68,224 commits in 165 s. One store node, one zone and, five times, all store nodes lost power. The leader was isolated, an API node killed, a store node paused, a disk slowed, and the leader's clock set an hour ahead.
 
 `lamina-check` exited with 1: its final stream reading got `TrimmedDataAccessException`, which failed two checks and skipped seven, including those for lost writes and serializability. The probable cause is that the API nodes had `--stream-retention 60s`, while the check reads each stream from its start. The age of the trimmed records was not verified, and the run was not repeated. The retry check passed 21,456 comparisons, the cluster became healthy unattended, and `lamina verify` found no problem. So for storage that ingests table files, only simulated disks show that a power loss keeps every acknowledged write.
+
+## After the revert of general compression
+
+With general message compression reverted and the peer thresholds raised, one run of the full fault suite on one machine passed all 28 tests, with no violation in 44 histories of 804,175 attempts, and the simulation's ten fixed seeds passed too. That run sent no overload and cut no real power, and no test covers the new 3 ms floor for avoiding a slow peer.
