@@ -12,16 +12,48 @@ At 60,000 calls a second on 32 cores, `baseline` had a read p99 over 100 ms agai
 
 ## Total
 
-`baseline` and a263392 alternately; one million accounts, 60,000 calls a second, 30 s.
+Each pair of commits ran alternately, three times each, on a 32-core virtual machine: 3 API and 6 store nodes, one million accounts, 60,000 calls a second, 30 s after 5 s of warm-up. [The docs](../docs/performance.md#one-machine) have the commands. Each commit used its own generator. Each pair had a new virtual machine with 32 GiB of memory touched beforehand, so only rows of one pair compare.
 
-| | Payments per CPU-second | Write p99 (ms) | Read p99 (ms) |
-|---|---|---|---|
-| `baseline` | 411, 395, 401 | 184, 205, 147 | 117, 129, 100 |
-| a263392 | 499, 494, 504 | 31, 25, 25 | 13.1, 10.8, 11.0 |
+Steal time is how long the virtual cores waited for the host, summed over a whole run of 43 to 53 s. No run had a violation or a refused attempt.
 
-These three miss the read gate. Other runs of the same code pass it; [the docs](../docs/performance.md#one-machine) list them all. The CPU gain looks small because `baseline` was queueing, which enlarges batches.
+| Pair | Commit | Payments per CPU-second | Write p50 (ms) | Write p99 (ms) | Read p50 (ms) | Read p99 (ms) | Steal time (s) | Runs inside the gates |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `baseline` | 412, 412, 393 | 33.8, 42.0, 22.5 | 131, 737, 92 | 19.5, 25.1, 12.0 | 86, 655, 66 | 33, 67, 9 | 0 |
+| 1 | 703eaa0 | 543, 575, 572 | 11.5, 10.5, 10.2 | 22.5, 18.9, 17.9 | 3.5, 3.2, 3.1 | 8.5, 7.3, 6.7 | 18, 3, 2 | 3 |
+| 2 | f02a8a9 | 552, 512, 518 | 32.8, 18.9, 12.3 | 79.9, 55.3, 28.2 | 12.8, 7.0, 4.6 | 49.2, 24.6, 12.5 | 361, 141, 37 | 0 |
+| 2 | 703eaa0 | 571, 535, 553 | 24.1, 12.3, 12.5 | 52.2, 24.1, 32.3 | 6.9, 3.8, 3.8 | 20.0, 9.2, 10.2 | 241, 43, 70 | 1 |
 
-## Each change against its parent
+By the medians, 703eaa0 does 39% more payments per CPU-second than `baseline`, although `baseline` was queueing, which enlarges batches. It does 7% more than f02a8a9, which precedes the work on [network latency](network-latency.md) and [storage cost](storage-cost.md). That figure is uncertain: the ranges overlap, and the host withheld 1 to 7.5 cores. Latency in pair 2 rises with steal time, so it does not establish a gain.
+
+Two earlier comparisons:
+
+| Pair | Commit | Payments per CPU-second | Write p99 (ms) | Read p99 (ms) |
+|---|---|---|---|---|
+| 3 | `baseline` | 411, 395, 401 | 184, 205, 147 | 117, 129, 100 |
+| 3 | a263392 | 499, 494, 504 | 31, 25, 25 | 13.1, 10.8, 11.0 |
+| 4 | f02a8a9 | 592, 579, 611 | | |
+| 4 | f3ca762 | 621, 610, 639 | | |
+
+Pair 3 had the same accounts, rate and duration, and misses the read gate. In pair 4 the host withheld 7 to 11 cores and read p99 was 164 to 2,163 ms, so its latencies are unusable and its CPU figures are those of an overloaded cluster.
+
+## Network changes against their parents
+
+The method of pairs 1 and 2, with 300,000 accounts and 12 s. A whole run took 21 to 23 s. All runs passed the gates. [Network latency](network-latency.md) has the reasons for these changes.
+
+| Commit | Change | Payments per CPU-second | Write p50 (ms) | Write p99 (ms) | Read p50 (ms) | Read p99 (ms) | Steal time (s) |
+|---|---|---|---|---|---|---|---|
+| 8b76321 | (parent) | 624, 614, 632 | 9.5, 9.5, 9.5 | 14.9, 15.1, 14.6 | 3.3, 3.4, 3.3 | 6.5, 6.7, 6.7 | 1.8, 0.6, 0.4 |
+| 1ba793d | A read overlaps its read version | 645, 654, 647 | 10.2, 10.2, 10.2 | 14.9, 15.1, 15.1 | 2.9, 2.9, 2.9 | 5.6, 5.6, 5.5 | 0.6, 0.3, 0.3 |
+| 5fb8d98 | (parent) | 591, 589, 623 | 10.5, 10.8, 10.2 | 17.4, 23.6, 18.4 | 3.1, 3.1, 2.9 | 6.7, 7.3, 6.4 | 5.1, 4.7, 0.5 |
+| 7a76b6d | Every large payload is compressed | 584, 573, 596 | 10.5, 11.0, 10.5 | 16.9, 19.5, 18.9 | 3.1, 3.2, 3.0 | 6.7, 7.2, 6.5 | 2.8, 4.9, 0.7 |
+
+The overlap lowers read p50 by 0.45 ms and read p99 by 1 ms, and gains 4% in payments per CPU-second. It also raises write p50 by 0.8 ms, for a cause that was not investigated.
+
+Compression loses 1 to 4% against the preceding parent run, with overlapping ranges, and shows no latency gain on loopback.
+
+Pushing slices inside each zone (8b76321) and hedging at twice the mean (382ada6) were not measured against their parents on one machine.
+
+## Earlier changes against their parents
 
 100,000 accounts, 40,000 calls a second, 3 s after 3 s of warm-up, in three rounds over all commits. Each row's parent is the row above. In runs marked * the host withheld 1 to 6 cores, which raises latency and also payments per CPU-second. Differences under 3% are noise.
 
@@ -84,4 +116,7 @@ Commit 824ae36 left a new leader's record interval at zero, so its first record 
 
 ## What remains
 
-A read waits twice, for its version and for storage; overlapping them was not tried. At full size, point reads of flushed data are 18% of a storage node's CPU, because each probes every level-0 sublevel.
+- A read now overlaps its read version, but a read of a recently written prefix still takes a second round trip. See [network latency](network-latency.md#a-read-in-one-store-round-trip).
+- The overlap's 0.8 ms of write p50 is unexplained.
+- A filter per key class now answers reads of absent keys. After ten minutes at full-size load, reads still take 0.85 cores of a storage node and compactions 0.6. See [storage cost](storage-cost.md#in-a-cluster). The runs here are too short to include that cost.
+- 60,000 calls a second leaves little headroom: 703eaa0 passed the gates in the four runs where the host withheld up to one core, and failed them at 1.6 and 5.5 cores.
