@@ -12,7 +12,7 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | 3ea408f with the scatter fix | Full size | The hottest merchants' payments timed out from about 275,000 calls/s and never recovered |
 | 26d3ec6 | Data size | As in the docs. The generator's machine stopped answering soon after the low-memory run, so that row may be pessimistic |
 | 84e9cd1 | Full size, with commit-time add | 547,101 calls/s, no refusal, write p50 98 ms |
-| ea7bb80 | 1,005 processes, sequencers on their own machines; endurance | As in the docs. Its first 14 minutes overlapped with other large runs |
+| ea7bb80 | 1,005 processes, sequencers on their own machines; endurance | At 5,000 calls/s, write 42 / 92 ms. In the endurance run 85 million preloaded tokens expired with no rise in p99, but store nodes reached 3.8 GiB and still gained 15 MiB a minute |
 | a263392 | Full size, four kills | 548,974 calls/s; write p50 / p99 94 / 524 ms, read 53 / 508 ms, stream lag p99 over 12 s. The leader's kill halved the throughput |
 | a263392, API nodes with the hedge change | Full size, one storage node down | The leader's kill stalled commits for 343 ms, and throughput recovered |
 | About e55e3e1, with the storage engine and HTTP server that were later removed | Full size, 4 cores, two endpoints per generator, settings varied | The leader saturated; read p50 34 ms, p99 2.2 s |
@@ -20,6 +20,10 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | b2611a5 | Full size, 4 cores, settings varied | API nodes saturated: 512,762 calls/s, 15% refused, and worse after a 0.6 s pause of three storage nodes |
 | 04f09a0 | A fifth, 8 cores | 110,000 calls/s: write 28 / 54 ms, read 11 / 28 ms. Still unsaturated at 240,000 |
 | 80b22a6 | Full size; 8-core API nodes and sequencers, 13 log nodes with 4 cores, 42 storage nodes with 6; two endpoints per generator | 550,096 calls/s: write 44 / 117 ms, read 17 / 54 ms, and 39 / 70 and 14 / 34 in a later 12 s. After the API node's kill one generator had a single endpoint, whose host then withheld 3 to 4 cores; p99 stayed at 2 s. Refusals from 700,000 calls/s |
+| 1944845 | Full size, 8 cores, four endpoints per generator | 549,992 calls/s: write 47 / 98 ms, read 18 / 51 ms, stream lag p99 336 ms. The servers used 187 cores, or 398 payments per CPU-second. The leader's kill stalled commits for 326 ms. No refusal at 850,000 calls/s. Scraping all nodes' metrics at once made a small dip every 2 s |
+| 1944845 | Full size, 4 cores | As in the docs |
+| 703eaa0 | Endurance | As in the docs |
+| 8ae90cc | A fifth; 1,005 processes | As in the docs |
 
 ## What only size showed
 

@@ -50,10 +50,21 @@ Machines differ too much for separate runs, so a temporary build changed its set
 | Repeat a read at once, not on the next tick | 6.9 / 17.6 | 25.0 / 45.7 | 10.1 / 30.0 | 33.7 / 68.0 | Kept |
 | Tick of 4 ms, a batch per tick | 7.3 / 18.5 | 24.5 / 43.9 | 10.4 / 31.7 | 32.7 / 69.8 | About this (6bc75e4): the same p99 with fewer messages |
 | Tick of 6 ms, a batch per tick | 8.5 / 20.8 | 25.9 / 44.8 | 10.6 / 31.4 | 31.7 / 65.1 | Only under congestion (04f09a0) |
-| No compression of messages | 6.5 / 20.0 | 24.4 / 51.7 | 9.4 / 29.6 | 32.1 / 65.8 | Inside the noise. It stays, because log nodes send 40 MB/s with it |
+| No compression of messages | 6.5 / 20.0 | 24.4 / 51.7 | 9.4 / 29.6 | 32.1 / 65.8 | Inside the noise; see below |
 | `SCHED_BATCH` | 6.6 / 18.7 | 25.0 / 45.3 | 9.7 / 32.9 | 33.1 / 71.3 | No gain |
 | Three threads, one core left free | 7.2 / 20.8 | 26.3 / 50.1 | 11.4 / 37.0 | 36.9 / 77.8 | Slower, though 22% less CPU on 8 cores |
 | Twelve threads | 6.7 / 18.4 | 24.9 / 44.6 | 8.8 / 29.9 | 31.2 / 65.8 | 9% more CPU on 4 cores; not kept |
+
+These choices hurt one machine, where 703eaa0 missed the gates in three of three one-minute runs (write p99 29 to 35 ms, read 11 to 14, 507 to 510 payments per CPU-second). The host withheld up to a core then, and the older f02a8a9 missed them too in one run (30, 11.3, 519). The same method at 60,000 calls a second, with three or four intervals each, gave these medians of the p99 of 100 ms intervals:
+
+| Setting | Read (ms) | Write (ms) | Decision |
+|---|---|---|---|
+| 703eaa0 | 8.0 | 18.7 | |
+| Compress only slices | 7.1 | 16.9 | Compression of all large messages (7a76b6d) was removed in 93a1152 |
+| Hedge at 3 × mean | 7.6 | 17.9 | The least hedge delay is now 6 ms (8ae90cc) |
+| No avoidance of a consistently slow peer (e55e3e1) | 7.6 | 17.4 | It now needs an excess of 3 ms. Its own gain on separate machines was never isolated |
+| Tick of a third of the latency | 7.7 | 17.9 | Unchanged; more CPU |
+| One holder pushes all slices | 7.9 | 17.9 | Unchanged; more CPU |
 
 ## Wrong guesses
 
