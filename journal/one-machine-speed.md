@@ -49,7 +49,7 @@ The method of pairs 1 and 2, with 300,000 accounts and 12 s. A whole run took 21
 
 The overlap lowers read p50 by 0.45 ms and read p99 by 1 ms, and gains 4% in payments per CPU-second. It also raises write p50 by 0.8 ms, for a cause that was not investigated.
 
-Compression loses 1 to 4% against the preceding parent run, with overlapping ranges, and shows no latency gain on loopback.
+Compression loses 1 to 4% against the preceding parent run, with overlapping ranges, and shows no latency gain on loopback. 93a1152 reverted it; 703eaa0 in the totals above still includes it.
 
 Pushing slices inside each zone (8b76321) and hedging at twice the mean (382ada6) were not measured against their parents on one machine.
 
