@@ -111,3 +111,9 @@ On the same commit, the `kv`, `table` and `api` tests passed on a triple-redunda
 `lamina-check` then ran for 75 s while a log, a commit proxy, a storage process, the master, the cluster
 controller and finally all processes were killed, each for 3 s. It recorded 65,688 attempts, 2 of which
 failed with a retryable error, and found no violation. The longest commit stall was 4.7 s.
+
+## A later run
+
+The manual's throughput table is one run per workload of commit 8ae90cc, on tmpfs and 32 cores. At
+saturation the ratio was 4.7 for `peak` and 4.2 for `uniform`. FoundationDB's process counts were not
+tuned again for the extra cores.

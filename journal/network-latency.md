@@ -60,7 +60,7 @@ These choices hurt one machine, where 703eaa0 missed the gates in three of three
 | Setting | Read (ms) | Write (ms) | Decision |
 |---|---|---|---|
 | 703eaa0 | 8.0 | 18.7 | |
-| Compress only slices | 7.1 | 16.9 | Compression of all large messages (7a76b6d) was removed in 93a1152 |
+| Compress only slices | 7.1 | 16.9 | Compression of all large messages (7a76b6d) was removed in 93a1152. [Alternating runs](one-machine-speed.md) later showed only 1 to 4% of CPU and no latency, so this difference was probably noise |
 | Hedge at 3 × mean | 7.6 | 17.9 | The least hedge delay is now 6 ms (8ae90cc) |
 | No avoidance of a consistently slow peer (e55e3e1) | 7.6 | 17.4 | It now needs an excess of 3 ms. Its own gain on separate machines was never isolated |
 | Tick of a third of the latency | 7.7 | 17.9 | Unchanged; more CPU |
