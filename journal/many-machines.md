@@ -24,6 +24,7 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | 1944845 | Full size, 4 cores | As in the docs |
 | 703eaa0 | Endurance | As in the docs |
 | 8ae90cc | A fifth; 1,005 processes | As in the docs |
+| 8ae90cc | Full size, 8 cores, up to 1,020,000 calls/s | Lost: loading took 84 s, longer than our script waited |
 
 ## What only size showed
 

@@ -61,10 +61,12 @@ These choices hurt one machine, where 703eaa0 missed the gates in three of three
 |---|---|---|---|
 | 703eaa0 | 8.0 | 18.7 | |
 | Compress only slices | 7.1 | 16.9 | Compression of all large messages (7a76b6d) was removed in 93a1152. [Alternating runs](one-machine-speed.md) later showed only 1 to 4% of CPU and no latency, so this difference was probably noise |
-| Hedge at 3 × mean | 7.6 | 17.9 | The least hedge delay is now 6 ms (8ae90cc) |
-| No avoidance of a consistently slow peer (e55e3e1) | 7.6 | 17.4 | It now needs an excess of 3 ms. Its own gain on separate machines was never isolated |
+| Hedge at 3 × mean | 7.6 | 17.9 | 8ae90cc raised the least hedge delay to 6 ms |
+| No avoidance of a consistently slow peer (e55e3e1) | 7.6 | 17.4 | 8ae90cc required an excess of 3 ms. Its own gain on separate machines was never isolated |
 | Tick of a third of the latency | 7.7 | 17.9 | Unchanged; more CPU |
 | One holder pushes all slices | 7.9 | 17.9 | Unchanged; more CPU |
+
+Both commits were undone. With them, four one-minute runs gave 531, 541, 520 and 540 payments per CPU-second and a write p99 of 20, 38, 60 and 475 ms, at 0.1, 3.2, 3.7 and 5.1 cores of steal time, which shows no clear gain. Their one full-size run loaded the accounts in 84 s instead of 23. The cause is unknown; uncompressed conflict sets on the leader's tunnel are one candidate. So the code is that of 703eaa0 again. The one-machine plot is from 8ae90cc.
 
 ## Wrong guesses
 

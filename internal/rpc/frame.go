@@ -3,8 +3,8 @@
 //
 // A connection starts with the preface "LMNR" and a format version byte. Each
 // frame is a 4-byte payload length, a kind byte, a method byte and an 8-byte call
-// id, little-endian, followed by the payload. Frames that are queued while a
-// write is in progress share the next write.
+// id, little-endian, followed by the payload, which is an S2 block if the kind has
+// compressedFlag. Frames that are queued during a write share the next write.
 //
 // Sending copies the payload and never blocks. A received payload is freshly
 // allocated and belongs to the receiver. Authentication is the job of the
@@ -31,6 +31,8 @@ const (
 	kindPartialReply
 	kindError
 	kindPing
+
+	compressedFlag frameKind = 0x80
 )
 
 const (
@@ -40,9 +42,11 @@ const (
 	// MaxPayloadSize bounds one request or reply.
 	MaxPayloadSize = 64 << 20
 	// maxQueuedBytes is the send queue size from which new frames are refused.
-	maxQueuedBytes    = 32 << 20
-	maxRetainedBuffer = 1 << 20
-	readBufferSize    = 16 << 10
+	maxQueuedBytes = 32 << 20
+	// Below minCompressedBytes, a payload costs less to send than to compress.
+	minCompressedBytes = 2 << 10
+	maxRetainedBuffer  = 1 << 20
+	readBufferSize     = 16 << 10
 )
 
 // ErrQueueFull means that the frame was not sent because the peer reads too slowly.
@@ -74,8 +78,27 @@ func readFrame(reader *bufio.Reader) (frame, error) {
 	}
 	received := frame{frameKind(header[4]), Method(header[5]), binary.LittleEndian.Uint64(header[6:]), make([]byte, size)}
 	_, _ = reader.Discard(headerSize) // cannot fail after Peek
-	_, err = io.ReadFull(reader, received.payload)
+	if _, err = io.ReadFull(reader, received.payload); err == nil && received.kind&compressedFlag != 0 {
+		received.kind &^= compressedFlag
+		received.payload, err = DecompressBlock(received.payload)
+	}
 	return received, err
+}
+
+func appendFrame(buffer []byte, f frame) []byte {
+	isCompressed := len(f.payload) >= minCompressedBytes && len(f.payload) <= MaxPayloadSize/2
+	if isCompressed {
+		f.kind |= compressedFlag
+	}
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, 0, 0, 0, 0, byte(f.kind), byte(f.method)), f.callID)
+	if isCompressed {
+		buffer = AppendCompressed(buffer, f.payload)
+	} else {
+		buffer = append(buffer, f.payload...)
+	}
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerSize))
+	return buffer
 }
 
 // sendQueue holds encoded frames until the connection's writer takes them.
@@ -103,10 +126,7 @@ func (q *sendQueue) push(f frame) error {
 	if len(q.buffer) >= maxQueuedBytes {
 		return ErrQueueFull
 	}
-	q.buffer = binary.LittleEndian.AppendUint32(q.buffer, uint32(len(f.payload)))
-	q.buffer = append(q.buffer, byte(f.kind), byte(f.method))
-	q.buffer = binary.LittleEndian.AppendUint64(q.buffer, f.callID)
-	q.buffer = append(q.buffer, f.payload...)
+	q.buffer = appendFrame(q.buffer, f)
 	select {
 	case q.wakeup <- struct{}{}:
 	default:

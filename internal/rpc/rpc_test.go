@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -97,7 +98,9 @@ func TestSlowHandlerIsNotSilence(t *testing.T) {
 func TestSendQueueIsBounded(t *testing.T) {
 	runWithServer(t, func(t *testing.T, network *simnet.Network, _ *Server, client *Client) {
 		network.SetIsolated("server", true)
-		if err := client.Send(serverAddress, methodEcho, make([]byte, maxQueuedBytes)); err != nil {
+		incompressible := make([]byte, maxQueuedBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+		if err := client.Send(serverAddress, methodEcho, incompressible); err != nil {
 			t.Fatal(err)
 		}
 		if err := client.Send(serverAddress, methodEcho, nil); !errors.Is(err, ErrQueueFull) {

@@ -9,7 +9,7 @@ import (
 const (
 	// A call is hedged after hedgeFactor times the mean latency, within these bounds.
 	hedgeFactor   = 2
-	minHedgeDelay = 6 * time.Millisecond
+	minHedgeDelay = 4 * time.Millisecond
 	// A smaller maximum would repeat every call on a congested network, and keep it congested.
 	maxHedgeDelay = time.Second
 	// fixedHedgeDelay applies where the mean latency is no guide.
@@ -117,7 +117,7 @@ func (t callTimer) stop(callErr error) {
 	excess := min(latency, hedgeDelay) - meanLatency
 	t.set.meanLatency.Add(int64(excess) / latencySampleWeight)
 	t.peer.excessLatency += (excess - t.peer.excessLatency) / excessSampleWeight
-	if t.peer.excessLatency > max(meanLatency*slowPeerPercent/100, minHedgeDelay/2) && now.After(t.peer.avoidUntil) {
+	if t.peer.excessLatency > max(meanLatency*slowPeerPercent/100, minTick) && now.After(t.peer.avoidUntil) {
 		t.peer.excessLatency, t.peer.avoidUntil = 0, now.Add(slowPeerAvoidance)
 	}
 }

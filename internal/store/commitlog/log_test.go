@@ -85,9 +85,9 @@ func (f *fixture) appendBatch(sequence uint64, expiry kv.Version, mutations ...k
 	return response
 }
 
-func (f *fixture) requireKeys(decode func([]byte) ([]wire.Slice, error), payload []byte, expected ...string) {
+func (f *fixture) requireKeys(payload []byte, expected ...string) {
 	f.t.Helper()
-	decoded, err := decode(payload)
+	decoded, err := wire.DecodeSlices(payload)
 	f.requireNoError(err)
 	var actual []string
 	for _, slice := range decoded {
@@ -109,7 +109,7 @@ func (f *fixture) requirePulledKeys(expected ...string) {
 	}
 	payload, err := f.client.Call(f.t.Context(), logAddress, wire.MethodPullSlices, request.Encode())
 	f.requireNoError(err)
-	f.requireKeys(wire.DecodeSlices, payload, expected...)
+	f.requireKeys(payload, expected...)
 }
 
 func setKey(key string) kv.Mutation { return kv.Set([]byte(key), []byte("value")) }
@@ -135,7 +135,7 @@ func TestSlicesGoToTheOwnersOfTheirKeys(t *testing.T) {
 			t.Fatalf("touched nodes %08b, expected only node 2", touched)
 		}
 		f.appendBatch(2, 10, setKey("x"), setKey("a"), clearRange("b", "z"))
-		f.requireKeys(wire.DecodePush, <-pushed, "a", "b")
+		f.requireKeys(<-pushed, "a", "b")
 	})
 }
 

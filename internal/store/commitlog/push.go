@@ -44,7 +44,6 @@ type pusher struct {
 	outboxes   []outbox // by NodeID
 	entryCount uint64
 	touched    []wire.NodeID
-	payload    []byte // a reused buffer
 }
 
 func newPusher(client *rpc.Client, getTopology func() *wire.Topology) *pusher {
@@ -117,8 +116,7 @@ func (p *pusher) drainOutboxes(topology *wire.Topology, send func(address string
 			continue
 		}
 		if node := topology.FindNode(wire.NodeID(id)); node != nil && !node.IsDown {
-			p.payload = wire.AppendPush(p.payload[:0], box.slices)
-			send(node.Address, p.payload)
+			send(node.Address, box.slices)
 		}
 		box.slices = box.slices[:0]
 	}

@@ -165,7 +165,7 @@ func (h *harness) commitMutations(mutations ...kv.Mutation) kv.Version {
 }
 
 func (h *harness) pushSlice(id wire.NodeID, slice wire.Slice) {
-	_, err := h.client.Call(h.t.Context(), getAddress(id), wire.MethodPushSlices, wire.AppendPush(nil, slice.Append(nil)))
+	_, err := h.client.Call(h.t.Context(), getAddress(id), wire.MethodPushSlices, slice.Append(nil))
 	requireNoError(h.t, err)
 }
 

@@ -32,7 +32,7 @@ func newSliceBuffer() *sliceBuffer {
 }
 
 func (b *sliceBuffer) handlePush(request []byte, reply rpc.Reply) {
-	decoded, err := wire.DecodePush(request)
+	decoded, err := wire.DecodeSlices(request)
 	if err != nil {
 		reply.Fail(err)
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
 )
 
 // BatchID identifies a batch: a random id of the client process, and a counter.
@@ -74,7 +75,7 @@ func (b *Batch) Append(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, checksumSize)...)
 	buffer = appendUint(appendUint(appendBatchID(buffer, b.ID), b.MinVersion), b.Expiry)
-	buffer = appendCompressed(buffer, b.Mutations)
+	buffer = rpc.AppendCompressed(buffer, b.Mutations)
 	binary.LittleEndian.PutUint64(buffer[start:], xxh3.Hash(buffer[start+checksumSize:]))
 	return buffer
 }
@@ -96,7 +97,7 @@ func DecodeBatchHeader(input []byte) (header Batch, compressedMutations []byte, 
 func DecodeBatch(input []byte) (Batch, error) {
 	batch, compressedMutations, err := DecodeBatchHeader(input)
 	if err == nil {
-		batch.Mutations, err = decompressBlock(compressedMutations)
+		batch.Mutations, err = rpc.DecompressBlock(compressedMutations)
 	}
 	return batch, err
 }

@@ -93,7 +93,6 @@ func listCodecCases() map[string]codecCase {
 		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, func(b *Batch) []byte { return b.Append(nil) }, DecodeBatch),
 		"AppendResponse":   newCodecCase(AppendResponse{Holder: 7, Routing: routing}, (*AppendResponse).Encode, DecodeAppendResponse),
 		"Slices":           newCodecCase(slices, encodeSlices, DecodeSlices),
-		"Push":             newCodecCase(slices, func(pushed *[]Slice) []byte { return AppendPush(nil, encodeSlices(pushed)) }, DecodePush),
 		"PullRequest": newCodecCase(PullRequest{IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
 			(*PullRequest).Encode, DecodePullRequest),
 		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{

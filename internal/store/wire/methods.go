@@ -23,7 +23,7 @@ import "github.com/beacon-ledger/lamina/internal/rpc"
 const (
 	MethodAppend         rpc.Method = 1 // log: Batch and push targets -> AppendResponse
 	MethodPullSlices     rpc.Method = 3 // log: PullRequest -> Slices
-	MethodPushSlices     rpc.Method = 4 // storage: compressed Slices -> empty; usually one-way
+	MethodPushSlices     rpc.Method = 4 // storage: Slices -> empty; usually one-way
 	MethodRead           rpc.Method = 5 // storage: ReadOperations -> ReadResults
 	MethodSubmit         rpc.Method = 6 // leader: SubmitRequest -> SubmitResponse
 	MethodGetReadVersion rpc.Method = 7 // leader: ReadVersionRequest -> ReadVersionResponse

@@ -33,18 +33,6 @@ func DecodeSlices(input []byte) ([]Slice, error) {
 	return decoded, d.finish()
 }
 
-// AppendPush appends the payload of MethodPushSlices for an encoded list of slices.
-func AppendPush(buffer, encodedSlices []byte) []byte { return appendCompressed(buffer, encodedSlices) }
-
-// DecodePush decodes the output of AppendPush.
-func DecodePush(input []byte) ([]Slice, error) {
-	encodedSlices, err := decompressBlock(input)
-	if err != nil {
-		return nil, err
-	}
-	return DecodeSlices(encodedSlices)
-}
-
 // PullRequest asks a log node for slices cut for Spans, which are sorted and
 // disjoint. The response omits batches that the node does not hold, and ends
 // early after MaxPullBytes, so only an empty response proves that all are absent.

@@ -1,0 +1,22 @@
+package rpc
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// AppendCompressed appends input to buffer as one S2 block.
+func AppendCompressed(buffer, input []byte) []byte {
+	buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(input)))
+	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], input))]
+}
+
+// DecompressBlock reverses AppendCompressed for inputs of up to MaxPayloadSize.
+func DecompressBlock(block []byte) ([]byte, error) {
+	if size, _ := s2.DecodedLen(block); size > MaxPayloadSize { // Decode reports a malformed length
+		return nil, fmt.Errorf("rpc: decompressed size %d exceeds %d", size, MaxPayloadSize)
+	}
+	return s2.Decode(nil, block)
+}
