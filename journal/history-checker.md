@@ -61,4 +61,4 @@ The one run on separate machines was incomplete. It had 3 API and 6 store nodes,
 
 With general message compression reverted and the peer thresholds raised, one run of the full fault suite on one machine passed all 28 tests, with no violation in 44 histories of 804,175 attempts, and the simulation's ten fixed seeds passed too. That run sent no overload and cut no real power, and no test covers the new 3 ms floor for avoiding a slow peer.
 
-The run on separate machines was then repeated at 8ae90cc, with the same seed, client count, duration and kinds of fault, and 24 hours of stream retention. The fault times were chosen anew. All ten checks passed over 180,869 attempts and 65,600 commits, through five power losses of all store nodes. An author of the code ran this one.
+The run on separate machines was then repeated at 8ae90cc and at 703eaa0, with the same seed, client count, duration and kinds of fault, and 24 hours of stream retention. The fault times were chosen anew. All ten checks passed both times, over 180,869 and 190,182 attempts, each through five power losses of all store nodes. An author of the code ran these two.
