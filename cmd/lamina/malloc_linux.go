@@ -46,8 +46,3 @@ func prefaultBlockCache() {
 		}
 	}
 }
-
-func adviseHugePage(address, advice uintptr) (hasSucceeded bool) {
-	_, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, advice)
-	return errno == 0
-}

@@ -50,9 +50,14 @@ func prefaultHeap(heapAddress uintptr, ballastBytes uint64) {
 		peakBytes, previousReleasedBytes = max(peakBytes, objectBytes), releasedBytes
 		// The allocator takes the lowest free address. The first bound keeps an idle node small.
 		for ; mappedBytes < min(2*peakBytes+stackBytes, goalBytes+goalBytes/8+stackBytes, hugePageHeapBytes); mappedBytes += hugePageBytes {
-			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, heapAddress+uintptr(mappedBytes), hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+			if !adviseHugePage(heapAddress+uintptr(mappedBytes), unix.MADV_POPULATE_WRITE) {
 				return // Linux before 5.14 lacks this advice.
 			}
 		}
 	}
+}
+
+func adviseHugePage(address, advice uintptr) (hasSucceeded bool) {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, advice)
+	return errno == 0
 }

@@ -47,6 +47,8 @@ func (f *keyFilter) addKey(key []byte) {
 	}
 }
 
+func (f *keyFilter) mayContainKey(key []byte) bool { return f.hashes.Has(xxh3.Hash(key)) }
+
 // addSnapshot adds the keys of the filter's class in base.
 func (f *keyFilter) addSnapshot(ctx context.Context, base *baseSnapshot) (hasSucceeded bool) {
 	iterator, err := base.NewIter(&pebble.IterOptions{LowerBound: []byte{f.class}, UpperBound: []byte{f.class + 1}})

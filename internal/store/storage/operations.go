@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -118,7 +117,7 @@ func (w *readWorker) getValue(key []byte) error {
 	}
 	base := w.snapshot.rows.base
 	filter := base.filters.findFilter(key)
-	if filter != nil && !filter.hashes.Has(xxh3.Hash(key)) {
+	if filter != nil && !filter.mayContainKey(key) {
 		w.response = wire.AppendReadStatus(w.response, wire.ReadAbsent)
 		return nil
 	}

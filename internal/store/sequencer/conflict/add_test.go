@@ -18,6 +18,15 @@ type counterWrite struct {
 	shape, constants []byte
 }
 
+// splitHistory returns the value at readVersion, the writes after it, and the newest write.
+func splitHistory(history []counterWrite, readVersion kv.Version) (read int64, unseen []counterWrite, last counterWrite) {
+	readIndex := len(history) - 1
+	for history[readIndex].version > readVersion {
+		readIndex--
+	}
+	return history[readIndex].value, history[readIndex+1:], history[len(history)-1]
+}
+
 func newAddTransaction(key []byte, readVersion kv.Version, add kv.Add) *wire.Transaction {
 	transaction := &wire.Transaction{ReadVersion: readVersion, Reads: wire.Conflicts{}.Append(key, nil), Adds: []kv.Add{add}}
 	if add.IsWrite() {
@@ -39,11 +48,7 @@ func TestAddsMatchNaiveModel(t *testing.T) {
 			histories[keyIndex] = append(history, counterWrite{version: version, value: random.Int64N(100)})
 			continue
 		}
-		readIndex := len(history) - 1
-		for history[readIndex].version > readVersion {
-			readIndex--
-		}
-		read, unseen, last := history[readIndex].value, history[readIndex+1:], history[len(history)-1]
+		read, unseen, last := splitHistory(history, readVersion)
 		counter := kv.Counter{Value: read, Delta: random.Int64N(7) - 3, Min: read - random.Int64N(6), Max: read + random.Int64N(6)}
 		add := kv.Add{Shape: []byte{byte(random.IntN(20) / 19)}, Counters: []kv.Counter{counter}, Constants: encodeKey(step)}
 		expected := Committed

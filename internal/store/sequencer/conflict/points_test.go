@@ -73,11 +73,7 @@ func TestAddsMatchNaiveModelAcrossGenerations(t *testing.T) {
 			histories[keyIndex] = append(history, counterWrite{version: version, value: random.Int64N(100)})
 			continue
 		}
-		readIndex := len(history) - 1
-		for history[readIndex].version > readVersion {
-			readIndex--
-		}
-		read, unseen, last := history[readIndex].value, history[readIndex+1:], history[len(history)-1]
+		read, unseen, last := splitHistory(history, readVersion)
 		add := kv.Add{Shape: []byte{1}, Counters: []kv.Counter{{Value: read, Delta: 1, Max: read + 4}}, Constants: encodeKey(step)}
 		mayCommit := last.value <= read+4 && !slices.ContainsFunc(unseen, func(write counterWrite) bool { return write.shape == nil })
 		isOldRead := version-readVersion > lookback
