@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -19,4 +20,10 @@ func DecompressBlock(block []byte) ([]byte, error) {
 		return nil, fmt.Errorf("rpc: decompressed size %d exceeds %d", size, MaxPayloadSize)
 	}
 	return s2.Decode(nil, block)
+}
+
+func isLocalPeer(socket net.Conn) bool {
+	local, _ := socket.LocalAddr().(*net.TCPAddr)
+	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
+	return local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
 }

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 )
 
@@ -85,8 +86,8 @@ func readFrame(reader *bufio.Reader) (frame, error) {
 	return received, err
 }
 
-func appendFrame(buffer []byte, f frame) []byte {
-	isCompressed := len(f.payload) >= minCompressedBytes && len(f.payload) <= MaxPayloadSize/2
+func appendFrame(buffer []byte, f frame, mayCompress bool) []byte {
+	isCompressed := mayCompress && len(f.payload) >= minCompressedBytes && len(f.payload) <= MaxPayloadSize/2
 	if isCompressed {
 		f.kind |= compressedFlag
 	}
@@ -108,6 +109,8 @@ type sendQueue struct {
 	mu     sync.Mutex
 	buffer []byte
 	err    error // set once, by close
+	// isLocal means that the peer is on this host, where compression saves no network bytes.
+	isLocal bool
 }
 
 func newSendQueue() *sendQueue {
@@ -126,7 +129,7 @@ func (q *sendQueue) push(f frame) error {
 	if len(q.buffer) >= maxQueuedBytes {
 		return ErrQueueFull
 	}
-	q.buffer = appendFrame(q.buffer, f)
+	q.buffer = appendFrame(q.buffer, f, !q.isLocal)
 	select {
 	case q.wakeup <- struct{}{}:
 	default:
@@ -144,7 +147,10 @@ func (q *sendQueue) close(err error) {
 }
 
 // writeFrames writes queued frames until the queue is closed or a write fails.
-func (q *sendQueue) writeFrames(writer io.Writer) error {
+func (q *sendQueue) writeFrames(socket net.Conn) error {
+	q.mu.Lock()
+	q.isLocal = isLocalPeer(socket)
+	q.mu.Unlock()
 	var pending []byte
 	for range q.wakeup {
 		q.mu.Lock()
@@ -153,7 +159,7 @@ func (q *sendQueue) writeFrames(writer io.Writer) error {
 		if len(pending) == 0 {
 			continue
 		}
-		if _, err := writer.Write(pending); err != nil {
+		if _, err := socket.Write(pending); err != nil {
 			return err
 		}
 		if cap(pending) > maxRetainedBuffer {
