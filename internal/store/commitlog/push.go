@@ -139,7 +139,14 @@ func (p *pusher) sendAcknowledged(topology *wire.Topology) context.Context {
 	return delivery
 }
 
+// run compresses and sends outside p.mu, which every append waits for.
 func (p *pusher) run(ctx context.Context) {
+	type message struct {
+		address    string
+		begin, end int // in payloads
+	}
+	var messages []message
+	var payloads []byte
 	for {
 		select {
 		case <-p.wakeup:
@@ -147,11 +154,16 @@ func (p *pusher) run(ctx context.Context) {
 			return
 		}
 		topology := p.getTopology()
+		messages, payloads = messages[:0], payloads[:0]
 		p.mu.Lock()
 		p.drainOutboxes(topology, func(address string, payload []byte) {
-			_ = p.client.Send(address, wire.MethodPushSlices, payload) // storage pulls what it misses
+			messages = append(messages, message{address, len(payloads), len(payloads) + len(payload)})
+			payloads = append(payloads, payload...)
 		})
 		p.mu.Unlock()
+		for _, m := range messages {
+			_ = p.client.Send(m.address, wire.MethodPushSlices, payloads[m.begin:m.end]) // storage pulls what it misses
+		}
 		time.Sleep(min(time.Duration(len(topology.Nodes)-1)*flushIntervalPerNode, maxFlushInterval))
 	}
 }
