@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -59,27 +58,19 @@ func (c *Client) Start(address string, method Method, request []byte, done Callb
 // StartStream is Start for a streamed reply: onPartial receives each part, in
 // order and before done, and must not block.
 func (c *Client) StartStream(address string, method Method, request []byte, onPartial func([]byte), done Callback) {
-	if err := c.getConnection(address).startCall(method, request, pendingCall{onPartial, done}, 0); err != nil {
+	if err := c.getConnection(address).startCall(method, request, pendingCall{onPartial, done}); err != nil {
 		done(nil, err)
 	}
 }
 
 // Call makes a call and waits for its reply or for the end of ctx.
 func (c *Client) Call(ctx context.Context, address string, method Method, request []byte) ([]byte, error) {
-	return c.CallDeferred(ctx, address, method, request, 0)
-}
-
-// CallDeferred is Call, but waits up to maxDelay to share a packet with the next request to address.
-func (c *Client) CallDeferred(ctx context.Context, address string, method Method, request []byte, maxDelay time.Duration) ([]byte, error) {
 	type outcome struct {
 		response []byte
 		err      error
 	}
 	finished := make(chan outcome, 1)
-	call := pendingCall{done: func(response []byte, err error) { finished <- outcome{response, err} }}
-	if err := c.getConnection(address).startCall(method, request, call, maxDelay); err != nil {
-		return nil, err
-	}
+	c.Start(address, method, request, func(response []byte, err error) { finished <- outcome{response, err} })
 	select {
 	case result := <-finished:
 		return result.response, result.err

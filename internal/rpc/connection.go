@@ -51,11 +51,11 @@ func (c *clientConnection) send(method Method, payload []byte) error {
 	return c.queue.push(frame{method: method, payload: payload})
 }
 
-func (c *clientConnection) startCall(method Method, request []byte, call pendingCall, maxDelay time.Duration) error {
+func (c *clientConnection) startCall(method Method, request []byte, call pendingCall) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastCallID++
-	if err := c.queue.pushDeferred(frame{method: method, callID: c.lastCallID, payload: request}, maxDelay); err != nil {
+	if err := c.queue.push(frame{method: method, callID: c.lastCallID, payload: request}); err != nil {
 		return err
 	}
 	c.calls[c.lastCallID] = call

@@ -19,7 +19,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"time"
 )
 
 // Method selects a handler. The store uses the values below 128.
@@ -112,18 +111,13 @@ type sendQueue struct {
 	err    error // set once, by close
 	// isLocal means that the peer is on this host, where compression saves no network bytes.
 	isLocal bool
-	// deferral, if not nil, wakes the writer for the deferred frames in buffer.
-	deferral *time.Timer
 }
 
 func newSendQueue() *sendQueue {
 	return &sendQueue{wakeup: make(chan struct{}, 1)}
 }
 
-func (q *sendQueue) push(f frame) error { return q.pushDeferred(f, 0) }
-
-// pushDeferred lets f wait up to maxDelay to share a write with the next frame.
-func (q *sendQueue) pushDeferred(f frame, maxDelay time.Duration) error {
+func (q *sendQueue) push(f frame) error {
 	if len(f.payload) > MaxPayloadSize {
 		return fmt.Errorf("rpc: payload size %d exceeds %d", len(f.payload), MaxPayloadSize)
 	}
@@ -136,29 +130,11 @@ func (q *sendQueue) pushDeferred(f frame, maxDelay time.Duration) error {
 		return ErrQueueFull
 	}
 	q.buffer = appendFrame(q.buffer, f, !q.isLocal)
-	if maxDelay == 0 {
-		q.wakeWriterLocked()
-	} else if q.deferral == nil {
-		q.deferral = time.AfterFunc(maxDelay, func() {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			if q.err == nil {
-				q.wakeWriterLocked()
-			}
-		})
-	}
-	return nil
-}
-
-func (q *sendQueue) wakeWriterLocked() {
-	if q.deferral != nil {
-		q.deferral.Stop()
-		q.deferral = nil
-	}
 	select {
 	case q.wakeup <- struct{}{}:
 	default:
 	}
+	return nil
 }
 
 func (q *sendQueue) close(err error) {

@@ -3,11 +3,9 @@ package rpc
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"net"
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 // recordingSocket is the sending side of a connection from 192.0.2.1 to remoteIP.
@@ -50,21 +48,4 @@ func TestOnlyFramesToOtherHostsAreCompressed(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestDeferredFrameLeavesWithTheNextFrameOrAfterItsDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue, writes := startSendQueue(t, "192.0.2.2")
-		startTime := time.Now()
-		requireWrite := func(pushErr error, frameCount int, elapsed time.Duration) {
-			t.Helper()
-			if size := len(<-writes); pushErr != nil || size != frameCount*headerSize || time.Since(startTime) != elapsed {
-				t.Fatalf("%d bytes after %v with error %v, expected %d frames after %v", size, time.Since(startTime), pushErr, frameCount, elapsed)
-			}
-		}
-		requireWrite(queue.pushDeferred(frame{}, 5*time.Second), 1, 5*time.Second)
-		err := queue.pushDeferred(frame{}, 5*time.Second)
-		time.Sleep(time.Second)
-		requireWrite(errors.Join(err, queue.push(frame{})), 2, 6*time.Second)
-	})
 }

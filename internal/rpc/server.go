@@ -30,25 +30,20 @@ type Reply struct {
 }
 
 // Send finishes the call with payload.
-func (r Reply) Send(payload []byte) { r.sendFrame(kindReply, payload, 0) }
-
-// SendDeferred is Send, but waits up to maxDelay to share a packet with the connection's next reply.
-func (r Reply) SendDeferred(payload []byte, maxDelay time.Duration) {
-	r.sendFrame(kindReply, payload, maxDelay)
-}
+func (r Reply) Send(payload []byte) { r.sendFrame(kindReply, payload) }
 
 // Fail finishes the call with a RemoteError that has the text of err.
-func (r Reply) Fail(err error) { r.sendFrame(kindError, []byte(err.Error()), 0) }
+func (r Reply) Fail(err error) { r.sendFrame(kindError, []byte(err.Error())) }
 
 // SendPartial sends one part of a streamed reply. It returns false if the
 // connection has ended, in which case the call needs no Send or Fail.
-func (r Reply) SendPartial(payload []byte) bool { return r.sendFrame(kindPartialReply, payload, 0) }
+func (r Reply) SendPartial(payload []byte) bool { return r.sendFrame(kindPartialReply, payload) }
 
-func (r Reply) sendFrame(kind frameKind, payload []byte, maxDelay time.Duration) bool {
+func (r Reply) sendFrame(kind frameKind, payload []byte) bool {
 	if r.callID == 0 {
 		return false
 	}
-	err := r.connection.queue.pushDeferred(frame{kind: kind, callID: r.callID, payload: payload}, maxDelay)
+	err := r.connection.queue.push(frame{kind: kind, callID: r.callID, payload: payload})
 	if err != nil {
 		// The caller would wait forever for a dropped reply.
 		r.connection.queue.close(err)

@@ -118,7 +118,7 @@ func (c *Client) commitBatch(b *batch) error {
 
 	defer c.startStepTimer("submit").ObserveDuration()
 	err := c.locator.RetryOnLeader(b.ctx, func(ctx context.Context, leader string) error {
-		encoded, err := c.transport.CallDeferred(ctx, leader, wire.MethodSubmit, payload, c.getSubmitDeferral())
+		encoded, err := c.transport.Call(ctx, leader, wire.MethodSubmit, payload)
 		if err == nil {
 			b.response, err = wire.DecodeSubmitResponse(encoded)
 		}

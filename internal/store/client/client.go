@@ -120,15 +120,6 @@ func (c *Client) runFlushLoop() {
 	}
 }
 
-// getSubmitDeferral returns how long a submission may wait for the next read version request.
-func (c *Client) getSubmitDeferral() time.Duration {
-	const largeClusterNodeCount = 30
-	if c.activeCallCount.Load() >= busyCallCount && len(c.locator.GetTopology().Nodes) > largeClusterNodeCount {
-		return wire.MaxDeferral
-	}
-	return 0
-}
-
 func chooseTick(callCount int, readLatency time.Duration) time.Duration {
 	switch {
 	case callCount >= busyCallCount:

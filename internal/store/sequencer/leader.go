@@ -21,8 +21,6 @@ const (
 	largeClusterStorageCount = 20
 	busyTransactionCount     = 4
 	maxPendingRecordCount    = 512
-	// From crowdedBatchCount unanswered batches, verdicts share packets with read versions.
-	crowdedBatchCount = 20
 	// maxRecordConflictBytes bounds the time that one record keeps the leader busy.
 	maxRecordConflictBytes = 1 << 20
 )
@@ -293,15 +291,11 @@ func (l *leader) sendVerdicts() {
 		record := l.pendingRecords[0]
 		l.pendingRecords = slices.Delete(l.pendingRecords, 0, 1)
 		leaderState := l.getLeaderState(l.view.Load())
-		var deferral time.Duration
-		if len(l.pendingBatches) >= crowdedBatchCount {
-			deferral = wire.MaxDeferral
-		}
 		for _, submitted := range record.submissions {
 			delete(l.pendingBatches, submitted.request.ID)
 			submitted.response.State = leaderState
 			l.buffer = submitted.response.Append(l.buffer[:0])
-			submitted.reply.SendDeferred(l.buffer, deferral)
+			submitted.reply.Send(l.buffer)
 		}
 		if record.finishProposal != nil {
 			record.finishProposal(nil)

@@ -6,10 +6,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// MaxDeferral is how long a submission or a verdict may wait to share a packet with
-// a read version request or response, where the leader's packet rate is the limit.
-const MaxDeferral = 7 * time.Millisecond
-
 // VersionsIn returns how far versions advance in duration. They count
 // microseconds of the leader's monotonic clock, and are also the store time.
 func VersionsIn(duration time.Duration) kv.Version {
