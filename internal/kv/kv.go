@@ -78,7 +78,10 @@ type Store interface {
 type Splitter interface {
 	// SplitAt requests a range boundary at each of keys, with the ranges that
 	// start there spread over the storage nodes. It is idempotent.
-	SplitAt(ctx context.Context, keys [][]byte) error
+	//
+	// isSpreading means that many of those ranges still share their nodes, so load
+	// should not be directed to them yet. It is false again within about 15 s.
+	SplitAt(ctx context.Context, keys [][]byte) (isSpreading bool, err error)
 }
 
 // BulkReader is an optional Store interface that changes speed, never results.

@@ -34,7 +34,7 @@ type simulatedCluster struct {
 	requests                                  sync.Map // Body to *WriteRequest.
 	requestCount, conflictCount, forwardCount atomic.Int64
 	splitCount                                atomic.Int64
-	dropsReplies                              atomic.Bool
+	dropsReplies, isSpreading                 atomic.Bool
 	extraCommitDelay                          atomic.Int64
 }
 
@@ -59,9 +59,9 @@ func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest
 	return stamp, err
 }
 
-func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) error {
+func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) (isSpreading bool, err error) {
 	c.splitCount.Add(int64(len(keys)))
-	return nil
+	return c.isSpreading.Load(), nil
 }
 
 func (c *simulatedCluster) forward(ctx context.Context, address string, message []byte) ([]byte, error) {
@@ -246,14 +246,19 @@ func TestLaneSurvivesAPanic(t *testing.T) {
 	checkBalance(t, f.service, "payer", 101)
 }
 
+func makePendingPayment(i int) *WriteRequest {
+	return makeSingleWrite(makePayment(formatID("payment", i), formatID("payer", i), formatID("merchant", i), 1).Actions[0])
+}
+
+func (c *simulatedCluster) readPaymentIndexes(t *testing.T) []*catalog.Index {
+	return must(catalog.Read(t.Context(), kv.NewTransaction(c, must(c.GetReadVersion(t.Context()))), "payments")).Indexes
+}
+
 func TestHotIndexValueGainsBuckets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startSimulatedCluster(t, 2)
-		cluster.sendWrites(t, 3000, 1000, func(i int) *WriteRequest {
-			return makeSingleWrite(makePayment(formatID("payment", i), formatID("payer", i), formatID("merchant", i), 1).Actions[0])
-		})
-		table := must(catalog.Read(t.Context(), kv.NewTransaction(cluster, must(cluster.GetReadVersion(t.Context()))), "payments"))
-		for _, index := range table.Indexes {
+		cluster.sendWrites(t, 3000, 1000, makePendingPayment)
+		for _, index := range cluster.readPaymentIndexes(t) {
 			if isHot := len(index.BucketCounts) > 0; isHot != (index.Name == "by_stage") {
 				t.Errorf("index %s has bucket counts %v", index.Name, index.BucketCounts)
 			}
@@ -262,6 +267,21 @@ func TestHotIndexValueGainsBuckets(t *testing.T) {
 		// Only a descriptor change aborts writes: the dozen in flight.
 		if page.Count != 3000 || cluster.splitCount.Load() == 0 || cluster.conflictCount.Load() > 60 {
 			t.Errorf("%d entries, %d split hints, %d conflicts", page.Count, cluster.splitCount.Load(), cluster.conflictCount.Load())
+		}
+	})
+}
+
+func TestBucketsGrowOnlyOnceTheirRangesAreSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 2000
+		cluster := startSimulatedCluster(t, 1)
+		for phase, isSpreading := range []bool{true, false} {
+			cluster.isSpreading.Store(isSpreading)
+			cluster.sendWrites(t, writeCount, 1000, func(i int) *WriteRequest { return makePendingPayment(phase*writeCount + i) })
+			hasBuckets := slices.ContainsFunc(cluster.readPaymentIndexes(t), func(index *catalog.Index) bool { return len(index.BucketCounts) > 0 })
+			if hasBuckets == isSpreading || cluster.splitCount.Load() == 0 {
+				t.Errorf("isSpreading=%t: hasBuckets is %t after %d split hints", isSpreading, hasBuckets, cluster.splitCount.Load())
+			}
 		}
 	})
 }

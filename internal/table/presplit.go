@@ -90,9 +90,9 @@ func (s *Service) presplitTable(ctx context.Context, tableName string) {
 			return err
 		}
 		if splitKeys := listSplitKeys(table); len(splitKeys) > 0 {
-			return splitter.SplitAt(ctx, splitKeys)
+			_, err = splitter.SplitAt(ctx, splitKeys)
 		}
-		return nil
+		return err
 	})
 	if err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
 		s.logger.Warn("pre-split failed", "table", tableName, "error", err)

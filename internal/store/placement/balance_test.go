@@ -52,6 +52,31 @@ func TestRequestedSplitsAreScatteredQuickly(t *testing.T) {
 	}
 }
 
+func TestRequestedRangesAreSpreadingUntilTheyMoveOrTimeOut(t *testing.T) {
+	for _, isCopyStalled := range []bool{false, true} {
+		m := newModel(t, 12)
+		m.cells[0].Bytes = m.policy.MaxRangeBytes * 3 / 4 // the empty ranges inherit a share of this
+		if m.runFor(maxSpreadingTime); isCopyStalled {
+			m.editReport = reportIncompleteCopy
+		}
+		var keys [][]byte
+		for cell := 1; cell <= 8; cell++ {
+			keys = append(keys, getCellKey(cell))
+		}
+		wasSpreading := m.isSpreading(keys)
+		m.commitChanges(m.planRequestedSplits(keys))
+		if m.runFor(planInterval); !wasSpreading || !m.isSpreading(keys) {
+			t.Errorf("isCopyStalled=%t: ranges that have not moved count as spread", isCopyStalled)
+		}
+		if m.runFor(4 * time.Second); m.isSpreading(keys) != isCopyStalled || m.moveCount < len(keys)/2 {
+			t.Errorf("isCopyStalled=%t: isSpreading is %t after %d moves", isCopyStalled, m.isSpreading(keys), m.moveCount)
+		}
+		if m.runFor(maxSpreadingTime); m.isSpreading(keys) {
+			t.Errorf("isCopyStalled=%t: still spreading after maxSpreadingTime", isCopyStalled)
+		}
+	}
+}
+
 // While the other nodes have their limit of learners, the first replicas must not keep the remaining ranges.
 func TestScatteringWaitsForBusyNodes(t *testing.T) {
 	m := newModel(t, 12)

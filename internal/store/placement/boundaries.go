@@ -17,6 +17,10 @@ const (
 	emptiedDivisor = 4
 	// Above this count of replicas per node, even ranges that never held data are merged.
 	maxReplicasPerNode = 1000
+	// maxSpreadingTime bounds how long a requested range counts as spreading. Its move waits for a flush.
+	maxSpreadingTime = wire.FlushInterval * 3 / 2
+	// A request is spread when at most one range, and 1 / unspreadDivisor of the others, have not moved.
+	unspreadDivisor = 8
 )
 
 // planRequestedSplits splits at keys, and queues the new ranges for scattering.
@@ -31,6 +35,19 @@ func (c *cluster) planRequestedSplits(keys [][]byte) []wire.Change {
 	return changes
 }
 
+// isSpreading returns the result of kv.Splitter for keys.
+func (c *cluster) isSpreading(keys [][]byte) bool {
+	factor := c.Topology.ReplicationFactor
+	unspreadCount := countMatches(keys, func(key []byte) bool {
+		r := c.findRange(key)
+		if r == nil {
+			return bytes.Compare(key, kv.MaxKey) < 0
+		}
+		return c.now.Sub(r.boundsTime) < maxSpreadingTime && (c.scatterKeys[string(key)] || len(r.Replicas)+len(r.Learners) > factor)
+	})
+	return len(c.nodes) > factor && unspreadCount > 1+len(keys)/unspreadDivisor
+}
+
 // planScatter assigns requested ranges to the nodes in turn. Their future load
 // is unknown, but ranges that are adjacent will have similar loads.
 func (p *planner) planScatter(r *rangeState) {
@@ -40,8 +57,12 @@ func (p *planner) planScatter(r *rangeState) {
 	if slices.ContainsFunc(p.targets, func(node *nodeState) bool { return node.learnerCount >= maxLearnersPerNode }) {
 		return // otherwise the current replicas, which need no copy, would take the busy nodes' turns
 	}
+	isSmall := r.load.Bytes <= p.policy.MaxRangeBytes/smallRangeDivisor
+	if !isSmall && r.reports == nil {
+		return // the size is only a share of the parent's, and the range may be empty
+	}
 	var replicas []wire.NodeID
-	for r.load.Bytes <= p.policy.MaxRangeBytes/smallRangeDivisor && len(replicas) < len(r.Replicas) {
+	for isSmall && len(replicas) < len(r.Replicas) {
 		target := p.chooseTarget(r, replicas, func(node *nodeState) float64 { return float64(node.scatterIndex) })
 		if target == nil {
 			return

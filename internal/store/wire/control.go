@@ -83,3 +83,8 @@ type Sequencer interface {
 	// SetAdmission sets the budget that the leader returns to clients.
 	SetAdmission(admission Admission)
 }
+
+// SplitResponse is the result of kv.Splitter.
+type SplitResponse struct {
+	IsSpreading bool `json:"spreading,omitempty"`
+}

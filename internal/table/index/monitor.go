@@ -141,8 +141,11 @@ func (m *Monitor) GrowBuckets(ctx context.Context, store kv.Store, elapsed time.
 		// Split first: a range moves at no cost while it is empty.
 		if splitter, ok := store.(kv.Splitter); ok {
 			splitContext, cancel := context.WithTimeout(ctx, splitTimeout)
-			errs = append(errs, splitter.SplitAt(splitContext, plan.splitKeys))
+			isSpreading, err := splitter.SplitAt(splitContext, plan.splitKeys)
 			cancel()
+			if errs = append(errs, err); isSpreading {
+				continue // The new buckets would share one set of nodes. A later call plans them again.
+			}
 		}
 		errs = append(errs, catalog.RaiseBucketCounts(ctx, store, tableName, plan.applyTo))
 	}

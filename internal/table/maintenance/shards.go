@@ -74,9 +74,11 @@ func (r *Runner) applySplits(ctx context.Context, planned *catalog.Table, newSta
 	shardCount := len(planned.Stream.ShardStarts) + len(newStarts)
 	if splitter, ok := r.Store.(kv.Splitter); ok {
 		// The hint comes first, because a range moves at no cost while it is empty.
+		// Unlike index buckets, children start on their parent's nodes, so they need not wait for the moves.
 		hintContext, cancel := context.WithTimeout(ctx, splitHintTimeout)
-		r.reportFailure(ctx, "split_ranges", splitter.SplitAt(hintContext, stream.ListSplitKeys(planned.Stream.ID, shardCount)))
+		_, err := splitter.SplitAt(hintContext, stream.ListSplitKeys(planned.Stream.ID, shardCount))
 		cancel()
+		r.reportFailure(ctx, "split_ranges", err)
 	}
 	var isCurrent bool
 	err := r.runCleanup(ctx, func(transaction *kv.Transaction) error {
