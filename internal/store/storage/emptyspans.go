@@ -19,6 +19,9 @@ const (
 	// extensionRowLimit rows further. It is prime to avoid periodic workloads.
 	clearsPerProbe    = 61
 	extensionRowLimit = 8
+	// One clear in clearsPerDiscovery is probed that many clears later, so that a
+	// replica knows a queue's head before its first scan.
+	clearsPerDiscovery = 31 * clearsPerProbe
 	// splitsPerSearch bounds fragmentation. After that many, a set truncates its span.
 	splitsPerSearch = 8
 )
@@ -30,9 +33,9 @@ type probe struct {
 }
 
 // emptySpanIndex remembers spans that hold tombstones but no row, such as the
-// head of a queue, so that scans seek past them. Slow scans reveal such spans, a
-// background search delimits them, clears extend them and sets cut them. Except
-// for its channels it belongs to the applier.
+// head of a queue, so that scans seek past them. Slow scans and clears reveal such
+// spans, a background search delimits them, clears extend them and sets cut them.
+// Except for its channels it belongs to the applier.
 type emptySpanIndex struct {
 	// spans holds no row in the newest state. Each snapshot keeps the value of its time.
 	spans          spanset.Set
@@ -42,7 +45,9 @@ type emptySpanIndex struct {
 	isSearching bool
 	searchTime  time.Time
 	// laterKeys were set after the snapshot of the search in progress.
-	laterKeys              [][]byte
+	laterKeys [][]byte
+	// discoveryKey is the cleared key at which the next discovery probe starts.
+	discoveryKey           []byte
 	clearCount, splitCount int
 }
 
@@ -58,10 +63,20 @@ func (e *emptySpanIndex) recordMutations(mutations []kv.Mutation) {
 				e.laterKeys = append(e.laterKeys, key)
 			}
 		} else if e.clearCount++; e.clearCount%clearsPerProbe == 0 {
-			if index := e.spans.SearchKey(key); index > 0 {
-				trySend(e.probes, probe{kv.Range{Begin: e.spans[index-1].End, End: kv.MaxKey}, extensionRowLimit})
-			}
+			e.probeNearClear(key)
 		}
+	}
+}
+
+func (e *emptySpanIndex) probeNearClear(key []byte) {
+	if index := e.spans.SearchKey(key); index > 0 {
+		trySend(e.probes, probe{kv.Range{Begin: e.spans[index-1].End, End: kv.MaxKey}, extensionRowLimit})
+	}
+	if e.clearCount%clearsPerDiscovery == 0 {
+		if e.discoveryKey != nil {
+			trySend(e.probes, probe{kv.Range{Begin: e.discoveryKey, End: kv.MaxKey}, 0})
+		}
+		e.discoveryKey = bytes.Clone(key)
 	}
 }
 

@@ -144,6 +144,18 @@ func TestQueueHeadScanSkipsFewTombstonesEvenIfItIsRare(t *testing.T) {
 	}
 }
 
+func TestFirstScanOfAQueueSkipsOnlyItsEarliestTombstones(t *testing.T) {
+	n, nextIndex := newLocalNode(t, vfs.NewMem(), "/storage", 64<<20), 0
+	for range 500 {
+		n.advanceQueue(&nextIndex, 100)
+		n.advanceSearch()
+	}
+	rows := formatRows(n.scanQueueHead().Rows)
+	if skippedCount := testutil.ToFloat64(n.metrics.skippedEntries); skippedCount > 2*clearsPerDiscovery || rows[0] != "queue-000000100=" || rows[1] != "queue-000049000=" {
+		t.Errorf("the scan skipped %v of 49,000 tombstones and returned %q", skippedCount, rows[:2])
+	}
+}
+
 func TestMedianKeyHalvesTheBytes(t *testing.T) {
 	n, random := newLocalNode(t, vfs.NewMem(), "/storage", 64<<20), rand.NewChaCha8([32]byte{})
 	n.commitStep(encodeMutations(parseSet("a=outlier"), parseSet("z=outlier")))
