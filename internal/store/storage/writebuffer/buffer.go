@@ -6,14 +6,16 @@
 // appended to chunks and never change, so a view is only an offset, and the keys
 // and values that it returns stay valid. Neither nodes nor chunks hold pointers.
 //
-// One goroutine writes to a Buffer. Views are safe for concurrent use.
+// One goroutine writes to a Buffer. Views are safe for concurrent use. Each node
+// has its own lock, which the writer takes only to change that node. With one lock
+// for the tree, the writer waits for readers that are not yet scheduled.
 package writebuffer
 
 import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -33,20 +35,32 @@ const (
 
 // Buffer is the map. The zero Buffer is empty.
 type Buffer struct {
-	mu     sync.RWMutex
-	chunks [][]byte
-	// endOffset follows the last entry. No entry has offset 0.
-	endOffset int
+	chunks blockList[byte]
+	slabs  blockList[node]
 
-	// Chunks and slabs are slices, because the nil check of an array pointer is one more cache miss.
-	slabs            [][]node
-	root, lastNodeID nodeID
+	// The remaining fields belong to the writer.
+
+	// endOffset follows the last entry. No entry has offset 0.
+	endOffset  int
+	lastNodeID nodeID
 	// height is the number of levels above the leaves.
 	height, keyCount int
-	// moveCount counts the insertions and splits, which move slots.
-	moveCount int
 	// prefetchSum keeps the compiler from removing the loads that prefetch nodes.
 	prefetchSum uint64
+}
+
+// blockList is an append-only list that readers use without a lock. Its blocks are
+// slices, because the nil check of an array pointer is one more cache miss.
+type blockList[T any] struct {
+	blocks    [][]T // belongs to the writer
+	published atomic.Pointer[[][]T]
+}
+
+func (l *blockList[T]) getBlock(index int) []T { return (*l.published.Load())[index] }
+
+func (l *blockList[T]) addBlock(size int) {
+	l.blocks = append(l.blocks, make([]T, size))
+	l.published.Store(new(l.blocks))
 }
 
 // GetSize returns the approximate memory use in bytes.
@@ -59,8 +73,8 @@ func (b *Buffer) NewView() View { return View{b, b.endOffset} }
 // clear of each key that the buffer has in the range.
 func (b *Buffer) AddMutations(mutations []kv.Mutation) {
 	for group := range slices.Chunk(mutations, groupSize) {
-		if b.root == 0 { // no view reads the buffer before its first entry
-			b.root, _ = b.addNode()
+		if b.lastNodeID < rootID { // no view reads the buffer before its first entry
+			b.addNode()
 		}
 		b.addGroup(group)
 	}
@@ -73,7 +87,7 @@ func (b *Buffer) addGroup(group []kv.Mutation) {
 		nextIDs  [groupSize]nodeID
 	)
 	for i := range group {
-		prefixes[i], nodes[i] = newKeyPrefix(group[i].Key), b.getNode(b.root)
+		prefixes[i], nodes[i] = newKeyPrefix(group[i].Key), b.getNode(rootID)
 	}
 	for level := b.height; level > 0; level-- { // the only writer needs no lock to read
 		for i := range group {
@@ -86,25 +100,34 @@ func (b *Buffer) addGroup(group []kv.Mutation) {
 	for i := range group {
 		nextIDs[i] = nodes[i].next
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	height := b.height
 	for i := range group {
 		mutation, leaf := &group[i], nodes[i]
 		if mutation.Kind == kv.KindClearRange {
 			b.clearRange(mutation.Key, mutation.Value)
 			continue
 		}
-		if hasSplit := leaf.next != nextIDs[i]; hasSplit || leaf.slotCount == nodeCapacity {
+		if hasSplit := leaf.next != nextIDs[i] || b.height != height; hasSplit || leaf.slotCount == nodeCapacity {
 			leaf = b.findLeafWithSpace(prefixes[i], mutation.Key)
 		}
 		index, isFound := b.searchNode(leaf, prefixes[i], mutation.Key)
-		if !isFound {
-			leaf.insertSlot(index, slot{keyPrefix: prefixes[i]})
-			b.keyCount++
-			b.moveCount++
+		if isFound {
+			b.replaceEntry(leaf, index, mutation)
+			continue
 		}
-		leaf.slots[index].offset = b.appendEntry(mutation, leaf.slots[index].offset)
+		added := slot{prefixes[i], b.appendEntry(mutation, 0)}
+		leaf.mu.Lock()
+		leaf.insertSlot(index, added)
+		leaf.mu.Unlock()
+		b.keyCount++
 	}
+}
+
+func (b *Buffer) replaceEntry(leaf *node, index int, mutation *kv.Mutation) {
+	offset := b.appendEntry(mutation, leaf.slots[index].offset)
+	leaf.mu.Lock()
+	defer leaf.mu.Unlock()
+	leaf.slots[index].offset = offset
 }
 
 // prefetchNodes loads from each cache line of nodes. No load depends on another, so they overlap.
@@ -121,28 +144,31 @@ func prefetchNodes(nodes []*node, hasChildren bool) (sum uint64) {
 }
 
 func (b *Buffer) clearRange(begin, end []byte) {
-	at, _ := b.searchKey(begin)
-	for at = b.movePosition(at, 0); at.leaf != nil; at = b.movePosition(at, 1) {
-		target := &at.leaf.slots[at.index]
-		newest := b.getEntry(target.offset)
-		if bytes.Compare(newest.getKey(), end) >= 0 {
-			return
-		}
-		if !newest.isClear() {
-			target.offset = b.appendEntry(&kv.Mutation{Kind: kv.KindClear, Key: newest.getKey()}, target.offset)
+	prefix := newKeyPrefix(begin)
+	id, leaf := b.lockLeaf(prefix, begin)
+	leaf.mu.RUnlock()
+	for index, _ := b.searchNode(leaf, prefix, begin); id != 0; id, index = leaf.next, 0 {
+		for leaf = b.getNode(id); index < leaf.slotCount; index++ {
+			newest := b.getEntry(leaf.slots[index].offset)
+			if bytes.Compare(newest.getKey(), end) >= 0 {
+				return
+			}
+			if !newest.isClear() {
+				b.replaceEntry(leaf, index, &kv.Mutation{Kind: kv.KindClear, Key: newest.getKey()})
+			}
 		}
 	}
 }
 
-// prefetchEntries is prefetchNodes for the newest entries of a leaf.
-func (b *Buffer) prefetchEntries(leaf *node) (sum byte) {
+// prefetchEntries is prefetchNodes for the entries of one leaf.
+func (b *Buffer) prefetchEntries(offsets []int) (sum byte) {
 	const maxPrefetchedBytes = 1024
 	var entries [nodeCapacity]entry
-	for i := range leaf.slotCount {
-		entries[i] = b.getEntry(leaf.slots[i].offset)
+	for i, offset := range offsets {
+		entries[i] = b.getEntry(offset)
 		sum += entries[i][entryHeaderSize-1]
 	}
-	for _, e := range entries[:leaf.slotCount] {
+	for _, e := range entries[:len(offsets)] {
 		write := e.decodeWrite()
 		for i := min(entryHeaderSize+len(write.Key)+len(write.Value), maxPrefetchedBytes) - 1; i > 0; i -= cacheLineSize {
 			sum += e[i]
@@ -153,8 +179,9 @@ func (b *Buffer) prefetchEntries(leaf *node) (sum byte) {
 
 func (b *Buffer) appendEntry(mutation *kv.Mutation, previousOffset int) (offset int) {
 	size := entryHeaderSize + len(mutation.Key) + len(mutation.Value)
-	if capacity := len(b.chunks) * chunkSize; b.endOffset+size > capacity {
-		b.chunks, b.endOffset = append(b.chunks, make([]byte, chunkSize)), max(capacity, 1)
+	if capacity := len(b.chunks.blocks) * chunkSize; b.endOffset+size > capacity {
+		b.chunks.addBlock(chunkSize)
+		b.endOffset = max(capacity, 1)
 	}
 	added := b.getEntry(b.endOffset)[:size]
 	binary.LittleEndian.PutUint64(added, uint64(previousOffset))
@@ -170,7 +197,9 @@ func (b *Buffer) appendEntry(mutation *kv.Mutation, previousOffset int) (offset 
 // entry starts with one encoded entry.
 type entry []byte
 
-func (b *Buffer) getEntry(offset int) entry { return b.chunks[offset/chunkSize][offset%chunkSize:] }
+func (b *Buffer) getEntry(offset int) entry {
+	return b.chunks.getBlock(offset / chunkSize)[offset%chunkSize:]
+}
 
 func (e entry) getPreviousOffset() int { return int(binary.LittleEndian.Uint64(e)) }
 func (e entry) isClear() bool          { return kv.MutationKind(e[14]) == kv.KindClear }

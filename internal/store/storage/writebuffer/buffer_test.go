@@ -93,7 +93,7 @@ func TestViewsMatchModelWhileTheBufferChanges(t *testing.T) {
 			}
 		}
 	}
-	if buffer.height < 2 || len(buffer.chunks) < 3 {
-		t.Errorf("the workload produced only height %d and %d chunks", buffer.height, len(buffer.chunks))
+	if buffer.height < 2 || len(buffer.chunks.blocks) < 3 {
+		t.Errorf("the workload produced only height %d and %d chunks", buffer.height, len(buffer.chunks.blocks))
 	}
 }

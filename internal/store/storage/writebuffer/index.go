@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"sync"
 )
 
 const (
@@ -34,9 +35,15 @@ type slot struct {
 // nodeID is 0 for no node.
 type nodeID uint32
 
-// node is part of a B+ tree from which nothing is removed.
+const rootID nodeID = 1
+
+// node is part of a B+ tree from which nothing is removed. A split moves keys only
+// to a new next node, so the lower bound of a node never changes.
 type node struct {
+	// mu is taken after the parent's. A reader holds at most one leaf's.
+	mu        sync.RWMutex
 	slotCount int
+	isInner   bool
 	// previous and next link the leaves.
 	previous, next nodeID
 	slots          [nodeCapacity]slot
@@ -44,17 +51,13 @@ type node struct {
 	children [nodeCapacity + 1]nodeID
 }
 
-// position is that of a slot in a leaf.
-type position struct {
-	leaf  *node // nil outside the tree
-	index int
+func (b *Buffer) getNode(id nodeID) *node {
+	return &b.slabs.getBlock(int(id / nodesPerSlab))[id%nodesPerSlab]
 }
 
-func (b *Buffer) getNode(id nodeID) *node { return &b.slabs[id/nodesPerSlab][id%nodesPerSlab] }
-
 func (b *Buffer) addNode() (nodeID, *node) {
-	if b.lastNodeID++; int(b.lastNodeID) >= len(b.slabs)*nodesPerSlab {
-		b.slabs = append(b.slabs, make([]node, nodesPerSlab))
+	if b.lastNodeID++; int(b.lastNodeID) >= len(b.slabs.blocks)*nodesPerSlab {
+		b.slabs.addBlock(nodesPerSlab)
 	}
 	return b.lastNodeID, b.getNode(b.lastNodeID)
 }
@@ -96,43 +99,35 @@ func (b *Buffer) findChild(n *node, prefix keyPrefix, key []byte) (index int, ch
 	return index, b.getNode(n.children[index])
 }
 
-// searchKey returns the position at which key is or would be inserted. The tree must have a root.
-func (b *Buffer) searchKey(key []byte) (at position, isFound bool) {
-	n, prefix := b.getNode(b.root), newKeyPrefix(key)
-	for range b.height {
-		_, n = b.findChild(n, prefix, key)
+// lockLeaf returns the leaf of key with its read lock held. The tree must have a root.
+func (b *Buffer) lockLeaf(prefix keyPrefix, key []byte) (nodeID, *node) {
+	id, n := rootID, b.getNode(rootID)
+	n.mu.RLock()
+	for n.isInner {
+		index, child := b.findChild(n, prefix, key)
+		child.mu.RLock()
+		id = n.children[index]
+		n.mu.RUnlock()
+		n = child
 	}
-	index, isFound := b.searchNode(n, prefix, key)
-	return position{n, index}, isFound
-}
-
-// movePosition adds a step of -1, 0 or 1 to at, and continues in the adjacent leaf if needed.
-func (b *Buffer) movePosition(at position, step int) position {
-	switch at.index += step; {
-	case at.index >= 0 && at.index < at.leaf.slotCount:
-		return at
-	case at.index < 0 && at.leaf.previous != 0:
-		previous := b.getNode(at.leaf.previous)
-		return position{previous, previous.slotCount - 1}
-	case at.index >= 0 && at.leaf.next != 0:
-		return position{b.getNode(at.leaf.next), 0}
-	default:
-		return position{}
-	}
+	return id, n
 }
 
 // findLeafWithSpace returns the leaf of key, after splitting the full nodes on its path.
 func (b *Buffer) findLeafWithSpace(prefix keyPrefix, key []byte) *node {
-	if b.getNode(b.root).slotCount == nodeCapacity {
-		id, root := b.addNode()
-		root.children[0], b.root = b.root, id
+	n := b.getNode(rootID)
+	if n.slotCount == nodeCapacity {
+		id, child := b.addNode()
+		child.isInner, child.slotCount, child.slots, child.children = n.isInner, n.slotCount, n.slots, n.children
+		n.mu.Lock()
+		n.isInner, n.slotCount, n.children[0] = true, 0, id
+		n.mu.Unlock()
 		b.height++
 	}
-	n := b.getNode(b.root)
-	for level := b.height; level > 0; level-- {
+	for range b.height {
 		index, child := b.findChild(n, prefix, key)
 		if child.slotCount == nodeCapacity {
-			b.splitChild(n, index, level == 1)
+			b.splitChild(n, index)
 			_, child = b.findChild(n, prefix, key)
 		}
 		n = child
@@ -140,16 +135,22 @@ func (b *Buffer) findLeafWithSpace(prefix keyPrefix, key []byte) *node {
 	return n
 }
 
-func (b *Buffer) splitChild(parent *node, index int, isLeaf bool) {
+func (b *Buffer) splitChild(parent *node, index int) {
 	const middle = nodeCapacity / 2
 	lower := b.getNode(parent.children[index])
 	upperID, upper := b.addNode()
-	b.moveCount++
-	if lower.slotCount = middle; isLeaf {
+	parent.mu.Lock()
+	defer parent.mu.Unlock()
+	lower.mu.Lock()
+	defer lower.mu.Unlock()
+	if lower.slotCount, upper.isInner = middle, lower.isInner; !lower.isInner {
 		upper.slotCount = copy(upper.slots[:], lower.slots[middle:])
 		upper.previous, upper.next, lower.next = parent.children[index], lower.next, upperID
 		if upper.next != 0 {
-			b.getNode(upper.next).previous = upperID
+			next := b.getNode(upper.next)
+			next.mu.Lock()
+			next.previous = upperID
+			next.mu.Unlock()
 		}
 	} else {
 		upper.slotCount = copy(upper.slots[:], lower.slots[middle+1:])

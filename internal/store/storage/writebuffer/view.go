@@ -26,17 +26,17 @@ func (v View) FindWrite(key []byte) (Write, bool) {
 	if v.endOffset == 0 {
 		return Write{}, false
 	}
-	v.buffer.mu.RLock()
-	defer v.buffer.mu.RUnlock()
-	if at, isFound := v.buffer.searchKey(key); isFound {
-		return v.readSlot(at)
+	prefix, offset := newKeyPrefix(key), 0
+	_, leaf := v.buffer.lockLeaf(prefix, key)
+	if index, isFound := v.buffer.searchNode(leaf, prefix, key); isFound {
+		offset = leaf.slots[index].offset
 	}
-	return Write{}, false
+	leaf.mu.RUnlock()
+	return v.readEntry(offset)
 }
 
-// readSlot returns the newest entry of a key that is not newer than the view.
-func (v View) readSlot(at position) (Write, bool) {
-	offset := at.leaf.slots[at.index].offset
+// readEntry returns the entry at offset, or the newest of its predecessors, that is not newer than the view.
+func (v View) readEntry(offset int) (Write, bool) {
 	for offset != 0 && offset >= v.endOffset {
 		offset = v.buffer.getEntry(offset).getPreviousOffset()
 	}
@@ -55,9 +55,10 @@ type Cursor struct {
 	view   View
 	bounds kv.Range
 	step   int
-	// at is the position of Key while Buffer.moveCount equals moveCount.
-	at        position
-	moveCount int
+	// The cursor iterates over a copy of a leaf. Keys that the leaf gains later are not in the view.
+	leafID, previousID, nextID nodeID
+	offsets                    [nodeCapacity]int
+	slotCount, index           int
 	// advanceCount identifies a long scan, which prefetches. See Buffer.prefetchSum.
 	advanceCount int
 	prefetchSum  byte
@@ -68,39 +69,69 @@ func (v View) NewCursor(bounds kv.Range, isReverse bool) Cursor {
 	if v.endOffset == 0 {
 		return Cursor{}
 	}
-	v.buffer.mu.RLock()
-	defer v.buffer.mu.RUnlock()
-	c, startKey, firstStep := Cursor{view: v, bounds: bounds, step: 1}, bounds.Begin, 0
+	c, startKey := Cursor{view: v, bounds: bounds, step: 1}, bounds.Begin
 	if isReverse {
-		c.step, startKey, firstStep = -1, bounds.End, -1
+		c.step, startKey = -1, bounds.End
 	}
-	c.at, _ = v.buffer.searchKey(startKey)
-	c.moveToVisibleKey(firstStep)
+	prefix := newKeyPrefix(startKey)
+	id, leaf := v.buffer.lockLeaf(prefix, startKey)
+	c.index, _ = v.buffer.searchNode(leaf, prefix, startKey)
+	c.copyLeaf(id, leaf)
+	leaf.mu.RUnlock()
+	if !isReverse {
+		c.index--
+	}
+	c.Advance()
 	return c
 }
 
 // Advance moves a valid cursor to the next key.
 func (c *Cursor) Advance() {
-	buffer := c.view.buffer
-	buffer.mu.RLock()
-	defer buffer.mu.RUnlock()
-	if c.moveCount != buffer.moveCount {
-		c.at, _ = buffer.searchKey(c.Key)
-	}
-	previousLeaf := c.at.leaf
-	c.moveToVisibleKey(c.step)
-	if c.advanceCount++; c.IsValid && c.at.leaf != previousLeaf && c.advanceCount > nodeCapacity {
-		c.prefetchSum += buffer.prefetchEntries(c.at.leaf)
+	c.advanceCount++
+	for c.IsValid = false; !c.IsValid; {
+		if c.index += c.step; (c.index < 0 || c.index == c.slotCount) && !c.moveToAdjacentLeaf() {
+			return
+		}
+		key := c.view.buffer.getEntry(c.offsets[c.index]).getKey()
+		if (c.step > 0 && bytes.Compare(key, c.bounds.End) >= 0) || (c.step < 0 && bytes.Compare(key, c.bounds.Begin) < 0) {
+			return
+		}
+		c.Write, c.IsValid = c.view.readEntry(c.offsets[c.index])
 	}
 }
 
-func (c *Cursor) moveToVisibleKey(firstStep int) {
-	buffer := c.view.buffer
-	c.moveCount, c.IsValid = buffer.moveCount, false
-	for c.at = buffer.movePosition(c.at, firstStep); c.at.leaf != nil; c.at = buffer.movePosition(c.at, c.step) {
-		if c.Write, c.IsValid = c.view.readSlot(c.at); c.IsValid {
-			c.IsValid = (c.step > 0 && bytes.Compare(c.Key, c.bounds.End) < 0) || (c.step < 0 && bytes.Compare(c.Key, c.bounds.Begin) >= 0)
-			return
+// moveToAdjacentLeaf returns false at the end of the tree.
+func (c *Cursor) moveToAdjacentLeaf() bool {
+	switch startID := c.leafID; {
+	case c.step > 0 && c.nextID != 0:
+		c.loadLeaf(c.nextID)
+		c.index = 0
+	case c.step < 0 && c.previousID != 0:
+		c.loadLeaf(c.previousID)
+		for c.nextID != startID { // it has split since the link was copied
+			c.loadLeaf(c.nextID)
 		}
+		c.index = c.slotCount - 1
+	default:
+		return false
+	}
+	if c.advanceCount > nodeCapacity {
+		c.prefetchSum += c.view.buffer.prefetchEntries(c.offsets[:c.slotCount])
+	}
+	return true
+}
+
+func (c *Cursor) loadLeaf(id nodeID) {
+	leaf := c.view.buffer.getNode(id)
+	leaf.mu.RLock()
+	defer leaf.mu.RUnlock()
+	c.copyLeaf(id, leaf)
+}
+
+// copyLeaf needs the read lock of leaf.
+func (c *Cursor) copyLeaf(id nodeID, leaf *node) {
+	c.leafID, c.previousID, c.nextID, c.slotCount = id, leaf.previous, leaf.next, leaf.slotCount
+	for i := range leaf.slotCount {
+		c.offsets[i] = leaf.slots[i].offset
 	}
 }
