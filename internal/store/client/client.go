@@ -29,6 +29,10 @@ const (
 	minBusyTick   = 2 * time.Millisecond
 	maxBusyTick   = 5 * time.Millisecond
 	busyCallCount = 24
+	// Above largeClusterNodeCount store nodes it is twice the latency, up to maxLargeClusterTick,
+	// because the leader exchanges two messages per tick with each of many clients.
+	largeClusterNodeCount = 30
+	maxLargeClusterTick   = 8 * time.Millisecond
 	// Under congestion it is half of the read latency again, so that messages take less CPU.
 	maxCongestedTick = 15 * time.Millisecond
 )
@@ -108,21 +112,23 @@ func (c *Client) runFlushLoop() {
 		case <-c.ctx.Done():
 			return
 		}
-		callCount := int(c.activeCallCount.Load())
-		if callCount < busyCallCount && len(c.locator.GetTopology().Nodes) == 1 {
+		callCount, nodeCount := int(c.activeCallCount.Load()), len(c.locator.GetTopology().Nodes)
+		if callCount < busyCallCount && nodeCount == 1 {
 			callCount = 1 // a call to a one-node store takes too few messages to be worth a tick
 		}
 		c.flushVersionRound()
 		c.flushReads()
 		c.flushBatch(callCount)
-		if tick := chooseTick(callCount, c.reads.peers.getMeanLatency()); tick > 0 {
+		if tick := chooseTick(callCount, nodeCount, c.reads.peers.getMeanLatency()); tick > 0 {
 			time.Sleep(tick)
 		}
 	}
 }
 
-func chooseTick(callCount int, readLatency time.Duration) time.Duration {
+func chooseTick(callCount, nodeCount int, readLatency time.Duration) time.Duration {
 	switch {
+	case callCount >= busyCallCount && nodeCount > largeClusterNodeCount:
+		return max(minBusyTick, min(2*readLatency, maxLargeClusterTick), min(readLatency/2, maxCongestedTick))
 	case callCount >= busyCallCount:
 		return max(minBusyTick, min(readLatency, maxBusyTick), min(readLatency/2, maxCongestedTick))
 	case callCount > batchingThreshold:
