@@ -63,6 +63,30 @@ func TestReadersSeeTheirViewDuringConcurrentSplits(t *testing.T) {
 	}
 }
 
+// Run with -race, this test fails if replaceEntry does not lock its leaf.
+func TestReadersSeeTheirViewDuringConcurrentOverwrites(t *testing.T) {
+	const keyCount = 4 * nodeCapacity
+	var readers sync.WaitGroup
+	buffer := &Buffer{}
+	for round := range byte(100) {
+		value := []byte{round}
+		for index := range keyCount {
+			buffer.AddMutations([]kv.Mutation{kv.Set(getScatteredKey(index), value)})
+		}
+		view := buffer.NewView()
+		readers.Go(func() {
+			checkScatteredKeys(t, view, keyCount, round%2 == 0)
+			for index := range keyCount {
+				if write, _ := view.FindWrite(getScatteredKey(index)); !bytes.Equal(write.Value, value) {
+					t.Errorf("key %d has value %x, expected %x", index, write.Value, value)
+				}
+			}
+		})
+		buffer.AddMutations([]kv.Mutation{kv.ClearRange(allKeys)})
+	}
+	readers.Wait()
+}
+
 func TestReverseCursorSkipsNoKeyWhenThePreviousLeafSplits(t *testing.T) {
 	const keyCount = 200
 	buffer, visitedCount := &Buffer{}, 0
