@@ -77,6 +77,15 @@ func TestRequestedRangesAreSpreadingUntilTheyMoveOrTimeOut(t *testing.T) {
 	}
 }
 
+func TestRequestedRangesAreNotSpreadingIfEveryNodeIsAReplica(t *testing.T) {
+	keys := [][]byte{getCellKey(1), getCellKey(2), getCellKey(3)}
+	for nodeCount, expected := range map[int]bool{3: false, 4: true} {
+		if actual := newModel(t, nodeCount).isSpreading(keys); actual != expected {
+			t.Errorf("nodeCount=%d: isSpreading is %t, expected %t", nodeCount, actual, expected)
+		}
+	}
+}
+
 // While the other nodes have their limit of learners, the first replicas must not keep the remaining ranges.
 func TestScatteringWaitsForBusyNodes(t *testing.T) {
 	m := newModel(t, 12)
