@@ -80,7 +80,7 @@ type Splitter interface {
 	// start there spread over the storage nodes. It is idempotent.
 	//
 	// isSpreading means that many of those ranges still share their nodes, so load
-	// should not be directed to them yet. It is false again within about 15 s.
+	// should not be directed to them yet. A fault can keep it true.
 	SplitAt(ctx context.Context, keys [][]byte) (isSpreading bool, err error)
 }
 

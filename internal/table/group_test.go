@@ -278,12 +278,26 @@ func TestBucketsGrowOnlyOnceTheirRangesAreSpread(t *testing.T) {
 		for phase, isSpreading := range []bool{true, false} {
 			cluster.isSpreading.Store(isSpreading)
 			cluster.sendWrites(t, writeCount, 1000, func(i int) *WriteRequest { return makePendingPayment(phase*writeCount + i) })
-			hasBuckets := slices.ContainsFunc(cluster.readPaymentIndexes(t), func(index *catalog.Index) bool { return len(index.BucketCounts) > 0 })
-			if hasBuckets == isSpreading || cluster.splitCount.Load() == 0 {
+			if hasBuckets := cluster.hasBuckets(t); hasBuckets == isSpreading || cluster.splitCount.Load() == 0 {
 				t.Errorf("isSpreading=%t: hasBuckets is %t after %d split hints", isSpreading, hasBuckets, cluster.splitCount.Load())
 			}
 		}
 	})
+}
+
+func TestBucketsGrowAfterATimeoutIfTheirRangesNeverSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writesPerSecond, seconds = 800, 19
+		cluster := startSimulatedCluster(t, 1)
+		cluster.isSpreading.Store(true)
+		if cluster.sendWrites(t, seconds*writesPerSecond, writesPerSecond, makePendingPayment); !cluster.hasBuckets(t) {
+			t.Errorf("no value has gained buckets after %d s", seconds)
+		}
+	})
+}
+
+func (c *simulatedCluster) hasBuckets(t *testing.T) bool {
+	return slices.ContainsFunc(c.readPaymentIndexes(t), func(index *catalog.Index) bool { return len(index.BucketCounts) > 0 })
 }
 
 func TestGroupMembersSeeEarlierItemsAndTokens(t *testing.T) {

@@ -52,11 +52,11 @@ func TestRequestedSplitsAreScatteredQuickly(t *testing.T) {
 	}
 }
 
-func TestRequestedRangesAreSpreadingUntilTheyMoveOrTimeOut(t *testing.T) {
+func TestRequestedRangesAreSpreadingUntilTheyMove(t *testing.T) {
 	for _, isCopyStalled := range []bool{false, true} {
 		m := newModel(t, 12)
 		m.cells[0].Bytes = m.policy.MaxRangeBytes * 3 / 4 // the empty ranges inherit a share of this
-		if m.runFor(maxSpreadingTime); isCopyStalled {
+		if m.runFor(15 * time.Second); isCopyStalled {
 			m.editReport = reportIncompleteCopy
 		}
 		var keys [][]byte
@@ -70,9 +70,6 @@ func TestRequestedRangesAreSpreadingUntilTheyMoveOrTimeOut(t *testing.T) {
 		}
 		if m.runFor(4 * time.Second); m.isSpreading(keys) != isCopyStalled || m.moveCount < len(keys)/2 {
 			t.Errorf("isCopyStalled=%t: isSpreading is %t after %d moves", isCopyStalled, m.isSpreading(keys), m.moveCount)
-		}
-		if m.runFor(maxSpreadingTime); m.isSpreading(keys) {
-			t.Errorf("isCopyStalled=%t: still spreading after maxSpreadingTime", isCopyStalled)
 		}
 	}
 }

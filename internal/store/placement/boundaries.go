@@ -17,8 +17,6 @@ const (
 	emptiedDivisor = 4
 	// Above this count of replicas per node, even ranges that never held data are merged.
 	maxReplicasPerNode = 1000
-	// maxSpreadingTime bounds how long a requested range counts as spreading. Its move waits for a flush.
-	maxSpreadingTime = wire.FlushInterval * 3 / 2
 	// A request is spread when at most one range, and 1 / unspreadDivisor of the others, have not moved.
 	unspreadDivisor = 8
 )
@@ -43,7 +41,7 @@ func (c *cluster) isSpreading(keys [][]byte) bool {
 		if r == nil {
 			return bytes.Compare(key, kv.MaxKey) < 0
 		}
-		return c.now.Sub(r.boundsTime) < maxSpreadingTime && (c.scatterKeys[string(key)] || len(r.Replicas)+len(r.Learners) > factor)
+		return c.scatterKeys[string(key)] || len(r.Replicas)+len(r.Learners) > factor
 	})
 	return len(c.nodes) > factor && unspreadCount > 1+len(keys)/unspreadDivisor
 }

@@ -65,9 +65,8 @@ type nodeState struct {
 type rangeState struct {
 	*wire.KeyRange
 	end []byte
-	// boundsEpoch and boundsTime say when this leader first saw these bounds.
+	// boundsEpoch is the first epoch at which this leader saw these bounds.
 	boundsEpoch wire.Epoch
-	boundsTime  time.Time
 	reports     map[wire.NodeID]wire.RangeReport
 	// load is the mean of the replicas. Without reports it is an estimate.
 	load wire.Load
@@ -140,7 +139,7 @@ func (c *cluster) updateRanges() {
 		}
 		if len(previous) > 0 && bytes.Equal(previous[0].Begin, bounds.Begin) && bytes.Equal(previous[0].end, bounds.End) {
 			c.ranges[i] = previous[0]
-		} else if c.ranges[i] = (&rangeState{end: bounds.End, boundsEpoch: c.Topology.Epoch, boundsTime: c.now, activeTime: c.now}); len(previous) > 0 {
+		} else if c.ranges[i] = (&rangeState{end: bounds.End, boundsEpoch: c.Topology.Epoch, activeTime: c.now}); len(previous) > 0 {
 			parent := previous[0]
 			partCount := max(1, c.Topology.FindRange(parent.end)-c.Topology.FindRange(parent.Begin))
 			c.ranges[i].load, c.ranges[i].leaving = parent.load.Divide(int64(partCount)), parent.leaving

@@ -34,15 +34,19 @@ const (
 	// maxHotValuesPerTable keeps bucket counts to half of a descriptor's size limit.
 	maxHotValuesPerTable = 2000
 	splitTimeout         = time.Second
+	// maxSpreadingWait exceeds the time that the store needs to move an empty range.
+	maxSpreadingWait = 15 * time.Second
 )
 
 // Monitor finds the hot partition values among one node's writes. Load balancers
 // give every node the same mix, so nodes exchange no counts. The zero Monitor is
-// ready to use, and it is safe for concurrent use.
+// ready to use. It is safe for concurrent use, with one caller of GrowBuckets.
 type Monitor struct {
 	mutationCount atomic.Int64
 	mutex         sync.Mutex
 	samples       map[valueID]valueSample
+	// waitTimes holds, by table name, how long the growth planned last has been postponed.
+	waitTimes map[string]time.Duration
 }
 
 type valueID struct {
@@ -137,13 +141,16 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 // nodeCount is the number of API nodes.
 func (m *Monitor) GrowBuckets(ctx context.Context, store kv.Store, elapsed time.Duration, nodeCount int) error {
 	var errs []error
+	previousWaitTimes := m.waitTimes
+	m.waitTimes = map[string]time.Duration{}
 	for tableName, plan := range m.planGrowth(elapsed, nodeCount) {
 		// Split first: a range moves at no cost while it is empty.
 		if splitter, ok := store.(kv.Splitter); ok {
 			splitContext, cancel := context.WithTimeout(ctx, splitTimeout)
 			isSpreading, err := splitter.SplitAt(splitContext, plan.splitKeys)
 			cancel()
-			if errs = append(errs, err); isSpreading {
+			if errs = append(errs, err); isSpreading && previousWaitTimes[tableName] < maxSpreadingWait {
+				m.waitTimes[tableName] = previousWaitTimes[tableName] + elapsed
 				continue // The new buckets would share one set of nodes. A later call plans them again.
 			}
 		}
