@@ -114,6 +114,6 @@ failed with a retryable error, and found no violation. The longest commit stall 
 
 ## A later run
 
-The manual's throughput table is one run per workload of commit 8ae90cc, on tmpfs and 32 cores. At
-saturation the ratio was 4.7 for `peak` and 4.2 for `uniform`. FoundationDB's process counts were not
-tuned again for the extra cores.
+One run per workload of commit 8ae90cc, on tmpfs and 32 cores, gave a ratio at saturation of 4.7 for `peak`
+and 4.2 for `uniform`. The manual has three alternating runs of b221e00, whose medians give 5.2 and 4.6.
+FoundationDB's process counts were not tuned again for the extra cores.
