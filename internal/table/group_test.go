@@ -296,6 +296,20 @@ func TestBucketsGrowAfterATimeoutIfTheirRangesNeverSpread(t *testing.T) {
 	})
 }
 
+func TestSpreadingTimeoutAccumulatesOverBursts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writesPerSecond, writesPerBurst = 800, 8000
+		cluster := startSimulatedCluster(t, 1)
+		cluster.isSpreading.Store(true)
+		for burst, expected := range []bool{false, true} {
+			cluster.sendWrites(t, writesPerBurst, writesPerSecond, func(i int) *WriteRequest { return makePendingPayment(burst*writesPerBurst + i) })
+			if time.Sleep(3 * time.Second); cluster.hasBuckets(t) != expected {
+				t.Errorf("hasBuckets is %t after burst %d", !expected, burst)
+			}
+		}
+	})
+}
+
 func (c *simulatedCluster) hasBuckets(t *testing.T) bool {
 	return slices.ContainsFunc(c.readPaymentIndexes(t), func(index *catalog.Index) bool { return len(index.BucketCounts) > 0 })
 }

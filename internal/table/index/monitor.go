@@ -45,7 +45,7 @@ type Monitor struct {
 	mutationCount atomic.Int64
 	mutex         sync.Mutex
 	samples       map[valueID]valueSample
-	// waitTimes holds, by table name, how long the growth planned last has been postponed.
+	// waitTimes holds, by table name, how long growth has been due since the last change.
 	waitTimes map[string]time.Duration
 }
 
@@ -141,19 +141,21 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 // nodeCount is the number of API nodes.
 func (m *Monitor) GrowBuckets(ctx context.Context, store kv.Store, elapsed time.Duration, nodeCount int) error {
 	var errs []error
-	previousWaitTimes := m.waitTimes
-	m.waitTimes = map[string]time.Duration{}
+	if m.waitTimes == nil {
+		m.waitTimes = map[string]time.Duration{}
+	}
 	for tableName, plan := range m.planGrowth(elapsed, nodeCount) {
 		// Split first: a range moves at no cost while it is empty.
 		if splitter, ok := store.(kv.Splitter); ok {
 			splitContext, cancel := context.WithTimeout(ctx, splitTimeout)
 			isSpreading, err := splitter.SplitAt(splitContext, plan.splitKeys)
 			cancel()
-			if errs = append(errs, err); isSpreading && previousWaitTimes[tableName] < maxSpreadingWait {
-				m.waitTimes[tableName] = previousWaitTimes[tableName] + elapsed
+			if errs = append(errs, err); isSpreading && m.waitTimes[tableName] < maxSpreadingWait {
+				m.waitTimes[tableName] += elapsed
 				continue // The new buckets would share one set of nodes. A later call plans them again.
 			}
 		}
+		delete(m.waitTimes, tableName)
 		errs = append(errs, catalog.RaiseBucketCounts(ctx, store, tableName, plan.applyTo))
 	}
 	return errors.Join(errs...)
