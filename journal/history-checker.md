@@ -62,3 +62,9 @@ The one run on separate machines was incomplete. It had 3 API and 6 store nodes,
 With general message compression reverted and the peer thresholds raised, one run of the full fault suite on one machine passed all 28 tests, with no violation in 44 histories of 804,175 attempts, and the simulation's ten fixed seeds passed too. That run sent no overload and cut no real power, and no test covers the new 3 ms floor for avoiding a slow peer.
 
 The run on separate machines was then repeated at 8ae90cc and at 703eaa0, with the same seed, client count, duration and kinds of fault, and 24 hours of stream retention. The fault times were chosen anew. All ten checks passed both times, over 180,869 and 190,182 attempts, each through five power losses of all store nodes. An author of the code ran these two.
+
+## The check of commit f64c268
+
+A checker that had written none of the code ran it. The fault suite passed all 28 tests, and so did simulation seeds 500000 to 500999. On separate machines, 148,069 attempts beside 3,200 to 9,000 benchmark calls a second showed no violation, through six power losses (three of all store nodes), four partitions and four pauses. Index buckets grew and ranges moved meanwhile.
+
+One API node's power loss stalled commits for 648 ms against a target of 250. Saturation of the other two is the probable cause: on one machine a kill stalled saturated nodes for 165 ms with TLS and 41 ms without, and unsaturated ones for 14 and 7 ms. No fault run had more than 12 store nodes, and the checker's queries have no sort key bounds or cursors.

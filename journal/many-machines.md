@@ -10,7 +10,7 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | c5b1717 | A fifth, 8 cores, 110,000 calls/s | Held the rate. Three storage nodes had twice the load of the others, and one fell 14 s behind |
 | c5b1717 | 1,000 processes, sequencers beside 49 others | Collapsed at 5,000 calls/s, with no wrong answer |
 | 3ea408f with the scatter fix | Full size | The hottest merchants' payments timed out from about 275,000 calls/s and never recovered |
-| 26d3ec6 | Data size | As in the docs. The generator's machine stopped answering soon after the low-memory run, so that row may be pessimistic |
+| 26d3ec6 | Data size, 16,000 calls/s on three store nodes | Write p99 47 ms with 3 million accounts, 48 with 30 million, and 86 with 2.8 GiB of memory; read p99 26, 26 and 49. The generator's machine stopped answering soon after the low-memory run, so that row may be pessimistic |
 | 84e9cd1 | Full size, with commit-time add | 547,101 calls/s, no refusal, write p50 98 ms |
 | ea7bb80 | 1,005 processes, sequencers on their own machines; endurance | At 5,000 calls/s, write 42 / 92 ms. In the endurance run 85 million preloaded tokens expired with no rise in p99, but store nodes reached 3.8 GiB and still gained 15 MiB a minute |
 | a263392 | Full size, four kills | 548,974 calls/s; write p50 / p99 94 / 524 ms, read 53 / 508 ms, stream lag p99 over 12 s. The leader's kill halved the throughput |
@@ -25,6 +25,8 @@ The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first
 | 703eaa0 | Endurance | As in the docs |
 | 8ae90cc | A fifth; 1,005 processes | As in the docs |
 | 8ae90cc | Full size, 8 cores, up to 1,020,000 calls/s | Lost: loading took 84 s, longer than our script waited |
+| 32a5914 with switchable settings | A fifth and full size, 4 cores, to saturation; four kills | As in the docs. [Its analysis](saturation-on-four-cores.md) |
+| f64c268, b221e00 | Data size, on one machine | As in the docs. A load of 120 million accounts with the default cache was stopped at 70 million |
 
 ## What only size showed
 

@@ -66,7 +66,7 @@ These choices hurt one machine, where 703eaa0 missed the gates in three of three
 | Tick of a third of the latency | 7.7 | 17.9 | Unchanged; more CPU |
 | One holder pushes all slices | 7.9 | 17.9 | Unchanged; more CPU |
 
-Both commits were undone. With them, four one-minute runs gave 531, 541, 520 and 540 payments per CPU-second and a write p99 of 20, 38, 60 and 475 ms, at 0.1, 3.2, 3.7 and 5.1 cores of steal time, which shows no clear gain. Their one full-size run loaded the accounts in 84 s instead of 23. The cause is unknown; uncompressed conflict sets on the leader's tunnel are one candidate. So the code is that of 703eaa0 again. The one-machine plot is from 8ae90cc.
+Both commits were undone. With them, four one-minute runs gave 531, 541, 520 and 540 payments per CPU-second and a write p99 of 20, 38, 60 and 475 ms, at 0.1, 3.2, 3.7 and 5.1 cores of steal time, which shows no clear gain. Their one full-size run loaded the accounts in 84 s instead of 23. The cause is unknown; uncompressed conflict sets on the leader's tunnel are one candidate. So the code is that of 703eaa0 again.
 
 ## Wrong guesses
 
@@ -77,4 +77,4 @@ Both commits were undone. With them, four one-minute runs gave 531, 541, 520 and
 ## What remains
 
 - One round trip at the peak has a p99 of 15 to 34 ms with no Lamina code on its path, and a read needs two. The read gate is out of reach on this network.
-- The leader's tunnel is saturated at any load, because it exchanges a version request and a batch with 40 API nodes per tick. A version takes 6 to 9 ms at full size against 3.5 ms at a fifth, and a submission 13 to 20 against 7. That part is ours. Serving versions from the followers, or collecting submissions on log nodes, would shorten it; neither was built.
+- The leader's tunnel is saturated at any load, because it exchanges a version request and a batch with 40 API nodes per tick. A version takes 6 to 9 ms at full size against 3.5 ms at a fifth, and a submission 13 to 20 against 7. That part is ours. Serving versions from the followers, or collecting submissions on log nodes, would shorten it; neither was built. [Shared packets and a longer tick](saturation-on-four-cores.md#the-leaders-packets) were.

@@ -22,6 +22,10 @@ Steal time is how long the virtual cores waited for the host, summed over a whol
 | 1 | 703eaa0 | 543, 575, 572 | 11.5, 10.5, 10.2 | 22.5, 18.9, 17.9 | 3.5, 3.2, 3.1 | 8.5, 7.3, 6.7 | 18, 3, 2 | 3 |
 | 2 | f02a8a9 | 552, 512, 518 | 32.8, 18.9, 12.3 | 79.9, 55.3, 28.2 | 12.8, 7.0, 4.6 | 49.2, 24.6, 12.5 | 361, 141, 37 | 0 |
 | 2 | 703eaa0 | 571, 535, 553 | 24.1, 12.3, 12.5 | 52.2, 24.1, 32.3 | 6.9, 3.8, 3.8 | 20.0, 9.2, 10.2 | 241, 43, 70 | 1 |
+| 5 | `baseline` | 390, 415, 387 | 2,032, 221, 22.5 | 2,359, 2,163, 98 | 2,032, 188, 12.0 | 2,228, 2,097, 62 | 419, 162, 3 | 0 |
+| 5 | f64c268 | 602, 583, 661 | 12.5, 11.8, 10.0 | 30.7, 50.2, 15.9 | 3.9, 3.8, 3.0 | 11.5, 19.5, 5.9 | about 120, 85, 1 | 1 |
+
+Pair 5 ran for 60 s with verified signatures. f64c268 does 54% more payments per CPU-second than `baseline` by the medians, and 71% more in the quiet round. `baseline` did not hold the rate in the other two.
 
 By the medians, 703eaa0 does 39% more payments per CPU-second than `baseline`, although `baseline` was queueing, which enlarges batches. It does 7% more than f02a8a9, which precedes the work on [network latency](network-latency.md) and [storage cost](storage-cost.md). That figure is uncertain: the ranges overlap, and the host withheld 1 to 7.5 cores. Latency in pair 2 rises with steal time, so it does not establish a gain.
 
@@ -49,7 +53,7 @@ The method of pairs 1 and 2, with 300,000 accounts and 12 s. A whole run took 21
 
 The overlap lowers read p50 by 0.45 ms and read p99 by 1 ms, and gains 4% in payments per CPU-second. It also raises write p50 by 0.8 ms, for a cause that was not investigated.
 
-Compression loses 1 to 4% against the preceding parent run, with overlapping ranges, and shows no latency gain on loopback. 93a1152 reverted it; 703eaa0 in the totals above still includes it.
+Compression loses 1 to 4% against the preceding parent run, with overlapping ranges, and shows no latency gain on loopback. f2c05fd keeps it only for other hosts. With one million accounts for 20 s, that gave 598, 593 and 608 payments per CPU-second against 571, 580 and 584, and all six runs passed the gates. Sending slices outside the lock that appends wait for (32a5914) was not measured by itself.
 
 Pushing slices inside each zone (8b76321) and hedging at twice the mean (382ada6) were not measured against their parents on one machine.
 
@@ -109,6 +113,10 @@ So the first two show no gain by themselves at that rate. At 60,000 calls a seco
 | A tick of 1.2 ms (one run) | 474 against 507, and the same read p99. |
 | Three threads per node (one run) | The same CPU, and write p99 of 31 to 36 ms against 27 to 36. |
 | `GOGC=400` and six store threads (one run) | 509 against 512, with three times the API memory. |
+| Writing frames on the sender's goroutine (settings switched inside two runs) | 2 to 3% less store CPU and 0.2 to 0.3 ms per read message. Not committed: a full socket would block the sender. |
+| Running small reads on the connection's goroutine (the same method) | 2% less store CPU, but 0.6 ms more per read version. |
+| Sending the batch in the middle of a tick (the same) | No gain. |
+| Order records every 3 ms (the same) | 3% less store CPU for 0.6 ms per write. |
 
 Hedging was a wrong guess: 4 of 1,000 read messages are repeated. So was the disk as the main cause; on tmpfs, read p99 was still 15 ms.
 
@@ -119,4 +127,4 @@ Commit 824ae36 left a new leader's record interval at zero, so its first record 
 - A read now overlaps its read version, but a read of a recently written prefix still takes a second round trip. See [network latency](network-latency.md#a-read-in-one-store-round-trip).
 - The overlap's 0.8 ms of write p50 is unexplained.
 - A filter per key class now answers reads of absent keys. After ten minutes at full-size load, reads still take 0.85 cores of a storage node and compactions 0.6. See [storage cost](storage-cost.md#in-a-cluster). The runs here are too short to include that cost.
-- 60,000 calls a second leaves little headroom: 703eaa0 passed the gates in the four runs where the host withheld up to one core, and failed them at 1.6 and 5.5 cores.
+- The gates at 60,000 calls a second still fail when the host withholds about a core.

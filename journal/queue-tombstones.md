@@ -30,4 +30,4 @@ A scan that steps over many dead entries asks for a background search, which fin
 
 Splitting a span at every set would fragment it without bound when an emptied queue refills. After eight splits per search, a set truncates the span instead.
 
-The set is in memory only. The first scan after a restart or a move is as slow as the plain iterator.
+The set is in memory only. The first scan after a restart or a move still steps over the older tombstones. Clears [also start a search](saturation-on-four-cores.md#diverted-scans-met-every-tombstone), so a replica that is never scanned knows the head too.
