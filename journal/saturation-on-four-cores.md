@@ -26,7 +26,7 @@ The cluster had three 4-core storage machines and 24 API processes, at 41,000 to
 
 When the load doubled, so did the buckets of the status index. The new ones split off one range and took writes at once. The busiest node then applied 149,000 to 219,000 keys a second against a median of 95,000 to 117,000, for over 20 s, while 140 ranges were moving.
 
-50eea0d raises a count only once the empty ranges have moved. It also scatters an empty range that had only inherited its parent's size estimate. A review showed that the wait could last without end beside a value that changes each second; 14280a7 bounds it.
+50eea0d raises a count only once the empty ranges have moved. It also scatters an empty range that had only inherited its parent's size estimate. A review showed that the wait could last without end beside a value that changes each second; the API node now bounds it. That took three attempts: a timer that restarted in idle seconds never expired under bursts, and one per table stayed expired on the nodes that had not made the change. It is now kept per value and current count.
 
 Only model tests cover a later doubling, which needs more load than one machine has. For a new table on 24 store processes at 25,000 calls a second there was no clear gain: the busiest node peaked at 1.98, 1.89 and 1.76 times the mean before, and 1.79, 1.79 and 1.57 after. After 20 s it was at 1.22, 1.26 and 1.51 against 1.16, 1.08 and 1.15. There the load starts in one bucket either way.
 

@@ -45,8 +45,14 @@ type Monitor struct {
 	mutationCount atomic.Int64
 	mutex         sync.Mutex
 	samples       map[valueID]valueSample
-	// waitTimes holds, by table name, how long growth has been due since the last change.
-	waitTimes map[string]time.Duration
+	// waitTimes holds how long each growth has been due.
+	waitTimes map[growthID]time.Duration
+}
+
+// growthID includes the current count, so growth through any node ends the wait on all.
+type growthID struct {
+	valueID
+	bucketCount int
 }
 
 type valueID struct {
@@ -102,6 +108,8 @@ func chooseBucketCount(share, rate float64) int {
 type growthPlan struct {
 	bucketCounts map[valueID]int
 	splitKeys    [][]byte
+	// waitTime is the longest of its values.
+	waitTime time.Duration
 }
 
 // planGrowth consumes the samples and returns a plan for each table name.
@@ -111,6 +119,9 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 	defer clear(m.samples)
 	mutationCount := float64(max(1, m.mutationCount.Swap(0)))
 	plans := map[string]*growthPlan{}
+	if m.waitTimes == nil || len(m.waitTimes) >= maxSampledValues {
+		m.waitTimes = map[growthID]time.Duration{}
+	}
 	for id, sample := range m.samples {
 		if sample.count < minSampleCount {
 			continue
@@ -126,7 +137,9 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 			plan = &growthPlan{bucketCounts: map[valueID]int{}}
 			plans[sample.tableName] = plan
 		}
-		plan.bucketCounts[id] = count
+		growth := growthID{id, sample.bucketCount}
+		plan.bucketCounts[id], plan.waitTime = count, max(plan.waitTime, m.waitTimes[growth])
+		m.waitTimes[growth] += elapsed
 		for bucket := range count {
 			splitKey := slices.Clone(sample.prefix)
 			splitKey[keys.GetIndexBucketOffset(id.indexID)] = uint8(bucket)
@@ -141,21 +154,16 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 // nodeCount is the number of API nodes.
 func (m *Monitor) GrowBuckets(ctx context.Context, store kv.Store, elapsed time.Duration, nodeCount int) error {
 	var errs []error
-	if m.waitTimes == nil {
-		m.waitTimes = map[string]time.Duration{}
-	}
 	for tableName, plan := range m.planGrowth(elapsed, nodeCount) {
 		// Split first: a range moves at no cost while it is empty.
 		if splitter, ok := store.(kv.Splitter); ok {
 			splitContext, cancel := context.WithTimeout(ctx, splitTimeout)
 			isSpreading, err := splitter.SplitAt(splitContext, plan.splitKeys)
 			cancel()
-			if errs = append(errs, err); isSpreading && m.waitTimes[tableName] < maxSpreadingWait {
-				m.waitTimes[tableName] += elapsed
+			if errs = append(errs, err); isSpreading && plan.waitTime < maxSpreadingWait {
 				continue // The new buckets would share one set of nodes. A later call plans them again.
 			}
 		}
-		delete(m.waitTimes, tableName)
 		errs = append(errs, catalog.RaiseBucketCounts(ctx, store, tableName, plan.applyTo))
 	}
 	return errors.Join(errs...)
