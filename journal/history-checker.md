@@ -68,3 +68,5 @@ The run on separate machines was then repeated at 8ae90cc and at 703eaa0, with t
 A checker that had written none of the code ran it. The fault suite passed all 28 tests, and so did simulation seeds 500000 to 500999. On separate machines, 148,069 attempts beside 3,200 to 9,000 benchmark calls a second showed no violation, through six power losses (three of all store nodes), four partitions and four pauses. Index buckets grew and ranges moved meanwhile.
 
 One API node's power loss stalled commits for 648 ms against a target of 250. Saturation of the other two is the probable cause: on one machine a kill stalled saturated nodes for 165 ms with TLS and 41 ms without, and unsaturated ones for 14 and 7 ms. No fault run had more than 12 store nodes, and the checker's queries have no sort key bounds or cursors.
+
+After the last fixes, another independent run at 0cee347 passed the fault suite, with 908,227 attempts, and seeds 800000 to 800199. It did not use separate machines.

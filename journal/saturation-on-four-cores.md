@@ -30,7 +30,7 @@ When the load doubled, so did the buckets of the status index. The new ones spli
 
 Only model tests cover a later doubling, which needs more load than one machine has. For a new table on 24 store processes at 25,000 calls a second there was no clear gain: the busiest node peaked at 1.98, 1.89 and 1.76 times the mean before, and 1.79, 1.79 and 1.57 after. After 20 s it was at 1.22, 1.26 and 1.51 against 1.16, 1.08 and 1.15. There the load starts in one bucket either way.
 
-A leader change just after a split still loses the request to scatter. Balancing then moves the ranges.
+A leader change just after a split still loses the request to scatter. Balancing then moves the ranges. The same holds when one value of a table has used up its wait, which lets the others skip theirs.
 
 ## Diverted scans met every tombstone
 
