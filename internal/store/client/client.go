@@ -127,10 +127,12 @@ func (c *Client) runFlushLoop() {
 
 func chooseTick(callCount, nodeCount int, readLatency time.Duration) time.Duration {
 	switch {
-	case callCount >= busyCallCount && nodeCount > largeClusterNodeCount:
-		return max(minBusyTick, min(2*readLatency, maxLargeClusterTick), min(readLatency/2, maxCongestedTick))
 	case callCount >= busyCallCount:
-		return max(minBusyTick, min(readLatency, maxBusyTick), min(readLatency/2, maxCongestedTick))
+		busyTick := min(readLatency, maxBusyTick)
+		if nodeCount > largeClusterNodeCount {
+			busyTick = min(2*readLatency, maxLargeClusterTick)
+		}
+		return max(minBusyTick, busyTick, min(readLatency/2, maxCongestedTick))
 	case callCount > batchingThreshold:
 		return max(minTick, min(readLatency/2, minBusyTick))
 	default:
