@@ -2,7 +2,7 @@
 
 ## Problem
 
-We believed that API nodes were the limit. One run of 32a5914, with finer histograms and switchable settings, showed otherwise: it saturated at 627,000 calls a second because storage nodes lagged and up to 74% of commits were shed. A fifth of the cluster reached 172,000. Metrics sampled each second showed four causes. **None of the fixes has run at full size**, so their effect on that figure is unknown.
+We believed that API nodes were the limit. One run of 32a5914 (built as 646870c with its packet sharing off), with finer histograms and switchable settings, showed otherwise: it saturated at 627,000 calls a second because storage nodes lagged and up to 74% of commits were shed. A fifth of the cluster reached 172,000. Metrics sampled each second showed four causes. **None of the fixes has run at full size**, so their effect on that figure is unknown.
 
 ## The write buffer's lock
 
