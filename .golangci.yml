@@ -6,7 +6,7 @@ linters:
     presets: [std-error-handling]
   settings:
     depguard:
-      # Imports point down the package list in docs/contributing.md.
+      # Imports point down the package list in docs/develop/contributing.md.
       rules:
         api:
           files: ["**/internal/api/**", "!$test"]

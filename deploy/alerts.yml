@@ -1,4 +1,4 @@
-# Example Prometheus alert rules for one cluster. docs/operations.md has the runbook.
+# Example Prometheus alert rules for one cluster. docs/operate/operations.md has the runbook.
 groups:
   - name: lamina
     rules:

@@ -47,7 +47,7 @@ The table leak test had gained the stream-retention key as a permanent row. The 
 
 ## Promises
 
-[The guarantees](../docs/guarantees.md) list each promise with its tests, and those with none. Writing that list found:
+[The guarantees](../docs/guide/guarantees.md) list each promise with its tests, and those with none. Writing that list found:
 
 - Five voters alone do not tolerate two lost disks. With fewer than five log nodes a batch may have two copies. With five voters and exactly four log nodes, `lamina status` nevertheless computed a tolerance of 2; it now reports 1. This was found by reading; the default roles cannot reach it.
 - The README said that a retry never charges twice, which needs the same token within ten minutes. The testing page said that every fault test ends with `lamina verify`; three do not.
@@ -63,7 +63,7 @@ Two changed tests were checked by removing guards.
 
 The full set of fault tests ran once at 432bfe3 and once at 1c50185, and passed both times with no test skipped. A paused API node stalled commits for 78 ms in the first run and for 319 ms, above the 250 ms target, in the second, which shared a busy machine.
 
-The release archive of 1c50185 then ran on nine separate machines. [The guarantees](../docs/guarantees.md#stalls) have the load, the faults and each stall.
+The release archive of 1c50185 then ran on nine separate machines. [The guarantees](../docs/guide/guarantees.md#stalls) have the load, the faults and each stall.
 
 | Run | Attempts | Commits | Result |
 |---|---|---|---|

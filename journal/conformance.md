@@ -26,4 +26,4 @@ The rest was wording and the order in which faults are reported. DynamoDB has tw
 | `CREATING` and `DELETING` states | 10 | They would be an artificial delay |
 | Any update of an item with an old, wrong-typed index key is refused | 1 | Adding an index should not make unrelated updates fail |
 
-With the smaller differences in docs/compatibility.md, that leaves 1,763 (97.5%).
+With the smaller differences in docs/guide/compatibility.md, that leaves 1,763 (97.5%).

@@ -3,7 +3,7 @@
 A store of our own had to give twice the payments per core of the same layer on FoundationDB. At
 saturation it gives 2.9 to 3.4 times as many for `peak` and `uniform`. The target asked for that inside
 the gates and with a disk per node, and neither was shown: there was one disk, and FoundationDB held the
-gates at no rate tried. The [manual](../docs/foundationdb.md#comparison) has the summary and the method.
+gates at no rate tried. The [manual](../docs/operate/foundationdb.md#comparison) has the summary and the method.
 
 ## Configuring FoundationDB
 

@@ -11,5 +11,5 @@ import (
 
 func openFoundationDB(string, *slog.Logger) (kv.Store, func(), error) {
 	return nil, nil, errors.New("--fdb-cluster-file needs a build with FoundationDB support: " +
-		"run `go build -tags fdb ./cmd/lamina` (see docs/foundationdb.md)")
+		"run `go build -tags fdb ./cmd/lamina` (see docs/operate/foundationdb.md)")
 }

@@ -39,7 +39,7 @@ func TestAlertRulesAndRunbookNameRegisteredMetrics(t *testing.T) {
 	t.Parallel()
 	registry := prometheus.NewRegistry()
 	registerAllMetrics(t, registry)
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operate/operations.md"} {
 		matches := regexp.MustCompile(`(lamina_\w+?)(?:_bucket|_count)?\b`).FindAllStringSubmatch(laminatest.ReadFile(t, path), -1)
 		if len(matches) == 0 {
 			t.Errorf("%s names no metric", path)

@@ -21,7 +21,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: "Make one stopped store node the only voter, after the permanent loss of the sequencer's majority.\n" +
 			"Acknowledged commits that had not reached this node are lost.\n\n" +
 			"Stop every node. Run --dry-run on each surviving voter, then --accept-data-loss on only the one\n" +
-			"with the highest last term and, among those, the highest last version. See docs/sequencer.md.",
+			"with the highest last term and, among those, the highest last version. See docs/design/sequencer.md.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !options.IsDryRun && !acceptsDataLoss {

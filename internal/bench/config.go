@@ -21,7 +21,7 @@ import (
 // Workload names a variant of the payment workload.
 type Workload string
 
-// The payment workloads; docs/benchmark.md describes them.
+// The payment workloads; docs/develop/benchmark.md describes them.
 const (
 	Peak              Workload = "peak"
 	Uniform           Workload = "uniform"

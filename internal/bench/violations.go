@@ -8,7 +8,7 @@ import (
 // Check names a correctness check.
 type Check string
 
-// The checks; docs/benchmark.md describes them.
+// The checks; docs/develop/benchmark.md describes them.
 const (
 	CheckResponse       Check = "valid-response"
 	CheckDuplicate      Check = "duplicate-result"

@@ -2,7 +2,7 @@
 //
 // The first byte of a key is its class, so a store can treat data with
 // different lifetimes separately. A new layout takes a new class byte, which
-// makes that byte the format version too. docs/key-layout.md lists the layouts.
+// makes that byte the format version too. docs/design/key-layout.md lists the layouts.
 package keys
 
 import (

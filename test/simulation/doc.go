@@ -3,5 +3,5 @@
 //
 // A seed selects the cluster, the workload and the faults. It does not control
 // goroutine scheduling, so a failure prints the whole event log of its run.
-// docs/simulation.md has the commands.
+// docs/develop/simulation.md has the commands.
 package simulation

@@ -47,7 +47,7 @@ type keyEntry struct {
 	Rights
 }
 
-// ParseCredentials reads a credentials file in the TOML format of docs/access.md.
+// ParseCredentials reads a credentials file in the TOML format of docs/operate/access.md.
 func ParseCredentials(content []byte) (*Credentials, error) {
 	file := credentialsFile{Version: credentialsFormatVersion}
 	metadata, err := toml.Decode(string(content), &file)

@@ -76,7 +76,7 @@ func (r *replica) encodeSuccessor(after kv.Version, record *storedRecord) ([]byt
 		return record.encoded, nil
 	}
 	if record.version > r.state.Recovery.getAcceptedLossVersion() {
-		return nil, fmt.Errorf("version %d is not in the commit order, which goes from %d to %d: this storage node has applied commits that the sequencer has lost; see docs/sequencer.md", after, record.previousVersion, record.version)
+		return nil, fmt.Errorf("version %d is not in the commit order, which goes from %d to %d: this storage node has applied commits that the sequencer has lost; see docs/design/sequencer.md", after, record.previousVersion, record.version)
 	}
 	decoded, _ := decodeRecord(record.encoded) // it was decoded when applied
 	decoded.PreviousVersion = after
