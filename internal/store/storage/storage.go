@@ -20,7 +20,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,19 +27,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
-)
-
-const (
-	removalCheckInterval = time.Second
-	reopenDelay          = time.Second
-	positionTimeout      = time.Second
-)
-
-var (
-	errTrimmed = errors.New("the commit log is trimmed past the applied version")
-	errRemoved = errors.New("the node is behind and was removed from all its ranges")
 )
 
 // Config describes the storage role of one node.
@@ -70,6 +58,8 @@ type Storage struct {
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
 	closeError error
+	// storedSpans holds the keys that the directory may have rows of. It belongs to runUntilClosed.
+	storedSpans spanset.Set
 
 	acceptedLossVersion atomic.Uint64
 
@@ -77,17 +67,17 @@ type Storage struct {
 	report wire.StorageReport
 }
 
-// Open starts the storage role. Corrupt data and a full disk are not errors:
-// the node reports them and recovers in the background.
+// Open starts the storage role. Corrupt data, I/O errors and a full disk are not
+// errors: the node reports them and recovers in the background.
 func Open(config Config) (*Storage, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Storage{
 		config: config, metrics: newMetrics(config.Registerer), cancel: cancel,
-		pushed: newSliceBuffer(), report: wire.StorageReport{IsOpening: true},
+		pushed: newSliceBuffer(), report: wire.StorageReport{IsOpening: true}, storedSpans: spanset.Set{{End: kv.MaxKey}},
 	}
 	started := make(chan error, 1)
 	s.workers.Go(func() { s.runUntilClosed(ctx, started) })
-	if err := <-started; isEnvironmentError(err) {
+	if err := <-started; needsOperator(err) {
 		_ = s.Close() // nothing is open
 		return nil, fmt.Errorf("opening storage directory %s: %w", config.Directory, err)
 	}
@@ -134,31 +124,6 @@ func (s *Storage) handleRead(call readCall) {
 	}
 }
 
-// runUntilClosed serves the database, and resets it whenever it cannot catch up.
-func (s *Storage) runUntilClosed(ctx context.Context, started chan<- error) {
-	var resetPosition *wire.OrderPosition
-	for {
-		err := s.runDatabase(ctx, resetPosition, started)
-		if ctx.Err() != nil {
-			return
-		}
-		trySend(started, err)
-		if isEnvironmentError(err) {
-			s.config.Logger.Error("storage failed and reopens its database", "error", err)
-			if resetPosition = nil; !wait.Sleep(ctx, reopenDelay) {
-				return
-			}
-			continue
-		}
-		s.setProgress(wire.StorageReport{NeedsReset: true, Epoch: s.getProgress().Epoch})
-		s.config.Logger.Warn("storage cannot catch up; it restarts empty once it is a member of no range", "error", err)
-		if resetPosition = s.waitForRemoval(ctx); resetPosition == nil {
-			return
-		}
-		s.metrics.resets.Inc()
-	}
-}
-
 // runDatabase serves the database until ctx ends or the database fails. With a
 // resetPosition it deletes the data first.
 func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderPosition, started chan<- error) error {
@@ -166,7 +131,7 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 	defer fail(nil)
 	s.workers.Go(func() { s.detectRemoval(ctx, fail) })
 	if resetPosition != nil {
-		if err := s.config.FS.RemoveAll(s.config.Directory); err != nil {
+		if err := s.eraseDirectory(); err != nil {
 			return err
 		}
 	}
@@ -186,6 +151,7 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 		return errors.Join(err, database.Close())
 	}
 	a := newApplier(s, database, state, resetPosition, fail)
+	defer func() { s.storedSpans = a.owned }()
 	trySend(started, nil)
 	fail(a.run(ctx))
 	a.stopWorkers()
@@ -194,43 +160,6 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 		return err
 	}
 	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(), a.closeDatabase()))
-	return nil
-}
-
-// detectRemoval fails a database that stays behind a topology in which it has
-// no range. That frees a full disk, and ends a wait for trimmed batches.
-func (s *Storage) detectRemoval(ctx context.Context, fail context.CancelCauseFunc) {
-	var removalEpoch wire.Epoch
-	for wait.Sleep(ctx, removalCheckInterval) {
-		topology, appliedEpoch := s.config.Locator.GetTopology(), s.getProgress().Epoch
-		switch {
-		case topology.Epoch <= appliedEpoch || len(topology.GetSpans(s.config.ID)) > 0:
-			removalEpoch = 0
-		case appliedEpoch < removalEpoch:
-			fail(errRemoved)
-		default:
-			removalEpoch = topology.Epoch
-		}
-	}
-}
-
-// waitForRemoval returns a position at which the node is a member of no range,
-// or nil when ctx ends. Until then its data may be the last copy of a range.
-func (s *Storage) waitForRemoval(ctx context.Context) *wire.OrderPosition {
-	isRemoved := func(topology *wire.Topology) bool {
-		return topology.Epoch >= max(1, s.getProgress().Epoch) && len(topology.GetSpans(s.config.ID)) == 0
-	}
-	for wait.Sleep(ctx, wire.ReportInterval) {
-		if !isRemoved(s.config.Locator.GetTopology()) {
-			continue
-		}
-		callContext, cancel := context.WithTimeout(ctx, positionTimeout)
-		position, err := locator.CallLeader(callContext, s.config.Locator, wire.GetOrderPosition, struct{}{})
-		cancel()
-		if err == nil && isRemoved(position.Topology) {
-			return &position
-		}
-	}
 	return nil
 }
 
