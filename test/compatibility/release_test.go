@@ -1,0 +1,168 @@
+package compatibility
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+// releases have a directory under testdata.
+var releases = []string{"0.1.0"}
+
+// upgradeDuration is the time between a recording and the start of this build.
+const upgradeDuration = time.Minute
+
+// runForEachRelease runs test on a fake clock, at upgradeDuration after the recording of dataSet.
+func runForEachRelease(t *testing.T, dataSet string, test func(t *testing.T, directory string, recorded transcript)) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			directory := filepath.Join("testdata", release)
+			var recorded transcript
+			laminatest.RequireNoError(t, json.Unmarshal([]byte(laminatest.ReadFile(t, filepath.Join(directory, dataSet+".json"))), &recorded))
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(recorded.WallTime) + upgradeDuration)
+				test(t, directory, recorded)
+			})
+		})
+	}
+}
+
+func readCompressedFile(t *testing.T, path string) []byte {
+	compressed, err := os.ReadFile(path)
+	laminatest.RequireNoError(t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	laminatest.RequireNoError(t, err)
+	content, err := io.ReadAll(reader)
+	laminatest.RequireNoError(t, err)
+	return content
+}
+
+func TestOpensRowsOfEarlierReleases(t *testing.T) {
+	runForEachRelease(t, "rows", func(t *testing.T, directory string, recorded transcript) {
+		var rows []kv.Row
+		for line := range strings.Lines(string(readCompressedFile(t, filepath.Join(directory, "rows.txt.gz")))) {
+			keyText, valueText, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+			key, keyErr := hex.DecodeString(keyText)
+			value, valueErr := hex.DecodeString(valueText)
+			laminatest.RequireNoError(t, errors.Join(keyErr, valueErr))
+			rows = append(rows, kv.Row{Key: key, Value: value})
+		}
+		checkDataSet(t, kvtest.LoadModel(rows, kv.Version(recorded.Version), recorded.StoreTime+upgradeDuration), recorded)
+	})
+}
+
+func TestOpensKilledClusterOfEarlierReleases(t *testing.T) {
+	runForEachRelease(t, "cluster", func(t *testing.T, directory string, recorded transcript) {
+		disk, network := extractCluster(t, directory), simnet.New(1)
+		stopCluster := startCluster(t, disk, network)
+		connection := store.Connect(network.NewHost("api").Dial, storeAddresses, "")
+		defer connection.Close()
+		waitUntilReadable(t, connection)
+		checkReads(newServiceClient(t, connection), recorded)
+
+		// Whatever the first start migrated must open too.
+		stopCluster()
+		stopCluster = startCluster(t, disk, network)
+		defer stopCluster()
+		waitUntilReadable(t, connection)
+		checkDataSet(t, connection, recorded)
+	})
+}
+
+// extractCluster returns a disk with each recorded node's directory under its name.
+func extractCluster(t *testing.T, directory string) *storetest.Disk {
+	disk := storetest.NewDisk()
+	disk.SetFreeBytes(storetest.DefaultFreeBytes)
+	archive := tar.NewReader(bytes.NewReader(readCompressedFile(t, filepath.Join(directory, "cluster.tar.gz"))))
+	for {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return disk
+		}
+		laminatest.RequireNoError(t, err)
+		name := path.Join("/", header.Name)
+		if header.Typeflag == tar.TypeDir {
+			laminatest.RequireNoError(t, disk.MkdirAll(name, 0o700))
+			continue
+		}
+		content, err := io.ReadAll(archive)
+		laminatest.RequireNoError(t, errors.Join(err, durable.WriteFile(disk, name, content)))
+	}
+}
+
+func openNode(t *testing.T, disk vfs.FS, network *simnet.Network, index int) (*store.Node, error) {
+	name, address := getStoreName(index), storeAddresses[index]
+	var identity struct {
+		ClusterID string `json:"cluster_id"`
+	}
+	file, err := disk.Open(path.Join("/", name, "node.json"))
+	laminatest.RequireNoError(t, err)
+	laminatest.RequireNoError(t, errors.Join(json.NewDecoder(file).Decode(&identity), file.Close()))
+	logger := slog.New(slog.DiscardHandler)
+	if os.Getenv("LAMINA_TEST_LOG") != "" {
+		logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name)
+	}
+	host := network.NewHost(name)
+	return store.Open(store.Config{
+		Self: wire.Node{
+			Name: name, Zone: storetest.GetZone(index), Address: address,
+			Roles: []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage},
+		},
+		ClusterID: identity.ClusterID, Seeds: storeAddresses, Listener: host.Listen(address), Dial: host.Dial,
+		FS: disk, Directory: "/" + name, CacheBytes: 4 << 20, WallClock: time.Now, Logger: logger,
+	})
+}
+
+func startCluster(t *testing.T, disk vfs.FS, network *simnet.Network) (stop func()) {
+	var nodes []*store.Node
+	stop = func() {
+		for _, node := range nodes {
+			if err := node.Close(); err != nil {
+				t.Errorf("closing a store node: %v", err)
+			}
+		}
+		nodes = nil
+	}
+	t.Cleanup(stop)
+	for index := range storeAddresses {
+		node, err := openNode(t, disk, network, index)
+		laminatest.RequireNoError(t, err)
+		nodes = append(nodes, node)
+	}
+	return stop
+}
+
+func waitUntilReadable(t *testing.T, backend kv.Store) {
+	api := newServiceClient(t, backend)
+	laminatest.WaitUntil(t, "the cluster serves", func() error {
+		if result := api.sendCall(newCall("Scan", `{"TableName":"accounts"}`)); result.Response["Items"] == nil {
+			return fmt.Errorf("status %d, response %v", result.Status, result.Response)
+		}
+		return nil
+	})
+}
