@@ -7,6 +7,10 @@ rule_files:
 
 scrape_configs:
   - job_name: lamina
+    scheme: https
+    tls_config:
+      ca_file: admin.crt
+      server_name: lamina-admin
     authorization:
       credentials_file: admin-token
     static_configs:

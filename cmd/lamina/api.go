@@ -63,7 +63,7 @@ func newAPICommand() *cobra.Command {
 }
 
 func (o *apiOptions) run(ctx context.Context) error {
-	if err := o.serve.validate(); err != nil {
+	if err := o.serve.validate(&o.processOptions); err != nil {
 		return err
 	}
 	logger := o.startProcess(o.name)

@@ -32,7 +32,7 @@ func newDevCommand() *cobra.Command {
 }
 
 func (o *devOptions) run(ctx context.Context) error {
-	if err := o.serve.validate(); err != nil {
+	if err := o.serve.validate(&o.process); err != nil {
 		return err
 	}
 	logger := o.process.startProcess(devNodeName)

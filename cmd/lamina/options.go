@@ -92,15 +92,18 @@ func (o *clusterOptions) connect(zone string) (*store.Connection, error) {
 
 // processOptions are common to the commands that run a node.
 type processOptions struct {
-	nodeName                     string
-	adminAddress, adminTokenFile string
-	logLevel                     slog.Level
-	logsJSON                     bool
+	nodeName string
+	admin    admin.Access
+	logLevel slog.Level
+	logsJSON bool
 }
 
 func (o *processOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.adminAddress, "admin-listen", "", "HOST:PORT for the status page, health, metrics and profiles (default: none)")
-	flags.StringVar(&o.adminTokenFile, "admin-token-file", "", "file with the tokens for --admin-listen, one per line; without it, loopback only")
+	flags.StringVar(&o.admin.Address, "admin-listen", "", "HOST:PORT for the status page, health, metrics and profiles (default: none)")
+	flags.StringVar(&o.admin.TokenFile, "admin-token-file", "", "file with the tokens for --admin-listen, one per line; without it, loopback only")
+	flags.StringVar(&o.admin.TLSCertificateFile, "admin-tls-cert", "", "PEM certificate for HTTPS on --admin-listen")
+	flags.StringVar(&o.admin.TLSKeyFile, "admin-tls-key", "", "PEM private key for HTTPS on --admin-listen")
+	flags.BoolVar(&o.admin.AllowsPlainHTTP, "allow-plain-http", false, "serve HTTP without TLS on addresses other than loopback; for a network that is itself encrypted")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "write logs as JSON lines")
 }
@@ -122,13 +125,19 @@ func (o *processOptions) startProcess(name string) *slog.Logger {
 
 // runWithAdmin serves the admin endpoints while run executes. The caller sets config's callbacks.
 func (o *processOptions) runWithAdmin(config admin.Config, logger *slog.Logger, run func() error) error {
-	if o.adminAddress != "" {
-		config.Address, config.TokenFile, config.NodeName, config.Gatherer = o.adminAddress, o.adminTokenFile, o.nodeName, prometheus.DefaultGatherer
+	if o.admin.Address != "" {
+		config.Access = o.admin
+		config.NodeName = o.nodeName
+		config.Gatherer = prometheus.DefaultGatherer
 		server, err := admin.Start(config)
 		if err != nil {
 			return err
 		}
-		logger.Info("serving the status page and metrics", "url", "http://"+server.Addr)
+		scheme := "http://"
+		if o.admin.UsesTLS() {
+			scheme = "https://"
+		}
+		logger.Info("serving the status page and metrics", "url", scheme+server.Addr)
 		defer server.Close()
 	}
 	return run()

@@ -13,6 +13,7 @@ func TestBadOptionNamesItsFixAndCreatesNothing(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"api --listen 0.0.0.0:0 --stream-retention 0s":             "Error: credentials are needed",
 		"dev --listen :0 --request-timeout 1h --data-dir DIR":      "Error: credentials are needed",
+		"dev --listen :0 --credentials-file FILE --data-dir DIR":   "--allow-plain-http",
 		"dev --listen 8000 --data-dir DIR":                         "--listen expects HOST:PORT",
 		"api --request-timeout 1m":                                 "at most 30s",
 		"api --max-in-flight-bytes 256":                            "at least 32 MiB",

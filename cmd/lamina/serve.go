@@ -59,7 +59,8 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 // validate runs before a node opens anything, and reports missing credentials first.
-func (o *serveOptions) validate() error {
+func (o *serveOptions) validate(process *processOptions) error {
+	o.server.AllowsPlainHTTP = process.admin.AllowsPlainHTTP
 	if _, _, err := net.SplitHostPort(o.listenAddress); err != nil {
 		return fmt.Errorf("--listen expects HOST:PORT, such as 127.0.0.1:8000: %w", err)
 	}
@@ -77,7 +78,7 @@ func (o *serveOptions) validate() error {
 	case o.maxInFlightSize < minInFlightSize || o.maxInFlightSize > math.MaxInt:
 		return fmt.Errorf("--max-in-flight-bytes must be at least %v, so that the largest request fits", new(minInFlightSize))
 	}
-	return nil
+	return process.admin.Validate()
 }
 
 // serveAPI serves clients until ctx ends and their calls have drained. peers may be nil.

@@ -71,6 +71,9 @@ func (o *storeOptions) validateLimits() error {
 }
 
 func (o *storeOptions) run(ctx context.Context) error {
+	if err := o.admin.Validate(); err != nil {
+		return err
+	}
 	logger := o.startProcess(o.name)
 	limitHeapGrowth()
 	go prefaultBlockCache()

@@ -2,14 +2,12 @@
 // page over HTTP. No endpoint changes state or returns item data.
 //
 // Without a token file, the server listens on loopback only and checks the Host
-// header. With one, every path except /health and /ready needs the token.
+// header. With one, every path except /health and /ready needs the token, and other
+// addresses need TLS.
 package admin
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -17,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/beacon-ledger/lamina/internal/loopback"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -26,9 +23,7 @@ const storeTimeout = time.Second
 
 // Config describes the endpoints of one node.
 type Config struct {
-	Address string
-	// TokenFile, if set, holds the accepted tokens, one per line. It is read for each request.
-	TokenFile  string
+	Access
 	NodeName   string
 	Gatherer   prometheus.Gatherer
 	CheckReady func(context.Context) error
@@ -38,19 +33,11 @@ type Config struct {
 
 // Start serves the endpoints until the server is closed. Its Addr is the bound address.
 func Start(config Config) (*http.Server, error) {
-	if config.TokenFile != "" {
-		if _, err := readTokens(config.TokenFile); err != nil {
-			return nil, fmt.Errorf("--admin-token-file: %w", err)
-		}
-	}
-	listener, err := net.Listen("tcp", config.Address)
+	listener, err := config.listen()
 	if err != nil {
-		return nil, fmt.Errorf("--admin-listen: %w", err)
+		return nil, err
 	}
 	address := listener.Addr().String()
-	if config.TokenFile == "" && !loopback.IsHost(address) {
-		return nil, errors.Join(fmt.Errorf("--admin-listen %s is not a loopback address: pass --admin-token-file, or listen on 127.0.0.1", config.Address), listener.Close())
-	}
 	server := &http.Server{Addr: address, Handler: restrictAccess(config.TokenFile, config.newRouter()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
 	go func() { _ = server.Serve(listener) }() // returns only after Close
 	return server, nil

@@ -24,7 +24,7 @@ const firstToken, secondToken = "first-token-0123456789", "second-token-01234567
 var protectedPaths = []string{"/", "/status.js", "/status.json", "/metrics", "/debug/pprof/heap"}
 
 func newConfig(tokenFile string) Config {
-	return Config{Address: "127.0.0.1:0", TokenFile: tokenFile, Gatherer: prometheus.NewRegistry(), CheckReady: func(context.Context) error { return nil }}
+	return Config{Access: Access{Address: "127.0.0.1:0", TokenFile: tokenFile}, Gatherer: prometheus.NewRegistry(), CheckReady: func(context.Context) error { return nil }}
 }
 
 func writeTokenFile(t *testing.T, directory, content string) string {
@@ -72,7 +72,7 @@ func TestTokenIsRequiredAndReloaded(t *testing.T) {
 }
 
 func TestStartRefusesUnprotectedEndpoints(t *testing.T) {
-	for _, config := range []Config{{Address: "0.0.0.0:0"}, newConfig(writeTokenFile(t, t.TempDir(), "\n")), newConfig(writeTokenFile(t, t.TempDir(), "short"))} {
+	for _, config := range []Config{{Access: Access{Address: "0.0.0.0:0"}}, newConfig(writeTokenFile(t, t.TempDir(), "\n")), newConfig(writeTokenFile(t, t.TempDir(), "short"))} {
 		if _, err := Start(config); err == nil || !strings.Contains(err.Error(), "--admin-token-file") {
 			t.Errorf("Start on %s with token file %q returned %v", config.Address, config.TokenFile, err)
 		}

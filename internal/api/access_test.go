@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -70,7 +71,7 @@ func TestCredentialsAreReloaded(t *testing.T) {
 		})
 		requireSuccess(t, listTablesOnce(server.getSDKConfig("OLD", testSecret)))
 	}
-	writeFile(t, path, formatKey("NEW", "read = oops"))
+	writeFile(t, path, formatKey("NEW", "read = oops")+formatKey("OLD", ""))
 	requireOldKeyAfterLog("line 4")
 	requireSuccess(t, os.Remove(path))
 	requireOldKeyAfterLog("no such file")
@@ -78,6 +79,36 @@ func TestCredentialsAreReloaded(t *testing.T) {
 	writeFile(t, path, formatKey("NEW", ""))
 	waitUntil(t, "the new key works", func() bool { return listTablesOnce(server.getSDKConfig("NEW", testSecret)) == nil })
 	requireErrorCode(t, listTablesOnce(server.getSDKConfig("OLD", testSecret)), "UnrecognizedClientException")
+}
+
+func TestRemovedKeyStopsWorkingDespiteAnInvalidFile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "credentials.toml")
+	writeFile(t, path, formatKey("LEAKED", "")+formatKey("OTHER", ""))
+	server := startServer(t, Config{Handler: echoHandler, CredentialsFile: path})
+	writeFile(t, path, formatKey("OTHER", "read = oops"))
+	waitUntil(t, "the failure is reported", func() bool { return server.GetReloadFailure() != nil })
+	requireErrorCode(t, listTablesOnce(server.getSDKConfig("LEAKED", testSecret)), "UnrecognizedClientException")
+	requireSuccess(t, listTablesOnce(server.getSDKConfig("OTHER", testSecret)))
+	writeFile(t, path, formatKey("OTHER", ""))
+	waitUntil(t, "the failure has ended", func() bool { return server.GetReloadFailure() == nil })
+}
+
+func TestPlainHTTPIsServedOnlyOnLoopbackByDefault(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials.toml")
+	writeFile(t, path, formatKey("KEY", ""))
+	config := Config{Handler: echoHandler, CredentialsFile: path}
+	if _, err := NewServer(addressOnlyListener{ip: "0.0.0.0"}, config); !errors.Is(err, ErrTLSRequired) {
+		t.Errorf("error is %v, expected %v", err, ErrTLSRequired)
+	}
+	withTLS, withPermission := config, config
+	withTLS.TLSCertificateFile, withTLS.TLSKeyFile = path+".crt", path+".key"
+	writeCertificate(t, withTLS)
+	withPermission.AllowsPlainHTTP = true
+	for _, config := range []Config{withTLS, withPermission} {
+		_, err := NewServer(addressOnlyListener{ip: "0.0.0.0"}, config)
+		requireSuccess(t, err)
+	}
 }
 
 // writeCertificate writes a self-signed certificate, and returns a client that trusts only it.

@@ -19,14 +19,22 @@ type metrics struct {
 	errors    *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer, requestBudget, byteBudget *budget) *metrics {
-	factory := promauto.With(registerer)
+func newMetrics(server *Server) *metrics {
+	factory := promauto.With(server.config.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_api_reload_failed", Help: "1 while the credentials file or the client certificate is unreadable or invalid.",
+	}, func() float64 {
+		if server.GetReloadFailure() != nil {
+			return 1
+		}
+		return 0
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_api_in_flight_requests", Help: "Calls being executed.",
-	}, func() float64 { return float64(requestBudget.used.Load()) })
+	}, func() float64 { return float64(server.requestBudget.used.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_api_in_flight_bytes", Help: "Bytes reserved for request bodies and large unsent responses.",
-	}, func() float64 { return float64(byteBudget.used.Load()) })
+	}, func() float64 { return float64(server.byteBudget.used.Load()) })
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "lamina_api_request_duration_seconds",
 		Help:    "Time from a call's headers to its encoded response, for failed calls too.",

@@ -14,15 +14,20 @@ import (
 
 const reloadInterval = 500 * time.Millisecond
 
-// reloader keeps the value that was last parsed successfully from some files.
+// parseFunc derives a value from the contents of files. previous is nil at the first
+// call. With an error, it returns the value that is to be used despite that error.
+type parseFunc[T any] func(previous *T, contents [][]byte) (*T, error)
+
+// reloader keeps a value current with some files. While a file is unreadable, the value stays.
 type reloader[T any] struct {
 	paths    []string
-	parse    func(contents [][]byte) (*T, error)
+	parse    parseFunc[T]
 	current  atomic.Pointer[T]
-	examined [][]byte // The contents last given to parse.
+	failure  atomic.Pointer[error] // The result of the last reload, or nil before the first.
+	examined [][]byte              // The contents last given to parse.
 }
 
-func newReloader[T any](parse func(contents [][]byte) (*T, error), paths ...string) (*reloader[T], error) {
+func newReloader[T any](parse parseFunc[T], paths ...string) (*reloader[T], error) {
 	r := &reloader[T]{paths: paths, parse: parse}
 	contents, err := r.readFiles()
 	if err != nil {
@@ -43,12 +48,20 @@ func (r *reloader[T]) readFiles() (contents [][]byte, err error) {
 
 func (r *reloader[T]) applyContents(contents [][]byte) error {
 	r.examined = contents
-	value, err := r.parse(contents)
+	value, err := r.parse(r.current.Load(), contents)
+	r.current.Store(value)
 	if err != nil {
 		return fmt.Errorf("%s: %w", strings.Join(r.paths, ", "), err)
 	}
-	r.current.Store(value)
 	return nil
+}
+
+// getFailure returns the error of the last reload. r may be nil.
+func (r *reloader[T]) getFailure() error {
+	if r == nil || r.failure.Load() == nil {
+		return nil
+	}
+	return *r.failure.Load()
 }
 
 // watchFiles reloads changed files until ctx ends. A change counts once two
@@ -67,11 +80,13 @@ func (r *reloader[T]) watchFiles(ctx context.Context, logger *slog.Logger) {
 		if !isStable || slices.EqualFunc(contents, r.examined, bytes.Equal) {
 			continue
 		}
-		if r.examined = contents; err == nil {
+		r.examined = contents
+		if err == nil {
 			err = r.applyContents(contents)
 		}
+		r.failure.Store(&err)
 		if err != nil {
-			logger.Error("reload failed; the previous content stays in use", "error", err)
+			logger.Error("reload failed", "error", err)
 		} else {
 			logger.Info("reloaded", "files", r.paths)
 		}

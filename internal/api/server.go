@@ -48,9 +48,12 @@ const (
 	idleTimeout = 13 * time.Minute
 )
 
-// ErrCredentialsRequired means that a Server without a credentials file was
-// given a listener that other machines can reach.
-var ErrCredentialsRequired = errors.New("credentials are needed to serve a non-loopback address")
+// These errors mean that a Server was given a listener that other machines can
+// reach, without the protection that such a listener needs.
+var (
+	ErrCredentialsRequired = errors.New("credentials are needed to serve a non-loopback address")
+	ErrTLSRequired         = errors.New("TLS is needed to serve a non-loopback address")
+)
 
 // Handler executes one authenticated call; *protocol.Handler implements it.
 type Handler interface {
@@ -69,6 +72,9 @@ type Config struct {
 	// are reloaded when they change.
 	TLSCertificateFile, TLSKeyFile string
 
+	// AllowsPlainHTTP permits an address other than loopback without TLS.
+	AllowsPlainHTTP bool
+
 	// CheckReady returns an error while the store is unreachable.
 	CheckReady func(context.Context) error
 
@@ -85,10 +91,14 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// CheckAddress returns ErrCredentialsRequired if c may not serve on address.
+// CheckAddress returns ErrCredentialsRequired or ErrTLSRequired if c may not serve on address.
 func (c *Config) CheckAddress(address string) error {
-	if c.CredentialsFile == "" && !loopback.IsHost(address) {
+	switch {
+	case loopback.IsHost(address):
+	case c.CredentialsFile == "":
 		return fmt.Errorf("%w (%s): pass --credentials-file, or listen on 127.0.0.1", ErrCredentialsRequired, address)
+	case c.TLSCertificateFile == "" && !c.AllowsPlainHTTP:
+		return fmt.Errorf("%w (%s): pass --tls-cert and --tls-key, or --allow-plain-http if the network itself is encrypted", ErrTLSRequired, address)
 	}
 	return nil
 }
@@ -120,10 +130,10 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 	s.byteBudget.limit = cmp.Or(config.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	s.overload = newOverloadControl(s.requestBudget.limit, runtime.GOMAXPROCS(0))
 	s.deadlines.timeout = config.RequestTimeout
-	if err := errors.Join(s.loadCredentials(), s.loadCertificate()); err != nil {
+	if err := errors.Join(config.CheckAddress(listener.Addr().String()), s.loadCredentials(), s.loadCertificate()); err != nil {
 		return nil, err
 	}
-	s.metrics = newMetrics(config.Registerer, &s.requestBudget, &s.byteBudget)
+	s.metrics = newMetrics(s)
 	s.http = &fasthttp.Server{
 		Handler:         s.routeRequest,
 		ErrorHandler:    s.refuseUnreadableRequest,
@@ -149,10 +159,14 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 
 func (s *Server) loadCredentials() (err error) {
 	if s.config.CredentialsFile == "" {
-		return s.config.CheckAddress(s.listener.Addr().String())
+		return nil
 	}
-	s.credentials, err = newReloader(func(contents [][]byte) (*auth.Credentials, error) {
-		return auth.ParseCredentials(contents[0])
+	s.credentials, err = newReloader(func(previous *auth.Credentials, contents [][]byte) (*auth.Credentials, error) {
+		credentials, err := auth.ParseCredentials(contents[0])
+		if err != nil && previous != nil {
+			credentials = previous.ApplyInvalidFile(contents[0])
+		}
+		return credentials, err
 	}, s.config.CredentialsFile)
 	if err != nil {
 		return fmt.Errorf("load the credentials file: %w", err)
@@ -168,9 +182,12 @@ func (s *Server) loadCertificate() (err error) {
 	if certificateFile == "" || keyFile == "" {
 		return errors.New("TLS for clients needs both a certificate file and a key file")
 	}
-	s.certificate, err = newReloader(func(contents [][]byte) (*tls.Certificate, error) {
+	s.certificate, err = newReloader(func(previous *tls.Certificate, contents [][]byte) (*tls.Certificate, error) {
 		certificate, err := tls.X509KeyPair(contents[0], contents[1])
-		return &certificate, err
+		if err != nil {
+			return previous, err
+		}
+		return &certificate, nil
 	}, certificateFile, keyFile)
 	if err != nil {
 		return fmt.Errorf("load the TLS certificate: %w", err)
@@ -179,6 +196,11 @@ func (s *Server) loadCertificate() (err error) {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.current.Load(), nil },
 	})
 	return nil
+}
+
+// GetReloadFailure returns why the credentials or the certificate in use differ from their files, or nil.
+func (s *Server) GetReloadFailure() error {
+	return errors.Join(s.credentials.getFailure(), s.certificate.getFailure())
 }
 
 // Serve answers requests until ctx ends, and then drains: readiness fails, each
