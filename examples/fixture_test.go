@@ -123,9 +123,11 @@ func (f *fixture) runPayment(expectedOutcome, url, paymentID, payerID string, am
 	command := laminatest.NewCommand(f.t, laminatest.BuildProgram(f.t, "examples/payment"), append(arguments,
 		"-id", paymentID, "-payer", payerID, "-merchant", "merchant", "-amount", strconv.Itoa(amount), "-created-at", createdAt)...)
 	command.Env, command.Stderr = laminatest.BuildClientEnvironment(url), f.t.Output()
-	output, err := command.Output()
+	output, _ := command.Output() // The exit code is checked below.
 	laminatest.RequireEqual(f.t, "outcome of "+paymentID, strings.TrimSpace(string(output)), expectedOutcome)
-	laminatest.RequireEqual(f.t, "success of the process", err == nil, expectedOutcome == "paid")
+	// `go run` reports every failure as 1, which must therefore not mean a final outcome.
+	exitCodes := map[string]int{"paid": 0, "unknown": 1, "declined": 3, "invalid": 4}
+	laminatest.RequireEqual(f.t, "exit code", command.ProcessState.ExitCode(), exitCodes[expectedOutcome])
 }
 
 func buildPaymentItem(paymentID string, amount float64) document {

@@ -1,6 +1,7 @@
 package examples
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams"
+	streamtypes "github.com/aws/aws-sdk-go-v2/service/dynamodbstreams/types"
 
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -135,7 +139,57 @@ func TestConsumerFailsIfUncheckedRecordsWereTrimmed(t *testing.T) {
 		}
 		return nil
 	})
+	f.requireRetentionError()
+}
+
+func (f *fixture) requireRetentionError() {
 	if output, err := f.newConsumerCommand(f.url).CombinedOutput(); err == nil || !strings.Contains(string(output), "older than the stream retention") {
-		t.Fatalf("the consumer ended with %v and output %q, expected a retention error", err, output)
+		f.t.Fatalf("the consumer ended with %v and output %q, expected a retention error", err, output)
 	}
+}
+
+func TestConsumerFailsIfTheStartOfAChildShardWasTrimmed(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "3s")
+	consumer := f.startConsumer(f.url)
+	f.putItem("payments", buildPaymentItem("p1", 1))
+	f.waitForVerdict("payer", "p1")
+	laminatest.RequireNoError(t, consumer.Process.Kill())
+	_, err := f.tables.UpdateTable(t.Context(), &dynamodb.UpdateTableInput{
+		TableName: aws.String("payments"), WarmThroughput: &types.WarmThroughput{WriteUnitsPerSecond: aws.Int64(5000)},
+	})
+	laminatest.RequireNoError(t, err)
+	// The consumer had read the parent to its end, and had not yet opened the children.
+	shards := f.listShards()
+	label := (*f.streamARN)[strings.LastIndex(*f.streamARN, "/")+1:]
+	f.putItem("fraud_checkpoints", document{"stream_label": label, "shard_id": *shards[0].ShardId, "shard_position": "SHARD_END"})
+	f.putItem("payments", buildPaymentItem("p2", 1))
+	laminatest.WaitUntil(t, "trimming", func() error {
+		for _, shard := range shards[1:] {
+			_, err := f.streams.GetShardIterator(t.Context(), &dynamodbstreams.GetShardIteratorInput{
+				StreamArn: f.streamARN, ShardId: shard.ShardId, ShardIteratorType: streamtypes.ShardIteratorTypeAtSequenceNumber,
+				SequenceNumber: shard.SequenceNumberRange.StartingSequenceNumber,
+			})
+			if _, isTrimmed := errors.AsType[*streamtypes.TrimmedDataAccessException](err); isTrimmed {
+				return nil
+			}
+		}
+		return errors.New("no child was trimmed")
+	})
+	f.requireRetentionError()
+}
+
+func TestConsumerChecksDecimalAmountsAndSkipsDeclines(t *testing.T) {
+	f := newFixture(t)
+	f.startConsumer(f.url)
+	f.putItem("payments", buildPaymentItem("p1", 19.99))
+	f.putItem("payments", buildPaymentItem("p2", 199.9))
+	f.runPayment("declined", f.url, "p3", "payer", 2000)
+	f.putItem("payments", document{"payer_id": "payer", "payment_id": "p4", "amount": "none"})
+	f.setBalance("payer", 2000)
+	f.runPayment("paid", f.url, "p3", "payer", 2000, "-attempt", "2")
+	var actual []string
+	for _, verdict := range f.waitForVerdict("payer", "p3") {
+		actual = append(actual, fmt.Sprint(verdict["payment_id"], " ", verdict["amount"], verdict["is_suspicious"]))
+	}
+	laminatest.RequireEqual(t, "verdicts", actual, []string{"p1 19.99 false", "p2 199.9 false", "p4 0 true", "p3 2000 true"})
 }

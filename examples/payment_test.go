@@ -1,8 +1,15 @@
 package examples
 
 import (
+	"bytes"
+	"crypto/rand"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -103,4 +110,40 @@ func TestInvalidPaymentChargesNothing(t *testing.T) {
 	f.runPayment("invalid", f.url, "p2", "payer", -5)
 	f.runPayment("invalid", f.url, "", "payer", 5)
 	f.requireBalance("payer", 90)
+}
+
+// startTokenExpiringProxy gives every transaction a new token, as if the earlier ones had expired.
+func (f *fixture) startTokenExpiringProxy() string {
+	token := regexp.MustCompile(`"ClientRequestToken":"[^"]*"`)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		body, _ := io.ReadAll(request.In.Body)
+		body = token.ReplaceAll(body, []byte(`"ClientRequestToken":"`+rand.Text()+`"`))
+		request.Out.URL, _ = url.Parse(f.url)
+		request.Out.Body, request.Out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}})
+	f.t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func TestLateRequestOfADeclinedAttemptChargesNothing(t *testing.T) {
+	f := newFixture(t)
+	lateURL := f.startTokenExpiringProxy()
+	f.setBalance("payer", 10)
+	f.runPayment("declined", f.url, "order", "payer", 60)
+	f.setBalance("payer", 200)
+	f.runPayment("declined", lateURL, "order", "payer", 60)
+	f.requireBalance("payer", 200)
+
+	f.runPayment("paid", f.url, "order", "payer", 60, "-attempt", "2")
+	for _, attempt := range []string{"1", "2", "3"} {
+		f.runPayment("paid", lateURL, "order", "payer", 60, "-attempt", attempt)
+	}
+	f.requireBalance("payer", 140)
+}
+
+func TestReadmePaymentIsConditionalOnTheOrder(t *testing.T) {
+	const expected = `{"Put": {"TableName": "payments", "ConditionExpression": "attribute_not_exists(payment_id)"`
+	if !strings.Contains(laminatest.ReadFile(t, "../README.md"), expected) {
+		t.Errorf("README.md lacks %s", expected)
+	}
 }

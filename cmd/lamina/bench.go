@@ -30,6 +30,7 @@ type benchOptions struct {
 	caFile       string
 	timelineFile string
 	printJSON    bool
+	startTimeout time.Duration
 }
 
 func newBenchCommand() *cobra.Command {
@@ -38,7 +39,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run a payment workload and check every answer",
 		Long: "Creates and loads two tables, sends payments and reads at a fixed rate, and checks the answers.\n" +
-			"It replaces the tables of an earlier run with the same --table-prefix. A wrong answer is a non-zero exit.",
+			"It replaces the tables of an earlier run with the same --table-prefix, and no others. A wrong answer is a non-zero exit.",
 		Example: "  lamina bench --endpoints 127.0.0.1:8000 --workload peak --accounts 100000 --rate 5000 --duration 1m",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return options.runBenchmark(command) },
@@ -46,6 +47,7 @@ func newBenchCommand() *cobra.Command {
 	flags, config := command.Flags(), &options.config
 	flags.SortFlags = false
 	flags.StringSliceVar(&options.client.Endpoints, "endpoints", []string{"127.0.0.1:8000"}, "API nodes, as HOST:PORT,...")
+	flags.DurationVar(&options.startTimeout, "wait", 30*time.Second, "time to wait for a cluster that is still starting")
 	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), fmt.Sprintf("one of %v, or %s to time every operation", bench.Workloads, breadthWorkload))
 	flags.Int64Var(&config.AccountCount, "accounts", config.AccountCount, "number of accounts")
 	flags.Float64Var(&config.Steps[0].Rate, "rate", config.Steps[0].Rate, "calls per second, over all generators")
@@ -93,6 +95,9 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 		return fmt.Errorf("--endpoints: %w", err)
 	}
 	defer client.Close()
+	if err := client.WaitUntilReachable(command.Context(), o.startTimeout); err != nil {
+		return err
+	}
 	if o.config.Workload == breadthWorkload {
 		return o.runBreadth(command, client)
 	}

@@ -1,5 +1,5 @@
-// Package endpoint configures the AWS SDK for the examples. Unlike the SDK's own
-// defaults, it never contacts AWS: without settings it selects `lamina dev`.
+// Package endpoint configures the AWS SDK for the examples and classifies its errors. Unlike
+// the SDK's own defaults, it never contacts AWS: without settings it selects `lamina dev`.
 package endpoint
 
 import (

@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	tabletypes "github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams/types"
+	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/examples/endpoint"
 )
 
 const (
@@ -51,7 +56,8 @@ func (c *consumer) consumeStream(ctx context.Context) error {
 				}
 			}
 			finished[*shard.ShardId] = shardFinished
-			workers.Go(func() error { return c.runShardWorker(ctx, *shard.ShardId, parentFinished, shardFinished) })
+			start := getShardStart(shard, !hasCheckpoints && parentFinished == nil)
+			workers.Go(func() error { return c.runShardWorker(ctx, start, parentFinished, shardFinished) })
 		}
 		return err
 	}
@@ -93,7 +99,20 @@ func (c *consumer) skipTrimmedShard(ctx context.Context, shardID string, isFirst
 	return fmt.Errorf("shard %s: %w", shardID, errRecordsTrimmed)
 }
 
-func (c *consumer) runShardWorker(ctx context.Context, shardID string, parentFinished <-chan struct{}, shardFinished chan<- struct{}) error {
+// getShardStart returns where a shard with no checkpoint is opened. TRIM_HORIZON skips
+// trimmed records silently, so it suits only a shard that is older than the consumer.
+// An explicit sequence number fails instead.
+func getShardStart(shard types.Shard, isOlderThanConsumer bool) dynamodbstreams.GetShardIteratorInput {
+	if isOlderThanConsumer {
+		return dynamodbstreams.GetShardIteratorInput{ShardId: shard.ShardId, ShardIteratorType: types.ShardIteratorTypeTrimHorizon}
+	}
+	return dynamodbstreams.GetShardIteratorInput{
+		ShardId: shard.ShardId, ShardIteratorType: types.ShardIteratorTypeAtSequenceNumber,
+		SequenceNumber: shard.SequenceNumberRange.StartingSequenceNumber,
+	}
+}
+
+func (c *consumer) runShardWorker(ctx context.Context, start dynamodbstreams.GetShardIteratorInput, parentFinished <-chan struct{}, shardFinished chan<- struct{}) error {
 	if parentFinished != nil {
 		select {
 		case <-parentFinished:
@@ -101,7 +120,7 @@ func (c *consumer) runShardWorker(ctx context.Context, shardID string, parentFin
 			return ctx.Err()
 		}
 	}
-	err := retryOperation(ctx, func() error { return c.consumeShard(ctx, shardID) })
+	err := retryOperation(ctx, func() error { return c.consumeShard(ctx, start) })
 	if err == nil {
 		close(shardFinished)
 	}
@@ -110,16 +129,17 @@ func (c *consumer) runShardWorker(ctx context.Context, shardID string, parentFin
 
 // consumeShard reads from the stored checkpoint to the end of the shard. Calling it
 // again recovers from an expired iterator, and from a write with an unknown outcome.
-func (c *consumer) consumeShard(ctx context.Context, shardID string) error {
+func (c *consumer) consumeShard(ctx context.Context, input dynamodbstreams.GetShardIteratorInput) error {
+	shardID := *input.ShardId
 	position, err := c.loadCheckpoint(ctx, shardID)
 	if err != nil || position == shardEnd {
 		return err
 	}
-	input := &dynamodbstreams.GetShardIteratorInput{StreamArn: c.streamARN, ShardId: &shardID, ShardIteratorType: types.ShardIteratorTypeTrimHorizon}
+	input.StreamArn = c.streamARN
 	if position != shardStart {
 		input.ShardIteratorType, input.SequenceNumber = types.ShardIteratorTypeAfterSequenceNumber, aws.String(position)
 	}
-	start, err := c.streams.GetShardIterator(ctx, input)
+	start, err := c.streams.GetShardIterator(ctx, &input)
 	if err != nil {
 		return err
 	}
@@ -146,19 +166,31 @@ func (c *consumer) consumeShard(ctx context.Context, shardID string) error {
 	return c.advanceCheckpoint(ctx, shardID, position, shardEnd)
 }
 
-// retryOperation repeats operation until it succeeds, ctx ends or records are lost.
+// retryOperation repeats operation until it succeeds, ctx ends or it fails for good.
 func retryOperation(ctx context.Context, operation func() error) error {
 	for {
 		err := operation()
 		if _, isTrimmed := errors.AsType[*types.TrimmedDataAccessException](err); isTrimmed {
 			return errors.Join(err, errRecordsTrimmed)
 		}
-		if err == nil || ctx.Err() != nil || errors.Is(err, errRecordsTrimmed) {
+		if err == nil || ctx.Err() != nil || !isRecoverable(err) {
 			return err
 		}
 		slog.Warn("retrying", "error", err)
 		sleepFor(ctx, pollInterval)
 	}
+}
+
+// isRecoverable reports whether reading again from the stored checkpoint can succeed.
+func isRecoverable(err error) bool {
+	_, isExpired := errors.AsType[*types.ExpiredIteratorException](err)
+	// Another instance has moved the checkpoint.
+	canceled, isCanceled := errors.AsType[*tabletypes.TransactionCanceledException](err)
+	isOvertaken := isCanceled && slices.ContainsFunc(canceled.CancellationReasons, func(reason tabletypes.CancellationReason) bool {
+		return aws.ToString(reason.Code) == "ConditionalCheckFailed"
+	})
+	_, isCallError := errors.AsType[*smithy.OperationError](err)
+	return isExpired || isOvertaken || (isCallError && endpoint.IsTransient(err))
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math/big"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/feature/dynamodb/attributevalue"
@@ -21,32 +22,50 @@ type verdict struct {
 	// PaymentNumber counts the payer's payments from 1, in commit order.
 	PaymentNumber int64  `dynamodbav:"payment_number"`
 	PaymentID     string `dynamodbav:"payment_id"`
-	Amount        int64  `dynamodbav:"amount"`
-	IsSuspicious  bool   `dynamodbav:"is_suspicious"`
+	// Amount is an exact decimal. It is 0 if the payment has no numeric amount, which is suspicious.
+	Amount       attributevalue.Number `dynamodbav:"amount"`
+	IsSuspicious bool                  `dynamodbav:"is_suspicious"`
 }
 
 // checkPayment returns the write that stores the verdict on a new payment, and no
 // write for any other record.
 func (c *consumer) checkPayment(ctx context.Context, record streamtypes.Record) ([]types.TransactWriteItem, error) {
-	if record.EventName != streamtypes.OperationTypeInsert {
+	image := record.Dynamodb.NewImage
+	if !isCharge(image) || isCharge(record.Dynamodb.OldImage) {
 		return nil, nil
 	}
-	payment, err := attributevalue.FromDynamoDBStreamsMap(record.Dynamodb.NewImage)
-	if err != nil {
-		return nil, err
-	}
-	var current verdict
-	if err := attributevalue.UnmarshalMap(payment, &current); err != nil {
-		return nil, err
+	current := verdict{PayerID: getString(image, "payer_id"), PaymentID: getString(image, "payment_id"), Amount: "0"}
+	amount, hasAmount := image["amount"].(*streamtypes.AttributeValueMemberN)
+	if hasAmount {
+		current.Amount = attributevalue.Number(amount.Value)
 	}
 	previous, err := c.loadLastVerdict(ctx, current.PayerID)
 	if err != nil {
 		return nil, err
 	}
 	current.PaymentNumber = previous.PaymentNumber + 1
-	current.IsSuspicious = previous.PaymentNumber > 0 && current.Amount > maxAmountRatio*previous.Amount
+	current.IsSuspicious = !hasAmount || (previous.PaymentNumber > 0 && exceedsMaxRatio(current.Amount, previous.Amount))
 	item, err := attributevalue.MarshalMap(current)
 	return []types.TransactWriteItem{{Put: &types.Put{TableName: aws.String(verdictTable), Item: item}}}, err
+}
+
+// isCharge reports whether image is a payment that moved money.
+func isCharge(image map[string]streamtypes.AttributeValue) bool {
+	return len(image) > 0 && getString(image, "status") != "DECLINED"
+}
+
+func getString(image map[string]streamtypes.AttributeValue, name string) string {
+	if value, isString := image[name].(*streamtypes.AttributeValueMemberS); isString {
+		return value.Value
+	}
+	return ""
+}
+
+func exceedsMaxRatio(amount, previous attributevalue.Number) bool {
+	// The protocol's numbers always parse.
+	exactAmount, _ := new(big.Rat).SetString(amount.String())
+	limit, _ := new(big.Rat).SetString(previous.String())
+	return exactAmount.Cmp(limit.Mul(limit, big.NewRat(maxAmountRatio, 1))) > 0
 }
 
 // loadLastVerdict returns the zero verdict for a new payer.

@@ -14,11 +14,13 @@ import (
 	"github.com/beacon-ledger/lamina/examples/endpoint"
 )
 
-var exitCodes = map[Outcome]int{Paid: 0, Declined: 1, Invalid: 2, Unknown: 3}
+// Every other failure, such as a panic (2) or any failure under `go run` (1), reads as unknown.
+var exitCodes = map[Outcome]int{Paid: 0, Unknown: 1, Declined: 3, Invalid: 4}
 
 func main() {
 	var payment Payment
-	flag.StringVar(&payment.ID, "id", "", "unique payment id of at most 36 bytes")
+	flag.StringVar(&payment.ID, "id", "", "id of the order")
+	flag.Int64Var(&payment.Attempt, "attempt", 1, "raise this by one to try again after a decline")
 	flag.StringVar(&payment.PayerID, "payer", "", "account to debit")
 	flag.StringVar(&payment.MerchantID, "merchant", "", "account to credit")
 	flag.Int64Var(&payment.Amount, "amount", 0, "amount in minor currency units")

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -11,30 +14,44 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 )
 
-const maxTokenLength = 36
+// isOpen is the condition of every write to an order's item: the order is not paid,
+// and this attempt was not declined. It needs no token, so it holds at any delay.
+const isOpen = "attribute_not_exists(payment_id) OR declined_attempt < :attempt"
 
 // The indexes of the transaction's actions, and so of its cancellation reasons.
 const (
-	insertIndex = iota
+	orderIndex = iota
 	debitIndex
 	creditIndex
 )
 
-// Payment determines the whole request. The caller stores it before the first
-// attempt, because a retry with any other value, such as a later CreatedAt, is a
+// Payment determines the whole request. The caller stores it before it sends
+// anything, because a retry with any other value, such as a later CreatedAt, is a
 // different request.
 type Payment struct {
+	// ID is the id of the payer's order. It stays the same after a decline.
 	ID         string `dynamodbav:"payment_id"`
 	PayerID    string `dynamodbav:"payer_id"`
 	MerchantID string `dynamodbav:"merchant_id"`
 	Amount     int64  `dynamodbav:"amount"`
 	CreatedAt  string `dynamodbav:"created_at"`
+	// Attempt counts from 1. It rises only after the outcome Declined, never for a retry.
+	Attempt int64 `dynamodbav:"-"`
+}
+
+// storedPayment is an order's item. DeclinedAttempt is set until the order is paid.
+type storedPayment struct {
+	Payment
+	Status          string `dynamodbav:"status"`
+	DeclinedAttempt int64  `dynamodbav:"declined_attempt,omitempty"`
 }
 
 func (p Payment) validateFields() error {
 	switch {
-	case p.ID == "" || len(p.ID) > maxTokenLength:
-		return fmt.Errorf("id %q must have 1 to %d bytes", p.ID, maxTokenLength)
+	case p.ID == "":
+		return errors.New("id must not be empty")
+	case p.Attempt < 1:
+		return fmt.Errorf("attempt %d must be at least 1", p.Attempt)
 	case p.PayerID == "" || p.MerchantID == "" || p.PayerID == p.MerchantID:
 		return fmt.Errorf("payer %q and merchant %q must be two different accounts", p.PayerID, p.MerchantID)
 	case p.Amount <= 0:
@@ -46,31 +63,45 @@ func (p Payment) validateFields() error {
 	return nil
 }
 
-func (p Payment) buildTransaction() (*dynamodb.TransactWriteItemsInput, error) {
-	if err := p.validateFields(); err != nil {
-		return nil, err
-	}
-	item, err := attributevalue.MarshalMap(p)
-	if err != nil {
-		return nil, err
-	}
-	item["status"] = &types.AttributeValueMemberS{Value: "PENDING"}
+// buildCharge returns the transaction that pays the order.
+func (p Payment) buildCharge() *dynamodb.TransactWriteItemsInput {
 	debit := p.buildAccountUpdate(p.PayerID, "SET balance = balance - :amount")
 	debit.ConditionExpression = aws.String("balance >= :amount")
 	return &dynamodb.TransactWriteItemsInput{
-		// For ten minutes, the token replays the first result, even a decline.
-		ClientRequestToken: aws.String(p.ID),
+		ClientRequestToken: p.buildToken("charge"),
 		TransactItems: []types.TransactWriteItem{
-			// After that, this condition prevents a second charge.
-			insertIndex: {Put: &types.Put{
-				TableName: aws.String("payments"), Item: item,
-				ConditionExpression:                 aws.String("attribute_not_exists(payment_id)"),
-				ReturnValuesOnConditionCheckFailure: types.ReturnValuesOnConditionCheckFailureAllOld,
-			}},
+			orderIndex:  {Put: p.buildOrderPut(storedPayment{Payment: p, Status: "PENDING"})},
 			debitIndex:  {Update: debit},
 			creditIndex: {Update: p.buildAccountUpdate(p.MerchantID, "ADD balance :amount")},
 		},
-	}, nil
+	}
+}
+
+// buildDecline returns the transaction that makes a decline final. Without it, a late
+// retry could charge the payer after the balance has grown.
+func (p Payment) buildDecline() *dynamodb.TransactWriteItemsInput {
+	put := p.buildOrderPut(storedPayment{Payment: p, Status: "DECLINED", DeclinedAttempt: p.Attempt})
+	return &dynamodb.TransactWriteItemsInput{
+		ClientRequestToken: p.buildToken("decline"),
+		TransactItems:      []types.TransactWriteItem{orderIndex: {Put: put}},
+	}
+}
+
+// buildToken returns the same token for all retries of one step of one attempt.
+func (p Payment) buildToken(step string) *string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %s", p.PayerID, p.ID, p.Attempt, step))
+	return aws.String(hex.EncodeToString(digest[:16]))
+}
+
+func (p Payment) buildOrderPut(order storedPayment) *types.Put {
+	item, _ := attributevalue.MarshalMap(order) // Strings and integers always encode.
+	return &types.Put{
+		TableName:                           aws.String("payments"),
+		Item:                                item,
+		ConditionExpression:                 aws.String(isOpen),
+		ExpressionAttributeValues:           map[string]types.AttributeValue{":attempt": encodeInteger(p.Attempt)},
+		ReturnValuesOnConditionCheckFailure: types.ReturnValuesOnConditionCheckFailureAllOld,
+	}
 }
 
 func (p Payment) buildAccountUpdate(accountID, expression string) *types.Update {
@@ -78,6 +109,10 @@ func (p Payment) buildAccountUpdate(accountID, expression string) *types.Update 
 		TableName:                 aws.String("accounts"),
 		Key:                       map[string]types.AttributeValue{"account_id": &types.AttributeValueMemberS{Value: accountID}},
 		UpdateExpression:          aws.String(expression),
-		ExpressionAttributeValues: map[string]types.AttributeValue{":amount": &types.AttributeValueMemberN{Value: strconv.FormatInt(p.Amount, 10)}},
+		ExpressionAttributeValues: map[string]types.AttributeValue{":amount": encodeInteger(p.Amount)},
 	}
+}
+
+func encodeInteger(value int64) types.AttributeValue {
+	return &types.AttributeValueMemberN{Value: strconv.FormatInt(value, 10)}
 }

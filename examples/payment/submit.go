@@ -5,15 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/feature/dynamodb/attributevalue"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
-	"github.com/aws/smithy-go"
+
+	"github.com/beacon-ledger/lamina/examples/endpoint"
 )
 
 // Outcome is what the caller may tell the payer.
@@ -22,7 +21,7 @@ type Outcome string
 const (
 	// Paid means that the payer was charged once, by this call or an earlier one.
 	Paid Outcome = "paid"
-	// Declined means that the balance was insufficient. Use a new id to try again.
+	// Declined means that the balance was insufficient. To try again, raise Attempt.
 	Declined Outcome = "declined"
 	// Invalid means that the payment is malformed, or that another payment has its id.
 	Invalid Outcome = "invalid"
@@ -32,23 +31,38 @@ const (
 )
 
 const (
-	// attemptTimeout exceeds the server's 5 s deadline, so that its answer normally arrives.
-	attemptTimeout = 7 * time.Second
+	// requestTimeout exceeds the server's 5 s deadline, so that its answer normally arrives.
+	requestTimeout = 7 * time.Second
 	minBackoff     = 50 * time.Millisecond
 	maxBackoff     = 2 * time.Second
 )
 
-// SubmitPayment sends the same request until it has a result or ctx ends. The
-// error is the cause of an Invalid or Unknown outcome.
+// errInsufficientBalance is not yet a decline: that is final only once it is stored.
+var errInsufficientBalance = errors.New("the balance is insufficient")
+
+// SubmitPayment pays an order, or records its decline. The error is the cause of an
+// Invalid or Unknown outcome.
 func SubmitPayment(ctx context.Context, client *dynamodb.Client, payment Payment) (Outcome, error) {
-	transaction, err := payment.buildTransaction()
-	if err != nil {
+	if err := payment.validateFields(); err != nil {
 		return Invalid, err
 	}
+	outcome, err := runTransaction(ctx, client, payment, payment.buildCharge(), Paid)
+	if !errors.Is(err, errInsufficientBalance) {
+		return outcome, err
+	}
+	return runTransaction(ctx, client, payment, payment.buildDecline(), Declined)
+}
+
+// runTransaction sends the same request until it has a result or ctx ends. It returns
+// onSuccess if the transaction commits.
+func runTransaction(ctx context.Context, client *dynamodb.Client, payment Payment, transaction *dynamodb.TransactWriteItemsInput, onSuccess Outcome) (Outcome, error) {
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		outcome, err := classifyResult(payment, sendAttempt(ctx, client, transaction))
-		if outcome != Unknown || !isTransient(err) {
-			return outcome, err
+		err := sendRequest(ctx, client, transaction)
+		if err == nil {
+			return onSuccess, nil
+		}
+		if !endpoint.IsTransient(err) {
+			return classifyFailure(payment, err)
 		}
 		select {
 		case <-ctx.Done():
@@ -58,19 +72,16 @@ func SubmitPayment(ctx context.Context, client *dynamodb.Client, payment Payment
 	}
 }
 
-func sendAttempt(ctx context.Context, client *dynamodb.Client, transaction *dynamodb.TransactWriteItemsInput) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+func sendRequest(ctx context.Context, client *dynamodb.Client, transaction *dynamodb.TransactWriteItemsInput) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := client.TransactWriteItems(ctx, transaction, func(options *dynamodb.Options) { options.Retryer = aws.NopRetryer{} })
 	return err
 }
 
-// classifyResult accepts only the transaction's own result as final. Any other
-// error, even a throttle or a bad signature, says nothing about earlier attempts.
-func classifyResult(payment Payment, err error) (Outcome, error) {
-	if err == nil {
-		return Paid, nil
-	}
+// classifyFailure accepts only the transaction's own result as final. Any other
+// error, even a throttle or a bad signature, says nothing about earlier requests.
+func classifyFailure(payment Payment, err error) (Outcome, error) {
 	if _, isMismatch := errors.AsType[*types.IdempotentParameterMismatchException](err); isMismatch {
 		return Invalid, fmt.Errorf("id %q belongs to another payment: %w", payment.ID, err)
 	}
@@ -78,27 +89,26 @@ func classifyResult(payment Payment, err error) (Outcome, error) {
 	if !isCanceled {
 		return Unknown, err
 	}
-	if item := canceled.CancellationReasons[insertIndex].Item; item != nil {
-		var existing Payment
-		if err := attributevalue.UnmarshalMap(item, &existing); err != nil {
-			return Unknown, err
-		}
-		if existing != payment {
-			return Invalid, fmt.Errorf("id %q belongs to another payment", payment.ID)
-		}
-		return Paid, nil
+	reasons := canceled.CancellationReasons
+	if item := reasons[orderIndex].Item; item != nil {
+		return classifyOrder(payment, item)
 	}
-	if aws.ToString(canceled.CancellationReasons[debitIndex].Code) == "ConditionalCheckFailed" {
-		return Declined, nil
+	if len(reasons) > debitIndex && aws.ToString(reasons[debitIndex].Code) == "ConditionalCheckFailed" {
+		return Unknown, errInsufficientBalance
 	}
 	return Unknown, err
 }
 
-// isTransient excludes the errors that need an operator, such as a missing table.
-func isTransient(err error) bool {
-	if apiError, ok := errors.AsType[smithy.APIError](err); ok && apiError.ErrorCode() == "ThrottlingException" {
-		return true
+// classifyOrder returns the outcome that an earlier request stored in the order's item.
+func classifyOrder(payment Payment, item map[string]types.AttributeValue) (Outcome, error) {
+	order := storedPayment{Payment: Payment{Attempt: payment.Attempt}}
+	switch err := attributevalue.UnmarshalMap(item, &order); {
+	case err != nil:
+		return Unknown, err
+	case order.DeclinedAttempt > 0:
+		return Declined, nil
+	case order.Payment != payment:
+		return Invalid, fmt.Errorf("id %q belongs to another payment", payment.ID)
 	}
-	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
-	return !hasResponse || response.HTTPStatusCode() != http.StatusBadRequest
+	return Paid, nil
 }

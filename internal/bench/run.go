@@ -75,9 +75,6 @@ func Run(ctx context.Context, client *wire.Client, config Config, progress io.Wr
 	if err != nil {
 		return nil, err
 	}
-	if err := client.CheckReachable(); err != nil {
-		return nil, err
-	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	g := &generator{

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // newTestConfig returns a run of about 100 payments. With its seed, at least one of them is declined.
@@ -201,5 +202,39 @@ func TestScanAndWindowQueriesCoverTheStatusIndexOnce(t *testing.T) {
 		config := newTestConfig(Workloads[0])
 		config.Steps[0].Duration = 3 * settledWindow
 		assertCorrectRun(t, runGenerator(t, server.newClient(t, noFault), config))
+	})
+}
+
+func TestTablesThatNoBenchmarkCreatedAreLeftAlone(t *testing.T) {
+	for _, suffix := range []string{"-accounts", "-payments"} {
+		t.Run(suffix, func(t *testing.T) {
+			runWithServer(t, func(t *testing.T, server *testServer) {
+				client, config := server.newClient(t, noFault), newTestConfig(Peak)
+				name := config.TablePrefix + suffix
+				definition := wire.NewTableDefinition(name, "account_id")
+				delete(definition, "Tags")
+				item := wire.Object{"account_id": wire.Object{"S": "real"}}
+				laminatest.RequireNoError(t, client.CallJSON(t.Context(), wire.CreateTable, definition, nil))
+				laminatest.RequireNoError(t, client.CallJSON(t.Context(), wire.PutItem, wire.Object{"TableName": name, "Item": item}, nil))
+				for _, config.ReuseAccounts = range []bool{false, true} {
+					_, err := Run(t.Context(), client, config, io.Discard)
+					assertErrorsContain(t, "another --table-prefix", err, client.DropTable(t.Context(), name))
+				}
+				var output struct{ Count int }
+				laminatest.RequireNoError(t, client.CallJSON(t.Context(), wire.Scan, wire.Object{"TableName": name}, &output))
+				laminatest.RequireEqual(t, "item count", output.Count, 1)
+			})
+		})
+	}
+}
+
+func TestRedirectedProgressHasNoBar(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *testServer) {
+		var progress strings.Builder
+		_, err := Run(t.Context(), server.newClient(t, noFault), newTestConfig(Peak), &progress)
+		laminatest.RequireNoError(t, err)
+		if strings.Contains(progress.String(), "\r") {
+			t.Errorf("the progress has carriage returns: %q", progress.String())
+		}
 	})
 }

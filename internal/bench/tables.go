@@ -3,12 +3,14 @@ package bench
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/term"
 
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 )
@@ -92,6 +94,12 @@ func (g *generator) enableAccountStream(ctx context.Context) error {
 
 // createTables replaces the tables of an earlier run.
 func (g *generator) createTables(ctx context.Context) error {
+	// Both are checked before either changes, and reused accounts are written too.
+	for _, name := range g.tableNames {
+		if err := g.client.CheckOwnership(ctx, name); err != nil {
+			return err
+		}
+	}
 	peakRate := g.config.findPeakRate()
 	// The arguments are capacity units per callsPerMix calls; a transactional write costs two.
 	newWarmThroughput := func(readUnits, writeUnits float64) wire.Object {
@@ -137,9 +145,7 @@ func (g *generator) createTables(ctx context.Context) error {
 func (g *generator) loadAccounts(ctx context.Context) (*tableSummary, error) {
 	first := g.config.AccountCount * int64(g.config.GeneratorIndex) / int64(g.config.GeneratorCount)
 	end := g.config.AccountCount * int64(g.config.GeneratorIndex+1) / int64(g.config.GeneratorCount)
-	bar := progressbar.NewOptions64(end-first, progressbar.OptionSetWriter(g.progress), progressbar.OptionSetDescription("Loading accounts"),
-		progressbar.OptionThrottle(500*time.Millisecond), progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("items"))
-	defer fmt.Fprintln(g.progress)
+	bar := g.newProgressBar("Loading accounts", end-first)
 
 	var (
 		batchCount atomic.Int64
@@ -184,4 +190,13 @@ func (g *generator) loadAccounts(ctx context.Context) (*tableSummary, error) {
 		})
 	}
 	return &total, group.Wait()
+}
+
+// newProgressBar returns a bar that is drawn only if g.progress is a terminal.
+func (g *generator) newProgressBar(description string, itemCount int64) *progressbar.ProgressBar {
+	file, isFile := g.progress.(*os.File)
+	return progressbar.NewOptions64(itemCount,
+		progressbar.OptionSetVisibility(isFile && term.IsTerminal(int(file.Fd()))), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetWriter(g.progress), progressbar.OptionSetDescription(description), progressbar.OptionThrottle(500*time.Millisecond),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("items"))
 }

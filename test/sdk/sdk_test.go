@@ -107,5 +107,5 @@ func checkReadmeScript(t *testing.T, binaryDirectory string) {
 			results = append(results, "record "+record.DynamoDB.NewImage["payment_id"].S)
 		}
 	}
-	laminatest.RequireEqual(t, "output", results, []string{"balance 75", "index entry payment-1", "index entry payment-1", "record payment-1"})
+	laminatest.RequireEqual(t, "output", results, []string{"balance 75", "index entry order-1", "index entry order-1", "record order-1"})
 }

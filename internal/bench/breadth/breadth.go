@@ -90,9 +90,6 @@ func Run(ctx context.Context, client *wire.Client, config Config, progress io.Wr
 	if err != nil {
 		return nil, err
 	}
-	if err := client.CheckReachable(); err != nil {
-		return nil, err
-	}
 	config.Seed = bench.ResolveSeed(config.Seed)
 	report := &Report{FormatVersion: reportFormatVersion, Hardware: bench.DescribeHardware(), Seed: config.Seed}
 	cases := slices.DeleteFunc(listCases(client, &config), func(benchmark benchmarkCase) bool {

@@ -13,6 +13,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
+	"time"
 )
 
 // Options configures a Client.
@@ -99,6 +101,19 @@ func (c *Client) CheckReachable() error {
 		failures = append(failures, fmt.Errorf("%s: %w", endpoint.address, err))
 	}
 	return fmt.Errorf("no endpoint is reachable: %w", errors.Join(failures...))
+}
+
+// WaitUntilReachable waits up to timeout for a cluster that is still starting, and
+// so refuses connections. It returns any other error of CheckReachable at once.
+func (c *Client) WaitUntilReachable(ctx context.Context, timeout time.Duration) error {
+	deadline := time.Now().Add(timeout)
+	return WaitUntil(ctx, func() (bool, error) {
+		err := c.CheckReachable()
+		if errors.Is(err, syscall.ECONNREFUSED) && time.Now().Before(deadline) {
+			return false, nil
+		}
+		return true, err
+	})
 }
 
 // SelectEndpoint returns the less busy of two healthy endpoints other than

@@ -2,12 +2,19 @@ package wire
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const pollInterval = 50 * time.Millisecond
+
+// ownerTag marks the tables that a benchmark created. It changes and deletes no others.
+var ownerTag = tag{Key: "created-by", Value: "lamina-bench"}
+
+type tag struct{ Key, Value string }
 
 // TableDescription is the part of a DescribeTable response that the benchmarks use.
 type TableDescription struct {
@@ -43,6 +50,7 @@ func NewTableDefinition(name string, keyAttributes ...string) Object {
 		"BillingMode":          "PAY_PER_REQUEST",
 		"KeySchema":            NewKeySchema(keyAttributes...),
 		"AttributeDefinitions": DefineStringAttributes(keyAttributes...),
+		"Tags":                 []tag{ownerTag},
 	}
 }
 
@@ -65,8 +73,28 @@ func (c *Client) DescribeTable(ctx context.Context, name string) (TableDescripti
 	return output.Table, err
 }
 
-// EnsureTable creates a table unless it exists, and waits until it is active.
+// CheckOwnership returns an error if the named table exists and no benchmark created it.
+func (c *Client) CheckOwnership(ctx context.Context, name string) error {
+	var output struct{ Tags []tag }
+	table, err := c.DescribeTable(ctx, name)
+	if err == nil {
+		err = c.CallJSON(ctx, ListTagsOfResource, Object{"ResourceArn": table.TableArn}, &output)
+	}
+	switch {
+	case HasErrorCode(err, "ResourceNotFoundException"):
+		return nil
+	case err == nil && !slices.Contains(output.Tags, ownerTag):
+		return fmt.Errorf("table %s exists and lacks the tag %s=%s, so it may hold real data: choose another --table-prefix, or delete the table yourself",
+			name, ownerTag.Key, ownerTag.Value)
+	}
+	return err
+}
+
+// EnsureTable creates a table unless an earlier benchmark has, and waits until it is active.
 func (c *Client) EnsureTable(ctx context.Context, definition Object) error {
+	if err := c.CheckOwnership(ctx, definition["TableName"].(string)); err != nil {
+		return err
+	}
 	if err := c.CallJSON(ctx, CreateTable, definition, nil); err != nil && !HasErrorCode(err, "ResourceInUseException") {
 		return err
 	}
@@ -76,8 +104,11 @@ func (c *Client) EnsureTable(ctx context.Context, definition Object) error {
 	})
 }
 
-// DropTable deletes a table if it exists, and waits until it no longer exists.
+// DropTable deletes a benchmark's table if it exists, and waits until it no longer exists.
 func (c *Client) DropTable(ctx context.Context, name string) error {
+	if err := c.CheckOwnership(ctx, name); err != nil {
+		return err
+	}
 	err := c.CallJSON(ctx, DeleteTable, Object{"TableName": name}, nil)
 	if err == nil {
 		err = WaitUntil(ctx, func() (bool, error) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,10 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -187,5 +190,23 @@ func TestConsumerKeepsItsReservedConnectionAndDecodesGzip(t *testing.T) {
 		if err != nil || len(addresses) != 1 || addresses[string(response.Body)] {
 			t.Fatalf("GetRecords came from %v and GetItem from %s with error %v, expected one address each", addresses, response.Body, err)
 		}
+	}
+}
+
+func TestClientWaitsForAStartingCluster(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	var dialCount atomic.Int64
+	client := newTestClient(t, Options{Endpoints: []string{server.Listener.Addr().String()}, Dial: func(_ context.Context, address string) (net.Conn, error) {
+		if dialCount.Add(1) <= 3 {
+			return nil, syscall.ECONNREFUSED
+		}
+		return net.Dial("tcp", address)
+	}})
+	if err := client.WaitUntilReachable(t.Context(), 0); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("with no time to wait, the error is %v", err)
+	}
+	if err := client.WaitUntilReachable(t.Context(), time.Minute); err != nil {
+		t.Error(err)
 	}
 }
