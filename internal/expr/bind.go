@@ -53,8 +53,11 @@ func (n *node) checkOperands(values []item.Value) error {
 
 // getStaticType returns TypeMissing if the type depends on the stored item.
 func (n *node) getStaticType(values []item.Value) item.Type {
-	if n.operator == opSize {
+	switch n.operator {
+	case opSize:
 		return item.TypeNumber
+	case opListAppend:
+		return item.TypeList
 	}
 	return n.getConstant(values).Type()
 }
@@ -85,16 +88,17 @@ func hasSize(t item.Type) bool {
 	return isByteSequence(t) || t == item.TypeList || t == item.TypeMap || t.IsSet()
 }
 
+const operandTypePrefix = "Incorrect operand type for operator or function; "
+
 func newOperandTypeError(operator Operator, operandType item.Type) error {
-	const prefix = "Incorrect operand type for operator or function; "
 	if operator != opAdd && operator != opDelete {
-		return item.ValidationErrorf(prefix+"operator or function: %s, operand type: %s", operator, operandType)
+		return item.ValidationErrorf(operandTypePrefix+"operator or function: %s, operand type: %s", operator, operandType)
 	}
 	typeNames := map[item.Type]string{
 		item.TypeString: "STRING", item.TypeNumber: "NUMBER", item.TypeBinary: "Binary", item.TypeBool: "BOOL",
 		item.TypeNull: "NULL", item.TypeList: "LIST", item.TypeMap: "MAP",
 	}
-	return item.ValidationErrorf(prefix+"operator: %[1]s, operand type: %[2]s, typeSet: ALLOWED_FOR_%[1]s_OPERAND", operator, typeNames[operandType])
+	return item.ValidationErrorf(operandTypePrefix+"operator: %[1]s, operand type: %[2]s, typeSet: ALLOWED_FOR_%[1]s_OPERAND", operator, typeNames[operandType])
 }
 
 func checkBounds(lower, upper item.Value) error {
@@ -120,8 +124,8 @@ func formatBound(bound item.Value) string {
 
 func checkTypeCode(operand *node, values []item.Value) error {
 	operandType := operand.getStaticType(values)
-	if operandType == item.TypeMissing {
-		return nil
+	if operandType == item.TypeMissing { // A path, which can have any type.
+		return item.ValidationErrorf(operandTypePrefix+"operator or function: %s, operand type: {NS,SS,L,BS,N,M,B,BOOL,NULL,S}", opHasType)
 	}
 	if operandType != item.TypeString {
 		return newOperandTypeError(opHasType, operandType)

@@ -85,7 +85,13 @@ func (c *Cache) Compile(input *Input) (Expressions, error) {
 	if !hasText {
 		return input.Legacy.compile()
 	}
-	return c.compileTexts(input)
+	compiled, err := c.compileTexts(input)
+	if err != nil || input.Legacy == nil || input.Legacy.KeyConditions == nil {
+		return compiled, err
+	}
+	legacy, err := input.Legacy.compile()
+	compiled.KeyCondition = legacy.KeyCondition
+	return compiled, err
 }
 
 func (c *Cache) compileTexts(input *Input) (Expressions, error) {

@@ -15,6 +15,20 @@ type KeyTerm struct {
 	Upper    item.Value // For Between only. It has Value's type and is not less.
 }
 
+// IsLastMatch reports whether the term allows no value after value, which it
+// matches, in the given direction.
+func (t KeyTerm) IsLastMatch(value item.Value, isDescending bool) bool {
+	switch t.Operator {
+	case LessOrEqual:
+		return !isDescending && value == t.Value
+	case GreaterOrEqual, BeginsWith:
+		return isDescending && value == t.Value
+	case Between:
+		return (isDescending && value == t.Value) || (!isDescending && value == t.Upper)
+	}
+	return t.Operator == Equal
+}
+
 func appendKeyTerms(terms []KeyTerm, n *node, values []item.Value) (_ []KeyTerm, err error) {
 	if n.operator == opAnd {
 		for _, operand := range n.operands {

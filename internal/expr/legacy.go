@@ -28,6 +28,8 @@ type AttributeUpdate struct {
 }
 
 // checkAbsent refuses legacy parameters in a request that has expression texts.
+// KeyConditions conflicts only with its own replacement: the Java SDK v1's mapper
+// sends it beside FilterExpression and ProjectionExpression.
 func (l *Legacy) checkAbsent(texts [kindCount]*string) error {
 	if l == nil {
 		return nil
@@ -43,7 +45,7 @@ func (l *Legacy) checkAbsent(texts [kindCount]*string) error {
 		{"QueryFilter", l.QueryFilter != nil},
 		{"ScanFilter", l.ScanFilter != nil},
 		{"ConditionalOperator", l.ConditionalOperator != ""},
-		{"KeyConditions", l.KeyConditions != nil},
+		{"KeyConditions", l.KeyConditions != nil && texts[kindKeyCondition] != nil},
 	} {
 		if parameter.present {
 			legacyNames = append(legacyNames, parameter.name)

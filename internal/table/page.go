@@ -39,6 +39,8 @@ type pageReader struct {
 	images []record.Image
 
 	response PageResponse
+	// isComplete is true once the page has reached a limit.
+	isComplete bool
 	// readSize is the size of the items or entries read. fetchedUnitCount is the
 	// number of read units of the items that fetchesItems caused to be read.
 	readSize, fetchedUnitCount int
@@ -159,7 +161,7 @@ func (p *pageReader) readItems(ctx context.Context, merger *rowMerger) error {
 			p.response.Items = slices.Grow(p.response.Items, len(rows))
 		}
 		for batch := range slices.Chunk(rows, maxItemsPerFetch) {
-			if err := p.addRows(ctx, batch); err != nil || p.response.LastEvaluatedKey != nil {
+			if err := p.addRows(ctx, batch); err != nil || p.isComplete {
 				return err
 			}
 		}
@@ -173,7 +175,7 @@ func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
 		return err
 	}
 	p.skipUnusedChunks(images)
-	for i := 0; i < len(images) && p.response.LastEvaluatedKey == nil; i++ {
+	for i := 0; i < len(images) && !p.isComplete; i++ {
 		it, err := p.service.loadFirstImage(ctx, p.snapshot.At.Version, images[i:])
 		if err != nil {
 			return err
@@ -250,8 +252,26 @@ func (p *pageReader) addItem(it item.Item) {
 		}
 	}
 	if response.ScannedCount == request.Limit || p.getRemainingSize() <= 0 {
-		response.LastEvaluatedKey = p.extractCursor(it)
+		if !p.hasLastAllowedKey(it) {
+			response.LastEvaluatedKey = p.extractCursor(it)
+		}
+		p.isComplete = true
 	}
+}
+
+// hasLastAllowedKey reports whether a Query's key condition rules out any item
+// after it. That is never so in an index, whose keys are not unique.
+func (p *pageReader) hasLastAllowedKey(it item.Item) bool {
+	terms := p.request.KeyCondition
+	if p.index != nil || len(terms) != len(p.table.KeySchema.Partition)+len(p.table.KeySchema.Sort) {
+		return false
+	}
+	for _, term := range terms {
+		if value, _ := it.Get(term.Name); !term.IsLastMatch(value, p.request.Descending) {
+			return false
+		}
+	}
+	return true
 }
 
 // matchesFilter hides the unprojected attributes of an item that was read only

@@ -121,6 +121,17 @@ var operations = map[string]operation{
 	"DescribeLimits":            {execute: (*call).describeLimits},
 	"DescribeEndpoints":         {execute: (*call).describeEndpoints},
 
+	"DescribeContributorInsights":         defineSchemaCall(describeContributorInsights, auth.Describe),
+	"DescribeKinesisStreamingDestination": defineSchemaCall(describeKinesisDestinations, auth.Describe),
+	"DescribeTableReplicaAutoScaling":     defineSchemaCall(describeReplicaAutoScaling, auth.Describe),
+	"GetResourcePolicy":                   defineSchemaCall(getResourcePolicy, auth.Describe),
+	"ListContributorInsights":             {execute: (*call).listContributorInsights},
+	"DescribeGlobalTable":                 {execute: (*call).describeGlobalTable},
+	"DescribeGlobalTableSettings":         {execute: (*call).describeGlobalTable},
+	"DescribeBulkOperation":               {execute: (*call).describeBulkOperation},
+	"ListGlobalTables":                    defineEmptyList("GlobalTables"),
+	"ListBulkOperations":                  defineEmptyList("BulkOperationsSummaryList"),
+
 	"ListStreams":      {execute: (*call).listStreams},
 	"DescribeStream":   defineSchemaCall((*table.Service).DescribeStream, auth.Describe),
 	"GetShardIterator": defineSchemaCall((*table.Service).GetShardIterator, auth.Read),

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -153,6 +154,9 @@ func TestEveryOperationNeedsItsRight(t *testing.T) {
 		{auth.Describe, "DescribeTimeToLive", name + `}`},
 		{auth.Describe, "DescribeContinuousBackups", name + `}`},
 		{auth.Describe, "ListTagsOfResource", arn + `}`},
+		{auth.Describe, "DescribeContributorInsights", name + `}`},
+		{auth.Describe, "ListContributorInsights", name + `}`},
+		{auth.Describe, "DescribeKinesisStreamingDestination", name + `}`},
 		{auth.Admin, "TagResource", arn + `,"Tags":[{"Key":"a","Value":"b"}]}`},
 		{auth.Admin, "UntagResource", arn + `,"TagKeys":["a"]}`},
 		{auth.Admin, "UpdateTimeToLive", name + `,"TimeToLiveSpecification":{"Enabled":true,"AttributeName":"expiry"}}`},
@@ -160,11 +164,18 @@ func TestEveryOperationNeedsItsRight(t *testing.T) {
 		{auth.Admin, "DeleteTable", name + `}`},
 		{auth.Admin, "CreateTable", formatCreateTable("accounts")},
 	}
-	// ListTables, ListStreams, DescribeLimits and DescribeEndpoints need no right.
-	if len(testCases)+4 != len(operations) {
-		t.Errorf("%d test cases do not cover %d operations", len(testCases), len(operations))
+	uncovered := maps.Clone(operations)
+	for _, operation := range []string{
+		// These need no right.
+		"ListTables", "ListStreams", "DescribeLimits", "DescribeEndpoints",
+		"ListGlobalTables", "DescribeGlobalTable", "DescribeGlobalTableSettings", "ListBulkOperations", "DescribeBulkOperation",
+		// These never succeed; TestAbsentFeaturesAreDescribedAsDisabled checks their rights.
+		"GetResourcePolicy", "DescribeTableReplicaAutoScaling",
+	} {
+		delete(uncovered, operation)
 	}
 	for _, testCase := range testCases {
+		delete(uncovered, testCase.operation)
 		message := "lacks the " + string(testCase.right) + " right on table accounts"
 		f.caller.IdempotencyKey, f.caller.Rights = testCase.operation, insufficient[testCase.right]
 		f.checkError(testCase.operation, testCase.body, "AccessDeniedException", message)
@@ -172,6 +183,9 @@ func TestEveryOperationNeedsItsRight(t *testing.T) {
 		f.requireSuccess(testCase.operation, testCase.body)
 		f.caller.Rights = insufficient[testCase.right] // For a write, this would be a replay.
 		f.checkError(testCase.operation, testCase.body, "AccessDeniedException", message)
+	}
+	for operation := range uncovered {
+		t.Errorf("%s has no test case", operation)
 	}
 
 	const check = `{"TransactItems":[{"Delete":{` + other + `}},{"ConditionCheck":{` + aliceTarget + `,"ConditionExpression":"attribute_not_exists(x)"}}]}`

@@ -43,10 +43,17 @@ func defineSchemaCall[Input, Output any](method func(*table.Service, context.Con
 	}}
 }
 
+// tableResolver is an input that finds the name of the table that it refers to.
+type tableResolver interface {
+	ResolveTable(schema.Account) (tableName string, err error)
+}
+
 // resolveInputTable returns the name of the table that a schema call's input
 // refers to. It uses the service's own parsers, so both see the same table.
 func resolveInputTable(account schema.Account, input any) (tableName string, err error) {
 	switch input := input.(type) {
+	case tableResolver:
+		return input.ResolveTable(account)
 	case *schema.TableRequest:
 		return account.ResolveTableName(input.TableName)
 	case *schema.CreateTableRequest:

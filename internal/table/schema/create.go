@@ -23,8 +23,8 @@ func (r *CreateTableRequest) BuildTable(tableName string, now time.Time) (*catal
 		return nil, err
 	}
 	switch stream := r.StreamSpecification; {
-	case r.ResourcePolicy != "" || r.VectorIndexes != nil:
-		return nil, item.InvalidParameterErrorf("ResourcePolicy and VectorIndexes are not supported")
+	case r.ResourcePolicy != "" || r.VectorIndexes != nil || r.GlobalTableSourceArn != "":
+		return nil, item.InvalidParameterErrorf("ResourcePolicy, VectorIndexes and GlobalTableSourceArn are not supported")
 	case stream != nil && !*stream.StreamEnabled && stream.StreamViewType != "":
 		return nil, item.InvalidParameterErrorf("Table is being created with a stream disabled, UpdateViewType should not be specified")
 	case len(r.AttributeDefinitions) < len(r.KeySchema):

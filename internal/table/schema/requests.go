@@ -5,6 +5,9 @@
 // The structs are named and shaped as in DynamoDB's JSON protocol, so
 // encoding/json reads and writes them directly. A pointer or a nil slice marks a
 // member whose absence differs from its zero value.
+//
+// A token's stored fingerprint hashes its request's JSON. So the fields of a
+// request keep their order, and a new field is omitted when it is absent.
 package schema
 
 // AttributeDefinition declares the type of a key attribute.
@@ -66,8 +69,9 @@ type StreamSpecification struct {
 
 // SSESpecification asks for encryption with a KMS key.
 type SSESpecification struct {
-	Enabled bool
-	SSEType string
+	Enabled        bool
+	SSEType        string
+	KMSMasterKeyID string `json:"KMSMasterKeyId,omitempty"`
 }
 
 // Tag is a key and value attached to a table.
@@ -96,8 +100,9 @@ type CreateTableRequest struct {
 	Tags                   []Tag
 	TableSettings
 	// These members are decoded only to be refused.
-	ResourcePolicy string
-	VectorIndexes  []struct{}
+	ResourcePolicy       string
+	VectorIndexes        []struct{}
+	GlobalTableSourceArn string `json:",omitempty"`
 }
 
 // UpdateTableRequest is the input of UpdateTable.
@@ -107,8 +112,10 @@ type UpdateTableRequest struct {
 	GlobalSecondaryIndexUpdates []GlobalSecondaryIndexUpdate
 	TableSettings
 	// These members are decoded only to be refused.
-	ReplicaUpdates     []struct{}
-	VectorIndexUpdates []struct{}
+	ReplicaUpdates            []struct{}
+	VectorIndexUpdates        []struct{}
+	GlobalTableWitnessUpdates []struct{} `json:",omitempty"`
+	MultiRegionConsistency    string     `json:",omitempty"`
 }
 
 // GlobalSecondaryIndexUpdate holds one action. Update uses only IndexName and

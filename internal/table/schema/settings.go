@@ -55,6 +55,8 @@ func (s *TableSettings) checkCombinations() error {
 		return item.InvalidParameterErrorf("SSEType AES256 is not supported")
 	case encryption.Enabled:
 		return item.InvalidParameterErrorf("SSESpecification is not supported, because it needs AWS KMS. Encrypt the store nodes' disks instead")
+	case encryption != SSESpecification{}:
+		return item.InvalidParameterErrorf("SSEType and KMSMasterKeyId can not be specified if Enabled is false")
 	case stream != nil && *stream.StreamEnabled && stream.StreamViewType == "":
 		return item.InvalidParameterErrorf("StreamViewType must be specified when StreamEnabled is true")
 	}
@@ -82,7 +84,9 @@ func (s *TableSettings) apply(table *catalog.Table, now time.Time) error {
 	}
 	table.TableClass = cmp.Or(s.TableClass, table.TableClass)
 	table.DeletionProtection = getOrDefault(s.DeletionProtectionEnabled, table.DeletionProtection)
-	s.applyCapacity(&table.Capacity)
+	if err := s.applyCapacity(&table.Capacity); err != nil {
+		return err
+	}
 	switch isProvisioned := table.Capacity.Provisioned != (catalog.Throughput{}); {
 	case table.PayPerRequest && isProvisioned:
 		return item.InvalidParameterErrorf("Neither ReadCapacityUnits nor WriteCapacityUnits can be specified when BillingMode is PAY_PER_REQUEST")
@@ -94,7 +98,31 @@ func (s *TableSettings) apply(table *catalog.Table, now time.Time) error {
 	return nil
 }
 
-func (s *CapacitySettings) applyCapacity(capacity *catalog.Capacity) {
+// checkChange reports why s cannot be applied to capacity.
+func (s *CapacitySettings) checkChange(capacity *catalog.Capacity) error {
+	if onDemand := s.OnDemandThroughput; onDemand != nil {
+		if *onDemand == (OnDemandThroughput{}) {
+			return item.InvalidParameterErrorf("OnDemandThroughput must have at least one of MaxReadRequestUnits and MaxWriteRequestUnits")
+		}
+		if getOrDefault(onDemand.MaxReadRequestUnits, -1) == 0 || getOrDefault(onDemand.MaxWriteRequestUnits, -1) == 0 {
+			return item.InvalidParameterErrorf("Requested OnDemandThroughput is outside of valid range: a maximum is at least 1, or -1 to remove it")
+		}
+	}
+	if warm, current := s.WarmThroughput, capacity.Warm; warm != nil {
+		if *warm == (WarmThroughput{}) {
+			return item.InvalidParameterErrorf("WarmThroughput must have at least one of ReadUnitsPerSecond and WriteUnitsPerSecond")
+		}
+		if getOrDefault(warm.ReadUnitsPerSecond, current.Read) < current.Read || getOrDefault(warm.WriteUnitsPerSecond, current.Write) < current.Write {
+			return item.InvalidParameterErrorf("Requested WarmThroughput is lower than current WarmThroughput, decreasing WarmThroughput is not supported")
+		}
+	}
+	return nil
+}
+
+func (s *CapacitySettings) applyCapacity(capacity *catalog.Capacity) error {
+	if err := s.checkChange(capacity); err != nil {
+		return err
+	}
 	setThroughput := func(throughput *catalog.Throughput, read, write *int64) {
 		throughput.Read = max(0, getOrDefault(read, throughput.Read))
 		throughput.Write = max(0, getOrDefault(write, throughput.Write))
@@ -108,11 +136,17 @@ func (s *CapacitySettings) applyCapacity(capacity *catalog.Capacity) {
 	if warm := s.WarmThroughput; warm != nil {
 		setThroughput(&capacity.Warm, warm.ReadUnitsPerSecond, warm.WriteUnitsPerSecond)
 	}
+	return nil
 }
 
 // applyIndexCapacity changes a global index and checks it against the billing mode.
 func applyIndexCapacity(table *catalog.Table, index *catalog.Index, settings *CapacitySettings) error {
-	settings.applyCapacity(&index.Capacity)
+	if !table.PayPerRequest && settings.OnDemandThroughput != nil {
+		return item.InvalidParameterErrorf("OnDemandThroughput cannot be specified for index: %s when BillingMode is PROVISIONED", index.Name)
+	}
+	if err := settings.applyCapacity(&index.Capacity); err != nil {
+		return err
+	}
 	return checkIndexCapacity(table, index)
 }
 

@@ -1,7 +1,9 @@
 package schema
 
 import (
+	"encoding/json"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +16,24 @@ const (
 	maxTagKeyLength   = 128
 	maxTagValueLength = 256
 )
+
+// tagTextPattern matches the characters that a tag's key or value may have.
+var tagTextPattern = regexp.MustCompile(`^[\p{L}\p{Z}\p{N}_.:/=+\-@]*$`)
+
+// UnmarshalJSON refuses a tag with no Value, which differs from an empty one.
+func (t *Tag) UnmarshalJSON(data []byte) error {
+	var members struct {
+		Key   string
+		Value *string
+	}
+	if err := json.Unmarshal(data, &members); err != nil {
+		return err
+	}
+	var c constraints
+	c.checkPresent("tags.member.value", members.Value != nil)
+	*t = Tag{Key: members.Key, Value: getOrDefault(members.Value, "")}
+	return c.getError()
+}
 
 // TagSet maps a table's tag keys to their values.
 type TagSet map[string]string
@@ -33,7 +53,7 @@ func (s TagSet) Add(tags []Tag) error {
 func (s TagSet) ListTags() []Tag {
 	tags := []Tag{}
 	for _, key := range slices.Sorted(maps.Keys(s)) {
-		tags = append(tags, Tag{key, s[key]})
+		tags = append(tags, Tag{Key: key, Value: s[key]})
 	}
 	return tags
 }
@@ -52,6 +72,10 @@ func checkTags(tags []Tag) error {
 		switch err := c.getError(); {
 		case err != nil:
 			return err
+		case !tagTextPattern.MatchString(tag.Key):
+			return item.ValidationErrorf("The Tag Key provided is invalid, Key: %s", tag.Key)
+		case !tagTextPattern.MatchString(tag.Value):
+			return item.ValidationErrorf("The Tag Value provided is invalid, Value: %s", tag.Value)
 		case isSeen[tag.Key]:
 			return item.ValidationErrorf("Duplicate Tag Keys provided as input: Duplicate Tag Key found %s", tag.Key)
 		case strings.HasPrefix(tag.Key, "aws:"):
@@ -70,13 +94,18 @@ func (r *TagResourceRequest) Validate() error {
 	if !c.checkPresent("tags", r.Tags != nil) {
 		return c.getError()
 	}
+	if len(r.Tags) == 0 {
+		return item.ValidationErrorf("Atleast one Tag needs to be provided as Input.")
+	}
 	return checkTags(r.Tags)
 }
 
 // Validate reports the faults that are visible without the table.
 func (r *UntagResourceRequest) Validate() error {
 	var c constraints
-	c.checkPresent("tagKeys", r.TagKeys != nil)
+	if c.checkPresent("tagKeys", r.TagKeys != nil) && len(r.TagKeys) == 0 {
+		return item.ValidationErrorf("Atleast one Tag Key needs to be provided as Input.")
+	}
 	for _, key := range r.TagKeys {
 		c.checkText("tagKeys", key, 1, maxTagKeyLength)
 	}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,10 +47,14 @@ func (r *UpdateTableRequest) Validate() error {
 	switch err := c.getError(); {
 	case err != nil:
 		return err
-	case r.ReplicaUpdates != nil || r.VectorIndexUpdates != nil:
-		return item.InvalidParameterErrorf("ReplicaUpdates and VectorIndexUpdates are not supported")
+	case r.ReplicaUpdates != nil || r.GlobalTableWitnessUpdates != nil || r.MultiRegionConsistency != "" || r.VectorIndexUpdates != nil:
+		return item.InvalidParameterErrorf("ReplicaUpdates, GlobalTableWitnessUpdates, MultiRegionConsistency and VectorIndexUpdates are not supported")
 	case onlineChangeCount > 1:
 		return newOnlineIndexLimitError()
+	case onlineChangeCount > 0 && r.StreamSpecification != nil:
+		return item.ValidationErrorf("You cannot create or delete index while changing stream status")
+	case r.StreamSpecification != nil && !*r.StreamSpecification.StreamEnabled && r.StreamSpecification.StreamViewType != "":
+		return item.InvalidParameterErrorf("Table is being updated with a stream disabled, UpdateViewType should not be specified")
 	case r.TableSettings == TableSettings{} && len(r.GlobalSecondaryIndexUpdates) == 0:
 		return item.ValidationErrorf("At least one of ProvisionedThroughput, OnDemandThroughput, WarmThroughput, BillingMode, " +
 			"StreamSpecification, GlobalSecondaryIndexUpdates, TableClass or DeletionProtectionEnabled is required")
@@ -61,31 +66,22 @@ func (r *UpdateTableRequest) Validate() error {
 // StreamSpecification, which the caller applies. After an error, table is invalid.
 func (r *UpdateTableRequest) Apply(table *catalog.Table, now time.Time) (IndexChange, error) {
 	var change IndexChange
-	oldThroughput := table.Capacity.Provisioned
-	err := r.apply(table, now)
-	switch isEnabling := r.GetEnabledStreamView() != ""; {
-	case err != nil:
+	before := *table
+	if err := r.apply(table, now); err != nil {
 		return change, err
-	case isEnabling && table.Stream != nil:
-		return change, item.ValidationErrorf("Table already has an enabled stream: TableName: %s", table.Name)
-	case !isEnabling && r.StreamSpecification != nil && table.Stream == nil:
-		return change, item.ValidationErrorf("Table has no enabled stream to disable: TableName: %s", table.Name)
-	case r.ProvisionedThroughput != nil && table.Capacity.Provisioned == oldThroughput && len(r.GlobalSecondaryIndexUpdates) == 0:
-		return change, item.ValidationErrorf("The provisioned throughput for the table will not change. The requested value equals the current value. "+
-			"Current ReadCapacityUnits: %d. Current WriteCapacityUnits: %d.", oldThroughput.Read, oldThroughput.Write)
+	}
+	if err := r.checkTransition(&before, table); err != nil {
+		return change, err
 	}
 	for _, update := range r.GlobalSecondaryIndexUpdates {
+		var err error
 		switch {
 		case update.Create != nil:
 			change.Created, err = r.createIndex(table, update.Create)
 		case update.Delete != nil:
-			change.Deleted, err = findGlobalIndex(table, update.Delete.IndexName)
-			table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index == change.Deleted })
+			change.Deleted, err = deleteIndex(table, update.Delete.IndexName)
 		default:
-			var index *catalog.Index
-			if index, err = findGlobalIndex(table, update.Update.IndexName); err == nil {
-				update.Update.applyCapacity(&index.Capacity)
-			}
+			err = updateIndex(table, update.Update)
 		}
 		if err != nil {
 			return change, err
@@ -97,6 +93,73 @@ func (r *UpdateTableRequest) Apply(table *catalog.Table, now time.Time) (IndexCh
 		}
 	}
 	return change, nil
+}
+
+// checkTransition refuses a request that changes nothing, and the combinations
+// of changes that DynamoDB makes only in separate calls.
+func (r *UpdateTableRequest) checkTransition(before, after *catalog.Table) error {
+	isEnabling := r.GetEnabledStreamView() != ""
+	changesBilling := before.PayPerRequest != after.PayPerRequest
+	changesThroughput := !changesBilling && before.Capacity.Provisioned != after.Capacity.Provisioned
+	switch {
+	case isEnabling && before.Stream != nil:
+		return item.ValidationErrorf("Table already has an enabled stream: TableName: %s", before.Name)
+	case !isEnabling && r.StreamSpecification != nil && before.Stream == nil:
+		return item.ValidationErrorf("Table has no enabled stream to disable: TableName: %s", before.Name)
+	case changesThroughput && r.StreamSpecification != nil:
+		return item.ValidationErrorf("You cannot modify stream status while updating table IOPS")
+	case r.ProvisionedThroughput != nil && !changesBilling && !changesThroughput && len(r.GlobalSecondaryIndexUpdates) == 0:
+		return newUnchangedThroughputError("table", before.Capacity.Provisioned)
+	}
+	isSeen := map[string]bool{}
+	for _, update := range r.GlobalSecondaryIndexUpdates {
+		name := cmp.Or(update.Create, update.Update, update.Delete).IndexName
+		switch {
+		case isSeen[name]:
+			return item.InvalidParameterErrorf("Only one global secondary index update per index is allowed simultaneously. Index: %s", name)
+		case update.Update == nil && changesThroughput:
+			return item.ValidationErrorf("You cannot create or delete index while updating table IOPS")
+		case update.Create != nil && changesBilling:
+			return item.InvalidParameterErrorf("Create global secondary index cannot be specified when updating BillingMode")
+		}
+		isSeen[name] = true
+	}
+	return nil
+}
+
+func newUnchangedThroughputError(subject string, current catalog.Throughput) error {
+	return item.ValidationErrorf("The provisioned throughput for the %s will not change. The requested value equals the current value. "+
+		"Current ReadCapacityUnits: %d. Current WriteCapacityUnits: %d.", subject, current.Read, current.Write)
+}
+
+func updateIndex(table *catalog.Table, update *SecondaryIndex) error {
+	index, err := findGlobalIndex(table, update.IndexName)
+	if err != nil {
+		return err
+	}
+	if update.CapacitySettings == (CapacitySettings{}) {
+		return item.InvalidParameterErrorf("One of ProvisionedThroughput, OnDemandThroughput and WarmThroughput must be specified for index: %s", index.Name)
+	}
+	before := index.Capacity
+	if err := applyIndexCapacity(table, index, &update.CapacitySettings); err != nil {
+		return err
+	}
+	if update.ProvisionedThroughput != nil && index.Capacity == before {
+		return newUnchangedThroughputError("index "+index.Name, before.Provisioned)
+	}
+	return nil
+}
+
+func deleteIndex(table *catalog.Table, indexName string) (*catalog.Index, error) {
+	deleted, err := findGlobalIndex(table, indexName)
+	if err != nil {
+		return nil, err
+	}
+	if backfilling := findBackfillingIndex(table); backfilling != nil && backfilling != deleted {
+		return nil, newOnlineIndexLimitError()
+	}
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool { return index == deleted })
+	return deleted, nil
 }
 
 func findGlobalIndex(table *catalog.Table, indexName string) (*catalog.Index, error) {
@@ -117,10 +180,13 @@ func (r *UpdateTableRequest) createIndex(table *catalog.Table, definition *Secon
 	if err != nil {
 		return nil, err
 	}
-	// The request must define every key attribute, but cannot change the type of one in use.
-	for name, storedType := range collectAttributeTypes(table) {
-		if types[name] != "" {
-			types[name] = storedType
+	// As in DynamoDB, definitions that the new index does not use are ignored.
+	storedTypes := collectAttributeTypes(table)
+	for _, element := range definition.KeySchema {
+		stored, defined := storedTypes[element.AttributeName], types[element.AttributeName]
+		if stored != "" && defined != "" && stored != defined {
+			return nil, item.InvalidParameterErrorf("Attributes cannot be redefined. Please check that your attribute has the same type "+
+				"as previously defined. Attribute: %s, existing type: %s, new type: %s", element.AttributeName, stored, defined)
 		}
 	}
 	index, err := addIndex(table, definition, types, false)

@@ -71,7 +71,7 @@ func TestCreateTableNamesEachFault(t *testing.T) {
 
 const (
 	throughputMember = `"ProvisionedThroughput": {"ReadCapacityUnits": 5, "WriteCapacityUnits": 5}`
-	createIndexBody  = `{"AttributeDefinitions": [{"AttributeName": "time", "AttributeType": "S"}], "GlobalSecondaryIndexUpdates": [{"Create":
+	createIndexBody  = `{"AttributeDefinitions": [{"AttributeName": "time", "AttributeType": "N"}], "GlobalSecondaryIndexUpdates": [{"Create":
 		{"IndexName": "added", "Projection": {"ProjectionType": "ALL"}, "KeySchema": [{"AttributeName": "time", "KeyType": "HASH"}]}}]}`
 )
 
@@ -99,7 +99,7 @@ func TestUpdateTableNamesEachFault(t *testing.T) {
 	}
 }
 
-func TestNewIndexKeepsStoredTypeAndBlocksAnother(t *testing.T) {
+func TestNewIndexBlocksAnother(t *testing.T) {
 	table := buildValidTable(t)
 	for _, step := range [][2]string{{"added", ""}, {"added", CodeResourceInUse}, {"other", CodeLimitExceeded}} {
 		checkError(t, step[0], applyUpdate(parseRequest[UpdateTableRequest](t, strings.Replace(createIndexBody, "added", step[0], 1)), table), step[1])
@@ -128,4 +128,23 @@ func FuzzValidationDoesNotPanic(f *testing.F) {
 			t.Fatal("an accepted table has no partition key")
 		}
 	})
+}
+
+// The fingerprint of a schema call hashes these bytes, and 0.1.0 wrote them.
+func TestRequestEncodingIsStable(t *testing.T) {
+	const settings = `"BillingMode":"","StreamSpecification":null,"SSESpecification":{"Enabled":false,"SSEType":""},"TableClass":"",` +
+		`"DeletionProtectionEnabled":null,"ProvisionedThroughput":null,"OnDemandThroughput":null,"WarmThroughput":null,`
+	for expected, request := range map[string]any{
+		`{"TableName":"t","AttributeDefinitions":null,"KeySchema":null,"LocalSecondaryIndexes":null,"GlobalSecondaryIndexes":null,` +
+			`"Tags":[{"Key":"k","Value":""}],` + settings + `"ResourcePolicy":"","VectorIndexes":null}`: new(CreateTableRequest),
+		`{"TableName":"t","AttributeDefinitions":null,"GlobalSecondaryIndexUpdates":null,` +
+			settings + `"ReplicaUpdates":null,"VectorIndexUpdates":null}`: new(UpdateTableRequest),
+	} {
+		if err := json.Unmarshal([]byte(expected), request); err != nil {
+			t.Fatal(err)
+		}
+		if actual, err := json.Marshal(request); err != nil || string(actual) != expected {
+			t.Errorf("encoded %s, error %v, expected %s", actual, err, expected)
+		}
+	}
 }
