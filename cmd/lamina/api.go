@@ -74,6 +74,7 @@ func (o *apiOptions) run(ctx context.Context) error {
 	defer closeStore()
 	if connection, isBuiltIn := backend.(*store.Connection); isBuiltIn {
 		connection.RegisterMetrics(prometheus.DefaultRegisterer)
+		connection.Transport.LogMismatches(logger)
 	}
 	if o.certificateDirectory == "" {
 		return o.serve.serveAPI(ctx, &o.processOptions, backend, nil, logger)
@@ -88,6 +89,8 @@ func (o *apiOptions) run(ctx context.Context) error {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
 	peers := &peerEndpoint{o.getAdvertisedAddress(listener), rpc.NewServer(listener), rpc.NewClient(identity.Dial)}
+	peers.server.LogMismatches(logger)
+	peers.client.LogMismatches(logger)
 	defer peers.client.Close()
 	defer peers.server.Close()
 	return o.serve.serveAPI(ctx, &o.processOptions, backend, peers, logger)

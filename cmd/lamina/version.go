@@ -33,7 +33,7 @@ var formats = []format{
 	{"Shard iterator", 2, "table/stream/iterator.go"},
 	{"Token record", 1, "table/token/token.go"},
 	{"API node heartbeat", 1, "table/hotkey/peers.go"},
-	{"Protocol between nodes", 4, "rpc/frame.go"},
+	{"Protocol between nodes", 5, "rpc/preface.go"},
 	{"Forwarded write", 1, "table/forward.go"},
 	{"Credentials file", 1, "api/auth/credentials.go"},
 }

@@ -10,12 +10,12 @@ import (
 )
 
 func TestFormatVersionsMatchSourceAndChangelog(t *testing.T) {
-	// The protocol's version is a byte of its preface, and an index entry's is the high nibble of a byte.
-	declaration := regexp.MustCompile(`(?:[fF]ormat|heartbeat|forward)Version += (\d+)|"LMNR\\x0(\d)"|formatInline += 0x(\d)0`)
+	// An index entry's version is the high nibble of a byte.
+	declaration := regexp.MustCompile(`(?:[fF]ormat|heartbeat|forward|Protocol)Version += (\d+)|formatInline += 0x(\d)0`)
 	changelog, output := laminatest.ReadFile(t, "../../CHANGELOG.md"), runCommand(t, 0, "version", "--json")
 	for _, entry := range formats {
 		match := declaration.FindStringSubmatch(laminatest.ReadFile(t, "../../internal/"+entry.sourceFile))
-		if match == nil || match[1]+match[2]+match[3] != strconv.Itoa(entry.Version) {
+		if match == nil || match[1]+match[2] != strconv.Itoa(entry.Version) {
 			t.Errorf("version.go lists %s at version %d, but %s declares %q", entry.Name, entry.Version, entry.sourceFile, match)
 		}
 		requireContains(t, changelog, fmt.Sprintf("| %s | %d |", entry.Name, entry.Version))

@@ -21,6 +21,7 @@ type Callback func(response []byte, err error)
 // whose peer stops answering is closed after silenceTimeout, which fails its
 // calls. Requests to one address arrive in order while its connection lasts.
 type Client struct {
+	mismatchLog
 	dial    Dialer
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -98,7 +99,7 @@ func (c *Client) getConnection(address string) *clientConnection {
 	}
 	c.connections[address] = connection
 	c.workers.Go(func() {
-		connection.run(c.ctx, c.dial, address)
+		c.recordConnectionEnd(address, connection.run(c.ctx, c.dial, address))
 		// The failed connection refuses calls at once until the next dial is due.
 		wait.Sleep(c.ctx, redialDelay)
 		c.mu.Lock()

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -62,8 +64,8 @@ func (c *clientConnection) startCall(method Method, request []byte, call pending
 	return nil
 }
 
-// run serves the connection until it fails, then fails the calls in progress.
-func (c *clientConnection) run(ctx context.Context, dial Dialer, address string) {
+// run serves the connection until it fails, then fails the calls in progress and returns the cause.
+func (c *clientConnection) run(ctx context.Context, dial Dialer, address string) error {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	socket, err := dial(dialContext, address)
 	cancel()
@@ -79,6 +81,7 @@ func (c *clientConnection) run(ctx context.Context, dial Dialer, address string)
 	for _, call := range calls {
 		call.done(nil, err)
 	}
+	return err
 }
 
 func (c *clientConnection) exchangeFrames(ctx context.Context, socket net.Conn) error {
@@ -88,6 +91,10 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, socket net.Conn) 
 		_, err := io.WriteString(socket, preface)
 		if err == nil {
 			err = c.queue.writeFrames(socket)
+		}
+		// The reader fails too when the peer has closed, and it can tell a refusal of the protocol.
+		if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+			return
 		}
 		fail(err)
 	})
@@ -121,6 +128,9 @@ func (c *clientConnection) monitorPeer(ctx context.Context) error {
 
 func (c *clientConnection) readReplies(socket net.Conn) error {
 	reader := bufio.NewReaderSize(&activityReader{socket, &c.hasReceived}, readBufferSize)
+	if err := readServerPreface(reader); err != nil {
+		return err
+	}
 	for {
 		reply, err := readFrame(reader)
 		if err != nil {

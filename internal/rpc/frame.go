@@ -1,7 +1,7 @@
 // Package rpc multiplexes calls, streamed replies and one-way messages over one
 // connection per peer.
 //
-// A connection starts with the preface "LMNR" and a format version byte. Each
+// Each side starts with the preface "LMNR" and ProtocolVersion as one byte. Each
 // frame is a 4-byte payload length, a kind byte, a method byte and an 8-byte call
 // id, little-endian, followed by the payload, which is an S2 block if the kind has
 // compressedFlag. Frames that are queued during a write share the next write.
@@ -37,7 +37,6 @@ const (
 )
 
 const (
-	preface    = "LMNR\x04"
 	headerSize = 14
 
 	// MaxPayloadSize bounds one request or reply.

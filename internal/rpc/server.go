@@ -14,6 +14,7 @@ import (
 
 const (
 	prefaceTimeout     = 10 * time.Second
+	refusalDelay       = 100 * time.Millisecond
 	acceptRetryDelay   = 50 * time.Millisecond
 	maxConcurrentCalls = 16384 // per method registered with HandleBlocking
 )
@@ -59,6 +60,7 @@ type serverConnection struct {
 
 // Server dispatches the requests that arrive on a listener.
 type Server struct {
+	mismatchLog
 	ctx      context.Context
 	cancel   context.CancelFunc
 	listener net.Listener
@@ -132,10 +134,19 @@ func (s *Server) serveConnection(socket net.Conn) {
 
 	reader := bufio.NewReaderSize(socket, readBufferSize)
 	timeout := time.AfterFunc(prefaceTimeout, cancel)
-	var received [len(preface)]byte
-	_, err := io.ReadFull(reader, received[:])
+	err := readPreface(reader)
+	mismatch, isMismatch := errors.AsType[*ProtocolError](err)
+	if err == nil || isMismatch {
+		_, err = io.WriteString(socket, preface)
+	}
+	if isMismatch {
+		s.recordConnectionEnd(getRemoteHost(socket), mismatch)
+		// Closing with unread requests would reset the connection, and could discard the preface.
+		timeout.Reset(refusalDelay)
+		_, _ = io.Copy(io.Discard, reader)
+	}
 	timeout.Stop()
-	if err != nil || string(received[:]) != preface {
+	if err != nil || isMismatch {
 		return
 	}
 	s.workers.Go(func() {
