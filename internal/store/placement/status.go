@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/health"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -45,32 +47,78 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 	return status
 }
 
+// The next step for each kind of problem. docs/operate/operations.md has the details.
+const (
+	actionUnavailable = "Start the store nodes that are down, on their existing directories. Erase none: one may hold the last copy."
+	actionRebuild     = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
+	actionSpread      = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
+	actionVoters      = "Start the sequencer nodes that are down. Restart no other node meanwhile."
+	actionThrottled   = "Check that node's disk and CPU, then add store nodes of its role or reduce the load."
+	actionNodeDown    = "Start it. If its machine is gone, add a node in its zone and run `lamina drain` for this one."
+	actionWait        = "Wait, and restart no other node meanwhile. If this lasts, read that node's log."
+	actionDisk        = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
+	actionZones       = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
+)
+
 func (c *cluster) addProblems(status *wire.ClusterStatus) {
-	addProblem := func(isPresent bool, format string, arguments ...any) {
+	addProblem := func(isPresent bool, action, format string, arguments ...any) {
 		if isPresent {
-			status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+			message := fmt.Sprintf(format, arguments...)
+			status.Problems = append(status.Problems, message)
+			status.Details = append(status.Details, health.Problem{Message: message, Action: action})
 		}
 	}
-	addProblem(status.UnavailableRangeCount > 0, "ranges with no current replica: %d", status.UnavailableRangeCount)
-	addProblem(status.UnderReplicatedRangeCount > status.UnavailableRangeCount,
+	addProblem(status.UnavailableRangeCount > 0, actionUnavailable, "ranges with no current replica: %d", status.UnavailableRangeCount)
+	addProblem(status.UnderReplicatedRangeCount > status.UnavailableRangeCount, actionRebuild,
 		"ranges with fewer than %d current replicas: %d", status.ReplicationFactor, status.UnderReplicatedRangeCount)
 	concentratedCount := c.countConcentratedRanges()
-	addProblem(concentratedCount > 0, "ranges that are not spread over the zones: %d", concentratedCount)
-	addProblem(c.ActiveVoterCount < c.TargetVoterCount, "%d of %d sequencer voters are active", c.ActiveVoterCount, c.TargetVoterCount)
-	addProblem(status.Admission.ShedPercent > 0, "%d%% of commits are refused: %s", status.Admission.ShedPercent, status.ThrottleReason)
+	addProblem(concentratedCount > 0, actionSpread, "ranges that are not spread over the zones: %d", concentratedCount)
+	addProblem(c.ActiveVoterCount < c.TargetVoterCount, actionVoters, "%d of %d sequencer voters are active", c.ActiveVoterCount, c.TargetVoterCount)
+	addProblem(status.Admission.ShedPercent > 0, actionThrottled, "%d%% of commits are refused: %s", status.Admission.ShedPercent, status.ThrottleReason)
 	for _, node := range c.nodes {
-		addProblem(node.IsDown, "node %s is down", node.Name)
-		addProblem(!node.IsDown && !c.isLive(node), "node %s has not reported yet", node.Name)
+		addProblem(node.IsDown, actionNodeDown, "node %s is down", node.Name)
+		addProblem(!node.IsDown && !c.isLive(node), actionWait, "node %s has not reported yet", node.Name)
 		if !c.isLive(node) {
 			continue
 		}
-		addProblem(c.mayLackBatches(node), "node %s has restarted, and not every replica has flushed its earlier batches", node.Name)
-		addProblem(c.getSpareBytes(node, evacuationReserveCount) < 0, "node %s has only %d MiB of free disk space", node.Name, node.report.DiskFreeBytes>>20)
+		addProblem(c.mayLackBatches(node), actionWait, "node %s has restarted, and not every replica has flushed its earlier batches", node.Name)
+		addProblem(c.getSpareBytes(node, evacuationReserveCount) < 0, actionDisk, "node %s has only %d MiB of free disk space", node.Name, node.report.DiskFreeBytes>>20)
 		if node.HasRole(wire.RoleStorage) && !c.isFollowing(node) {
-			addProblem(c.isLost(node), "node %s has damaged or outdated storage and waits to be rebuilt", node.Name)
-			addProblem(!c.isLost(node), "node %s is catching up", node.Name)
+			addProblem(c.isLost(node), actionWait, "node %s has damaged or outdated storage and waits to be rebuilt", node.Name)
+			addProblem(!c.isLost(node), actionWait, "node %s is catching up", node.Name)
 		}
 	}
+	if risk := describeZoneRisk(status); risk != "" {
+		status.Details = append(status.Details, health.Problem{Message: risk, Action: actionZones, IsWarning: true})
+	}
+}
+
+// describeZoneRisk returns "" unless the loss of one zone would stop a replicated cluster.
+func describeZoneRisk(status *wire.ClusterStatus) string {
+	if status.ReplicationFactor == 1 {
+		return ""
+	}
+	totals, countsByZone := map[string]int{}, map[string]map[string]int{}
+	for _, node := range status.Nodes {
+		if countsByZone[node.Zone] == nil {
+			countsByZone[node.Zone] = map[string]int{}
+		}
+		for part, isPresent := range map[string]bool{"voter": node.IsVoter, "log": node.HasRole(wire.RoleLog), "storage": node.HasRole(wire.RoleStorage)} {
+			if isPresent {
+				totals[part]++
+				countsByZone[node.Zone][part]++
+			}
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(countsByZone)) {
+		switch counts := countsByZone[zone]; {
+		case counts["storage"] == totals["storage"] || counts["log"] == totals["log"]:
+			return fmt.Sprintf("every copy of the data or of the commit log is in zone %s, so the loss of that zone loses data", zone)
+		case 2*counts["voter"] >= totals["voter"]:
+			return fmt.Sprintf("zone %s has %d of the %d sequencer voters, so the loss of that zone stops the cluster", zone, counts["voter"], totals["voter"])
+		}
+	}
+	return ""
 }
 
 func (c *cluster) mayLackBatches(node *nodeState) bool { return node.restartVersion > c.TrimVersion }
@@ -93,7 +141,7 @@ func (c *cluster) describeNodes() []wire.NodeStatus {
 	for i, node := range c.nodes {
 		nodes[i] = wire.NodeStatus{
 			Node: *node.Node, IsVoter: c.isVoter(node), NeedsReset: node.HasRole(wire.RoleStorage) && c.isLost(node),
-			LagMilliseconds: node.lag.Milliseconds(), DiskTotalBytes: node.report.DiskTotalBytes, DiskFreeBytes: node.report.DiskFreeBytes,
+			IsReporting: c.isLive(node), LagMilliseconds: node.lag.Milliseconds(), DiskTotalBytes: node.report.DiskTotalBytes, DiskFreeBytes: node.report.DiskFreeBytes,
 		}
 		if log := node.report.Log; log != nil {
 			nodes[i].LogRetainedBytes = log.RetainedBytes
@@ -119,10 +167,17 @@ func (c *cluster) describeHotRanges() []wire.RangeStatus {
 	hot := make([]wire.RangeStatus, min(len(active), hotRangeCount))
 	for i := range hot {
 		r := active[i]
-		hot[i] = wire.RangeStatus{BeginPrefix: hex.EncodeToString(r.Begin[:min(len(r.Begin), keyPrefixLength)]), Load: r.load}
+		hot[i] = wire.RangeStatus{BeginPrefix: formatKeyPrefix(r.Begin), Load: r.load}
+		if next := slices.Index(c.ranges, r) + 1; next < len(c.ranges) {
+			hot[i].EndPrefix = formatKeyPrefix(c.ranges[next].Begin)
+		}
 		for _, id := range r.Replicas {
 			hot[i].Replicas = append(hot[i].Replicas, c.findNode(id).Name)
 		}
 	}
 	return hot
+}
+
+func formatKeyPrefix(key []byte) string {
+	return hex.EncodeToString(key[:min(len(key), keyPrefixLength)])
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/health"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -111,6 +112,8 @@ type ClusterStatus struct {
 	// IsHealthy means that Problems is empty.
 	IsHealthy bool     `json:"healthy"`
 	Problems  []string `json:"problems"`
+	// Details holds each of Problems with its action, and the warnings.
+	Details []health.Problem `json:"details"`
 	// FailureTolerance is how many more nodes, whichever they are, can fail
 	// without loss of data or service. It is -1 if service is already affected.
 	FailureTolerance int `json:"failure_tolerance"`
@@ -142,6 +145,8 @@ type ClusterStatus struct {
 type NodeStatus struct {
 	Node
 	Load
+	// IsReporting is false if the figures below are old or unknown.
+	IsReporting      bool   `json:"reporting"`
 	IsVoter          bool   `json:"voter"`
 	NeedsReset       bool   `json:"needs_reset"`
 	ReplicaCount     int    `json:"replica_count"`
@@ -155,7 +160,9 @@ type NodeStatus struct {
 // RangeStatus describes one range. Its Load is the mean of its replicas.
 type RangeStatus struct {
 	// BeginPrefix is the start of the first key in hexadecimal, too short to hold item data.
-	BeginPrefix string   `json:"begin_prefix"`
-	Replicas    []string `json:"replicas"` // node names
+	BeginPrefix string `json:"begin_prefix"`
+	// EndPrefix is the next range's BeginPrefix, or empty for the last range.
+	EndPrefix string   `json:"end_prefix"`
+	Replicas  []string `json:"replicas"` // node names
 	Load
 }
