@@ -69,6 +69,18 @@ func loadState(database *engine) (appliedState, error) {
 	return appliedState{stored.Version, stored.Topology, stored.Missing}, err
 }
 
+// discardRowsOfFormerID empties a directory that the node wrote before it was drained
+// and joined again under a new id. The stored topology identifies that case: a node
+// has rows only if it is listed there, and ids are never reused. The former id left
+// the cluster only after other nodes had all its ranges.
+func (a *applier) discardRowsOfFormerID() {
+	if a.topology.Epoch > 0 && a.topology.FindNode(a.config.ID) == nil {
+		a.writeMutations([]kv.Mutation{kv.ClearRange(kv.Range{End: kv.MaxKey})})
+		a.flusher.changeIncomplete(a.missing, nil)
+		a.setMissing(nil)
+	}
+}
+
 // changesLogNode reports whether a log node may have failed, restarted with
 // another disk or begun to drain, which costs recent batches a copy.
 func changesLogNode(changes []wire.Change) bool {
