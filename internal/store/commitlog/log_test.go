@@ -3,6 +3,7 @@ package commitlog
 import (
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -24,6 +25,8 @@ type fixture struct {
 	log    *Log
 	server *rpc.Server
 	client *rpc.Client
+
+	logOutput strings.Builder
 }
 
 func runWithLog(t *testing.T, body func(*testing.T, *fixture)) {
@@ -56,7 +59,7 @@ func (f *fixture) start() {
 	var err error
 	f.log, err = Open(Config{
 		ID: 1, FS: f.disk, Directory: "/", Server: f.server, Client: f.client,
-		GetTopology: func() *wire.Topology { return topology }, Logger: slog.New(slog.DiscardHandler),
+		GetTopology: func() *wire.Topology { return topology }, Logger: slog.New(slog.NewTextHandler(&f.logOutput, nil)),
 	})
 	f.requireNoError(err)
 }

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 //
 // Files are recycled, because overwriting syncs faster than appending. The
 // random salt separates a segment's records from those of the file's last use.
+// It is also the file's name, so the records outlive damage to the header.
 const (
 	segmentMagic      = "LMNL"
 	formatVersion     = 3
@@ -57,32 +59,56 @@ func appendRecord(buffer []byte, salt uint64, encodedBatch []byte) []byte {
 	return append(buffer, encodedBatch...)
 }
 
-// scanRecords calls visit for each intact batch. It skips torn and corrupt
-// records: an acknowledged batch has copies on other nodes.
-func (s *segment) scanRecords(visit func(*wire.Batch, location)) error {
+// scanRecords calls visit for each intact batch, and returns the offset of the
+// first damage that an intact batch follows, or -1. Damage costs only the records
+// that it touches, because the next record is found by its salt, which no client
+// knows. An acknowledged batch has copies on other nodes.
+func (s *segment) scanRecords(visit func(*wire.Batch, location)) (damageOffset int, err error) {
 	content, err := io.ReadAll(s.file)
 	if err != nil {
-		return err
+		return -1, err
 	}
-	if len(content) < segmentHeaderSize || binary.LittleEndian.Uint32(content[16:]) != crc32.ChecksumIEEE(content[:16]) {
-		return nil
+	intactEnd := 0
+	if len(content) >= segmentHeaderSize && binary.LittleEndian.Uint32(content[16:]) == crc32.ChecksumIEEE(content[:16]) {
+		if version := binary.LittleEndian.Uint32(content[4:]); version != formatVersion {
+			return -1, fmt.Errorf("format version %d is not the supported version %d; run a newer release", version, formatVersion)
+		}
+		intactEnd = segmentHeaderSize
 	}
-	if version := binary.LittleEndian.Uint32(content[4:]); version != formatVersion {
-		return fmt.Errorf("format version %d is not the supported version %d; run a newer release", version, formatVersion)
-	}
-	s.salt = binary.LittleEndian.Uint64(content[8:])
+	damageOffset = -1
+	salt := binary.LittleEndian.AppendUint64(nil, s.salt)
 	for offset := segmentHeaderSize; offset+recordHeaderSize <= len(content); {
-		salt, size := binary.LittleEndian.Uint64(content[offset:]), int(binary.LittleEndian.Uint32(content[offset+8:]))
-		offset += recordHeaderSize
-		if salt != s.salt || size > len(content)-offset {
+		distance := bytes.Index(content[offset:], salt)
+		if distance < 0 {
 			break
 		}
-		if batch, _, err := wire.DecodeBatchHeader(content[offset : offset+size]); err == nil {
-			visit(&batch, location{s, int64(offset), size})
+		offset += distance
+		batch, size, isIntact := decodeRecord(content[offset:])
+		if !isIntact {
+			offset++
+			continue
 		}
-		offset += size
+		if offset != intactEnd && damageOffset < 0 {
+			damageOffset = intactEnd
+		}
+		visit(&batch, location{s, int64(offset + recordHeaderSize), size})
+		offset += recordHeaderSize + size
+		intactEnd = offset
 	}
-	return nil
+	return damageOffset, nil
+}
+
+// decodeRecord returns the header and the encoded size of the batch in the record at the start of input.
+func decodeRecord(input []byte) (header wire.Batch, size int, isIntact bool) {
+	if len(input) < recordHeaderSize {
+		return header, 0, false
+	}
+	size = int(binary.LittleEndian.Uint32(input[8:]))
+	if size > len(input)-recordHeaderSize {
+		return header, 0, false
+	}
+	header, _, err := wire.DecodeBatchHeader(input[recordHeaderSize:][:size])
+	return header, size, err == nil
 }
 
 // readBatch fails if the record is corrupt or its segment was trimmed meanwhile.

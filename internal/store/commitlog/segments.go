@@ -3,8 +3,10 @@ package commitlog
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -43,7 +45,7 @@ type segmentSet struct {
 	trimVersion kv.Version
 }
 
-func openSegmentSet(fs vfs.FS, directory string) (*segmentSet, error) {
+func openSegmentSet(fs vfs.FS, directory string, logger *slog.Logger) (*segmentSet, error) {
 	names, err := fs.List(directory)
 	if err != nil {
 		return nil, err
@@ -53,26 +55,41 @@ func openSegmentSet(fs vfs.FS, directory string) (*segmentSet, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if !strings.HasSuffix(name, segmentSuffix) {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if !isSegment {
 			continue
 		}
-		opened, err := s.addSegment(fs.PathJoin(directory, name))
-		if err == nil {
-			err = opened.scanRecords(s.indexBatch)
-		}
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("log segment %s: %w", name, err), s.close())
+		path := fs.PathJoin(directory, name)
+		if err := s.loadSegment(path, digits, logger); err != nil {
+			return nil, errors.Join(fmt.Errorf("log segment %s: %w", path, err), s.close())
 		}
 	}
 	return s, nil
 }
 
-func (s *segmentSet) addSegment(path string) (*segment, error) {
+func (s *segmentSet) loadSegment(path, hexadecimalSalt string, logger *slog.Logger) error {
+	salt, err := strconv.ParseUint(hexadecimalSalt, 16, 64)
+	if err != nil {
+		return fmt.Errorf("the file name is not a salt: %w", err)
+	}
+	opened, err := s.addSegment(path, salt)
+	if err != nil {
+		return err
+	}
+	damageOffset, err := opened.scanRecords(s.indexBatch)
+	if damageOffset >= 0 {
+		logger.Warn("a commit log segment is damaged or has a torn write; its intact batches are kept",
+			"path", path, "offset", damageOffset, "intact_batch_count", len(opened.batchIDs))
+	}
+	return err
+}
+
+func (s *segmentSet) addSegment(path string, salt uint64) (*segment, error) {
 	file, err := s.fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	added := &segment{path: path, file: file}
+	added := &segment{path: path, file: file, salt: salt}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.segments = append(s.segments, added)
@@ -151,14 +168,14 @@ func (s *segmentSet) startSegment() (err error) {
 	if err != nil {
 		return err
 	}
-	started, err := s.addSegment(path)
+	started, err := s.addSegment(path, salt)
 	if err == nil {
 		err = s.directoryFile.Sync()
 	}
 	if err != nil {
 		return errors.Join(err, s.activeFile.Close())
 	}
-	s.active, started.salt = started, salt
+	s.active = started
 	return nil
 }
 
