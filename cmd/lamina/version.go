@@ -22,7 +22,7 @@ type format struct {
 
 var formats = []format{
 	{"Data directory", 1, "store/directory.go"},
-	{"Sequencer log", 2, "store/sequencer/raftlog/frame.go"},
+	{"Sequencer log", 3, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
 	{"Storage database", 3, "store/storage/state.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},

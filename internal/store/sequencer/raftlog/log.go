@@ -4,17 +4,23 @@
 // before use, so that a sync changes no file metadata. Every Write adds one
 // frame, which is atomic:
 //
-//	"LMNQ", xxh3 of the rest (8 bytes), payload length (4), format version (1),
+//	"LMNS", xxh3 of the rest (8 bytes), payload length (4), format version (1),
 //	frame number (8), oldest needed frame number (8), payload
 //
 // Integers are little-endian, and the payload is a raftpb.Message. A damaged
 // last frame is an interrupted write. Any other needed frame that is damaged or
 // missing is ErrCorrupt. A Log is not safe for concurrent use.
+//
+// Telling those two cases apart needs a search for frames beyond the damage,
+// where the bytes may be item data. So each checksum is seeded with a random salt
+// that no client knows. The salt is the payload of the segment's first frame,
+// which has the magic "LMNQ" and no seed.
 package raftlog
 
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,12 +54,14 @@ type Update struct {
 
 type segment struct {
 	number       uint64
+	salt         uint64
 	lastFrame    uint64
 	highestIndex uint64
 }
 
 type preparedFile struct {
 	file vfs.File
+	salt uint64
 	err  error
 }
 
@@ -91,7 +99,7 @@ func (l *Log) Write(update *Update) error {
 		}
 	}
 	var err error
-	if l.buffer, err = appendFrame(l.buffer[:0], l.lastFrame, l.firstFrame, update); err != nil {
+	if l.buffer, err = encodeFrame(l.buffer, current.salt, l.lastFrame, l.firstFrame, update); err != nil {
 		return err
 	}
 	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
@@ -140,21 +148,24 @@ func (l *Log) selectSegment() error {
 	if l.nextFile == nil && l.offset >= segmentSize/2 {
 		nextFile := make(chan preparedFile, 1)
 		l.nextFile = nextFile
-		go func() {
-			file, err := l.createSegment(nextNumber)
-			nextFile <- preparedFile{file, err}
-		}()
+		go func() { nextFile <- l.createSegment(nextNumber) }()
 	}
 	if l.offset < segmentSize {
 		return nil
 	}
 	prepared := <-l.nextFile
-	if l.nextFile = nil; prepared.err != nil {
+	l.nextFile = nil
+	if prepared.err != nil {
 		return prepared.err
 	}
 	previous := l.file
-	l.file, l.offset, l.segments = prepared.file, 0, append(l.segments, segment{number: nextNumber})
+	l.startSegment(nextNumber, prepared)
 	return previous.Close()
+}
+
+func (l *Log) startSegment(number uint64, prepared preparedFile) {
+	l.file, l.offset = prepared.file, firstFrameOffset
+	l.segments = append(l.segments, segment{number: number, salt: prepared.salt})
 }
 
 func (l *Log) createFirstSegment() error {
@@ -170,21 +181,24 @@ func (l *Log) createFirstSegment() error {
 			return err
 		}
 	}
-	l.segments = []segment{{number: 1}}
-	l.file, err = l.createSegment(1)
-	return err
+	prepared := l.createSegment(1)
+	if prepared.err == nil {
+		l.startSegment(1, prepared)
+	}
+	return prepared.err
 }
 
-func (l *Log) createSegment(number uint64) (vfs.File, error) {
+func (l *Log) createSegment(number uint64) preparedFile {
 	file, err := l.fs.Create(l.getPath(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return preparedFile{err: err}
 	}
-	_, err = file.Write(make([]byte, segmentSize))
+	salt := max(rand.Uint64(), 1)
+	_, err = file.Write(buildEmptySegment(salt))
 	if err = errors.Join(err, file.Sync(), l.syncDirectory(l.directory)); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return preparedFile{err: errors.Join(err, file.Close())}
 	}
-	return file, nil
+	return preparedFile{file: file, salt: salt}
 }
 
 func (l *Log) syncDirectory(directory string) error {

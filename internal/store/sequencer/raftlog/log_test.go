@@ -95,9 +95,11 @@ func TestDamageIsDetected(t *testing.T) {
 		}
 	}
 	for name, damage := range map[string]func(*Log) error{
-		"first frame":                 overwriteByte(1, 0),
+		"first frame":                 overwriteByte(1, firstFrameOffset),
+		"salt of the first segment":   overwriteByte(1, 0),
+		"salt of the last segment":    overwriteByte(3, 0),
 		"payload":                     overwriteByte(2, 1000),
-		"length in the last segment":  overwriteByte(3, lengthOffset+3),
+		"length in the last segment":  overwriteByte(3, firstFrameOffset+lengthOffset+3),
 		"payload in the last segment": overwriteByte(3, 1000),
 		"first segment missing":       func(l *Log) error { return l.fs.Remove(l.getPath(1)) },
 		"middle segment missing":      func(l *Log) error { return l.fs.Remove(l.getPath(2)) },

@@ -24,28 +24,37 @@ func Open(fs vfs.FS, directory string) (*Log, Update, error) {
 	var updates []Update // of consecutive frames, up to l.lastFrame
 	var segments []segment
 	var intact Update
+	var last frame
+	var damage error
 	for _, number := range numbers {
-		frames, endOffset, err := l.readSegment(number)
-		if err != nil {
+		frames, salt, err := l.readSegment(number)
+		if errors.Is(err, ErrCorrupt) {
+			damage = fmt.Errorf("%s: %w", l.getPath(number), err)
+		} else if err != nil {
 			return nil, Update{}, fmt.Errorf("read %s: %w", l.getPath(number), err)
 		}
-		segments = append(segments, segment{number: number})
+		segments = append(segments, segment{number: number, salt: salt})
 		for _, frame := range frames {
 			update, err := frame.decodeUpdate()
 			if err != nil {
 				return nil, Update{}, fmt.Errorf("%w: frame %d in %s: %w", ErrCorrupt, frame.number, l.getPath(number), err)
 			}
-			if frame.number != l.lastFrame+1 {
+			if frame.number != last.number+1 {
 				updates = nil
 			}
-			updates, intact.Snapshot = append(updates, update), cmp.Or(update.Snapshot, intact.Snapshot)
+			updates = append(updates, update)
+			intact.Snapshot = cmp.Or(update.Snapshot, intact.Snapshot)
 			segments[len(segments)-1].recordFrame(frame.number, update.Entries)
-			l.firstFrame, l.lastFrame, l.segments, l.offset = frame.firstNumber, frame.number, segments, int64(endOffset)
+			last, l.segments = frame, segments
 		}
+	}
+	if damage != nil {
+		return nil, intact, damage
 	}
 	if len(updates) == 0 {
 		return l, Update{}, nil
 	}
+	l.firstFrame, l.lastFrame = last.firstNumber, last.number
 	neededCount := int(l.lastFrame - l.firstFrame + 1)
 	if neededCount > len(updates) {
 		return nil, intact, fmt.Errorf("%w: frame %d in %s is damaged or missing", ErrCorrupt, l.lastFrame-uint64(len(updates)), directory)
@@ -54,14 +63,30 @@ func Open(fs vfs.FS, directory string) (*Log, Update, error) {
 	if err != nil {
 		return nil, Update{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, directory, err)
 	}
-	if l.file, err = fs.OpenReadWrite(l.getPath(l.segments[len(l.segments)-1].number), vfs.WriteCategoryUnspecified); err != nil {
-		return nil, Update{}, err
-	}
-	// A killed process may have left its last frame in the page cache only.
-	if err := l.file.SyncData(); err != nil {
+	if err := l.resumeAfter(last); err != nil {
 		return nil, Update{}, errors.Join(err, l.Close())
 	}
 	return l, content, nil
+}
+
+// resumeAfter makes last durable, and positions the next write after it.
+//
+// A killed process or a failed sync may have left last in the page cache only.
+// After a failed sync Linux marks those pages clean, so a second sync would
+// succeed without storing them. They are therefore written again first.
+func (l *Log) resumeAfter(last frame) (err error) {
+	current := l.segments[len(l.segments)-1]
+	if l.file, err = l.fs.OpenReadWrite(l.getPath(current.number), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	if _, err := l.file.WriteAt(last.encoded, last.offset); err != nil {
+		return err
+	}
+	l.offset = last.offset + int64(len(last.encoded))
+	if current.salt == 0 {
+		l.offset = segmentSize // an unsalted segment counts as full
+	}
+	return l.file.SyncData()
 }
 
 func mergeUpdates(updates []Update) (Update, error) {
@@ -104,7 +129,7 @@ func (l *Log) listSegments() ([]uint64, error) {
 	return numbers, err
 }
 
-func (l *Log) readSegment(number uint64) (frames []frame, endOffset int, err error) {
+func (l *Log) readSegment(number uint64) (frames []frame, salt uint64, err error) {
 	file, err := l.fs.Open(l.getPath(number))
 	if err != nil {
 		return nil, 0, err
@@ -113,5 +138,8 @@ func (l *Log) readSegment(number uint64) (frames []frame, endOffset int, err err
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, 0, err
 	}
-	return scanFrames(content)
+	if salt, err = readSalt(content); err != nil {
+		return nil, 0, err
+	}
+	return scanFrames(content, salt), salt, nil
 }
