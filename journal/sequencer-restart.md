@@ -96,3 +96,31 @@ answer from it. So the version jumps by the elapsed wall time plus 10 s, and a
 subscriber whose version is not a record boundary is refused. The cost is that store
 time runs up to 10 s ahead, once. Answering "trimmed" instead was rejected: it tells
 a storage node that it must be rebuilt, and every replica of a range might be told so.
+
+## A restart while a minority is down
+
+With one of three voters down, a restart of a second stopped the cluster until the
+third returned, although two intact disks were running. The restarted node cannot
+exclude that the two others of some moment elected a leader, committed, and that its
+own disk has lost this.
+
+| Option | Result |
+|---|---|
+| Trust a clean shutdown marker | Unsafe: a disk snapshot taken after a shutdown has the marker too. |
+| Trust the running node if it was the leader | Unsafe: it cannot tell a restart from a partition in which the others moved on. |
+| Remove the failed voter while there is still a quorum | Chosen. It needs no new rule in the cold start, and the quorum size is unchanged. |
+
+The cost: when a partitioned voter returns, it cannot vote for about a second, and a
+failure in that second stops the cluster until it ends. So a silent voter is removed
+only after 30 s. One that refuses connections has lost its Raft id anyway, and is
+removed after 5 s.
+
+## Two defects of the log
+
+- Recovery searches for intact frames beyond a damaged one, to tell a torn last write
+  from corruption. An item that held the bytes of a frame was found by that search, and
+  could set the term. Checksums are now seeded with a random salt per segment. Trusting
+  the torn frame's length would have needed no new format, but the header's sector can
+  be the one that was lost.
+- After a failed `fsync`, Linux serves the pages from its cache and never writes them, so
+  the sync at the next open proved nothing. The last frame is now written again first.

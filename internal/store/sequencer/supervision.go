@@ -2,8 +2,10 @@ package sequencer
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,6 +26,10 @@ const (
 	planningTicks     = 5 * urgentProbeTicks
 	// replacementTicks is how long a voter is down before another node replaces it.
 	replacementTicks = 500
+	// removalTicks is how long a voter that does not refuse connections is silent
+	// before it is removable. A removed voter cannot help for a moment after its
+	// partition ends, so a short partition must not remove it.
+	removalTicks = 3000
 	// learnerTimeoutTicks is how long a learner may go without progress, and how
 	// long it is then excluded.
 	learnerTimeoutTicks = 1000
@@ -36,7 +42,9 @@ type supervision struct {
 	electionTick int
 	contactTicks map[uint64]int // of the last Raft response, by Raft id
 	peers        map[string]*peer
-	clock        clockSample
+	// refusesConnections holds, by address, whether the last probe found no process.
+	refusesConnections map[string]bool
+	clock              clockSample
 
 	needsPlanning    bool
 	hasPendingChange bool
@@ -64,7 +72,7 @@ func (c clockSample) isSet() bool { return !c.sampleTime.IsZero() }
 func (c clockSample) getTime() time.Time { return c.wallTime.Add(time.Since(c.sampleTime)) }
 
 func (l *leader) startSupervision() {
-	l.supervision = supervision{electionTick: l.tickCount, contactTicks: map[uint64]int{}, peers: map[string]*peer{}}
+	l.supervision = supervision{electionTick: l.tickCount, contactTicks: map[uint64]int{}, peers: map[string]*peer{}, refusesConnections: map[string]bool{}}
 	l.probeNodes()
 }
 
@@ -122,9 +130,15 @@ func (l *leader) probeNodes() {
 	for address := range addresses {
 		l.config.Client.Start(address, rpc.Method(probeNode), request, func(payload []byte, err error) {
 			var response probeResponse
-			if err == nil && json.Unmarshal(payload, &response) == nil {
-				_ = l.queueTask(func(*replica) { l.recordProbe(&response) }) // the next probe replaces a dropped one
+			if err == nil {
+				err = json.Unmarshal(payload, &response)
 			}
+			_ = l.queueTask(func(*replica) { // the next probe replaces a dropped one
+				l.refusesConnections[address] = errors.Is(err, syscall.ECONNREFUSED)
+				if err == nil {
+					l.recordProbe(&response)
+				}
+			})
 		})
 	}
 	l.recordProbe(&probeResponse{Report: membership.Report{Member: l.self}, WallTimeMicros: l.config.WallClock().UnixMicro()})
@@ -201,17 +215,22 @@ func (l *leader) describeNodes() []membership.Node {
 	}
 	descriptions := make([]membership.Node, len(nodes))
 	for i, node := range nodes {
-		sender := l.peers[node.Name]
-		if sender == nil {
-			descriptions[i] = membership.Node{Member: membership.Member{Name: node.Name}, NeedsReplacement: l.tickCount-l.electionTick >= replacementTicks}
-			continue
+		description := membership.Node{Member: membership.Member{Name: node.Name}}
+		memberIndex := members.FindName(node.Name)
+		silentTicks := l.tickCount - l.electionTick
+		if sender := l.peers[node.Name]; sender != nil {
+			silentTicks = l.tickCount - sender.replyTick
+			isExcluded := l.tickCount < sender.excludedUntilTick
+			description.Member = sender.member
+			description.IsReachable = silentTicks < probeTimeoutTicks && !isExcluded && (!node.IsDown || memberIndex >= 0)
+			description.NeedsReplacement = isExcluded || node.IsDraining
 		}
-		silentTicks, isExcluded := l.tickCount-sender.replyTick, l.tickCount < sender.excludedUntilTick
-		descriptions[i] = membership.Node{
-			Member:           sender.member,
-			IsReachable:      silentTicks < probeTimeoutTicks && !isExcluded && (!node.IsDown || members.FindName(node.Name) >= 0),
-			NeedsReplacement: silentTicks >= replacementTicks || isExcluded || node.IsDraining,
+		if silentTicks >= replacementTicks {
+			description.NeedsReplacement = true
+			hasEnded := memberIndex >= 0 && l.refusesConnections[l.addresses[members[memberIndex].RaftID]]
+			description.IsRemovable = hasEnded || silentTicks >= removalTicks
 		}
+		descriptions[i] = description
 	}
 	return descriptions
 }
@@ -233,7 +252,9 @@ func (l *leader) changeMembership() {
 	change := current.BuildConfChange(next)
 	change.Context, _ = json.Marshal(next) // cannot fail
 	l.hasPendingChange = l.node.ProposeConfChange(change) == nil
-	if !slices.Equal(current.Voters, next.Voters) {
+	if len(next.Voters) < len(current.Voters) {
+		l.config.Logger.Warn("sequencer is removing a failed voter that no node can replace", "voter_count", len(next.Voters))
+	} else if !slices.Equal(current.Voters, next.Voters) {
 		l.config.Logger.Info("sequencer is promoting a voter", "voter", current.Learners[0].Name)
 	}
 }
