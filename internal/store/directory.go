@@ -66,8 +66,7 @@ func claimDirectory(fs vfs.FS, directory string, expected Identity) (io.Closer, 
 	}
 	stored, err := ReadIdentity(fs, directory)
 	if errors.Is(err, os.ErrNotExist) {
-		content, _ := json.Marshal(expected) // Identity has no field that can fail
-		err = durable.WriteFile(fs, fs.PathJoin(directory, identityFile), content)
+		err = writeJSON(fs, fs.PathJoin(directory, identityFile), expected)
 	} else if err == nil && stored != expected {
 		err = fmt.Errorf("data directory %s belongs to node %q of cluster %s, not to node %q of cluster %s",
 			directory, stored.Name, stored.ClusterID, expected.Name, expected.ClusterID)

@@ -77,6 +77,9 @@ func Open(config Config) (*Node, error) {
 	if err := storage.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleStorage))); err != nil {
 		return nil, errors.Join(err, lock.Close(), config.Listener.Close())
 	}
+	if err := claimAddress(&config); err != nil {
+		return nil, errors.Join(err, config.Listener.Close(), lock.Close())
+	}
 	n := &Node{config: config, lock: lock, server: rpc.NewServer(config.Listener), client: rpc.NewClient(config.Dial), stopped: make(chan struct{})}
 	n.locator = locator.New(n.client, append([]string{config.Self.Address}, config.Seeds...))
 	n.sequencer, err = sequencer.Open(sequencer.Config{

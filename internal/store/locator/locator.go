@@ -75,6 +75,9 @@ func (l *Locator) GetVoters() []string {
 	return l.voters
 }
 
+// GetSeeds returns the addresses given to New. The slice is read-only.
+func (l *Locator) GetSeeds() []string { return l.seeds }
+
 // ObserveLeader records the leader of term, and its voters if any are given.
 func (l *Locator) ObserveLeader(term uint64, leader string, voters []wire.Voter) {
 	l.mu.Lock()

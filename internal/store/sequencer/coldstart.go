@@ -43,6 +43,9 @@ type probeResponse struct {
 	HasState       bool   `json:"has_state"`
 	HasLeader      bool   `json:"has_leader"`
 	WallTimeMicros int64  `json:"wall_time_micros"`
+	// SourceAddresses are those that cold starts came from. Through them, voters
+	// whose stored addresses are all stale find each other at a common seed.
+	SourceAddresses []string `json:"source_addresses,omitempty"`
 }
 
 func (s *Sequencer) handleProbe(ctx context.Context, request probeRequest) (probeResponse, error) {
@@ -90,7 +93,14 @@ func (r *replica) buildProbeResponse() probeResponse {
 			}
 		}
 	}
-	return probeResponse{report, r.state.GroupID, r.HasState(), r.leaderID != 0, r.config.WallClock().UnixMicro()}
+	response := probeResponse{
+		Report: report, GroupID: r.state.GroupID, HasState: r.HasState(), HasLeader: r.leaderID != 0,
+		WallTimeMicros: r.config.WallClock().UnixMicro(),
+	}
+	if !response.HasLeader {
+		response.SourceAddresses = slices.Collect(maps.Values(r.probeSources))
+	}
+	return response
 }
 
 // probeAddresses returns the responses that arrive within timeout.
@@ -117,6 +127,8 @@ type reportRound struct {
 	groupID   uint64
 	reports   []membership.Report
 	hasLeader bool
+	// sourceAddresses joins the SourceAddresses of the responses.
+	sourceAddresses []string
 }
 
 func (r *reportRound) addResponses(responses ...probeResponse) {
@@ -125,6 +137,7 @@ func (r *reportRound) addResponses(responses ...probeResponse) {
 		if !isDuplicate && (response.GroupID == 0 || response.GroupID == r.groupID) {
 			r.reports = append(r.reports, response.Report)
 			r.hasLeader = r.hasLeader || response.HasLeader
+			r.sourceAddresses = append(r.sourceAddresses, response.SourceAddresses...)
 		}
 	}
 }
@@ -135,6 +148,7 @@ func (s *Sequencer) collectReports(own probeResponse, addresses []string) report
 	round.addResponses(own)
 	probed := []string{own.Address}
 	for !round.hasLeader {
+		addresses = append(addresses, round.sourceAddresses...)
 		for _, report := range round.reports {
 			for _, voter := range report.BootstrapVoters {
 				addresses = append(addresses, voter.Address)
@@ -167,16 +181,15 @@ func (s *Sequencer) runColdStarts() {
 			continue
 		}
 		var own probeResponse
-		var hints []string
 		var isLogBehind bool
 		err := s.runTask(s.ctx, func(r *replica, finish func(error)) {
-			own, hints, isLogBehind = r.buildProbeResponse(), slices.Collect(maps.Values(r.probeSources)), r.isLogBehind()
+			own, isLogBehind = r.buildProbeResponse(), r.isLogBehind()
 			finish(nil)
 		})
 		if err != nil {
 			continue
 		}
-		round := s.collectReports(own, append(hints, s.config.Locator.GetVoters()...))
+		round := s.collectReports(own, slices.Concat(s.config.Locator.GetVoters(), s.config.Locator.GetSeeds()))
 		switch plan := membership.PlanColdStart(own.Name, round.reports); {
 		case round.hasLeader || plan.RaftID == 0:
 			interval, lastProgressTime = standbyInterval, time.Now()

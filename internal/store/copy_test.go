@@ -1,0 +1,148 @@
+package store_test
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/placement"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+)
+
+const dataDirectory = "/data"
+
+// clusterCopy holds copies of the disks of a running cluster, on the hosts "copy-of-NAME".
+type clusterCopy struct {
+	original *storetest.Cluster
+	configs  []store.Config
+	seeds    []string
+}
+
+func copyCluster(original *storetest.Cluster) *clusterCopy {
+	c := &clusterCopy{original: original}
+	for _, machine := range original.Machines {
+		c.seeds = append(c.seeds, "copy-of-"+machine.Address)
+	}
+	for i, machine := range original.Machines {
+		config := store.Config{
+			Self: machine.Node, ClusterID: machine.ClusterID, Seeds: c.seeds,
+			FS: machine.Disk.CloneAfterPowerLoss(nil), Directory: dataDirectory, CacheBytes: 4 << 20,
+			Policy: placement.Policy{}, WallClock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		}
+		config.Self.Address = c.seeds[i]
+		c.configs = append(c.configs, config)
+	}
+	return c
+}
+
+// startNodes opens all nodes at the same time, and returns their errors.
+func (c *clusterCopy) startNodes(t *testing.T) error {
+	results := make(chan error)
+	for i, config := range c.configs {
+		host := c.original.Network.NewHost("copy-of-" + config.Self.Name)
+		config.Listener, config.Dial = host.Listen(c.seeds[i]), host.Dial
+		go func() {
+			node, err := store.Open(config)
+			if err == nil {
+				t.Cleanup(func() { _ = node.Close() })
+			}
+			results <- err
+		}()
+	}
+	var failures []error
+	for range c.configs {
+		failures = append(failures, <-results)
+	}
+	return errors.Join(failures...)
+}
+
+func (c *clusterCopy) connect(t *testing.T) *store.Connection {
+	connection := store.Connect(c.original.Network.NewHost("copy-client").Dial, c.seeds, "")
+	t.Cleanup(connection.Close)
+	return connection
+}
+
+func TestCopyOfAClusterNeverReachesTheOriginal(t *testing.T) {
+	for name, prepare := range map[string]func(*store.Config, *storetest.Machine) error{
+		"other addresses": func(*store.Config, *storetest.Machine) error { return nil },
+		"same advertised addresses": func(config *store.Config, machine *storetest.Machine) error {
+			config.Self.Address = machine.Address
+			return nil
+		},
+		"directories of 0.1.0": func(config *store.Config, _ *storetest.Machine) error {
+			return config.FS.RemoveAll(dataDirectory + "/addresses.json")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
+				copied := copyCluster(original)
+				for i, machine := range original.Machines {
+					if err := prepare(&copied.configs[i], machine); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "lamina relocate") != len(copied.configs) {
+					t.Errorf("error %v; expected every node to refuse its directory and name `lamina relocate`", err)
+				}
+				if _, err := findKey(t, copied.connect(t), "first"); err == nil {
+					t.Error("a client of the copy read a key, which only the original can serve")
+				}
+			})
+		})
+	}
+}
+
+func TestRelocatedCopyIsAnIndependentCluster(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, original *storetest.Cluster) {
+		copied := copyCluster(original)
+		hosts := []string{"copy-client"}
+		for i := range copied.configs {
+			config := &copied.configs[i]
+			if err := store.Relocate(config.FS, dataDirectory, config.ClusterID); err == nil {
+				t.Fatal("Relocate accepted the cluster id of the original")
+			}
+			config.ClusterID, config.Seeds = "copy", copied.seeds[:2]
+			if err := store.Relocate(config.FS, dataDirectory, config.ClusterID); err != nil {
+				t.Fatal(err)
+			}
+			hosts = append(hosts, "copy-of-"+config.Self.Name)
+		}
+		for _, host := range hosts { // as TLS does between two cluster ids
+			for _, machine := range original.Machines {
+				original.Network.Block(host, machine.Name)
+			}
+		}
+		if err := copied.startNodes(t); err != nil {
+			t.Fatal(err)
+		}
+		client := copied.connect(t)
+		expectKey(t, client, "first", true)
+		writeKey(t, client, "copy")
+		writeKey(t, original.Admin, "original")
+		expectKey(t, client, "original", false)
+		expectKey(t, original.Admin, "copy", false)
+	})
+}
+
+func TestOneNodeCanChangeItsAddress(t *testing.T) {
+	for name, nodeCount := range map[string]int{"alone": 1, "in a cluster": 3} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nodeCount, func(t *testing.T, cluster *storetest.Cluster) {
+				machine := cluster.Machines[0]
+				machine.Shutdown()
+				machine.Address = machine.Name + ":7100"
+				cluster.Seeds = slices.Concat([]string{machine.Address}, cluster.Seeds[1:])
+				machine.Start()
+				time.Sleep(10 * time.Second)
+				if !machine.IsReady() {
+					t.Error("the node has not joined its cluster 10 s after its start")
+				}
+				expectKey(t, cluster.Connect("client", machine.Zone), "first", true)
+			})
+		})
+	}
+}

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+// This file keeps a copy of a cluster away from the original.
+//
+// A copied directory has the original's cluster id, and its sequencer state has
+// the original's addresses. A node would connect to them and pass them on to its
+// clients. A copy differs from the original only in where it runs, so a node whose
+// address or seeds have changed serves nothing until a seed that has not moved
+// knows the cluster. In a copy there is no such seed. Relocate gives a copy its own
+// cluster id, after which TLS refuses every connection to the original.
+
+const (
+	addressesFile       = "addresses.json"
+	confirmationTimeout = 5 * time.Second
+)
+
+// addressRecord is the content of addressesFile, written at each start.
+type addressRecord struct {
+	Address string   `json:"address"`
+	Seeds   []string `json:"seeds"`
+	// RelocatedClusterID is the cluster id under which the next start may have any address.
+	RelocatedClusterID string `json:"relocated_cluster_id,omitempty"`
+}
+
+func writeJSON(fs vfs.FS, path string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(fs, path, content)
+}
+
+// readAddressRecord returns the zero record if the file is missing, as in a directory of 0.1.0.
+func readAddressRecord(fs vfs.FS, path string) (addressRecord, error) {
+	var record addressRecord
+	file, err := fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return record, nil
+	}
+	if err != nil {
+		return record, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return record, err
+	}
+	if err := json.Unmarshal(content, &record); err != nil {
+		return record, fmt.Errorf("%s is corrupt; delete it: %w", path, err)
+	}
+	return record, nil
+}
+
+// claimAddress records where the node runs, unless its directory may be a copy.
+func claimAddress(config *Config) error {
+	path := config.FS.PathJoin(config.Directory, addressesFile)
+	previous, err := readAddressRecord(config.FS, path)
+	if err != nil {
+		return err
+	}
+	if previous.Address == config.Self.Address && slices.Equal(previous.Seeds, config.Seeds) {
+		return nil
+	}
+	if previous.RelocatedClusterID != config.ClusterID {
+		if err := checkMove(config, previous); err != nil {
+			return err
+		}
+	}
+	return writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
+}
+
+func checkMove(config *Config, previous addressRecord) error {
+	addresses, err := sequencer.ReadAddresses(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleSequencer)))
+	if err != nil {
+		return fmt.Errorf("open sequencer: %w", err)
+	}
+	if previous.Address == "" {
+		previous = addressRecord{Address: addresses[config.Self.Name], Seeds: config.Seeds}
+	}
+	delete(addresses, config.Self.Name)
+	keepsASeed := slices.ContainsFunc(config.Seeds, func(seed string) bool { return slices.Contains(previous.Seeds, seed) })
+	if len(addresses) == 0 || (previous.Address == config.Self.Address && keepsASeed) || waitForKnownCluster(config) {
+		return nil
+	}
+	return fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is a running member of its cluster. "+
+		"If only this node has moved, name such a member in --join. To run a copy of a cluster, or to move all its nodes, see `lamina relocate --help`",
+		config.Directory, previous.Address, previous.Seeds, config.Seeds)
+}
+
+// waitForKnownCluster reports whether one of the seeds names sequencers within confirmationTimeout.
+func waitForKnownCluster(config *Config) bool {
+	client := rpc.NewClient(config.Dial)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, seed := range config.Seeds {
+		calls.Go(func() {
+			for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, locator.RetryInterval) {
+				if description, err := wire.DescribeNode.Call(ctx, client, seed, struct{}{}); err == nil && len(description.Sequencers) > 0 {
+					cancel()
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return errors.Is(ctx.Err(), context.Canceled)
+}
+
+// Relocate assigns the data directory of a stopped node to the cluster with
+// clusterID, which must be a new one, and lets its next start have any address.
+func Relocate(fs vfs.FS, directory, clusterID string) (err error) {
+	owner, err := ReadIdentity(fs, directory)
+	if err != nil {
+		return err
+	}
+	lock, err := LockDirectory(fs, directory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	if owner.ClusterID == clusterID {
+		return fmt.Errorf("data directory %s already belongs to cluster %s; a copy needs new certificates from `lamina certs create`", directory, clusterID)
+	}
+	// The identity is written last, so an interrupted call can be repeated.
+	if err := writeJSON(fs, fs.PathJoin(directory, addressesFile), addressRecord{RelocatedClusterID: clusterID}); err != nil {
+		return err
+	}
+	owner.ClusterID = clusterID
+	return writeJSON(fs, fs.PathJoin(directory, identityFile), owner)
+}
