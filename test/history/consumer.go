@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -9,8 +10,11 @@ import (
 )
 
 // pollIntervalFactor is a consumer's pause between passes over the shards, as a
-// multiple of Config.CallInterval.
-const pollIntervalFactor = 10
+// multiple of the call interval, up to maxPollInterval.
+const (
+	pollIntervalFactor = 10
+	maxPollInterval    = 10 * time.Second
+)
 
 // The final consumer limits the first smallPageCount pages of each shard to
 // smallPageLimit records, because a server reads full pages of a backlog differently.
@@ -32,9 +36,11 @@ type consumer struct {
 
 type cursor struct {
 	wireShard
-	iterator  string
-	pageCount int
-	hasEnded  bool
+	iterator           string
+	iteratorTime       time.Duration
+	lastSequenceNumber string
+	pageCount          int
+	hasEnded           bool
 	// isDrained means that a page requested after the last write was empty.
 	isDrained bool
 }
@@ -58,7 +64,7 @@ func (c *consumer) readStream() error {
 			return err
 		}
 		needsShards = slices.ContainsFunc(readable, func(cursor *cursor) bool { return cursor.hasEnded })
-		if !isQuiescent && !wait.Sleep(c.run.ctx, pollIntervalFactor*c.run.config.CallInterval) {
+		if !isQuiescent && !wait.Sleep(c.run.ctx, min(pollIntervalFactor*time.Duration(c.run.callInterval.Load()), maxPollInterval)) {
 			return c.run.ctx.Err()
 		}
 	}
@@ -115,23 +121,34 @@ func (c *consumer) readPages(cursors []*cursor) error {
 func (c *consumer) readPage(cursor *cursor) error {
 	if cursor.iterator == "" {
 		body := object{"StreamArn": c.run.streamARNs[c.table], "ShardId": cursor.ShardID, "ShardIteratorType": "TRIM_HORIZON"}
+		if cursor.lastSequenceNumber != "" {
+			body["ShardIteratorType"], body["SequenceNumber"] = "AFTER_SEQUENCE_NUMBER", cursor.lastSequenceNumber
+		}
 		result, err := c.executeCall(c.run.newCall("GetShardIterator"), body)
 		if err != nil {
 			return err
 		}
-		cursor.iterator = result.body.ShardIterator
+		cursor.iterator, cursor.iteratorTime = result.body.ShardIterator, result.InvokeTime
 	}
 	call, wasQuiescent := c.run.newCall("GetRecords"), c.run.isQuiescent.Load()
 	call.Shard = &ShardRead{Consumer: c.name, Table: c.table, ShardID: cursor.ShardID}
+	call.IteratorTime = cursor.iteratorTime
 	body := object{"ShardIterator": cursor.iterator}
 	if cursor.pageCount++; c.name == finalConsumer && cursor.pageCount <= smallPageCount {
 		body["Limit"] = smallPageLimit
 	}
 	page, err := c.executeCall(call, body)
+	if page.Attempt != nil && page.getOutcome() == expired {
+		cursor.iterator = ""
+		return nil
+	}
 	if err != nil {
 		return err
 	}
-	cursor.iterator, cursor.hasEnded = page.body.NextShardIterator, !page.HasMore
+	cursor.iterator, cursor.iteratorTime, cursor.hasEnded = page.body.NextShardIterator, page.InvokeTime, !page.HasMore
+	if len(page.Records) > 0 {
+		cursor.lastSequenceNumber = page.Records[len(page.Records)-1].SequenceNumber
+	}
 	cursor.isDrained = wasQuiescent && len(page.Records) == 0
 	return nil
 }

@@ -37,6 +37,8 @@ type Call struct {
 	Query     *Query     `json:"query,omitempty"`
 	Scan      *Scan      `json:"scan,omitempty"`
 	Shard     *ShardRead `json:"shard,omitempty"`
+	// IteratorTime is when the attempt was sent that returned the iterator of a GetRecords call.
+	IteratorTime time.Duration `json:"iterator_ns,omitempty"`
 }
 
 // Query describes the first page of a query on the payments table.
@@ -76,7 +78,9 @@ type StreamRecord struct {
 // Attempt is one request and its response.
 type Attempt struct {
 	Call
-	NodeIndex  int           `json:"node"`
+	NodeIndex int `json:"node"`
+	// IsRetry means that the request said that it was not the call's first attempt.
+	IsRetry    bool          `json:"retry,omitempty"`
 	InvokeTime time.Duration `json:"invoke_ns"`
 	ReturnTime time.Duration `json:"return_ns"`
 
@@ -99,6 +103,7 @@ const (
 	conditionFailedReason = "ConditionalCheckFailed"
 	// malformedResponseCode is the ErrorCode of a response that cannot be decoded.
 	malformedResponseCode = "MalformedResponse"
+	iteratorLifetime      = 15 * time.Minute
 )
 
 type outcome int
@@ -109,6 +114,7 @@ const (
 	refused            // this attempt wrote nothing
 	mismatched         // a different write holds the token
 	unknown            // this attempt may have written
+	expired            // the shard iterator is older than iteratorLifetime
 	invalid            // no promise allows this response
 )
 
@@ -126,6 +132,8 @@ func (a *Attempt) getOutcome() outcome {
 		return unknown
 	case hasError(http.StatusBadRequest, "IdempotentParameterMismatchException") && a.Write != nil && a.Write.SharedTokenID != 0:
 		return mismatched
+	case hasError(http.StatusBadRequest, "ExpiredIteratorException") && a.Shard != nil && a.ReturnTime-a.IteratorTime >= iteratorLifetime:
+		return expired
 	case a.Status == http.StatusBadRequest && a.Write != nil && a.hasOnlyFailedConditions():
 		return declined
 	}

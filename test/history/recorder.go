@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -18,6 +19,12 @@ const (
 	maxOpenAttempts = 3
 	minRetryDelay   = 5 * time.Millisecond
 	maxRetryDelay   = 100 * time.Millisecond
+	// In a long outage, the delays between attempts grow to a call's age divided
+	// by outageDelayDivisor, up to maxOutageDelay.
+	outageDelayDivisor = 50
+	maxOutageDelay     = 5 * time.Second
+	// tokenWindow is the time after a write's first attempt in which others may be sent.
+	tokenWindow = 10 * time.Minute
 )
 
 // recorder sends calls and records their attempts.
@@ -39,8 +46,9 @@ type recorder struct {
 // delivery says how the attempts of a call are sent.
 type delivery struct {
 	firstNode int
-	// isReplay means that the call has already had a result.
-	isReplay bool
+	// replayedTime, if not zero, is the first attempt's time of a call that has
+	// already had a result.
+	replayedTime time.Time
 	// isDuplicated sends the first attempt to two nodes at once.
 	isDuplicated bool
 	// stopsOnRefusal abandons the call if all its attempts were refused. Such a
@@ -81,14 +89,20 @@ func (r *recorder) buildRequest(call Call, body object) Request {
 }
 
 // executeCall sends call to one node after another until it has a definite
-// result. It fails on an invalid response, an abandoned call or the end of r.ctx.
+// result. It fails on a response that is not retryable, an abandoned call or the
+// end of r.ctx. A write is abandoned, with an unknown outcome, after tokenWindow.
 func (r *recorder) executeCall(call Call, body object, plan delivery) (reply, error) {
 	request := r.buildRequest(call, body)
 	replies := make(chan reply, maxOpenAttempts)
+	startTime := cmp.Or(plan.replayedTime, time.Now())
+	outageStartTime := time.Now()
+	extendDelay := func(delay time.Duration) time.Duration {
+		return max(delay, min(time.Since(outageStartTime)/outageDelayDivisor, maxOutageDelay))
+	}
 	sentCount, openCount, refusalCount := 0, 0, 0
 	startAttempt := func() {
 		nodeIndex, attemptRequest := (plan.firstNode+sentCount)%r.nodeCount, request
-		attemptRequest.IsRetry = sentCount > 0 || plan.isReplay
+		attemptRequest.IsRetry = sentCount > 0 || !plan.replayedTime.IsZero()
 		sentCount++
 		openCount++
 		r.openAttempts.Go(func() { replies <- r.sendAttempt(call, nodeIndex, attemptRequest) })
@@ -105,10 +119,13 @@ func (r *recorder) executeCall(call Call, body object, plan delivery) (reply, er
 		case <-r.ctx.Done():
 			return reply{}, fmt.Errorf("%s %d: %w; last attempt: %s", call.Operation, call.ID, context.Cause(r.ctx), lastFailure)
 		case <-timer.C:
+			if call.Write != nil && time.Since(startTime) >= tokenWindow {
+				return reply{}, fmt.Errorf("%s %d: no result within %v; last attempt: %s", call.Operation, call.ID, tokenWindow, lastFailure)
+			}
 			if openCount == 0 || openCount < maxOpenAttempts && !plan.stopsOnRefusal {
 				startAttempt()
 			}
-			timer.Reset(hedgeDelay)
+			timer.Reset(extendDelay(hedgeDelay))
 		case result := <-replies:
 			openCount--
 			outcome := result.getOutcome()
@@ -121,9 +138,9 @@ func (r *recorder) executeCall(call Call, body object, plan delivery) (reply, er
 			}
 			lastFailure = fmt.Sprintf("status %d %s %q", result.Status, result.ErrorCode, result.Message)
 			if !outcome.isRetryable() || plan.stopsOnRefusal && refusalCount == sentCount {
-				return reply{}, fmt.Errorf("%v: %s", result.Attempt, lastFailure)
+				return result, fmt.Errorf("%v: %s", result.Attempt, lastFailure)
 			}
-			timer.Reset(retryDelay)
+			timer.Reset(extendDelay(retryDelay))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 	}
@@ -132,7 +149,7 @@ func (r *recorder) executeCall(call Call, body object, plan delivery) (reply, er
 func (r *recorder) sendAttempt(call Call, nodeIndex int, request Request) reply {
 	ctx, cancel := context.WithTimeout(r.ctx, attemptTimeout)
 	defer cancel()
-	attempt := &Attempt{Call: call, NodeIndex: nodeIndex, InvokeTime: r.getElapsedTime()}
+	attempt := &Attempt{Call: call, NodeIndex: nodeIndex, IsRetry: request.IsRetry, InvokeTime: r.getElapsedTime()}
 	response, err := r.transport.Send(ctx, nodeIndex, request)
 	r.mu.Lock()
 	attempt.ReturnTime = r.getElapsedTime()

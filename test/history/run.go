@@ -35,10 +35,11 @@ type Config struct {
 // Run is a workload in progress. End it with Finish or Close.
 type Run struct {
 	recorder
-	config      Config
-	streamARNs  map[string]string // by table
-	loadStart   time.Duration
-	commitCount atomic.Int64
+	config       Config
+	streamARNs   map[string]string // by table
+	loadStart    time.Duration
+	commitCount  atomic.Int64
+	callInterval atomic.Int64 // a time.Duration
 
 	cancelCalls context.CancelCauseFunc
 	stopLoad    context.CancelFunc
@@ -61,6 +62,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 		recorder: recorder{encoder: encoder{config.Seed}, transport: config.Transport, nodeCount: config.NodeCount, startTime: time.Now()},
 		config:   config, streamARNs: map[string]string{},
 	}
+	r.SetCallInterval(config.CallInterval)
 	r.ctx, r.cancelCalls = context.WithCancelCause(context.Background())
 	loadContext, stopLoad := context.WithCancel(r.ctx)
 	r.stopLoad = stopLoad
@@ -90,6 +92,9 @@ func (r *Run) startConsumers(name string) {
 		r.consumers.Go((&consumer{run: r, name: name, table: table}).readStream)
 	}
 }
+
+// SetCallInterval replaces Config.CallInterval, from each client's next call on.
+func (r *Run) SetCallInterval(interval time.Duration) { r.callInterval.Store(int64(interval)) }
 
 // GetElapsedTime returns the current time on the history's clock.
 func (r *Run) GetElapsedTime() time.Duration { return r.getElapsedTime() }

@@ -27,8 +27,6 @@ const (
 	maxActionCount = 8
 	// replaySampleSize is the number of results that a client keeps for replays.
 	replaySampleSize = 8
-	// maxReplayAge is safely inside the ten minutes for which a token lasts.
-	maxReplayAge = 8 * time.Minute
 )
 
 // client sends one call at a time. Its first attempts always go to the same
@@ -69,7 +67,7 @@ func (c *client) drawPayer() Key              { return getAccountKey("payer", c.
 func (c *client) drawHotAccount() Key         { return getAccountKey("hot", c.random.IntN(hotAccountCount)) }
 
 func (c *client) sendCalls(ctx context.Context) {
-	for wait.Sleep(ctx, time.Duration(c.random.Int64N(2*int64(c.run.config.CallInterval)))) {
+	for wait.Sleep(ctx, time.Duration(c.random.Int64N(2*c.run.callInterval.Load()))) {
 		switch draw := c.random.IntN(100); {
 		case c.isReadOnly || draw < 20:
 			c.sendRead()
@@ -124,9 +122,9 @@ func (c *client) sendWrite(id int64, actions ...Action) bool {
 }
 
 func (c *client) replayWrite(write completedWrite) {
-	if time.Since(write.startTime) < maxReplayAge {
+	if time.Since(write.startTime) < tokenWindow {
 		_, body := c.run.encodeWrite(write.call.ID, write.call.Write)
-		_, _ = c.run.executeCall(write.call, body, delivery{firstNode: c.random.IntN(c.run.nodeCount), isReplay: true}) // recorded
+		_, _ = c.run.executeCall(write.call, body, delivery{firstNode: c.random.IntN(c.run.nodeCount), replayedTime: write.startTime}) // recorded
 	}
 }
 
