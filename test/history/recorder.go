@@ -77,7 +77,7 @@ func (r *recorder) newCall(operation string) Call {
 }
 
 func (r *recorder) buildRequest(call Call, body object) Request {
-	request := Request{Operation: call.Operation}
+	request := Request{Operation: call.Operation, IsWrite: call.Write != nil}
 	request.Body, _ = json.Marshal(body) // an object holds only encodable values
 	switch {
 	case call.Write != nil && call.Write.Token == IdempotencyKey:

@@ -10,6 +10,8 @@ type Request struct {
 	// amz-sdk-invocation-id. Either may be empty.
 	IdempotencyKey string
 	InvocationID   string
+	// IsWrite means that the call changes items.
+	IsWrite bool
 	// IsRetry means that an earlier attempt of the call was sent.
 	IsRetry bool
 }
