@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const temporarySuffix = ".tmp"
+
 // MakeDirectory creates path and its missing parents, readable by the owner only.
 func MakeDirectory(fs vfs.FS, path string) error {
 	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
@@ -24,16 +26,20 @@ func MakeDirectory(fs vfs.FS, path string) error {
 
 // WriteFile atomically replaces the file at path.
 func WriteFile(fs vfs.FS, path string, content []byte) error {
-	return replaceFile(fs, path, content, func(string) error { return nil })
+	return WriteFileVia(fs, path, path+temporarySuffix, content)
+}
+
+// WriteFileVia is WriteFile for concurrent writers, each with its own temporaryPath.
+func WriteFileVia(fs vfs.FS, path, temporaryPath string, content []byte) error {
+	return replaceFile(fs, path, temporaryPath, content, func(string) error { return nil })
 }
 
 // WritePrivateFile is WriteFile on the operating system's file system, with mode 0600.
 func WritePrivateFile(path string, content []byte) error {
-	return replaceFile(vfs.Default, path, content, func(name string) error { return os.Chmod(name, 0o600) })
+	return replaceFile(vfs.Default, path, path+temporarySuffix, content, func(name string) error { return os.Chmod(name, 0o600) })
 }
 
-func replaceFile(fs vfs.FS, path string, content []byte, prepare func(temporaryPath string) error) error {
-	temporaryPath := path + ".tmp"
+func replaceFile(fs vfs.FS, path, temporaryPath string, content []byte, prepare func(temporaryPath string) error) error {
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -42,7 +48,7 @@ func replaceFile(fs vfs.FS, path string, content []byte, prepare func(temporaryP
 		_, err = file.Write(content)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+		return errors.Join(err, fs.Remove(temporaryPath))
 	}
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err

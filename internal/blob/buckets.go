@@ -1,0 +1,39 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// Buckets maps the S3Bucket of an export or import call to a Location. Callers
+// reach only these, which the operator configured.
+type Buckets map[string]Location
+
+// OpenBuckets opens the Location of each NAME=URL in definitions.
+func OpenBuckets(ctx context.Context, definitions []string) (Buckets, error) {
+	buckets := Buckets{}
+	for _, definition := range definitions {
+		name, locationURL, hasURL := strings.Cut(definition, "=")
+		if !hasURL || name == "" || strings.Contains(name, "/") {
+			return nil, fmt.Errorf("expected NAME=URL, such as exports=/var/lib/exports, not %q", name)
+		}
+		if buckets[name] != nil {
+			return nil, fmt.Errorf("bucket %q is defined twice", name)
+		}
+		location, err := Open(ctx, locationURL)
+		if err != nil {
+			return nil, fmt.Errorf("bucket %q: %w", name, err)
+		}
+		buckets[name] = location
+	}
+	return buckets, nil
+}
+
+// Resolve returns the Location of a bucket. Its error is meant for the caller of an API.
+func (b Buckets) Resolve(name string) (Location, error) {
+	if b[name] == nil {
+		return nil, fmt.Errorf("S3Bucket %.255q is not configured; the operator defines it with --bucket NAME=URL on every API node", name)
+	}
+	return b[name], nil
+}

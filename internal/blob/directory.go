@@ -1,0 +1,129 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/durable"
+)
+
+// temporarySuffix ends the name of a file that is being written.
+const temporarySuffix = ".lamina-tmp"
+
+type directory struct {
+	fs   vfs.FS
+	root string
+}
+
+// NewDirectory returns the files under root, which the first write creates.
+func NewDirectory(fs vfs.FS, root string) Location { return &directory{fs, root} }
+
+func (d *directory) String() string { return d.root }
+
+// useFile calls use with the path of a valid name, and describes its error.
+func (d *directory) useFile(ctx context.Context, name string, use func(filePath string) error) error {
+	if err := errors.Join(CheckName(name), ctx.Err()); err != nil {
+		return err
+	}
+	return describeError(d, name, use(d.fs.PathJoin(d.root, name)))
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+func (d *directory) Open(ctx context.Context, name string, offset, length int64) (reader io.ReadCloser, err error) {
+	if length <= 0 {
+		length = math.MaxInt64 - offset
+	}
+	err = d.useFile(ctx, name, func(filePath string) error {
+		file, err := d.fs.Open(filePath)
+		if isAbsent(err) {
+			return ErrNotFound
+		} else if err != nil {
+			return err
+		}
+		reader = struct {
+			io.Reader
+			io.Closer
+		}{io.NewSectionReader(file, offset, length), file}
+		return nil
+	})
+	return reader, err
+}
+
+func (d *directory) Write(ctx context.Context, name string, content []byte) error {
+	return d.useFile(ctx, name, func(filePath string) error {
+		if err := durable.MakeDirectory(d.fs, d.fs.PathDir(filePath)); err != nil {
+			return err
+		}
+		// Several nodes may write one name at the same time.
+		return durable.WriteFileVia(d.fs, filePath, fmt.Sprintf("%s.%x%s", filePath, rand.Uint64(), temporarySuffix), content)
+	})
+}
+
+// Delete also removes the parent directories that it leaves empty, but for the top one,
+// which concurrent writes share.
+func (d *directory) Delete(ctx context.Context, name string) error {
+	return d.useFile(ctx, name, func(filePath string) error {
+		err := d.fs.Remove(filePath)
+		if isAbsent(err) {
+			return nil
+		}
+		for parent, parentError := path.Dir(name), err; parentError == nil && strings.Contains(parent, "/"); parent = path.Dir(parent) {
+			parentError = d.fs.Remove(d.fs.PathJoin(d.root, parent))
+		}
+		return err
+	})
+}
+
+func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
+	if err := CheckPrefix(prefix); err != nil {
+		return nil, err
+	}
+	parent, _ := path.Split(prefix)
+	files, err := d.appendFiles(ctx, nil, parent, prefix)
+	sortFiles(files)
+	return files, describeError(d, prefix+"*", err)
+}
+
+// appendFiles appends the files with prefix under parent, which is empty or ends with a slash.
+func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix string) ([]File, error) {
+	baseNames, err := d.fs.List(d.fs.PathJoin(d.root, parent))
+	if isAbsent(err) {
+		return files, nil
+	}
+	if err := errors.Join(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	for _, baseName := range baseNames {
+		name := parent + baseName
+		if !strings.HasPrefix(name, prefix) || strings.HasSuffix(name, temporarySuffix) {
+			continue
+		}
+		information, err := d.fs.Stat(d.fs.PathJoin(d.root, name))
+		switch {
+		case isAbsent(err):
+			continue
+		case err != nil:
+		case information.IsDir():
+			files, err = d.appendFiles(ctx, files, name+"/", prefix)
+		default:
+			files = append(files, File{name, information.Size()})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
