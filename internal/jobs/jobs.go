@@ -1,0 +1,107 @@
+// Package jobs spreads long work over nodes, and resumes it after a crash.
+//
+// A job is one row under a Pool's prefix, with a typed state and a lease. A node
+// that claims it works from the stored state, and saves progress in transactions
+// that commit only while it is the owner. A former owner may still be running, so
+// every other effect of a job must be safe to repeat.
+package jobs
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// leaseDuration is in store time, so it does not depend on the nodes' clocks.
+	leaseDuration   = 4 * time.Second
+	renewalInterval = time.Second
+	overloadDelay   = 100 * time.Millisecond
+)
+
+// ErrLeaseLost means that another node has the job, or that it was deleted.
+var ErrLeaseLost = errors.New("jobs: the lease is lost")
+
+// row is the stored form of a job.
+type row[State any] struct {
+	State State
+	// Owner is a random id of the claim, which lasts until the store time LeaseEnd.
+	Owner    uint64        `json:",omitempty"`
+	LeaseEnd time.Duration `json:",omitempty"`
+}
+
+// Add queues a job under key, which must start with the prefix of a Pool[State].
+// Clearing the key cancels the job.
+func Add[State any](transaction *kv.Transaction, key []byte, state State) error {
+	return catalog.WriteValue(transaction, key, row[State]{State: state})
+}
+
+// Claim is a job whose lease this node took. One goroutine uses it.
+type Claim[State any] struct {
+	Key []byte
+	// State is the last one saved.
+	State State
+	store kv.Store
+	owner uint64
+}
+
+// update lets change modify the stored row, if c still owns it.
+func (c *Claim[State]) update(ctx context.Context, change func(*kv.Transaction, *row[State]) error) error {
+	return RunTransaction(ctx, c.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		stored, err := catalog.ReadValue[row[State]](ctx, transaction, c.Key)
+		if err != nil {
+			return err
+		}
+		if stored == nil || stored.Owner != c.owner {
+			return ErrLeaseLost
+		}
+		return change(transaction, stored)
+	})
+}
+
+// Save stores state, atomically with the writes of body, which may be nil or run
+// several times. After an error the job must return, since the outcome may be unknown.
+func (c *Claim[State]) Save(ctx context.Context, state State, body func(*kv.Transaction) error) error {
+	err := c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+		stored.State = state
+		if err := catalog.WriteValue(transaction, c.Key, stored); err != nil || body == nil {
+			return err
+		}
+		return body(transaction)
+	})
+	if err == nil {
+		c.State = state
+	}
+	return err
+}
+
+// Finish deletes the job, atomically with the writes of body, which may run several times.
+func (c *Claim[State]) Finish(ctx context.Context, body func(*kv.Transaction) error) error {
+	return c.update(ctx, func(transaction *kv.Transaction, _ *row[State]) error {
+		transaction.Write(kv.Clear(c.Key))
+		return body(transaction)
+	})
+}
+
+// setLease ends the lease after duration.
+func (c *Claim[State]) setLease(ctx context.Context, duration time.Duration) error {
+	return c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+		stored.LeaseEnd = transaction.At.StoreTime + duration
+		return catalog.WriteValue(transaction, c.Key, stored)
+	})
+}
+
+// RunTransaction is kv.RunTransaction for background work, which waits while the store is overloaded.
+func RunTransaction(ctx context.Context, store kv.Store, priority kv.Priority, body func(*kv.Transaction) error) error {
+	for {
+		err := kv.RunTransaction(ctx, store, priority, body)
+		if !errors.Is(err, kv.ErrOverloaded) || !wait.Sleep(ctx, overloadDelay+rand.N(overloadDelay)) {
+			return err
+		}
+	}
+}
