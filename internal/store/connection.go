@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/client"
+	"github.com/beacon-ledger/lamina/internal/store/feed"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -15,13 +17,14 @@ type Connection struct {
 	*client.Client
 	Transport *rpc.Client
 	Locator   *locator.Locator
+	Feed      *feed.Feed
 }
 
 // Connect returns a connection that prefers the replicas in zone. It does not wait for the store.
 func Connect(dial rpc.Dialer, seeds []string, zone string) *Connection {
 	transport := rpc.NewClient(dial)
 	cluster := locator.New(transport, seeds)
-	return &Connection{client.New(transport, cluster, zone), transport, cluster}
+	return &Connection{client.New(transport, cluster, zone), transport, cluster, feed.New(dial, cluster, zone)}
 }
 
 // InitializeAndWait creates the cluster unless it exists, and waits until it serves.
@@ -33,6 +36,16 @@ func (c *Connection) InitializeAndWait(ctx context.Context, addresses []string) 
 	return err
 }
 
+// GetFirstVersion returns the firstVersion that InitializeAbove was given, or 0.
+func (c *Connection) GetFirstVersion(ctx context.Context) (kv.Version, error) {
+	for c.Locator.GetTopology().Epoch == 0 {
+		if _, err := c.GetReadVersion(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return c.Locator.GetTopology().FirstVersion, nil
+}
+
 // GetStatus returns the leader's view of the cluster.
 func (c *Connection) GetStatus(ctx context.Context) (wire.ClusterStatus, error) {
 	return locator.CallLeader(ctx, c.Locator, wire.GetStatus, struct{}{})
@@ -40,6 +53,7 @@ func (c *Connection) GetStatus(ctx context.Context) (wire.ClusterStatus, error) 
 
 // Close releases the connection.
 func (c *Connection) Close() {
+	c.Feed.Close()
 	c.Client.Close()
 	c.Locator.Close()
 	c.Transport.Close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
@@ -20,6 +21,11 @@ var ErrInitialized = errors.New("the cluster is already initialized")
 // until all of them answer. One node gives one copy of the data, and three or
 // more give three. Nodes never form a cluster without this call.
 func Initialize(ctx context.Context, client *rpc.Client, addresses []string) error {
+	return InitializeAbove(ctx, client, addresses, 0)
+}
+
+// InitializeAbove is Initialize for a cluster whose versions are all above firstVersion.
+func InitializeAbove(ctx context.Context, client *rpc.Client, addresses []string, firstVersion kv.Version) error {
 	var nodes []wire.Node
 	for _, address := range addresses {
 		description, err := waitForDescription(ctx, client, address)
@@ -37,6 +43,7 @@ func Initialize(ctx context.Context, client *rpc.Client, addresses []string) err
 	if err != nil {
 		return err
 	}
+	request.Genesis[0].FirstVersion = firstVersion
 	_, err = wire.Bootstrap.Call(ctx, client, request.Voters[0].Address, request)
 	return err
 }

@@ -57,6 +57,7 @@ type Node struct {
 	locator   *locator.Locator
 	sequencer *sequencer.Sequencer
 	placement *placement.Controller
+	hold      *logHold
 	// log and storage belong to the membership goroutine until stopped is closed.
 	log     *commitlog.Log
 	storage *storage.Storage
@@ -82,9 +83,10 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{config: config, lock: lock, server: rpc.NewServer(config.Listener), client: rpc.NewClient(config.Dial), stopped: make(chan struct{})}
 	n.locator = locator.New(n.client, append([]string{config.Self.Address}, config.Seeds...))
+	n.hold = openLogHold(config.FS, config.Directory, config.Logger)
 	n.sequencer, err = sequencer.Open(sequencer.Config{
 		Self: config.Self, FS: config.FS, Directory: n.getRoleDirectory(wire.RoleSequencer),
-		Server: n.server, Client: n.client, Locator: n.locator,
+		Server: n.server, Client: n.client, Locator: n.locator, LimitTrim: n.hold.limitTrim,
 		WallClock: config.WallClock, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
@@ -97,6 +99,7 @@ func Open(config Config) (*Node, error) {
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_store_disk_free_ratio", Help: "Free fraction of the data directory's file system; 0 if it is unreadable.",
 	}, n.getDiskFreeRatio)
+	wire.HoldLog.Handle(n.server, n.hold.setVersion)
 	wire.DescribeNode.Handle(n.server, n.describeNode)
 	wire.Bootstrap.Handle(n.server, n.bootstrapCluster)
 

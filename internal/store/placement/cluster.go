@@ -207,7 +207,7 @@ func (c *cluster) observeRange(r *rangeState, id wire.NodeID, measured wire.Rang
 
 // getAge returns the store time since version.
 func (c *cluster) getAge(version kv.Version) time.Duration {
-	return time.Duration(c.Version-min(version, c.Version)) * time.Microsecond
+	return time.Duration(c.Version-min(max(version, c.Topology.FirstVersion), c.Version)) * time.Microsecond
 }
 
 func (c *cluster) recordEvent(message, nodeName string) {

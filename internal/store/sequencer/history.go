@@ -28,6 +28,7 @@ type history struct {
 
 type storedRecord struct {
 	previousVersion, version kv.Version
+	wallTimeMicros           int64
 	encoded                  []byte
 }
 
@@ -51,7 +52,7 @@ func (h *history) startPeriod(version kv.Version) {
 // addRecord adds the record of applied, which resulted in current.
 func (h *history) addRecord(applied command, current *state) {
 	record, open := applied.record, &h.periods[len(h.periods)-1]
-	h.records = append(h.records, storedRecord{record.PreviousVersion, record.Version, applied.encodedRecord})
+	h.records = append(h.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord})
 	for i := range record.Batches {
 		open.batchVersions[record.Batches[i].ID] = record.Batches[i].Version
 	}
@@ -77,10 +78,10 @@ func (h *history) findBatch(id wire.BatchID) *wire.OrderedBatch {
 	return nil
 }
 
-// compact drops the periods that neither storage nor a resubmitted batch can
-// need. It returns the state at the end of the last one, or nil.
-func (h *history) compact(current *state) *state {
-	limit := min(current.TrimVersion, current.Version-min(current.Version, wire.VersionsIn(verdictRetention)))
+// compact drops the periods up to trimVersion that no resubmitted batch can need.
+// It returns the state at the end of the last one, or nil.
+func (h *history) compact(current *state, trimVersion kv.Version) *state {
+	limit := min(trimVersion, current.Version-min(current.Version, wire.VersionsIn(verdictRetention)))
 	var base *state
 	for len(h.periods) > 1 && h.periods[0].checkpoint.Version <= limit {
 		base = new(h.periods[0].checkpoint)

@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 // Change is one edit of a Topology. Exactly one field is set.
@@ -10,6 +12,8 @@ type Change struct {
 	// Initialize sets the replication factor and creates one unassigned range.
 	// The first Assign of that range needs no copy, because it is empty.
 	Initialize int `json:"initialize,omitempty"`
+	// FirstVersion accompanies Initialize, and sets Topology.FirstVersion.
+	FirstVersion kv.Version `json:"first_version,omitempty"`
 	// PutNode adds or replaces the node with its ID.
 	PutNode *Node `json:"put_node,omitempty"`
 	// RemoveNode deletes a node that is a member of no range.
@@ -36,6 +40,7 @@ func (t *Topology) Apply(changes []Change) *Topology {
 		case len(next.Ranges) == 0:
 			if change.Initialize > 0 {
 				next.ReplicationFactor, next.Ranges = change.Initialize, []KeyRange{{Begin: []byte{}}}
+				next.FirstVersion = change.FirstVersion
 			}
 		case change.PutNode != nil:
 			next.putNode(*change.PutNode)

@@ -68,6 +68,9 @@ type Topology struct {
 	// ReplicationFactor is the copy count of each batch and each range.
 	ReplicationFactor int    `json:"replication_factor"`
 	LastNodeID        NodeID `json:"last_node_id"`
+	// FirstVersion is below the version of every order record. It is 0 unless the
+	// cluster was created to continue the data of another, above that one's versions.
+	FirstVersion kv.Version `json:"first_version,omitempty"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"nodes"`
 	// Ranges is sorted by Begin. From epoch 1 it covers the whole key space.

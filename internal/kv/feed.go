@@ -1,0 +1,39 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// ErrHistoryLost means that a ChangeFeed no longer has some of the requested commits.
+var ErrHistoryLost = errors.New("kv: the commits are no longer in the log")
+
+// Step is a point of the commit order. Every read version is the Version of a Step.
+type Step struct {
+	Version Version
+	// WallTime follows the start of each commit of the step, and precedes its acknowledgement.
+	WallTime time.Time
+	// CommitCount counts the committed transactions that have mutations.
+	CommitCount int
+}
+
+// ChangeFeed reads the recent commits of a store in order. Its methods do not
+// retry for long: after any error but ErrHistoryLost, the caller tries again.
+type ChangeFeed interface {
+	// ListSteps returns the next steps after a step's version, if there are any yet.
+	ListSteps(ctx context.Context, after Version) ([]Step, error)
+
+	// ReadChanges calls visit, in order, for each step in (after, until] that has
+	// commits. The mutations are as applied: none has a versionstamp or a
+	// correction left to fill in. visit may keep their keys and values.
+	ReadChanges(ctx context.Context, after, until Version, visit func(Version, []Mutation) error) error
+
+	// HoldChanges asks the store to keep the commits after version, in place of any
+	// earlier request; version 0 keeps none. The store bounds their age and size.
+	// It does not wait, so the caller repeats it.
+	HoldChanges(version Version)
+
+	// ListBoundaries returns ascending keys that divide the data into parts of bounded size.
+	ListBoundaries() [][]byte
+}

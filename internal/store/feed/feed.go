@@ -1,0 +1,183 @@
+// Package feed implements kv.ChangeFeed on the built-in store.
+//
+// It reads what storage nodes read: order records from a sequencer, and batches
+// from their holders. It takes whole batches, so the range map does not matter to
+// it, and readers share the work by dividing the versions among them.
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/ranking"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// callTimeout is the time after which another node is asked.
+	callTimeout = time.Second
+	// A node whose call has failed is asked last for avoidanceDuration.
+	avoidanceDuration = 10 * time.Second
+)
+
+// Feed is safe for concurrent use.
+type Feed struct {
+	// transport has its own connections, so that large replies do not delay commits.
+	transport *rpc.Client
+	locator   *locator.Locator
+	zone      string
+
+	mu           sync.Mutex
+	failureTimes map[string]time.Time // by address
+	// holdsInFlight has the addresses with an unanswered HoldLog call.
+	holdsInFlight map[string]bool
+	holdCalls     sync.WaitGroup
+}
+
+var _ kv.ChangeFeed = (*Feed)(nil)
+
+// New returns a Feed that prefers the nodes in zone. It connects on first use.
+func New(dial rpc.Dialer, cluster *locator.Locator, zone string) *Feed {
+	return &Feed{transport: rpc.NewClient(dial), locator: cluster, zone: zone, failureTimes: map[string]time.Time{}, holdsInFlight: map[string]bool{}}
+}
+
+// Close fails the calls in progress.
+func (f *Feed) Close() {
+	f.transport.Close()
+	f.holdCalls.Wait()
+}
+
+// HoldChanges implements kv.ChangeFeed. It tells every node, because any can become a voter.
+func (f *Feed) HoldChanges(version kv.Version) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, node := range f.locator.GetTopology().Nodes {
+		if f.holdsInFlight[node.Address] {
+			continue
+		}
+		f.holdsInFlight[node.Address] = true
+		f.holdCalls.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+			defer cancel()
+			_, _ = wire.HoldLog.Call(ctx, f.transport, node.Address, version) // the caller repeats it
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			delete(f.holdsInFlight, node.Address)
+		})
+	}
+}
+
+// ListBoundaries implements kv.ChangeFeed.
+func (f *Feed) ListBoundaries() [][]byte {
+	var boundaries [][]byte
+	for _, keyRange := range f.locator.GetTopology().Ranges {
+		boundaries = append(boundaries, keyRange.Begin)
+	}
+	return boundaries
+}
+
+// ListSteps implements kv.ChangeFeed.
+func (f *Feed) ListSteps(ctx context.Context, after kv.Version) ([]kv.Step, error) {
+	records, wallTimesMicros, err := f.readOrder(ctx, after, math.MaxUint64)
+	steps := make([]kv.Step, len(records))
+	for i, record := range records {
+		steps[i] = kv.Step{Version: record.Version, WallTime: time.UnixMicro(wallTimesMicros[i])}
+		for j := range record.Batches {
+			steps[i].CommitCount += countCommits(&record.Batches[j])
+		}
+	}
+	return steps, err
+}
+
+func countCommits(batch *wire.OrderedBatch) (commitCount int) {
+	for i := 0; i < len(batch.Committed) && len(batch.Holders) > 0; i++ {
+		commitCount += bits.OnesCount8(batch.Committed[i])
+	}
+	return commitCount
+}
+
+// ReadChanges implements kv.ChangeFeed.
+func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit func(kv.Version, []kv.Mutation) error) error {
+	for after < until {
+		records, _, err := f.readOrder(ctx, after, until)
+		if err != nil {
+			return err
+		}
+		if len(records) == 0 { // the sequencer that answered is a little behind
+			wait.Sleep(ctx, locator.RetryInterval)
+			continue
+		}
+		if err := f.visitRecords(ctx, records, visit); err != nil {
+			return err
+		}
+		after = records[len(records)-1].Version
+	}
+	return nil
+}
+
+// readOrder asks one voter after another, the leader last. Voters trim at different
+// times, so the records are lost only if every voter that answers says so.
+func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.OrderRecord, []int64, error) {
+	topology, leader, voters := f.locator.GetTopology(), f.locator.GetLeader(), slices.Clone(f.locator.GetVoters())
+	rankVoter := func(address string) int {
+		isInZone := slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.Address == address && node.Zone == f.zone })
+		return ranking.CombineFlags(f.isAvoided(address), address == leader, !isInZone)
+	}
+	slices.SortStableFunc(voters, func(a, b string) int { return rankVoter(a) - rankVoter(b) })
+	lastError, lostCount := errors.New("no voter is known"), 0
+	for _, address := range voters {
+		var response wire.ReadOrderResponse
+		err := f.callNode(ctx, address, func(ctx context.Context) (err error) {
+			response, err = wire.ReadOrder.Call(ctx, f.transport, address, wire.ReadOrderRequest{After: after, Until: until})
+			return err
+		})
+		switch {
+		case err != nil:
+			lastError = err
+		case response.IsLost:
+			lostCount++
+		default:
+			records, err := wire.DecodeOrderRecords(response.Records)
+			if err != nil || len(records) != len(response.WallTimesMicros) {
+				return nil, nil, fmt.Errorf("order records from %s: %w", address, wire.ErrMalformed)
+			}
+			return records, response.WallTimesMicros, nil
+		}
+	}
+	if lostCount > len(voters)/2 {
+		return nil, nil, fmt.Errorf("%w: the sequencer has no order record that follows version %d", kv.ErrHistoryLost, after)
+	}
+	return nil, nil, fmt.Errorf("%w: reading the order after version %d: %w", kv.ErrUnavailable, after, lastError)
+}
+
+// callNode runs call under callTimeout, and records a failure that is the node's.
+func (f *Feed) callNode(ctx context.Context, address string, call func(context.Context) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := call(callContext)
+	if err != nil && ctx.Err() == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.failureTimes[address] = time.Now()
+	}
+	return err
+}
+
+func (f *Feed) isAvoided(address string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.failureTimes[address]) < avoidanceDuration
+}
