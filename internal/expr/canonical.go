@@ -3,7 +3,6 @@ package expr
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 )
@@ -41,15 +40,29 @@ func (u *Update) AppendCanonical(dst []byte) []byte {
 
 func (t *template) appendCanonical(dst []byte, values []item.Value) []byte {
 	dst = append(append(dst, tagExpression), t.digest[:]...)
-	var largeValues []item.Value
+	// Both map a large value to its number among the distinct ones. The first
+	// saves hashing a placeholder's value at each of its uses.
+	var numbersByAddress map[item.Address]int
+	var numbersByValue map[item.Value]int
 	for _, slot := range t.canonicalSlots {
 		value := values[slot]
 		if value.EncodedSize() >= minRepeatedSize {
-			if index := slices.Index(largeValues, value); index >= 0 {
-				dst = binary.AppendUvarint(append(dst, tagRepeatedValue), uint64(index))
+			if numbersByValue == nil {
+				numbersByAddress, numbersByValue = map[item.Address]int{}, map[item.Value]int{}
+			}
+			number, isRepeated := numbersByAddress[value.GetAddress()]
+			if !isRepeated {
+				number, isRepeated = numbersByValue[value]
+			}
+			if !isRepeated {
+				number = len(numbersByValue)
+				numbersByValue[value] = number
+			}
+			numbersByAddress[value.GetAddress()] = number
+			if isRepeated {
+				dst = binary.AppendUvarint(append(dst, tagRepeatedValue), uint64(number))
 				continue
 			}
-			largeValues = append(largeValues, value)
 		}
 		dst = item.AppendValue(append(dst, tagValue), value)
 	}

@@ -2,7 +2,6 @@ package expr
 
 import (
 	"strings"
-	"unicode/utf16"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 )
@@ -16,7 +15,11 @@ type Condition struct {
 // Matches evaluates the condition. Pass nil for an item that does not exist. A
 // nil Condition matches every item.
 func (c *Condition) Matches(it item.Item) bool {
-	return c == nil || c.evaluateCondition(c.template.condition, it)
+	if c == nil {
+		return true
+	}
+	e := evaluation{item: it, values: c.values}
+	return e.evaluateCondition(c.template.condition)
 }
 
 // AttributeNames returns the sorted top-level names that the condition reads.
@@ -28,64 +31,84 @@ func (c *Condition) AttributeNames() []string {
 	return c.template.attributeNames
 }
 
-func (c *Condition) evaluateCondition(n *node, it item.Item) bool {
+// CountSteps returns the number of operators, operands and path steps that one
+// evaluation can visit. Its time is linear in that plus the item's size, except
+// that each contains() on a string or binary may scan all of it.
+func (c *Condition) CountSteps() int {
+	if c == nil {
+		return 0
+	}
+	return c.template.stepCount
+}
+
+// evaluation is the state of evaluating one expression on one item.
+type evaluation struct {
+	item   item.Item
+	values []item.Value
+	lookup item.Lookup
+}
+
+func (e *evaluation) evaluateCondition(n *node) bool {
 	switch n.operator {
 	case opAnd, opOr:
 		shortCircuit := n.operator == opOr
 		for _, operand := range n.operands {
-			if c.evaluateCondition(operand, it) == shortCircuit {
+			if e.evaluateCondition(operand) == shortCircuit {
 				return shortCircuit
 			}
 		}
 		return !shortCircuit
 	case opNot:
-		return !c.evaluateCondition(n.operands[0], it)
+		return !e.evaluateCondition(n.operands[0])
 	}
-	left := c.evaluateOperand(n.operands[0], it)
+	left := e.evaluateOperand(n.operands[0])
 	switch n.operator {
 	case opExists:
 		return !left.IsMissing()
 	case opNotExists:
 		return left.IsMissing()
 	case Between:
-		return compareValues(GreaterOrEqual, left, c.evaluateOperand(n.operands[1], it)) &&
-			compareValues(LessOrEqual, left, c.evaluateOperand(n.operands[2], it))
+		return compareValues(GreaterOrEqual, left, e.evaluateOperand(n.operands[1])) &&
+			compareValues(LessOrEqual, left, e.evaluateOperand(n.operands[2]))
 	case opIn:
-		for _, candidate := range n.operands[1:] {
-			if compareValues(Equal, left, c.evaluateOperand(candidate, it)) {
-				return true
-			}
-		}
-		return false
+		return e.evaluateIn(n, left)
+	case opContains:
+		return e.evaluateContains(left, e.evaluateOperand(n.operands[1]))
 	}
-	return compareValues(n.operator, left, c.evaluateOperand(n.operands[1], it))
+	return compareValues(n.operator, left, e.evaluateOperand(n.operands[1]))
 }
 
-func (c *Condition) evaluateOperand(n *node, it item.Item) item.Value {
+func (e *evaluation) evaluateIn(n *node, left item.Value) bool {
+	if n.candidates != nil {
+		_, found := n.candidates[left]
+		return found
+	}
+	for _, candidate := range n.operands[1:] {
+		if compareValues(Equal, left, e.evaluateOperand(candidate)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *evaluation) evaluateContains(container, element item.Value) bool {
+	if isByteSequence(container.Type()) {
+		return container.Type() == element.Type() && strings.Contains(container.Text(), element.Text())
+	}
+	return e.lookup.HasElement(container, element)
+}
+
+func (e *evaluation) evaluateOperand(n *node) item.Value {
 	switch n.operator {
 	case opValue:
-		return c.values[n.slot]
+		return e.values[n.slot]
 	case opSize:
-		return evaluateSize(c.evaluateOperand(n.operands[0], it))
-	}
-	return n.path.getValue(it)
-}
-
-func evaluateSize(value item.Value) item.Value {
-	size := 0
-	switch {
-	case value.Type() == item.TypeString:
-		for _, character := range value.Text() {
-			size += utf16.RuneLen(character)
+		if value := e.evaluateOperand(n.operands[0]); hasSize(value.Type()) {
+			return item.Int(int64(e.lookup.GetLength(value)))
 		}
-	case value.Type() == item.TypeBinary:
-		size = len(value.Text())
-	case hasSize(value.Type()):
-		size = value.Len()
-	default:
 		return item.Value{}
 	}
-	return item.Int(int64(size))
+	return n.path.getValue(e.item, &e.lookup)
 }
 
 // compareValues evaluates a condition operator with two operands.
@@ -93,7 +116,6 @@ func compareValues(operator Operator, left, right item.Value) bool {
 	if left.IsMissing() || right.IsMissing() {
 		return operator == opNotEqual
 	}
-	areByteSequences := left.Type() == right.Type() && isByteSequence(left.Type())
 	switch operator {
 	case Equal:
 		return left == right
@@ -102,14 +124,7 @@ func compareValues(operator Operator, left, right item.Value) bool {
 	case opHasType:
 		return right == item.String(left.Type().String())
 	case BeginsWith:
-		return areByteSequences && strings.HasPrefix(left.Text(), right.Text())
-	case opContains:
-		for element := range left.Elements() {
-			if element == right {
-				return true
-			}
-		}
-		return areByteSequences && strings.Contains(left.Text(), right.Text())
+		return left.Type() == right.Type() && isByteSequence(left.Type()) && strings.HasPrefix(left.Text(), right.Text())
 	}
 	switch order, ordered := item.Compare(left, right); {
 	case !ordered:

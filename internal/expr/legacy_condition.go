@@ -126,6 +126,12 @@ func (b *legacyBuilder) buildCondition(conditions []LegacyCondition, connective 
 		for _, value := range condition.Values {
 			term.operands = append(term.operands, b.addValue(value))
 		}
+		if operator == opIn { // Unlike in an expression, it may have thousands of operands.
+			term.candidates = make(map[item.Value]struct{}, len(condition.Values))
+			for _, value := range condition.Values {
+				term.candidates[value] = struct{}{}
+			}
+		}
 		if condition.Operator == "NOT_CONTAINS" { // Unlike NOT contains(), it is false for a missing attribute.
 			term = &node{operator: opAnd, operands: []*node{
 				{operator: opExists, operands: []*node{attribute}},

@@ -12,6 +12,9 @@ import (
 const (
 	maxOperators  = 300
 	maxInOperands = 100
+	// maxNameBytes bounds an expression's attribute names, counted at each use.
+	// Sorting, hashing and comparing them takes time linear in that sum.
+	maxNameBytes = 1 << 20
 )
 
 // parser is a recursive-descent parser; maxExpressionBytes bounds its depth. This
@@ -30,6 +33,7 @@ type parser struct {
 
 	previous, current token
 	operatorCount     int
+	nameBytes         int
 	syntaxError       error
 	semanticError     error
 }
@@ -243,6 +247,10 @@ func (p *parser) parseName() string {
 		p.reportSyntaxError()
 	case isReservedWord(name):
 		p.reportErrorf("Attribute name is a reserved keyword; reserved keyword: %s", name)
+	}
+	p.nameBytes += len(name)
+	if p.nameBytes > maxNameBytes {
+		p.reportErrorf("The attribute names in the expression, counted at each use, exceed %d bytes", maxNameBytes)
 	}
 	p.consumeToken()
 	return name

@@ -30,13 +30,13 @@ func (p path) String() string {
 }
 
 // getValue returns the value at the path, or the zero Value.
-func (p path) getValue(it item.Item) item.Value {
+func (p path) getValue(it item.Item, lookup *item.Lookup) item.Value {
 	value, _ := it.Get(p[0].name)
 	for _, step := range p[1:] {
 		if step.isIndex() {
-			value = value.GetElement(step.index)
+			value = lookup.GetElement(value, step.index)
 		} else {
-			value = value.GetEntry(step.name)
+			value = lookup.GetEntry(value, step.name)
 		}
 	}
 	return value
@@ -51,6 +51,13 @@ type pathTree struct {
 	children  []*pathTree // Sorted by step.
 }
 
+// findChild returns the index that the child for next has, or would have.
+func (t *pathTree) findChild(next step) (index int, found bool) {
+	return slices.BinarySearchFunc(t.children, next, func(child *pathTree, next step) int {
+		return cmp.Or(strings.Compare(child.name, next.name), cmp.Compare(child.index, next.index))
+	})
+}
+
 // insertLeaf adds leaf at leaf.path.
 func (t *pathTree) insertLeaf(leaf *node) error {
 	for _, next := range leaf.path {
@@ -60,9 +67,7 @@ func (t *pathTree) insertLeaf(leaf *node) error {
 		if len(t.children) > 0 && t.children[0].isIndex() != next.isIndex() {
 			return newPathPairError("conflict", t.firstPath, leaf.path)
 		}
-		index, found := slices.BinarySearchFunc(t.children, next, func(child *pathTree, next step) int {
-			return cmp.Or(strings.Compare(child.name, next.name), cmp.Compare(child.index, next.index))
-		})
+		index, found := t.findChild(next)
 		if !found {
 			t.children = slices.Insert(t.children, index, &pathTree{step: next, firstPath: leaf.path})
 		}

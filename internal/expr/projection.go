@@ -29,13 +29,28 @@ func (p *Projection) AttributeNames() []string {
 
 func (t *pathTree) projectAttributes(attributes item.Item) item.Item {
 	projected := make(item.Item, 0, min(len(t.children), len(attributes)))
-	for _, child := range t.children {
+	children := t.children
+	if len(children) > len(attributes) {
+		children = t.selectChildren(attributes)
+	}
+	for _, child := range children {
 		value, _ := attributes.Get(child.name)
 		if value = child.projectValue(value); !value.IsMissing() {
 			projected = append(projected, item.Attribute{Name: child.name, Value: value})
 		}
 	}
 	return projected
+}
+
+// selectChildren returns the children that name one of attributes, in a time that
+// hardly depends on the number of children.
+func (t *pathTree) selectChildren(attributes item.Item) (selected []*pathTree) {
+	for _, attribute := range attributes {
+		if index, found := t.findChild(step{name: attribute.Name}); found {
+			selected = append(selected, t.children[index])
+		}
+	}
+	return selected
 }
 
 func (t *pathTree) projectElements(elements []item.Value) (projected []item.Value) {

@@ -3,6 +3,8 @@ package expr
 import (
 	"crypto/sha256"
 	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/item"
 )
 
 // Operator is the operation of a node of an expression tree. The exported ones
@@ -74,6 +76,21 @@ type node struct {
 	slot          int  // For opValue: the index in the bound values.
 	path          path // For opPath, and the target of an action.
 	operands      []*node
+	// candidates, for an opIn of a legacy parameter, is the set of operands[1:].
+	// Such a tree is not shared between requests, so it may hold values.
+	candidates map[item.Value]struct{}
+}
+
+// countSteps implements Condition.CountSteps.
+func (n *node) countSteps() int {
+	count, operands := max(1, len(n.path)), n.operands
+	if n.candidates != nil {
+		operands = operands[:1]
+	}
+	for _, operand := range operands {
+		count += operand.countSteps()
+	}
+	return count
 }
 
 // visitNodes calls visit for n and its descendants, parents first.
@@ -99,6 +116,7 @@ type template struct {
 	digest          [sha256.Size]byte // Identifies the tree without its values.
 	canonicalSlots  []int             // All slots, in the order that digest has them.
 	storedSlots     []int             // The slots in SET and ADD actions.
+	stepCount       int               // The sum of countSteps over the trees.
 	storedNameSize  int               // The bytes of the names in SET and ADD targets.
 }
 
@@ -108,6 +126,7 @@ func (t *template) analyzeTree() {
 		roots = t.targets.appendLeaves(nil)
 	}
 	for _, root := range roots {
+		t.stepCount += root.countSteps()
 		storesValue := root.operator == opSet || root.operator == opAdd
 		if storesValue {
 			for _, step := range root.path {

@@ -104,6 +104,7 @@ func checkUpdateSize(size int) error {
 type updateEvaluation struct {
 	old    item.Item
 	values []item.Value
+	lookup item.Lookup
 
 	// writtenSize is the size of the action results so far. Limiting it stops an
 	// update that copies one large attribute to many paths before it allocates.
@@ -197,15 +198,17 @@ func (e *updateEvaluation) evaluateOperand(n *node) (item.Value, error) {
 	case opValue:
 		return e.values[n.slot], nil
 	case opPath:
-		if value := n.path.getValue(e.old); !value.IsMissing() {
+		if value := n.path.getValue(e.old, &e.lookup); !value.IsMissing() {
 			return value, nil
 		}
 		return item.Value{}, &item.ValidationError{Message: missingAttributeMessage}
 	case opIfNotExists:
-		if value := n.operands[0].path.getValue(e.old); !value.IsMissing() {
+		if value := n.operands[0].path.getValue(e.old, &e.lookup); !value.IsMissing() {
 			return value, nil
 		}
 		return e.evaluateOperand(n.operands[1])
+	case opListAppend:
+		return e.evaluateListAppend(n)
 	}
 	left, err := e.evaluateOperand(n.operands[0])
 	if err != nil {
@@ -218,16 +221,47 @@ func (e *updateEvaluation) evaluateOperand(n *node) (item.Value, error) {
 	return combineValues(n.operator, left, right)
 }
 
-// combineValues evaluates +, - or list_append.
+// evaluateListAppend copies each list once, however deeply the calls nest.
+func (e *updateEvaluation) evaluateListAppend(n *node) (item.Value, error) {
+	lists, err := e.appendListOperands(make([]item.Value, 0, 2), n)
+	if err != nil {
+		return item.Value{}, err
+	}
+	size := 0
+	for _, list := range lists {
+		size += list.Size() - item.List().Size()
+		if err := checkUpdateSize(size); err != nil {
+			return item.Value{}, err
+		}
+	}
+	return item.ConcatLists(lists...), nil
+}
+
+// appendListOperands appends the lists that n concatenates.
+func (e *updateEvaluation) appendListOperands(lists []item.Value, n *node) (_ []item.Value, err error) {
+	switch {
+	case n.operator == opListAppend:
+		if lists, err = e.appendListOperands(lists, n.operands[0]); err != nil {
+			return nil, err
+		}
+		return e.appendListOperands(lists, n.operands[1])
+	case n.operator == opIfNotExists && n.operands[0].path.getValue(e.old, &e.lookup).IsMissing():
+		return e.appendListOperands(lists, n.operands[1])
+	}
+	list, err := e.evaluateOperand(n)
+	if err == nil && list.Type() != item.TypeList {
+		err = &item.ValidationError{Message: wrongTypeMessage}
+	}
+	return append(lists, list), err
+}
+
+// combineValues evaluates + or -.
 func combineValues(operator Operator, left, right item.Value) (item.Value, error) {
 	switch {
 	case !operator.acceptsType(left.Type()) || !operator.acceptsType(right.Type()):
 		return item.Value{}, &item.ValidationError{Message: wrongTypeMessage}
 	case operator == opPlus:
 		return item.AddNumbers(left, right)
-	case operator == opMinus:
-		return item.SubtractNumbers(left, right)
 	}
-	list := item.ConcatLists(left, right)
-	return list, checkUpdateSize(list.Size())
+	return item.SubtractNumbers(left, right)
 }

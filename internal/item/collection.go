@@ -166,5 +166,11 @@ func SubtractSets(a, b Value) Value {
 	}))
 }
 
-// ConcatLists returns the elements of the list a followed by those of the list b.
-func ConcatLists(a, b Value) Value { return Value{a.payload + b.payload, TypeList} }
+// ConcatLists returns the elements of all lists, in order.
+func ConcatLists(lists ...Value) Value {
+	payloads := make([]string, len(lists))
+	for i, list := range lists {
+		payloads[i] = list.payload
+	}
+	return Value{strings.Join(payloads, ""), TypeList}
+}

@@ -16,6 +16,12 @@ import (
 const (
 	// maxPageSize ends a page after the item that brings the size read to it.
 	maxPageSize = 1 << 20
+	// maxPageJSONSize ends a page whose items are far larger as JSON than by their
+	// size: the number 1E125 has a size of 2 and 126 digits.
+	maxPageJSONSize = 8 << 20
+	// maxPageFilterSteps ends a page whose filter has taken about 0.1 s. That needs
+	// hundreds of operators and thousands of items.
+	maxPageFilterSteps = 8 << 20
 	// maxRowsPerRead bounds one range read of a page.
 	maxRowsPerRead = 4096
 	// maxItemsPerFetch bounds the heads that index entries cause to be read at once.
@@ -180,6 +186,9 @@ func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
 		if err != nil {
 			return err
 		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		p.addItem(it)
 	}
 	return nil
@@ -246,17 +255,23 @@ func (p *pageReader) addItem(it item.Item) {
 		switch {
 		case request.Select == SelectCount:
 		case request.Projection != nil || request.Select == SelectAllAttributes:
-			response.Items = append(response.Items, request.Projection.Apply(it))
+			p.addOutput(request.Projection.Apply(it))
 		default:
-			response.Items = append(response.Items, entry)
+			p.addOutput(entry)
 		}
 	}
-	if response.ScannedCount == request.Limit || p.getRemainingSize() <= 0 {
+	if response.ScannedCount == request.Limit || p.getRemainingSize() <= 0 ||
+		response.JSONSize >= maxPageJSONSize || response.ScannedCount*request.Filter.CountSteps() >= maxPageFilterSteps {
 		if !p.hasLastAllowedKey(it) {
 			response.LastEvaluatedKey = p.extractCursor(it)
 		}
 		p.isComplete = true
 	}
+}
+
+func (p *pageReader) addOutput(it item.Item) {
+	p.response.Items = append(p.response.Items, it)
+	p.response.JSONSize += it.MeasureJSON()
 }
 
 // hasLastAllowedKey reports whether a Query's key condition rules out any item

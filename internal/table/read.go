@@ -11,6 +11,11 @@ import (
 
 const (
 	maxBatchGetSize = 16 << 20
+	// These bound the JSON of the items, which may be 48 times their size. The
+	// first is above any one item and a full batch of binaries. A transaction cannot
+	// be cut, so only long numbers take it to the second.
+	maxBatchGetJSONSize    = 24 << 20
+	maxTransactGetJSONSize = 40 << 20
 	// chunkReadAheadSize bounds the chunks read beyond the item that is needed next.
 	chunkReadAheadSize = 1 << 20
 )
@@ -112,9 +117,14 @@ func (s *Service) buildReadResponse(ctx context.Context, version kv.Version, req
 		if request.Operation == TransactGetItems && responseSize > maxTransactionPayloadSize {
 			return ReadResponse{}, item.ValidationErrorf("Transaction response size cannot exceed 4MB")
 		}
-		if responseSize > maxBatchGetSize {
+		jsonSize := response.JSONSize + projected.MeasureJSON()
+		if request.Operation == TransactGetItems && jsonSize > maxTransactGetJSONSize {
+			return ReadResponse{}, item.ValidationErrorf("Transaction response size cannot exceed %d bytes of JSON, with numbers written in full", maxTransactGetJSONSize)
+		}
+		if request.Operation == BatchGetItem && (responseSize > maxBatchGetSize || jsonSize > maxBatchGetJSONSize) {
 			break
 		}
+		response.JSONSize = jsonSize
 		response.Items = append(response.Items, projected)
 		if request.ReturnCapacity != CapacityNone {
 			units := countReadUnits(stored.Size(), get.ConsistentRead)

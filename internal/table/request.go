@@ -158,6 +158,7 @@ type ReadResponse struct {
 	// Items[i] answers Gets[i]: nil for a missing item, empty if the projection
 	// matched nothing. In a BatchGetItem, Gets[len(Items):] are unprocessed.
 	Items    []item.Item
+	JSONSize int                // The sum of MeasureJSON over Items.
 	Capacity []ConsumedCapacity // As WriteResponse.Capacity.
 }
 
@@ -196,6 +197,7 @@ type PageRequest struct {
 // PageResponse is the output of Service.Query and Service.Scan.
 type PageResponse struct {
 	Items               []item.Item // Empty with SelectCount.
+	JSONSize            int         // The sum of MeasureJSON over Items.
 	Count, ScannedCount int
 	LastEvaluatedKey    item.Item          // nil on the last page.
 	Capacity            []ConsumedCapacity // One element, if requested.

@@ -1,10 +1,21 @@
 package protocol
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 )
+
+// MaxResponseBytes bounds the items in a response body. Pages and batches end
+// well below it; a cancelled transaction can reach it with 100 full-size items.
+const MaxResponseBytes = 64 << 20
+
+// growForItems makes room for items whose JSON has jsonSize bytes, and for the
+// usual members around them, so that a large response is allocated once.
+func growForItems(dst []byte, jsonSize int) []byte {
+	return slices.Grow(dst, jsonSize+jsonSize/64+256)
+}
 
 // appendSeparator appends a comma unless dst ends with the start of an object or array.
 func appendSeparator(dst []byte) []byte {

@@ -153,6 +153,9 @@ func EncodeError(request *Request, err error, buffer []byte) Response {
 	return encodeFailure(classifyError(err), buffer[:0])
 }
 
+// maxReasonsBytes is room for a transaction's cancellation reasons without their items.
+const maxReasonsBytes = 1 << 20
+
 func encodeFailure(f failure, dst []byte) Response {
 	dst = appendStringMember(append(dst, '{'), "__type", f.namespace+"#"+string(f.Code))
 	messageName := "message" // Some SDK releases read only the service model's spelling.
@@ -164,6 +167,10 @@ func encodeFailure(f failure, dst []byte) Response {
 	if f.Reasons != nil {
 		dst = append(appendMemberName(dst, "CancellationReasons"), '[')
 		for _, reason := range f.Reasons {
+			if len(reason.Item) > 0 && len(dst)+reason.Item.MeasureJSON() > MaxResponseBytes-maxReasonsBytes {
+				reason.Item = nil
+				reason.Message += ". The item is omitted, because the response has reached its size limit"
+			}
 			dst = appendStringMember(append(appendSeparator(dst), '{'), "Code", string(reason.Code))
 			if reason.Message != "" {
 				dst = appendStringMember(dst, "Message", reason.Message)

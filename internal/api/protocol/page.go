@@ -119,6 +119,7 @@ func checkSelection(p *parameters) error {
 }
 
 func (c *call) appendPage(dst []byte, request *table.PageRequest, response *table.PageResponse) []byte {
+	dst = growForItems(dst, response.JSONSize+len(response.Items))
 	dst = appendIntegerMember(append(dst, '{'), "Count", int64(response.Count))
 	dst = appendIntegerMember(dst, "ScannedCount", int64(response.ScannedCount))
 	if request.Select != table.SelectCount {

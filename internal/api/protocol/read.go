@@ -46,7 +46,7 @@ func (c *call) getItem(ctx context.Context, dst []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	dst = append(dst, '{')
+	dst = append(growForItems(dst, response.JSONSize), '{')
 	if found := response.Items[0]; found != nil {
 		dst = item.AppendJSON(appendMemberName(dst, "Item"), found)
 	}
@@ -101,7 +101,7 @@ func (c *call) transactGetItems(ctx context.Context, dst []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	dst = append(dst, `{"Responses":[`...)
+	dst = append(growForItems(dst, response.JSONSize), `{"Responses":[`...)
 	for _, found := range response.Items {
 		dst = append(appendItemMember(append(appendSeparator(dst), '{'), "Item", found), '}')
 	}
@@ -113,7 +113,7 @@ func (c *call) batchGetItem(ctx context.Context, dst []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	dst = append(dst, `{"Responses":{`...)
+	dst = append(growForItems(dst, response.JSONSize), `{"Responses":{`...)
 	results := response.Items
 	for index := range c.entries {
 		entry := &c.entries[index]

@@ -9,6 +9,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
+// maxRecordsJSONSize ends a page whose records are far larger as JSON than by their size.
+const maxRecordsJSONSize = 8 << 20
+
 func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	var request schema.GetRecordsRequest
 	err := c.finishDecoding(c.decodeMembers(func(name []byte) (err error) {
@@ -38,6 +41,10 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	dst = append(dst, `{"Records":[`...)
 	encoder := newRecordEncoder(page, c.request.Region)
 	for index := range page.Records {
+		if len(dst) >= maxRecordsJSONSize {
+			page.Truncate(index)
+			break
+		}
 		dst = encoder.appendRecord(appendSeparator(dst), &page.Records[index])
 	}
 	dst = append(dst, ']')

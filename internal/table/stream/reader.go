@@ -144,11 +144,19 @@ func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, 
 		// At a steady rate, the next page spans about as many versions as this one.
 		position.HasBacklog = page.isFull && at.Version-last.getVersion() > last.getVersion()-first.getVersion()
 	}
+	position.IssuedAt = at.StoreTime
+	page.next = position
 	if !isShardEnd {
-		position.IssuedAt = at.StoreTime
 		page.NextShardIterator = position.formatIterator(d.TableName)
 	}
 	return page, nil
+}
+
+// Truncate keeps the first recordCount records, which must be fewer than the page
+// has, and points NextShardIterator at the rest.
+func (p *Page) Truncate(recordCount int) {
+	p.next.Next, p.Records = p.Records[recordCount].Position, p.Records[:recordCount]
+	p.NextShardIterator = p.next.formatIterator(p.TableName)
 }
 
 // readPageRows returns the log's rows from position on. Trim markers precede all

@@ -42,6 +42,8 @@ type Page struct {
 	NextShardIterator string
 	// Lag is the age of the first record, or 0 if there is none.
 	Lag time.Duration
+	// next is the position after Records.
+	next cursor
 	// isFull is true if the page reached its record limit or maxPageBytes.
 	isFull bool
 	// decoder holds the memory of Records until Release puts it in pool.
