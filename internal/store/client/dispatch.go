@@ -11,10 +11,7 @@ import (
 )
 
 const (
-	// A scan of more than maxSharedScanRows travels alone, so that it delays no other read.
-	maxSharedScanRows        = 100
-	maxOperationsPerMessage  = 128
-	maxLargeValuesPerMessage = 32
+	maxOperationsPerMessage = 128
 
 	// After every replica has been tried, an operation waits before its next
 	// round. The delay doubles from minRoundDelay to maxRoundDelay.
@@ -23,7 +20,9 @@ const (
 )
 
 type readQueue struct {
-	peers peerSet
+	peers  peerSet
+	hedges hedgeBudget
+	bulk   bulkWindows
 
 	// flushing is a buffer of the flush loop.
 	flushing []*readOperation
@@ -37,9 +36,9 @@ type readQueue struct {
 
 // readTarget is a storage node during one flush.
 type readTarget struct {
-	node                  *wire.Node
-	penalty               int
-	message, largeMessage []*readOperation
+	node                 *wire.Node
+	penalty              int
+	message, bulkMessage []*readOperation
 }
 
 // readAttempts is the history of an operation's current round over its replicas.
@@ -68,7 +67,7 @@ func (c *Client) dispatchReads(operations []*readOperation) {
 		q.targets = map[wire.NodeID]*readTarget{}
 	}
 	for _, operation := range operations {
-		if operation.isFinished.Load() || operation.call.isAbandoned.Load() {
+		if !operation.isNeeded() {
 			continue
 		}
 		index := topology.FindRange(operation.Begin)
@@ -79,10 +78,10 @@ func (c *Client) dispatchReads(operations []*readOperation) {
 		switch target := c.chooseReplica(topology, index, operation, now); {
 		case target == nil:
 			c.endRound(operation)
-		case operation.IsScan && (operation.RowLimit == 0 || operation.RowLimit > maxSharedScanRows):
-			c.sendLargeMessage(target.node, []*readOperation{operation})
-		case operation.isLarge:
-			target.largeMessage = append(target.largeMessage, operation)
+		case operation.IsBulk && operation.IsScan:
+			c.sendBulkMessage(target.node, []*readOperation{operation})
+		case operation.IsBulk:
+			target.bulkMessage = append(target.bulkMessage, operation)
 		default:
 			if target.message = append(target.message, operation); len(target.message) == maxOperationsPerMessage {
 				c.sendSharedMessage(target)
@@ -91,8 +90,8 @@ func (c *Client) dispatchReads(operations []*readOperation) {
 	}
 	for _, target := range q.targets {
 		c.sendSharedMessage(target)
-		for operations := range slices.Chunk(target.largeMessage, maxLargeValuesPerMessage) {
-			c.sendLargeMessage(target.node, operations)
+		for operations := range slices.Chunk(target.bulkMessage, maxLargeValuesPerMessage) {
+			c.sendBulkMessage(target.node, operations)
 		}
 	}
 	clear(q.targets)
@@ -128,52 +127,10 @@ func (c *Client) chooseReplica(topology *wire.Topology, index int, operation *re
 
 func (c *Client) sendSharedMessage(target *readTarget) {
 	if len(target.message) > 0 {
-		c.sendReads(target.node, target.message, c.reads.peers.startTimer(target.node.Address), c.reads.peers.getHedgeDelay())
+		timer := c.reads.peers.startTimer(target.node.Address)
+		c.sendReadMessage(c.transport, c.newReadMessage(target.node, target.message, c.reads.peers.getHedgeDelay(), nil), timer.stop)
 		target.message = nil
 	}
-}
-
-// sendLargeMessage sends operations whose transfer time says nothing about node.
-func (c *Client) sendLargeMessage(node *wire.Node, operations []*readOperation) {
-	c.sendReads(node, operations, callTimer{}, max(fixedHedgeDelay, c.reads.peers.getHedgeDelay()))
-}
-
-// sendReads sends one message. Whichever comes first, the hedge timer or the
-// reply, queues the unfinished operations again.
-func (c *Client) sendReads(node *wire.Node, operations []*readOperation, timer callTimer, hedgeDelay time.Duration) {
-	request := make([]byte, 0, 64*len(operations))
-	for _, operation := range operations {
-		request = operation.Append(request)
-	}
-	hedge := time.AfterFunc(hedgeDelay, func() {
-		for _, operation := range operations {
-			c.retryRead(operation, node.ID)
-		}
-	})
-	stepTimer := c.startStepTimer("read")
-	c.transport.Start(node.Address, wire.MethodRead, request, func(response []byte, err error) {
-		stepTimer.ObserveDuration()
-		timer.stop(err)
-		ownsOperations, isBusy := hedge.Stop(), false
-		for _, operation := range operations {
-			var result wire.ReadResult
-			if err == nil {
-				result, response, err = wire.DecodeReadResult(response)
-			}
-			isBusy = isBusy || result.Status == wire.ReadBusy || result.Status == wire.ReadBehind
-			switch {
-			case err == nil && result.Status <= wire.ReadRows:
-				operation.finish(result)
-			case ownsOperations && err == nil:
-				c.retryRead(operation, node.ID, result.Status)
-			case ownsOperations:
-				c.retryRead(operation, node.ID)
-			}
-		}
-		if err != nil || isBusy {
-			c.reads.peers.recordFailure(node.Address)
-		}
-	})
 }
 
 func (c *Client) retryRead(operation *readOperation, tried wire.NodeID, refusal ...wire.ReadStatus) {

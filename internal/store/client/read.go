@@ -29,13 +29,14 @@ func (c *readCall) releaseShare() {
 type readOperation struct {
 	wire.ReadOperation
 	call       *readCall
-	isLarge    bool          // the value has several kilobytes
 	attempts   *readAttempts // nil until the first attempt has failed
 	isFinished atomic.Bool
 	result     wire.ReadResult // written by whoever sets isFinished
 	// repetition, if not nil, has the result, because this speculative one may be stale.
 	repetition *readOperation
 }
+
+func (o *readOperation) isNeeded() bool { return !o.isFinished.Load() && !o.call.isAbandoned.Load() }
 
 func (o *readOperation) finish(result wire.ReadResult) {
 	if o.isFinished.CompareAndSwap(false, true) {
@@ -129,7 +130,7 @@ func (c *Client) getValues(ctx context.Context, at *kv.ReadVersion, keys [][]byt
 	}
 	operations := make([]readOperation, len(keys))
 	for i, key := range keys {
-		operations[i].Begin, operations[i].isLarge = key, isLarge
+		operations[i].Begin, operations[i].IsBulk = key, isLarge
 	}
 	if err := c.executeReads(ctx, at, operations); err != nil {
 		return nil, err
@@ -169,6 +170,7 @@ func (c *Client) scanRanges(ctx context.Context, at *kv.ReadVersion, reads []kv.
 		pages := make([]readOperation, len(cursors))
 		for i := range cursors {
 			pages[i].ReadOperation = wire.ReadOperation{IsScan: true, RangeRead: cursors[i].getNextPage(topology)}
+			pages[i].IsBulk = isBulkScan(&pages[i].ReadOperation)
 		}
 		if err := c.executeReads(ctx, at, pages); err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -43,6 +44,9 @@ type reader struct {
 	// idleWorkers is unbuffered, so a call never queues behind one that waits for its version.
 	idleWorkers chan readCall
 	workers     sync.WaitGroup
+	// bulkSlots bounds the bulk calls that execute at once, so that they leave a thread
+	// for small reads, the applier and the sequencer.
+	bulkSlots chan struct{}
 
 	mu          sync.Mutex
 	workerCount int
@@ -52,6 +56,7 @@ func newReader(ctx context.Context, a *applier) *reader {
 	return &reader{
 		ctx: ctx, metrics: a.metrics, history: &a.history, subscriber: a.subscriber, load: &a.load,
 		filters: &a.database.filters, probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
+		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 	}
 }
 

@@ -10,13 +10,15 @@ const MaxScanBytes = 1 << 20
 type ReadOperation struct {
 	Version kv.Version
 	IsScan  bool
+	// IsBulk marks a costly operation, which yields to the others. It is equal within a request.
+	IsBulk bool
 	// RangeRead of a scan has 0 < ByteLimit <= MaxScanBytes.
 	kv.RangeRead
 }
 
 // Append adds o to an encoded list of operations.
 func (o *ReadOperation) Append(buffer []byte) []byte {
-	buffer = appendBytes(appendBool(appendUint(buffer, o.Version), o.IsScan), o.Begin)
+	buffer = appendBytes(appendBool(appendBool(appendUint(buffer, o.Version), o.IsScan), o.IsBulk), o.Begin)
 	if !o.IsScan {
 		return buffer
 	}
@@ -27,7 +29,7 @@ func (o *ReadOperation) Append(buffer []byte) []byte {
 func DecodeReadOperations(operations []ReadOperation, input []byte) ([]ReadOperation, error) {
 	d := decoder{input: input}
 	for d.hasMore() {
-		o := ReadOperation{Version: d.readVersion(), IsScan: d.readBool()}
+		o := ReadOperation{Version: d.readVersion(), IsScan: d.readBool(), IsBulk: d.readBool()}
 		o.Begin = d.readBytes()
 		if o.IsScan {
 			o.End, o.RowLimit, o.ByteLimit, o.Reverse = d.readBytes(), int(d.readUint()), int(d.readUint()), d.readBool()
