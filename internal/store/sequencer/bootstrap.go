@@ -59,7 +59,8 @@ func (s *Sequencer) checkFirstVoters(ctx context.Context, voters []wire.Node) er
 		if names[voter.Name] {
 			return fmt.Errorf("voter %q is listed twice", voter.Name)
 		}
-		if names[voter.Name] = true; voter.Name == s.config.Self.Name {
+		names[voter.Name] = true
+		if voter.Name == s.config.Self.Name {
 			continue
 		}
 		response, err := probeNode.Call(ctx, s.config.Client, voter.Address, probeRequest{})

@@ -63,7 +63,7 @@ func (s *Sequencer) handleProbe(ctx context.Context, request probeRequest) (prob
 			finish(nil)
 			return
 		}
-		r.raiseTerm(request.FenceTerm)
+		r.node.RaiseTerm(request.FenceTerm)
 		r.writer.isDirty = true // the next write has the raised term
 		r.writer.runAfterSync(finish)
 	})
@@ -200,7 +200,8 @@ func (s *Sequencer) runColdStarts() {
 				lastProgressTime = time.Now()
 			}
 		default:
-			if lastProgressTime = time.Now(); time.Since(lastWarningTime) >= warningInterval {
+			lastProgressTime = time.Now()
+			if time.Since(lastWarningTime) >= warningInterval {
 				lastWarningTime = time.Now()
 				s.config.Logger.Warn("sequencer has no leader, and too few voters answer for a cold start", "answered", getAddresses(round.reports), "members", s.GetMemberAddresses())
 			}
@@ -227,7 +228,8 @@ func (s *Sequencer) finishColdStart(own probeResponse, firstRound []membership.R
 	var isVoting bool
 	err := s.runTask(s.ctx, func(r *replica, finish func(error)) {
 		defer finish(nil)
-		if isVoting = r.self.RaftID == own.RaftID && r.leaderID == 0 && r.hardState.Term >= fenceTerm; !isVoting {
+		isVoting = r.self.RaftID == own.RaftID && r.leaderID == 0 && r.hardState.Term >= fenceTerm
+		if !isVoting {
 			return
 		}
 		s.config.Logger.Info("sequencer votes from its disk after a cold start", "term", r.hardState.Term)

@@ -41,16 +41,17 @@ func (r *replica) handleTick() {
 	r.tickCount++
 	switch {
 	case r.leader != nil:
-		r.node.Tick()
+		r.node.TickLeader()
 		r.leader.handleTick()
 	case r.leaderID != 0:
 		if r.tickCount-r.election.lastContactTick >= leaderTimeoutTicks {
-			_ = r.node.ForgetLeader() // cannot fail
+			r.node.ForgetLeader()
 		}
 	case r.canCampaign() && !r.writer.isWriting:
-		if r.election.remainingTicks--; r.election.remainingTicks <= 0 {
+		r.election.remainingTicks--
+		if r.election.remainingTicks <= 0 {
 			r.scheduleCampaign(preVoteRetryTicks)
-			_ = r.node.Campaign() // cannot fail
+			r.node.Campaign()
 		}
 	}
 }
@@ -78,32 +79,12 @@ func (r *replica) waitForElection() {
 	r.election.voteCount++
 }
 
-// admitElectionMessage applies the rules that cold starts add to Raft elections.
-// It returns false if message must be dropped.
-func (r *replica) admitElectionMessage(message *raftpb.Message) bool {
-	if message.GetType() != raftpb.MsgVote && message.GetType() != raftpb.MsgPreVote {
-		return true
-	}
-	if (membership.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}).Compare(r.minCandidateLog) < 0 {
-		return false
-	}
-	if message.GetType() == raftpb.MsgPreVote {
-		// The library grants a pre-vote for any higher term. ColdStart.FenceTerm
-		// requires that no candidate is more than one term ahead of a majority.
-		r.raiseTerm(message.GetTerm() - 1)
-	}
-	return true
-}
-
-// raiseTerm makes this node a follower in term, unless its term is at least that.
-func (r *replica) raiseTerm(term uint64) {
-	if term > r.node.BasicStatus().GetTerm() {
-		r.stepLocalMessage(raftpb.MsgStorageAppendResp, term) // empty apart from its term
-	}
-}
-
-func (r *replica) stepLocalMessage(messageType raftpb.MessageType, term uint64) {
-	_ = r.node.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread), Term: &term}) // cannot fail
+// isFromOutdatedCandidate reports whether message asks for a vote for a log that
+// lacks entries which the last cold start found on another voter.
+func (r *replica) isFromOutdatedCandidate(message *raftpb.Message) bool {
+	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+	candidateLog := membership.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	return isVoteRequest && candidateLog.Compare(r.minCandidateLog) < 0
 }
 
 func (r *replica) recordContact(message *raftpb.Message) {
@@ -121,7 +102,7 @@ func (r *replica) recordContact(message *raftpb.Message) {
 
 // observeRole brings leaderID and leader up to date with the Raft node.
 func (r *replica) observeRole() {
-	status := r.node.BasicStatus()
+	status := r.node.GetStatus()
 	if r.leader != nil && r.leader.term != status.GetTerm() {
 		r.setLeader(0)
 	}

@@ -152,7 +152,7 @@ func TestDeposedLeaderAnswersNothing(t *testing.T) {
 		if state, err := c.getReadVersion(deposed.Address); err == nil {
 			t.Errorf("stale read version %d was confirmed", state.Version)
 		}
-		if err := <-result; !errors.Is(err, rpc.RemoteError(errNotLeader.Error())) {
+		if err := <-result; !errors.Is(err, rpc.RemoteError{Message: errNotLeader.Error()}) {
 			t.Errorf("submission to the deposed leader: error %v; expected %v", err, errNotLeader)
 		}
 		c.network.Heal()

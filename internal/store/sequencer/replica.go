@@ -2,8 +2,6 @@ package sequencer
 
 import (
 	"errors"
-	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -12,6 +10,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftnode"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -20,7 +19,7 @@ import (
 type replica struct {
 	*Sequencer
 	self membership.Member
-	node *raft.RawNode
+	node *raftnode.Node
 	// memory and hardState run ahead of the disk. Messages that promise
 	// durability wait in writer.
 	memory    *raft.MemoryStorage
@@ -62,7 +61,8 @@ func openReplica(s *Sequencer) (*replica, error) {
 		self: membership.Member{Name: self.Name, Zone: self.Zone, Address: self.Address, IsPreferred: self.HasRole(wire.RoleSequencer)},
 	}
 	log, content, err := raftlog.Open(s.config.FS, s.config.Directory)
-	if r.isCorrupt = errors.Is(err, raftlog.ErrCorrupt) && !isOnlyCopy(content.Snapshot); r.isCorrupt {
+	r.isCorrupt = errors.Is(err, raftlog.ErrCorrupt) && !isOnlyCopy(content.Snapshot)
+	if r.isCorrupt {
 		s.config.Logger.Error("sequencer state is unreadable; waiting for a leader to replace it", "error", err)
 		log, content = raftlog.New(s.config.FS, s.config.Directory), raftlog.Update{}
 	} else if err != nil {
@@ -98,37 +98,14 @@ func (r *replica) loadContent(content *raftlog.Update) error {
 	return r.memory.Append(content.Entries)
 }
 
-// raftStorage starts a Raft node at the applied state instead of the snapshot.
-type raftStorage struct {
-	*raft.MemoryStorage
-	hardState raftlog.HardState
-	confState *raftpb.ConfState
-}
-
-func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: &s.hardState.Term, Vote: &s.hardState.Vote, Commit: &s.hardState.Commit}, s.confState, nil
-}
-
 // startNode replaces the Raft node, which must have no unprocessed output, by
 // a follower with raftID. All ids of a node share one log and one hard state.
 func (r *replica) startNode(raftID uint64) {
 	r.self.RaftID = raftID
-	r.node, _ = raft.NewRawNode(&raft.Config{ // it panics instead of returning an error
-		ID:                        raftID,
-		ElectionTick:              quorumTimeoutTicks,
-		HeartbeatTick:             heartbeatTicks,
-		Storage:                   &raftStorage{r.memory, r.hardState, r.state.Configuration.BuildConfState()},
-		Applied:                   r.state.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             128 << 10,
-		MaxCommittedSizePerReady:  math.MaxUint64,
-		MaxInflightMsgs:           512,
-		MaxInflightBytes:          2 << 20,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelDebug)},
+	r.node = raftnode.New(raftnode.Config{
+		ID: raftID, Log: r.memory, HardState: r.hardState,
+		ConfState: r.state.Configuration.BuildConfState(), AppliedIndex: r.state.Index,
+		HeartbeatTicks: heartbeatTicks, QuorumTimeoutTicks: quorumTimeoutTicks, Logger: r.config.Logger,
 	})
 	r.refreshAddresses()
 	r.scheduleCampaign(firstCampaignTicks)

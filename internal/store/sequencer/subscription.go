@@ -59,11 +59,13 @@ func (r *replica) serveSubscription(s *subscription) (hasEnded bool) {
 			}
 			r.buffer, s.after = append(r.buffer, encoded...), records[i].version
 		}
-		if s.sentByteCount += len(r.buffer); !s.reply.SendPartial(r.buffer) {
+		s.sentByteCount += len(r.buffer)
+		if !s.reply.SendPartial(r.buffer) {
 			return true
 		}
 	}
-	if hasEnded = isTrimmed || s.sentByteCount >= wire.SubscriptionBytes || r.tickCount >= s.endTick; hasEnded {
+	hasEnded = isTrimmed || s.sentByteCount >= wire.SubscriptionBytes || r.tickCount >= s.endTick
+	if hasEnded {
 		s.reply.Send(wire.SubscribeEnd{IsTrimmed: isTrimmed}.Encode())
 	}
 	return hasEnded

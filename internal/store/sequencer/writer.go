@@ -48,7 +48,8 @@ func (w *logWriter) addEntries(entries []*raftpb.Entry) {
 }
 
 func (w *logWriter) addSnapshot(snapshot *raftpb.Snapshot, isReset bool) {
-	if w.next.Snapshot, w.isDirty = snapshot, true; isReset {
+	w.next.Snapshot, w.isDirty = snapshot, true
+	if isReset {
 		w.next.IsReset, w.next.Entries = true, nil
 	}
 }
@@ -71,7 +72,8 @@ func (w *logWriter) startWrite(hardState raftlog.HardState) {
 	}
 	w.next.HardState = hardState
 	w.requests <- w.next
-	w.next, w.isDirty, w.isWriting, w.writeStartTime = raftlog.Update{}, false, true, time.Now()
+	w.next, w.isDirty = raftlog.Update{}, false
+	w.isWriting, w.writeStartTime = true, time.Now()
 	w.callbacks, w.nextCallbacks = w.nextCallbacks, w.callbacks
 }
 

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
@@ -37,8 +35,8 @@ const (
 	maxLearnerLag = 64
 )
 
-// supervision is what a leader knows about the other nodes.
-type supervision struct {
+// memberTracker is what a leader knows about the other nodes.
+type memberTracker struct {
 	electionTick int
 	contactTicks map[uint64]int // of the last Raft response, by Raft id
 	peers        map[string]*peer
@@ -71,8 +69,8 @@ func (c clockSample) isSet() bool { return !c.sampleTime.IsZero() }
 
 func (c clockSample) getTime() time.Time { return c.wallTime.Add(time.Since(c.sampleTime)) }
 
-func (l *leader) startSupervision() {
-	l.supervision = supervision{electionTick: l.tickCount, contactTicks: map[uint64]int{}, peers: map[string]*peer{}, refusesConnections: map[string]bool{}}
+func (l *leader) startMemberTracking() {
+	l.memberTracker = memberTracker{electionTick: l.tickCount, contactTicks: map[uint64]int{}, peers: map[string]*peer{}, refusesConnections: map[string]bool{}}
 	l.probeNodes()
 }
 
@@ -85,10 +83,7 @@ func (l *leader) handleTick() {
 	}
 	l.monitorLearner()
 	if age >= quorumTimeoutTicks && !l.state.Configuration.HasQuorum(l.isActive) {
-		// The library's own check takes up to two timeouts. Its first run marks
-		// every follower inactive, and the second steps down.
-		l.stepLocalMessage(raftpb.MsgCheckQuorum, 0)
-		l.stepLocalMessage(raftpb.MsgCheckQuorum, 0)
+		l.node.StepDown()
 	} else if l.writer.isSlowerThan(diskStallTimeout - time.Second) {
 		l.startTransfer()
 	}
@@ -179,7 +174,8 @@ func (l *leader) updateClock() {
 	// Of two middle clocks, take the one nearer to the last order record's time.
 	lastTime := time.UnixMicro(l.state.WallTimeMicros)
 	lower, upper := samples[(len(samples)-1)/2], samples[len(samples)/2]
-	if l.clock = lower; upper.getTime().Sub(lastTime).Abs() < lower.getTime().Sub(lastTime).Abs() {
+	l.clock = lower
+	if upper.getTime().Sub(lastTime).Abs() < lower.getTime().Sub(lastTime).Abs() {
 		l.clock = upper
 	}
 }
@@ -192,9 +188,12 @@ func (l *leader) monitorLearner() {
 		if learner == nil {
 			continue
 		}
-		if matchIndex := l.getMatchIndex(member.RaftID); matchIndex > 0 && matchIndex != learner.matchIndex {
+		if matchIndex := l.node.GetMatchIndex(member.RaftID); matchIndex > 0 && matchIndex != learner.matchIndex {
 			learner.matchIndex, learner.stalledTicks = matchIndex, 0
-		} else if learner.stalledTicks++; learner.stalledTicks >= learnerTimeoutTicks {
+			continue
+		}
+		learner.stalledTicks++
+		if learner.stalledTicks >= learnerTimeoutTicks {
 			learner.stalledTicks, learner.excludedUntilTick = 0, l.tickCount+learnerTimeoutTicks
 		}
 	}
@@ -242,7 +241,7 @@ func (l *leader) changeMembership() {
 		return
 	}
 	isLearnerCurrent := slices.ContainsFunc(current.Learners, func(learner membership.Member) bool {
-		matchIndex := l.getMatchIndex(learner.RaftID)
+		matchIndex := l.node.GetMatchIndex(learner.RaftID)
 		return matchIndex >= l.configurationIndex && matchIndex+maxLearnerLag >= l.state.Index && l.hasContactWithin(learner.RaftID, 2*heartbeatTicks)
 	})
 	next, hasChange := membership.PlanChange(current, l.state.TargetVoterCount, l.describeNodes(), isLearnerCurrent)
@@ -259,16 +258,7 @@ func (l *leader) changeMembership() {
 	}
 }
 
-func (l *leader) getMatchIndex(raftID uint64) (matchIndex uint64) {
-	l.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == raftID {
-			matchIndex = progress.Match
-		}
-	})
-	return matchIndex
-}
-
-func (l *leader) isTransferring() bool { return l.node.BasicStatus().LeadTransferee != raft.None }
+func (l *leader) isTransferring() bool { return l.node.GetStatus().LeadTransferee != raft.None }
 
 // startTransfer passes leadership to the responsive voter with the longest log.
 // It returns false if there is none.
@@ -278,13 +268,13 @@ func (l *leader) startTransfer() bool {
 	}
 	var successorID, highestIndex uint64
 	for _, voter := range l.state.Configuration.Voters {
-		matchIndex := l.getMatchIndex(voter.RaftID)
+		matchIndex := l.node.GetMatchIndex(voter.RaftID)
 		if voter.RaftID != l.self.RaftID && l.hasContactWithin(voter.RaftID, leaderTimeoutTicks) && matchIndex > highestIndex {
 			successorID, highestIndex = voter.RaftID, matchIndex
 		}
 	}
 	if successorID != raft.None {
-		l.node.TransferLeader(successorID)
+		l.node.TransferLeadership(successorID)
 	}
 	return successorID != raft.None
 }
