@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -40,14 +42,13 @@ func newDrainCommand() *cobra.Command {
 	return command
 }
 
-// startDrain finds the leader first, so that it can report a refusal without retrying it.
 func startDrain(ctx context.Context, connection *store.Connection, name string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if _, err := connection.GetStatus(ctx); err != nil {
+	_, err := locator.CallLeader(ctx, connection.Locator, wire.Drain, name)
+	if err != nil && rpc.GetStatus(err) != rpc.StatusRefused {
 		return describeUnavailability(err)
 	}
-	_, err := wire.Drain.Call(ctx, connection.Transport, connection.Locator.GetLeader(), name)
 	return err
 }
 

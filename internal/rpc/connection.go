@@ -117,7 +117,8 @@ func (c *clientConnection) monitorPeer(ctx context.Context) error {
 		if c.hasReceived.Swap(false) {
 			silence = 0
 		} else if isActive || silence > 0 {
-			if silence += pingInterval; silence >= silenceTimeout {
+			silence += pingInterval
+			if silence >= silenceTimeout {
 				return fmt.Errorf("no reply for %v", silenceTimeout)
 			}
 			_ = c.queue.push(frame{kind: kindPing}) // a full queue ends in the timeout
@@ -147,7 +148,7 @@ func (c *clientConnection) readReplies(socket net.Conn) error {
 		case reply.kind == kindReply:
 			call.done(reply.payload, nil)
 		case reply.kind != kindPartialReply:
-			call.done(nil, RemoteError(reply.payload))
+			call.done(nil, decodeError(reply.payload))
 		case call.onPartial != nil:
 			call.onPartial(reply.payload)
 		}

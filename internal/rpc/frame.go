@@ -14,7 +14,6 @@ package rpc
 import (
 	"bufio"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -48,17 +47,6 @@ const (
 	maxRetainedBuffer  = 1 << 20
 	readBufferSize     = 16 << 10
 )
-
-// ErrQueueFull means that the frame was not sent because the peer reads too slowly.
-var ErrQueueFull = errors.New("rpc: send queue full")
-
-// ErrClosed means that the local Client or Server was closed.
-var ErrClosed = errors.New("rpc: closed")
-
-// RemoteError is an error that the peer's handler returned.
-type RemoteError string
-
-func (e RemoteError) Error() string { return string(e) }
 
 type frame struct {
 	kind    frameKind

@@ -27,7 +27,7 @@ func (m JSONMethod[Request, Response]) Handle(server *Server, serve func(context
 	server.HandleBlocking(Method(m), func(ctx context.Context, payload []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(payload, &request); err != nil {
-			return nil, err
+			return nil, Refusef("rpc: malformed request for method %d: %v", m, err)
 		}
 		response, err := serve(ctx, request)
 		if err != nil {

@@ -33,8 +33,8 @@ type Reply struct {
 // Send finishes the call with payload.
 func (r Reply) Send(payload []byte) { r.sendFrame(kindReply, payload) }
 
-// Fail finishes the call with a RemoteError that has the text of err.
-func (r Reply) Fail(err error) { r.sendFrame(kindError, []byte(err.Error())) }
+// Fail finishes the call with a RemoteError that has the status and the text of err.
+func (r Reply) Fail(err error) { r.sendFrame(kindError, encodeError(err)) }
 
 // SendPartial sends one part of a streamed reply. It returns false if the
 // connection has ended, in which case the call needs no Send or Fail.

@@ -121,8 +121,8 @@ func (l *Locator) ProbeLeader() {
 	}
 }
 
-// RetryOnLeader runs call against the leader until it succeeds or ctx ends. The
-// context of an attempt is cancelled when another node becomes the leader.
+// RetryOnLeader runs call against the leader until it succeeds, the leader refuses
+// it or ctx ends. The context of an attempt is cancelled when another node becomes the leader.
 func (l *Locator) RetryOnLeader(ctx context.Context, call func(ctx context.Context, leader string) error) error {
 	var lastError error
 	for {
@@ -130,8 +130,9 @@ func (l *Locator) RetryOnLeader(ctx context.Context, call func(ctx context.Conte
 		leader, err := l.leader, l.lastError
 		l.mu.Unlock()
 		if leader != "" {
-			if err = l.attemptCall(ctx, leader, call); err == nil {
-				return nil
+			err = l.attemptCall(ctx, leader, call)
+			if err == nil || rpc.GetStatus(err) == rpc.StatusRefused {
+				return err
 			}
 		}
 		if lastError == nil || ctx.Err() == nil {
@@ -158,7 +159,7 @@ func (l *Locator) attemptCall(ctx context.Context, leader string, call func(cont
 	return call(ctx, leader)
 }
 
-// CallLeader calls an idempotent method on the leader until it succeeds or ctx ends.
+// CallLeader calls an idempotent method on the leader, as RetryOnLeader does.
 func CallLeader[Request, Response any](ctx context.Context, l *Locator, method rpc.JSONMethod[Request, Response], request Request) (Response, error) {
 	var response Response
 	err := l.RetryOnLeader(ctx, func(ctx context.Context, leader string) (err error) {

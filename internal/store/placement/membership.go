@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -55,19 +56,19 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 func (c *cluster) planDrain(name string) ([]wire.Change, error) {
 	known := c.Topology.FindNodeByName(name)
 	if known == nil {
-		return nil, fmt.Errorf("no store node is named %q", name)
+		return nil, rpc.Refusef("no store node is named %q", name)
 	}
 	if known.IsDraining {
 		return nil, nil
 	}
 	remaining := selectMatches(c.nodes, func(node *nodeState) bool { return !node.IsDraining && node.ID != known.ID })
 	if len(remaining) < c.TargetVoterCount {
-		return nil, fmt.Errorf("draining %q would leave %d store nodes for %d voters; add a node first", name, len(remaining), c.TargetVoterCount)
+		return nil, rpc.Refusef("draining %q would leave %d store nodes for %d voters; add a node first", name, len(remaining), c.TargetVoterCount)
 	}
 	for _, role := range []wire.Role{wire.RoleLog, wire.RoleStorage} {
 		count := countMatches(remaining, func(node *nodeState) bool { return node.HasRole(role) })
 		if known.HasRole(role) && count < c.Topology.ReplicationFactor {
-			return nil, fmt.Errorf("draining %q would leave %d %s nodes for %d copies; add a node first", name, count, role, c.Topology.ReplicationFactor)
+			return nil, rpc.Refusef("draining %q would leave %d %s nodes for %d copies; add a node first", name, count, role, c.Topology.ReplicationFactor)
 		}
 	}
 	node := *known
