@@ -24,3 +24,24 @@ The Java SDK's invocation id has at most 48 random bits, which is about 14 colli
 A write reads its token at a possibly stale version, and the commit validates that read. If the commit is refused, nothing has validated it, and "throttled" could hide an earlier attempt that committed. An SDK retry therefore first reads its token at a fresh version, and gets `OutcomeUnknown` if it cannot. First attempts do not pay for this.
 
 Not measured here: the effect of expiry on write latency with 90 million live tokens.
+
+## Late attempts
+In 0.1.0 a record lasted 11 to 22 minutes, on the assumption that an attempt ends within its deadline. It does not: a request in a paused node's socket got a fresh deadline on resume, a forward carried no time, and a signature lasts 15 minutes. Payments were charged twice after a pause of 11 minutes.
+
+| Option | Verdict |
+|---|---|
+| Detect the pause on the node, and drop what its sockets hold | Rejected. It misses a proxy, and a frozen machine whose monotonic clock stopped. |
+| Check the request's date against the API node's clock | Not enough. That clock may have stopped too, and the node can freeze after the check. |
+| Admit only a few minutes of skew, and keep short buckets | Rejected. Clients that DynamoDB accepts would be refused. |
+| Bucket records by the request's date | Rejected. A retry from another client, or after an SDK corrects its clock, would look in another bucket. |
+| Check the date against the read version's wall time, then count store time; 44-minute buckets | Chosen. `token/lifetime.go` has the argument. |
+| The same, with five lookups in 11-minute buckets | Records would last 44 to 55 minutes instead of 44 to 88, but every write would read three more keys. |
+
+The check has two sides. With only an age limit, a client and an API node that are both an hour fast commit a record that expires while a duplicate's date is still in the future. The price is that a store clock that is wrong by 15 minutes stops writes. The bound is 30 minutes, not 15, because a fast client's request is admitted for that long.
+
+The cost is space: at 150,000 writes a second, up to 790 million records instead of 200 million (calculated).
+
+A retry no longer reads its token at a fresh version first. The section above was wrong: a missing record does not show that an earlier attempt failed, since it may still be waiting. Every refused retry is an unknown outcome. For the same reason a retry now records a schema error or a missing table.
+
+## Two explicit tokens
+SDKs generate a `ClientRequestToken`, so giving it precedence made `Idempotency-Key` useless on transactions. Giving the header precedence would break callers who repeat only the parameter. The record is therefore stored under both, and a replay through one copies it to the other, in the original's bucket so that it cannot outlive its chunks. A hash of both would have protected only callers who repeat both.

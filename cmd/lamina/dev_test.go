@@ -50,6 +50,8 @@ func TestCommandsUseDirectoryOfRunningAndStoppedDev(t *testing.T) {
 	requireContains(t, runCommand(t, 1, "dev", target, "--listen=127.0.0.1:0"), "another process")
 	requireContains(t, runCommand(t, 0, "status", target, "--wait=1m"), "HEALTHY", "leader dev")
 	checkCommands()
+	requireContains(t, runCommand(t, 0, "lookup", "credit", "--endpoint", endpoint), "COMMITTED", "Time: 20", "Tables: accounts", `{"balance":{"N":"25"}}`)
+	requireContains(t, runCommand(t, 1, "lookup", "", "--endpoint", endpoint), "ValidationException: The token must not be empty")
 	laminatest.RequireNoError(t, server.stopWithSignal(syscall.SIGTERM))
 	requireContains(t, runCommand(t, 1, "status", target), "is not running")
 	checkCommands()

@@ -2,15 +2,13 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
@@ -22,68 +20,68 @@ var tokenExplanations = map[table.TokenStatus]string{
 		"An older write may have committed, and one that is in flight may yet. Read the item to be sure.",
 }
 
-// tokenReport is the output of `lamina lookup`.
-type tokenReport struct {
-	Status           table.TokenStatus `json:"status"`
-	Failures         []actionFailure   `json:"failures,omitempty"`
-	Attributes       json.RawMessage   `json:"attributes,omitempty"`
-	UnprocessedCount int               `json:"unprocessed_count,omitempty"`
-}
-
-type actionFailure struct {
-	ActionIndex int              `json:"action_index"`
-	Code        table.ReasonCode `json:"code"`
-	Message     string           `json:"message"`
+type lookupOptions struct {
+	target   targetOptions
+	endpoint endpointOptions
+	output   outputOptions
 }
 
 func newLookupCommand() *cobra.Command {
-	target := targetOptions{opensStoppedStore: true}
-	var output outputOptions
+	options := lookupOptions{target: targetOptions{opensStoppedStore: true}}
 	command := &cobra.Command{
-		Use:   "lookup TOKEN",
-		Short: "Show whether the write with a ClientRequestToken or Idempotency-Key committed",
-		Args:  requireOneArgument,
+		Use:     "lookup TOKEN",
+		Short:   "Show whether and when the write with a ClientRequestToken or Idempotency-Key committed",
+		Example: "  LAMINA_SECRET_KEY=... lamina lookup payment-1 --endpoint https://lamina.example.com:8000 --access-key payments",
+		Args:    requireOneArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return target.runWithStore(command, func(ctx context.Context, backend kv.Store) error {
-				ctx, cancel := context.WithTimeout(ctx, target.timeout)
-				defer cancel()
-				result, err := table.NewService(table.Config{Store: backend}).LookupToken(ctx, arguments[0])
-				if err != nil {
-					return err
-				}
-				report := newTokenReport(result)
-				return output.printResult(command, report, report.formatText())
-			})
+			report, err := options.fetchReport(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			return options.output.printResult(command, report, formatTokenReport(report))
 		},
 	}
-	target.addFlags(command)
-	target.backend.addFlags(command)
-	output.addFlags(command)
+	options.endpoint.addFlags(command)
+	options.target.addFlags(command)
+	options.target.backend.addFlags(command)
+	options.output.addFlags(command)
 	return command
 }
 
-func newTokenReport(result table.TokenResult) *tokenReport {
-	report := &tokenReport{Status: result.Status, UnprocessedCount: result.UnprocessedCount}
-	for _, index := range slices.Sorted(maps.Keys(result.Failures)) {
-		report.Failures = append(report.Failures, actionFailure{index, result.Failures[index].Code, result.Failures[index].Message})
+func (o *lookupOptions) fetchReport(command *cobra.Command, clientToken string) (*protocol.TokenReport, error) {
+	report := new(protocol.TokenReport)
+	if o.endpoint.url != "" {
+		ctx, cancel := context.WithTimeout(command.Context(), o.target.timeout)
+		defer cancel()
+		return report, o.endpoint.callOperation(ctx, "LookupToken", protocol.LookupTokenRequest{Token: clientToken}, report)
 	}
-	if len(result.Attributes) > 0 {
-		report.Attributes = item.AppendJSON(nil, result.Attributes)
-	}
-	return report
+	err := o.target.runWithStore(command, func(ctx context.Context, backend kv.Store) error {
+		ctx, cancel := context.WithTimeout(ctx, o.target.timeout)
+		defer cancel()
+		result, err := table.NewService(table.Config{Store: backend}).LookupToken(ctx, clientToken)
+		report = protocol.NewTokenReport(result)
+		return err
+	})
+	return report, err
 }
 
-func (r *tokenReport) formatText() string {
+func formatTokenReport(report *protocol.TokenReport) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s: %s\n", r.Status, tokenExplanations[r.Status])
-	for _, failure := range r.Failures {
+	fmt.Fprintf(&text, "%s: %s\n", report.Status, tokenExplanations[report.Status])
+	for _, failure := range report.Failures {
 		fmt.Fprintf(&text, "  - action %d: %s: %s\n", failure.ActionIndex, failure.Code, failure.Message)
 	}
-	if r.Attributes != nil {
-		fmt.Fprintf(&text, "Returned attributes: %s\n", r.Attributes)
+	if !report.Time.IsZero() {
+		fmt.Fprintf(&text, "Time: %s\n", report.Time.Format(time.RFC3339))
 	}
-	if r.UnprocessedCount > 0 {
-		fmt.Fprintf(&text, "Requests returned as unprocessed: %d\n", r.UnprocessedCount)
+	if report.TableNames != nil {
+		fmt.Fprintf(&text, "Tables: %s\n", strings.Join(report.TableNames, ", "))
+	}
+	if report.Attributes != nil {
+		fmt.Fprintf(&text, "Returned attributes: %s\n", report.Attributes)
+	}
+	if report.UnprocessedCount > 0 {
+		fmt.Fprintf(&text, "Requests returned as unprocessed: %d\n", report.UnprocessedCount)
 	}
 	return text.String()
 }

@@ -31,10 +31,10 @@ var formats = []format{
 	{"Index entry", 1, "table/index/entry.go"},
 	{"Stream record", 1, "table/stream/write.go"},
 	{"Shard iterator", 2, "table/stream/iterator.go"},
-	{"Token record", 1, "table/token/token.go"},
+	{"Token record", 2, "table/token/record.go"},
 	{"API node heartbeat", 1, "table/hotkey/peers.go"},
 	{"Protocol between nodes", 5, "rpc/preface.go"},
-	{"Forwarded write", 1, "table/forward.go"},
+	{"Forwarded write", 2, "table/forward.go"},
 	{"Credentials file", 1, "api/auth/credentials.go"},
 }
 

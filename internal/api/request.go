@@ -144,6 +144,13 @@ func (s *Server) executeCall(exchange *fasthttp.RequestCtx, request *protocol.Re
 			return response, err
 		}
 	}
+	// A write's date bounds how late it can commit, so it counts on a node with no credentials too.
+	if timestamp := header.PeekCanonical([]byte("X-Amz-Date")); len(timestamp) > 0 && request.IsWrite() {
+		request.Time, err = auth.ParseRequestTime(string(timestamp), now)
+		if err != nil {
+			return response, err
+		}
+	}
 
 	request.Body = body.data
 	switch encoding := header.ContentEncoding(); {

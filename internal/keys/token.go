@@ -36,9 +36,13 @@ func AppendTokenConflict(dst []byte, digest TokenDigest) []byte {
 }
 
 // AppendTokenResult appends the conflict key of one result of a token. It holds no
-// data, and depends on the half of the digest that the token's conflict key lacks.
-func AppendTokenResult(dst []byte, digest TokenDigest, record []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(dst, classTokenResult), xxh3.HashSeed(record, binary.BigEndian.Uint64(digest[8:])))
+// data, and depends on the half of each digest that the token's conflict keys lack.
+func AppendTokenResult(dst []byte, digests []TokenDigest, fingerprint uint64, result []byte) []byte {
+	hash := xxh3.HashSeed(result, fingerprint)
+	for i := range digests {
+		hash = xxh3.HashSeed(digests[i][8:], hash)
+	}
+	return binary.BigEndian.AppendUint64(append(dst, classTokenResult), hash)
 }
 
 // TokensBefore returns the range of a shard's tokens in buckets below timeBucket.

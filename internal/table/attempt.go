@@ -12,7 +12,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
-	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // maxGroupCommitSize is the size from which an attempt takes no further call.
@@ -96,6 +95,10 @@ type itemState struct {
 // finishes each call whose answer is then certain. After a nil error, the
 // unfinished calls are those that did not fit.
 func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*writeCall, reservationID uint64) error {
+	calls = admitCalls(at, calls)
+	if len(calls) == 0 {
+		return nil
+	}
 	attempt := writeAttempts.Get().(*writeAttempt)
 	attempt.service, attempt.at, attempt.calls, attempt.arena = s, at, calls, keys.NewArenaIn(attempt.arenaBlock)
 	attempt.commit.ReadVersion, attempt.commit.Priority, attempt.commit.ReservationID = at.Version, kv.PriorityBackground, reservationID
@@ -130,6 +133,21 @@ func (s *Service) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wr
 		}
 	}
 	return err
+}
+
+// admitCalls finishes the calls that have waited too long, and returns the others.
+func admitCalls(at kv.ReadVersion, calls []*writeCall) []*writeCall {
+	isAnyStale := false
+	for _, call := range calls {
+		if err := call.token.Admit(at); err != nil {
+			call.abandon(err)
+			isAnyStale = true
+		}
+	}
+	if !isAnyStale {
+		return calls
+	}
+	return slices.DeleteFunc(slices.Clone(calls), func(call *writeCall) bool { return call.isDone })
 }
 
 // assignStates gives each distinct item one state, which its calls share.
@@ -171,15 +189,15 @@ func (a *writeAttempt) getOrCreateState(target *target) *itemState {
 // replays. A token record never changes, so finding one needs no validation.
 func (a *writeAttempt) readInputs(ctx context.Context) error {
 	a.assignStates()
-	const keysPerToken = len(token.Keys{}.Lookup)
+	const keysPerToken = 2
 	readKeys := make([][]byte, 0, len(a.states)+keysPerToken*len(a.calls))
 	for i := range a.states {
 		readKeys = append(readKeys, a.states[i].key)
 	}
 	for _, call := range a.calls {
-		call.tokenKeys = call.token.GetKeys(a.at.StoreTime)
+		call.tokenKeys = a.service.tokenLayout.getKeys(&call.token, &a.arena, a.at)
 		if call.mayHaveRecord() {
-			readKeys = append(readKeys, call.tokenKeys.Lookup[:]...)
+			readKeys = append(readKeys, call.tokenKeys.Lookup...)
 		}
 	}
 	values, err := a.service.store.Get(ctx, a.at.Version, readKeys)
@@ -193,13 +211,14 @@ func (a *writeAttempt) readInputs(ctx context.Context) error {
 	var unloaded []*record.Image
 	for _, call := range a.calls {
 		if call.mayHaveRecord() {
-			if err := a.replayCall(ctx, call, tokenValues[:keysPerToken]); err != nil {
+			keyCount := len(call.tokenKeys.Lookup)
+			if err := a.replayCall(ctx, call, tokenValues[:keyCount]); err != nil {
 				return err
 			}
-			tokenValues = tokenValues[keysPerToken:]
+			tokenValues = tokenValues[keyCount:]
 		}
 		for _, state := range call.states {
-			if call.isDone || call.bindErr != nil || state.isDecoded {
+			if call.isDone || call.recordCopy.Key != nil || call.bindErr != nil || state.isDecoded {
 				continue
 			}
 			if state.current, err = record.Decode(state.table, state.key, state.storedHead); err != nil {
@@ -215,23 +234,31 @@ func (a *writeAttempt) readInputs(ctx context.Context) error {
 	return record.Load(ctx, a.service.store, a.at.Version, unloaded...)
 }
 
-// replayCall finishes call if tokenValues hold a record of its token.
+// replayCall takes the call's result from its token's record, if tokenValues hold one.
 func (a *writeAttempt) replayCall(ctx context.Context, call *writeCall, tokenValues [][]byte) error {
-	encoded, found, err := call.token.DecodeResult(tokenValues)
+	found, err := call.token.FindRecord(&call.tokenKeys, tokenValues)
 	if err != nil {
 		call.finish(err)
-	} else if found {
-		if call.result, err = a.service.loadResult(ctx, a.at.Version, encoded); err != nil {
-			return err
-		}
-		call.isReplay = true
+		return nil
+	}
+	if found == nil {
+		call.recordCopy = kv.Mutation{}
+		return nil
+	}
+	call.result, err = a.service.loadResult(ctx, a.at.Version, found.Result)
+	if err != nil {
+		return err
+	}
+	call.isReplay, call.recordCopy = true, found.Copy
+	if found.Copy.Key == nil {
 		call.finish(nil)
 	}
 	return nil
 }
 
-// evaluateCalls builds the commit, and returns the prefix of a.calls that it
-// covers. Each call sees the items and the tokens that earlier calls wrote.
+// evaluateCalls builds the commit, and returns the calls that it covers. Each call
+// sees the items that earlier calls wrote. A call that shares a digest with an earlier
+// one is left for the next attempt, which finds that call's record.
 func (a *writeAttempt) evaluateCalls() []*writeCall {
 	const descriptorsPerAttempt = 2
 	mutationCount := len(a.calls)
@@ -247,52 +274,55 @@ func (a *writeAttempt) evaluateCalls() []*writeCall {
 	a.commit.WriteKeys = a.keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]
 	a.commit.ReadKeys = a.keyLists[readKeyStart:readKeyStart]
 	a.changeTime = stream.GetChangeTime(a.at)
-	var callsByToken map[keys.TokenDigest]*writeCall
-	if len(a.calls) > 1 {
-		callsByToken = make(map[keys.TokenDigest]*writeCall, len(a.calls))
-	}
 	defer a.removeSupersededHeads()
-	for i, call := range a.calls {
-		if call.isDone {
-			continue
+	if len(a.calls) == 1 {
+		if !a.calls[0].isDone {
+			a.addCall(a.calls[0])
 		}
-		call.isReplay, call.err = false, call.bindErr
-		if original := callsByToken[call.token.Digest]; original != nil {
-			call.result, call.isReplay, call.err = original.result, true, nil
-			if original.token != call.token {
-				call.err = token.ErrMismatch
-			}
+		return a.calls
+	}
+	evaluated := make([]*writeCall, 0, len(a.calls))
+	usedDigests := make(map[keys.TokenDigest]bool, len(a.calls))
+	for _, call := range a.calls {
+		digests := call.token.GetDigests()
+		if call.isDone || slices.ContainsFunc(digests, func(digest keys.TokenDigest) bool { return usedDigests[digest] }) {
 			continue
 		}
 		if a.measuredSize >= maxGroupCommitSize || !a.addCall(call) {
-			return a.calls[:i]
+			break
 		}
-		if callsByToken != nil && call.bindErr == nil {
-			callsByToken[call.token.Digest] = call
+		for _, digest := range digests {
+			usedDigests[digest] = true
 		}
+		evaluated = append(evaluated, call)
 	}
-	return a.calls
+	return evaluated
 }
 
 // addCall adds the call's conflict keys and mutations to the commit, or returns
-// false if they do not fit. A call with a bindErr writes nothing, but the commit
-// still validates the descriptors and the token behind that answer.
+// false if they do not fit.
 func (a *writeAttempt) addCall(call *writeCall) bool {
 	commit := &a.commit
-	commit.ReadKeys = append(commit.ReadKeys, call.tokenKeys.Conflict)
-	commit.WriteKeys = append(commit.WriteKeys, call.tokenKeys.Conflict)
-	for _, state := range call.states {
-		a.addDescriptorKey(state.table.ConflictKey)
-		if call.bindErr == nil && !state.isInReadSet {
-			state.readIndex = len(commit.ReadKeys)
-			state.isInReadSet, commit.ReadKeys = true, append(commit.ReadKeys, state.key)
+	commit.ReadKeys = append(commit.ReadKeys, call.tokenKeys.Conflicts...)
+	commit.WriteKeys = append(commit.WriteKeys, call.tokenKeys.Conflicts...)
+	call.isReplay = call.recordCopy.Key != nil
+	switch {
+	case call.isReplay:
+		commit.Mutations = append(commit.Mutations, call.recordCopy)
+	case call.bindErr != nil:
+		a.addRefusal(call)
+	default:
+		for _, state := range call.states {
+			a.addDescriptorKey(state.table.ConflictKey)
+			if !state.isInReadSet {
+				state.readIndex = len(commit.ReadKeys)
+				state.isInReadSet, commit.ReadKeys = true, append(commit.ReadKeys, state.key)
+			}
 		}
-	}
-	if call.bindErr != nil {
-		a.addDescriptorKey(keys.TableDescriptor(call.request.Actions[len(call.targets)].TableName))
-	} else if !a.evaluateCall(call, a.measuredSize == 0) {
-		*commit = a.measured
-		return false
+		if !a.evaluateCall(call, a.measuredSize == 0) {
+			*commit = a.measured
+			return false
+		}
 	}
 	if call.request.Actions[0].Kind != actionExpire {
 		commit.Priority = kv.PriorityDefault
@@ -300,6 +330,20 @@ func (a *writeAttempt) addCall(call *writeCall) bool {
 	a.measuredSize = a.measureCommit()
 	a.measured = *commit
 	return true
+}
+
+// addRefusal validates the descriptors behind call.bindErr. The error is usually not
+// recorded, so that the caller can correct the request and keep its token. It is if
+// another attempt may be waiting, which could otherwise commit after a schema change.
+func (a *writeAttempt) addRefusal(call *writeCall) {
+	for i := range call.targets {
+		a.addDescriptorKey(call.targets[i].table.ConflictKey)
+	}
+	a.addDescriptorKey(keys.TableDescriptor(call.request.Actions[len(call.targets)].TableName))
+	call.result = newRefusedResult(call.bindErr, call.request, len(call.targets))
+	if call.hasOtherAttempts() || call.isForwarded {
+		a.appendRecordMutations(call)
+	}
 }
 
 func (a *writeAttempt) addDescriptorKey(key []byte) {
@@ -348,7 +392,7 @@ func (c *writeCall) applyCommitOutcome(commitErr error) {
 	} else if errors.Is(commitErr, kv.ErrUnknownOutcome) {
 		c.mayHaveCommitted = true
 	} else if conflict, ok := errors.AsType[*kv.ConflictError](commitErr); ok {
-		if containsKey(conflict.Keys, c.tokenKeys.Conflict) {
+		if c.hasTokenConflict(conflict) {
 			return // A duplicate won, which says nothing about contention.
 		}
 		for i := range c.targets {

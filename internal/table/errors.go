@@ -73,6 +73,8 @@ type CancellationReason struct {
 	Item    item.Item // As Error.Item.
 }
 
+var errTableNotFound = &Error{Code: CodeResourceNotFound, Message: "Requested resource not found"}
+
 // ConvertError turns the errors of lower layers that clients may see into an
 // *Error. It returns nil and internal faults unchanged.
 func ConvertError(err error) error {
@@ -85,7 +87,12 @@ func ConvertError(err error) error {
 	if refusal, ok := errors.AsType[*schema.Error](err); ok {
 		return &Error{Code: ErrorCode(refusal.Code), Message: refusal.Message}
 	}
+	stale, isStale := errors.AsType[*token.StaleError](err)
 	switch {
+	case isStale && errors.Is(err, kv.ErrUnknownOutcome):
+		return Errorf(CodeOutcomeUnknown, "%s An earlier attempt may have been committed. Retry with the same token to get its result.", stale.Message)
+	case isStale:
+		return Errorf(CodeUnavailable, "%s This attempt wrote nothing.", stale.Message)
 	case errors.Is(err, kv.ErrUnknownOutcome):
 		return Errorf(CodeOutcomeUnknown, "The write may or may not have been committed. Retry with the same token to get its result.")
 	case errors.Is(err, kv.ErrOverloaded):
@@ -93,7 +100,7 @@ func ConvertError(err error) error {
 	case errors.Is(err, kv.ErrUnavailable), kv.IsAborted(err), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return Errorf(CodeUnavailable, "The store did not answer before the deadline. This attempt wrote nothing.")
 	case errors.Is(err, catalog.ErrTableNotFound):
-		return Errorf(CodeResourceNotFound, "Requested resource not found")
+		return errTableNotFound
 	case errors.Is(err, token.ErrMismatch):
 		return Errorf(CodeTokenMismatch, "Specified idempotent token was used with different request parameters within the idempotency window")
 	}

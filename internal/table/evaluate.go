@@ -57,7 +57,8 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 	actions := call.request.Actions
 	failures := a.evaluateActions(call)
 	a.planAdds(call, failures != nil)
-	appliedCount, sizeMessage := len(actions), ""
+	appliedCount := len(actions)
+	var refusal *Error
 	if failures != nil {
 		appliedCount = 0
 	}
@@ -65,15 +66,14 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 		for i := range appliedCount {
 			a.deriveMutations(call.states[i], actions[i].Kind == actionExpire)
 		}
-		call.result = writeResult{failures: failures, sizeMessage: sizeMessage}
+		call.result = writeResult{failures: failures, refusal: refusal}
 		if appliedCount > 0 {
 			call.describeSuccess(appliedCount)
 		}
-		var tokenRecord []byte
-		a.commit.Mutations, tokenRecord = appendResultMutations(a.commit.Mutations, &a.arena, call.token, call.tokenKeys.GetRecordKey(), &call.result)
+		encodedResult := a.appendRecordMutations(call)
 		size := a.measureCommit()
 		if size <= kv.MaxTransactionSize {
-			a.addResultKey(call.token, tokenRecord)
+			a.addResultKey(&call.token, encodedResult)
 			break
 		}
 		a.commit.Mutations = a.commit.Mutations[:firstMutation]
@@ -84,8 +84,8 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 			appliedCount--
 		default:
 			appliedCount, failures, a.adds = 0, nil, nil
-			sizeMessage = fmt.Sprintf("The write takes %d bytes with its index entries and stream records, which exceeds the limit of %d bytes. Nothing was written.",
-				size, kv.MaxTransactionSize)
+			refusal = &Error{Code: CodeValidation, Message: fmt.Sprintf("The write takes %d bytes with its index entries and stream records, which exceeds the limit of %d bytes. Nothing was written.",
+				size, kv.MaxTransactionSize)}
 		}
 	}
 	for _, state := range call.states[:appliedCount] {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
@@ -80,7 +81,7 @@ func makeKeySchema(partitionCount int, specifications ...string) catalog.KeySche
 	return catalog.KeySchema{Partition: attributes[:partitionCount], Sort: attributes[partitionCount:]}
 }
 
-// storeDescriptor creates a table with a stream of both images.
+// storeDescriptor creates a table with a stream of both images, which accepts any write with no token.
 func storeDescriptor(t testing.TB, store kv.Store, name string, keySchema catalog.KeySchema, indexes ...*catalog.Index) *catalog.Table {
 	t.Helper()
 	table := &catalog.Table{Name: name, KeySchema: keySchema, Indexes: indexes, PayPerRequest: true}
@@ -93,6 +94,9 @@ func storeDescriptor(t testing.TB, store kv.Store, name string, keySchema catalo
 		table.Stream = &catalog.Stream{ID: allocator.AllocateID(), View: catalog.ViewNewAndOldImages, ShardStarts: []uint16{0}}
 		for _, index := range indexes {
 			index.ID = allocator.AllocateID()
+		}
+		if err := catalog.WriteValue(transaction, keys.TableTags(table.ID), map[string]string{catalog.RequireTokenTag: "false"}); err != nil {
+			return err
 		}
 		return catalog.Write(transaction, table)
 	})

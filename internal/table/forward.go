@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/token"
@@ -15,13 +14,14 @@ import (
 
 // The messages between API nodes, with big-endian integers:
 //
-//	call  = version, messageCall, lane id (8), fingerprint (8), digest (16), token source, operation, body
+//	call  = version, messageCall, lane id (8), operation, token, body
 //	reply = version, status, was queued, conflict count, key hash (8)*, encoded result
 //	pause = version, messagePause, lane id (8), nanoseconds (8); its reply is empty
 //	probe = version, messageProbe; its reply is empty
 const (
-	forwardVersion         = 1
-	forwardHeaderSize      = 36
+	forwardVersion         = 2
+	forwardHeaderSize      = 11
+	maxForwardedTokenSize  = 50
 	forwardReplyHeaderSize = 4
 	pauseMessageSize       = 18
 )
@@ -56,10 +56,9 @@ var errOwnerTimeout = errors.New("table: the forwarded call timed out on the lan
 // forwardCall sends call to owner. If call is unfinished afterwards it may have
 // committed, and its token settles that.
 func (s *Service) forwardCall(ctx context.Context, call *writeCall, laneID uint64, owner *hotkey.Peer) error {
-	message := append(make([]byte, 0, forwardHeaderSize+len(call.request.Body)), forwardVersion, messageCall)
-	message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(message, laneID), call.token.Fingerprint)
-	message = append(append(message, call.token.Digest[:]...), byte(call.token.Source), byte(call.request.Operation))
-	message = append(message, call.request.Body...)
+	message := append(make([]byte, 0, forwardHeaderSize+maxForwardedTokenSize+len(call.request.Body)), forwardVersion, messageCall)
+	message = append(binary.BigEndian.AppendUint64(message, laneID), byte(call.request.Operation))
+	message = append(call.token.AppendForwarded(message), call.request.Body...)
 
 	s.writeMetrics.forwards.Inc()
 	forwardContext, endCall := owner.StartCall(ctx)
@@ -142,15 +141,15 @@ func (s *Service) HandleForward(ctx context.Context, message []byte) (reply []by
 }
 
 func (s *Service) executeForwardedCall(ctx context.Context, message []byte) (reply []byte, err error) {
-	request, err := s.config.DecodeWrite(WriteOperation(message[35]), message[forwardHeaderSize:])
+	callToken, body, ok := token.DecodeForwarded(message[forwardHeaderSize:])
+	if !ok {
+		return nil, errBadForwardMessage
+	}
+	request, err := s.config.DecodeWrite(WriteOperation(message[forwardHeaderSize-1]), body)
 	if err != nil {
 		return nil, fmt.Errorf("table: decode forwarded call: %w", err)
 	}
-	call := &writeCall{request: request, isForwarded: true, token: token.Token{
-		Source:      token.Source(message[34]),
-		Fingerprint: binary.BigEndian.Uint64(message[10:]),
-		Digest:      keys.TokenDigest(message[18:]),
-	}}
+	call := &writeCall{request: request, isForwarded: true, token: callToken}
 	s.executeInLane(ctx, call, binary.BigEndian.Uint64(message[2:]))
 	return call.encodeForwardReply(errors.Is(ctx.Err(), context.DeadlineExceeded)), nil
 }
@@ -162,7 +161,7 @@ func (c *writeCall) encodeForwardReply(hasTimedOut bool) []byte {
 		status = forwardReplayed
 	case c.err == nil:
 		status = forwardExecuted
-	case errors.Is(c.err, kv.ErrOverloaded) && !c.mayHaveCommitted:
+	case errors.Is(c.err, kv.ErrOverloaded) && !c.hasOtherAttempts():
 		status = forwardOverloaded
 	case hasTimedOut:
 		status = forwardTimedOut

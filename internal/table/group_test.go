@@ -266,6 +266,7 @@ func TestGroupMembersSeeEarlierItemsAndTokens(t *testing.T) {
 		t.Fatal("a member of an aborted group is done")
 	}
 	f.service.runGroup(t.Context(), 1, calls)
+	f.service.runGroup(t.Context(), 1, calls[1:3]) // They share the first call's token.
 	for i, expected := range []ErrorCode{"", "", CodeTokenMismatch, CodeResourceNotFound, CodeTransactionCanceled, ""} {
 		response, err := calls[i].buildResponse()
 		if expected != "" {

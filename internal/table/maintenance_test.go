@@ -284,7 +284,7 @@ func TestChunksOutliveTheirLastReferenceAndNothingLeaks(t *testing.T) {
 			requireEqual(t, "retention announcements", countRows(model, keys.StreamRetention(retention)), 1)
 			permanentCount := countRows(model, keys.LastID()) + countRows(model, keys.Checkpoint(0)[:2]) + countRows(model, keys.IndexJobPrefix(0)) + 1
 			requireEqual(t, "row count", countRows(model, nil), permanentCount)
-			requireEqual(t, "checkpoints are bounded", permanentCount < 250, true)
+			requireEqual(t, "checkpoints are bounded", permanentCount < 11*int(token.MaxLifetime/time.Minute), true)
 		})
 	}
 }

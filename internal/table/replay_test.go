@@ -150,7 +150,7 @@ func TestRetryableErrors(t *testing.T) {
 		"overloaded":                       {storeErr: kv.ErrOverloaded, expected: CodeThrottling},
 		"unreachable":                      {storeErr: kv.ErrUnavailable, expected: CodeUnavailable},
 		"retry refused before token read":  {storeErr: kv.ErrOverloaded, isRetry: true, expected: CodeOutcomeUnknown},
-		"retry refused after token read":   {commitFault: kvtest.Overloaded, isRetry: true, expected: CodeThrottling},
+		"retry refused after token read":   {commitFault: kvtest.Overloaded, isRetry: true, expected: CodeOutcomeUnknown},
 		"commits unknown until a deadline": {commitFault: kvtest.UnknownNotCommitted, expected: CodeOutcomeUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -215,19 +215,6 @@ func TestWriteInFlightCannotMissANewIndex(t *testing.T) {
 	if rows := f.listRows(t, keys.IndexPrefix(99)); len(rows) != 1 {
 		t.Errorf("the new index has %d entries, expected 1", len(rows))
 	}
-}
-
-func TestTableCanRequireAToken(t *testing.T) {
-	f := newPaymentFixture(t)
-	if err := updateDescriptor(t.Context(), f.store, "accounts", func(table *catalog.Table) bool { table.RequiresToken = true; return true }); err != nil {
-		t.Fatal(err)
-	}
-	request := makeSingleWrite(makeCredit("payer", 1))
-	_, err := f.service.Write(t.Context(), request)
-	_ = requireErrorCode(t, err, CodeValidation)
-	request.Identity.InvocationID = "i"
-	mustWrite(t, f.service, request)
-	checkBalance(t, f.service, "payer", 101)
 }
 
 func TestResultLargerThanAStoreValueReplays(t *testing.T) {

@@ -2,10 +2,12 @@ package table
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -17,8 +19,9 @@ const conditionFailedMessage = "The conditional request failed"
 type writeResult struct {
 	// failures lists the failed actions in order. If any, nothing was applied.
 	failures []actionFailure
-	// sizeMessage, if set, says that the write did not fit in a store transaction.
-	sizeMessage string
+	// refusal, if not nil, is an error of the whole write: it is invalid for the schema,
+	// names a missing table, or does not fit in a store transaction.
+	refusal *Error
 	// attributes is the item for ReturnValues. With chunks it is the whole item,
 	// which is stored already; otherwise UPDATED_* has been applied.
 	attributes        record.Image
@@ -58,11 +61,22 @@ func newCancellationError(failures []actionFailure, actionCount int) error {
 	}
 }
 
+// newRefusedResult returns the result of a write that failed with err before any item was read.
+func newRefusedResult(err error, request *WriteRequest, actionIndex int) writeResult {
+	if typeError, ok := errors.AsType[*keyTypeError](err); ok && request.Operation == TransactWriteItems {
+		return writeResult{failures: []actionFailure{{actionIndex: actionIndex, validationMessage: typeError.message}}}
+	}
+	if errors.Is(err, catalog.ErrTableNotFound) {
+		return writeResult{refusal: errTableNotFound}
+	}
+	return writeResult{refusal: &Error{Code: CodeValidation, Message: err.Error()}}
+}
+
 // buildResponse returns the answer to request. The result's images are loaded.
 func (r *writeResult) buildResponse(request *WriteRequest, isReplay bool) (WriteResponse, error) {
 	switch {
-	case r.sizeMessage != "":
-		return WriteResponse{}, &Error{Code: CodeValidation, Message: r.sizeMessage}
+	case r.refusal != nil:
+		return WriteResponse{}, r.refusal
 	case len(r.failures) == 0:
 	case request.Operation == TransactWriteItems:
 		return WriteResponse{}, newCancellationError(r.failures, len(request.Actions))
@@ -126,15 +140,16 @@ func appendIfUnloaded(images []*record.Image, image *record.Image) []*record.Ima
 const (
 	tagFailure = iota + 1
 	tagFailureImage
-	tagSizeMessage
+	tagSizeMessage // Only in version 1.
 	tagAttributes
 	tagUnprocessedCount
 	tagCapacity
 	tagIndexCapacity
 	tagReplayCapacity
 	tagCollectionMetrics
-	// tagParts replaces all other fields; see appendResultMutations.
+	// tagParts replaces all other fields; see appendRecordMutations.
 	tagParts
+	tagRefusal
 )
 
 func appendNumberField(dst []byte, tag byte, number int) []byte {
@@ -149,8 +164,8 @@ func (r *writeResult) appendEncoded(dst []byte) []byte {
 			dst = record.AppendImage(append(dst, tagFailureImage), &failure.oldImage)
 		}
 	}
-	if r.sizeMessage != "" {
-		dst = item.AppendName(append(dst, tagSizeMessage), r.sizeMessage)
+	if r.refusal != nil {
+		dst = item.AppendName(item.AppendName(append(dst, tagRefusal), string(r.refusal.Code)), r.refusal.Message)
 	}
 	if r.attributes.Exists() {
 		dst = record.AppendImage(append(dst, tagAttributes), &r.attributes)
@@ -186,7 +201,9 @@ func decodeWriteResult(encoded []byte) (writeResult, error) {
 		case tag == tagFailureImage && len(result.failures) > 0:
 			result.failures[len(result.failures)-1].oldImage, reader.rest, reader.err = record.DecodeImage(nil, reader.rest)
 		case tag == tagSizeMessage:
-			result.sizeMessage = reader.readString()
+			result.refusal = &Error{Code: CodeValidation, Message: reader.readString()}
+		case tag == tagRefusal:
+			result.refusal = &Error{Code: ErrorCode(reader.readString()), Message: reader.readString()}
 		case tag == tagAttributes:
 			result.attributes, reader.rest, reader.err = record.DecodeImage(nil, reader.rest)
 		case tag == tagUnprocessedCount:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
@@ -68,8 +69,11 @@ func changeSchema[Response any](ctx context.Context, s *Service, caller Caller, 
 		return nil, err
 	}
 	identity := caller.Token
-	if identity.ClientToken != "" {
-		identity.ClientToken = "\xffschema" + identity.ClientToken // Item writes record results in another format.
+	// Item writes record results in another format, so these tokens have their own namespace.
+	for _, name := range []*string{&identity.ClientToken, &identity.IdempotencyKey} {
+		if *name != "" {
+			*name = "\xffschema" + *name
+		}
 	}
 	callToken := token.New(identity, xxh3.Hash(append(encodedRequest, operation...)))
 	// Deleting a table frees space, so a full disk must not refuse it.
@@ -81,10 +85,11 @@ func changeSchema[Response any](ctx context.Context, s *Service, caller Caller, 
 	var outcome *schemaOutcome[Response]
 	for mayHaveCommitted := false; ; time.Sleep(settleRetryDelay) {
 		err := kv.RunTransaction(ctx, s.store, priority, func(transaction *kv.Transaction) (err error) {
-			outcome, err = applySchemaChange(ctx, transaction, callToken, body)
+			outcome, err = applySchemaChange(ctx, s, transaction, &callToken, body)
 			return err
 		})
 		mayHaveCommitted = mayHaveCommitted || errors.Is(err, kv.ErrUnknownOutcome)
+		_, isStale := errors.AsType[*token.StaleError](err)
 		switch {
 		case err == nil && outcome.Refusal != nil:
 			return nil, outcome.Refusal
@@ -92,7 +97,7 @@ func changeSchema[Response any](ctx context.Context, s *Service, caller Caller, 
 			return outcome.Response, nil
 		case !isRetryable(ConvertError(err)) || (!mayHaveCommitted && !identity.IsRetry):
 			return nil, convertSchemaError(err)
-		case !mayHaveCommitted || ctx.Err() != nil:
+		case !mayHaveCommitted || ctx.Err() != nil || isStale:
 			return nil, ConvertError(fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err))
 		}
 	}
@@ -105,19 +110,32 @@ func isRetryable(err error) bool {
 
 // applySchemaChange returns the outcome recorded under callToken, or else runs
 // body and records its outcome.
-func applySchemaChange[Response any](ctx context.Context, transaction *kv.Transaction, callToken token.Token, body func(*kv.Transaction) (*Response, error)) (*schemaOutcome[Response], error) {
-	tokenKeys := callToken.GetKeys(transaction.At.StoreTime)
-	values, err := transaction.Store.Get(ctx, transaction.At.Version, tokenKeys.Lookup[:])
+func applySchemaChange[Response any](ctx context.Context, s *Service, transaction *kv.Transaction, callToken *token.Token, body func(*kv.Transaction) (*Response, error)) (*schemaOutcome[Response], error) {
+	if err := callToken.Admit(transaction.At); err != nil {
+		return nil, err
+	}
+	tokenKeys := s.tokenLayout.getKeys(callToken, new(keys.Arena), transaction.At)
+	values, err := transaction.Store.Get(ctx, transaction.At.Version, tokenKeys.Lookup)
 	if err != nil {
 		return nil, err
 	}
-	if recorded, found, err := callToken.DecodeResult(values); err != nil {
+	commit := &transaction.Request
+	writeRecord := func(mutation kv.Mutation) {
+		commit.ReadKeys = append(commit.ReadKeys, tokenKeys.Conflicts...)
+		commit.WriteKeys = append(commit.WriteKeys, tokenKeys.Conflicts...)
+		transaction.Write(mutation)
+	}
+	found, err := callToken.FindRecord(&tokenKeys, values)
+	if err != nil {
 		return nil, err
-	} else if found {
-		return catalog.DecodeValue[schemaOutcome[Response]](recorded)
+	}
+	if found != nil {
+		if found.Copy.Key != nil {
+			writeRecord(found.Copy)
+		}
+		return catalog.DecodeValue[schemaOutcome[Response]](found.Result)
 	}
 
-	commit := &transaction.Request
 	response, err := body(transaction)
 	outcome := &schemaOutcome[Response]{Response: response}
 	if err != nil {
@@ -129,11 +147,12 @@ func applySchemaChange[Response any](ctx context.Context, transaction *kv.Transa
 		commit.Mutations, commit.ChangesMetadata = nil, false
 	}
 	encoded, err := catalog.EncodeValue(outcome)
-	value := callToken.AppendRecord(nil, encoded)
+	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime}), encoded...)
 	if len(value) > kv.MaxValueSize {
 		err = catalog.ErrValueTooLarge
 	}
-	commit.ReadKeys, commit.WriteKeys = append(commit.ReadKeys, tokenKeys.Conflict), append(commit.WriteKeys, tokenKeys.Conflict)
-	transaction.Write(kv.Set(tokenKeys.GetRecordKey(), value).WithoutConflict())
+	for _, key := range tokenKeys.GetRecordKeys() {
+		writeRecord(kv.Set(key, value).WithoutConflict())
+	}
 	return outcome, err
 }

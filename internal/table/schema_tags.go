@@ -76,15 +76,16 @@ func readTags(ctx context.Context, transaction *kv.Transaction, table *catalog.T
 // the change affects them.
 func changeTags(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, change func(schema.TagSet) error) error {
 	tags, err := readTags(ctx, transaction, table)
+	oldSettings := catalog.ParseSettings(tags)
 	if err == nil {
 		err = change(tags)
 	}
 	if err == nil {
 		err = catalog.WriteValue(transaction, keys.TableTags(table.ID), tags)
 	}
-	if err != nil || table.RequiresToken == tags.RequiresToken() {
+	if err != nil || catalog.ParseSettings(tags) == oldSettings {
 		return err
 	}
-	table.RequiresToken = tags.RequiresToken()
+	table.SettingsRevision++
 	return catalog.Write(transaction, table)
 }

@@ -60,6 +60,7 @@ type Service struct {
 	maintenance *maintenance.Runner
 
 	writeMetrics *writeMetrics
+	tokenLayout  tokenLayout
 	indexMonitor index.Monitor
 	contention   hotkey.Tracker
 	lanes        *hotkey.Lanes[*writeCall]
@@ -104,6 +105,7 @@ func NewService(config Config) *Service {
 
 const (
 	bucketGrowthInterval = time.Second
+	tokenProbeInterval   = time.Minute
 	withdrawalTimeout    = 500 * time.Millisecond
 )
 
@@ -115,6 +117,9 @@ func (s *Service) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.maintenance.Run(ctx) })
 	tasks.Go(func() { s.growBuckets(ctx) })
+	tasks.Go(func() {
+		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokenLayout.probe(ctx, s.store) })
+	})
 	if s.config.PeerAddress != "" {
 		tasks.Go(func() { s.sendHeartbeats(ctx) })
 		tasks.Go(func() { s.peers.ProbePeers(ctx, s.logger, s.sendProbe) })

@@ -1,13 +1,13 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -31,6 +31,8 @@ type writeCall struct {
 	// states and tokenKeys belong to the current attempt.
 	states    []*itemState
 	tokenKeys token.Keys
+	// recordCopy, unless its Key is nil, is all that a replay has yet to commit.
+	recordCopy kv.Mutation
 
 	// The answer is result, unless err is set. It is tentative until isDone.
 	result   writeResult
@@ -80,10 +82,16 @@ func (c *writeCall) finish(err error) { c.isDone, c.err = true, err }
 
 // abandon finishes the call with a store error, after which the token is unsettled.
 func (c *writeCall) abandon(err error) {
-	if c.mayHaveCommitted {
+	if c.hasOtherAttempts() {
 		err = fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err)
 	}
 	c.finish(err)
+}
+
+// hasOtherAttempts reports whether another attempt may have committed, or may yet. A
+// missing token record settles nothing: an SDK's earlier attempt may still be waiting.
+func (c *writeCall) hasOtherAttempts() bool {
+	return c.mayHaveCommitted || c.request.Identity.IsRetry || c.recordCopy.Key != nil
 }
 
 // mayHaveRecord is false for a token that no commit can have contained yet.
@@ -99,26 +107,9 @@ func (s *Service) Write(ctx context.Context, request *WriteRequest) (WriteRespon
 	if err != nil {
 		return WriteResponse{}, ConvertError(err)
 	}
-	if request.Identity.IsRetry {
-		s.checkEarlierAttempts(ctx, call)
-	}
 	s.executeCall(ctx, call)
 	s.writeMetrics.observeCall(call)
 	return call.buildResponse()
-}
-
-// checkEarlierAttempts reads the token of an SDK's retry at a fresh version. An
-// SDK reports only its last attempt's error, so a refusal would hide an earlier
-// attempt's commit unless the token was read.
-func (s *Service) checkEarlierAttempts(ctx context.Context, call *writeCall) {
-	var err error
-	call.result, call.isReplay, err = s.findResult(ctx, call.token)
-	if err != nil && !errors.Is(err, token.ErrMismatch) {
-		call.mayHaveCommitted = true
-	}
-	if err != nil || call.isReplay {
-		call.abandon(err)
-	}
 }
 
 // executeCall finishes call: by itself while its items are uncontended, and
@@ -129,6 +120,10 @@ func (s *Service) executeCall(ctx context.Context, call *writeCall) {
 	for !call.isDone {
 		at, err := s.getWriteVersion(ctx, call.lastFailure)
 		if err == nil {
+			if err := call.token.Admit(at); err != nil {
+				call.abandon(err)
+				break
+			}
 			err = s.bindCall(ctx, at, call)
 		}
 		if err == nil {
@@ -207,21 +202,18 @@ func (s *Service) bindCall(ctx context.Context, at kv.ReadVersion, call *writeCa
 			return err
 		}
 	}
-	if err != nil && request.Operation == TransactWriteItems {
-		err = cancelOnKeyTypeError(err, len(targets), len(request.Actions))
-	}
 	call.targets, call.bindErr, call.boundVersion = targets, err, at.MetadataVersion
 	return nil
 }
 
 func (c *writeCall) bindAction(targets []target, arena *keys.Arena, table *catalog.Table, action *Action) ([]target, error) {
-	if table.RequiresToken && c.token.Source == token.SourceGenerated && action.Kind != actionExpire {
-		return targets, item.ValidationErrorf(
-			"Table %s has the tag %s, so a write needs a ClientRequestToken, an Idempotency-Key header or an amz-sdk-invocation-id header",
-			table.Name, catalog.RequireTokenTag)
-	}
 	if err := validateAction(table, c.request.Operation, action); err != nil {
 		return targets, err
+	}
+	if c.token.Source == token.SourceGenerated {
+		if err := checkTokenPolicy(table, c.request, action); err != nil {
+			return targets, err
+		}
 	}
 	return appendTarget(targets, arena, table, action.Item, c.request.Operation == TransactWriteItems)
 }
@@ -239,8 +231,12 @@ func (s *Service) DeleteExpiredItems(ctx context.Context, table *catalog.Table, 
 	}
 	for len(actions) > 0 {
 		call := &writeCall{request: &WriteRequest{Operation: BatchWriteItem, Actions: actions}, token: token.New(token.Identity{}, 0)}
-		if s.executeCall(ctx, call); call.err != nil {
-			return call.err
+		s.executeCall(ctx, call)
+		if errors.Is(call.bindErr, catalog.ErrTableNotFound) {
+			return call.bindErr
+		}
+		if _, err := call.buildResponse(); err != nil {
+			return cmp.Or(call.err, err)
 		}
 		actions = actions[len(actions)-call.result.unprocessedCount:]
 	}

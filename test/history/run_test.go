@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -31,8 +32,9 @@ func (l *lossyTransport) Send(ctx context.Context, _ int, request Request) (Resp
 	l.mu.Lock()
 	delay, isLost := time.Duration(l.random.IntN(3000))*time.Microsecond, l.random.IntN(10) == 0
 	l.mu.Unlock()
-	if l.dropsTokens {
-		request.IdempotencyKey = ""
+	if l.dropsTokens && request.IdempotencyKey != "" {
+		// A new key for each attempt, since the server refuses an unsafe write that has none.
+		request.IdempotencyKey = fmt.Sprint(rand.Uint64())
 	}
 	time.Sleep(delay)
 	result := l.handler.Handle(ctx, &protocol.Request{

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/store"
@@ -56,8 +57,9 @@ func writeTokens(ctx context.Context, target kv.Store, count int) error {
 		err := kv.RunTransaction(ctx, target, kv.PriorityBackground, func(transaction *kv.Transaction) error {
 			for range count {
 				generated := token.New(token.Identity{ClientToken: rand.Text()}, mathrand.Uint64())
-				tokenKeys := generated.GetKeys(transaction.At.StoreTime)
-				transaction.Write(kv.Set(tokenKeys.GetRecordKey(), generated.AppendRecord(nil, nil)).WithoutConflict())
+				tokenKeys := generated.GetKeys(new(keys.Arena), transaction.At.StoreTime, false)
+				origin := token.Origin{Time: transaction.At.WallTime, TableIDs: []uint32{1, 2}}
+				transaction.Write(kv.Set(tokenKeys.GetRecordKeys()[0], generated.AppendHeader(nil, origin)).WithoutConflict())
 			}
 			return nil
 		})

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 const (
@@ -17,7 +19,6 @@ const (
 	timestampLayout = "20060102T150405Z"
 	dateLength      = len("20060102")
 	maxRegionLength = 64
-	maxClockSkew    = 15 * time.Minute
 )
 
 // Error is a refused authentication. Code is the protocol's exception name.
@@ -125,19 +126,27 @@ func (k *AccessKey) Verify(signature *Signature, headers Headers, body []byte, n
 
 var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// checkTimestamp uses the message prefixes on which SDKs correct their clock offset.
-func checkTimestamp(timestamp, scopeDate string, now time.Time) error {
+// ParseRequestTime returns the time in an X-Amz-Date header, or an *Error if it is too
+// far from now. It uses the message prefixes on which SDKs correct their clock offset.
+func ParseRequestTime(timestamp string, now time.Time) (time.Time, error) {
 	signedAt, err := time.Parse(timestampLayout, timestamp)
 	if err != nil {
-		return newIncompleteError("X-Amz-Date must have the format YYYYMMDDTHHMMSSZ")
+		return signedAt, newIncompleteError("X-Amz-Date must have the format YYYYMMDDTHHMMSSZ")
 	}
-	if age := now.Sub(signedAt); age.Abs() > maxClockSkew {
+	if age := now.Sub(signedAt); age.Abs() > token.MaxClockSkew {
 		state := "expired"
 		if age < 0 {
 			state = "not yet current"
 		}
-		return newInvalidError(fmt.Sprintf("Signature %s: %s is more than %.0f minutes from the server time %s",
-			state, signedAt.Format(timestampLayout), maxClockSkew.Minutes(), now.UTC().Format(timestampLayout)))
+		return signedAt, newInvalidError(fmt.Sprintf("Signature %s: %s is more than %.0f minutes from the server time %s",
+			state, signedAt.Format(timestampLayout), token.MaxClockSkew.Minutes(), now.UTC().Format(timestampLayout)))
+	}
+	return signedAt, nil
+}
+
+func checkTimestamp(timestamp, scopeDate string, now time.Time) error {
+	if _, err := ParseRequestTime(timestamp, now); err != nil {
+		return err
 	}
 	if !strings.HasPrefix(timestamp, scopeDate) {
 		return newInvalidError("Date in Credential scope does not match the date in X-Amz-Date")

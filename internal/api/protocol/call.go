@@ -41,7 +41,13 @@ func (c *call) release() {
 
 func (c *call) getIdentity() token.Identity {
 	request := c.request
-	return token.Identity{ClientToken: request.IdempotencyKey, InvocationID: request.InvocationID, AccessKey: request.AccessKeyID, IsRetry: request.IsRetry}
+	return token.Identity{
+		IdempotencyKey: request.IdempotencyKey,
+		InvocationID:   request.InvocationID,
+		AccessKey:      request.AccessKeyID,
+		IsRetry:        request.IsRetry,
+		RequestTime:    request.Time,
+	}
 }
 
 func (c *call) checkRight(right auth.Right, tableName string) error {

@@ -42,6 +42,8 @@ type Request struct {
 	IdempotencyKey string // The Idempotency-Key header.
 	InvocationID   string // The amz-sdk-invocation-id header.
 	IsRetry        bool   // The amz-sdk-request header has an attempt above 1.
+	// Time is the X-Amz-Date of a write, or zero if it has none.
+	Time time.Time
 }
 
 // Response is the answer to a Request.
@@ -132,6 +134,8 @@ var operations = map[string]operation{
 	"ListGlobalTables":                    defineEmptyList("GlobalTables"),
 	"ListBulkOperations":                  defineEmptyList("BulkOperationsSummaryList"),
 
+	"LookupToken": {execute: (*call).lookupToken},
+
 	"ListStreams":      {execute: (*call).listStreams},
 	"DescribeStream":   defineSchemaCall((*table.Service).DescribeStream, auth.Describe),
 	"GetShardIterator": defineSchemaCall((*table.Service).GetShardIterator, auth.Read),
@@ -140,6 +144,9 @@ var operations = map[string]operation{
 
 // ListOperations returns the names of the supported operations.
 func ListOperations() []string { return slices.Sorted(maps.Keys(operations)) }
+
+// IsWrite reports whether the operation may change anything.
+func (r *Request) IsWrite() bool { return operations[r.Operation].isWrite }
 
 // ParseTarget returns the operation that an X-Amz-Target header names, or "" if
 // the header belongs to another service.

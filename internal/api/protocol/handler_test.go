@@ -50,7 +50,8 @@ var validCalls = []struct{ operation, body, expected string }{
 func TestResponseShapes(t *testing.T) {
 	f := newFixture(t, teststore.Open(t))
 	f.caller.Host = []byte("localhost:8000")
-	for _, valid := range validCalls {
+	for i, valid := range validCalls {
+		f.caller.InvocationID = fmt.Sprint(i)
 		f.checkResult(valid.operation, valid.body, valid.expected)
 	}
 }
@@ -58,8 +59,8 @@ func TestResponseShapes(t *testing.T) {
 func TestTokenSources(t *testing.T) {
 	f := newFixture(t, teststore.Open(t))
 	for _, step := range []struct{ accessKeyID, idempotencyKey, invocationID, expectedBalance string }{
-		{"A", "", "", "1"},
-		{"A", "", "", "2"},
+		{"A", "", "call-a", "1"},
+		{"A", "", "call-b", "2"},
 		{"A", "", "call-1", "3"},
 		{"A", "", "call-1", "3"},
 		{"B", "", "call-1", "4"},
@@ -70,8 +71,7 @@ func TestTokenSources(t *testing.T) {
 		f.checkResult("UpdateItem", `{`+aliceTarget+`,`+addOne+`,"ReturnValues":"UPDATED_NEW"}`, `{"Attributes":{"balance":{"N":"`+step.expectedBalance+`"}}}`)
 	}
 	f.checkError("DeleteItem", `{`+aliceTarget+`}`, "IdempotentParameterMismatchException", `"Message"`)
-	// ClientRequestToken takes precedence over the header.
-	f.requireSuccess("TransactWriteItems", `{"ClientRequestToken":"key-2","TransactItems":[{"Delete":{`+aliceTarget+`}}]}`)
+	f.checkError("TransactWriteItems", `{"ClientRequestToken":"key-2","TransactItems":[{"Delete":{`+aliceTarget+`}}]}`, "IdempotentParameterMismatchException", "")
 }
 
 func TestBatchRetryWithReorderedTablesIsAReplay(t *testing.T) {
@@ -169,6 +169,7 @@ func TestEveryOperationNeedsItsRight(t *testing.T) {
 		// These need no right.
 		"ListTables", "ListStreams", "DescribeLimits", "DescribeEndpoints",
 		"ListGlobalTables", "DescribeGlobalTable", "DescribeGlobalTableSettings", "ListBulkOperations", "DescribeBulkOperation",
+		"LookupToken", // TestLookupNeedsTheReadRightOnEveryTableOfTheWrite checks it.
 		// These never succeed; TestAbsentFeaturesAreDescribedAsDisabled checks their rights.
 		"GetResourcePolicy", "DescribeTableReplicaAutoScaling",
 	} {

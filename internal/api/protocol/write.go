@@ -93,7 +93,7 @@ func defineWrite(writeOperation table.WriteOperation) operation {
 			return nil, err
 		}
 		request.Identity = c.getIdentity()
-		request.Identity.ClientToken = cmp.Or(strings.Clone(c.root.strings[memberClientRequestToken]), request.Identity.ClientToken)
+		request.Identity.ClientToken = strings.Clone(c.root.strings[memberClientRequestToken])
 		response, err := c.service.Write(ctx, request)
 		if err != nil {
 			return nil, err

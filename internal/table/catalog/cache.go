@@ -97,6 +97,7 @@ func (c *Cache) loadTable(ctx context.Context, at kv.ReadVersion, key []byte) (*
 		return nil, err
 	}
 	entry := cacheEntry{metadataVersion: at.MetadataVersion, encoded: bytes.Clone(values[0])}
+	entry.table, err = c.resolveTable(ctx, at, tableName, entry.encoded)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -105,12 +106,10 @@ func (c *Cache) loadTable(ctx context.Context, at kv.ReadVersion, key []byte) (*
 	if slot != nil {
 		newest = slot.Load()[0]
 	}
-	if slot != nil && bytes.Equal(newest.encoded, entry.encoded) {
-		entry.table = newest.table
-	} else if entry.table, err = decodeTable(entry.encoded); err != nil {
-		if slot != nil && newest.metadataVersion < entry.metadataVersion {
-			c.replaceSlot(tableName, nil)
-		}
+	if errors.Is(err, ErrTableNotFound) && slot != nil && newest.metadataVersion < entry.metadataVersion {
+		c.replaceSlot(tableName, nil)
+	}
+	if err != nil {
 		return nil, err
 	}
 	switch {
@@ -124,6 +123,28 @@ func (c *Cache) loadTable(ctx context.Context, at kv.ReadVersion, key []byte) (*
 		slot.Store(&[2]cacheEntry{newest, entry})
 	}
 	return entry.table, nil
+}
+
+// resolveTable returns the cached descriptor if encoded is unchanged. Otherwise it
+// decodes it, and reads its settings from the table's tags.
+func (c *Cache) resolveTable(ctx context.Context, at kv.ReadVersion, tableName string, encoded []byte) (*Table, error) {
+	if slot := (*c.slots.Load())[tableName]; slot != nil {
+		if newest := slot.Load()[0]; bytes.Equal(newest.encoded, encoded) {
+			return newest.table, nil
+		}
+	}
+	table, err := decodeTable(encoded)
+	if err != nil {
+		return nil, err
+	}
+	tags, err := ReadValue[map[string]string](ctx, kv.NewTransaction(c.store, at), keys.TableTags(table.ID))
+	if err != nil {
+		return nil, err
+	}
+	if tags != nil {
+		table.Settings = ParseSettings(*tags)
+	}
+	return table, nil
 }
 
 // maxCachedTables bounds the slots left by tables that were deleted and never

@@ -64,6 +64,7 @@ func TestCacheReloadsOncePerMetadataVersion(t *testing.T) {
 		store := &countingStore{Store: kvtest.NewModel()}
 		cache := NewCache(store)
 		first, _ := cache.Get(t.Context(), writeTable(t, store, "orders", 1), "orders")
+		store.readCount.Store(0)
 		at := writeTable(t, store, "other", 2)
 		checkUnchanged := func() {
 			if table, err := cache.Get(t.Context(), at, "orders"); err != nil || table != first {
@@ -75,8 +76,8 @@ func TestCacheReloadsOncePerMetadataVersion(t *testing.T) {
 			callers.Go(checkUnchanged)
 		}
 		callers.Wait()
-		if allocations := testing.AllocsPerRun(100, checkUnchanged); allocations != 0 || store.readCount.Load() != 2 {
-			t.Errorf("%v allocations per hit and %d reads, expected 0 and 2", allocations, store.readCount.Load())
+		if allocations := testing.AllocsPerRun(100, checkUnchanged); allocations != 0 || store.readCount.Load() != 1 {
+			t.Errorf("%v allocations per hit and %d reads, expected 0 and 1", allocations, store.readCount.Load())
 		}
 	})
 }

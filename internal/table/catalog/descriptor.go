@@ -65,9 +65,10 @@ type Table struct {
 	Stream *Stream `json:",omitempty"`
 	// TimeToLive is nil unless item expiry is enabled.
 	TimeToLive *TimeToLive `json:",omitempty"`
-	// RequiresToken makes a write with no client-supplied token an error. It
-	// mirrors the tag RequireTokenTag.
-	RequiresToken bool `json:",omitempty"`
+	// Settings comes from the table's tags, and is set only in a descriptor from a Cache.
+	Settings Settings `json:"-"`
+	// SettingsRevision rises with each change of Settings, so that caches reload them.
+	SettingsRevision uint64 `json:",omitempty"`
 
 	// The remaining fields do not affect item calls.
 	UUID               string
@@ -80,9 +81,6 @@ type Table struct {
 	TableClass         string    `json:",omitempty"`
 	Capacity           Capacity  `json:",omitzero"`
 }
-
-// RequireTokenTag is the tag key whose value "true" sets Table.RequiresToken.
-const RequireTokenTag = "lamina:require-token"
 
 // FindIndex returns the index with the given name, or nil.
 func (t *Table) FindIndex(name string) *Index {

@@ -58,9 +58,15 @@ func (s TagSet) ListTags() []Tag {
 	return tags
 }
 
-// RequiresToken reports whether s turns on catalog.Table.RequiresToken.
-func (s TagSet) RequiresToken() bool {
-	return strings.EqualFold(s[catalog.RequireTokenTag], "true")
+// checkReservedTag refuses a misspelled tag, which would silently have no effect.
+func checkReservedTag(tag Tag) error {
+	if reserved := catalog.ListReservedTags(); !slices.Contains(reserved, tag.Key) {
+		return item.ValidationErrorf("Unknown tag %s: the prefix %s is reserved for %s", tag.Key, catalog.ReservedTagPrefix, strings.Join(reserved, ", "))
+	}
+	if _, ok := catalog.ParseTagValue(tag.Value); !ok {
+		return item.ValidationErrorf("The value of tag %s must be true or false, not '%s'", tag.Key, tag.Value)
+	}
+	return nil
 }
 
 func checkTags(tags []Tag) error {
@@ -80,8 +86,10 @@ func checkTags(tags []Tag) error {
 			return item.ValidationErrorf("Duplicate Tag Keys provided as input: Duplicate Tag Key found %s", tag.Key)
 		case strings.HasPrefix(tag.Key, "aws:"):
 			return item.ValidationErrorf("Tag Key cannot be prefixed with aws:, Key: %s", tag.Key)
-		case tag.Key == catalog.RequireTokenTag && !strings.EqualFold(tag.Value, "true") && !strings.EqualFold(tag.Value, "false"):
-			return item.ValidationErrorf("The value of tag %s must be true or false, not '%s'", tag.Key, tag.Value)
+		case strings.HasPrefix(strings.ToLower(strings.TrimSpace(tag.Key)), catalog.ReservedTagPrefix):
+			if err := checkReservedTag(tag); err != nil {
+				return err
+			}
 		}
 		isSeen[tag.Key] = true
 	}

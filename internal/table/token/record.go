@@ -1,0 +1,121 @@
+package token
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// A stored record is
+//
+//	record  = format version, [details, for an explicit token], result
+//	details = fingerprint (8), uvarint Unix milliseconds, uvarint table count, uvarint table id*
+//
+// In version 1, which is still read, details is only the fingerprint.
+const (
+	formatVersion   = 2
+	formatVersion1  = 1
+	fingerprintSize = 8
+)
+
+// ErrCorrupt means that a record is malformed or has an unknown version.
+var ErrCorrupt = errors.New("token: corrupt record")
+
+// Origin says when and where the write behind a record happened. Only an explicit
+// token's record of version 2 has one.
+type Origin struct {
+	// Time is the wall time of the write's read version, which precedes its commit by
+	// less than kv.TransactionLifetime.
+	Time time.Time
+	// TableIDs holds each table of the write once, with 0 for one that was not resolved.
+	TableIDs []uint32
+}
+
+// AppendHeader appends the part of a record that precedes the result.
+func (t *Token) AppendHeader(dst []byte, origin Origin) []byte {
+	dst = append(dst, formatVersion)
+	if t.Source != SourceExplicit {
+		return dst
+	}
+	dst = binary.BigEndian.AppendUint64(dst, t.Fingerprint)
+	dst = binary.AppendUvarint(dst, uint64(origin.Time.UnixMilli()))
+	dst = binary.AppendUvarint(dst, uint64(len(origin.TableIDs)))
+	for _, tableID := range origin.TableIDs {
+		dst = binary.AppendUvarint(dst, uint64(tableID))
+	}
+	return dst
+}
+
+// Record is a token's stored result.
+type Record struct {
+	Origin
+	Result []byte
+	// Copy, unless its Key is nil, stores the record under the token's other digest,
+	// which has none. A replay must commit it before it answers, or a retry that
+	// repeats only that digest would run again. The copy is in the original's time
+	// bucket, so it does not outlive the chunks and parts that Result refers to.
+	Copy kv.Mutation
+}
+
+// FindRecord returns the token's record, or nil, given the values of tokenKeys.Lookup.
+// With ErrMismatch it returns the record of the other request.
+func (t *Token) FindRecord(tokenKeys *Keys, values [][]byte) (*Record, error) {
+	var found *Record
+	var foundIndex, recordedDigests int
+	for i, value := range values {
+		if value == nil {
+			continue
+		}
+		record, err := t.decodeRecord(value)
+		if err != nil {
+			return record, err
+		}
+		recordedDigests |= 1 << (i % t.digestCount)
+		if found == nil {
+			found, foundIndex = record, i
+		}
+	}
+	if found != nil && recordedDigests != 1<<t.digestCount-1 {
+		// With two digests, the keys of one bucket are at an even index and the next.
+		found.Copy = kv.Set(tokenKeys.Lookup[foundIndex^1], values[foundIndex]).WithoutConflict()
+	}
+	return found, nil
+}
+
+func (t *Token) decodeRecord(value []byte) (*Record, error) {
+	if len(value) == 0 || (value[0] != formatVersion && value[0] != formatVersion1) {
+		return nil, ErrCorrupt
+	}
+	if t.Source != SourceExplicit {
+		return &Record{Result: value[1:]}, nil
+	}
+	if len(value) < 1+fingerprintSize {
+		return nil, ErrCorrupt
+	}
+	record := &Record{Result: value[1+fingerprintSize:]}
+	if value[0] == formatVersion && !record.consumeOrigin() {
+		return nil, ErrCorrupt
+	}
+	if binary.BigEndian.Uint64(value[1:]) != t.Fingerprint {
+		return record, ErrMismatch
+	}
+	return record, nil
+}
+
+// consumeOrigin moves the start of r.Result to r.Origin.
+func (r *Record) consumeOrigin() (ok bool) {
+	ok = true
+	readNumber := func() uint64 {
+		number, size := binary.Uvarint(r.Result)
+		ok = ok && size > 0
+		r.Result = r.Result[max(size, 0):]
+		return number
+	}
+	r.Time = time.UnixMilli(int64(readNumber()))
+	for count := readNumber(); count > 0 && ok; count-- {
+		r.TableIDs = append(r.TableIDs, uint32(readNumber()))
+	}
+	return ok
+}
