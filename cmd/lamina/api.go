@@ -66,7 +66,7 @@ func (o *apiOptions) run(ctx context.Context) error {
 	if err := o.serve.validate(&o.processOptions); err != nil {
 		return err
 	}
-	logger := o.startProcess(o.name)
+	logger := o.startProcess(o.name, o.zone)
 	backend, closeStore, err := o.backend.openStore(&o.clusterOptions, o.zone, logger)
 	if err != nil {
 		return err
@@ -84,6 +84,7 @@ func (o *apiOptions) run(ctx context.Context) error {
 		return err
 	}
 	identity.RegisterMetrics(prometheus.DefaultRegisterer)
+	o.reporter.AddCheck(identity.ListProblems)
 	listener, err := identity.Listen(o.peerAddress)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)

@@ -35,8 +35,8 @@ func (o *devOptions) run(ctx context.Context) error {
 	if err := o.serve.validate(&o.process); err != nil {
 		return err
 	}
-	logger := o.process.startProcess(devNodeName)
-	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, acceptsOperators: true}
+	logger := o.process.startProcess(devNodeName, devNodeName)
+	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, reporter: o.process.reporter}
 	return local.run(ctx, func(ctx context.Context, backend kv.Store) error {
 		return o.serve.serveAPI(ctx, &o.process, backend, nil, logger)
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/pki"
+	"github.com/beacon-ledger/lamina/internal/status"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -37,8 +38,8 @@ type devStore struct {
 	directory  string
 	logger     *slog.Logger
 	registerer prometheus.Registerer
-	// acceptsOperators opens a loopback port, with mutual TLS, for connectToDev.
-	acceptsOperators bool
+	// reporter, if set, opens a loopback port, with mutual TLS, for connectToDev.
+	reporter *status.Reporter
 }
 
 // run opens the store, runs body, and closes the store.
@@ -58,7 +59,8 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 		return err
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
-	if s.acceptsOperators {
+	if s.reporter != nil {
+		s.reporter.Serve(node.GetServer())
 		operatorListener, err := listenForOperators(s.directory)
 		if err != nil {
 			return err

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -79,8 +81,17 @@ func TestCallsReachLogAndStatusPageWithoutItemData(t *testing.T) {
 	server, endpoint := startDev(t, t.TempDir())
 	createAccount(t, endpoint)
 	_, requestID := callAPI(t, endpoint, "GetItem", "", `{`+accountKey+`}`)
-	snapshot, _ := sendRequest(t, http.MethodGet, laminatest.WaitForLog(t, server.logPath, ` url=(\S+)`)+"/status.json", "", http.Header{})
-	requireContains(t, snapshot, `"reads":{"call_count":1,`, `"writes":{"call_count":1,`, `"leader":"dev"`)
+	var snapshot string
+	laminatest.WaitUntil(t, "the status has the read and the write", func() error {
+		creditAccount(t, endpoint)
+		requireBalance(t, endpoint)
+		snapshot, _ = sendRequest(t, http.MethodGet, laminatest.WaitForLog(t, server.logPath, ` url=(\S+)`)+"/status.json", "", http.Header{})
+		if regexp.MustCompile(`"(reads|writes)":0[,}]|p99_seconds":null`).MatchString(snapshot) {
+			return errors.New(snapshot)
+		}
+		return nil
+	})
+	requireContains(t, snapshot, `"traffic":{"reads":`, "leader dev", `"cells":["accounts",`)
 	log := laminatest.ReadFile(t, server.logPath)
 	requireContains(t, log, "request_id="+requestID+" operation=GetItem status=200")
 	if strings.Contains(log+snapshot, "private-account") {

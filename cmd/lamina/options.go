@@ -16,6 +16,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/admin"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/pki"
+	"github.com/beacon-ledger/lamina/internal/status"
 	"github.com/beacon-ledger/lamina/internal/store"
 )
 
@@ -96,6 +97,9 @@ type processOptions struct {
 	admin    admin.Access
 	logLevel slog.Level
 	logsJSON bool
+	reporter *status.Reporter
+	// apiMetrics holds the API's and the table layer's metrics apart, because the status samples them every second.
+	apiMetrics *prometheus.Registry
 }
 
 func (o *processOptions) addFlags(flags *pflag.FlagSet) {
@@ -109,12 +113,14 @@ func (o *processOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 // startProcess waits for the start gate, if there is one, and returns the node's logger.
-func (o *processOptions) startProcess(name string) *slog.Logger {
+func (o *processOptions) startProcess(name, zone string) *slog.Logger {
 	tuneRuntime()
 	if os.Getenv(localcluster.StartGateVariable) != "" {
 		_, _ = io.Copy(io.Discard, os.Stdin) // an error also ends the wait
 	}
 	o.nodeName = name
+	o.reporter = status.NewReporter(name, zone, describeBuild().Version)
+	o.apiMetrics = prometheus.NewRegistry()
 	options := &slog.HandlerOptions{Level: o.logLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if o.logsJSON {
@@ -128,7 +134,7 @@ func (o *processOptions) runWithAdmin(config admin.Config, logger *slog.Logger, 
 	if o.admin.Address != "" {
 		config.Access = o.admin
 		config.NodeName = o.nodeName
-		config.Gatherer = prometheus.DefaultGatherer
+		config.Gatherer = prometheus.Gatherers{prometheus.DefaultGatherer, o.apiMetrics}
 		server, err := admin.Start(config)
 		if err != nil {
 			return err

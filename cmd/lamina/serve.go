@@ -9,7 +9,6 @@ import (
 	"net"
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 
 	"github.com/beacon-ledger/lamina/internal/admin"
@@ -17,8 +16,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
-	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/status"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/maintenance"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -85,17 +85,17 @@ func (o *serveOptions) validate(process *processOptions) error {
 func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, backend kv.Store, peers *peerEndpoint, logger *slog.Logger) error {
 	serviceConfig := o.service
 	serviceConfig.Store, serviceConfig.DecodeWrite = backend, protocol.NewWriteDecoder()
-	serviceConfig.Logger, serviceConfig.Registerer = logger, prometheus.DefaultRegisterer
+	serviceConfig.Logger, serviceConfig.Registerer = logger, process.apiMetrics
+	var peerClient *rpc.Client
 	if peers != nil {
+		peerClient = peers.client
 		serviceConfig.PeerAddress = peers.address
 		serviceConfig.Forward = func(ctx context.Context, address string, message []byte) ([]byte, error) {
 			return peers.client.Call(ctx, address, methodForward, message)
 		}
 	}
 	service := table.NewService(serviceConfig)
-	if peers != nil {
-		peers.server.HandleBlocking(methodForward, service.HandleForward)
-	}
+	gate := newFormatGate(protocol.NewHandler(service), backend)
 
 	listener, err := net.Listen("tcp", o.listenAddress)
 	if err != nil {
@@ -103,28 +103,45 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, ba
 	}
 	config := o.server
 	config.MaxInFlightBytes = int(o.maxInFlightSize)
-	config.Handler, config.Logger, config.Registerer = protocol.NewHandler(service), logger, prometheus.DefaultRegisterer
-	config.CheckReady = func(ctx context.Context) error {
-		_, err := backend.GetReadVersion(ctx)
-		return err
-	}
+	config.Handler, config.Logger, config.Registerer = gate, logger, process.apiMetrics
+	config.CheckReady = gate.checkReady
 	server, err := api.NewServer(listener, config)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	monitor := status.NewMonitor(process.apiMetrics)
+	process.reporter.SetMonitor(monitor)
+	process.reporter.AddCheck(server.ListProblems)
+	if peers != nil {
+		process.reporter.Serve(peers.server)
+	}
+	collector := newCollector(backend, peerClient, process.reporter)
 
 	// The service outlives ctx, because draining calls still need it.
 	serviceContext, stopService := context.WithCancel(context.Background())
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stopService()
-	background.Go(func() { service.Run(serviceContext) })
-	adminConfig := admin.Config{CheckReady: config.CheckReady}
-	if connection, isBuiltIn := backend.(*store.Connection); isBuiltIn {
-		adminConfig.GetStatus = connection.GetStatus
-	}
-	return process.runWithAdmin(adminConfig, logger, func() error {
+	ctx, stopServing := context.WithCancelCause(ctx)
+	defer stopServing(nil)
+	background.Go(func() { stopServing(gate.run(serviceContext)) })
+	background.Go(func() { monitor.Run(serviceContext) })
+	background.Go(func() { collector.Run(serviceContext) })
+	background.Go(func() {
+		if !gate.waitUntilOpen(serviceContext) {
+			return
+		}
+		if peers != nil {
+			peers.server.HandleBlocking(methodForward, service.HandleForward)
+		}
+		service.Run(serviceContext)
+	})
+	err = process.runWithAdmin(admin.Config{CheckReady: config.CheckReady, Collect: collector.Collect}, logger, func() error {
 		logger.Info("serving the DynamoDB protocol", "address", listener.Addr().String())
 		return server.Serve(ctx)
 	})
+	if cause := context.Cause(ctx); errors.Is(cause, catalog.ErrNewerFormat) {
+		return errors.Join(cause, err)
+	}
+	return err
 }

@@ -74,7 +74,7 @@ func (o *storeOptions) run(ctx context.Context) error {
 	if err := o.admin.Validate(); err != nil {
 		return err
 	}
-	logger := o.startProcess(o.name)
+	logger := o.startProcess(o.name, o.zone)
 	limitHeapGrowth()
 	go prefaultBlockCache()
 	roles, err := parseRoles(o.roles)
@@ -86,6 +86,11 @@ func (o *storeOptions) run(ctx context.Context) error {
 		return err
 	}
 	identity.RegisterMetrics(prometheus.DefaultRegisterer)
+	o.reporter.AddCheck(identity.ListProblems)
+	store.WaitForOlderNodes(ctx, vfs.Default, o.dataDirectory, identity.Dial, o.seeds, logger)
+	if ctx.Err() != nil {
+		return nil
+	}
 	listener, err := identity.Listen(o.listenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -106,7 +111,13 @@ func (o *storeOptions) run(ctx context.Context) error {
 		}
 		return nil
 	}
-	err = o.runWithAdmin(admin.Config{CheckReady: checkReady, GetStatus: node.GetStatus}, logger, func() error {
+	o.reporter.Serve(node.GetServer())
+	// Only the status uses this connection.
+	connection := store.Connect(identity.Dial, append([]string{o.getAdvertisedAddress(listener)}, o.seeds...), o.zone)
+	defer connection.Close()
+	collector := newCollector(connection, nil, o.reporter)
+	go collector.Run(ctx)
+	err = o.runWithAdmin(admin.Config{CheckReady: checkReady, Collect: collector.Collect}, logger, func() error {
 		select {
 		case <-ctx.Done():
 		case <-node.Stopped():

@@ -17,6 +17,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // targetOptions select the store of an operator's command: a cluster, FoundationDB,
@@ -42,6 +43,12 @@ func (o *targetOptions) runWithStore(command *cobra.Command, body func(context.C
 	return o.openTarget(command, func(ctx context.Context, target kv.Store) error {
 		if _, err := callWithTimeout(ctx, o.timeout, target.GetReadVersion); err != nil {
 			return describeUnavailability(err)
+		}
+		// body reports any other error in its own terms.
+		formatContext, cancel := context.WithTimeout(ctx, o.timeout)
+		defer cancel()
+		if err := catalog.CheckFormat(formatContext, target); errors.Is(err, catalog.ErrNewerFormat) {
+			return err
 		}
 		return body(ctx, target)
 	})

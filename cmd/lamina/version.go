@@ -21,11 +21,12 @@ type format struct {
 }
 
 var formats = []format{
-	{"Data directory", 1, "store/directory.go"},
+	{"Data directory", 2, "store/directory.go"},
 	{"Sequencer log", 3, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
 	{"Storage database", 3, "store/storage/state.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
+	{"Table data", 2, "table/catalog/format.go"},
 	{"Catalog and job values", 1, "table/catalog/codec.go"},
 	{"Item head and chunks", 1, "table/record/record.go"},
 	{"Index entry", 1, "table/index/entry.go"},

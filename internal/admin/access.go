@@ -59,7 +59,10 @@ func restrictAccess(tokenFile string, handler http.Handler) http.HandlerFunc {
 			}
 			presented := []byte(getPresentedToken(request))
 			if !slices.ContainsFunc(tokens, func(token string) bool { return subtle.ConstantTimeCompare(presented, []byte(token)) == 1 }) {
-				writer.Header().Set("WWW-Authenticate", `Basic realm="Lamina"`)
+				// A challenge would suspend the page's poll behind a password dialog, which looks like a timeout.
+				if request.Header.Get("X-Requested-With") == "" {
+					writer.Header().Set("WWW-Authenticate", `Basic realm="Lamina"`)
+				}
 				http.Error(writer, "send the admin token as a bearer token or as the password", http.StatusUnauthorized)
 				return
 			}

@@ -6,14 +6,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"path"
-	"time"
 
-	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/sync/singleflight"
 
-	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/status"
 )
-
-const durationMetric = "lamina_api_request_duration_seconds"
 
 //go:embed page
 var pageFiles embed.FS
@@ -23,68 +20,24 @@ func servePage(writer http.ResponseWriter, request *http.Request) {
 	http.ServeFileFS(writer, request, pageFiles, path.Join("page", request.URL.Path))
 }
 
-// snapshot is what the page polls. The page derives rates from consecutive snapshots.
+// snapshot is what the page polls.
 type snapshot struct {
-	NodeName         string              `json:"node"`
-	UnixMilliseconds int64               `json:"time_ms"`
-	Reads            histogram           `json:"reads"`
-	Writes           histogram           `json:"writes"`
-	Cluster          *wire.ClusterStatus `json:"cluster,omitempty"`
-	ClusterError     string              `json:"cluster_error,omitempty"`
+	status.View
+	NodeName string `json:"node"`
+	// Traffic is nil if no API node answered.
+	Traffic *status.Traffic `json:"traffic"`
 }
 
-// histogram holds the durations of the calls since the node started.
-type histogram struct {
-	CallCount uint64 `json:"call_count"`
-	// CumulativeCounts[i] calls took at most UpperBounds[i] seconds.
-	UpperBounds      []float64 `json:"upper_bounds,omitempty"`
-	CumulativeCounts []uint64  `json:"cumulative_counts,omitempty"`
-}
-
-func (h *histogram) addSeries(series *dto.Histogram) {
-	buckets := series.GetBucket()
-	if h.UpperBounds == nil {
-		h.UpperBounds, h.CumulativeCounts = make([]float64, len(buckets)), make([]uint64, len(buckets))
+// newSnapshotHandler lets concurrent viewers share one round of calls to the nodes.
+func (c *Config) newSnapshotHandler() http.HandlerFunc {
+	var rounds singleflight.Group
+	return func(writer http.ResponseWriter, request *http.Request) {
+		current, _, _ := rounds.Do("", func() (any, error) {
+			report := c.Collect(context.WithoutCancel(request.Context()))
+			return snapshot{report.BuildView(), c.NodeName, report.Traffic}, nil
+		})
+		writer.Header().Set("Content-Type", "application/json")
+		writer.Header().Set("Cache-Control", "no-store")
+		_ = json.NewEncoder(writer).Encode(current) // fails only if the client has disconnected
 	}
-	h.CallCount += series.GetSampleCount()
-	for i, bucket := range buckets {
-		h.UpperBounds[i] = bucket.GetUpperBound()
-		h.CumulativeCounts[i] += bucket.GetCumulativeCount()
-	}
-}
-
-func (s *snapshot) addDurations(family *dto.MetricFamily) {
-	for _, series := range family.GetMetric() {
-		switch operation := series.GetLabel()[0].GetValue(); operation {
-		case "PutItem", "UpdateItem", "DeleteItem", "BatchWriteItem", "TransactWriteItems":
-			s.Writes.addSeries(series.GetHistogram())
-		case "GetItem", "BatchGetItem", "TransactGetItems", "Query", "Scan":
-			s.Reads.addSeries(series.GetHistogram())
-		}
-	}
-}
-
-func (c *Config) serveSnapshot(writer http.ResponseWriter, request *http.Request) {
-	families, err := c.Gatherer.Gather()
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	current := snapshot{NodeName: c.NodeName, UnixMilliseconds: time.Now().UnixMilli()}
-	for _, family := range families {
-		if family.GetName() == durationMetric {
-			current.addDurations(family)
-		}
-	}
-	if c.GetStatus != nil {
-		ctx, cancel := context.WithTimeout(request.Context(), storeTimeout)
-		defer cancel()
-		if status, err := c.GetStatus(ctx); err == nil {
-			current.Cluster = &status
-		} else {
-			current.ClusterError = err.Error()
-		}
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(current) // fails only if the client has disconnected
 }

@@ -15,11 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/status"
 )
 
-// storeTimeout bounds Config.CheckReady and Config.GetStatus.
-const storeTimeout = time.Second
+const readinessTimeout = time.Second
 
 // Config describes the endpoints of one node.
 type Config struct {
@@ -27,8 +26,8 @@ type Config struct {
 	NodeName   string
 	Gatherer   prometheus.Gatherer
 	CheckReady func(context.Context) error
-	// GetStatus is nil on FoundationDB.
-	GetStatus func(context.Context) (wire.ClusterStatus, error)
+	// Collect must bound its own duration.
+	Collect func(context.Context) *status.Report
 }
 
 // Start serves the endpoints until the server is closed. Its Addr is the bound address.
@@ -51,13 +50,13 @@ func (c *Config) newRouter() http.Handler {
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /ready", c.serveReadiness)
-	mux.HandleFunc("GET /status.json", c.serveSnapshot)
+	mux.HandleFunc("GET /status.json", c.newSnapshotHandler())
 	mux.HandleFunc("GET /", servePage)
 	return mux
 }
 
 func (c *Config) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), storeTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), readinessTimeout)
 	defer cancel()
 	if c.CheckReady(ctx) != nil {
 		http.Error(writer, "not ready: the node is not in contact with the cluster", http.StatusServiceUnavailable)

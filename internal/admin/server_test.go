@@ -9,14 +9,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/status"
 )
 
 const firstToken, secondToken = "first-token-0123456789", "second-token-0123456789"
@@ -24,7 +22,10 @@ const firstToken, secondToken = "first-token-0123456789", "second-token-01234567
 var protectedPaths = []string{"/", "/status.js", "/status.json", "/metrics", "/debug/pprof/heap"}
 
 func newConfig(tokenFile string) Config {
-	return Config{Access: Access{Address: "127.0.0.1:0", TokenFile: tokenFile}, Gatherer: prometheus.NewRegistry(), CheckReady: func(context.Context) error { return nil }}
+	return Config{
+		Access: Access{Address: "127.0.0.1:0", TokenFile: tokenFile}, Gatherer: prometheus.NewRegistry(), CheckReady: func(context.Context) error { return nil },
+		Collect: func(context.Context) *status.Report { return &status.Report{} },
+	}
 }
 
 func writeTokenFile(t *testing.T, directory, content string) string {
@@ -79,25 +80,30 @@ func TestStartRefusesUnprotectedEndpoints(t *testing.T) {
 	}
 }
 
-func TestSnapshotHasDurationsWhileClusterIsUnavailable(t *testing.T) {
-	registry, failure := prometheus.NewRegistry(), errors.New("no leader")
-	durations := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{Name: durationMetric, Buckets: []float64{1, 2}}, []string{"operation"})
-	for operation, seconds := range map[string]float64{"PutItem": 1, "TransactWriteItems": 3, "Query": 2, "CreateTable": 1} {
-		durations.WithLabelValues(operation).Observe(seconds)
-	}
+func TestSnapshotIsServedWhileClusterIsUnavailable(t *testing.T) {
 	config := Config{
-		Gatherer: registry, CheckReady: func(context.Context) error { return failure },
-		GetStatus: func(context.Context) (wire.ClusterStatus, error) { return wire.ClusterStatus{}, failure },
+		NodeName: "api-1", CheckReady: func(context.Context) error { return errors.New("no leader") },
+		Collect: func(context.Context) *status.Report {
+			return &status.Report{IsUnavailable: true, Traffic: &status.Traffic{Failed: 3}}
+		},
 	}
 	requireStatus(t, config, "http://localhost/health", "", http.StatusOK)
 	requireStatus(t, config, "http://localhost/ready", "", http.StatusServiceUnavailable)
 	var actual snapshot
 	err := json.Unmarshal(requireStatus(t, config, "http://localhost/status.json", "", http.StatusOK), &actual)
-	expected := snapshot{
-		UnixMilliseconds: actual.UnixMilliseconds, ClusterError: "no leader",
-		Reads: histogram{1, []float64{1, 2}, []uint64{0, 1}}, Writes: histogram{2, []float64{1, 2}, []uint64{1, 1}},
+	if err != nil || actual.NodeName != "api-1" || actual.Headline != "UNAVAILABLE." || actual.Traffic.Failed != 3 {
+		t.Errorf("snapshot is %+v with error %v", actual, err)
 	}
-	if !reflect.DeepEqual(actual, expected) {
-		t.Errorf("snapshot is %+v with error %v, expected %+v", actual, err, expected)
+}
+
+func TestPollWithRejectedTokenGetsNoChallenge(t *testing.T) {
+	config := newConfig(writeTokenFile(t, t.TempDir(), firstToken))
+	for requester, expectsChallenge := range map[string]bool{"": true, "fetch": false} {
+		request, response := httptest.NewRequest(http.MethodGet, "/status.json", nil), httptest.NewRecorder()
+		request.Header.Set("X-Requested-With", requester)
+		restrictAccess(config.TokenFile, config.newRouter())(response, request)
+		if challenge := response.Header().Get("WWW-Authenticate"); response.Code != http.StatusUnauthorized || (challenge != "") != expectsChallenge {
+			t.Errorf("X-Requested-With %q: status %d, challenge %q", requester, response.Code, challenge)
+		}
 	}
 }

@@ -35,10 +35,15 @@ func newMetrics(server *Server) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_api_in_flight_bytes", Help: "Bytes reserved for request bodies and large unsent responses.",
 	}, func() float64 { return float64(server.byteBudget.used.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_api_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate that clients see expires; 0 without TLS.",
+	}, func() float64 { return float64(max(0, server.getCertificateExpiry().Unix())) })
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "lamina_api_request_duration_seconds",
 		Help:    "Time from a call's headers to its encoded response, for failed calls too.",
-		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10},
+		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 5.5, 10}, // Calls that time out end just after 5 s.
+		// The status reads the native buckets.
+		NativeHistogramBucketFactor: 1.1,
 	}, []string{"operation"})
 	m := &metrics{
 		durations: map[string]func() prometheus.Observer{},

@@ -5,6 +5,8 @@
 // data and no secret.
 package health
 
+import "time"
+
 // Problem is a condition that an operator should act on.
 type Problem struct {
 	// Message states the condition in the user's terms, as a lowercase clause.
@@ -25,4 +27,21 @@ type Fact struct {
 type Findings struct {
 	Problems []Problem `json:"problems,omitempty"`
 	Facts    []Fact    `json:"facts,omitempty"`
+}
+
+// expiryNotice equals the notice of the rules in deploy/alerts.yml.
+const expiryNotice = 30 * 24 * time.Hour
+
+// CheckExpiry returns a warning if the certificate that subject names expires soon,
+// and a problem if it has expired.
+func CheckExpiry(subject string, expiry time.Time, action string) []Problem {
+	date := expiry.UTC().Format("2006-01-02 15:04 MST")
+	switch remaining := time.Until(expiry); {
+	case remaining <= 0:
+		return []Problem{{Message: subject + " expired on " + date, Action: action}}
+	case remaining < expiryNotice:
+		return []Problem{{Message: subject + " expires on " + date, Action: action, IsWarning: true}}
+	default:
+		return nil
+	}
 }

@@ -8,9 +8,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/beacon-ledger/lamina/internal/health"
 )
 
 // Identity is a node's membership of a cluster. It reads its directory at each
@@ -50,12 +53,30 @@ func (i *Identity) RegisterMetrics(registerer prometheus.Registerer) {
 		Name: "lamina_certificate_expiry_timestamp_seconds",
 		Help: "Unix time at which the node certificate or its authority expires; 0 if they are invalid.",
 	}, func() float64 {
-		chain, err := i.loadChain()
+		expiry, err := i.readExpiry()
 		if err != nil {
 			return 0
 		}
-		return float64(min(chain[0].NotAfter.Unix(), chain[len(chain)-1].NotAfter.Unix()))
+		return float64(expiry.Unix())
 	})
+}
+
+func (i *Identity) readExpiry() (time.Time, error) {
+	chain, err := i.loadChain()
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(min(chain[0].NotAfter.Unix(), chain[len(chain)-1].NotAfter.Unix()), 0), nil
+}
+
+// ListProblems reports certificates in the directory that are invalid or expire soon.
+func (i *Identity) ListProblems() []health.Problem {
+	const action = "Run `lamina certs renew`, and copy ca.crt and node.pem to every node. No restart is needed."
+	expiry, err := i.readExpiry()
+	if err != nil {
+		return []health.Problem{{Message: "new connections between nodes fail: " + err.Error(), Action: action}}
+	}
+	return health.CheckExpiry("the node certificate or its authority", expiry, action)
 }
 
 // Listen accepts connections from the cluster's nodes on a TCP address.

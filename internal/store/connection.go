@@ -18,13 +18,14 @@ type Connection struct {
 	Transport *rpc.Client
 	Locator   *locator.Locator
 	Feed      *feed.Feed
+	Seeds     []string
 }
 
 // Connect returns a connection that prefers the replicas in zone. It does not wait for the store.
 func Connect(dial rpc.Dialer, seeds []string, zone string) *Connection {
 	transport := rpc.NewClient(dial)
 	cluster := locator.New(transport, seeds)
-	return &Connection{client.New(transport, cluster, zone), transport, cluster, feed.New(dial, cluster, zone)}
+	return &Connection{client.New(transport, cluster, zone), transport, cluster, feed.New(dial, cluster, zone), seeds}
 }
 
 // InitializeAndWait creates the cluster unless it exists, and waits until it serves.
@@ -50,6 +51,9 @@ func (c *Connection) GetFirstVersion(ctx context.Context) (kv.Version, error) {
 func (c *Connection) GetStatus(ctx context.Context) (wire.ClusterStatus, error) {
 	return locator.CallLeader(ctx, c.Locator, wire.GetStatus, struct{}{})
 }
+
+// ListNodes returns the store nodes in the newest known topology. The slice is read-only.
+func (c *Connection) ListNodes() []wire.Node { return c.Locator.GetTopology().Nodes }
 
 // Close releases the connection.
 func (c *Connection) Close() {

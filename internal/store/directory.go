@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion covers every file in a data directory: it rises with each release
+	// that writes one which the previous release cannot read. Every earlier version opens.
+	formatVersion = 2
 	identityFile  = "node.json"
 )
 
@@ -38,8 +40,8 @@ func ReadIdentity(fs vfs.FS, directory string) (Identity, error) {
 	if err := json.NewDecoder(file).Decode(&stored); err != nil {
 		return stored, fmt.Errorf("%s is corrupt; delete it, and start the node that owns the directory: %w", path, err)
 	}
-	if stored.FormatVersion != formatVersion {
-		return stored, fmt.Errorf("%s: format version %d is not the supported version %d; run a newer release", path, stored.FormatVersion, formatVersion)
+	if stored.FormatVersion < 1 || stored.FormatVersion > formatVersion {
+		return stored, fmt.Errorf("%s: format version %d is not among the supported versions 1 to %d; run a newer release", path, stored.FormatVersion, formatVersion)
 	}
 	return stored, nil
 }
@@ -55,10 +57,8 @@ func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 
 // claimDirectory creates and locks a data directory, unless it belongs to another node.
 func claimDirectory(fs vfs.FS, directory string, expected Identity) (io.Closer, error) {
-	for _, role := range []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage} {
-		if err := durable.MakeDirectory(fs, fs.PathJoin(directory, string(role))); err != nil {
-			return nil, err
-		}
+	if err := durable.MakeDirectory(fs, directory); err != nil {
+		return nil, err
 	}
 	lock, err := LockDirectory(fs, directory)
 	if err != nil {
@@ -67,9 +67,14 @@ func claimDirectory(fs vfs.FS, directory string, expected Identity) (io.Closer, 
 	stored, err := ReadIdentity(fs, directory)
 	if errors.Is(err, os.ErrNotExist) {
 		err = writeJSON(fs, fs.PathJoin(directory, identityFile), expected)
-	} else if err == nil && stored != expected {
+	} else if err == nil && (stored.ClusterID != expected.ClusterID || stored.Name != expected.Name) {
 		err = fmt.Errorf("data directory %s belongs to node %q of cluster %s, not to node %q of cluster %s",
 			directory, stored.Name, stored.ClusterID, expected.Name, expected.ClusterID)
+	}
+	for _, role := range []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage} {
+		if err == nil {
+			err = durable.MakeDirectory(fs, fs.PathJoin(directory, string(role)))
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())

@@ -81,7 +81,12 @@ func Open(config Config) (*Node, error) {
 	if err := claimAddress(&config); err != nil {
 		return nil, errors.Join(err, config.Listener.Close(), lock.Close())
 	}
+	if err := raiseDirectoryVersion(config.FS, config.Directory); err != nil {
+		return nil, errors.Join(err, config.Listener.Close(), lock.Close())
+	}
 	n := &Node{config: config, lock: lock, server: rpc.NewServer(config.Listener), client: rpc.NewClient(config.Dial), stopped: make(chan struct{})}
+	n.server.LogMismatches(config.Logger)
+	n.client.LogMismatches(config.Logger)
 	n.locator = locator.New(n.client, append([]string{config.Self.Address}, config.Seeds...))
 	n.hold = openLogHold(config.FS, config.Directory, config.Logger)
 	n.sequencer, err = sequencer.Open(sequencer.Config{
@@ -115,10 +120,8 @@ func Open(config Config) (*Node, error) {
 // IsReady reports whether the leader has answered the node's last report.
 func (n *Node) IsReady() bool { return n.isMember.Load() }
 
-// GetStatus returns the leader's view of the cluster.
-func (n *Node) GetStatus(ctx context.Context) (wire.ClusterStatus, error) {
-	return locator.CallLeader(ctx, n.locator, wire.GetStatus, struct{}{})
-}
+// GetServer returns the node's server, to which the process may add methods from 128 up.
+func (n *Node) GetServer() *rpc.Server { return n.server }
 
 // Stopped is closed when the node cannot continue. Close then returns the cause.
 func (n *Node) Stopped() <-chan struct{} { return n.stopped }

@@ -20,6 +20,10 @@ func ForceRecovery(fs vfs.FS, directory string, options sequencer.RecoveryOption
 	if err != nil {
 		return sequencer.RecoverySummary{}, err
 	}
+	// Opening the log writes to it, even in a dry run.
+	if err := raiseDirectoryVersion(fs, directory); err != nil {
+		return sequencer.RecoverySummary{}, errors.Join(err, lock.Close())
+	}
 	options.NodeName = owner.Name
 	summary, err := sequencer.ForceRecovery(fs, fs.PathJoin(directory, string(wire.RoleSequencer)), options)
 	return summary, errors.Join(err, lock.Close())

@@ -43,7 +43,7 @@ export class Plot {
       const textContent = `${label} ${Number.isFinite(values[index]) ? compactFormat.format(values[index]) : "–"}`;
       return Object.assign(document.createElement("span"), { className, textContent });
     }));
-    this.figure.hidden = false;
+    this.figure.hidden &&= !values.some(Number.isFinite);
   }
 
   /** @param {number} nowMs @returns {Generator<SVGElement>} */

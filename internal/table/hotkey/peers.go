@@ -18,9 +18,10 @@ const (
 	heartbeatVersion = 1
 	heartbeatSize    = 9
 	// HeartbeatInterval is how often a node must call Peers.Refresh.
-	HeartbeatInterval  = time.Second
-	heartbeatTimeout   = 4 * HeartbeatInterval
-	heartbeatRetention = time.Minute
+	HeartbeatInterval = time.Second
+	heartbeatTimeout  = 4 * HeartbeatInterval
+	// heartbeatRetention is how long the status lists a node that has died.
+	heartbeatRetention = 15 * time.Minute
 )
 
 // Peers is one node's view of the live API nodes, kept through heartbeat keys.
@@ -103,4 +104,18 @@ func (p *Peers) ClearHeartbeat(ctx context.Context) error {
 		transaction.Write(kv.Clear(keys.Heartbeat(p.address)).WithoutConflict())
 		return nil
 	})
+}
+
+// ListAddresses returns the peer address of each API node that runs, or that died within heartbeatRetention.
+func ListAddresses(ctx context.Context, store kv.Store) (addresses []string, err error) {
+	prefix := keys.Heartbeat("")
+	err = kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		result, err := transaction.GetRange(ctx, kv.RangeRead{Range: kv.PrefixRange(prefix)})
+		addresses = nil
+		for _, row := range result.Rows {
+			addresses = append(addresses, string(row.Key[len(prefix):]))
+		}
+		return err
+	})
+	return addresses, err
 }

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/api"
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	formatRetryDelay    = 20 * time.Millisecond
+	formatCheckInterval = 5 * time.Second
+)
+
+// formatGate keeps an API node from using the store until it knows that no later
+// release has. The node listens meanwhile, since the store may be down for long.
+type formatGate struct {
+	handler api.Handler
+	store   kv.Store
+	opened  chan struct{}
+}
+
+func newFormatGate(handler api.Handler, store kv.Store) *formatGate {
+	return &formatGate{handler: handler, store: store, opened: make(chan struct{})}
+}
+
+// run opens the gate, and keeps checking. It returns catalog.ErrNewerFormat, or nil when ctx ends.
+func (g *formatGate) run(ctx context.Context) error {
+	isOpen := false
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+		attemptContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+		err := catalog.ClaimFormat(attemptContext, g.store)
+		cancel()
+		switch {
+		case errors.Is(err, catalog.ErrNewerFormat):
+			return err
+		case isOpen:
+		case err != nil:
+			delay = formatRetryDelay
+		default:
+			close(g.opened)
+			isOpen, delay = true, formatCheckInterval
+		}
+	}
+	return nil
+}
+
+// waitUntilOpen returns false if ctx ends first.
+func (g *formatGate) waitUntilOpen(ctx context.Context) bool {
+	select {
+	case <-g.opened: // Unlike the select below, this takes no lock once the gate is open.
+		return true
+	default:
+	}
+	select {
+	case <-g.opened:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Handle implements api.Handler. If the gate stays closed, ctx has ended, so the
+// handler reaches no store and answers as it does for an unreachable one.
+func (g *formatGate) Handle(ctx context.Context, request *protocol.Request, buffer []byte) protocol.Response {
+	g.waitUntilOpen(ctx)
+	return g.handler.Handle(ctx, request, buffer)
+}
+
+// checkReady succeeds if the gate is open and the store answers.
+func (g *formatGate) checkReady(ctx context.Context) error {
+	if !g.waitUntilOpen(ctx) {
+		return ctx.Err()
+	}
+	_, err := g.store.GetReadVersion(ctx)
+	return err
+}

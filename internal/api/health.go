@@ -1,0 +1,31 @@
+package api
+
+import (
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/health"
+)
+
+// getCertificateExpiry returns the zero time without TLS.
+func (s *Server) getCertificateExpiry() time.Time {
+	if s.certificate == nil {
+		return time.Time{}
+	}
+	return s.certificate.current.Load().Leaf.NotAfter
+}
+
+// ListProblems returns what an operator must fix on this node.
+func (s *Server) ListProblems() []health.Problem {
+	var problems []health.Problem
+	if err := s.GetReloadFailure(); err != nil {
+		problems = append(problems, health.Problem{
+			Message: "a changed file could not be loaded: " + err.Error(),
+			Action:  "Correct the file; the node loads it again within a second. Until then it accepts no new key or certificate.",
+		})
+	}
+	if expiry := s.getCertificateExpiry(); !expiry.IsZero() {
+		problems = append(problems, health.CheckExpiry("the certificate that clients see", expiry,
+			"Replace the files of --tls-cert and --tls-key. No restart is needed.")...)
+	}
+	return problems
+}

@@ -1,0 +1,294 @@
+package status
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// maxErrorShare is the share of an API node's calls that it may refuse or fail.
+	maxErrorShare = 0.01
+	// maxConsumerIdleTime exceeds the polling interval of the usual stream libraries.
+	maxConsumerIdleTime = time.Minute
+	maxConsumerLag      = time.Minute
+	// consumerWindow covers the nodes that serve one consumer's shards at the same time.
+	consumerWindow = windowSampleCount * sampleInterval
+
+	stateUp       = "up"
+	stateDown     = "down"
+	stateSilent   = "no answer"
+	stateMismatch = "other protocol"
+)
+
+// The next step for each kind of problem. docs/operate/operations.md has the details.
+const (
+	actionStartStore = "Start the store nodes that do not answer, on their existing directories; that loses nothing. " +
+		"Use `lamina recover` only if most voters' disks are gone for good."
+	actionNoLeader  = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`."
+	actionReachable = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
+	actionReadFails = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
+	actionUpgrade   = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
+	actionStartAPI  = "Restart or replace it; it has no state. A node that was removed leaves this list after some minutes."
+	actionRefused   = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
+	actionFailed    = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."
+	actionStopped   = "Restart the consumer before the stream's retention passes, or disable the stream if nothing needs it."
+	actionLagging   = "Give the consumer more workers, and let it call again at once after a full page."
+)
+
+func (r *Report) addProblem(action, format string, arguments ...any) {
+	r.Details = append(r.Details, health.Problem{Message: fmt.Sprintf(format, arguments...), Action: action})
+}
+
+func (r *Report) addWarning(action, format string, arguments ...any) {
+	r.Details = append(r.Details, health.Problem{Message: fmt.Sprintf(format, arguments...), Action: action, IsWarning: true})
+}
+
+func assembleReport(seen *observation) *Report {
+	report := &Report{HasStoreStatus: seen.store != nil, IsUnavailable: seen.store == nil && seen.readError != nil}
+	if seen.store != nil {
+		report.ClusterStatus = *seen.store
+	} else if seen.storeError != nil || seen.readError != nil {
+		report.FailureTolerance = -1
+	}
+	report.addStoreNodes(seen)
+	report.addStoreFailure(seen)
+	activities := report.addAPINodes(seen)
+	report.addNodeProblems(seen)
+	report.addTables(seen.schema, activities)
+	for _, hot := range report.ClusterStatus.HotRanges {
+		content := "keys from " + cmp.Or(hot.BeginPrefix, "the start")
+		if seen.schema != nil {
+			content = seen.schema.describeRange(hot.BeginPrefix, hot.EndPrefix)
+		}
+		report.HotRanges = append(report.HotRanges, HotRange{hot, content})
+	}
+	for _, findings := range seen.findings {
+		report.Details = append(report.Details, findings.Problems...)
+		report.Facts = append(report.Facts, findings.Facts...)
+	}
+
+	var warnings []health.Problem
+	details := report.Details
+	report.Problems, report.Details = []string{}, []health.Problem{}
+	for _, problem := range details {
+		if problem.IsWarning {
+			warnings = append(warnings, problem)
+			continue
+		}
+		report.Problems = append(report.Problems, problem.Message)
+		report.Details = append(report.Details, problem)
+	}
+	report.Details = append(report.Details, warnings...)
+	report.IsHealthy = len(report.Problems) == 0
+	return report
+}
+
+func isMismatch(err error) bool {
+	_, found := errors.AsType[*rpc.ProtocolError](err)
+	return found
+}
+
+func (r *Report) addStoreNodes(seen *observation) {
+	for index, node := range seen.directory.StoreNodes {
+		answered := seen.answers[node.Address]
+		described := StoreNode{NodeStatus: wire.NodeStatus{Node: node}, State: stateUp, Version: answered.report.Version}
+		if seen.store != nil {
+			described.NodeStatus = seen.store.Nodes[index]
+			described.State = describeStoreState(&described.NodeStatus, seen.store.Leader)
+		} else if answered.err != nil {
+			described.State = stateSilent
+		}
+		if isMismatch(answered.err) {
+			described.State = stateMismatch
+			r.addProblem(actionUpgrade, "store node %s: %v", node.Name, answered.err)
+		}
+		r.Nodes = append(r.Nodes, described)
+	}
+}
+
+func describeStoreState(node *wire.NodeStatus, leader string) string {
+	switch {
+	case node.IsDown:
+		return stateDown
+	case !node.IsReporting:
+		return stateSilent
+	case node.NeedsReset:
+		return "resetting"
+	case node.IsDraining:
+		return "draining"
+	case node.Name == leader:
+		return "up, leader"
+	case node.IsVoter:
+		return "up, voter"
+	default:
+		return stateUp
+	}
+}
+
+// addStoreFailure explains a store that did not answer. The error of the call itself
+// names only a symptom, such as a node that is not the leader.
+func (r *Report) addStoreFailure(seen *observation) {
+	var silentNames []string
+	var firstFailure error
+	for _, node := range r.Nodes {
+		if node.State == stateSilent {
+			silentNames = append(silentNames, node.Name)
+			firstFailure = cmp.Or(firstFailure, seen.answers[node.Address].err)
+		}
+	}
+	hasMismatch := slices.ContainsFunc(r.Nodes, func(node StoreNode) bool { return node.State == stateMismatch })
+	switch {
+	case seen.storeError == nil && seen.readError != nil:
+		r.addProblem(actionReadFails, "the catalog cannot be read: %v", seen.readError)
+	case seen.storeError == nil:
+	case seen.readError == nil:
+		r.addProblem(actionNoLeader, "the store serves reads, but its leader did not report its status in time")
+	case len(silentNames) == len(r.Nodes):
+		r.addProblem(actionReachable, "the cluster is unavailable or not running, since no store node answers: %v", cmp.Or(firstFailure, seen.storeError))
+	case len(silentNames) > 0:
+		r.addProblem(actionStartStore, "every call fails, because the store has no majority: %d of %d store nodes do not answer (%s)",
+			len(silentNames), len(r.Nodes), joinNames(silentNames))
+	case !hasMismatch:
+		r.addProblem(actionNoLeader, "every call fails, because the store nodes run but have elected no leader")
+	}
+}
+
+// listReports returns the report of each process that answered, by its address or else under "".
+func (o *observation) listReports() map[string]nodeReport {
+	reports := map[string]nodeReport{}
+	hasLocal := false
+	for address, answered := range o.answers {
+		if answered.err == nil {
+			reports[address] = answered.report
+			hasLocal = hasLocal || (o.local != nil && o.local.ProcessID == answered.report.ProcessID)
+		}
+	}
+	if o.local != nil && !hasLocal {
+		reports[""] = *o.local
+	}
+	return reports
+}
+
+func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
+	for address, node := range seen.listReports() {
+		if node.Activity != nil {
+			activities = append(activities, node.Activity)
+			r.APINodes = append(r.APINodes, APINode{node.Name, node.Zone, address, stateUp, node.Version, sumTraffic(node.Activity)})
+		}
+	}
+	slices.SortFunc(r.APINodes, func(a, b APINode) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
+	})
+	r.Traffic = sumTraffic(activities...)
+	r.addErrorRate(actionRefused, "are throttled", func(traffic *Traffic) float64 { return traffic.Refused })
+	r.addErrorRate(actionFailed, "fail", func(traffic *Traffic) float64 { return traffic.Failed })
+
+	for _, address := range seen.directory.APIAddresses {
+		switch err := seen.answers[address].err; {
+		case isMismatch(err):
+			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateMismatch})
+			r.addProblem(actionUpgrade, "API node %s: %v", address, err)
+		case err != nil:
+			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateSilent})
+			r.addWarning(actionStartAPI, "API node %s does not answer", address)
+		}
+	}
+	if len(activities) == 0 && len(r.APINodes) > 0 {
+		r.addProblem("Start an API node. If they run, check that this machine can reach their --peer-listen ports.", "no API node answers")
+	}
+	return activities
+}
+
+// addErrorRate adds one problem for all the API nodes on which getRate is above maxErrorShare of the calls.
+func (r *Report) addErrorRate(action, predicate string, getRate func(*Traffic) float64) {
+	var worstName string
+	var worstShare float64
+	nodeCount := 0
+	for _, node := range r.APINodes {
+		if share := getShare(getRate(node.Traffic), node.Traffic); share > maxErrorShare {
+			nodeCount++
+			if share > worstShare {
+				worstName, worstShare = node.Name, share
+			}
+		}
+	}
+	if nodeCount > 0 {
+		r.addProblem(action, "%s of all calls %s, on %d of %d API nodes; the worst is %s with %s",
+			formatPercent(getShare(getRate(r.Traffic), r.Traffic)), predicate, nodeCount, len(r.APINodes), worstName, formatPercent(worstShare))
+	}
+}
+
+func getShare(rate float64, traffic *Traffic) float64 {
+	if rate == 0 {
+		return 0
+	}
+	return rate / traffic.getTotal()
+}
+
+// addNodeProblems lists once a problem that several nodes have, such as an expiring certificate.
+func (r *Report) addNodeProblems(seen *observation) {
+	namesByProblem := map[health.Problem][]string{}
+	for _, node := range seen.listReports() {
+		for _, problem := range node.Problems {
+			namesByProblem[problem] = append(namesByProblem[problem], node.Name)
+		}
+	}
+	for _, problem := range slices.SortedFunc(maps.Keys(namesByProblem), func(a, b health.Problem) int { return cmp.Compare(a.Message, b.Message) }) {
+		names := namesByProblem[problem]
+		slices.Sort(names)
+		problem.Message = fmt.Sprintf("on %s: %s", joinNames(names), problem.Message)
+		r.Details = append(r.Details, problem)
+	}
+}
+
+func (r *Report) addTables(current *schema, activities []*activity) {
+	if current == nil {
+		return
+	}
+	for _, table := range current.tables {
+		if table.HasStream {
+			table.Consumer = describeConsumer(table.Name, activities)
+		}
+		r.Tables = append(r.Tables, table)
+		switch consumer := table.Consumer; {
+		case consumer == nil:
+		case consumer.isStopped():
+			r.addWarning(actionStopped, "no consumer has read the stream of %s for %s", table.Name, formatSeconds(consumer.IdleSeconds))
+		case consumer.isLagging():
+			r.addWarning(actionLagging, "a consumer of %s is %s behind", table.Name, formatSeconds(consumer.LagSeconds))
+		}
+	}
+}
+
+func (c *Consumer) isStopped() bool { return c.IdleSeconds > maxConsumerIdleTime.Seconds() }
+
+func (c *Consumer) isLagging() bool { return c.LagSeconds > maxConsumerLag.Seconds() }
+
+// describeConsumer ignores the lag on nodes that the consumer has since left.
+func describeConsumer(tableName string, activities []*activity) *Consumer {
+	var nodes []consumerActivity
+	for _, node := range activities {
+		if consumer, hasServed := node.Consumers[tableName]; hasServed {
+			nodes = append(nodes, consumer)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	idleTime := slices.MinFunc(nodes, func(a, b consumerActivity) int { return cmp.Compare(a.IdleTime, b.IdleTime) }).IdleTime
+	consumer := &Consumer{IdleSeconds: idleTime.Seconds()}
+	for _, node := range nodes {
+		if node.IdleTime <= idleTime+consumerWindow {
+			consumer.LagSeconds = max(consumer.LagSeconds, node.LagSeconds)
+		}
+	}
+	return consumer
+}

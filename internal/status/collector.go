@@ -1,0 +1,217 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// maxSchemaAge keeps a page that polls every second from reading every descriptor as often.
+	maxSchemaAge      = 5 * time.Second
+	directoryInterval = 10 * time.Second
+	// maxNodeTimeout bounds the wait for nodes, of which the dead ones always use it up.
+	maxNodeTimeout = 2 * time.Second
+)
+
+// Check reports on a part of the cluster whose state is in the store.
+type Check func(context.Context, kv.Store) (health.Findings, error)
+
+// BuiltInStore is the part of the built-in store that kv.Store does not cover.
+type BuiltInStore interface {
+	// GetStatus returns the leader's view.
+	GetStatus(context.Context) (wire.ClusterStatus, error)
+	// ListNodes returns the store nodes that the caller last heard of, without I/O.
+	ListNodes() []wire.Node
+}
+
+// Collector builds Reports. It is safe for concurrent use. Only Store and Timeout are required.
+type Collector struct {
+	// Store may also implement BuiltInStore.
+	Store kv.Store
+	// Transport reaches the other nodes.
+	Transport *rpc.Client
+	// Seeds are the addresses of some store nodes.
+	Seeds []string
+	// Local is the Reporter of this process, if it is a node.
+	Local  *Reporter
+	Checks []Check
+	// Timeout bounds the wait for the store. The wait for the nodes follows it.
+	Timeout time.Duration
+
+	schema atomic.Pointer[schema]
+}
+
+// observation is what the sources answered. assembleReport is a pure function of it.
+type observation struct {
+	// store is nil on FoundationDB, or with storeError.
+	store      *wire.ClusterStatus
+	storeError error
+	// schema is nil with readError.
+	schema    *schema
+	readError error
+	findings  []health.Findings
+	directory directory
+	// answers is keyed by address, and local is this process's report.
+	answers map[string]answer
+	local   *nodeReport
+}
+
+type answer struct {
+	report nodeReport
+	err    error
+}
+
+// Collect returns the cluster's state. It reports a failure as a problem.
+func (c *Collector) Collect(ctx context.Context) *Report {
+	var seen observation
+	c.observeStore(ctx, &seen)
+	c.observeNodes(ctx, &seen)
+	return assembleReport(&seen)
+}
+
+// Run keeps Local's list of nodes current until ctx ends, for the reports during an outage.
+func (c *Collector) Run(ctx context.Context) {
+	for delay := sampleInterval; wait.Sleep(ctx, delay); delay = min(2*delay, directoryInterval) {
+		readContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+		_, _ = c.readAPIAddresses(readContext) // After a failure the last list stays.
+		cancel()
+	}
+}
+
+func (c *Collector) readAPIAddresses(ctx context.Context) ([]string, error) {
+	addresses, err := hotkey.ListAddresses(ctx, c.Store)
+	if err == nil && c.Local != nil {
+		c.Local.updateDirectory(func(known *directory) {
+			known.APIAddresses = addresses
+			if builtIn, isBuiltIn := c.Store.(BuiltInStore); isBuiltIn {
+				known.StoreNodes = builtIn.ListNodes()
+			}
+		})
+	}
+	return addresses, err
+}
+
+func (c *Collector) observeStore(ctx context.Context, seen *observation) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	var running sync.WaitGroup
+	defer running.Wait()
+	if builtIn, isBuiltIn := c.Store.(BuiltInStore); isBuiltIn {
+		running.Go(func() {
+			status, err := builtIn.GetStatus(ctx)
+			seen.storeError = err
+			if err != nil {
+				return
+			}
+			seen.store = &status
+			for _, node := range status.Nodes {
+				seen.directory.StoreNodes = append(seen.directory.StoreNodes, node.Node)
+			}
+		})
+	}
+	running.Go(func() {
+		seen.directory.APIAddresses, seen.readError = c.readAPIAddresses(ctx)
+		if seen.readError == nil {
+			seen.schema, seen.readError = c.getSchema(ctx)
+		}
+	})
+	seen.findings = make([]health.Findings, len(c.Checks))
+	for index, check := range c.Checks {
+		running.Go(func() { seen.findings[index] = runCheck(ctx, check, c.Store) })
+	}
+}
+
+func runCheck(ctx context.Context, check Check, store kv.Store) health.Findings {
+	findings, err := check(ctx, store)
+	// The report has its own problem for a store that cannot be read.
+	if err != nil && ctx.Err() == nil && !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrOverloaded) {
+		findings.Problems = append(findings.Problems, health.Problem{Message: "a check failed: " + err.Error(), Action: "Run `lamina verify`, and read the API nodes' logs."})
+	}
+	return findings
+}
+
+func (c *Collector) getSchema(ctx context.Context) (current *schema, err error) {
+	if cached := c.schema.Load(); cached != nil && time.Since(cached.readTime) < maxSchemaAge {
+		return cached, nil
+	}
+	err = kv.RunTransaction(ctx, c.Store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		current, err = readSchema(ctx, transaction)
+		return err
+	})
+	c.schema.Store(current)
+	return current, err
+}
+
+func (c *Collector) observeNodes(ctx context.Context, seen *observation) {
+	if c.Local != nil {
+		seen.local = new(c.Local.buildReport())
+	}
+	if seen.storeError != nil || seen.readError != nil {
+		known := c.recallDirectory(ctx)
+		if seen.storeError != nil {
+			seen.directory.StoreNodes = known.StoreNodes
+		}
+		if seen.readError != nil {
+			seen.directory.APIAddresses = known.APIAddresses
+		}
+	}
+	if c.Transport == nil {
+		return
+	}
+	addresses := slices.Clone(seen.directory.APIAddresses)
+	for _, node := range seen.directory.StoreNodes {
+		addresses = append(addresses, node.Address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, maxNodeTimeout))
+	defer cancel()
+	answers := make([]answer, len(addresses))
+	var running sync.WaitGroup
+	for index, address := range addresses {
+		running.Go(func() {
+			answers[index].report, answers[index].err = getNodeReport.Call(ctx, c.Transport, address, struct{}{})
+		})
+	}
+	running.Wait()
+	seen.answers = map[string]answer{}
+	for index, address := range addresses {
+		seen.answers[address] = answers[index]
+	}
+}
+
+// recallDirectory returns this node's last list of nodes, or else that of the first
+// seed to answer with one. Without either, it lists the seeds themselves.
+func (c *Collector) recallDirectory(ctx context.Context) (known directory) {
+	if c.Local != nil {
+		known = c.Local.getDirectory()
+	}
+	if len(known.StoreNodes) > 0 || len(c.Seeds) == 0 {
+		return known
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, maxNodeTimeout))
+	defer cancel()
+	replies := make(chan directory, len(c.Seeds))
+	for _, address := range c.Seeds {
+		go func() {
+			reply, _ := getDirectory.Call(ctx, c.Transport, address, struct{}{}) // Asking for its report names the failure.
+			replies <- reply
+		}()
+	}
+	for _, address := range c.Seeds {
+		if reply := <-replies; len(reply.StoreNodes) > 0 {
+			return reply
+		}
+		known.StoreNodes = append(known.StoreNodes, wire.Node{Name: address, Address: address})
+	}
+	return known
+}

@@ -1,0 +1,180 @@
+package status
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	durationMetric = "lamina_api_request_duration_seconds"
+	errorMetric    = "lamina_api_errors_total"
+	lagMetric      = "lamina_stream_consumer_lag_seconds"
+
+	sampleInterval = time.Second
+	// windowSampleCount samples span the five seconds over which rates are measured.
+	windowSampleCount = 6
+	// consumerRetention is how long a node remembers a consumer that has stopped.
+	consumerRetention = 24 * time.Hour
+)
+
+// callKind groups operations.
+type callKind string
+
+const (
+	readCall  callKind = "read"
+	writeCall callKind = "write"
+	// otherCall covers the schema and stream operations.
+	otherCall callKind = "other"
+)
+
+func classifyOperation(operation string) callKind {
+	switch operation {
+	case "GetItem", "BatchGetItem", "TransactGetItems", "Query", "Scan":
+		return readCall
+	case "PutItem", "UpdateItem", "DeleteItem", "BatchWriteItem", "TransactWriteItems":
+		return writeCall
+	default:
+		return otherCall
+	}
+}
+
+// calls holds the counts, or the rates per second, of one callKind.
+type calls struct {
+	// Durations covers every call, the refused and failed ones too.
+	Durations histogram `json:"durations"`
+	// Refused calls were throttled, and Failed ones ended with a 5xx status. An error
+	// that the caller caused, such as a failed condition, is an answer.
+	Refused float64 `json:"refused"`
+	Failed  float64 `json:"failed"`
+}
+
+// consumerActivity describes the GetRecords calls for one table on one node.
+type consumerActivity struct {
+	IdleTime time.Duration `json:"idle_time"`
+	// LagSeconds is the highest lag in the last window that had a call.
+	LagSeconds float64 `json:"lag_seconds"`
+}
+
+// activity is what an API node has served recently.
+type activity struct {
+	Calls     map[callKind]calls          `json:"calls"`
+	Consumers map[string]consumerActivity `json:"consumers"`
+}
+
+// sample holds a node's counters at one time.
+type sample struct {
+	time        time.Time
+	calls       map[callKind]*calls
+	lagsByTable map[string]histogram
+}
+
+type lastPage struct {
+	time       time.Time
+	lagSeconds float64
+}
+
+// Monitor derives an API node's recent activity from its metrics. It is safe for concurrent use.
+type Monitor struct {
+	gatherer prometheus.Gatherer
+
+	mutex     sync.Mutex
+	window    []sample
+	lastPages map[string]lastPage
+}
+
+// NewMonitor returns a Monitor of the API server's and the table layer's metrics in gatherer.
+func NewMonitor(gatherer prometheus.Gatherer) *Monitor {
+	monitor := &Monitor{gatherer: gatherer, lastPages: map[string]lastPage{}}
+	monitor.window = []sample{monitor.takeSample()}
+	return monitor
+}
+
+// Run samples the metrics until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	for wait.Sleep(ctx, sampleInterval) {
+		m.addSample(m.takeSample())
+	}
+}
+
+func (m *Monitor) takeSample() sample {
+	current := sample{time: time.Now(), calls: map[callKind]*calls{}, lagsByTable: map[string]histogram{}}
+	for _, kind := range []callKind{readCall, writeCall, otherCall} {
+		current.calls[kind] = &calls{Durations: histogram{}}
+	}
+	families, _ := m.gatherer.Gather() // With an error it still returns the consistent families, and /metrics reports it.
+	for _, family := range families {
+		for _, series := range family.GetMetric() {
+			current.addSeries(family.GetName(), series)
+		}
+	}
+	return current
+}
+
+func (s *sample) addSeries(name string, series *dto.Metric) {
+	switch name {
+	case durationMetric:
+		s.calls[classifyOperation(getLabel(series, "operation"))].Durations.addSeries(series.GetHistogram())
+	case errorMetric:
+		counts := s.calls[classifyOperation(getLabel(series, "operation"))]
+		switch getLabel(series, "code") {
+		case "ThrottlingException":
+			counts.Refused += series.GetCounter().GetValue()
+		case "ServiceUnavailable", "OutcomeUnknown", "InternalServerError":
+			counts.Failed += series.GetCounter().GetValue()
+		}
+	case lagMetric:
+		lags := histogram{}
+		lags.addSeries(series.GetHistogram())
+		s.lagsByTable[getLabel(series, "table")] = lags
+	}
+}
+
+func getLabel(series *dto.Metric, name string) string {
+	for _, label := range series.GetLabel() {
+		if label.GetName() == name {
+			return label.GetValue()
+		}
+	}
+	return ""
+}
+
+func (m *Monitor) addSample(current sample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.window[len(m.window)-1]
+	m.window = append(m.window[max(0, len(m.window)+1-windowSampleCount):], current)
+	for tableName, lags := range current.lagsByTable {
+		if lags.getTotal() > previous.lagsByTable[tableName].getTotal() {
+			highestLag := lags.getRates(m.window[0].lagsByTable[tableName], 1).estimateQuantile(1)
+			m.lastPages[tableName] = lastPage{current.time, *highestLag}
+		}
+	}
+	maps.DeleteFunc(m.lastPages, func(_ string, page lastPage) bool { return current.time.Sub(page.time) > consumerRetention })
+}
+
+func (m *Monitor) measureActivity() *activity {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	first, last := m.window[0], m.window[len(m.window)-1]
+	seconds := max(last.time.Sub(first.time), sampleInterval).Seconds()
+	result := &activity{Calls: map[callKind]calls{}, Consumers: map[string]consumerActivity{}}
+	for kind, counts := range last.calls {
+		earlier := first.calls[kind]
+		result.Calls[kind] = calls{
+			Durations: counts.Durations.getRates(earlier.Durations, seconds),
+			Refused:   (counts.Refused - earlier.Refused) / seconds,
+			Failed:    (counts.Failed - earlier.Failed) / seconds,
+		}
+	}
+	for tableName, page := range m.lastPages {
+		result.Consumers[tableName] = consumerActivity{time.Since(page.time), page.lagSeconds}
+	}
+	return result
+}

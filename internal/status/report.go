@@ -1,0 +1,122 @@
+package status
+
+import (
+	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// Report is the state of a cluster, and the output of `lamina status --json`.
+type Report struct {
+	// ClusterStatus has the problems of every source. Its other fields are zero unless HasStoreStatus.
+	wire.ClusterStatus
+	// HasStoreStatus is false on FoundationDB, and while the sequencer has no leader.
+	HasStoreStatus bool `json:"has_store_status"`
+	// IsUnavailable means that the store answered neither for its status nor for a read.
+	IsUnavailable bool          `json:"unavailable"`
+	Facts         []health.Fact `json:"facts"`
+
+	// Traffic is the sum over the APINodes that answered, or nil if none did.
+	Traffic   *Traffic    `json:"traffic"`
+	APINodes  []APINode   `json:"api_nodes"`
+	Nodes     []StoreNode `json:"nodes"`
+	Tables    []Table     `json:"tables"`
+	HotRanges []HotRange  `json:"hot_ranges"`
+}
+
+// Traffic describes the calls of the last few seconds.
+type Traffic struct {
+	// Reads, Writes and OtherCalls are answered calls per second.
+	Reads      float64 `json:"reads"`
+	Writes     float64 `json:"writes"`
+	OtherCalls float64 `json:"other_calls"`
+	// Refused and Failed are the calls per second that were throttled or ended with a 5xx status.
+	Refused float64 `json:"refused"`
+	Failed  float64 `json:"failed"`
+	// The latencies are in seconds, and nil without a call.
+	ReadP50  *float64 `json:"read_p50_seconds"`
+	ReadP99  *float64 `json:"read_p99_seconds"`
+	WriteP50 *float64 `json:"write_p50_seconds"`
+	WriteP99 *float64 `json:"write_p99_seconds"`
+}
+
+func (t *Traffic) getTotal() float64 { return t.Reads + t.Writes + t.OtherCalls + t.Refused + t.Failed }
+
+// sumTraffic returns nil if there is no activity.
+func sumTraffic(activities ...*activity) *Traffic {
+	if len(activities) == 0 {
+		return nil
+	}
+	var traffic Traffic
+	durations := map[callKind]histogram{readCall: {}, writeCall: {}, otherCall: {}}
+	for kind, answered := range map[callKind]*float64{readCall: &traffic.Reads, writeCall: &traffic.Writes, otherCall: &traffic.OtherCalls} {
+		for _, node := range activities {
+			rates := node.Calls[kind]
+			durations[kind].addHistogram(rates.Durations)
+			// A sample can fall between a call's error count and its duration.
+			*answered += max(0, rates.Durations.getTotal()-rates.Refused-rates.Failed)
+			traffic.Refused += rates.Refused
+			traffic.Failed += rates.Failed
+		}
+	}
+	traffic.ReadP50 = durations[readCall].estimateQuantile(0.5)
+	traffic.ReadP99 = durations[readCall].estimateQuantile(0.99)
+	traffic.WriteP50 = durations[writeCall].estimateQuantile(0.5)
+	traffic.WriteP99 = durations[writeCall].estimateQuantile(0.99)
+	return &traffic
+}
+
+// APINode describes one API node. If it did not answer, only Address and State are set.
+type APINode struct {
+	Name    string   `json:"name"`
+	Zone    string   `json:"zone"`
+	Address string   `json:"address"`
+	State   string   `json:"state"`
+	Version string   `json:"version"`
+	Traffic *Traffic `json:"traffic"`
+}
+
+// StoreNode describes one store node. Version is empty if it did not answer.
+type StoreNode struct {
+	wire.NodeStatus
+	State   string `json:"state"`
+	Version string `json:"version"`
+}
+
+// Usage is the last background measurement of a table or an index.
+type Usage struct {
+	ItemCount int64 `json:"item_count"`
+	SizeBytes int64 `json:"size_bytes"`
+}
+
+// Table describes one table.
+type Table struct {
+	Name string `json:"name"`
+	// Usage is nil until the table has been measured.
+	Usage     *Usage  `json:"usage"`
+	Indexes   []Index `json:"indexes"`
+	HasStream bool    `json:"has_stream"`
+	// Consumer is nil if no API node has served the stream's records.
+	Consumer *Consumer `json:"consumer"`
+}
+
+// Index describes one secondary index.
+type Index struct {
+	Name          string `json:"name"`
+	IsBackfilling bool   `json:"backfilling"`
+	Usage         *Usage `json:"usage"`
+}
+
+// Consumer describes all the readers of one stream, which a server cannot tell apart.
+type Consumer struct {
+	// IdleSeconds is the time since the last GetRecords call.
+	IdleSeconds float64 `json:"idle_seconds"`
+	// LagSeconds is the highest age of a page's first record, at that time.
+	LagSeconds float64 `json:"lag_seconds"`
+}
+
+// HotRange is a busy key range.
+type HotRange struct {
+	wire.RangeStatus
+	// Content names the tables, indexes and streams in the range.
+	Content string `json:"content"`
+}

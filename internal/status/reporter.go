@@ -1,0 +1,97 @@
+package status
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// The methods that every node serves.
+const (
+	getNodeReport rpc.JSONMethod[struct{}, nodeReport] = 160
+	getDirectory  rpc.JSONMethod[struct{}, directory]  = 161
+)
+
+// nodeReport is one process's account of itself.
+type nodeReport struct {
+	// ProcessID is random. It identifies a process that is reached in two ways.
+	ProcessID uint64           `json:"process_id"`
+	Name      string           `json:"name"`
+	Zone      string           `json:"zone"`
+	Version   string           `json:"version"`
+	Problems  []health.Problem `json:"problems,omitempty"`
+	// Activity is nil unless the process serves the API.
+	Activity *activity `json:"activity,omitempty"`
+}
+
+// directory lists the nodes of a cluster. Nodes keep the last one that they read, so
+// that the silent nodes can be named while the store is unavailable.
+type directory struct {
+	StoreNodes   []wire.Node `json:"store_nodes"`
+	APIAddresses []string    `json:"api_addresses"`
+}
+
+// Reporter answers Collectors for one process. It is safe for concurrent use.
+type Reporter struct {
+	identity nodeReport
+
+	mutex     sync.Mutex
+	checks    []func() []health.Problem
+	monitor   *Monitor
+	directory directory
+}
+
+// NewReporter returns the Reporter of a node that runs the release version.
+func NewReporter(name, zone, version string) *Reporter {
+	return &Reporter{identity: nodeReport{ProcessID: rand.Uint64(), Name: name, Zone: zone, Version: version}}
+}
+
+// AddCheck adds a source of this node's problems. check runs for each report, so it must not block.
+func (r *Reporter) AddCheck(check func() []health.Problem) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.checks = append(r.checks, check)
+}
+
+// SetMonitor makes the process an API node, whose calls monitor measures.
+func (r *Reporter) SetMonitor(monitor *Monitor) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.monitor = monitor
+}
+
+// Serve answers Collectors on server.
+func (r *Reporter) Serve(server *rpc.Server) {
+	getNodeReport.Handle(server, func(context.Context, struct{}) (nodeReport, error) { return r.buildReport(), nil })
+	getDirectory.Handle(server, func(context.Context, struct{}) (directory, error) { return r.getDirectory(), nil })
+}
+
+func (r *Reporter) buildReport() nodeReport {
+	r.mutex.Lock()
+	checks, monitor := r.checks, r.monitor
+	r.mutex.Unlock()
+	report := r.identity
+	for _, check := range checks {
+		report.Problems = append(report.Problems, check()...)
+	}
+	if monitor != nil {
+		report.Activity = monitor.measureActivity()
+	}
+	return report
+}
+
+func (r *Reporter) getDirectory() directory {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.directory
+}
+
+func (r *Reporter) updateDirectory(update func(*directory)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.directory)
+}

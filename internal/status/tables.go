@@ -1,0 +1,105 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// schema is the catalog at one time.
+type schema struct {
+	readTime time.Time
+	tables   []Table
+	spans    []namedSpan
+}
+
+// namedSpan is the keys of one thing that a user knows by name.
+type namedSpan struct {
+	kv.Range
+	name string
+}
+
+func readSchema(ctx context.Context, transaction *kv.Transaction) (*schema, error) {
+	descriptors, err := catalog.List(ctx, transaction, "", 0)
+	if err != nil {
+		return nil, err
+	}
+	statisticsKeys := make([][]byte, len(descriptors))
+	for index, descriptor := range descriptors {
+		statisticsKeys[index] = keys.TableStatistics(descriptor.ID)
+	}
+	values, err := transaction.Get(ctx, statisticsKeys...)
+	if err != nil {
+		return nil, err
+	}
+	result := &schema{readTime: time.Now(), spans: listNamedSpans(descriptors)}
+	for index, descriptor := range descriptors {
+		statistics := new(catalog.Statistics)
+		if values[index] != nil {
+			statistics, err = catalog.DecodeValue[catalog.Statistics](values[index])
+			if err != nil {
+				return nil, fmt.Errorf("statistics of table %s: %w", descriptor.Name, err)
+			}
+		}
+		result.tables = append(result.tables, describeTable(descriptor, statistics))
+	}
+	return result, nil
+}
+
+func describeTable(descriptor *catalog.Table, statistics *catalog.Statistics) Table {
+	getUsage := func(id uint32) *Usage {
+		if usage, isMeasured := statistics.UsageByID[id]; isMeasured {
+			return &Usage{usage.ItemCount, usage.SizeBytes}
+		}
+		return nil
+	}
+	table := Table{Name: descriptor.Name, Usage: getUsage(descriptor.ID), HasStream: descriptor.Stream != nil}
+	for _, index := range descriptor.Indexes {
+		table.Indexes = append(table.Indexes, Index{index.Name, index.State == catalog.IndexBackfilling, getUsage(index.ID)})
+	}
+	return table
+}
+
+// listNamedSpans puts first what is most likely to have traffic.
+func listNamedSpans(descriptors []*catalog.Table) []namedSpan {
+	var primary, secondary []namedSpan
+	for _, table := range descriptors {
+		primary = append(primary, namedSpan{kv.PrefixRange(keys.ItemPrefix(table.ID)), "table " + table.Name})
+		for _, index := range table.Indexes {
+			primary = append(primary, namedSpan{kv.PrefixRange(keys.IndexPrefix(index.ID)), "index " + index.Name + " of " + table.Name})
+		}
+		if table.Stream != nil {
+			primary = append(primary, namedSpan{kv.PrefixRange(keys.StreamPrefix(table.Stream.ID)), "stream of " + table.Name})
+		}
+		if table.TimeToLive != nil {
+			secondary = append(secondary, namedSpan{kv.PrefixRange(keys.ExpiryPrefix(table.TimeToLive.IndexID)), "time to live of " + table.Name})
+		}
+		secondary = append(secondary, namedSpan{kv.PrefixRange(keys.ChunkPrefix(table.ID)), "large items of " + table.Name})
+	}
+	tokens := namedSpan{kv.Range{Begin: keys.TokenShardPrefix(0), End: kv.PrefixRange(keys.TokenShardPrefix(255)).End}, "idempotency tokens"}
+	return append(append(primary, tokens), secondary...)
+}
+
+// describeRange names the content of the range between two hexadecimal key prefixes.
+func (s *schema) describeRange(beginPrefix, endPrefix string) string {
+	begin, _ := hex.DecodeString(beginPrefix) // The leader encoded both.
+	end, _ := hex.DecodeString(endPrefix)
+	if len(end) == 0 {
+		end = kv.MaxKey
+	} else if beginPrefix == endPrefix {
+		end = kv.PrefixRange(end).End // The boundaries differ only after their prefixes.
+	}
+	var names []string
+	for _, span := range s.spans {
+		if !span.Intersect(kv.Range{Begin: begin, End: end}).IsEmpty() {
+			names = append(names, span.name)
+		}
+	}
+	return cmp.Or(joinNames(names), "catalog, jobs or deleted data")
+}

@@ -1,0 +1,255 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/beacon-ledger/lamina/internal/health"
+)
+
+// unknown stands for a figure that is not current.
+const unknown = "-"
+
+// maxListedNames bounds a list of names in a sentence or a cell.
+const maxListedNames = 3
+
+// View is a Report as text. The command and the page only lay it out.
+type View struct {
+	IsHealthy bool             `json:"healthy"`
+	Headline  string           `json:"headline"`
+	Problems  []health.Problem `json:"problems"`
+	Facts     []health.Fact    `json:"facts"`
+	Sections  []Section        `json:"sections"`
+}
+
+// Section is a table.
+type Section struct {
+	Title    string   `json:"title"`
+	Headings []string `json:"headings"`
+	// TextColumnCount columns come first, and the others hold figures.
+	TextColumnCount int   `json:"text_column_count"`
+	Rows            []Row `json:"rows"`
+}
+
+// Row is a line of a Section.
+type Row struct {
+	Cells      []string `json:"cells"`
+	HasProblem bool     `json:"has_problem"`
+}
+
+// addRow fills the columns after cells with unknown.
+func (s *Section) addRow(hasProblem bool, cells ...string) {
+	for index := range cells {
+		cells[index] = cmp.Or(cells[index], unknown)
+	}
+	s.Rows = append(s.Rows, Row{append(cells, slices.Repeat([]string{unknown}, len(s.Headings)-len(cells))...), hasProblem})
+}
+
+// BuildView formats r.
+func (r *Report) BuildView() View {
+	sections := []Section{r.formatAPINodes(), r.formatStoreNodes(), r.formatTables(), r.formatHotRanges()}
+	return View{
+		IsHealthy: r.IsHealthy, Headline: r.formatHeadline(), Problems: r.Details, Facts: append(r.listFacts(), r.Facts...),
+		Sections: slices.DeleteFunc(sections, func(section Section) bool { return len(section.Rows) == 0 }),
+	}
+}
+
+func (r *Report) formatHeadline() string {
+	headline := "HEALTHY."
+	if r.IsUnavailable {
+		headline = "UNAVAILABLE."
+	} else if !r.IsHealthy {
+		headline = "NOT HEALTHY."
+	}
+	if r.HasStoreStatus {
+		headline += fmt.Sprintf(" Further node failures tolerated: %d", max(r.FailureTolerance, 0))
+	}
+	return headline
+}
+
+func (r *Report) listFacts() (facts []health.Fact) {
+	addFact := func(name, format string, arguments ...any) {
+		facts = append(facts, health.Fact{Name: name, Value: fmt.Sprintf(format, arguments...)})
+	}
+	if traffic := r.Traffic; traffic != nil {
+		addFact("Answered", "%s reads/s, %s writes/s, %s other calls/s", formatRate(traffic.Reads), formatRate(traffic.Writes), formatRate(traffic.OtherCalls))
+		addFact("Errors", "%s/s throttled, %s/s failed: %s of all calls",
+			formatRate(traffic.Refused), formatRate(traffic.Failed), formatPercent(getShare(traffic.Refused+traffic.Failed, traffic)))
+	}
+	if !r.HasStoreStatus {
+		return facts
+	}
+	var causes []string
+	if r.ThrottleReason != "" {
+		causes = append(causes, fmt.Sprintf("the store refuses background work and %d%% of writes, because %s", r.Admission.ShedPercent, r.ThrottleReason))
+	}
+	if r.Traffic != nil && r.Traffic.Refused > 0 {
+		causes = append(causes, fmt.Sprintf("API nodes refuse %s of all calls", formatPercent(getShare(r.Traffic.Refused, r.Traffic))))
+	}
+	addFact("Throttling", "%s", cmp.Or(strings.Join(causes, "; "), "none"))
+	addFact("Sequencer", "leader %s, term %d, %d of %d voters active", r.Leader, r.Term, r.ActiveVoterCount, r.TargetVoterCount)
+	addFact("Ranges", "%d with %d replicas; %d moving, %d under-replicated, %d unavailable",
+		r.RangeCount, r.ReplicationFactor, r.MovingRangeCount, r.UnderReplicatedRangeCount, r.UnavailableRangeCount)
+	return facts
+}
+
+func (r *Report) formatAPINodes() Section {
+	section := Section{Title: "API nodes", TextColumnCount: 5, Headings: []string{
+		"API node", "Zone", "Address", "State", "Version", "Reads/s", "Writes/s", "Throttled/s", "Failed/s", "Read p99", "Write p99",
+	}}
+	for _, node := range r.APINodes {
+		cells := []string{node.Name, node.Zone, node.Address, node.State, node.Version}
+		traffic := node.Traffic
+		if traffic == nil {
+			section.addRow(true, cells...)
+			continue
+		}
+		section.addRow(getShare(max(traffic.Refused, traffic.Failed), traffic) > maxErrorShare, append(cells,
+			formatRate(traffic.Reads), formatRate(traffic.Writes), formatRate(traffic.Refused), formatRate(traffic.Failed),
+			formatLatency(traffic.ReadP99), formatLatency(traffic.WriteP99))...)
+	}
+	return section
+}
+
+func (r *Report) formatStoreNodes() Section {
+	section := Section{Title: "Store nodes", TextColumnCount: 5, Headings: []string{
+		"Store node", "Zone", "Roles", "State", "Version", "Replicas", "Data", "Log", "Disk free", "Lag", "Keys written/s", "Reads/s",
+	}}
+	for _, node := range slices.SortedStableFunc(slices.Values(r.Nodes), func(a, b StoreNode) int { return cmp.Compare(a.Zone, b.Zone) }) {
+		cells := []string{node.Name, node.Zone, strings.Trim(fmt.Sprint(node.Roles), "[]"), node.State, node.Version}
+		if r.HasStoreStatus {
+			cells = append(cells, strconv.Itoa(node.ReplicaCount))
+		}
+		if node.IsReporting {
+			cells = append(cells, formatBytes(node.Bytes), formatBytes(node.LogRetainedBytes), humanize.IBytes(node.DiskFreeBytes),
+				fmt.Sprint(node.LagMilliseconds, " ms"), humanize.Comma(node.WriteKeys), humanize.Comma(node.Reads))
+		}
+		section.addRow(node.NeedsReset || slices.Contains([]string{stateDown, stateSilent, stateMismatch}, node.State), cells...)
+	}
+	return section
+}
+
+func (r *Report) formatTables() Section {
+	section := Section{Title: "Tables", TextColumnCount: 3, Headings: []string{"Table", "Index", "Stream consumers", "Items", "Size"}}
+	formatUsage := func(usage *Usage) []string {
+		if usage == nil {
+			return nil
+		}
+		return []string{humanize.Comma(usage.ItemCount), formatBytes(usage.SizeBytes)}
+	}
+	for _, table := range r.Tables {
+		consumers, hasProblem := describeConsumers(&table)
+		section.addRow(hasProblem, append([]string{table.Name, "", consumers}, formatUsage(table.Usage)...)...)
+		for _, index := range table.Indexes {
+			name := index.Name
+			if index.IsBackfilling {
+				name += " (backfilling)"
+			}
+			section.addRow(false, append([]string{table.Name, name, ""}, formatUsage(index.Usage)...)...)
+		}
+	}
+	return section
+}
+
+func describeConsumers(table *Table) (text string, hasProblem bool) {
+	switch consumer := table.Consumer; {
+	case !table.HasStream:
+		return "no stream", false
+	case consumer == nil:
+		return "none seen", false
+	case consumer.isStopped():
+		return "stopped " + formatSeconds(consumer.IdleSeconds) + " ago", true
+	case consumer.LagSeconds == 0:
+		return "caught up", false
+	default:
+		return formatSeconds(consumer.LagSeconds) + " behind", consumer.isLagging()
+	}
+}
+
+func (r *Report) formatHotRanges() Section {
+	section := Section{Title: "Hot ranges, per replica", TextColumnCount: 2, Headings: []string{"Hot range", "Replicas", "Data", "Keys written/s", "Reads/s"}}
+	for _, hot := range r.HotRanges {
+		section.addRow(false, hot.Content, strings.Join(hot.Replicas, " "), formatBytes(hot.Bytes), humanize.Comma(hot.WriteKeys), humanize.Comma(hot.Reads))
+	}
+	return section
+}
+
+// String lays v out for a terminal.
+func (v View) String() string {
+	var text strings.Builder
+	fmt.Fprintln(&text, v.Headline)
+	for _, problem := range v.Problems {
+		prefix := ""
+		if problem.IsWarning {
+			prefix = "warning: "
+		}
+		fmt.Fprintf(&text, "  - %s%s\n    %s\n", prefix, problem.Message, problem.Action)
+	}
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	if len(v.Facts) > 0 {
+		fmt.Fprintln(table)
+	}
+	for _, fact := range v.Facts {
+		fmt.Fprintf(table, "%s:\t%s\n", fact.Name, fact.Value)
+	}
+	for _, section := range v.Sections {
+		fmt.Fprintf(table, "\n%s\n", strings.ToUpper(strings.Join(section.Headings, "\t")))
+		for _, row := range section.Rows {
+			fmt.Fprintln(table, strings.Join(row.Cells, "\t"))
+		}
+	}
+	_ = table.Flush() // A strings.Builder cannot fail.
+	return text.String()
+}
+
+func joinNames(names []string) string {
+	if len(names) <= maxListedNames {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+}
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
+
+// formatRate keeps a rate below 1 distinct from none.
+func formatRate(rate float64) string {
+	if rate < 10 {
+		return humanize.Ftoa(math.Round(10*rate) / 10)
+	}
+	return humanize.Comma(int64(math.Round(rate)))
+}
+
+func formatPercent(share float64) string {
+	if share > 0 && share < 0.001 {
+		return "under 0.1%"
+	}
+	return formatRate(100*share) + "%"
+}
+
+func formatLatency(seconds *float64) string {
+	if seconds == nil {
+		return unknown
+	}
+	return formatSeconds(*seconds)
+}
+
+func formatSeconds(seconds float64) string {
+	switch {
+	case seconds < 1:
+		return formatRate(1000*seconds) + " ms"
+	case seconds < 2*time.Minute.Seconds():
+		return formatRate(seconds) + " s"
+	case seconds < 2*time.Hour.Seconds():
+		return formatRate(seconds/time.Minute.Seconds()) + " min"
+	default:
+		return formatRate(seconds/time.Hour.Seconds()) + " h"
+	}
+}
