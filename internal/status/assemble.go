@@ -154,7 +154,7 @@ func (r *Report) addStoreFailure(seen *observation) {
 	case len(silentNames) == len(r.Nodes):
 		r.addProblem(actionReachable, "the cluster is unavailable or not running, since no store node answers: %v", cmp.Or(firstFailure, seen.storeError))
 	case len(silentNames) > 0:
-		r.addProblem(actionStartStore, "every call fails, because the store has no majority: %d of %d store nodes do not answer (%s)",
+		r.addProblem(actionStartStore, "every call fails, because the store has no leader: %d of %d store nodes do not answer (%s)",
 			len(silentNames), len(r.Nodes), joinNames(silentNames))
 	case !hasMismatch:
 		r.addProblem(actionNoLeader, "every call fails, because the store nodes run but have elected no leader")

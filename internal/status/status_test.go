@@ -1,0 +1,310 @@
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/beacon-ledger/lamina/internal/api/auth"
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+// testCluster is a simulated store of three nodes with two API nodes.
+type testCluster struct {
+	*storetest.Cluster
+	t        *testing.T
+	apiNodes []*testAPINode
+}
+
+// testAPINode has a real table layer, and the two metrics of the HTTP server.
+type testAPINode struct {
+	host      *simnet.Host
+	stop      func()
+	reporter  *Reporter
+	collector *Collector
+	handler   *protocol.Handler
+	durations *prometheus.HistogramVec
+	errors    *prometheus.CounterVec
+}
+
+func runCluster(t *testing.T, test func(*testCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{Cluster: storetest.Start(t, storetest.Options{NodeCount: 3}), t: t}
+		for _, machine := range c.Machines {
+			NewReporter(machine.Name, machine.Zone, "v1.2.3").Serve(machine.GetServer())
+		}
+		c.apiNodes = []*testAPINode{c.startAPINode("api-0"), c.startAPINode("api-1")}
+		laminatest.WaitUntil(t, "a healthy cluster", func() error {
+			if report := c.collect(); !report.IsHealthy || len(report.APINodes) < 2 {
+				return fmt.Errorf("%s", report.BuildView())
+			}
+			return nil
+		})
+		test(c)
+	})
+}
+
+func (c *testCluster) startAPINode(name string) *testAPINode {
+	registry, connection, address := prometheus.NewRegistry(), c.Connect(name, "zone-0"), name+":7100"
+	service := table.NewService(table.Config{Store: connection, Registerer: registry, PeerAddress: address,
+		Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, io.EOF }})
+	node := &testAPINode{
+		host: c.Network.NewHost(name), reporter: NewReporter(name, "zone-0", "v1.2.4"), handler: protocol.NewHandler(service),
+		durations: promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{Name: durationMetric, NativeHistogramBucketFactor: 1.1}, []string{"operation"}),
+		errors:    promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: errorMetric}, []string{"operation", "code"}),
+	}
+	node.collector = &Collector{Store: connection, Transport: connection.Transport, Seeds: c.Seeds, Local: node.reporter, Timeout: time.Second}
+	server, monitor := rpc.NewServer(node.host.Listen(address)), NewMonitor(registry)
+	node.reporter.SetMonitor(monitor)
+	node.reporter.Serve(server)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	for _, run := range []func(context.Context){service.Run, monitor.Run, node.collector.Run} {
+		running.Go(func() { run(ctx) })
+	}
+	node.stop = func() {
+		cancel()
+		running.Wait()
+		server.Close()
+	}
+	c.t.Cleanup(node.stop)
+	return node
+}
+
+// collect is `lamina status`: a new process that knows only the seeds.
+func (c *testCluster) collect() *Report {
+	connection := c.Connect("operator", "")
+	defer connection.Close()
+	return (&Collector{Store: connection, Transport: connection.Transport, Seeds: c.Seeds, Timeout: time.Second}).Collect(c.t.Context())
+}
+
+// countCalls records one second of calls. An empty errorCode means a success.
+func (n *testAPINode) countCalls(operation, errorCode string, callsPerSecond int, latency time.Duration) {
+	for range callsPerSecond {
+		n.durations.WithLabelValues(operation).Observe(latency.Seconds())
+		if errorCode != "" {
+			n.errors.WithLabelValues(operation, errorCode).Inc()
+		}
+	}
+}
+
+// startRepeating calls step every second until stop is called, and returns after a whole window of samples.
+func (c *testCluster) startRepeating(step func()) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		// The first delay keeps a step and a sample from falling on one instant.
+		for delay := 333 * time.Nanosecond; wait.Sleep(ctx, delay); delay = sampleInterval {
+			step()
+		}
+	})
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(stop)
+	time.Sleep((windowSampleCount + 1) * sampleInterval)
+	return stop
+}
+
+func (c *testCluster) requireSuccess(operation, body string) (result map[string]any) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	response := c.apiNodes[1].handler.Handle(ctx, &protocol.Request{Operation: operation, Body: []byte(body), Region: "eu-west-1", Rights: auth.GrantAll()}, nil)
+	if err := json.Unmarshal(response.Body, &result); err != nil || response.ErrorCode != "" {
+		c.t.Fatalf("%s: %s", operation, response.Body)
+	}
+	return result
+}
+
+// requireText compares words, not their spacing.
+func requireText(t *testing.T, report *Report, expected ...string) {
+	t.Helper()
+	text := report.BuildView().String()
+	for _, part := range expected {
+		if !strings.Contains(strings.Join(strings.Fields(text), " "), part) {
+			t.Errorf("expected %q in:\n%s", part, text)
+		}
+	}
+	for _, problem := range report.Details {
+		if problem.Action == "" {
+			t.Errorf("the problem %q has no action", problem.Message)
+		}
+	}
+}
+
+func TestTrafficIsThatOfAllAPINodes(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.startRepeating(func() {
+			c.apiNodes[0].countCalls("GetItem", "", 100, 2*time.Millisecond)
+			c.apiNodes[1].countCalls("Query", "", 300, 2*time.Millisecond)
+			c.apiNodes[1].countCalls("PutItem", "ConditionalCheckFailedException", 50, 20*time.Millisecond)
+		})
+		for _, report := range []*Report{c.collect(), c.apiNodes[0].collector.Collect(c.t.Context())} {
+			requireText(c.t, report, "HEALTHY. Further node failures tolerated: 1 Answered: 400 reads/s, 50 writes/s", "Throttling: none",
+				"api-0 zone-0 api-0:7100 up v1.2.4 100 0", "api-1 zone-0 api-1:7100 up v1.2.4 300 50", "v1.2.3")
+			laminatest.RequireEqual(c.t, "API node count", len(report.APINodes), 2)
+		}
+	})
+}
+
+func TestRefusedCallsAreErrorsAndNotTraffic(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		stop := c.startRepeating(func() {
+			c.apiNodes[0].countCalls("PutItem", "", 9, time.Millisecond)
+			c.apiNodes[0].countCalls("PutItem", "ThrottlingException", 91, time.Millisecond)
+			c.apiNodes[1].countCalls("GetItem", "", 80, time.Millisecond)
+			c.apiNodes[1].countCalls("GetItem", "ServiceUnavailable", 20, time.Millisecond)
+		})
+		requireText(c.t, c.collect(), "NOT HEALTHY", "Answered: 80 reads/s, 9 writes/s", "Errors: 91/s throttled, 20/s failed: 56% of all calls",
+			"46% of all calls are throttled, on 1 of 2 API nodes; the worst is api-0 with 91%", "10% of all calls fail", "Throttling: API nodes refuse 46% of all calls")
+		stop()
+		time.Sleep(windowSampleCount * sampleInterval)
+		laminatest.RequireEqual(c.t, "problems after the errors have ended", c.collect().Problems, []string{})
+	})
+}
+
+func TestLatencyIsWithinFivePercent(t *testing.T) {
+	for _, latency := range []time.Duration{300 * time.Microsecond, 26 * time.Millisecond, 5100 * time.Millisecond, 29 * time.Second} {
+		durations := prometheus.NewHistogram(prometheus.HistogramOpts{Name: durationMetric, NativeHistogramBucketFactor: 1.1})
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(durations)
+		for range 10 {
+			durations.Observe(latency.Seconds() / 100)
+		}
+		durations.Observe(latency.Seconds())
+		observed := NewMonitor(registry).takeSample().calls[otherCall].Durations
+		for quantile, expected := range map[float64]float64{0.5: latency.Seconds() / 100, 0.99: latency.Seconds()} {
+			if ratio := *observed.estimateQuantile(quantile) / expected; ratio < 0.95 || ratio > 1.05 {
+				t.Errorf("quantile %v is %.3f times the expected %v s", quantile, ratio, expected)
+			}
+		}
+	}
+}
+
+func TestDeadNodesAreListedWithoutFigures(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.Network.SetIsolated("api-1", true)
+		c.Machines[2].Crash()
+		time.Sleep(90 * time.Second)
+		requireText(c.t, c.collect(), "NOT HEALTHY", "warning: API node api-1:7100 does not answer Restart", "- - api-1:7100 no answer - - - - - - -",
+			"node store-2 is down Start it.", "store-2 zone-2 sequencer log storage down - 1 - - - - - -")
+
+		c.Network.SetIsolated("api-0", true)
+		requireText(c.t, c.collect(), "no API node answers")
+	})
+}
+
+func TestStoppedAPINodeIsNotListed(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.apiNodes[1].stop()
+		report := c.collect()
+		laminatest.RequireEqual(c.t, "API node count", len(report.APINodes), 1)
+		laminatest.RequireEqual(c.t, "problems and warnings", report.Details, []health.Problem{})
+	})
+}
+
+func TestOutageNamesTheSilentNodes(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		time.Sleep(directoryInterval)
+		c.Network.SetIsolated("store-1", true)
+		c.Network.SetIsolated("store-2", true)
+		c.startRepeating(func() { c.apiNodes[1].countCalls("PutItem", "ServiceUnavailable", 1000, 5100*time.Millisecond) })
+		const outage = "UNAVAILABLE. - every call fails, because the store has no leader: 2 of 3 store nodes do not answer"
+		requireText(c.t, c.collect(), outage, "Start the store nodes")
+		requireText(c.t, c.apiNodes[0].collector.Collect(c.t.Context()), outage+" (store-1, store-2)",
+			"Answered: 0 reads/s, 0 writes/s", "1,000/s failed: 100% of all calls", "store-0 zone-0 sequencer log storage up v1.2.3 - -")
+	})
+}
+
+func TestNodeOfAnotherProtocolIsNamed(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		machine := c.Machines[2]
+		machine.Crash()
+		listener := c.Network.NewHost(machine.Name).Listen(machine.Address)
+		defer listener.Close()
+		go func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				_, _ = io.WriteString(socket, "LMNR\x63")
+				_ = socket.Close()
+			}
+		}()
+		time.Sleep(10 * time.Second)
+		requireText(c.t, c.collect(), "store node store-2:", fmt.Sprint("protocol version 99, and this program speaks version ", rpc.ProtocolVersion), "upgrades.md", "other protocol")
+	})
+}
+
+func TestProblemsOfNodesAndChecksAreListed(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		for _, node := range c.apiNodes {
+			node.reporter.AddCheck(func() []health.Problem {
+				return health.CheckExpiry("the certificate", time.Now().Add(24*time.Hour), "Renew it.")
+			})
+		}
+		collector := &Collector{Store: c.Admin, Transport: c.Admin.Transport, Timeout: time.Second, Checks: []Check{func(context.Context, kv.Store) (health.Findings, error) {
+			return health.Findings{Facts: []health.Fact{{Name: "Backup", Value: "none"}}}, nil
+		}}}
+		requireText(c.t, collector.Collect(c.t.Context()), "HEALTHY. Further node failures tolerated: 1 - warning: on api-0, api-1: the certificate expires on 2000-01-02", "Backup: none")
+		c.apiNodes[1].reporter.AddCheck(func() []health.Problem { return []health.Problem{{Message: "a reload failed", Action: "Fix it."}} })
+		requireText(c.t, c.collect(), "NOT HEALTHY. Further node failures tolerated: 1 - on api-1: a reload failed Fix it. - warning")
+	})
+}
+
+func TestTablesConsumersAndHotRangesHaveNames(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		created := c.requireSuccess("CreateTable", `{"TableName":"payments","BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
+			"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"},{"AttributeName":"state","AttributeType":"S"}],
+			"GlobalSecondaryIndexes":[{"IndexName":"by-state","KeySchema":[{"AttributeName":"state","KeyType":"HASH"}],"Projection":{"ProjectionType":"ALL"}}],
+			"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"}}`)
+		putItems := func(count int) {
+			for index := range count {
+				c.requireSuccess("PutItem", fmt.Sprintf(`{"TableName":"payments","Item":{"id":{"S":"secret-%d"},"state":{"S":"%d"}}}`, index, time.Now().Unix()))
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		putItems(100)
+		requireText(c.t, c.collect(), "payments - none seen", "table payments, index by-state of payments, stream of payments and 2 more store-")
+
+		time.Sleep(90 * time.Second)
+		arn := created["TableDescription"].(map[string]any)["LatestStreamArn"]
+		shard := c.requireSuccess("DescribeStream", fmt.Sprintf(`{"StreamArn":%q}`, arn))["StreamDescription"].(map[string]any)["Shards"].([]any)[0]
+		iterator := c.requireSuccess("GetShardIterator", fmt.Sprintf(`{"StreamArn":%q,"ShardId":%q,"ShardIteratorType":"TRIM_HORIZON"}`, arn, shard.(map[string]any)["ShardId"]))["ShardIterator"]
+		readPage := func() {
+			iterator = c.requireSuccess("GetRecords", fmt.Sprintf(`{"ShardIterator":%q}`, iterator))["NextShardIterator"]
+		}
+		readPage()
+		time.Sleep(sampleInterval)
+		report := c.collect()
+		requireText(c.t, report, "warning: a consumer of payments is", " s behind 100 2.4 KiB", "payments by-state - 100 2.4 KiB")
+		if lag := report.Tables[0].Consumer.LagSeconds; lag < 95 || lag > 115 {
+			c.t.Errorf("the lag is %v s, expected the age of the first record, just over 100 s", lag)
+		}
+		if encoded, _ := json.Marshal(report); strings.Contains(string(encoded), "secret") {
+			c.t.Errorf("the report holds item data: %s", encoded)
+		}
+		stop := c.startRepeating(readPage)
+		requireText(c.t, c.collect(), "payments - caught up")
+		stop()
+		time.Sleep(65 * time.Second)
+		requireText(c.t, c.collect(), "warning: no consumer has read the stream of payments for 6", "payments - stopped 6")
+	})
+}

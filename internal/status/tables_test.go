@@ -1,0 +1,28 @@
+package status
+
+import (
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+func TestRangeIsNamedByItsContent(t *testing.T) {
+	current := schema{spans: listNamedSpans([]*catalog.Table{
+		{ID: 1, Name: "accounts", Stream: &catalog.Stream{ID: 4}},
+		{ID: 2, Name: "payments", Indexes: []*catalog.Index{{ID: 3, Name: "by-state"}}},
+	})}
+	for _, test := range []struct{ begin, end, expected string }{
+		{"110300c00000", "110301000000", "index by-state of payments"},
+		{"1001", "1002", "table accounts"},
+		{"1001c0000000", "100240000000", "table accounts, table payments"},
+		{"1002aabbccdd", "1002aabbccdd", "table payments"},
+		{"", "1001", "stream of accounts"},
+		{"1480", "", "idempotency tokens"},
+		{"1202", "13", "large items of payments"},
+		{"1009", "100a", "catalog, jobs or deleted data"},
+	} {
+		if actual := current.describeRange(test.begin, test.end); actual != test.expected {
+			t.Errorf("range from %q to %q is %q, expected %q", test.begin, test.end, actual, test.expected)
+		}
+	}
+}
