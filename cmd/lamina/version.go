@@ -35,7 +35,7 @@ var formats = []format{
 	{"Token record", 2, "table/token/record.go"},
 	{"API node heartbeat", 1, "table/hotkey/peers.go"},
 	{"Protocol between nodes", 5, "rpc/preface.go"},
-	{"Forwarded write", 2, "table/forward.go"},
+	{"Forwarded write", 2, "table/write/forward.go"},
 	{"Credentials file", 1, "api/auth/credentials.go"},
 }
 

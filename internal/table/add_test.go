@@ -54,13 +54,6 @@ type addScenario struct {
 	minAddCommitCount int64
 }
 
-// addOutcome is the answer to one call.
-type addOutcome struct {
-	request  *WriteRequest
-	response WriteResponse
-	err      error
-}
-
 // makeCounterUpdate appends to an update whose placeholder :0 is the call's index i.
 func makeCounterUpdate(id, i int, text string, values ...any) Action {
 	return Action{Kind: ActionUpdate, TableName: "counters", Item: makeItem("id", id), Update: compileUpdate("SET writer = :0"+text, append([]any{i}, values...)...)}
@@ -94,7 +87,7 @@ func (s addScenario) runScenario(t *testing.T) {
 	iterator := run.openStream(catalog.ViewNewAndOldImages)
 
 	var calls sync.WaitGroup
-	outcomes := make([]addOutcome, addCallCount)
+	outcomes := make([]writeOutcome, addCallCount)
 	for i := range outcomes {
 		outcome := &outcomes[i]
 		outcome.request = s.makeRequest(i)
@@ -117,7 +110,7 @@ func (s addScenario) runScenario(t *testing.T) {
 
 // checkSerialExecution executes the calls in the order of their stream records,
 // and compares every image and answer. versions starts with each item's first value.
-func checkSerialExecution(t *testing.T, service *Service, iterator string, outcomes []addOutcome, versions [2][]item.Item) {
+func checkSerialExecution(t *testing.T, service *Service, iterator string, outcomes []writeOutcome, versions [2][]item.Item) {
 	getNumber := func(it item.Item, name string) int64 {
 		number, _ := it[it.Index(name)].Value.Int64()
 		return number
@@ -218,6 +211,19 @@ func TestAddsEqualSerialExecution(t *testing.T) {
 	}
 }
 
+// writeAroundAnother commits other between the first read and commit of request, and
+// returns the number of commits that request takes.
+func writeAroundAnother(t *testing.T, connection *store.Connection, request, other *WriteRequest) (commitCount int) {
+	backend := &hookedAdder{Connection: connection, beforeCommit: func() {
+		commitCount++
+		if commitCount == 1 {
+			mustWrite(t, NewService(Config{Store: connection}), other)
+		}
+	}}
+	_, _ = NewService(Config{Store: backend}).Write(t.Context(), request)
+	return commitCount
+}
+
 func TestCorrectedAddInEachStreamView(t *testing.T) {
 	for _, view := range []catalog.StreamView{catalog.ViewKeysOnly, catalog.ViewNewImage, catalog.ViewOldImage} {
 		synctest.Test(t, func(t *testing.T) {
@@ -226,12 +232,7 @@ func TestCorrectedAddInEachStreamView(t *testing.T) {
 			run := &propertyRun{T: t, store: kvtest.NewFaultStore(backend), nodes: []*Service{service}, table: storeDescriptor(t, backend, "counters", makeKeySchema(1, "id:N"))}
 			mustWrite(t, service, makeCounterCredit(1))
 			iterator := run.openStream(view)
-			at := must(backend.GetReadVersion(t.Context()))
-			for i := 2; i <= 3; i++ { // Both read the item of call 1.
-				if err := service.runAttempt(t.Context(), at, []*writeCall{must(newWriteCall(makeCounterCredit(i)))}, 0); err != nil {
-					t.Fatal(err)
-				}
-			}
+			requireEqual(t, "commit count", writeAroundAnother(t, backend, makeCounterCredit(3), makeCounterCredit(2)), 1)
 			var expectedOld, expectedNew item.Item
 			if view.HasOldImage() {
 				expectedOld = makeItem("id", 0, "balance", 2, "writer", 2)
@@ -262,11 +263,10 @@ func TestStaleCallThatCannotBeCorrectedConflictsWithAnAdd(t *testing.T) {
 			storeDescriptor(t, backend, "counters", makeKeySchema(1, "id:N"))
 			first := makeItem("id", 0, "balance", 0, "writer", 0, "note", strings.Repeat("x", testCase.noteSize))
 			mustWrite(t, service, makeSingleWrite(Action{TableName: "counters", Item: first}))
-			at, stale := must(backend.GetReadVersion(t.Context())), makeCounterCredit(2)
-			mustWrite(t, service, makeCounterCredit(1))
+			stale := makeCounterCredit(2)
 			testCase.edit(&stale.Actions[0])
-			if err := service.runAttempt(t.Context(), at, []*writeCall{must(newWriteCall(stale))}, 0); !errors.Is(err, kv.ErrConflict) {
-				t.Errorf("%s: error %v, expected a conflict", name, err)
+			if count := writeAroundAnother(t, backend, stale, makeCounterCredit(1)); count != 2 {
+				t.Errorf("%s: %d commits, expected a conflict and a retry", name, count)
 			}
 		})
 	}

@@ -88,7 +88,7 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	var tasks sync.WaitGroup
 	for _, node := range cluster.nodes {
 		tasks.Go(func() { node.sendHeartbeats(t.Context()) })
-		tasks.Go(func() { node.peers.ProbePeers(t.Context(), node.logger, node.sendProbe) })
+		tasks.Go(func() { node.peers.ProbePeers(t.Context(), node.config.Logger, node.SendProbe) })
 		tasks.Go(func() { node.growBuckets(t.Context()) })
 	}
 	t.Cleanup(tasks.Wait)
@@ -236,49 +236,41 @@ func TestLaneSurvivesAPanic(t *testing.T) {
 		}
 		return kvtest.NoFault
 	})
-	for _, expected := range []error{kv.ErrUnknownOutcome, nil} {
-		call := must(newWriteCall(makeSingleWrite(makeCredit("payer", 1))))
-		if f.service.executeInLane(t.Context(), call, 2); !errors.Is(call.err, expected) {
-			t.Errorf("error is %v, expected %v", call.err, expected)
-		}
-	}
+	service := NewService(Config{Store: f.faults, router: groupingRouter})
+	_, err := service.Write(t.Context(), makeSingleWrite(makeCredit("payer", 1)))
+	_ = requireErrorCode(t, err, CodeOutcomeUnknown)
+	mustWrite(t, service, makeSingleWrite(makeCredit("payer", 1)))
 	checkBalance(t, f.service, "payer", 101)
 }
 
 func TestGroupMembersSeeEarlierItemsAndTokens(t *testing.T) {
 	f, _ := newModelPaymentFixture(t)
-	commit := captureCommits(f.faults)
-	var calls []*writeCall
-	for _, request := range []*WriteRequest{
+	requests := []*WriteRequest{
+		makeSingleWrite(makeCredit("first", 1)),
 		makePayment("a", "payer", "shop", 60),
 		makePayment("a", "payer", "shop", 60), // A retry.
 		makePayment("a", "payer", "shop", 1),  // The same token for another request.
-		makeSingleWrite(Action{TableName: "missing", Item: makeItem("id", 1)}),
-		makePayment("b", "payer", "shop", 60), // Declined because of the first.
+		makePayment("b", "payer", "shop", 60), // Declined because of the first payment.
 		makePayment("c", "payer", "shop", 45), // Declined until the outside credit.
-	} {
-		calls = append(calls, must(newWriteCall(request)))
 	}
-	// This write aborts the first group, so every member is evaluated again.
-	mustWrite(t, f.otherNode, makeSingleWrite(makeCredit("payer", 10)))
-	f.service.runGroup(t.Context(), 1, calls)
-	if slices.ContainsFunc(calls, (*writeCall).IsDone) {
-		t.Fatal("a member of an aborted group is done")
-	}
-	f.service.runGroup(t.Context(), 1, calls)
-	f.service.runGroup(t.Context(), 1, calls[1:3]) // They share the first call's token.
-	for i, expected := range []ErrorCode{"", "", CodeTokenMismatch, CodeResourceNotFound, CodeTransactionCanceled, ""} {
-		response, err := calls[i].buildResponse()
-		if expected != "" {
-			_ = requireErrorCode(t, err, expected)
-		} else if err != nil || !calls[i].isDone || response.IsReplay != (i == 1) {
-			t.Errorf("call %d: response %+v, error %v", i, response, err)
+	var headCounts []int
+	outcomes := writeInOneQueue(t, NewService(Config{Store: f.faults, router: groupingRouter}), f.faults, requests, func(commit *kv.CommitRequest) {
+		if headCounts == nil { // This aborts the group, so every member is evaluated again.
+			mustWrite(t, f.otherNode, makeSingleWrite(makeCredit("payer", 10)))
+		}
+		heads := slices.DeleteFunc(slices.Clone(commit.Mutations), func(mutation kv.Mutation) bool { return mutation.SkipConflict })
+		headCounts = append(headCounts, len(heads))
+	})
+	for i, expected := range []ErrorCode{"", "", "", CodeTokenMismatch, CodeTransactionCanceled, ""} {
+		if outcome := outcomes[i]; expected != "" {
+			_ = requireErrorCode(t, outcome.err, expected)
+		} else if outcome.err != nil || outcome.response.IsReplay != (i == 2) {
+			t.Errorf("call %d: response %+v, error %v", i, outcome.response, outcome.err)
 		}
 	}
 	checkBalance(t, f.service, "payer", 5)
 	checkBalance(t, f.service, "shop", 105)
-	heads := slices.DeleteFunc(slices.Clone(commit.Mutations), func(mutation kv.Mutation) bool { return mutation.SkipConflict })
-	if len(heads) != 4 {
-		t.Errorf("the group wrote %d heads, expected one for each of 4 items", len(heads))
+	if !slices.Equal(headCounts, []int{3, 4}) {
+		t.Errorf("the groups wrote %v heads, expected one for each of 3 and then 4 items", headCounts)
 	}
 }

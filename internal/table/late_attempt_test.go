@@ -78,7 +78,7 @@ func TestForwardThatWaitedInAPausedOwnerDoesNotRunAgain(t *testing.T) {
 		request := makeSingleWrite(makeCredit("payer", 1))
 		request.Body = []byte("credit")
 		var waitingMessage []byte
-		sender := NewService(Config{Store: model, PeerAddress: "sender", Forward: func(_ context.Context, _ string, message []byte) ([]byte, error) {
+		sender := NewService(Config{Store: model, router: groupingRouter, PeerAddress: "sender", Forward: func(_ context.Context, _ string, message []byte) ([]byte, error) {
 			waitingMessage = message
 			return nil, errors.New("no reply")
 		}})
@@ -86,10 +86,6 @@ func TestForwardThatWaitedInAPausedOwnerDoesNotRunAgain(t *testing.T) {
 			must(0, hotkey.NewPeers(model, formatID("owner", i)).Refresh(t.Context()))
 		}
 		must(0, sender.peers.Refresh(t.Context()))
-		table := must(sender.catalog.Get(t.Context(), must(model.GetReadVersion(t.Context())), "accounts"))
-		keyHash := must(appendTarget(nil, new(keys.Arena), table, request.Actions[0].Item, false))[0].keyHash
-		sender.contention.RecordWrite(keyHash, true)
-		sender.contention.RecordWrite(keyHash, true)
 		mustWrite(t, sender, request)
 
 		model.AdvanceStoreTime(token.MaxLifetime)
@@ -176,13 +172,13 @@ func TestConcurrentCallsThatShareOnlyTheHeaderApplyOnce(t *testing.T) {
 }
 
 func TestVersion1RecordReplaysForElevenMinutesAtAnyStoreTime(t *testing.T) {
-	const version1Span = 11 * time.Minute
+	const version1Span, creditFingerprint = 11 * time.Minute, 0x168593f7397c7afe // As release 0.1.0 computes it.
 	for storeTime := time.Second; storeTime < 2*token.BucketSpan; storeTime += version1Span / 2 {
 		synctest.Test(t, func(t *testing.T) {
 			f, model := newModelPaymentFixture(t)
 			model.AdvanceStoreTime(storeTime)
 			request := makeDatedCredit(time.Time{})
-			callToken := token.New(request.Identity, must(fingerprintRequest(request)))
+			callToken := token.New(request.Identity, creditFingerprint)
 			key := keys.AppendToken(nil, callToken.GetDigests()[0], uint32(storeTime/version1Span)+1)
 			must(0, kv.RunTransaction(t.Context(), model, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 				transaction.Write(kv.Set(key, binary.BigEndian.AppendUint64([]byte{1}, callToken.Fingerprint)))
@@ -191,13 +187,13 @@ func TestVersion1RecordReplaysForElevenMinutesAtAnyStoreTime(t *testing.T) {
 			for range 11 {
 				model.AdvanceStoreTime(time.Minute)
 				f.clearExpiredTokens(t)
-				must(0, f.service.tokenLayout.probe(t.Context(), model))
+				must(0, f.service.tokens.Probe(t.Context(), model))
 				requireEqual(t, "IsReplay", mustWrite(t, f.service, request).IsReplay, true)
 			}
 			model.AdvanceStoreTime(token.MaxLifetime)
 			f.clearExpiredTokens(t)
-			must(0, f.service.tokenLayout.probe(t.Context(), model))
-			requireEqual(t, "isVersion1Absent", f.service.tokenLayout.isVersion1Absent.Load(), true)
+			must(0, f.service.tokens.Probe(t.Context(), model))
+			requireEqual(t, "lookup count", len(f.service.tokens.GetKeys(&callToken, new(keys.Arena), must(model.GetReadVersion(t.Context()))).Lookup), 2)
 			requireEqual(t, "record count", countRows(model, key), 0)
 		})
 	}

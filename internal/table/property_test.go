@@ -109,20 +109,29 @@ func (r *propertyRun) generateRequest() *WriteRequest {
 
 // writeGroup executes a few calls as one group, and checks each call's answer.
 func (r *propertyRun) writeGroup() {
-	calls := make([]*writeCall, pickOne(r.random, 1, 1, 8))
-	for i := range calls {
-		calls[i] = must(newWriteCall(r.generateRequest()))
+	requests := make([]*WriteRequest, pickOne(r.random, 1, 1, 9))
+	for i := range requests {
+		requests[i] = r.generateRequest()
 	}
-	r.store.QueueFaults(pickOne(r.random, kvtest.NoFault, kvtest.NoFault, kvtest.UnknownCommitted, kvtest.UnknownNotCommitted))
-	for node := pickOne(r.random, r.nodes...); !calls[0].isDone; {
-		node.runGroup(r.Context(), 1, calls)
+	fault := pickOne(r.random, kvtest.NoFault, kvtest.NoFault, kvtest.UnknownCommitted, kvtest.UnknownNotCommitted)
+	node, outcomes := pickOne(r.random, r.nodes...), make([]writeOutcome, 1)
+	if len(requests) == 1 {
+		r.store.QueueFaults(fault)
+		outcomes[0].request = requests[0]
+		outcomes[0].response, outcomes[0].err = node.Write(r.Context(), requests[0])
+	} else {
+		config := node.config
+		config.router = groupingRouter
+		r.store.QueueFaults(kvtest.NoFault, fault)
+		outcomes = writeInOneQueue(r, NewService(config), r.store, requests, nil)
 	}
-	for _, call := range calls {
-		change, isApplied := r.naive.applyActions(r.table.KeySchema, call.request.Actions)
-		update := call.request.Actions[0].Update
-		expected := []item.Item{nil, change[0], update.ProjectTargets(change[0]), change[1], update.ProjectTargets(change[1])}[call.request.ReturnValues]
-		if response, err := call.buildResponse(); isApplied != (err == nil) || !response.Attributes.Equal(expected) {
-			r.Fatalf("write %+v returned %v and %v, expected %v and success %t", call.request, response.Attributes, err, expected, isApplied)
+	for _, outcome := range outcomes {
+		request := outcome.request
+		change, isApplied := r.naive.applyActions(r.table.KeySchema, request.Actions)
+		update := request.Actions[0].Update
+		expected := []item.Item{nil, change[0], update.ProjectTargets(change[0]), change[1], update.ProjectTargets(change[1])}[request.ReturnValues]
+		if isApplied != (outcome.err == nil) || !outcome.response.Attributes.Equal(expected) {
+			r.Fatalf("write %+v returned %v and %v, expected %v and success %t", request, outcome.response.Attributes, outcome.err, expected, isApplied)
 		}
 	}
 }

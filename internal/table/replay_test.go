@@ -240,11 +240,16 @@ func TestTransactionCapacityAndItsReplay(t *testing.T) {
 	f := newPaymentFixture(t)
 	request := makePayment("p", "payer", "shop", 1)
 	request.ReturnCapacity, request.ReturnCollectionMetrics = CapacityIndexes, true
-	metrics := []CollectionMetrics{{"payments", makeItem("payer_id", "payer")[0]}}
-	indexes := []IndexCapacity{{"by_time", true, 1}, {"by_stage", false, 1}, {"by_order", false, 1}, {"by_device", false, 1}, {"by_merchant", false, 1}}
+	metrics := []CollectionMetrics{{TableName: "payments", PartitionKey: makeItem("payer_id", "payer")[0]}}
+	var indexes []IndexCapacity
+	for _, name := range []string{"by_time", "by_stage", "by_order", "by_device", "by_merchant"} {
+		indexes = append(indexes, IndexCapacity{IndexName: name, IsLocal: name == "by_time", Units: 1})
+	}
+	written := []ConsumedCapacity{{TableName: "payments", IsWrite: true, TableUnits: 2, Indexes: indexes}, {TableName: "accounts", IsWrite: true, TableUnits: 4}}
+	replayed := []ConsumedCapacity{{TableName: "payments", TableUnits: 2}, {TableName: "accounts", TableUnits: 4}}
 	for _, expected := range []WriteResponse{
-		{Capacity: []ConsumedCapacity{{"payments", true, 2, indexes}, {"accounts", true, 4, nil}}, CollectionMetrics: metrics},
-		{Capacity: []ConsumedCapacity{{"payments", false, 2, nil}, {"accounts", false, 4, nil}}, CollectionMetrics: metrics, IsReplay: true},
+		{Capacity: written, CollectionMetrics: metrics},
+		{Capacity: replayed, CollectionMetrics: metrics, IsReplay: true},
 	} {
 		if actual := mustWrite(t, f.service, request); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("response is %+v, expected %+v", actual, expected)

@@ -182,7 +182,7 @@ func TestPeakCallsTakeNoExtraRoundTrip(t *testing.T) {
 			mustGetItem(t, node, "payments", makeItem("payer_id", "none", "payment_id", "none"))
 			tasks.Go(func() { // Stands for the reads that keep a busy node's recent version fresh.
 				for t.Context().Err() == nil {
-					_, _ = node.store.GetReadVersion(t.Context())
+					_, _ = node.config.Store.GetReadVersion(t.Context())
 				}
 			})
 		}

@@ -84,7 +84,7 @@ func (n *ordersNode) setTimeToLive(isEnabled bool) {
 }
 
 func (n *ordersNode) readDescriptor() *catalog.Table {
-	return must(n.catalog.Get(n.t.Context(), must(n.store.GetReadVersion(n.t.Context())), "orders"))
+	return must(n.catalog.Get(n.t.Context(), must(n.config.Store.GetReadVersion(n.t.Context())), "orders"))
 }
 
 func (n *ordersNode) putOrder(id string, pairs ...any) {

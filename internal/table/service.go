@@ -4,6 +4,9 @@
 // stream records and idempotency token together; a read uses one fresh snapshot.
 // A Service holds only caches and hints, so any number of them can share a store.
 //
+// The calls are in the packages write, read and control, and this package has aliases
+// for their types.
+//
 // The caller validates what the request alone shows (parameter ranges and
 // combinations, action counts, expressions) and replaces ARNs by table names.
 // The Service validates keys, duplicate items and item sizes. A call's context
@@ -21,12 +24,16 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/control"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/maintenance"
+	"github.com/beacon-ledger/lamina/internal/table/read"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
+	"github.com/beacon-ledger/lamina/internal/table/write"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
@@ -48,27 +55,24 @@ type Config struct {
 	Forward func(ctx context.Context, address string, message []byte) (reply []byte, err error)
 	// DecodeWrite parses the WriteRequest.Body of a forwarded call.
 	DecodeWrite func(operation WriteOperation, body []byte) (*WriteRequest, error)
+
+	// router replaces the contention tracker in tests.
+	router hotkey.Router
 }
 
-// Service executes table and stream calls. It is safe for concurrent use.
+// Service executes table and stream calls. It is safe for concurrent use. Its
+// methods are those of its three parts, which do not call each other.
 type Service struct {
-	config      Config
-	store       kv.Store
-	logger      *slog.Logger
-	catalog     *catalog.Cache
-	streams     *stream.Reader
-	maintenance *maintenance.Runner
+	*write.Writer
+	*read.Reader
+	*control.Controller
 
-	writeMetrics *writeMetrics
-	tokenLayout  tokenLayout
+	config       Config
+	catalog      *catalog.Cache
+	tokens       token.Layout
 	indexMonitor index.Monitor
-	contention   hotkey.Tracker
-	lanes        *hotkey.Lanes[*writeCall]
 	peers        *hotkey.Peers
-	// adder is the store, or nil if it is not a kv.Adder.
-	adder kv.Adder
-	// reservationSalt makes the reservation ids of this node's lanes its own.
-	reservationSalt uint64
+	maintenance  *maintenance.Runner
 }
 
 // NewService returns a Service. It starts no goroutine; see Run.
@@ -79,21 +83,35 @@ func NewService(config Config) *Service {
 	if config.ChunkSize == 0 {
 		config.ChunkSize = record.DefaultChunkSize
 	}
-	s := &Service{
-		config:          config,
-		store:           config.Store,
-		logger:          config.Logger,
-		catalog:         catalog.NewCache(config.Store),
-		streams:         stream.NewReader(config.Store, config.Registerer),
-		writeMetrics:    newWriteMetrics(config.Registerer),
-		peers:           hotkey.NewPeers(config.Store, config.PeerAddress),
-		reservationSalt: rand.Uint64(),
+	if config.router == nil {
+		config.router = new(hotkey.Tracker)
 	}
-	s.adder, _ = config.Store.(kv.Adder)
-	s.lanes = hotkey.NewLanes(s.runGroup)
+	s := &Service{config: config, catalog: catalog.NewCache(config.Store), peers: hotkey.NewPeers(config.Store, config.PeerAddress)}
+	s.Reader = read.NewReader(config.Store, s.catalog, config.ChunkSize)
+	s.Writer = write.NewWriter(write.Config{
+		Store:        config.Store,
+		Catalog:      s.catalog,
+		Tokens:       &s.tokens,
+		IndexMonitor: &s.indexMonitor,
+		ChunkSize:    config.ChunkSize,
+		Logger:       config.Logger,
+		Registerer:   config.Registerer,
+		Router:       config.router,
+		Peers:        s.peers,
+		Forward:      config.Forward,
+		DecodeWrite:  config.DecodeWrite,
+	})
+	s.Controller = control.NewController(control.Config{
+		Store:     config.Store,
+		Catalog:   s.catalog,
+		Tokens:    &s.tokens,
+		Streams:   stream.NewReader(config.Store, config.Registerer),
+		ChunkSize: config.ChunkSize,
+		Logger:    config.Logger,
+	})
 	s.maintenance = maintenance.NewRunner(maintenance.Config{
-		Walker:             walk.Walker{Store: s.store, Catalog: s.catalog},
-		Logger:             s.logger,
+		Walker:             walk.Walker{Store: config.Store, Catalog: s.catalog},
+		Logger:             config.Logger,
 		Registerer:         config.Registerer,
 		ChunkSize:          config.ChunkSize,
 		StreamRetention:    config.StreamRetention,
@@ -118,11 +136,11 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.maintenance.Run(ctx) })
 	tasks.Go(func() { s.growBuckets(ctx) })
 	tasks.Go(func() {
-		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokenLayout.probe(ctx, s.store) })
+		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
 	})
 	if s.config.PeerAddress != "" {
 		tasks.Go(func() { s.sendHeartbeats(ctx) })
-		tasks.Go(func() { s.peers.ProbePeers(ctx, s.logger, s.sendProbe) })
+		tasks.Go(func() { s.peers.ProbePeers(ctx, s.config.Logger, s.SendProbe) })
 	}
 }
 
@@ -131,7 +149,7 @@ func (s *Service) growBuckets(ctx context.Context) {
 	s.repeatTask(ctx, "grow index buckets", bucketGrowthInterval, func(ctx context.Context) error {
 		elapsed := time.Since(previous)
 		previous = previous.Add(elapsed)
-		return s.indexMonitor.GrowBuckets(ctx, s.store, elapsed, s.peers.CountNodes())
+		return s.indexMonitor.GrowBuckets(ctx, s.config.Store, elapsed, s.peers.CountNodes())
 	})
 }
 
@@ -148,7 +166,7 @@ func (s *Service) repeatTask(ctx context.Context, name string, interval time.Dur
 	for ctx.Err() == nil {
 		taskContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
 		if err := task(taskContext); err != nil && ctx.Err() == nil {
-			s.logger.Warn("periodic task failed", "task", name, "error", err)
+			s.config.Logger.Warn("periodic task failed", "task", name, "error", err)
 		}
 		cancel()
 		wait.Sleep(ctx, interval*3/4+rand.N(interval/2))

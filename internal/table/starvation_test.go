@@ -89,19 +89,19 @@ func TestOverlappingLanesDoNotStarve(t *testing.T) {
 // Before each attempt a call joins the lane, and during it another node writes the
 // payers of the newest call and of one that has not conflicted yet.
 func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
-	const initialCallCount = 400
+	const initialCallCount, maxOpenGroupConflicts = 400, 2 * kv.ReservationThreshold
 	synctest.Test(t, func(t *testing.T) {
 		connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
 		storePaymentDescriptors(t, connection)
 		backend := &hookedAdder{Connection: connection}
-		owner, otherNode := NewService(Config{Store: backend}), NewService(Config{Store: connection})
+		owner, otherNode := NewService(Config{Store: backend, router: groupingRouter}), NewService(Config{Store: connection})
 		var calls sync.WaitGroup
 		var callCount, doneCount atomic.Int64
 		startCall := func() {
 			payer := formatID("payer", int(callCount.Add(1)))
 			request := &WriteRequest{Operation: TransactWriteItems, Actions: []Action{makeCredit(payer, 1), makeCredit("hot", 1)}}
 			calls.Go(func() {
-				owner.executeInLane(t.Context(), must(newWriteCall(request)), 2)
+				must(owner.Write(t.Context(), request))
 				doneCount.Add(1)
 			})
 		}
@@ -114,8 +114,7 @@ func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 				}
 			case attemptCount <= maxOpenGroupConflicts+1:
 				for _, payerIndex := range []int{1 + attemptCount, int(callCount.Load())} {
-					credit := must(newWriteCall(makeSingleWrite(makeCredit(formatID("payer", payerIndex), 1))))
-					_ = otherNode.runNextAttempt(t.Context(), []*writeCall{credit}, 0) // A reservation may abort it.
+					_ = tryWriteOnce(t, connection, makeSingleWrite(makeCredit(formatID("payer", payerIndex), 1))) // A reservation may abort it.
 				}
 				startCall()
 			case doneCount.Load() <= initialCallCount && !t.Failed():
@@ -128,6 +127,21 @@ func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 		calls.Wait()
 		checkBalance(t, otherNode, "hot", initialCallCount+maxOpenGroupConflicts+2)
 	})
+}
+
+// tryWriteOnce sends request to a new node that may commit only once.
+func tryWriteOnce(t *testing.T, connection *store.Connection, request *WriteRequest) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	commitCount := 0
+	backend := &hookedAdder{Connection: connection, beforeCommit: func() {
+		commitCount++
+		if commitCount > 1 {
+			cancel()
+		}
+	}}
+	_, err := NewService(Config{Store: backend}).Write(ctx, request)
+	return err
 }
 
 // hookedAdder calls beforeCommit before each commit on the built-in store.
@@ -145,34 +159,34 @@ func (h *hookedAdder) CommitWithAdds(ctx context.Context, request *kv.CommitRequ
 	return h.Connection.CommitWithAdds(ctx, request, adds)
 }
 
+// The call's retry needs no commit if it is a replay, and could be an add otherwise.
 func TestLaneLeavesNoReservationAfterAConflict(t *testing.T) {
-	for name, competingToken := range map[string]string{"the retry is a replay": "token", "the retry could be an add": "other"} {
-		t.Run(name, func(t *testing.T) {
+	for _, lastCompetingToken := range []string{"token", "other"} {
+		for conflictCount := 1; conflictCount <= 24; conflictCount++ {
 			synctest.Test(t, func(t *testing.T) {
 				connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
 				storePaymentDescriptors(t, connection)
-				backend := &hookedAdder{Connection: connection}
-				owner, otherNode := NewService(Config{Store: backend}), NewService(Config{Store: connection})
-				makeCall := func(clientToken string) *writeCall {
+				otherNode := NewService(Config{Store: connection})
+				makeCall := func(clientToken string) *WriteRequest {
 					request := makeSingleWrite(makeCredit("hot", 1))
 					request.Identity.ClientToken = clientToken
-					return must(newWriteCall(request))
+					return request
 				}
-				call, commitCount := makeCall("token"), 0
-				call.needsGroup = true
-				backend.beforeCommit = func() {
-					if commitCount++; commitCount == 1 {
-						otherNode.executeCall(t.Context(), makeCall(competingToken))
-						// The lane's hold ends with this group.
-						for call.needsGroup = false; owner.lanes.ContinueGrouping(hotkey.SharedLaneID, 1); {
-						}
+				commitCount := 0
+				backend := &hookedAdder{Connection: connection, beforeCommit: func() {
+					commitCount++
+					if commitCount <= conflictCount { // A put aborts an add too.
+						mustWrite(t, otherNode, makeSingleWrite(Action{TableName: "accounts", Item: makeItem("account_id", "hot", "balance", 100*commitCount)}))
 					}
-				}
-				owner.executeInLane(t.Context(), call, hotkey.SharedLaneID)
-				if err := otherNode.runNextAttempt(t.Context(), []*writeCall{makeCall("later")}, 0); err != nil || call.err != nil || commitCount > 2 {
-					t.Errorf("a later write has error %v and the call has error %v after %d commits, expected no error after 2", err, call.err, commitCount)
+					if commitCount == conflictCount {
+						mustWrite(t, otherNode, makeCall(lastCompetingToken))
+					}
+				}}
+				mustWrite(t, NewService(Config{Store: backend, router: fixedRouter{hotkey.SharedLaneID}}), makeCall("token"))
+				if err := tryWriteOnce(t, connection, makeCall("later")); err != nil || commitCount > conflictCount+1 {
+					t.Errorf("after %d conflicts and %d commits, a later write has the error %v", conflictCount, commitCount, err)
 				}
 			})
-		})
+		}
 	}
 }

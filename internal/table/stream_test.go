@@ -265,13 +265,13 @@ func TestIteratorOfTrimmedShardDoesNotEnterItsChild(t *testing.T) {
 		node.start()
 		arn := node.createTable(bothImagesMember).LatestStreamArn
 		parentID, parentIterator := node.listShards(arn, "")[0].ShardID, node.openFirstShard(arn, "TRIM_HORIZON")
-		metadataVersion := must(node.store.GetReadVersion(t.Context())).MetadataVersion
+		metadataVersion := must(node.config.Store.GetReadVersion(t.Context())).MetadataVersion
 		time.Sleep(35 * time.Second)
 		node.putOrder("child")
 		node.requireReadError(parentIterator, CodeTrimmedData)
 		requireEqual(t, "parent of the oldest shard", node.listShards(arn, "")[0].ParentShardID, parentID)
 		requireEqual(t, "records of the child", joinRecordIDs(node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))), "child")
-		requireEqual(t, "metadata version after a rollover", must(node.store.GetReadVersion(t.Context())).MetadataVersion, metadataVersion)
+		requireEqual(t, "metadata version after a rollover", must(node.config.Store.GetReadVersion(t.Context())).MetadataVersion, metadataVersion)
 	})
 }
 

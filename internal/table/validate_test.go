@@ -29,7 +29,7 @@ func TestInvalidWritesChangeNothing(t *testing.T) {
 		{put(key.With("stage", toValue(1))), "Type mismatch for Index Key stage", CodeTransactionCanceled},
 		{put(key.With("stage", toValue(strings.Repeat("k", 2049)))), "Size limit exceeded for Index Key stage", CodeValidation},
 		{put(key.With("body", toValue(make([]byte, item.MaxSize)))), "Item size has exceeded", CodeValidation},
-		{Action{Kind: ActionDelete, TableName: "payments", Item: key.With("extra", toValue(1))}, keyMismatchMessage, CodeTransactionCanceled},
+		{Action{Kind: ActionDelete, TableName: "payments", Item: key.With("extra", toValue(1))}, "does not match the schema", CodeTransactionCanceled},
 		{update("SET payment_id = :0", "c"), "Cannot update attribute payment_id", CodeValidation},
 		{update("SET stage = :0", ""), "attempted to update a secondary index key", CodeValidation},
 		{update("SET body = :0", make([]byte, item.MaxSize-10)), "Item size to update has exceeded", CodeTransactionCanceled},

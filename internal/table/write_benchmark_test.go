@@ -91,18 +91,17 @@ func BenchmarkWrite(b *testing.B) {
 	}
 }
 
-// BenchmarkGroup measures the serial part of a lane, for 128 payments to one account.
+// BenchmarkGroup measures 128 payments to one account that share a store transaction.
 func BenchmarkGroup(b *testing.B) {
-	service, _ := newFrozenService(b)
-	calls := make([]*writeCall, 128)
-	for i := range calls {
-		calls[i] = must(newWriteCall(makeFullPayment(100+i, 1+i)))
+	_, frozen := newFrozenService(b)
+	store := kvtest.NewFaultStore(frozen)
+	service := NewService(Config{Store: store, router: groupingRouter})
+	requests := make([]*WriteRequest, 1+128)
+	for i := range requests {
+		requests[i] = makeFullPayment(100+i, 1+i)
 	}
 	for b.Loop() {
-		for _, call := range calls {
-			call.isDone = false
-		}
-		service.runGroup(b.Context(), 1, calls)
+		writeInOneQueue(b, service, store, requests, nil)
 	}
 }
 

@@ -11,10 +11,11 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
 )
 
 const (
-	codeAccessDenied     table.ErrorCode = "AccessDeniedException"
+	codeAccessDenied                     = apierror.CodeAccessDenied
 	codeSerialization    table.ErrorCode = "SerializationException"
 	codeUnknownOperation table.ErrorCode = "UnknownOperationException"
 	codeUnknownPath      table.ErrorCode = "NotFoundException"

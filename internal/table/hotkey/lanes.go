@@ -87,6 +87,16 @@ func (l *Lanes[C]) Execute(ctx context.Context, laneID uint64, call C) (wasQueue
 	return wasQueued, ctx.Err()
 }
 
+// CountCalls returns the number of calls in all lanes.
+func (l *Lanes[C]) CountCalls() (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, queue := range l.lanes {
+		count += len(queue.members)
+	}
+	return count
+}
+
 // Pause asks a busy lane to start no group for duration.
 func (l *Lanes[C]) Pause(laneID uint64, duration time.Duration) {
 	l.mutex.Lock()

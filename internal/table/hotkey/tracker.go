@@ -28,6 +28,12 @@ const (
 	SharedLaneID = 1
 )
 
+// Router decides which calls run in which lane. *Tracker implements it.
+type Router interface {
+	ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool)
+	RecordWrite(keyHash uint64, wasContended bool)
+}
+
 // Tracker holds the contention scores of the most written items, by key hash, in
 // fixed memory. Concurrent updates may overwrite each other. The zero Tracker is
 // ready to use.

@@ -82,3 +82,11 @@ func (l *chunkList) decodeValues(values [][]byte) (err error) {
 	l.attributes, err = item.Decode(encoded)
 	return err
 }
+
+// AppendIfUnloaded appends image if its chunks have yet to be read.
+func AppendIfUnloaded(images []*Image, image *Image) []*Image {
+	if image.NeedsLoad() {
+		return append(images, image)
+	}
+	return images
+}

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/resource"
 )
 
@@ -60,7 +61,7 @@ func (a Account) parseTableARN(path, arn string) (string, error) {
 
 func (a Account) checkOwner(table resource.Table) error {
 	if table.AccountID != a.ID {
-		return Errorf(CodeAccessDenied, "Access is denied: the ARN names account %s, not %s", table.AccountID, a.ID)
+		return apierror.Errorf(apierror.CodeAccessDenied, "Access is denied: the ARN names account %s, not %s", table.AccountID, a.ID)
 	}
 	return nil
 }

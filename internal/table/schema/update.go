@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -17,7 +18,7 @@ type IndexChange struct {
 }
 
 func newOnlineIndexLimitError() error {
-	return Errorf(CodeLimitExceeded, "Subscriber limit exceeded: Only 1 online index can be created or deleted simultaneously per table")
+	return apierror.Errorf(apierror.CodeLimitExceeded, "Subscriber limit exceeded: Only 1 online index can be created or deleted simultaneously per table")
 }
 
 // Validate reports the faults that are visible without the table.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -90,8 +91,8 @@ func TestUpdateTableNamesEachFault(t *testing.T) {
 		{`{"BillingMode": "PROVISIONED", ` + throughputMember + `}`, "must be specified for index: global"},
 		{`{"BillingMode": "PROVISIONED", ` + throughputMember + `, "GlobalSecondaryIndexUpdates": [{"Update": {"IndexName": "global", ` + throughputMember + `}}]}`, ""},
 		{`{"GlobalSecondaryIndexUpdates": [{}]}`, "must not be null"},
-		{`{"GlobalSecondaryIndexUpdates": [{"Delete": {"IndexName": "local"}}]}`, CodeResourceNotFound},
-		{`{"GlobalSecondaryIndexUpdates": [{"Delete": {"IndexName": "one"}}, {"Delete": {"IndexName": "two"}}]}`, CodeLimitExceeded},
+		{`{"GlobalSecondaryIndexUpdates": [{"Delete": {"IndexName": "local"}}]}`, string(apierror.CodeResourceNotFound)},
+		{`{"GlobalSecondaryIndexUpdates": [{"Delete": {"IndexName": "one"}}, {"Delete": {"IndexName": "two"}}]}`, string(apierror.CodeLimitExceeded)},
 		{`{"StreamSpecification": {"StreamEnabled": true, "StreamViewType": "KEYS_ONLY"}}`, "already has an enabled stream"},
 		{`{"ReplicaUpdates": [{}]}`, "not supported"},
 	} {
@@ -101,7 +102,7 @@ func TestUpdateTableNamesEachFault(t *testing.T) {
 
 func TestNewIndexBlocksAnother(t *testing.T) {
 	table := buildValidTable(t)
-	for _, step := range [][2]string{{"added", ""}, {"added", CodeResourceInUse}, {"other", CodeLimitExceeded}} {
+	for _, step := range [][2]string{{"added", ""}, {"added", string(apierror.CodeResourceInUse)}, {"other", string(apierror.CodeLimitExceeded)}} {
 		checkError(t, step[0], applyUpdate(parseRequest[UpdateTableRequest](t, strings.Replace(createIndexBody, "added", step[0], 1)), table), step[1])
 	}
 	if added := table.FindIndex("added"); added.State != catalog.IndexBackfilling || added.KeySchema.Partition[0].Type != catalog.KeyNumber {

@@ -1,4 +1,4 @@
-// Package token makes a write take effect at most once. It does no I/O.
+// Package token makes a write take effect at most once.
 //
 // Each attempt of a call takes a read version and passes it to Token.Admit. It then
 // reads Keys.Lookup. If Token.FindRecord finds a record, the call is a replay.

@@ -1,0 +1,159 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+)
+
+// Caller identifies who makes a schema or stream call.
+type Caller struct {
+	Account schema.Account
+	Token   token.Identity
+}
+
+// convertSchemaError is ConvertError for the schema and stream calls.
+func convertSchemaError(err error) error {
+	if errors.Is(err, catalog.ErrValueTooLarge) {
+		return apierror.Errorf(apierror.CodeValidation, "The table's definition or tags exceed %d bytes when stored. Use shorter names", kv.MaxValueSize)
+	}
+	return apierror.Convert(err)
+}
+
+// readSchema runs a read-only call at a fresh version. body may run several times.
+func readSchema[Response any](ctx context.Context, c *Controller, body func(*kv.Transaction) (*Response, error)) (response *Response, err error) {
+	err = kv.RunTransaction(ctx, c.config.Store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		response, err = body(transaction)
+		return err
+	})
+	if err != nil {
+		return nil, convertSchemaError(err)
+	}
+	return response, nil
+}
+
+// readTable is catalog.Read with the schema calls' message for a missing table.
+func readTable(ctx context.Context, transaction *kv.Transaction, tableName string) (*catalog.Table, error) {
+	table, err := catalog.Read(ctx, transaction, tableName)
+	if errors.Is(err, catalog.ErrTableNotFound) {
+		err = schema.NotFoundErrorf("Table: %s not found", tableName)
+	}
+	return table, err
+}
+
+// schemaOutcome is the result that a schema change records under its token.
+type schemaOutcome[Response any] struct {
+	Response *Response       `json:",omitempty"`
+	Refusal  *apierror.Error `json:",omitempty"`
+}
+
+// settleRetryDelay separates the attempts to settle an unknown commit.
+const settleRetryDelay = 50 * time.Millisecond
+
+// changeSchema runs body at most once for the caller's token, and returns its
+// first result, a refusal included, to every attempt. operation and request
+// identify the call. body may be evaluated several times.
+func changeSchema[Response any](ctx context.Context, c *Controller, caller Caller, operation string, request any, body func(*kv.Transaction) (*Response, error)) (*Response, error) {
+	encodedRequest, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	identity := caller.Token
+	// Item writes record results in another format, so these tokens have their own namespace.
+	for _, name := range []*string{&identity.ClientToken, &identity.IdempotencyKey} {
+		if *name != "" {
+			*name = "\xffschema" + *name
+		}
+	}
+	callToken := token.New(identity, xxh3.Hash(append(encodedRequest, operation...)))
+	// Deleting a table frees space, so a full disk must not refuse it.
+	priority := kv.PriorityDefault
+	if operation == operationDeleteTable {
+		priority = kv.PriorityCleanup
+	}
+
+	var outcome *schemaOutcome[Response]
+	for mayHaveCommitted := false; ; time.Sleep(settleRetryDelay) {
+		err := kv.RunTransaction(ctx, c.config.Store, priority, func(transaction *kv.Transaction) (err error) {
+			outcome, err = applySchemaChange(ctx, c, transaction, &callToken, body)
+			return err
+		})
+		mayHaveCommitted = mayHaveCommitted || errors.Is(err, kv.ErrUnknownOutcome)
+		_, isStale := errors.AsType[*token.StaleError](err)
+		switch {
+		case err == nil && outcome.Refusal != nil:
+			return nil, outcome.Refusal
+		case err == nil:
+			return outcome.Response, nil
+		case !isRetryable(apierror.Convert(err)) || (!mayHaveCommitted && !identity.IsRetry):
+			return nil, convertSchemaError(err)
+		case !mayHaveCommitted || ctx.Err() != nil || isStale:
+			return nil, apierror.Convert(fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err))
+		}
+	}
+}
+
+func isRetryable(err error) bool {
+	converted, ok := errors.AsType[*apierror.Error](err)
+	return ok && (converted.Code == apierror.CodeThrottling || converted.Code == apierror.CodeUnavailable || converted.Code == apierror.CodeOutcomeUnknown)
+}
+
+// applySchemaChange returns the outcome recorded under callToken, or else runs
+// body and records its outcome.
+func applySchemaChange[Response any](ctx context.Context, c *Controller, transaction *kv.Transaction, callToken *token.Token, body func(*kv.Transaction) (*Response, error)) (*schemaOutcome[Response], error) {
+	if err := callToken.Admit(transaction.At); err != nil {
+		return nil, err
+	}
+	tokenKeys := c.config.Tokens.GetKeys(callToken, new(keys.Arena), transaction.At)
+	values, err := transaction.Store.Get(ctx, transaction.At.Version, tokenKeys.Lookup)
+	if err != nil {
+		return nil, err
+	}
+	commit := &transaction.Request
+	writeRecord := func(mutation kv.Mutation) {
+		commit.ReadKeys = append(commit.ReadKeys, tokenKeys.Conflicts...)
+		commit.WriteKeys = append(commit.WriteKeys, tokenKeys.Conflicts...)
+		transaction.Write(mutation)
+	}
+	found, err := callToken.FindRecord(&tokenKeys, values)
+	if err != nil {
+		return nil, err
+	}
+	if found != nil {
+		if found.Copy.Key != nil {
+			writeRecord(found.Copy)
+		}
+		return catalog.DecodeValue[schemaOutcome[Response]](found.Result)
+	}
+
+	response, err := body(transaction)
+	outcome := &schemaOutcome[Response]{Response: response}
+	if err != nil {
+		refusal, ok := errors.AsType[*apierror.Error](convertSchemaError(err))
+		if !ok || isRetryable(refusal) {
+			return nil, err
+		}
+		outcome = &schemaOutcome[Response]{Refusal: refusal}
+		commit.Mutations, commit.ChangesMetadata = nil, false
+	}
+	encoded, err := catalog.EncodeValue(outcome)
+	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime}), encoded...)
+	if len(value) > kv.MaxValueSize {
+		err = catalog.ErrValueTooLarge
+	}
+	for _, key := range tokenKeys.GetRecordKeys() {
+		writeRecord(kv.Set(key, value).WithoutConflict())
+	}
+	return outcome, err
+}

@@ -1,0 +1,315 @@
+package read
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/bind"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/consumed"
+	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+const (
+	// maxPageSize ends a page after the item that brings the size read to it.
+	maxPageSize = 1 << 20
+	// maxPageJSONSize ends a page whose items are far larger as JSON than by their
+	// size: the number 1E125 has a size of 2 and 126 digits.
+	maxPageJSONSize = 8 << 20
+	// maxPageFilterSteps ends a page whose filter has taken about 0.1 s. That needs
+	// hundreds of operators and thousands of items.
+	maxPageFilterSteps = 8 << 20
+	// maxRowsPerRead bounds one range read of a page.
+	maxRowsPerRead = 4096
+	// maxItemsPerFetch bounds the heads that index entries cause to be read at once.
+	maxItemsPerFetch = 256
+)
+
+// pageReader produces one page of a Query or Scan from one snapshot.
+type pageReader struct {
+	reader   *Reader
+	snapshot *kv.Snapshot
+	request  *PageRequest
+	table    *catalog.Table
+	// index and decoder are nil when the table itself is read.
+	index   *catalog.Index
+	decoder *index.Decoder
+	// fetchesItems is true if a local index lacks attributes that the request needs.
+	fetchesItems bool
+	// hasFetched is true once a whole item has been read in place of an entry.
+	hasFetched bool
+	// images is the buffer of decodeRows.
+	images []record.Image
+
+	response PageResponse
+	// isComplete is true once the page has reached a limit.
+	isComplete bool
+	// readSize is the size of the items or entries read. fetchedUnitCount is the
+	// number of read units of the items that fetchesItems caused to be read.
+	readSize, fetchedUnitCount int
+}
+
+// rangePlanner returns the non-empty ranges that a page merges, at most one per bucket.
+type rangePlanner func(*pageReader) ([]kv.RangeRead, error)
+
+// Query returns one page of the items with one partition value, in sort order.
+func (r *Reader) Query(ctx context.Context, request *PageRequest) (PageResponse, error) {
+	return r.readPage(ctx, request, (*pageReader).planQuery)
+}
+
+// Scan returns one page of a table or index, or of one segment of it, in hash order.
+func (r *Reader) Scan(ctx context.Context, request *PageRequest) (PageResponse, error) {
+	return r.readPage(ctx, request, (*pageReader).planScan)
+}
+
+func (r *Reader) readPage(ctx context.Context, request *PageRequest, planRange rangePlanner) (PageResponse, error) {
+	var page pageReader
+	err := kv.ReadSnapshot(ctx, r.store, func(snapshot *kv.Snapshot) error {
+		table, err := r.catalog.Get(ctx, snapshot.At, request.TableName)
+		if err != nil {
+			return err
+		}
+		page = pageReader{reader: r, snapshot: snapshot, request: request, table: table}
+		bucketOffset := 0
+		if request.IndexName != "" {
+			if err := page.selectIndex(); err != nil {
+				return err
+			}
+			bucketOffset = keys.GetIndexBucketOffset(page.index.ID)
+		}
+		reads, err := planRange(&page)
+		if err != nil || len(reads) == 0 {
+			return err
+		}
+		merger := rowMerger{snapshot: snapshot, suffixOffset: bucketOffset + 1, reads: reads}
+		return page.readItems(ctx, &merger)
+	})
+	if err != nil {
+		return PageResponse{}, apierror.Convert(err)
+	}
+	if request.ReturnCapacity != consumed.DetailNone {
+		page.reportCapacity()
+	}
+	return page.response, nil
+}
+
+// selectIndex resolves the request's index and checks that it can serve the request.
+func (p *pageReader) selectIndex() error {
+	request := p.request
+	if p.index = p.table.FindIndex(request.IndexName); p.index == nil {
+		return item.ValidationErrorf("The table does not have the specified index: %s", request.IndexName)
+	}
+	if p.index.State != catalog.IndexActive {
+		return item.ValidationErrorf("Cannot read from backfilling global secondary index: %s", request.IndexName)
+	}
+	p.decoder = index.NewDecoder(p.table, p.index)
+	lacksAll := request.Select == SelectAllAttributes && p.index.Projection != catalog.ProjectAll
+	missingOutput, missingFilter := p.listUnprojected(request.Projection.AttributeNames()), p.listUnprojected(request.Filter.AttributeNames())
+	switch {
+	case missingFilter != nil && request.KeyCondition != nil: // A Scan's filter sees unfetched attributes as absent.
+		return item.InvalidParameterErrorf("Secondary index %s does not project one or more filter attributes: [%s]", p.index.Name, strings.Join(missingFilter, ", "))
+	case p.index.IsLocal:
+		p.fetchesItems = lacksAll || missingOutput != nil
+	case lacksAll:
+		return item.InvalidParameterErrorf("Select type ALL_ATTRIBUTES is not supported for global secondary index %s because its projection type is not ALL", p.index.Name)
+	case missingOutput != nil:
+		return item.InvalidParameterErrorf("Global secondary index %s does not project [%s]", p.index.Name, strings.Join(missingOutput, ", "))
+	}
+	return nil
+}
+
+func (p *pageReader) listUnprojected(names []string) (unprojected []string) {
+	for _, name := range names {
+		if !index.IsProjected(p.table, p.index, name) {
+			unprojected = append(unprojected, name)
+		}
+	}
+	return unprojected
+}
+
+// getKeySchema returns the key by which the page is ordered.
+func (p *pageReader) getKeySchema() catalog.KeySchema {
+	if p.index != nil {
+		return p.index.KeySchema
+	}
+	return p.table.KeySchema
+}
+
+// extractCursor returns the table and index key attributes of it.
+func (p *pageReader) extractCursor(it item.Item) item.Item {
+	cursor, keySchema := make(item.Item, 0, 4), p.getKeySchema()
+	for _, attribute := range it {
+		if keySchema.Contains(attribute.Name) || p.table.KeySchema.Contains(attribute.Name) {
+			cursor = append(cursor, attribute)
+		}
+	}
+	return cursor
+}
+
+func (p *pageReader) getRemainingSize() int {
+	return maxPageSize - p.readSize - p.fetchedUnitCount*consumed.ReadUnitSize
+}
+
+func (p *pageReader) readItems(ctx context.Context, merger *rowMerger) error {
+	for {
+		rowLimit := maxPageSize // A row has at least one byte.
+		if p.request.Limit > 0 {
+			rowLimit = min(rowLimit, p.request.Limit-p.response.ScannedCount)
+		}
+		rows, err := merger.readRows(ctx, rowLimit, p.getRemainingSize())
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		if p.request.Select != SelectCount && p.request.Filter == nil {
+			p.response.Items = slices.Grow(p.response.Items, len(rows))
+		}
+		for batch := range slices.Chunk(rows, maxItemsPerFetch) {
+			if err := p.addRows(ctx, batch); err != nil || p.isComplete {
+				return err
+			}
+		}
+	}
+}
+
+// addRows adds the items of rows to the page until it is full.
+func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
+	images, err := p.decodeRows(ctx, rows)
+	if err != nil {
+		return err
+	}
+	p.skipUnusedChunks(images)
+	for i := 0; i < len(images) && !p.isComplete; i++ {
+		it, err := p.reader.loadFirstImage(ctx, p.snapshot.At.Version, images[i:])
+		if err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		p.addItem(it)
+	}
+	return nil
+}
+
+// decodeRows returns for each row its index entry, or else its item's head.
+func (p *pageReader) decodeRows(ctx context.Context, rows []kv.Row) ([]record.Image, error) {
+	p.images = append(p.images[:0], make([]record.Image, len(rows))...)
+	images := p.images
+	var targets []bind.Target
+	for i, row := range rows {
+		if p.index == nil {
+			stored, err := record.Decode(p.table, row.Key, row.Value)
+			if err != nil {
+				return nil, err
+			}
+			images[i] = stored.Image
+			continue
+		}
+		entry, isPointer, err := p.decoder.DecodeEntry(row)
+		switch {
+		case err != nil:
+			return nil, err
+		case isPointer || p.fetchesItems:
+			key, _ := record.AppendKey(nil, p.table, entry)
+			targets = append(targets, bind.Target{Table: p.table, Key: key})
+		default:
+			images[i] = record.NewInlineImage(entry)
+		}
+	}
+	if targets == nil {
+		return images, nil
+	}
+	p.hasFetched = true
+	fetched, err := readHeads(ctx, p.snapshot, targets)
+	if err != nil {
+		return nil, err
+	}
+	for i := range images {
+		if images[i].Exists() {
+			continue
+		}
+		if images[i], fetched = fetched[0], fetched[1:]; !images[i].Exists() {
+			return nil, index.ErrCorrupt
+		}
+	}
+	return images, nil
+}
+
+// addItem adds an item or an index entry, and ends the page at a limit.
+func (p *pageReader) addItem(it item.Item) {
+	request, response := p.request, &p.response
+	entry := it
+	if p.hasFetched {
+		entry = index.Project(p.table, p.index, it)
+	}
+	p.readSize += entry.Size()
+	if p.fetchesItems {
+		p.fetchedUnitCount += int(consumed.CountUnits(it.Size(), consumed.ReadUnitSize))
+	}
+	response.ScannedCount++
+	if p.matchesFilter(it) {
+		response.Count++
+		switch {
+		case request.Select == SelectCount:
+		case request.Projection != nil || request.Select == SelectAllAttributes:
+			p.addOutput(request.Projection.Apply(it))
+		default:
+			p.addOutput(entry)
+		}
+	}
+	if response.ScannedCount == request.Limit || p.getRemainingSize() <= 0 ||
+		response.JSONSize >= maxPageJSONSize || response.ScannedCount*request.Filter.CountSteps() >= maxPageFilterSteps {
+		if !p.hasLastAllowedKey(it) {
+			response.LastEvaluatedKey = p.extractCursor(it)
+		}
+		p.isComplete = true
+	}
+}
+
+func (p *pageReader) addOutput(it item.Item) {
+	p.response.Items = append(p.response.Items, it)
+	p.response.JSONSize += it.MeasureJSON()
+}
+
+// hasLastAllowedKey reports whether a Query's key condition rules out any item
+// after it. That is never so in an index, whose keys are not unique.
+func (p *pageReader) hasLastAllowedKey(it item.Item) bool {
+	terms := p.request.KeyCondition
+	if p.index != nil || len(terms) != len(p.table.KeySchema.Partition)+len(p.table.KeySchema.Sort) {
+		return false
+	}
+	for _, term := range terms {
+		if value, _ := it.Get(term.Name); !term.IsLastMatch(value, p.request.Descending) {
+			return false
+		}
+	}
+	return true
+}
+
+// matchesFilter hides the unprojected attributes of an item that was read only
+// because its index entry is a pointer.
+func (p *pageReader) matchesFilter(it item.Item) bool {
+	if p.request.Filter != nil && p.hasFetched && !p.fetchesItems {
+		it = index.Project(p.table, p.index, it)
+	}
+	return p.request.Filter.Matches(it)
+}
+
+func (p *pageReader) reportCapacity() {
+	capacity := consumed.EnsureEntry(&p.response.Capacity, p.table.Name, false)
+	units := consumed.CountReadUnits(p.readSize, p.request.ConsistentRead)
+	if p.index == nil {
+		capacity.TableUnits = units
+		return
+	}
+	capacity.AddIndexUnits(p.index, units)
+	if p.fetchedUnitCount > 0 {
+		capacity.TableUnits = consumed.CountReadUnits(p.fetchedUnitCount*consumed.ReadUnitSize, p.request.ConsistentRead)
+	}
+}

@@ -1,0 +1,179 @@
+package write
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/bind"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/consumed"
+	"github.com/beacon-ledger/lamina/internal/table/expiry"
+	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
+)
+
+// This file turns a call and the items that it read into a result and
+// mutations. It does no I/O.
+
+// applyAction returns the item after an action whose condition holds, or nil if
+// there is none. old is nil for a missing item.
+func applyAction(table *catalog.Table, action *Action, old item.Item, now time.Time) (item.Item, error) {
+	switch action.Kind {
+	case ActionPut:
+		return action.Item, nil
+	case ActionUpdate:
+		return applyUpdate(table, action, old)
+	case ActionDelete:
+		return nil, nil
+	case actionExpire:
+		if expiry.IsExpired(table.TimeToLive, old, now) {
+			return nil, nil
+		}
+	}
+	return old, nil
+}
+
+func applyUpdate(table *catalog.Table, action *Action, old item.Item) (item.Item, error) {
+	if old == nil {
+		if !action.Update.CreatesItem() {
+			return nil, nil
+		}
+		old = action.Item
+	}
+	updated, err := action.Update.Apply(old)
+	if err != nil {
+		return nil, err
+	}
+	if updated.Size() > item.MaxSize {
+		return nil, item.ValidationErrorf("Item size to update has exceeded the maximum allowed size")
+	}
+	return updated, bind.ValidateIndexKeys(table, old, updated)
+}
+
+// evaluateCall sets call.result and appends the call's mutations. It returns
+// false, and leaves no mutation, if they do not fit beside those of earlier calls.
+func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
+	actions := call.request.Actions
+	failures := a.evaluateActions(call)
+	a.planAdds(call, failures != nil)
+	appliedCount := len(actions)
+	var refusal *apierror.Error
+	if failures != nil {
+		appliedCount = 0
+	}
+	for firstMutation := len(a.commit.Mutations); ; {
+		for i := range appliedCount {
+			a.deriveMutations(call.states[i], actions[i].Kind == actionExpire)
+		}
+		call.result = writeResult{failures: failures, refusal: refusal}
+		if appliedCount > 0 {
+			call.describeSuccess(appliedCount)
+		}
+		encodedResult := a.appendRecordMutations(call)
+		size := a.measureCommit()
+		if size <= kv.MaxTransactionSize {
+			a.addResultKey(&call.token, encodedResult)
+			break
+		}
+		a.commit.Mutations = a.commit.Mutations[:firstMutation]
+		switch {
+		case !isFirst:
+			return false
+		case call.request.Operation == BatchWriteItem && appliedCount > 1:
+			appliedCount--
+		default:
+			appliedCount, failures, a.adds = 0, nil, nil
+			refusal = &apierror.Error{Code: apierror.CodeValidation, Message: fmt.Sprintf("The write takes %d bytes with its index entries and stream records, which exceeds the limit of %d bytes. Nothing was written.",
+				size, kv.MaxTransactionSize)}
+		}
+	}
+	for _, state := range call.states[:appliedCount] {
+		a.acceptChange(state)
+	}
+	return true
+}
+
+// evaluateActions sets next.Item in each of the call's item states, and returns
+// every failure.
+func (a *writeAttempt) evaluateActions(call *writeCall) (failures []actionFailure) {
+	for i, state := range call.states {
+		action := &call.request.Actions[i]
+		if !action.Condition.Matches(state.current.Item) {
+			failure := actionFailure{actionIndex: i}
+			if action.ReturnOldOnFailure {
+				failure.oldImage = state.current.Image
+			}
+			failures = append(failures, failure)
+			continue
+		}
+		var err error
+		if state.next.Item, err = applyAction(state.Table, action, state.current.Item, a.at.WallTime); err != nil {
+			failures = append(failures, actionFailure{actionIndex: i, validationMessage: err.Error()})
+		}
+	}
+	return failures
+}
+
+// deriveMutations completes state.next from its Item, and appends every write
+// that the change implies: chunks, index entries, head and stream record.
+func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
+	table, before, after := state.Table, &state.current, &state.next
+	newItem := after.Item
+	if newItem.Equal(before.Item) {
+		*after, state.nextHeadIndex = *before, state.headIndex
+		return
+	}
+	mutations, chunkSize := a.commit.Mutations, a.writer.config.ChunkSize
+	*after = record.Record{}
+	if newItem != nil {
+		after.Image, mutations = chunkSize.BuildImage(mutations, table, state.Key, &before.Image, newItem)
+	}
+	mutations = record.AppendDroppedChunks(mutations, table.ID, &before.Image, &after.Image, a.at.StoreTime, a.changeCount)
+	mutations = index.Writer{Arena: &a.arena, ChunkSize: chunkSize, Monitor: a.writer.config.IndexMonitor}.AppendMutations(mutations, table, before, after)
+	mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.Key, before.Item, newItem)
+	recordIndex := len(mutations)
+	mutations = stream.AppendMutations(mutations, &a.arena, table, &stream.Change{
+		Old: &before.Image, New: &after.Image, Trailer: state.trailer,
+		PartitionHash: uint16(state.PartitionHash >> 48), Ordinal: a.changeCount, Time: a.changeTime, IsExpiry: isExpiry,
+	})
+	head := kv.Clear(state.Key)
+	if newItem != nil {
+		head = kv.Set(state.Key, a.arena.Retain(append(after.AppendHead(a.arena.Reserve(after.Inline.EncodedSize()), table), state.trailer...)))
+	}
+	if head.AddNumber = state.addNumber; table.Stream != nil {
+		mutations[recordIndex].AddNumber = state.addNumber
+	}
+	state.nextHeadIndex = len(mutations)
+	a.commit.Mutations = append(mutations, head)
+	a.changeCount++
+}
+
+// describeSuccess fills the result of a call whose first appliedCount actions apply.
+func (c *writeCall) describeSuccess(appliedCount int) {
+	request, result := c.request, &c.result
+	result.unprocessedCount = len(request.Actions) - appliedCount
+	switch request.ReturnValues {
+	case ReturnAllOld, ReturnUpdatedOld:
+		result.attributes = c.states[0].current.Image
+	case ReturnAllNew, ReturnUpdatedNew:
+		result.attributes = c.states[0].next.Image
+	}
+	if request.returnsUpdatedOnly() {
+		updated := request.Actions[0].Update.ProjectTargets(result.attributes.Item)
+		if !result.attributes.HasChunks() || updated.EncodedSize() <= result.attributes.Inline.EncodedSize() {
+			result.attributes = record.NewInlineImage(updated)
+		}
+	}
+	for i, state := range c.states[:appliedCount] {
+		if request.ReturnCapacity != consumed.DetailNone {
+			result.addWriteCapacity(state.Table, state.current.Item, state.next.Item, request.Operation == TransactWriteItems)
+		}
+		if request.ReturnCollectionMetrics && request.Actions[i].Kind != ActionConditionCheck {
+			result.addCollectionMetrics(state.Table, request.Actions[i].Item)
+		}
+	}
+}

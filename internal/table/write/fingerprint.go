@@ -1,0 +1,42 @@
+package write
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table/bind"
+)
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// fingerprintRequest returns a hash of what request means, whatever its
+// spelling. The same pass checks the size limits that need no descriptor.
+func fingerprintRequest(request *Request) (uint64, error) {
+	var scratch [1024]byte
+	fingerprint := xxh3.Hash(append(scratch[:0], byte(request.Operation), byte(request.ReturnValues),
+		byte(request.ReturnCapacity), encodeBool(request.ReturnCollectionMetrics)))
+	encoded, payloadSize := scratch[:0], 0
+	for i := range request.Actions {
+		action := &request.Actions[i]
+		itemSize := action.Item.Size()
+		if action.Kind == ActionPut && itemSize > item.MaxSize {
+			return 0, item.ValidationErrorf("Item size has exceeded the maximum allowed size")
+		}
+		encoded = action.Update.AppendCanonical(action.Condition.AppendCanonical(encoded[:0]))
+		if payloadSize += itemSize; action.Update != nil || action.Condition != nil {
+			payloadSize += len(encoded)
+		}
+		encoded = item.AppendName(append(encoded, byte(action.Kind), encodeBool(action.ReturnOldOnFailure)), action.TableName)
+		encoded = item.Append(encoded, action.Item)
+		fingerprint = xxh3.HashSeed(encoded, fingerprint)
+	}
+	if request.Operation == TransactWriteItems && payloadSize > bind.MaxTransactionPayloadSize {
+		return 0, item.ValidationErrorf("Transaction payload size cannot exceed 4MB. Payload Size: %d", payloadSize)
+	}
+	return fingerprint, nil
+}

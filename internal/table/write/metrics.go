@@ -1,0 +1,61 @@
+package write
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+)
+
+type writeMetrics struct {
+	replays, tokenless, unknownOutcomes prometheus.Counter
+	conflicts, unknownCommits           prometheus.Counter
+	adds, forwards, forwardFailures     prometheus.Counter
+	groupSize, groupSeconds             prometheus.Histogram
+}
+
+func newWriteMetrics(registerer prometheus.Registerer) *writeMetrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &writeMetrics{
+		replays:         newCounter("lamina_write_replays_total", "Writes answered with the result recorded under their token."),
+		tokenless:       newCounter("lamina_writes_without_token_total", "Writes whose client sent no token and no invocation id, so that a retry can apply twice."),
+		unknownOutcomes: newCounter("lamina_write_unknown_outcomes_total", "Writes answered with OutcomeUnknown."),
+		conflicts:       newCounter("lamina_write_conflicts_total", "Store transactions of writes that a conflict aborted."),
+		unknownCommits:  newCounter("lamina_write_unknown_commits_total", "Store transactions of writes whose outcome had to be settled through the token."),
+		adds:            newCounter("lamina_write_adds_total", "Item updates submitted as commit-time adds."),
+		forwards:        newCounter("lamina_write_forwards_total", "Writes to contended items that were sent to another API node."),
+		forwardFailures: newCounter("lamina_write_forward_failures_total", "Forwarded writes that got no reply."),
+		groupSize: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "lamina_write_group_calls", Help: "Calls per store transaction on contended items.", Buckets: prometheus.ExponentialBuckets(1, 2, 11),
+		}),
+		groupSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "lamina_write_group_seconds", Help: "Time to read, evaluate and commit one group.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 10),
+		}),
+	}
+}
+
+func (m *writeMetrics) observeCall(call *writeCall) {
+	if call.token.Source == token.SourceGenerated {
+		m.tokenless.Inc()
+	}
+	if call.err == nil && call.isReplay {
+		m.replays.Inc()
+	}
+	if errors.Is(call.err, kv.ErrUnknownOutcome) {
+		m.unknownOutcomes.Inc()
+	}
+}
+
+func (m *writeMetrics) observeAttemptError(err error) {
+	if errors.Is(err, kv.ErrConflict) {
+		m.conflicts.Inc()
+	} else if errors.Is(err, kv.ErrUnknownOutcome) {
+		m.unknownCommits.Inc()
+	}
+}

@@ -1,0 +1,102 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+)
+
+// maxResultPartSize leaves room in a store value for the token record's header, which
+// can name 100 tables.
+const maxResultPartSize = kv.MaxValueSize - 1000
+
+// appendRecordMutations appends the writes that record call.result under the call's token,
+// and returns the encoded result. A result that exceeds one value, such as a cancellation
+// with 100 old images, is cut into parts, and the stored record holds tagParts, their
+// count and the key that they follow.
+func (a *writeAttempt) appendRecordMutations(call *writeCall) (encodedResult []byte) {
+	var tableIDs [4]uint32
+	header := call.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime, TableIDs: call.appendTableIDs(tableIDs[:0])})
+	value := a.arena.Retain(call.result.appendEncoded(header))
+	encodedResult = value[len(header):]
+	recordKeys := call.tokenKeys.GetRecordKeys()
+	if len(encodedResult) > maxResultPartSize {
+		var partCount uint8
+		for part := range slices.Chunk(encodedResult, maxResultPartSize) {
+			a.commit.Mutations = append(a.commit.Mutations, kv.Set(keys.TokenPart(recordKeys[0], partCount), part).WithoutConflict())
+			partCount++
+		}
+		value = slices.Concat(header, []byte{tagParts, partCount}, recordKeys[0])
+	}
+	for _, key := range recordKeys {
+		a.commit.Mutations = append(a.commit.Mutations, kv.Set(key, value).WithoutConflict())
+	}
+	return encodedResult
+}
+
+// appendTableIDs appends token.Origin.TableIDs to an empty list.
+func (c *writeCall) appendTableIDs(tableIDs []uint32) []uint32 {
+	for i := range c.targets {
+		if tableID := c.targets[i].Table.ID; !slices.Contains(tableIDs, tableID) {
+			tableIDs = append(tableIDs, tableID)
+		}
+	}
+	if c.bindErr != nil {
+		tableIDs = append(tableIDs, 0)
+	}
+	return tableIDs
+}
+
+// addResultKey lets the loser of two concurrent duplicates answer with no further read.
+// Each reads and writes a conflict key that is a hash of its token and its result.
+//
+// Invariant: no request with a ReservationID reads a result key, so a conflict on
+// one always means that a transaction with an equal token and result has committed.
+func (a *writeAttempt) addResultKey(callToken *token.Token, encodedResult []byte) {
+	if a.writer.adder == nil || a.commit.ReservationID != 0 || len(a.calls) > 1 || callToken.Source == token.SourceGenerated {
+		return
+	}
+	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint, encodedResult))
+	if a.measureCommit()+2*kv.ConflictKeySize(key) <= kv.MaxTransactionSize {
+		a.resultKey, a.commit.ReadKeys, a.commit.WriteKeys = key, append(a.commit.ReadKeys, key), append(a.commit.WriteKeys, key)
+	}
+}
+
+// hasLostToDuplicate reports whether commitErr shows that another attempt has
+// committed the token record of this one.
+func (a *writeAttempt) hasLostToDuplicate(commitErr error) bool {
+	conflict, ok := errors.AsType[*kv.ConflictError](commitErr)
+	return ok && a.resultKey != nil && containsKey(conflict.Keys, a.resultKey) && a.calls[0].hasTokenConflict(conflict)
+}
+
+func (c *writeCall) hasTokenConflict(conflict *kv.ConflictError) bool {
+	return slices.ContainsFunc(c.tokenKeys.Conflicts, func(key []byte) bool { return containsKey(conflict.Keys, key) })
+}
+
+// loadResult decodes a token's recorded result and reads what it refers to.
+func (w *Writer) loadResult(ctx context.Context, version kv.Version, encoded []byte) (writeResult, error) {
+	if len(encoded) > 2 && encoded[0] == tagParts {
+		partKeys := make([][]byte, encoded[1])
+		for i := range partKeys {
+			partKeys[i] = keys.TokenPart(encoded[2:], uint8(i))
+		}
+		parts, err := w.store.Get(ctx, version, partKeys)
+		if err != nil {
+			return writeResult{}, err
+		}
+		if slices.ContainsFunc(parts, func(part []byte) bool { return part == nil }) {
+			return writeResult{}, token.ErrCorrupt
+		}
+		encoded = slices.Concat(parts...)
+	}
+	result, err := decodeWriteResult(encoded)
+	if err == nil {
+		err = record.Load(ctx, w.store, version, result.appendUnloadedImages(nil)...)
+	}
+	return result, err
+}

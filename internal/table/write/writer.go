@@ -1,0 +1,61 @@
+package write
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+)
+
+// Config holds a Writer's dependencies. Registerer, Forward and DecodeWrite may be nil.
+type Config struct {
+	Store        kv.Store
+	Catalog      *catalog.Cache
+	Tokens       *token.Layout
+	IndexMonitor *index.Monitor
+	ChunkSize    record.ChunkSize
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+
+	Router hotkey.Router
+	Peers  *hotkey.Peers
+	// Forward passes message to HandleForward on the node at address.
+	Forward func(ctx context.Context, address string, message []byte) (reply []byte, err error)
+	// DecodeWrite parses the Request.Body of a forwarded call.
+	DecodeWrite func(operation Operation, body []byte) (*Request, error)
+}
+
+// Writer executes item writes. It is safe for concurrent use, and starts no goroutine.
+type Writer struct {
+	config  Config
+	store   kv.Store
+	metrics *writeMetrics
+	lanes   *hotkey.Lanes[*writeCall]
+	// adder is the store, or nil if it is not a kv.Adder.
+	adder kv.Adder
+	// reservationSalt makes the reservation ids of this node's lanes its own.
+	reservationSalt uint64
+}
+
+// NewWriter returns a Writer.
+func NewWriter(config Config) *Writer {
+	w := &Writer{config: config, store: config.Store, metrics: newWriteMetrics(config.Registerer), reservationSalt: rand.Uint64()}
+	w.adder, _ = config.Store.(kv.Adder)
+	w.lanes = hotkey.NewLanes(w.runGroup)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_write_queued_calls", Help: "Writes in this node's queues for contended items.",
+	}, func() float64 { return float64(w.CountQueuedCalls()) })
+	return w
+}
+
+// CountQueuedCalls returns the number of writes in this node's queues.
+func (w *Writer) CountQueuedCalls() int { return w.lanes.CountCalls() }
