@@ -11,11 +11,12 @@ import (
 // not depend on placeholder names, spacing, keyword case, the order of update
 // actions or the spelling of values. Fingerprints are stored, so a change to this
 // form makes a retry across an upgrade look like a different request.
+// Stored format: so are the spellings in operatorNames.
 const (
-	tagAbsent = iota
-	tagExpression
-	tagValue
-	tagRepeatedValue
+	tagAbsent        = 0
+	tagExpression    = 1
+	tagValue         = 2
+	tagRepeatedValue = 3
 )
 
 // A value of at least minRepeatedSize bytes is written once, however often it is

@@ -5,11 +5,12 @@ import "encoding/binary"
 // A difference is a list of edits in name order, ended by a zero byte. An edit
 // is uvarint(skipCount<<2 | operation): copy skipCount attributes of the base,
 // then apply the operation. Attributes of the base are named by position only.
+// Stored format: the operations are in stream records.
 const (
-	editEnd     = iota // Copy the rest of the base.
-	editReplace        // Followed by the new value of the base's next attribute.
-	editRemove         // Drop the base's next attribute.
-	editInsert         // Followed by a name and a value.
+	editEnd     = 0 // Copy the rest of the base.
+	editReplace = 1 // Followed by the new value of the base's next attribute.
+	editRemove  = 2 // Drop the base's next attribute.
+	editInsert  = 3 // Followed by a name and a value.
 )
 
 // AppendDifference appends the self-delimiting edits that turn base into target.

@@ -20,19 +20,19 @@ import (
 // Type is the data type of a Value.
 type Type uint8
 
-// The numeric values are part of the binary format.
+// Stored format: the values are in every item and key.
 const (
-	TypeMissing Type = iota // The zero Value: no attribute.
-	TypeString
-	TypeNumber
-	TypeBinary
-	TypeBool
-	TypeNull
-	TypeList
-	TypeMap
-	TypeStringSet
-	TypeNumberSet
-	TypeBinarySet
+	TypeMissing   Type = 0 // The zero Value: no attribute.
+	TypeString    Type = 1
+	TypeNumber    Type = 2
+	TypeBinary    Type = 3
+	TypeBool      Type = 4
+	TypeNull      Type = 5
+	TypeList      Type = 6
+	TypeMap       Type = 7
+	TypeStringSet Type = 8
+	TypeNumberSet Type = 9
+	TypeBinarySet Type = 10
 )
 
 var typeCodes = [...]string{"", "S", "N", "B", "BOOL", "NULL", "L", "M", "SS", "NS", "BS"}

@@ -29,6 +29,7 @@ func AppendItem(dst []byte, tableID uint32, partition, sort item.Value) (key []b
 }
 
 // appendPartition appends the hash of values, then values.
+// Stored format: with another hash function or seed, no existing item is found.
 func appendPartition(dst []byte, values []item.Value) (prefix []byte, valueHash uint64) {
 	start := len(dst)
 	dst = append(dst, 0, 0, 0, 0)

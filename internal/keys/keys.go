@@ -10,6 +10,7 @@ import (
 	"errors"
 )
 
+// Stored format: these, and every other constant and hash function in this package.
 const (
 	classItem           = 0x10
 	classIndexEntry     = 0x11

@@ -10,11 +10,12 @@ import (
 type MutationKind uint8
 
 // The mutation kinds.
+// Stored format: the values are in the commit log.
 const (
-	KindSet MutationKind = iota
-	KindClear
-	KindClearRange
-	KindSetVersionstampedKey
+	KindSet                  MutationKind = 0
+	KindClear                MutationKind = 1
+	KindClearRange           MutationKind = 2
+	KindSetVersionstampedKey MutationKind = 3
 )
 
 // Mutation is one write.

@@ -71,6 +71,7 @@ var ErrChecksum = errors.New("wire: batch checksum mismatch")
 const checksumSize = 8
 
 // Append adds an XXH3 checksum of the rest, the header fields and the compressed mutations.
+// Stored format: the commit log holds this encoding.
 func (b *Batch) Append(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, checksumSize)...)

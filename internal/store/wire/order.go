@@ -36,6 +36,7 @@ type OrderRecord struct {
 }
 
 // Append adds r to an encoded list of records.
+// Stored format: the sequencer's log holds this encoding, and the JSON of Change.
 func (r *OrderRecord) Append(buffer []byte) []byte {
 	buffer = appendUint(appendUint(buffer, r.PreviousVersion), r.Version)
 	buffer = appendUint(appendUint(buffer, r.MetadataVersion), r.TrimVersion)

@@ -115,13 +115,14 @@ const (
 // IndexState says whether an index covers every item yet.
 type IndexState uint8
 
+// Stored format: the values are in descriptors.
 const (
 	// IndexActive means that the index matches the table and can be read.
-	IndexActive IndexState = iota
+	IndexActive IndexState = 0
 	// IndexBackfilling means that older items may lack their entry, and may hold
 	// invalid index keys. Reads are refused. A write that rewrites an item must
 	// set its entry even if unchanged, because the backfill skips such items.
-	IndexBackfilling
+	IndexBackfilling IndexState = 1
 )
 
 // Index describes a secondary index.

@@ -48,10 +48,11 @@ func (c *Capacity) AddIndexUnits(descriptor *catalog.Index, units float64) {
 type Detail uint8
 
 // The values of Detail.
+// Stored format: they are part of fingerprints.
 const (
-	DetailNone Detail = iota
-	DetailTotal
-	DetailIndexes
+	DetailNone    Detail = 0
+	DetailTotal   Detail = 1
+	DetailIndexes Detail = 2
 )
 
 // Capacity is what a call would have cost on one DynamoDB table.

@@ -16,6 +16,7 @@ import (
 
 // BucketCount is the number of key ranges over which entries are spread.
 // Expiry times rise with the clock, so one range would be one hot tail.
+// Stored format: an entry's key holds the hash of its item's key modulo this count.
 const BucketCount = 16
 
 // MaxAge is how far in the past an expiry time may be and still delete its

@@ -8,20 +8,21 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
-// jobKind values are stored.
 type jobKind uint8
 
+// Stored format: the values are in jobs' keys and values.
 const (
 	// kindCoordinator is the one permanent job, which runs the periodic tasks.
-	kindCoordinator jobKind = iota
+	kindCoordinator jobKind = 0
 	// kindBackfill builds an index for one segment of a table.
-	kindBackfill
+	kindBackfill jobKind = 1
 	// kindSweep deletes the expired items in one bucket of a time-to-live index.
-	kindSweep
-	jobKindCount
+	kindSweep    jobKind = 2
+	jobKindCount jobKind = 3
 )
 
 // backfillSegmentCount is the number of jobs that share a backfill.
+// Stored format: a job holds only its segment's number.
 const backfillSegmentCount = 16
 
 // job is a unit of work that one node at a time should run.

@@ -19,7 +19,8 @@ const placeholderName = ""
 
 var placeholderPadding = strings.Repeat("\x00", item.MaxSize)
 
-// nameFilter is a Bloom filter of attribute names. Its bits are stored.
+// nameFilter is a Bloom filter of attribute names.
+// Stored format: its bits, and so hashName.
 type nameFilter uint64
 
 func hashName(name string) nameFilter {

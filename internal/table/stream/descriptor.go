@@ -14,6 +14,7 @@ import (
 // ErrStreamNotFound means that a stream never existed or was trimmed entirely.
 var ErrStreamNotFound = errors.New("stream: stream not found")
 
+// Stored format: labels are in keys, ARNs and iterators.
 const labelLayout = "2006-01-02T15:04:05.000"
 
 // Descriptor is what readers and maintenance need to know about a stream. It

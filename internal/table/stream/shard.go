@@ -71,9 +71,10 @@ func (s *Shard) IsClosed() bool {
 }
 
 // In the transaction that replaces a shard, the parent ends before its children start.
+// Stored format: the ordinals are in keys and sequence numbers.
 const (
-	closingOrdinal = iota
-	openingOrdinal
+	closingOrdinal = 0
+	openingOrdinal = 1
 )
 
 func (d *Descriptor) openShards(transaction *kv.Transaction, starts []uint16, parentID string) error {

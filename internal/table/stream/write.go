@@ -19,20 +19,22 @@ const formatVersion = 1
 // rowKind is the first byte of a log value, format version included.
 type rowKind byte
 
+// Stored format: the first byte of a row.
 const (
-	rowInsert rowKind = formatVersion<<4 + iota
-	rowModify
-	rowRemove
-	rowExpire
-	rowEndMarker
-	rowTrimMarker
+	rowInsert     rowKind = formatVersion<<4 + 0
+	rowModify     rowKind = formatVersion<<4 + 1
+	rowRemove     rowKind = formatVersion<<4 + 2
+	rowExpire     rowKind = formatVersion<<4 + 3
+	rowEndMarker  rowKind = formatVersion<<4 + 4
+	rowTrimMarker rowKind = formatVersion<<4 + 5
 )
 
 // The bits of the layout byte. With both, the old image is a difference from the
 // new one. With neither, the record holds the key attributes.
+// Stored format: the second byte of a record.
 const (
-	hasNewImage = 1 << iota
-	hasOldImage
+	hasNewImage = 1 << 0
+	hasOldImage = 1 << 1
 )
 
 // Change is one item's change. Old and New must differ.

@@ -10,26 +10,28 @@ import (
 // Operation is the protocol call behind a Request.
 type Operation uint8
 
-// The write operations. The values are part of fingerprints and forwarded calls.
+// The write operations.
+// Stored format: the values are part of fingerprints, and of forwarded calls.
 const (
-	PutItem Operation = iota
-	UpdateItem
-	DeleteItem
-	BatchWriteItem
-	TransactWriteItems
+	PutItem            Operation = 0
+	UpdateItem         Operation = 1
+	DeleteItem         Operation = 2
+	BatchWriteItem     Operation = 3
+	TransactWriteItems Operation = 4
 )
 
 // ActionKind selects what an Action does.
 type ActionKind uint8
 
-// The action kinds. The values are part of fingerprints.
+// The action kinds.
+// Stored format: the values are part of fingerprints.
 const (
-	ActionPut ActionKind = iota
-	ActionUpdate
-	ActionDelete
-	ActionConditionCheck
+	ActionPut            ActionKind = 0
+	ActionUpdate         ActionKind = 1
+	ActionDelete         ActionKind = 2
+	ActionConditionCheck ActionKind = 3
 	// actionExpire deletes an item if its time to live has passed.
-	actionExpire
+	actionExpire ActionKind = 4
 )
 
 // Action is a write to, or a check of, one item.
@@ -48,12 +50,13 @@ type Action struct {
 type ReturnValues uint8
 
 // The values of ReturnValues.
+// Stored format: they are part of fingerprints.
 const (
-	ReturnNone ReturnValues = iota
-	ReturnAllOld
-	ReturnUpdatedOld
-	ReturnAllNew
-	ReturnUpdatedNew
+	ReturnNone       ReturnValues = 0
+	ReturnAllOld     ReturnValues = 1
+	ReturnUpdatedOld ReturnValues = 2
+	ReturnAllNew     ReturnValues = 3
+	ReturnUpdatedNew ReturnValues = 4
 )
 
 // Request is the input of Writer.Write.

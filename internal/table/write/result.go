@@ -124,19 +124,20 @@ func (r *writeResult) appendUnloadedImages(images []*record.Image) []*record.Ima
 
 // An encoded result is a list of fields, each starting with one of these tags,
 // so a plain success takes no bytes. The token record carries the version.
+// Stored format: never reuse a value.
 const (
-	tagFailure = iota + 1
-	tagFailureImage
-	tagSizeMessage // Only in version 1.
-	tagAttributes
-	tagUnprocessedCount
-	tagCapacity
-	tagIndexCapacity
-	tagReplayCapacity
-	tagCollectionMetrics
+	tagFailure           = 1
+	tagFailureImage      = 2
+	tagSizeMessage       = 3 // Only in version 1.
+	tagAttributes        = 4
+	tagUnprocessedCount  = 5
+	tagCapacity          = 6
+	tagIndexCapacity     = 7
+	tagReplayCapacity    = 8
+	tagCollectionMetrics = 9
 	// tagParts replaces all other fields; see appendRecordMutations.
-	tagParts
-	tagRefusal
+	tagParts   = 10
+	tagRefusal = 11
 )
 
 func appendNumberField(dst []byte, tag byte, number int) []byte {
