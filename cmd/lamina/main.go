@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(), newClusterCommand(), newAPICommand(), newStoreCommand(),
 		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(),
-		newDrainCommand(), newRecoverCommand(), newRelocateCommand(), newBenchCommand(), newVersionCommand(),
+		newDrainCommand(), newDiscardCommand(), newRecoverCommand(), newRelocateCommand(), newBenchCommand(), newVersionCommand(),
 	)
 	root.SetOut(os.Stdout)
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

@@ -43,7 +43,7 @@ func newStoreCommand() *cobra.Command {
 	flags.StringSliceVar(&options.roles, "roles", []string{"sequencer", "log", "storage"}, "roles of this node")
 	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and write buffers")
 	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split")
-	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", placement.DefaultRebuildDelay, "time after which a down node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", 0, "time after which a down node's replicas are rebuilt elsewhere (default 2m to 15m, by the cost of the rebuild)")
 	requireFlags(command, "data-dir", "zone")
 	return command
 }
@@ -64,7 +64,7 @@ func (o *storeOptions) validateLimits() error {
 		return errors.New("--name, --zone, --data-dir and --roles must not be empty")
 	case o.cacheSize < minSizeFlag || o.maxRangeSize < minSizeFlag:
 		return errors.New("--cache-size and --max-range-size must be at least 1MiB; give a unit, as in 512MiB")
-	case o.rebuildDelay <= 0:
+	case o.rebuildDelay < 0:
 		return errors.New("--rebuild-delay must be a positive duration, such as 2m")
 	}
 	return nil

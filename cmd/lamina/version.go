@@ -25,6 +25,7 @@ var formats = []format{
 	{"Sequencer log", 3, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
 	{"Storage database", 3, "store/storage/state.go"},
+	{"Handoff log", 1, "store/wire/handoff.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
 	{"Table data", 2, "table/catalog/format.go"},
 	{"Catalog and job values", 1, "table/catalog/codec.go"},

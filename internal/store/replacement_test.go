@@ -112,3 +112,18 @@ func TestRejoinedNodeServesNoDeletedRow(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainEndsAlthoughANewNodeReusesTheAddress(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		machine := cluster.Machines[2]
+		oldName := machine.Name
+		machine.Crash()
+		time.Sleep(10 * time.Second)
+		machine.WipeDisk()
+		machine.Name = "replacement"
+		machine.Start()
+		time.Sleep(10 * time.Second)
+		drainUntilRemoved(t, cluster, oldName)
+		waitUntilSettled(t, cluster)
+	})
+}

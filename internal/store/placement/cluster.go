@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ const (
 	maxCurrentLag = kv.TransactionLifetime
 )
 
+// errSuperseded refuses the report of a process that is no longer the registered one.
+var errSuperseded = errors.New("another process has registered under the node's name")
+
 // cluster is what the leader of one term knows. It does no I/O and reads no clock.
 type cluster struct {
 	wire.SequencerState
@@ -31,6 +35,9 @@ type cluster struct {
 	scatterCount int
 	balanceRound int
 	admission    admissionState
+	handoffs     map[wire.Handoff]*handoffState
+	// startTime is when this leader first saw the cluster.
+	startTime time.Time
 	// events are logged when the proposal in progress commits.
 	events []event
 }
@@ -51,6 +58,7 @@ type nodeState struct {
 	drainVersion kv.Version
 	// restartVersion is the version at which a log node last registered. It may lack earlier batches.
 	restartVersion kv.Version
+	absence        absence
 	// scatterIndex is cluster.scatterCount when the node last received a scattered range.
 	scatterIndex int
 	balanceRound int
@@ -60,6 +68,7 @@ type nodeState struct {
 	memberOf      []*rangeState
 	learnerCount  int
 	incomingBytes int64
+	urgency       rebuildUrgency
 }
 
 type rangeState struct {
@@ -77,8 +86,10 @@ type rangeState struct {
 	// activeTime is when the range last held data or received writes.
 	activeTime time.Time
 	// leaving holds the replicas that the learners are meant to replace.
-	leaving  []wire.NodeID
-	moveTime time.Time
+	leaving []wire.NodeID
+	// isRebuilding means that the learners were added only because the replicas in leaving were absent.
+	isRebuilding bool
+	moveTime     time.Time
 	// isChanged means that the plan in progress already has a change of the range.
 	isChanged bool
 }
@@ -92,7 +103,11 @@ func (c *cluster) observeState(state wire.SequencerState, now time.Time) {
 	// After a pause of this process, silence is no evidence against a node.
 	wasPaused := now.Sub(c.now) >= downTimeout/2
 	c.SequencerState, c.now = state, now
+	if c.startTime.IsZero() {
+		c.startTime = now
+	}
 	if isNewEpoch {
+		c.updateHandoffs()
 		c.updateNodes()
 		c.updateRanges()
 	}
@@ -164,10 +179,16 @@ func (c *cluster) observeReport(report wire.Report) error {
 	if node == nil {
 		return fmt.Errorf("node id %d was removed from the cluster; stop the node", report.Node)
 	}
+	if report.ProcessID != node.ProcessID {
+		return errSuperseded
+	}
 	if report.ProcessID == node.report.ProcessID && report.Sequence < node.report.Sequence {
 		return nil
 	}
 	node.report, node.contactTime = report, c.now
+	if report.Storage != nil {
+		c.observeHandoffs(report.Storage.Handoffs)
+	}
 	storage := node.getStorage()
 	if storage == nil {
 		node.hasCaughtUp = false
@@ -177,6 +198,7 @@ func (c *cluster) observeReport(report wire.Report) error {
 	node.lag = c.getAge(storage.AppliedVersion)
 	hasRestarted := node.lag > previousLag+downTimeout/2
 	node.hasCaughtUp = node.lag < targetLag || (node.hasCaughtUp && !hasRestarted)
+	c.observeProgress(node, storage)
 	if storage.Load != nil {
 		for _, measured := range storage.Load.Ranges {
 			if r := c.findRange(measured.Begin); r != nil && r.boundsEpoch <= storage.Load.Epoch && node.hasCaughtUp {
@@ -233,7 +255,7 @@ func (n *nodeState) getStorage() *wire.StorageReport {
 func (c *cluster) isLost(node *nodeState) bool {
 	if storage := node.getStorage(); storage != nil {
 		// The last report of a healthy node without ranges can precede the trim version.
-		return storage.AppliedVersion < c.TrimVersion && !node.hasCaughtUp
+		return storage.AppliedVersion < c.getReplayableVersion(node) && !node.hasCaughtUp
 	}
 	return !node.HasRole(wire.RoleStorage) || (node.report.Storage != nil && node.report.Storage.NeedsReset)
 }
@@ -265,8 +287,11 @@ func (c *cluster) countCurrentCopies(r *rangeState, ids []wire.NodeID) int {
 // getSpareBytes returns the node's free space above reserveCount reserves. It
 // is 0 if the node has not reported.
 func (c *cluster) getSpareBytes(node *nodeState, reserveCount float64) int64 {
-	reserve := min(c.policy.DiskReserveBytes, node.report.DiskTotalBytes/10)
-	return int64(node.report.DiskFreeBytes) - int64(reserveCount*float64(reserve))
+	return int64(node.report.DiskFreeBytes) - int64(reserveCount*float64(c.getReserveBytes(node)))
+}
+
+func (c *cluster) getReserveBytes(node *nodeState) int64 {
+	return int64(min(c.policy.DiskReserveBytes, node.report.DiskTotalBytes/10))
 }
 
 // isDiskFull counts unflushed data as stored, because the log is trimmed only after its flush.

@@ -59,6 +59,7 @@ func Start(config Config) *Controller {
 	wire.SendReport.Handle(config.Server, c.receiveReport)
 	wire.SplitAt.Handle(config.Server, c.splitAt)
 	wire.Drain.Handle(config.Server, c.drainNode)
+	wire.DiscardRanges.Handle(config.Server, c.discardRanges)
 	wire.GetStatus.Handle(config.Server, func(context.Context, struct{}) (wire.ClusterStatus, error) { return c.getStatus() })
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(statusCollector{c})
@@ -131,7 +132,7 @@ func (c *Controller) proposeChanges(ctx context.Context, plan func(*cluster, *wi
 
 func (c *Controller) planRound(current *cluster, proposal *wire.Proposal) error {
 	c.config.Sequencer.SetAdmission(current.updateAdmission())
-	proposal.Changes, proposal.TrimVersion = current.planChanges(), current.getTrimVersion()
+	proposal.Changes, proposal.TrimVersion = current.planChanges()
 	return nil
 }
 
@@ -152,6 +153,9 @@ func (c *Controller) receiveReport(_ context.Context, report wire.Report) (respo
 		}
 		return current.observeReport(report)
 	})
+	if errors.Is(err, errSuperseded) {
+		return wire.ReportResponse{IsSuperseded: true}, nil
+	}
 	return response, err
 }
 
@@ -168,6 +172,14 @@ func (c *Controller) drainNode(ctx context.Context, name string) (struct{}, erro
 		proposal.Changes, err = current.planDrain(name)
 		return err
 	})
+}
+
+func (c *Controller) discardRanges(ctx context.Context, request wire.DiscardRequest) (discarded []wire.RangeStatus, err error) {
+	err = c.proposeChanges(ctx, func(current *cluster, proposal *wire.Proposal) (err error) {
+		discarded, proposal.Changes, err = current.planDiscard(request)
+		return err
+	})
+	return discarded, err
 }
 
 func (c *Controller) getStatus() (status wire.ClusterStatus, err error) {

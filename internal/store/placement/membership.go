@@ -41,7 +41,12 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 				node.Name, node.Address, other.Name, other.Address)
 		}
 	}
+	knownEpoch := node.RegisteredEpoch
+	node.RegisteredEpoch = c.Topology.Epoch + 1
 	if known := c.Topology.FindNodeByName(node.Name); known != nil {
+		if known.ProcessID != node.ProcessID && known.RegisteredEpoch > knownEpoch {
+			return 0, nil, fmt.Errorf("node %q registered at epoch %d, after epoch %d of this request", node.Name, known.RegisteredEpoch, knownEpoch)
+		}
 		c.findNode(known.ID).hasCaughtUp = false
 		// Even an unchanged node is put again: its log may be empty, and that makes storage flush.
 		if known.HasRole(wire.RoleLog) {
@@ -103,6 +108,9 @@ func (p *planner) isDrained(node *nodeState) bool {
 	if !node.IsDraining || len(node.memberOf) > 0 || p.isVoter(node) {
 		return false
 	}
+	if !node.IsDown && slices.ContainsFunc(p.Topology.Handoffs, func(handoff wire.Handoff) bool { return handoff.Keeper == node.ID }) {
+		return false
+	}
 	lastBatchVersion := node.drainVersion + wire.VersionsIn(kv.TransactionLifetime)
 	if log := node.report.Log; log != nil {
 		lastBatchVersion = max(lastBatchVersion, log.MaxExpiry)
@@ -111,22 +119,5 @@ func (p *planner) isDrained(node *nodeState) bool {
 }
 
 func (c *cluster) isVoter(node *nodeState) bool {
-	return slices.ContainsFunc(c.Voters, func(voter wire.Voter) bool { return voter.Address == node.Address })
-}
-
-// getTrimVersion returns the highest version that every member of a range has flushed.
-func (c *cluster) getTrimVersion() kv.Version {
-	trimVersion := c.Version
-	for _, r := range c.ranges {
-		for _, members := range [...][]wire.NodeID{r.Replicas, r.Learners} {
-			for _, id := range members {
-				storage := c.findNode(id).getStorage()
-				if storage == nil {
-					return c.TrimVersion
-				}
-				trimVersion = min(trimVersion, storage.DurableVersion)
-			}
-		}
-	}
-	return max(trimVersion, c.TrimVersion)
+	return slices.Contains(c.VoterNames, node.Name)
 }

@@ -31,6 +31,8 @@ type model struct {
 	silent                map[wire.NodeID]bool
 	editReport            func(*wire.Report)
 	roundCount, moveCount int
+	// missedBytesPerSecond is the rate at which each handoff log grows.
+	missedBytesPerSecond int64
 }
 
 func newTestNode(index int) wire.Node {
@@ -102,6 +104,13 @@ func (m *model) sendReports() {
 			Epoch: m.Topology.Epoch, AppliedVersion: m.Version, DurableVersion: m.Version - m.Version%wire.VersionsIn(wire.FlushInterval),
 			Load: &wire.LoadReport{Epoch: m.Topology.Epoch, Ranges: loads[node.ID]},
 		}}
+		report.ProcessID = node.ProcessID
+		for _, handoff := range m.Topology.Handoffs {
+			if handoff.Keeper == node.ID {
+				byteCount := int64(m.getAge(handoff.Since).Seconds()) * m.missedBytesPerSecond
+				report.Storage.Handoffs = append(report.Storage.Handoffs, wire.HandoffReport{Handoff: handoff, SavedVersion: m.Version, Bytes: byteCount})
+			}
+		}
 		m.editReport(&report)
 		if report.Storage.DurableVersion = min(report.Storage.DurableVersion, report.Storage.AppliedVersion); !m.silent[node.ID] {
 			if err := m.observeReport(report); err != nil {
@@ -118,8 +127,9 @@ func (m *model) runFor(duration time.Duration) {
 		m.observeState(m.state, m.clock)
 		m.sendReports()
 		m.updateAdmission()
-		m.state.TrimVersion = m.getTrimVersion()
-		m.commitChanges(m.planChanges())
+		changes, trimVersion := m.planChanges()
+		m.state.TrimVersion = trimVersion
+		m.commitChanges(changes)
 	}
 }
 

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -27,35 +28,39 @@ type planner struct {
 	targets   []*nodeState
 	zoneCount int // of targets
 	meanCost  cost
+	// isOverBudget is the result of isLogOverBudget.
+	isOverBudget bool
+	// keptCounts counts the handoff logs of each keeper. withoutKeeper holds the nodes that need one more.
+	keptCounts    map[wire.NodeID]int
+	withoutKeeper []wire.NodeID
+	// trimVersion is computed before any change, and is safe after all of them.
+	trimVersion kv.Version
 }
 
-// planChanges returns the next changes, most urgent first.
-func (c *cluster) planChanges() []wire.Change {
+// planChanges returns the next changes, most urgent first, and the trim version that goes with them.
+func (c *cluster) planChanges() ([]wire.Change, kv.Version) {
 	p := newPlanner(c)
 	p.planNodes()
-	p.planEvictions()
+	p.planHandoffs()
+	p.planAbsences()
+	p.forEachRange(p.planEviction)
 	p.forEachRange(p.planPromotion)
-	for replicaCount := 1; replicaCount < c.Topology.ReplicationFactor; replicaCount++ {
-		p.forEachRange(func(r *rangeState) {
-			if len(r.Replicas) == replicaCount {
-				p.planRebuild(r)
-			}
-		})
-	}
+	p.planRebuilds()
 	p.forEachRange(p.planScatter)
 	p.forEachRange(p.planReplacement)
 	p.forEachRange(p.planSplit)
 	p.planMerges()
 	p.planBalance()
-	return p.changes
+	return p.changes, p.trimVersion
 }
 
 func newPlanner(c *cluster) *planner {
-	p := &planner{cluster: c}
+	p := &planner{cluster: c, isOverBudget: c.isLogOverBudget(), keptCounts: map[wire.NodeID]int{}}
 	zones := map[string]bool{}
 	for _, node := range c.nodes {
 		node.cost, node.memberOf, node.learnerCount, node.incomingBytes = cost{}, node.memberOf[:0], 0, 0
-		if c.isFollowing(node) && !c.needsEvacuation(node) {
+		c.updateFollowingTime(node)
+		if c.isFollowing(node) && !c.needsEvacuation(node) && !c.isAbsent(node) && len(c.Topology.GetHandoffs(node.ID)) == 0 {
 			p.targets, zones[node.Zone] = append(p.targets, node), true
 		}
 	}
@@ -63,7 +68,7 @@ func newPlanner(c *cluster) *planner {
 	for _, r := range c.ranges {
 		r.isChanged = false
 		if len(r.Learners) == 0 && len(r.Replicas) <= c.Topology.ReplicationFactor {
-			r.leaving = nil
+			r.leaving, r.isRebuilding = nil, false
 		}
 		for _, id := range r.Replicas {
 			node := c.findNode(id)
@@ -78,6 +83,7 @@ func newPlanner(c *cluster) *planner {
 	for _, node := range p.targets {
 		p.meanCost.addScaled(node.cost, 1/float64(len(p.targets)))
 	}
+	p.trimVersion = p.getTrimVersion()
 	return p
 }
 

@@ -5,16 +5,20 @@ import (
 	"time"
 )
 
-// The defaults of the Policy fields that operators can set.
+// DefaultMaxRangeBytes is the default of Policy.MaxRangeBytes.
+const DefaultMaxRangeBytes = 512 << 20
+
+// By default, a rebuild starts between these delays, depending on its cost.
 const (
-	DefaultRebuildDelay  = 2 * time.Minute
-	DefaultMaxRangeBytes = 512 << 20
+	defaultMinRebuildDelay = 2 * time.Minute
+	defaultMaxRebuildDelay = 15 * time.Minute
 )
 
 // Policy holds the limits of placement. A zero field selects the default.
 type Policy struct {
 	// RebuildDelay is how long a storage node may be down or behind before its
-	// replicas are rebuilt elsewhere. A filling commit log shortens it.
+	// replicas are rebuilt elsewhere. Default: 2 minutes, extended to at most 15
+	// while the node's return would move fewer bytes than a rebuild.
 	RebuildDelay time.Duration
 	// MaxRangeBytes is the size at which a range is split.
 	MaxRangeBytes int64
@@ -26,11 +30,14 @@ type Policy struct {
 	// DiskReserveBytes is the free space below which a disk counts as full. It is
 	// capped at a tenth of the disk. Default: 2 GiB.
 	DiskReserveBytes uint64
+
+	maxRebuildDelay time.Duration
 }
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{
-		RebuildDelay:     cmp.Or(p.RebuildDelay, DefaultRebuildDelay),
+		RebuildDelay:     cmp.Or(p.RebuildDelay, defaultMinRebuildDelay),
+		maxRebuildDelay:  cmp.Or(p.maxRebuildDelay, p.RebuildDelay, defaultMaxRebuildDelay),
 		MaxRangeBytes:    cmp.Or(p.MaxRangeBytes, DefaultMaxRangeBytes),
 		MinSplitRate:     cmp.Or(p.MinSplitRate, 1000),
 		MergeDelay:       cmp.Or(p.MergeDelay, 10*time.Minute),

@@ -8,59 +8,60 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-const (
-	// A commit log is over its budget when it fills this share of the space available to it.
-	logBudgetShare = 0.5
-	// minEvictionAge is older than the flushed version of any healthy node.
-	minEvictionAge = 5 * wire.FlushInterval / 2
-)
-
-// planEvictions removes the members that cannot catch up or block trimming for
-// too long, from each range in which a current replica remains.
-func (p *planner) planEvictions() {
-	isOverBudget := slices.ContainsFunc(p.nodes, p.isLogOverBudget)
-	var evicted []wire.NodeID
-	for _, node := range p.nodes {
-		if len(node.memberOf) > 0 && p.needsEviction(node, isOverBudget) {
-			evicted = append(evicted, node.ID)
-		}
+// planEviction removes members before any replacement exists, while a current replica remains.
+// That is right for a member whose data is useless. An intact copy is removed only as a
+// surplus replica, except as mustEvictIntactReplica allows.
+func (p *planner) planEviction(r *rangeState) {
+	isAffected := func(id wire.NodeID) bool { return p.findNode(id).urgency != rebuildNotNeeded }
+	if len(r.Learners) == 0 && !slices.ContainsFunc(r.Replicas, isAffected) {
+		return
 	}
-	isUsefulLearner := func(id wire.NodeID) bool { return !p.findNode(id).IsDown && !slices.Contains(evicted, id) }
-	p.forEachRange(func(r *rangeState) {
-		if len(evicted)+len(r.Learners) == 0 {
-			return
-		}
-		replicas, learners := subtractIDs(r.Replicas, evicted), selectMatches(r.Learners, isUsefulLearner)
-		if len(replicas)+len(learners) == len(r.Replicas)+len(r.Learners) || p.countCurrentCopies(r, replicas) == 0 {
-			return
-		}
-		for _, id := range subtractIDs(r.Replicas, replicas) {
-			p.recordEvent("rebuilding the replicas of a node that is down or cannot catch up", p.findNode(id).Name)
-		}
-		p.assignMembers(r, replicas, learners)
+	replicas := selectMatches(r.Replicas, func(id wire.NodeID) bool {
+		node := p.findNode(id)
+		return node.urgency != rebuildLost && !p.mustEvictIntactReplica(r, node)
 	})
+	learners := selectMatches(r.Learners, func(id wire.NodeID) bool { return !p.findNode(id).IsDown && !isAffected(id) })
+	if r.isRebuilding && len(p.selectPresentReplicas(r)) == len(r.Replicas) && p.countCurrentCopies(r, r.Replicas) >= p.Topology.ReplicationFactor {
+		learners = nil // the absent replicas have returned
+	}
+	if len(replicas)+len(learners) == len(r.Replicas)+len(r.Learners) || p.countCurrentCopies(r, replicas) == 0 {
+		return
+	}
+	for _, id := range subtractIDs(r.Replicas, replicas) {
+		p.recordEvent("removing the replicas of a node that is absent or cannot catch up", p.findNode(id).Name)
+	}
+	p.assignMembers(r, replicas, learners)
 }
 
-func (c *cluster) isLogOverBudget(node *nodeState) bool {
-	log := node.report.Log
-	return log != nil && c.isLive(node) && float64(log.RetainedBytes) > logBudgetShare*float64(log.RetainedBytes+c.getSpareBytes(node, 1))
-}
-
-func (c *cluster) needsEviction(node *nodeState, isLogOverBudget bool) bool {
-	// A member that has not reported in this term has flushed at least the trim version.
-	durableVersion := c.TrimVersion
-	if storage := node.getStorage(); storage != nil {
-		durableVersion = storage.DurableVersion
-	} else if node.report.Node == 0 && c.now.Sub(node.contactTime) < downTimeout {
+// mustEvictIntactReplica reports whether an overdue replica that no other node can
+// replace is removed anyway, which ends its handoff and lets it start again empty.
+// The other replicas must have been current for the whole rebuild delay, so that
+// time in which they were down too does not count. Unless the commit log is about
+// to fill the disks, all of them must be.
+func (p *planner) mustEvictIntactReplica(r *rangeState, node *nodeState) bool {
+	if node.urgency < rebuildDue {
 		return false
 	}
-	maxAge := minEvictionAge
-	if !isLogOverBudget {
-		maxAge += c.policy.RebuildDelay
+	stableCount := countMatches(r.Replicas, func(id wire.NodeID) bool {
+		other := p.findNode(id)
+		return other != node && p.hasCurrentCopy(r, id) && p.now.Sub(other.absence.followingTime) >= p.policy.RebuildDelay
+	})
+	if node.urgency == rebuildBlocksTrimming && p.isOverBudget {
+		return stableCount > 0
 	}
-	// A node that has caught up flushes soon, unless its disk is stalled, in which case it falls behind.
-	blocksTrimming := c.getAge(durableVersion) > maxAge && (!c.isFollowing(node) || c.getAge(c.TrimVersion) > maxAge+minEvictionAge)
-	return c.isLost(node) || blocksTrimming || (node.IsDown && c.now.Sub(node.contactTime) > c.policy.RebuildDelay)
+	hasSpareNode := slices.ContainsFunc(p.targets, func(target *nodeState) bool {
+		return !slices.Contains(r.Replicas, target.ID) && p.getSpareBytes(target, targetReserveCount) >= r.load.Bytes
+	})
+	return !hasSpareNode && stableCount >= max(1, p.Topology.ReplicationFactor-1)
+}
+
+// selectPresentReplicas returns the replicas of r that need no replacement.
+func (p *planner) selectPresentReplicas(r *rangeState) []wire.NodeID {
+	minUrgency := rebuildDue
+	if p.countCurrentCopies(r, r.Replicas) < p.Topology.ReplicationFactor-1 {
+		minUrgency = rebuildDeferred // the range cannot afford to wait
+	}
+	return selectMatches(r.Replicas, func(id wire.NodeID) bool { return p.findNode(id).urgency < minUrgency })
 }
 
 // planPromotion makes replicas of the learners whose copy is flushed, then
@@ -97,20 +98,52 @@ func (p *planner) chooseSurplusReplica(r *rangeState, replicas []wire.NodeID) wi
 	})
 }
 
-// planRebuild adds learners to a range with too few members.
+// planRebuilds replaces missing and overdue replicas, first in the ranges that have the fewest current ones.
+func (p *planner) planRebuilds() {
+	factor := p.Topology.ReplicationFactor
+	rangesByCopyCount := make([][]*rangeState, factor+1)
+	p.forEachRange(func(r *rangeState) {
+		if len(r.Replicas) < factor || slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool { return p.findNode(id).urgency != rebuildNotNeeded }) {
+			copyCount := min(factor, p.countCurrentCopies(r, r.Replicas))
+			rangesByCopyCount[copyCount] = append(rangesByCopyCount[copyCount], r)
+		}
+	})
+	for copyCount, ranges := range rangesByCopyCount {
+		for _, r := range ranges {
+			switch {
+			case len(p.changes) >= maxChangesPerPlan:
+			case len(r.Replicas)+len(r.Learners) == 0:
+				p.planDiscardedRange(r)
+			case copyCount > 0:
+				p.planRebuild(r)
+			}
+		}
+	}
+}
+
 func (p *planner) planRebuild(r *rangeState) {
-	members := slices.Concat(r.Replicas, r.Learners)
+	present := p.selectPresentReplicas(r)
+	if learners := p.chooseAdditions(r, slices.Concat(present, r.Learners)); len(learners) > 0 {
+		absent := subtractIDs(r.Replicas, present)
+		for _, id := range absent {
+			p.recordEvent("rebuilding the replicas of an absent node", p.findNode(id).Name)
+		}
+		p.startMove(r, learners, absent)
+		r.isRebuilding = true
+	}
+}
+
+// chooseAdditions returns the nodes that bring members up to the replication factor, as far as possible now.
+func (p *planner) chooseAdditions(r *rangeState, members []wire.NodeID) []wire.NodeID {
 	oldCount := len(members)
-	for len(members) < p.Topology.ReplicationFactor && p.countCurrentCopies(r, r.Replicas) > 0 {
+	for len(members) < p.Topology.ReplicationFactor {
 		target := p.chooseLeastLoaded(r, members)
 		if target == nil {
 			break
 		}
 		members = append(members, target.ID)
 	}
-	if len(members) > oldCount {
-		p.startMove(r, members[oldCount:], nil)
-	}
+	return members[oldCount:]
 }
 
 // planReplacement moves one replica off a node that drains or lacks space, or

@@ -71,23 +71,10 @@ func TestTrimWaitsForADownReplicaUntilItIsRemoved(t *testing.T) {
 		m.expectReplicas(1, 2, 3)
 		m.changeLeader()
 	}
-	m.runFor(minEvictionAge + time.Second)
+	m.runFor(maxFlushAge + time.Second)
 	if m.expectReplicas(2, 3, 4); m.TrimVersion <= durableVersion {
 		t.Error("the trim version has not advanced after the removal")
 	}
-}
-
-func TestFillingLogShortensTheRebuildDelay(t *testing.T) {
-	m := newModel(t, 6)
-	m.editReport = func(report *wire.Report) {
-		report.Log.RetainedBytes = int64(90e6 * m.getAge(m.TrimVersion).Seconds())
-		report.DiskTotalBytes, report.DiskFreeBytes = 8e9, uint64(max(0, 8e9-report.Log.RetainedBytes))
-	}
-	m.runFor(time.Minute)
-	m.expectReplicas(1, 2, 3)
-	m.silent[1] = true
-	m.runFor(time.Minute)
-	m.expectReplicas(2, 3, 4)
 }
 
 func TestLastGoodReplicaIsNeverRemoved(t *testing.T) {
@@ -97,8 +84,11 @@ func TestLastGoodReplicaIsNeverRemoved(t *testing.T) {
 	m.editReportsOf(reportNeedsReset, 2, 3)
 	m.runFor(3 * m.policy.RebuildDelay)
 	m.expectReplicas(1, 2, 3)
-	if status := m.getStatus(); status.FailureTolerance != -1 || status.UnavailableRangeCount != 1 || m.TrimVersion != 0 {
+	if status := m.getStatus(); status.FailureTolerance != -1 || status.UnavailableRangeCount != 1 {
 		t.Errorf("status %+v", status)
+	}
+	if handoffs := m.Topology.GetHandoffs(1); len(handoffs) != 3 || m.getReplayableVersion(m.findNode(1)) != 0 {
+		t.Errorf("handoffs %+v, expected three from version 0", handoffs)
 	}
 	m.silent[1] = false
 	m.runFor(time.Second)
@@ -152,7 +142,7 @@ func TestDrainedNodeLeavesAfterItsBatchesAndItsVote(t *testing.T) {
 	for _, isVoter := range []bool{false, true} {
 		m := newModel(t, 4)
 		if isVoter {
-			m.state.Voters[0].Address = "node-1"
+			m.state.VoterNames = []string{"node-1"}
 		} else {
 			m.editReportsOf(func(report *wire.Report) { report.Log.MaxExpiry = wire.VersionsIn(65 * time.Second) }, 1)
 		}
@@ -163,7 +153,7 @@ func TestDrainedNodeLeavesAfterItsBatchesAndItsVote(t *testing.T) {
 		if m.runFor(time.Minute); m.findNode(1) == nil {
 			t.Fatalf("voter=%t: the node left early", isVoter)
 		}
-		m.state.Voters[0].Address = ""
+		m.state.VoterNames = nil
 		if m.runFor(wire.FlushInterval); m.findNode(1) != nil {
 			t.Errorf("voter=%t: the node has not left", isVoter)
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	hotRangeCount = 10
+	listedRangeCount = 10
 	// keyPrefixLength covers a key's class, id and hash.
 	keyPrefixLength = 6
 )
@@ -33,6 +33,12 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 		tolerance = min(tolerance, min(copyCount, c.Topology.ReplicationFactor)-1)
 		if copyCount == 0 {
 			status.UnavailableRangeCount++
+			if len(status.UnavailableRanges) < listedRangeCount {
+				status.UnavailableRanges = append(status.UnavailableRanges, c.describeRange(r))
+			}
+		}
+		if len(r.Replicas) == 0 {
+			status.DiscardedRangeCount++
 		}
 		if copyCount < c.Topology.ReplicationFactor {
 			status.UnderReplicatedRangeCount++
@@ -49,7 +55,7 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 
 // The next step for each kind of problem. docs/operate/operations.md has the details.
 const (
-	actionUnavailable = "Start the store nodes that are down, on their existing directories. Erase none: one may hold the last copy."
+	actionUnavailable = "Start the store nodes that are down, on their existing directories. Erase none: one may hold the last copy. Only if all disks of a range are gone for good, run `lamina discard-ranges`."
 	actionRebuild     = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
 	actionSpread      = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
 	actionVoters      = "Start the sequencer nodes that are down. Restart no other node meanwhile."
@@ -143,6 +149,7 @@ func (c *cluster) describeNodes() []wire.NodeStatus {
 			Node: *node.Node, IsVoter: c.isVoter(node), NeedsReset: node.HasRole(wire.RoleStorage) && c.isLost(node),
 			IsReporting: c.isLive(node), LagMilliseconds: node.lag.Milliseconds(), DiskTotalBytes: node.report.DiskTotalBytes, DiskFreeBytes: node.report.DiskFreeBytes,
 		}
+		nodes[i].HandoffBytes = c.getHandoffBytes(node)
 		if log := node.report.Log; log != nil {
 			nodes[i].LogRetainedBytes = log.RetainedBytes
 		}
@@ -164,18 +171,22 @@ func (c *cluster) describeHotRanges() []wire.RangeStatus {
 	getRate := func(r *rangeState) int64 { return r.load.WriteKeys + r.load.Reads }
 	active := selectMatches(c.ranges, func(r *rangeState) bool { return getRate(r) > 0 })
 	slices.SortStableFunc(active, func(a, b *rangeState) int { return cmp.Compare(getRate(b), getRate(a)) })
-	hot := make([]wire.RangeStatus, min(len(active), hotRangeCount))
+	hot := make([]wire.RangeStatus, min(len(active), listedRangeCount))
 	for i := range hot {
-		r := active[i]
-		hot[i] = wire.RangeStatus{BeginPrefix: formatKeyPrefix(r.Begin), Load: r.load}
-		if next := slices.Index(c.ranges, r) + 1; next < len(c.ranges) {
-			hot[i].EndPrefix = formatKeyPrefix(c.ranges[next].Begin)
-		}
-		for _, id := range r.Replicas {
-			hot[i].Replicas = append(hot[i].Replicas, c.findNode(id).Name)
-		}
+		hot[i] = c.describeRange(active[i])
 	}
 	return hot
+}
+
+func (c *cluster) describeRange(r *rangeState) wire.RangeStatus {
+	status := wire.RangeStatus{BeginPrefix: formatKeyPrefix(r.Begin), Load: r.load}
+	if next := c.Topology.FindRange(r.Begin) + 1; next < len(c.ranges) {
+		status.EndPrefix = formatKeyPrefix(c.ranges[next].Begin)
+	}
+	for _, id := range r.Replicas {
+		status.Replicas = append(status.Replicas, c.findNode(id).Name)
+	}
+	return status
 }
 
 func formatKeyPrefix(key []byte) string {

@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -21,6 +22,8 @@ type assignment struct {
 	// next replaces received at nextTime, unless that is zero.
 	next     ownership
 	nextTime time.Time
+	// isFixed means that no change applies, as in the feed of a handoff log.
+	isFixed bool
 }
 
 // ownership holds keys that the node has owned in every epoch from node.GrownEpoch on.
@@ -37,12 +40,13 @@ func newAssignment(topology *wire.Topology, id wire.NodeID) *assignment {
 // applyChanges returns the assignment after an order record, or a itself if it is the same.
 func (a *assignment) applyChanges(changes []wire.Change, id wire.NodeID) *assignment {
 	isDue := !a.nextTime.IsZero() && !time.Now().Before(a.nextTime)
-	if len(changes) == 0 && !isDue {
+	if a.isFixed || (len(changes) == 0 && !isDue) {
 		return a
 	}
 	result := newAssignment(a.topology.Apply(changes), id)
-	if a.topology.Epoch == 0 {
-		return result // the first assignment has no copy
+	gained := result.owned.SubtractSpans(a.owned)
+	if len(gained) > 0 && len(gained.Intersect(getUnassignedSpans(a.topology))) > 0 {
+		return result // no copy follows, so no mutation may be skipped
 	}
 	all, lost := result.received, a.owned.SubtractSpans(result.owned)
 	result.received = ownership{a.received.node, a.received.keys.SubtractSpans(lost)}
@@ -54,4 +58,31 @@ func (a *assignment) applyChanges(changes []wire.Change, id wire.NodeID) *assign
 		result.next, result.nextTime = all, time.Now().Add(gainDelay)
 	}
 	return result
+}
+
+// getUnassignedSpans returns the keys of which no node is a member. They hold no data.
+func getUnassignedSpans(topology *wire.Topology) spanset.Set {
+	if topology.Epoch == 0 {
+		return spanset.Set{{End: kv.MaxKey}}
+	}
+	var spans []kv.Range
+	for index, r := range topology.Ranges {
+		if len(r.Replicas)+len(r.Learners) == 0 {
+			spans = append(spans, topology.GetBounds(index))
+		}
+	}
+	return spanset.Set{}.AddRanges(spans)
+}
+
+// discardRows deletes the rows of owned spans that can no longer be kept current, and marks them as missing.
+func (a *applier) discardRows(spans spanset.Set) {
+	if len(spans) == 0 {
+		return
+	}
+	for _, span := range spans {
+		a.writeMutations([]kv.Mutation{kv.ClearRange(span)})
+	}
+	a.copier.discardPageIn(spans)
+	a.setMissing(a.missing.AddRanges(spans))
+	a.flusher.changeIncomplete(nil, spans)
 }

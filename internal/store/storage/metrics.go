@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	appliedKeys, appliedBytes, pulledSlices, sourceSwitches prometheus.Counter
 	reads, refusedReads, skippedEntries                     prometheus.Counter
-	copiedBytes, stallSeconds, resets                       prometheus.Counter
+	copiedBytes, replayedBytes, stallSeconds, resets        prometheus.Counter
 	diskBytes, readAmplification, writeAmplification        prometheus.Gauge
 	stepDuration, readDuration                              prometheus.Histogram
 }
@@ -35,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusedReads:       newCounter("refused_reads", "Point reads and scans answered as busy, too old or not owned."),
 		skippedEntries:     newCounter("scan_skipped_entries", "Tombstones and overwritten values that scans stepped over."),
 		copiedBytes:        newCounter("copied_bytes", "Bytes copied from other replicas."),
+		replayedBytes:      newCounter("replayed_bytes", "Bytes of handoff logs read after an absence."),
 		stallSeconds:       newCounter("write_stall_seconds", "Time that writes waited for flushes or compactions."),
 		resets:             newCounter("resets", "Restarts from an empty database because the node could not catch up."),
 		diskBytes:          newGauge("disk_bytes", "Size of the database files."),

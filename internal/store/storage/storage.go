@@ -51,6 +51,7 @@ type Storage struct {
 	config  Config
 	metrics *metrics
 	pushed  *sliceBuffer
+	keeper  keeper
 	// reader is nil while the database is not open.
 	reader atomic.Pointer[reader]
 	// unsentLoad is the measurement that the next report carries.
@@ -81,6 +82,9 @@ func Open(config Config) (*Storage, error) {
 		_ = s.Close() // nothing is open
 		return nil, fmt.Errorf("opening storage directory %s: %w", config.Directory, err)
 	}
+	s.keeper.storage = s
+	s.workers.Go(func() { s.keeper.run(ctx) })
+	config.Server.HandleBlocking(methodReadHandoff, s.keeper.handleRead)
 	config.Server.Handle(wire.MethodPushSlices, s.pushed.handlePush)
 	config.Server.Handle(wire.MethodRead, func(request []byte, reply rpc.Reply) { s.handleRead(readCall{request, reply, false}) })
 	config.Server.Handle(methodChecksum, func(request []byte, reply rpc.Reply) { s.handleRead(readCall{request, reply, true}) })
@@ -103,6 +107,7 @@ func (s *Storage) SetAcceptedLossVersion(version kv.Version) {
 func (s *Storage) GetReport() *wire.StorageReport {
 	report := s.getProgress()
 	report.Load = s.unsentLoad.Swap(nil)
+	report.Handoffs = s.keeper.getReports()
 	return &report
 }
 

@@ -31,7 +31,6 @@ type orderSource struct {
 // cancelled, so several may overlap; the first copy of each record counts.
 type subscriber struct {
 	*Storage
-	fail func(error)
 	// arrived tells the applier of new records. ended and delayed wake run.
 	arrived, ended, delayed chan struct{}
 
@@ -40,11 +39,13 @@ type subscriber struct {
 	records         []wire.OrderRecord
 	receivedVersion kv.Version
 	receiveTime     time.Time
+	// hasGap means that a sequencer has trimmed the record after receivedVersion.
+	hasGap bool
 }
 
-func newSubscriber(s *Storage, after kv.Version, fail func(error)) *subscriber {
+func newSubscriber(s *Storage, after kv.Version) *subscriber {
 	return &subscriber{
-		Storage: s, fail: fail, sources: map[string]*orderSource{}, receivedVersion: after,
+		Storage: s, sources: map[string]*orderSource{}, receivedVersion: after,
 		arrived: make(chan struct{}, 1), ended: make(chan struct{}, 1), delayed: make(chan struct{}, 1),
 	}
 }
@@ -56,6 +57,20 @@ func (s *subscriber) takeRecords(limit int) []wire.OrderRecord {
 	taken := s.records[:min(limit, len(s.records))]
 	s.records = s.records[len(taken):]
 	return taken
+}
+
+// isTrimmed reports whether the record after the last one received is trimmed.
+func (s *subscriber) isTrimmed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hasGap
+}
+
+// restartAfter drops the queued records, and continues with the one after version.
+func (s *subscriber) restartAfter(version kv.Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records, s.receivedVersion, s.hasGap = nil, version, false
 }
 
 // reportDelay records that a read has waited deliveryTimeout for version.
@@ -123,10 +138,11 @@ func (s *subscriber) startSubscription(source *orderSource) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		source.isSubscribed = false
-		if err != nil {
+		if err != nil || end.IsTrimmed {
 			source.failureTime = time.Now()
-		} else if end.IsTrimmed && s.receivedVersion == request.After {
-			s.fail(errTrimmed) // a delayed answer about an earlier position proves nothing
+		}
+		if end.IsTrimmed && s.receivedVersion == request.After { // a delayed answer about an earlier position proves nothing
+			s.hasGap = true
 		}
 		trySend(s.ended, struct{}{})
 	})
@@ -143,6 +159,7 @@ func (s *subscriber) receiveRecords(source *orderSource, payload []byte) {
 		if records[i].PreviousVersion == s.receivedVersion {
 			s.records = append(s.records, records[i])
 			s.receivedVersion, s.receiveTime = records[i].Version, time.Now()
+			s.hasGap = false // another sequencer has trimmed less
 			trySend(s.arrived, struct{}{})
 		}
 	}

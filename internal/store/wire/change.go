@@ -16,7 +16,7 @@ type Change struct {
 	FirstVersion kv.Version `json:"first_version,omitempty"`
 	// PutNode adds or replaces the node with its ID.
 	PutNode *Node `json:"put_node,omitempty"`
-	// RemoveNode deletes a node that is a member of no range.
+	// RemoveNode deletes a node that is a member of no range, and its handoffs.
 	RemoveNode NodeID `json:"remove_node,omitempty"`
 	// Split adds a range boundary. Both halves keep the members.
 	Split []byte `json:"split,omitempty"`
@@ -24,6 +24,10 @@ type Change struct {
 	Merge []byte `json:"merge,omitempty"`
 	// Assign replaces the members of the range that starts at its Begin.
 	Assign *KeyRange `json:"assign,omitempty"`
+	// AddHandoff starts a handoff between two existing nodes.
+	AddHandoff *Handoff `json:"add_handoff,omitempty"`
+	// EndHandoffs ends every handoff that is kept for a node.
+	EndHandoffs NodeID `json:"end_handoffs,omitempty"`
 }
 
 // Apply returns the topology that follows t after the changes of one order
@@ -52,6 +56,10 @@ func (t *Topology) Apply(changes []Change) *Topology {
 			next.mergeRanges(change.Merge)
 		case change.Assign != nil:
 			next.assignRange(*change.Assign)
+		case change.AddHandoff != nil:
+			next.addHandoff(*change.AddHandoff)
+		case change.EndHandoffs != 0:
+			next.removeHandoffs(func(handoff Handoff) bool { return handoff.Node == change.EndHandoffs })
 		}
 	}
 	return &next
@@ -70,7 +78,19 @@ func (t *Topology) putNode(node Node) {
 func (t *Topology) removeNode(id NodeID) {
 	if index, isFound := t.searchNodes(id); isFound && len(t.GetSpans(id)) == 0 {
 		t.Nodes = slices.Delete(t.Nodes, index, index+1)
+		t.removeHandoffs(func(handoff Handoff) bool { return handoff.Node == id || handoff.Keeper == id })
 	}
+}
+
+func (t *Topology) addHandoff(handoff Handoff) {
+	if t.FindNode(handoff.Node) != nil && t.FindNode(handoff.Keeper) != nil {
+		handoff.Epoch = t.Epoch
+		t.Handoffs = append(slices.Clip(t.Handoffs), handoff)
+	}
+}
+
+func (t *Topology) removeHandoffs(matches func(Handoff) bool) {
+	t.Handoffs = slices.DeleteFunc(slices.Clone(t.Handoffs), matches)
 }
 
 func (t *Topology) splitRange(key []byte) {

@@ -58,6 +58,8 @@ type SequencerState struct {
 	OrderPosition
 	TrimVersion kv.Version
 	Voters      []Voter
+	// VoterNames holds the node names of the voters. An address may have passed to another node.
+	VoterNames []string
 	// ActiveVoterCount is the count of voters in contact with the leader.
 	ActiveVoterCount int
 	TargetVoterCount int
@@ -82,6 +84,13 @@ type Sequencer interface {
 	Propose(ctx context.Context, proposal Proposal) error
 	// SetAdmission sets the budget that the leader returns to clients.
 	SetAdmission(admission Admission)
+}
+
+// DiscardRequest gives up the ranges that have no current replica, and no replica outside NodeNames.
+type DiscardRequest struct {
+	NodeNames []string `json:"node_names"`
+	// IsConfirmed is false to only list those ranges.
+	IsConfirmed bool `json:"confirmed"`
 }
 
 // SplitResponse is the result of kv.Splitter.

@@ -56,6 +56,8 @@ type StorageReport struct {
 	BacklogPercent int `json:"backlog_percent,omitempty"`
 	// UnflushedBytes estimates the disk space that the next flush needs.
 	UnflushedBytes int64 `json:"unflushed_bytes,omitempty"`
+	// Handoffs describes the handoff logs that the node keeps for others.
+	Handoffs []HandoffReport `json:"handoffs,omitempty"`
 	// Load is in one report per measurement period.
 	Load *LoadReport `json:"load,omitempty"`
 }
@@ -101,6 +103,8 @@ type RangeReport struct {
 
 // ReportResponse answers a Report.
 type ReportResponse struct {
+	// IsSuperseded means that another process has registered under the node's name.
+	IsSuperseded bool `json:"superseded,omitempty"`
 	// TrimVersion is the committed OrderRecord.TrimVersion.
 	TrimVersion kv.Version `json:"trim_version"`
 	// AcceptedLossVersion is that of SequencerState.
@@ -135,10 +139,14 @@ type ClusterStatus struct {
 	MovingRangeCount          int `json:"moving_range_count"`
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
 	UnavailableRangeCount     int `json:"unavailable_range_count"`
+	// DiscardedRangeCount counts the ranges that an operator has given up, until they have new replicas.
+	DiscardedRangeCount int `json:"discarded_range_count,omitempty"`
 
 	Nodes []NodeStatus `json:"nodes"`
 	// HotRanges holds the busiest ranges, busiest first.
 	HotRanges []RangeStatus `json:"hot_ranges"`
+	// UnavailableRanges holds the first of the ranges that have no current replica.
+	UnavailableRanges []RangeStatus `json:"unavailable_ranges,omitempty"`
 }
 
 // NodeStatus describes one store node, as of its last report.
@@ -155,6 +163,8 @@ type NodeStatus struct {
 	DiskTotalBytes   uint64 `json:"disk_total_bytes"`
 	DiskFreeBytes    uint64 `json:"disk_free_bytes"`
 	LogRetainedBytes int64  `json:"log_retained_bytes"`
+	// HandoffBytes is the size of the writes that other nodes keep for this one while it is absent.
+	HandoffBytes int64 `json:"handoff_bytes"`
 }
 
 // RangeStatus describes one range. Its Load is the mean of its replicas.

@@ -38,6 +38,11 @@ type Node struct {
 	IsDraining bool `json:"draining,omitempty"`
 	// GrownEpoch is the last epoch that gave the node new keys. Apply maintains it.
 	GrownEpoch Epoch `json:"grown_epoch,omitempty"`
+	// ProcessID is the random id of the process that registered last, at RegisteredEpoch.
+	// Only its reports count. In a Register request, RegisteredEpoch is the epoch that the
+	// caller knows, so that a delayed request cannot supersede a later process.
+	ProcessID       uint64 `json:"process_id,omitempty"`
+	RegisteredEpoch Epoch  `json:"registered_epoch,omitempty"`
 }
 
 // HasRole reports whether n has role.
@@ -46,7 +51,8 @@ func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
 // AcceptsBatches reports whether clients may append new batches to n.
 func (n *Node) AcceptsBatches() bool { return !n.IsDraining && n.HasRole(RoleLog) }
 
-// KeyRange assigns the keys from Begin up to the next range's Begin.
+// KeyRange assigns the keys from Begin up to the next range's Begin. A range with
+// no member holds no data, so the replicas that it gets next copy nothing.
 type KeyRange struct {
 	Begin []byte `json:"begin"`
 	// Replicas hold the whole range and serve reads.
@@ -75,6 +81,8 @@ type Topology struct {
 	Nodes []Node `json:"nodes"`
 	// Ranges is sorted by Begin. From epoch 1 it covers the whole key space.
 	Ranges []KeyRange `json:"ranges"`
+	// Handoffs is sorted by Epoch.
+	Handoffs []Handoff `json:"handoffs,omitempty"`
 }
 
 func (t *Topology) searchNodes(id NodeID) (index int, isFound bool) {

@@ -66,6 +66,9 @@ func (s Set) SubtractSpans(other Set) Set {
 	return difference
 }
 
+// Intersect returns the keys that are in both s and other.
+func (s Set) Intersect(other Set) Set { return s.SubtractSpans(s.SubtractSpans(other)) }
+
 // AddRanges returns the union of s and ranges, which may be in any order.
 func (s Set) AddRanges(ranges []kv.Range) Set {
 	sorted := slices.Concat(s, ranges)

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+func newDiscardCommand() *cobra.Command {
+	var target targetOptions
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "discard-ranges NAME...",
+		Short: "Give up the data of the ranges whose replicas were all on the named store nodes",
+		Long: `Give up the data of the ranges whose replicas were all on the named store nodes, and
+make those ranges empty and available again. A range that still has a current replica is
+never discarded. Without --yes, the command only lists the ranges.
+
+Use it only if those nodes' disks are gone for good and no backup can be restored.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
+			return target.runWithCluster(command, func(ctx context.Context, connection *store.Connection) error {
+				request := wire.DiscardRequest{NodeNames: names, IsConfirmed: isConfirmed}
+				return discardRanges(ctx, command, connection, request, target.timeout)
+			})
+		},
+	}
+	target.addFlags(command)
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "discard the ranges; this cannot be undone")
+	return command
+}
+
+func discardRanges(ctx context.Context, command *cobra.Command, connection *store.Connection, request wire.DiscardRequest, timeout time.Duration) error {
+	ranges, err := callWithTimeout(ctx, timeout, func(ctx context.Context) ([]wire.RangeStatus, error) {
+		return locator.CallLeader(ctx, connection.Locator, wire.DiscardRanges, request)
+	})
+	if err != nil {
+		return err
+	}
+	if len(ranges) == 0 {
+		return fmt.Errorf("no lost range has all its replicas on %s; `lamina status` lists the ranges with no current replica", strings.Join(request.NodeNames, ", "))
+	}
+	for _, lost := range ranges {
+		command.Printf("Range from key prefix %s, on %s\n", cmp.Or(lost.BeginPrefix, "(first)"), strings.Join(lost.Replicas, " "))
+	}
+	if !request.IsConfirmed {
+		return errors.New("nothing was discarded; add --yes to give up the data of these ranges for good")
+	}
+	command.Printf("Ranges discarded: %d. Waiting until they have new replicas; that continues if this command ends.\n", len(ranges))
+	for wait.Sleep(ctx, drainPollInterval) {
+		status, err := callWithTimeout(ctx, timeout, connection.GetStatus)
+		if err != nil {
+			return describeUnavailability(err)
+		}
+		if status.DiscardedRangeCount == 0 {
+			command.Println("They are empty and available. Restart the API nodes, then run `lamina verify`.")
+			return nil
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,197 @@
+package placement
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// newLargeModel returns a cluster whose only range, on nodes 1 to 3, is costly to rebuild.
+func newLargeModel(t *testing.T, nodeCount int) *model {
+	m := newModel(t, nodeCount)
+	m.cells[0].Bytes = m.policy.MaxRangeBytes * 9 / 10
+	m.runFor(time.Minute)
+	m.expectReplicas(1, 2, 3)
+	return m
+}
+
+func (m *model) expectRecentTrim() {
+	m.t.Helper()
+	if age := m.getAge(m.TrimVersion); age > maxFlushAge {
+		m.t.Fatalf("the trim version is %v old; handoffs %+v", age, m.Topology.Handoffs)
+	}
+}
+
+func TestCostlyRebuildWaitsWhileTrimmingContinues(t *testing.T) {
+	m := newLargeModel(t, 6)
+	m.silent[1] = true
+	for range 7 {
+		m.runFor(2 * time.Minute)
+		m.changeLeader()
+	}
+	m.runFor(30 * time.Second)
+	m.expectReplicas(1, 2, 3)
+	m.expectRecentTrim()
+	if handoffs := m.Topology.Handoffs; len(handoffs) != 1 || handoffs[0].Keeper != 4 {
+		t.Fatalf("handoffs %+v, expected one in the zone of node 1", handoffs)
+	}
+	m.runFor(time.Minute + maxFlushAge)
+	if m.expectReplicas(2, 3, 4); len(m.Topology.Handoffs) > 0 {
+		t.Errorf("handoffs %+v remain after the rebuild", m.Topology.Handoffs)
+	}
+}
+
+func TestReturnedNodeKeepsItsReplicasAndEndsItsHandoff(t *testing.T) {
+	m := newLargeModel(t, 6)
+	m.silent[1] = true
+	m.runFor(10 * time.Minute)
+	replayedVersion := m.Topology.Handoffs[0].Since
+	m.silent[1] = false
+	m.editReportsOf(func(report *wire.Report) { // a slow replay, which ends after the longest rebuild delay
+		replayedVersion = min(m.Version, replayedVersion+wire.VersionsIn(2*planInterval))
+		report.Storage.AppliedVersion = replayedVersion
+	}, 1)
+	m.runFor(15 * time.Minute)
+	if m.expectSettled(); m.moveCount > 0 || len(m.Topology.Handoffs) > 0 {
+		t.Errorf("%d moves, handoffs %+v; expected none", m.moveCount, m.Topology.Handoffs)
+	}
+}
+
+func TestRebuildStartsEarlyIfWaitingIsCostlyOrUnsafe(t *testing.T) {
+	for name, prepare := range map[string]func(*model){
+		"the handoff log outgrows the data": func(m *model) { m.missedBytesPerSecond = 100 << 20 },
+		"one current replica is left":       func(m *model) { m.silent[2] = true },
+		"the keeper fails":                  func(m *model) { m.editReportsOf(func(report *wire.Report) { report.Storage.Handoffs = nil }, 4) },
+		"the operator drains the node":      func(m *model) { m.drainNode("node-1") },
+	} {
+		m := newLargeModel(t, 6)
+		m.silent[1] = true
+		prepare(m)
+		if m.runFor(m.policy.RebuildDelay + maxFlushAge + 2*keeperTimeout); !slices.Contains(m.ranges[0].Replicas, 4) {
+			t.Errorf("%s: replicas %v, expected node 4 among them", name, m.ranges[0].Replicas)
+		}
+		m.expectRecentTrim()
+	}
+}
+
+func TestIntactReplicaStaysUntilItIsReplaced(t *testing.T) {
+	m := newModel(t, 6)
+	m.silent[1] = true
+	m.editReportsOf(reportIncompleteCopy, 4)
+	m.runFor(time.Hour)
+	m.expectReplicas(1, 2, 3)
+	m.expectRecentTrim()
+	m.silent[1] = false
+	m.runFor(time.Second)
+	m.expectSettled() // the rebuild is cancelled
+}
+
+func TestOutageOfAllReplicasDoesNotCountAgainstTheLastToReturn(t *testing.T) {
+	m := newModel(t, 3)
+	m.silent[1], m.silent[2], m.silent[3] = true, true, true
+	m.runFor(time.Hour)
+	m.silent[1] = false
+	m.runFor(time.Hour)
+	m.silent[2] = false
+	m.runFor(m.policy.RebuildDelay - time.Second)
+	m.expectReplicas(1, 2, 3)
+	m.runFor(2 * time.Second)
+	m.expectReplicas(1, 2)
+}
+
+func TestLostRangeKeepsTheCommitLogIfTooFewKeepersAreLeft(t *testing.T) {
+	m := newModel(t, 5)
+	m.silent[1], m.silent[2], m.silent[3] = true, true, true
+	trimVersion := m.TrimVersion
+	if m.runFor(time.Hour); m.TrimVersion != trimVersion {
+		t.Errorf("trim version %d with two copies of later writes, expected %d", m.TrimVersion, trimVersion)
+	}
+}
+
+func TestFillingLogIsTrimmedBeforeTheRebuildDelay(t *testing.T) {
+	for _, canKeepHandoffs := range []bool{true, false} {
+		m := newModel(t, 6)
+		const availableBytes = 90e6 * 3 * int64(maxFlushAge/time.Second)
+		m.editReport = func(report *wire.Report) {
+			report.Log.RetainedBytes = int64(90e6 * m.getAge(m.TrimVersion).Seconds())
+			report.DiskFreeBytes = 2*m.policy.DiskReserveBytes + uint64(availableBytes-report.Log.RetainedBytes)
+			if report.Log.RetainedBytes > availableBytes {
+				t.Fatalf("canKeepHandoffs=%t: the log has filled the disk", canKeepHandoffs)
+			}
+			if !canKeepHandoffs {
+				report.Storage.Handoffs = nil
+			}
+		}
+		m.runFor(time.Minute)
+		m.silent[1] = true
+		m.runFor(m.policy.RebuildDelay + maxFlushAge)
+		m.expectRecentTrim()
+	}
+}
+
+func TestLogNodeWhoseDiskIsFullOfOtherDataHurriesNoNode(t *testing.T) {
+	m := newModel(t, 6)
+	m.editReportsOf(func(report *wire.Report) { report.DiskFreeBytes, report.Log.RetainedBytes = 1<<30, 1<<20 }, 6)
+	m.silent[1] = true
+	m.runFor(m.policy.RebuildDelay - time.Second)
+	if m.expectReplicas(1, 2, 3); m.isLogOverBudget() {
+		t.Error("a commit log of 1 MiB is over its budget")
+	}
+}
+
+func TestOnlyTheRegisteredProcessReports(t *testing.T) {
+	m := newModel(t, 3)
+	register := func(processID uint64, knownEpoch wire.Epoch) error {
+		node := newTestNode(0)
+		node.ProcessID, node.RegisteredEpoch = processID, knownEpoch
+		_, changes, err := m.planRegistration(node)
+		m.commitChanges(changes)
+		return err
+	}
+	firstEpoch := m.Topology.Epoch
+	if err := errors.Join(register(7, firstEpoch), register(7, firstEpoch)); err != nil {
+		t.Fatal(err)
+	}
+	m.runFor(time.Second)
+	delayed := m.nodes[0].report
+	if err := register(8, m.Topology.Epoch); err != nil {
+		t.Fatal(err)
+	}
+	if err := m.observeReport(delayed); err == nil || m.isFollowing(m.nodes[0]) {
+		t.Error("a report of the former process was accepted")
+	}
+	if register(7, firstEpoch) == nil {
+		t.Error("a delayed registration of the former process was accepted")
+	}
+}
+
+func TestDiscardNeedsEveryReplicaNamedAndNoneCurrent(t *testing.T) {
+	m := newModel(t, 6)
+	m.runFor(downTimeout)
+	countDiscarded := func(names ...string) int {
+		discarded, changes, err := m.planDiscard(wire.DiscardRequest{NodeNames: names, IsConfirmed: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.commitChanges(changes)
+		return len(discarded)
+	}
+	m.silent[1], m.silent[2] = true, true
+	if m.runFor(time.Minute); countDiscarded("node-1", "node-2", "node-3") > 0 {
+		t.Fatal("a range with a current replica was discarded")
+	}
+	m.editReportsOf(reportLag(time.Minute), 3)
+	m.runFor(time.Second)
+	if _, _, err := m.planDiscard(wire.DiscardRequest{NodeNames: []string{"node-1", "node-2", "node-3"}}); err == nil {
+		t.Fatal("a replica that is catching up may be given up")
+	}
+	m.silent[3] = true
+	if m.runFor(time.Minute); countDiscarded("node-1", "node-2") > 0 || countDiscarded("node-1", "node-2", "node-3") != 1 {
+		t.Fatal("expected a discard exactly if all three replicas are named")
+	}
+	m.runFor(time.Second)
+	m.expectReplicas(4, 5, 6)
+}
