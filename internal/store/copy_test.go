@@ -146,3 +146,15 @@ func TestOneNodeCanChangeItsAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeWithAFullDiskStartsWithNewSeeds(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		machine := cluster.Machines[0]
+		machine.Shutdown()
+		machine.Disk.SetFreeBytes(0)
+		cluster.AddMachine()
+		if err := machine.TryStart(); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -87,7 +87,13 @@ func claimAddress(config *Config) error {
 			return err
 		}
 	}
-	return writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
+	err = writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
+	if err != nil && previous.RelocatedClusterID == "" {
+		// Only a running node frees space on a full disk. The next start repeats the check.
+		config.Logger.Warn("recording the node's address and seeds failed", "path", path, "error", err)
+		return nil
+	}
+	return err
 }
 
 func checkMove(config *Config, previous addressRecord) error {
