@@ -77,7 +77,7 @@ func (b *builder) addStreamPage(consumer string, records ...StreamRecord) *Attem
 
 func (b *builder) finishHistory() *History {
 	pages := []*Attempt{b.addStreamPage(liveConsumer, b.records...), b.addStreamPage(finalConsumer, b.records...)}
-	for _, scan := range listFinalScans() {
+	for _, scan := range b.listFinalScans() {
 		page := b.addAttempt(Call{Operation: "Scan", Scan: &scan})
 		for key, item := range b.items {
 			if key.Table == scan.Table && item.exists() {

@@ -64,6 +64,8 @@ func (c *checker) checkErrors() {
 			c.addViolation(RetryableErrors, "%v returned status %d %s %v %q", attempt, attempt.Status, attempt.ErrorCode, attempt.Reasons, attempt.Message)
 		case outcome.isRetryable() && attempt.Status != 0 && !attempt.HasRetryAfter:
 			c.addViolation(RetryableErrors, "%v returned %s without x-amz-retry-after", attempt, attempt.ErrorCode)
+		case outcome == refused && attempt.Write != nil && attempt.IsRetry:
+			c.addViolation(Refusal, "%v is a retry and returned %s, although an earlier attempt may commit", attempt, attempt.ErrorCode)
 		case c.history.Deadline > 0 && attempt.ReturnTime-attempt.InvokeTime > c.history.Deadline:
 			c.addViolation(RetryableErrors, "%v exceeded the deadline of %v", attempt, c.history.Deadline)
 		}
@@ -74,7 +76,7 @@ func (c *checker) checkErrors() {
 func (c *checker) groupAttempts() {
 	for _, attempt := range c.history.Attempts {
 		outcome := attempt.getOutcome()
-		if attempt.Write == nil && (outcome != succeeded || attempt.Keys == nil && attempt.Query == nil) {
+		if attempt.Write == nil && (outcome != succeeded || attempt.Keys == nil && attempt.Query == nil && (attempt.Scan == nil || !attempt.Scan.IsLive)) {
 			continue
 		}
 		t := c.writes[attempt.ID] // each attempt of a read is its own transaction
@@ -160,9 +162,12 @@ func (c *checker) checkSharedTokens() {
 
 // checkFinalScans compares the tables with the streams, and the indexes with their table.
 func (c *checker) checkFinalScans() {
-	scanned := map[string]map[Key]Item{"": {}, statusIndex: {}, rankIndex: {}}
+	scanned := map[string]map[Key]Item{"": {}, statusIndex: {}, rankIndex: {}, kindIndex: {}}
 	keys := slices.Clone(c.keys)
 	for _, attempt := range c.listAcceptedPages("Scan") {
+		if attempt.Scan.IsLive {
+			continue
+		}
 		for _, item := range attempt.Items {
 			if previous, isRepeated := scanned[attempt.Scan.Index][item.Key]; isRepeated {
 				c.addViolation(Atomicity, "the final scan of %v returned both %+v and %+v", *attempt.Scan, previous, item)
@@ -186,10 +191,7 @@ func (c *checker) checkFinalScans() {
 		} else if actual != expected {
 			c.addViolation(Durability, "the final scan has %+v, but the last committed state is %+v", actual, expected)
 		}
-		if key.Table != paymentsTable {
-			continue
-		}
-		for _, index := range []string{statusIndex, rankIndex} {
+		for _, index := range c.history.listIndexes(key.Table) {
 			c.Report[Atomicity].CheckCount++
 			if entry := getScanned(index, key); entry != actual.projectInto(index) {
 				c.addViolation(Atomicity, "index %s has %+v, but its table has %+v", index, entry, actual)

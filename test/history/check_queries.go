@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-type indexPartition struct{ index, partition string }
+type indexPartition struct{ table, index, partition string }
 
 // entrySpan is the lifetime of an item's entry at one position of an index.
 type entrySpan struct {
@@ -22,7 +22,7 @@ func (c *checker) checkQueries() {
 	slices.SortStableFunc(queries, func(a, b *transaction) int { return cmp.Compare(a.startTime, b.startTime) })
 	futureSpans, activeSpans := c.listEntrySpans(), map[indexPartition][]*entrySpan{}
 	for _, t := range queries {
-		partition := indexPartition{t.Query.Index, t.Query.Partition}
+		partition := indexPartition{t.Query.getTable(), t.Query.Index, t.Query.Partition}
 		future, active := futureSpans[partition], activeSpans[partition]
 		for len(future) > 0 && future[0].creator.startTime <= t.endTime {
 			active, future = append(active, future[0]), future[1:]
@@ -37,10 +37,7 @@ func (c *checker) checkQueries() {
 func (c *checker) listEntrySpans() map[indexPartition][]*entrySpan {
 	spans := map[indexPartition][]*entrySpan{}
 	for _, key := range c.keys {
-		if key.Table != paymentsTable {
-			continue
-		}
-		for _, index := range []string{"", statusIndex, rankIndex} {
+		for _, index := range append(c.history.listIndexes(key.Table), "") {
 			var open *entrySpan
 			var openPartition string
 			for _, version := range c.chains[key] {
@@ -50,7 +47,8 @@ func (c *checker) listEntrySpans() map[indexPartition][]*entrySpan {
 				}
 				if open == nil && partition != "" && version.writer != nil {
 					open, openPartition = &entrySpan{key: key, position: position, creator: version.writer}, partition
-					spans[indexPartition{index, partition}] = append(spans[indexPartition{index, partition}], open)
+					owner := indexPartition{key.Table, index, partition}
+					spans[owner] = append(spans[owner], open)
 				}
 			}
 		}
@@ -62,7 +60,6 @@ func (c *checker) listEntrySpans() map[indexPartition][]*entrySpan {
 }
 
 func (c *checker) checkQuery(t *transaction, spans []*entrySpan) {
-	isBefore := func(a, b string) bool { return a != b && (a < b) != t.Query.IsDescending }
 	if count := len(t.result.Items); count > t.Query.Limit || count == 0 && t.result.HasMore {
 		c.addViolation(Serializability, "%v with limit %d returned %d items", t.result, t.Query.Limit, count)
 	}
@@ -70,14 +67,14 @@ func (c *checker) checkQuery(t *transaction, spans []*entrySpan) {
 	var lastPosition string
 	for i, item := range t.result.Items {
 		partition, position := item.getIndexKey(t.Query.Index)
-		if partition != t.Query.Partition || isReturned[item.Key] || i > 0 && !isBefore(lastPosition, position) {
-			c.addViolation(Serializability, "%v for %+v returned %+v twice, out of order or from another partition", t.result, *t.Query, item)
+		if partition != t.Query.Partition || isReturned[item.Key] || !t.Query.containsPosition(position) || i > 0 && !t.Query.isBefore(lastPosition, position) {
+			c.addViolation(Serializability, "%v for %+v returned %+v twice, out of order or outside its key condition", t.result, *t.Query, item)
 		}
 		isReturned[item.Key], lastPosition = true, position
 		c.observeItem(t, item, t.Query.Index)
 	}
 	for _, span := range spans {
-		if !isReturned[span.key] && (!t.result.HasMore || isBefore(span.position, lastPosition)) {
+		if !isReturned[span.key] && t.Query.containsPosition(span.position) && (!t.result.HasMore || t.Query.isBefore(span.position, lastPosition)) {
 			c.addExclusion(exclusion{span.key, t, span.creator, span.remover})
 		}
 	}

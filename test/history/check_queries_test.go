@@ -63,3 +63,30 @@ func TestCheckDetectsAnEntryOmittedWhileItsRankChanges(t *testing.T) {
 		t.Fatalf("expected a dependency cycle:\n%v", report)
 	}
 }
+
+func TestCheckAppliesSortKeyBoundsAndCursors(t *testing.T) {
+	for _, expected := range []struct {
+		query      Query
+		begin, end int
+	}{
+		{Query{Operator: "=", Low: formatRank(2)}, 1, 2},
+		{Query{Operator: "<", Low: formatRank(3)}, 0, 2},
+		{Query{Operator: "<=", Low: formatRank(3)}, 0, 3},
+		{Query{Operator: ">", Low: formatRank(2)}, 2, 4},
+		{Query{Operator: ">=", Low: formatRank(2)}, 1, 4},
+		{Query{Operator: "BETWEEN", Low: formatRank(2), High: formatRank(3)}, 1, 3},
+		{Query{Operator: "<=", Low: formatRank(3), Cursor: formatRank(1)}, 1, 3},
+	} {
+		const entryCount = 4
+		for begin := range entryCount {
+			for end := begin + 1; end <= entryCount; end++ {
+				b, query := newBuilder(), expected.query
+				query.Index, query.Partition, query.Limit = statusIndex, pendingStatus, entryCount
+				b.addPendingQuery(b.commitPendingPayments(entryCount)[begin:end]...).Query = &query
+				if report := Check(b.finishHistory()); (report.Err() == nil) != (begin == expected.begin && end == expected.end) {
+					t.Errorf("%+v returned the entries %d to %d, expected %d to %d:\n%v", query, begin, end, expected.begin, expected.end, report)
+				}
+			}
+		}
+	}
+}

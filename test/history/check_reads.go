@@ -26,6 +26,10 @@ func (c *checker) checkSerializability() {
 		switch {
 		case t.Keys != nil:
 			c.checkGet(t)
+		case t.Scan != nil:
+			for _, item := range t.result.Items {
+				c.observeItem(t, item, t.Scan.Index)
+			}
 		case t.hasOutcome(declined):
 			c.checkDecline(t)
 		case len(t.produced) > 0:
@@ -76,8 +80,9 @@ func (c *checker) checkCommit(t *transaction) {
 		return
 	}
 	for _, actual := range t.result.Items {
-		if expected := c.getChain(actual.Key)[t.produced[actual.Key]].item; actual != expected {
-			c.addViolation(Serializability, "%v returned %+v, but wrote %+v", t.result, actual, expected)
+		versions, index := c.getChain(actual.Key), t.produced[actual.Key]
+		if expected := t.Write.getReturnedItem(versions[max(index-1, 0)].item, versions[index].item); actual != expected {
+			c.addViolation(Serializability, "%v returned %+v, but wrote a change whose %s is %+v", t.result, actual, t.Write.ReturnValues, expected)
 		}
 	}
 }

@@ -172,6 +172,12 @@ func TestCheckDetectsAnomalies(t *testing.T) {
 		}},
 		{"refused write commits", Refusal, "declined or refused", func(b *builder) { setRefused(b.commitWrite(creditPayer)) }},
 		{"declined write commits", Refusal, "declined or refused", func(b *builder) { setDeclined(b.commitWrite(creditPayer)) }},
+		{"refused retry", Refusal, "is a retry", func(b *builder) {
+			setRefused(b.addAttempt(setUnknown(b.acknowledgeWrite(creditPayer)).Call)).IsRetry = true
+		}},
+		{"young iterator expires", RetryableErrors, "ExpiredIterator", func(b *builder) {
+			setError(b.addStreamPage(liveConsumer), http.StatusBadRequest, "ExpiredIteratorException")
+		}},
 		{"refused attempt commits before its retry", Refusal, "all refused", func(b *builder) {
 			first := setRefused(b.commitWrite(creditPayer))
 			b.addStreamPage(liveConsumer, b.records...)
@@ -221,5 +227,28 @@ func TestCheckDetectsAnomalies(t *testing.T) {
 				t.Fatalf("expected a violation of %q containing %q:\n%v", anomaly.promise, anomaly.message, report)
 			}
 		})
+	}
+}
+
+func TestCheckComparesReturnedValuesWithTheChange(t *testing.T) {
+	for _, returnValues := range []string{"ALL_OLD", "ALL_NEW", "UPDATED_OLD", "UPDATED_NEW"} {
+		b := newBuilder()
+		b.commitWrite(putFirst)
+		oldItem := b.getItem(firstPayment)
+		attempt := b.commitWrite(settleFirst)
+		attempt.Write.ReturnValues = returnValues
+		candidates := map[string]Item{"ALL_OLD": oldItem, "ALL_NEW": b.getItem(firstPayment)}
+		for _, suffix := range []string{"OLD", "NEW"} {
+			item := candidates["ALL_"+suffix]
+			item.Rank, item.Payload = 0, Digest{} // the update does not assign them
+			candidates["UPDATED_"+suffix] = item
+		}
+		recorded := b.finishHistory()
+		for name, item := range candidates {
+			attempt.Items = []Item{item}
+			if report := Check(recorded); (report.Err() == nil) != (name == returnValues) {
+				t.Errorf("a write with %s returned its %s values:\n%v", returnValues, name, report)
+			}
+		}
 	}
 }

@@ -2,8 +2,10 @@ package history
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -40,12 +42,13 @@ type wireShard struct{ ShardID, ParentShardID string }
 
 // responseBody is the union of the responses that a run receives.
 type responseBody struct {
-	Type                string `json:"__type"`
-	Message             string
-	Item, Attributes    *wireItem
-	Items               []*wireItem
-	Responses           []struct{ Item *wireItem }
-	CancellationReasons []struct {
+	Type                              string `json:"__type"`
+	Message                           string
+	Item, Attributes                  *wireItem
+	Items                             []*wireItem
+	Responses                         json.RawMessage
+	UnprocessedItems, UnprocessedKeys object
+	CancellationReasons               []struct {
 		Code string
 		Item *wireItem
 	}
@@ -72,7 +75,9 @@ func (a *Attempt) decodeResponse(response Response) *responseBody {
 	if err == nil {
 		a.ErrorCode, a.Message = body.Type[strings.LastIndexByte(body.Type, '#')+1:], body.Message
 		a.HasMore = body.LastEvaluatedKey != nil || body.NextShardIterator != ""
-		if a.Write != nil {
+		if len(body.UnprocessedItems)+len(body.UnprocessedKeys) > 0 {
+			err = errors.New("a batch within all limits has an unprocessed part")
+		} else if a.Write != nil {
 			err = a.decodeWriteResult(&body)
 		} else if a.Status == http.StatusOK {
 			err = a.decodeReadResult(&body)
@@ -97,8 +102,11 @@ func (a *Attempt) decodeWriteResult(body *responseBody) error {
 			addItem(actionIndex, item)
 		}
 	}
-	if a.Status == http.StatusOK && a.Operation == "UpdateItem" && a.Write.ReturnsItems {
+	if a.Status == http.StatusOK && a.Write.ReturnValues != "" {
 		addItem(0, body.Attributes)
+		if strings.HasPrefix(a.Write.ReturnValues, "UPDATED_") {
+			a.Items[0].Key = a.Write.Actions[0].Key
+		}
 	}
 	if a.ErrorCode == "ConditionalCheckFailedException" {
 		addReason(0, conditionFailedReason, body.Item)
@@ -114,25 +122,55 @@ func (a *Attempt) decodeReadResult(body *responseBody) error {
 	case "GetItem":
 		a.Items = []Item{convertItem(body.Item, a.Keys[0])}
 	case "TransactGetItems":
-		if len(body.Responses) != len(a.Keys) {
-			return fmt.Errorf("%d responses for %d keys", len(body.Responses), len(a.Keys))
+		var responses []struct{ Item *wireItem }
+		if err := json.Unmarshal(body.Responses, &responses); err != nil {
+			return err
 		}
-		for i, response := range body.Responses {
+		if len(responses) != len(a.Keys) {
+			return fmt.Errorf("%d responses for %d keys", len(responses), len(a.Keys))
+		}
+		for i, response := range responses {
 			a.Items = append(a.Items, convertItem(response.Item, a.Keys[i]))
 		}
-	case "Query", "Scan":
-		table := paymentsTable
-		if a.Scan != nil {
-			table = a.Scan.Table
-		}
-		for _, item := range body.Items {
-			a.Items = append(a.Items, convertItem(item, Key{Table: table}))
-		}
+	case "BatchGetItem":
+		return a.decodeBatchGetResult(body)
+	case "Query":
+		a.addItems(a.Query.getTable(), body.Items)
+	case "Scan":
+		a.addItems(a.Scan.Table, body.Items)
 	case "GetRecords":
 		for _, record := range body.Records {
 			change := record.DynamoDB
 			key := convertItem(change.Keys, Key{Table: a.Shard.Table}).Key
 			a.Records = append(a.Records, StreamRecord{change.SequenceNumber, convertItem(change.OldImage, key), convertItem(change.NewImage, key)})
+		}
+	}
+	return nil
+}
+
+func (a *Attempt) addItems(table string, items []*wireItem) {
+	for _, item := range items {
+		a.Items = append(a.Items, convertItem(item, Key{Table: table}))
+	}
+}
+
+// decodeBatchGetResult stores one item, possibly absent, for each of a.Keys.
+func (a *Attempt) decodeBatchGetResult(body *responseBody) error {
+	var itemsByTable map[string][]*wireItem
+	if err := json.Unmarshal(body.Responses, &itemsByTable); err != nil {
+		return err
+	}
+	for _, key := range a.Keys {
+		a.Items = append(a.Items, Item{Key: key})
+	}
+	for tableName, items := range itemsByTable {
+		for _, encoded := range items {
+			item := convertItem(encoded, Key{Table: tableName[strings.LastIndexByte(tableName, '-')+1:]})
+			index := slices.Index(a.Keys, item.Key)
+			if index < 0 || a.Items[index].exists() {
+				return fmt.Errorf("%v is repeated or was not requested", item.Key)
+			}
+			a.Items[index] = item
 		}
 	}
 	return nil

@@ -39,7 +39,7 @@ func (e encoder) getTableName(table string) string {
 
 func (e encoder) getToken(callID int64) string { return fmt.Sprintf("%x-%d", e.seed, callID) }
 
-func (e encoder) encodeCreateTable(table string, warmWriteUnits int) object {
+func (e encoder) encodeCreateTable(table string, config *Config) object {
 	encodeSchema := func(partition, sort string) []object {
 		return []object{{"AttributeName": partition, "KeyType": "HASH"}, {"AttributeName": sort, "KeyType": "RANGE"}}
 	}
@@ -49,8 +49,13 @@ func (e encoder) encodeCreateTable(table string, warmWriteUnits int) object {
 		"TableName": e.getTableName(table), "BillingMode": "PAY_PER_REQUEST", "KeySchema": encodeSchema("pk", "sk"),
 		"StreamSpecification": object{"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"},
 	}
-	if warmWriteUnits > 0 {
-		body["WarmThroughput"] = object{"WriteUnitsPerSecond": warmWriteUnits}
+	if config.WarmWriteUnits > 0 {
+		body["WarmThroughput"] = object{"WriteUnitsPerSecond": config.WarmWriteUnits}
+	}
+	if table == accountsTable && config.HasKindIndex {
+		body["GlobalSecondaryIndexes"] = []object{{
+			"IndexName": kindIndex, "KeySchema": encodeSchema("sk", "pk"), "Projection": object{"ProjectionType": "ALL"},
+		}}
 	}
 	if table == paymentsTable {
 		attributes = append(attributes, defineAttribute("item_status", "S"), defineAttribute("item_rank", "N"))
@@ -67,6 +72,9 @@ func (e encoder) encodeCreateTable(table string, warmWriteUnits int) object {
 }
 
 func (e encoder) encodeWrite(id int64, write *Write) (operation string, body object) {
+	if write.Token != ClientRequestToken && len(write.Actions) > 1 {
+		return "BatchWriteItem", e.encodeBatchWrite(id, write)
+	}
 	actions := make([]object, len(write.Actions))
 	for i := range write.Actions {
 		body = e.encodeAction(id, &write.Actions[i])
@@ -78,10 +86,21 @@ func (e encoder) encodeWrite(id int64, write *Write) (operation string, body obj
 	if write.Token == ClientRequestToken {
 		return "TransactWriteItems", object{"ClientRequestToken": e.getToken(cmp.Or(write.SharedTokenID, id)), "TransactItems": actions}
 	}
-	if write.ReturnsItems && write.Actions[0].Kind == Update {
-		body["ReturnValues"] = "ALL_NEW"
+	if write.ReturnValues != "" {
+		body["ReturnValues"] = write.ReturnValues
 	}
 	return string(write.Actions[0].Kind) + "Item", body
+}
+
+// encodeBatchWrite requires unconditional Put and Delete actions.
+func (e encoder) encodeBatchWrite(id int64, write *Write) object {
+	requests := map[string][]object{}
+	for _, action := range write.Actions {
+		body, tableName := e.encodeAction(id, &action), e.getTableName(action.Key.Table)
+		delete(body, "TableName")
+		requests[tableName] = append(requests[tableName], object{string(action.Kind) + "Request": body})
+	}
+	return object{"RequestItems": requests}
 }
 
 func (e encoder) encodeAction(id int64, action *Action) object {
@@ -145,13 +164,36 @@ func (e encoder) encodeGet(keys []Key) (operation string, body object) {
 	return "TransactGetItems", object{"TransactItems": gets}
 }
 
-func (e encoder) encodeQuery(query *Query) object {
-	body := e.encodeScan(&Scan{Table: paymentsTable, Index: query.Index})
-	body["KeyConditionExpression"] = "pk = :partition"
-	if query.Index == statusIndex {
-		body["KeyConditionExpression"] = "item_status = :partition"
+func (e encoder) encodeBatchGet(keys []Key) object {
+	requests := map[string]map[string][]object{}
+	for _, key := range keys {
+		tableName := e.getTableName(key.Table)
+		requests[tableName] = map[string][]object{"Keys": append(requests[tableName]["Keys"], encodeKey(key))}
 	}
-	body["ExpressionAttributeValues"] = object{":partition": encodeString(query.Partition)}
+	return object{"RequestItems": requests}
+}
+
+func (e encoder) encodeQuery(query *Query) object {
+	partitionName, sortName, sortType := "pk", "sk", "S"
+	switch query.Index {
+	case statusIndex:
+		partitionName, sortName, sortType = "item_status", "item_rank", "N"
+	case rankIndex:
+		sortName, sortType = "item_rank", "N"
+	case kindIndex:
+		partitionName, sortName = "sk", "pk"
+	}
+	condition, values := partitionName+" = :partition", object{":partition": encodeString(query.Partition)}
+	if query.Operator != "" {
+		condition += fmt.Sprintf(" AND %s %s :low", sortName, query.Operator)
+		values[":low"] = object{sortType: query.Low}
+	}
+	if query.Operator == "BETWEEN" {
+		condition += " AND :high"
+		values[":high"] = object{sortType: query.High}
+	}
+	body := e.encodeScan(&Scan{Table: query.getTable(), Index: query.Index})
+	body["KeyConditionExpression"], body["ExpressionAttributeValues"] = condition, values
 	body["Limit"], body["ScanIndexForward"] = query.Limit, !query.IsDescending
 	return body
 }

@@ -21,10 +21,21 @@ type History struct {
 	// LoadStart and LoadEnd bound the time in which clients started calls.
 	LoadStart time.Duration `json:"load_start_ns"`
 	LoadEnd   time.Duration `json:"load_end_ns"`
+	// HasKindIndex means that the accounts table has an index.
+	HasKindIndex bool `json:"kind_index,omitempty"`
 	// IsComplete means that every call ended and the final reads succeeded.
 	IsComplete bool `json:"complete"`
 	// Attempts is in order of return time.
 	Attempts []*Attempt `json:"-"`
+}
+
+func (h *History) listIndexes(table string) []string {
+	if table == paymentsTable {
+		return []string{statusIndex, rankIndex}
+	} else if h.HasKindIndex {
+		return []string{kindIndex}
+	}
+	return nil
 }
 
 // Call describes a request. All attempts of a call share its ID, and for a
@@ -33,7 +44,7 @@ type Call struct {
 	ID        int64      `json:"id"`
 	Operation string     `json:"operation"`
 	Write     *Write     `json:"write,omitempty"`
-	Keys      []Key      `json:"keys,omitempty"` // of GetItem and TransactGetItems
+	Keys      []Key      `json:"keys,omitempty"` // of GetItem, BatchGetItem and TransactGetItems
 	Query     *Query     `json:"query,omitempty"`
 	Scan      *Scan      `json:"scan,omitempty"`
 	Shard     *ShardRead `json:"shard,omitempty"`
@@ -41,18 +52,59 @@ type Call struct {
 	IteratorTime time.Duration `json:"iterator_ns,omitempty"`
 }
 
-// Query describes the first page of a query on the payments table.
+// Query describes one page of a query on the payments table or on an index.
 type Query struct {
 	Index        string `json:"index,omitempty"`
 	Partition    string `json:"partition"`
 	Limit        int    `json:"limit"`
 	IsDescending bool   `json:"descending,omitempty"`
+	// Operator, if set, compares the sort key with Low, or is BETWEEN. Low, High
+	// and Cursor are positions, as Item.getIndexKey returns them.
+	Operator string `json:"operator,omitempty"`
+	Low      string `json:"low,omitempty"`
+	High     string `json:"high,omitempty"`
+	// Cursor, if set, is the last position of the previous page.
+	Cursor string `json:"cursor,omitempty"`
 }
 
-// Scan describes a page of a final scan, which runs after all writes have ended.
+func (q *Query) getTable() string {
+	if q.Index == kindIndex {
+		return accountsTable
+	}
+	return paymentsTable
+}
+
+// isBefore reports whether the query returns position a before position b.
+func (q *Query) isBefore(a, b string) bool { return a != b && (a < b) != q.IsDescending }
+
+// containsPosition reports whether position is within the bounds and after the cursor.
+func (q *Query) containsPosition(position string) bool {
+	if q.Cursor != "" && !q.isBefore(q.Cursor, position) {
+		return false
+	}
+	switch q.Operator {
+	case "=":
+		return position == q.Low
+	case "<":
+		return position < q.Low
+	case "<=":
+		return position <= q.Low
+	case ">":
+		return position > q.Low
+	case ">=":
+		return position >= q.Low
+	case "BETWEEN":
+		return q.Low <= position && position <= q.High
+	}
+	return true
+}
+
+// Scan describes a page of a scan.
 type Scan struct {
 	Table string `json:"table"`
 	Index string `json:"index,omitempty"`
+	// IsLive means that writes were running. A final scan runs after they have ended.
+	IsLive bool `json:"live,omitempty"`
 }
 
 // ShardRead describes a GetRecords call.

@@ -1,6 +1,9 @@
 package history
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // The tables of a run. Their names on the server also contain the seed.
 const (
@@ -8,10 +11,11 @@ const (
 	paymentsTable = "payments"
 )
 
-// The indexes of paymentsTable.
+// The indexes.
 const (
-	statusIndex = "by_status" // global, on (status, rank); projects all attributes
-	rankIndex   = "by_rank"   // local, on rank; projects version and writer
+	kindIndex   = "by_kind"   // of accountsTable in some runs; global, on (sk, pk); projects all attributes
+	statusIndex = "by_status" // of paymentsTable; global, on (status, rank); projects all attributes
+	rankIndex   = "by_rank"   // of paymentsTable; local, on rank; projects version and writer
 )
 
 // Key identifies an item.
@@ -49,12 +53,16 @@ func (i Item) getIndexKey(index string) (partition, position string) {
 	case !i.exists():
 		return "", ""
 	case index == statusIndex:
-		return i.Status, fmt.Sprintf("%019d", i.Rank)
+		return i.Status, formatRank(i.Rank)
+	case index == kindIndex:
+		return i.Key.Sort, i.Key.Partition
 	case index == rankIndex:
-		return i.Key.Partition, fmt.Sprintf("%019d", i.Rank)
+		return i.Key.Partition, formatRank(i.Rank)
 	}
 	return i.Key.Partition, i.Key.Sort
 }
+
+func formatRank(rank int64) string { return fmt.Sprintf("%019d", rank) }
 
 func (i Item) projectInto(index string) Item {
 	if index == rankIndex {
@@ -133,11 +141,26 @@ func (a *Action) applyTo(item Item, writerID int64) Item {
 	return item
 }
 
+// selectUpdatedAttributes returns the attributes of item that a, an Update, assigns.
+func (a *Action) selectUpdatedAttributes(item Item) Item {
+	if a.Status == "" {
+		item.Status = ""
+	}
+	if a.Rank == 0 {
+		item.Rank = 0
+	}
+	if a.Payload.Size == 0 {
+		item.Payload = Digest{}
+	}
+	return item
+}
+
 // TokenKind says how a write carries its token.
 type TokenKind string
 
 // ClientRequestToken makes a write a TransactWriteItems call. With the other
-// kinds, a write has one action and is a single-item call.
+// kinds, a write is a single-item call, or a BatchWriteItem call if it has
+// several actions.
 const (
 	ClientRequestToken TokenKind = "ClientRequestToken"
 	IdempotencyKey     TokenKind = "Idempotency-Key"
@@ -150,9 +173,22 @@ type Write struct {
 	Actions []Action  `json:"actions"`
 	// SharedTokenID, if not zero, names a token that a different write also uses.
 	SharedTokenID int64 `json:"shared_token,omitempty"`
-	// ReturnsItems asks for the item that fails a condition, and for the new
-	// item of an UpdateItem call.
+	// ReturnsItems asks for the item that fails a condition.
 	ReturnsItems bool `json:"returns_items,omitempty"`
+	// ReturnValues is that parameter of a single-item call.
+	ReturnValues string `json:"return_values,omitempty"`
+}
+
+// getReturnedItem returns what ReturnValues selects from a change.
+func (w *Write) getReturnedItem(oldItem, newItem Item) Item {
+	returned := newItem
+	if strings.HasSuffix(w.ReturnValues, "_OLD") {
+		returned = oldItem
+	}
+	if strings.HasPrefix(w.ReturnValues, "UPDATED_") {
+		return w.Actions[0].selectUpdatedAttributes(returned)
+	}
+	return returned
 }
 
 func (w *Write) findAction(key Key) *Action {

@@ -27,6 +27,8 @@ type Config struct {
 	MaxPayloadBytes int
 	// WarmWriteUnits, if set, is the tables' WarmThroughput, which pre-splits them.
 	WarmWriteUnits int
+	// HasKindIndex gives the accounts an index that projects their balances.
+	HasKindIndex bool
 	// Deadline, if set, is the longest time that an attempt may take. Leave it
 	// zero when API nodes are paused or cut off from the clients.
 	Deadline time.Duration
@@ -68,7 +70,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	r.stopLoad = stopLoad
 	defer r.cancelCallsAfter(ctx)()
 	for _, table := range []string{accountsTable, paymentsTable} {
-		result, err := r.executeCall(r.newCall("CreateTable"), r.encodeCreateTable(table, config.WarmWriteUnits), delivery{})
+		result, err := r.executeCall(r.newCall("CreateTable"), r.encodeCreateTable(table, &config), delivery{})
 		if err != nil {
 			r.Close()
 			return nil, err
@@ -108,12 +110,15 @@ func (r *Run) GetCommitCount() int64 { return r.commitCount.Load() }
 func (r *Run) Finish(ctx context.Context) (*History, error) {
 	defer r.Close()
 	defer r.cancelCallsAfter(ctx)()
-	h := &History{Format: formatVersion, Seed: r.seed, Deadline: r.config.Deadline, LoadStart: r.loadStart, LoadEnd: r.getElapsedTime()}
+	h := &History{
+		Format: formatVersion, Seed: r.seed, Deadline: r.config.Deadline,
+		HasKindIndex: r.config.HasKindIndex, LoadStart: r.loadStart, LoadEnd: r.getElapsedTime(),
+	}
 	r.stopLoad()
 	r.clients.Wait()
 	r.isQuiescent.Store(true)
 	r.startConsumers(finalConsumer)
-	for index, scan := range listFinalScans() {
+	for index, scan := range h.listFinalScans() {
 		segmentCount := 1 + int((r.seed+uint64(index))%maxSegmentCount)
 		for segment := range segmentCount {
 			r.consumers.Go(func() error { return r.scanSegment(&scan, segment, segmentCount) })
@@ -133,8 +138,13 @@ func (r *Run) Close() {
 	r.openAttempts.Wait()
 }
 
-func listFinalScans() []Scan {
-	return []Scan{{Table: accountsTable}, {Table: paymentsTable}, {paymentsTable, statusIndex}, {paymentsTable, rankIndex}}
+func (h *History) listFinalScans() (scans []Scan) {
+	for _, table := range []string{accountsTable, paymentsTable} {
+		for _, index := range append(h.listIndexes(table), "") {
+			scans = append(scans, Scan{Table: table, Index: index})
+		}
+	}
+	return scans
 }
 
 // maxSegmentCount bounds the segments of a final scan. The seed selects their count.

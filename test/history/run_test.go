@@ -57,7 +57,7 @@ func checkWorkload(t *testing.T, transport *lossyTransport) (report *Report) {
 	synctest.Test(t, func(t *testing.T) {
 		transport.handler = protocol.NewHandler(table.NewService(table.Config{Store: kvtest.NewModel()}))
 		transport.random = rand.New(rand.NewPCG(1, 1))
-		run, err := Start(t.Context(), Config{Transport: transport, NodeCount: 2, Seed: 1})
+		run, err := Start(t.Context(), Config{Transport: transport, NodeCount: 2, Seed: 1, HasKindIndex: true})
 		if err != nil {
 			t.Fatal(err)
 		}

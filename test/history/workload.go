@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -18,6 +19,7 @@ const (
 	documentCount      = 8
 	largeDocumentCount = 2
 	documentPartition  = "documents"
+	accountKind        = "account" // the sort key of every account
 
 	pendingStatus  = "PENDING"
 	settledStatus  = "SETTLED"
@@ -39,8 +41,10 @@ type client struct {
 
 	pendingPayments []Key
 	lastPayment     Key
-	resultCount     int
-	replaySample    []completedWrite
+	// lastPositions holds a position that a query returned, by index.
+	lastPositions map[string]string
+	resultCount   int
+	replaySample  []completedWrite
 }
 
 type completedWrite struct {
@@ -52,11 +56,12 @@ func newClient(run *Run, index int) *client {
 	return &client{
 		run: run, random: rand.New(rand.NewPCG(run.seed, uint64(index))),
 		nodeIndex: index % run.nodeCount, isReadOnly: index >= run.config.ClientCount, lastPayment: getDocumentKey(0),
+		lastPositions: map[string]string{},
 	}
 }
 
 func getAccountKey(kind string, index int) Key {
-	return Key{accountsTable, kind + "-" + strconv.Itoa(index), "account"}
+	return Key{accountsTable, kind + "-" + strconv.Itoa(index), accountKind}
 }
 
 func getDocumentKey(index int) Key { return Key{paymentsTable, documentPartition, strconv.Itoa(index)} }
@@ -66,11 +71,15 @@ func (c *client) drawAmount() int64           { return 1 + c.random.Int64N(100) 
 func (c *client) drawPayer() Key              { return getAccountKey("payer", c.random.IntN(payerCount)) }
 func (c *client) drawHotAccount() Key         { return getAccountKey("hot", c.random.IntN(hotAccountCount)) }
 
+func drawElement[T any](c *client, values ...T) T { return values[c.random.IntN(len(values))] }
+
 func (c *client) sendCalls(ctx context.Context) {
 	for wait.Sleep(ctx, time.Duration(c.random.Int64N(2*c.run.callInterval.Load()))) {
 		switch draw := c.random.IntN(100); {
 		case c.isReadOnly || draw < 20:
 			c.sendRead()
+		case draw < 21:
+			c.importPayments()
 		case draw < 45:
 			c.sendPayment()
 		case draw < 70:
@@ -96,8 +105,15 @@ func (c *client) sendCalls(ctx context.Context) {
 func (c *client) sendWrite(id int64, actions ...Action) bool {
 	write := &Write{Token: ClientRequestToken, Actions: actions, ReturnsItems: c.drawChance(60)}
 	if len(actions) == 1 {
-		write.Token = []TokenKind{IdempotencyKey, InvocationID}[c.random.IntN(2)]
+		write.Token, write.ReturnValues = drawElement(c, IdempotencyKey, InvocationID), drawElement(c, "", "ALL_OLD")
+		if actions[0].Kind == Update {
+			write.ReturnValues = drawElement(c, "", "", "ALL_NEW", "ALL_NEW", "ALL_OLD", "UPDATED_NEW", "UPDATED_OLD")
+		}
 	}
+	return c.executeWrite(id, write)
+}
+
+func (c *client) executeWrite(id int64, write *Write) (isCommitted bool) {
 	operation, body := c.run.encodeWrite(id, write)
 	completed := completedWrite{Call{ID: id, Operation: operation, Write: write}, time.Now()}
 	plan := delivery{firstNode: c.nodeIndex, isDuplicated: c.drawChance(15), stopsOnRefusal: c.drawChance(50)}
@@ -111,7 +127,7 @@ func (c *client) sendWrite(id int64, actions ...Action) bool {
 	} else if index := c.random.IntN(c.resultCount); index < replaySampleSize {
 		c.replaySample[index] = completed
 	}
-	isCommitted := result.getOutcome() == succeeded
+	isCommitted = result.getOutcome() == succeeded
 	if isCommitted {
 		c.run.commitCount.Add(1)
 	}
@@ -152,6 +168,25 @@ func (c *client) sendPayment() {
 	c.lastPayment = payment
 	if c.sendWrite(id, actions...) {
 		c.pendingPayments = append(c.pendingPayments, payment)
+	}
+}
+
+// importPayments puts several payments with BatchWriteItem. One may be large, so
+// that the call travels as bulk traffic.
+func (c *client) importPayments() {
+	id := c.run.lastCallID.Add(1)
+	write := &Write{Token: drawElement(c, IdempotencyKey, InvocationID)}
+	for i := range 2 + c.random.Int64N(maxActionCount-1) {
+		key := Key{paymentsTable, c.drawPayer().Partition, fmt.Sprintf("%d-%d", id, i)}
+		write.Actions = append(write.Actions, Action{Kind: Put, Key: key, Delta: c.drawAmount(), Status: pendingStatus, Rank: id*maxActionCount + i})
+	}
+	if c.drawChance(10) {
+		write.Actions[0].Payload = computeDigest(generatePayload(id, 1+c.random.IntN(c.run.config.MaxPayloadBytes)))
+	}
+	if c.executeWrite(id, write) {
+		for _, action := range write.Actions {
+			c.pendingPayments = append(c.pendingPayments, action.Key)
+		}
 	}
 }
 
@@ -227,44 +262,4 @@ func (c *client) updateDocumentAfterRead() {
 		check := Action{Kind: ConditionCheck, Key: getDocumentKey(index), Condition: Condition{Version: items[0].Version}}
 		c.sendWrite(id, check, c.buildDocumentUpdate(id, index^1, 0))
 	}
-}
-
-func (c *client) sendRead() {
-	switch c.random.IntN(10) {
-	case 0, 1:
-		c.getItems(c.drawHotAccount())
-	case 2:
-		c.getItems(c.drawPayer())
-	case 3:
-		c.getItems(c.lastPayment)
-	case 4, 5:
-		keys := []Key{c.drawPayer(), c.lastPayment, getDocumentKey(1 + c.random.IntN(documentCount-1))}
-		for index := range hotAccountCount {
-			keys = append(keys, getAccountKey("hot", index))
-		}
-		c.getItems(keys...)
-	case 6, 7:
-		c.sendQuery(statusIndex, []string{pendingStatus, pendingStatus, settledStatus, documentStatus}[c.random.IntN(4)])
-	case 8:
-		c.sendQuery(rankIndex, []Key{c.drawPayer(), c.drawHotAccount()}[c.random.IntN(2)].Partition)
-	case 9:
-		c.sendQuery([]string{"", rankIndex}[c.random.IntN(2)], documentPartition)
-	}
-}
-
-func (c *client) getItems(keys ...Key) []Item {
-	operation, body := c.run.encodeGet(keys)
-	call := c.run.newCall(operation)
-	call.Keys = keys
-	result, err := c.run.executeCall(call, body, delivery{firstNode: c.nodeIndex})
-	if err != nil {
-		return nil // the history has the cause
-	}
-	return result.Items
-}
-
-func (c *client) sendQuery(index, partition string) {
-	call := c.run.newCall("Query")
-	call.Query = &Query{Index: index, Partition: partition, Limit: 5 + c.random.IntN(21), IsDescending: c.drawChance(50)}
-	_, _ = c.run.executeCall(call, c.run.encodeQuery(call.Query), delivery{firstNode: c.nodeIndex}) // recorded
 }

@@ -57,6 +57,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.CallInterval, "call-interval", 10*time.Millisecond, "mean pause between a client's calls")
 	flags.IntVar(&o.MaxPayloadBytes, "max-payload-bytes", 120_000, "size limit of the large items")
 	flags.IntVar(&o.WarmWriteUnits, "warm-write-units", 8000, "WarmThroughput of the tables, which pre-splits them")
+	flags.BoolVar(&o.HasKindIndex, "index-accounts", false, "give the accounts an index that projects their balances")
 	flags.DurationVar(&o.Deadline, "deadline", 0, "longest time that an attempt may take (default: not checked)")
 	flags.DurationVar(&o.reportStep, "report-step", 10*time.Second, "length of the intervals for which stalls are printed; 0 prints none")
 	flags.StringVar(&o.outputPath, "output", "", "file that receives the history as JSON lines")
