@@ -38,6 +38,8 @@ type clusterOptions struct {
 	// five of them sequencers.
 	storeRoles     []string
 	storeArguments []string
+	// shardMaxAge defaults to 5 s, so that the streams roll over during faults.
+	shardMaxAge time.Duration
 	// usesProxies routes the traffic between nodes through cluster.network.
 	usesProxies bool
 	// prepareDisk, if set, is called on each empty data directory.
@@ -160,8 +162,8 @@ func (c *cluster) newNode(command string, index int, peerListenFlag string) *nod
 func (c *cluster) addAPINode() {
 	n := c.newNode("api", len(c.apiNodes), "--peer-listen")
 	n.clientAddress, n.adminAddress = c.allocateAddress(), c.allocateAddress()
-	// A short shard age makes the streams roll over during faults.
-	n.arguments = append(n.arguments, "--listen", n.clientAddress, "--admin-listen", n.adminAddress, "--shard-max-age", "5s")
+	shardMaxAge := cmp.Or(c.options.shardMaxAge, 5*time.Second)
+	n.arguments = append(n.arguments, "--listen", n.clientAddress, "--admin-listen", n.adminAddress, "--shard-max-age", shardMaxAge.String())
 	c.apiNodes = append(c.apiNodes, n)
 }
 
