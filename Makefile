@@ -1,0 +1,60 @@
+# The checks of docs/develop/contributing.md. .ci/run calls all but fdb, nightly and release.
+
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
+# A fault test runs nine or more processes, which need about four cores.
+FAULT_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 5) / 6 )))
+FIRST_SEED ?= 0
+SEED_COUNT ?= 10000
+
+export AWS_EC2_METADATA_DISABLED := true
+
+.PHONY: test lint race cross faults sdk fdb seeds nightly release
+.NOTPARALLEL: # the fault tests use fixed ports
+
+test:
+	go test ./...
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	mv bin/golangci-lint $@
+
+# The macOS pass covers the files that are built without Linux or cgo. What only
+# Linux uses is unused there.
+lint: $(GOLANGCI_LINT)
+	go mod tidy -diff
+	go vet -tags sdk ./...
+	test -z "$$(gofmt -l . | tee /dev/stderr)"
+	$(GOLANGCI_LINT) run --allow-serial-runners --build-tags sdk ./...
+	CGO_ENABLED=0 GOOS=darwin $(GOLANGCI_LINT) run --allow-serial-runners --disable unused --build-tags sdk ./...
+
+race:
+	go test -race -timeout 40m ./...
+
+# Without cgo, Pebble and the storage cache use other allocators, so they are tested too.
+cross:
+	CGO_ENABLED=0 go vet ./...
+	CGO_ENABLED=0 go test ./cmd/... ./internal/store/...
+	deploy/build-release development
+
+faults:
+	LAMINA_TEST_FAULTS=full go test -count 1 -timeout 80m -parallel $(FAULT_PARALLELISM) ./test/faults
+
+sdk:
+	go test -tags sdk -count 1 -timeout 20m ./test/sdk
+
+# This needs FoundationDB's client package, and a server in FDB_CLUSTER_FILE.
+fdb: $(GOLANGCI_LINT)
+	go vet -tags fdb ./...
+	$(GOLANGCI_LINT) run --allow-serial-runners --build-tags fdb ./...
+	go test -tags fdb -count 1 ./cmd/... ./internal/...
+
+seeds:
+	go test -count 1 -timeout 0 ./test/simulation -v -run SeedRange \
+		-first-seed $(FIRST_SEED) -seed-count $(SEED_COUNT) -output-directory $(CURDIR)/bin/failed-seeds
+
+nightly: lint test race cross faults sdk seeds
+	LAMINA_TEST_LONG_FAULT=95m go test -count 1 -timeout 0 -parallel 3 -run TestLong ./test/faults
+
+release:
+	deploy/build-release $(or $(VERSION),$(error set VERSION, as in: make release VERSION=v0.2.0))
