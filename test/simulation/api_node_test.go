@@ -31,6 +31,8 @@ type apiNode struct {
 	config       table.Config
 	process      atomic.Pointer[apiProcess]
 	forwardCount atomic.Int64
+	// resumed is set while the process is paused, and closed afterwards.
+	resumed atomic.Pointer[chan struct{}]
 }
 
 type apiProcess struct {
@@ -79,7 +81,7 @@ func (n *apiNode) killProcess() {
 }
 
 // sendRequest returns within requestTimeout. As over HTTP, the client cannot cancel the call.
-func (n *apiNode) sendRequest(request history.Request) (history.Response, error) {
+func (n *apiNode) sendRequest(request history.Request, sendTime time.Time) (history.Response, error) {
 	process := n.process.Load()
 	if process == nil {
 		return history.Response{}, errNodeStopped
@@ -88,9 +90,9 @@ func (n *apiNode) sendRequest(request history.Request) (history.Response, error)
 	defer cancel()
 	response := process.handler.Handle(ctx, &protocol.Request{
 		Operation: request.Operation, Body: request.Body, AccessKeyID: "test", Region: "us-east-1", Rights: auth.GrantAll(),
-		IdempotencyKey: request.IdempotencyKey, InvocationID: request.InvocationID, IsRetry: request.IsRetry,
+		IdempotencyKey: request.IdempotencyKey, InvocationID: request.InvocationID, IsRetry: request.IsRetry, Time: sendTime,
 	}, nil)
-	if n.process.Load() != process {
+	if n.process.Load() != process || n.resumed.Load() != nil {
 		return history.Response{}, errNodeStopped
 	}
 	if response.InternalError != nil {

@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -13,10 +16,11 @@ type machineFault func(*storetest.Machine) (repair func())
 // listTransientFaults returns the faults that keep the synced data.
 func (r *randomRun) listTransientFaults() []machineFault {
 	applyToHost := func(fault func(host string) func()) machineFault {
-		return func(machine *storetest.Machine) func() { return fault(machine.Name) }
+		return func(machine *storetest.Machine) func() { return fault(machine.Host) }
 	}
 	return []machineFault{
-		r.crashMachine, r.crashMachine, r.crashDuringSync, r.shutDownMachine, r.slowDownDisk, r.fillDisk,
+		r.crashMachine, r.crashMachine, r.crashDuringSync, r.shutDownMachine, r.slowDownDisk, r.fillDisk, r.injectIOErrors,
+		applyToHost(r.pauseHost), applyToHost(r.holdConnections),
 		applyToHost(r.isolateHost), applyToHost(r.blockOneDirection), applyToHost(r.delayHost), applyToHost(r.resetConnections),
 	}
 }
@@ -30,28 +34,28 @@ func (r *randomRun) listDiskLosses() []machineFault {
 func (r *randomRun) crashMachine(machine *storetest.Machine) func() {
 	isSilent := r.drawChance(50)
 	r.logEvent("crash %s, silent=%t", machine.Name, isSilent)
-	r.Network.SetIsolated(machine.Name, isSilent)
+	r.Network.SetIsolated(machine.Host, isSilent)
 	machine.Crash()
 	return r.newRepair("start "+machine.Name, func() {
-		r.Network.SetIsolated(machine.Name, false)
-		machine.Start()
+		r.Network.SetIsolated(machine.Host, false)
+		r.startMachine(machine)
 	})
 }
 
 // crashDuringSync may crash the node a second time, during its recovery.
 func (r *randomRun) crashDuringSync(machine *storetest.Machine) func() {
 	for range 1 + r.random.IntN(2) {
-		machine.Start()
+		r.startMachine(machine)
 		machine.CrashDuringSync(1+r.random.IntN(20), time.Second)
 		r.logEvent("crashed %s during a sync", machine.Name)
 	}
-	return r.newRepair("start "+machine.Name, machine.Start)
+	return r.newRepair("start "+machine.Name, func() { r.startMachine(machine) })
 }
 
 func (r *randomRun) shutDownMachine(machine *storetest.Machine) func() {
 	r.logEvent("shut down %s", machine.Name)
 	machine.Shutdown()
-	return r.newRepair("start "+machine.Name, machine.Start)
+	return r.newRepair("start "+machine.Name, func() { r.startMachine(machine) })
 }
 
 func (r *randomRun) slowDownDisk(machine *storetest.Machine) func() {
@@ -65,6 +69,51 @@ func (r *randomRun) fillDisk(machine *storetest.Machine) func() {
 	r.logEvent("fill the disk of %s", machine.Name)
 	machine.Disk.SetFreeBytes(100 + r.random.IntN(20_000))
 	return r.newRepair("free the disk of "+machine.Name, func() { machine.Disk.SetFreeBytes(storetest.DefaultFreeBytes) })
+}
+
+// injectIOErrors fails some kinds of operation on the files of one role or of all.
+// The node may restart meanwhile, on the same page cache.
+func (r *randomRun) injectIOErrors(machine *storetest.Machine) func() {
+	if !*drawsAllFaults {
+		return r.slowDownDisk(machine)
+	}
+	operations := []storetest.Operation{storetest.OperationRead, storetest.OperationWrite, storetest.OperationSync}
+	if r.drawChance(75) {
+		operations = []storetest.Operation{drawElement(r, operations)}
+	}
+	prefix, percent, random := "/", drawElement(r, []int{100, 100, 30, 3}), r.newRandom()
+	if r.drawChance(60) {
+		prefix = storetest.GetRoleDirectory(drawElement(r, machine.Roles))
+	}
+	r.logEvent("fail %d%% of %v under %s on %s", percent, operations, prefix, machine.Name)
+	machine.Disk.InjectErrors(func(operation storetest.Operation, name string) bool {
+		return slices.Contains(operations, operation) && strings.HasPrefix(name, prefix) && random.IntN(100) < percent
+	})
+	if machine.IsRunning() && r.drawChance(30) {
+		time.Sleep(r.drawDuration(time.Millisecond, time.Second))
+		machine.Shutdown()
+		r.logEvent("restart %s: error %v", machine.Name, machine.TryStart())
+	}
+	return r.newRepair("end the I/O errors of "+machine.Name, func() {
+		machine.Disk.InjectErrors(nil)
+		r.startMachine(machine)
+	})
+}
+
+// startMachine also restarts a node that has exited, as a supervisor does. If
+// injected I/O errors prevent the start, it ends them.
+func (r *randomRun) startMachine(machine *storetest.Machine) {
+	if machine.HasExited() {
+		r.logEvent("%s has exited", machine.Name)
+		machine.Shutdown()
+	}
+	if err := machine.TryStart(); err != nil {
+		if !errors.Is(err, syscall.EIO) {
+			r.t.Fatalf("starting %s: %v", machine.Name, err)
+		}
+		machine.Disk.InjectErrors(nil)
+		machine.Start()
+	}
 }
 
 func (r *randomRun) wipeDisk(machine *storetest.Machine) func() {
@@ -114,7 +163,7 @@ func (r *randomRun) cutAllPower() func() {
 			node.startProcess()
 		}
 		for _, index := range r.random.Perm(len(r.members)) {
-			r.members[index].Start()
+			r.startMachine(r.members[index])
 			time.Sleep(r.drawDuration(time.Millisecond, 500*time.Millisecond))
 		}
 	})
@@ -131,8 +180,14 @@ func (r *randomRun) fillAllDisks() func() {
 func (r *randomRun) injectAPIFault() func() {
 	node := drawElement(r, r.apiNodes)
 	if r.drawChance(50) {
-		return drawElement(r, []func(string) func(){r.isolateHost, r.blockOneDirection, r.delayHost, r.resetConnections})(node.name)
+		return drawElement(r, []func(string) func(){
+			r.isolateHost, r.blockOneDirection, r.delayHost, r.resetConnections, r.pauseHost, r.holdConnections,
+		})(node.name)
 	}
+	return r.killAPINode(node)
+}
+
+func (r *randomRun) killAPINode(node *apiNode) func() {
 	r.logEvent("kill %s", node.name)
 	node.killProcess()
 	return r.newRepair("start "+node.name, node.startProcess)
@@ -141,12 +196,36 @@ func (r *randomRun) injectAPIFault() func() {
 func (r *randomRun) listHosts() []string {
 	var hosts []string
 	for _, machine := range r.members {
-		hosts = append(hosts, machine.Name)
+		hosts = append(hosts, machine.Host)
 	}
 	for _, node := range r.apiNodes {
 		hosts = append(hosts, node.name)
 	}
 	return hosts
+}
+
+// pauseHost stops all input and output of host, and buffers what others send it.
+func (r *randomRun) pauseHost(host string) func() {
+	r.logEvent("pause %s", host)
+	r.Network.SetPaused(host, true)
+	resumed := make(chan struct{})
+	for _, node := range r.apiNodes {
+		if node.name == host {
+			node.resumed.CompareAndSwap(nil, &resumed)
+		}
+	}
+	return r.newRepair("resume "+host, func() {
+		r.Network.SetPaused(host, false)
+		for _, node := range r.apiNodes {
+			node.resumed.CompareAndSwap(&resumed, nil)
+		}
+		close(resumed)
+	})
+}
+
+func (r *randomRun) holdConnections(host string) func() {
+	r.logEvent("hold the messages on the open connections of %s", host)
+	return r.newRepair("deliver the held messages of "+host, r.Network.HoldConnections(host))
 }
 
 func (r *randomRun) isolateHost(host string) func() {
@@ -175,7 +254,7 @@ func (r *randomRun) partitionNetwork() func() {
 
 // partitionLeader leaves one API node in contact with only the leader, which the others depose.
 func (r *randomRun) partitionLeader() func() {
-	minority := []string{r.drawMachine(100).Name, drawElement(r, r.apiNodes).name}
+	minority := []string{r.drawMachine(100).Host, drawElement(r, r.apiNodes).name}
 	majority := slices.DeleteFunc(r.listHosts(), func(host string) bool { return slices.Contains(minority, host) })
 	return r.blockLinks(minority, majority, true)
 }

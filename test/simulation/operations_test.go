@@ -6,14 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store/locator"
-	"github.com/beacon-ledger/lamina/internal/store/storetest"
-	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -48,6 +44,9 @@ func (r *randomRun) splitRanges() {
 
 func (r *randomRun) shiftClock() {
 	machine, offset := r.drawMachine(40), drawElement(r, clockJumps)
+	if r.options.NodeCount == 1 { // no other voter outvotes it, and a larger error makes the store refuse all writes
+		offset /= 6
+	}
 	r.logEvent("set the clock offset of %s to %v, and of the others to 0", machine.Name, offset)
 	for _, other := range r.Machines {
 		other.SetClockOffset(0)
@@ -116,23 +115,4 @@ func (r *randomRun) waitForBackfills() {
 			return bytes.Contains(description, []byte("by_version")) && !bytes.Contains(description, []byte("CREATING"))
 		})
 	}
-}
-
-func (r *randomRun) addMachine() {
-	r.members = append(r.members, r.AddMachine())
-	r.logEvent("add %s", r.members[len(r.members)-1].Name)
-}
-
-// replaceMachine adds a node with the zone and roles of machine, and starts to drain machine.
-func (r *randomRun) replaceMachine(machine *storetest.Machine) {
-	replacement := r.AddMachineWithRoles(machine.Zone, machine.Roles)
-	r.logEvent("replace %s by %s", machine.Name, replacement.Name)
-	r.members[slices.Index(r.members, machine)] = replacement
-	r.operations.Go(func() {
-		ctx, cancel := context.WithTimeout(r.t.Context(), recoveryTimeout)
-		defer cancel()
-		// waitUntilHealthy fails unless the node leaves.
-		_, err := locator.CallLeader(ctx, r.Admin.Locator, wire.Drain, machine.Name)
-		r.logEvent("drain %s: error %v", machine.Name, err)
-	})
 }

@@ -11,19 +11,23 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/test/history"
 )
 
 const (
-	// A run starts rounds of faults for loadDuration.
+	// A run starts rounds of short faults for loadDuration, and has one long round among them.
 	loadDuration = 15 * time.Second
 	// resumeTimeout bounds the time until commits resume.
 	resumeTimeout = 30 * time.Second
 	// deadlineMargin is the time by which a response may follow the request's deadline.
 	deadlineMargin = 100 * time.Millisecond
 	clientCount    = 5
+	// maxRolloverCount bounds the generations of stream shards in the long round.
+	maxRolloverCount = 10
 )
 
 var clockJumps = []time.Duration{-time.Hour, time.Hour}
@@ -35,6 +39,7 @@ type randomRun struct {
 	workload   *history.Run
 	operations sync.WaitGroup
 
+	callInterval    time.Duration
 	tableNames      []string
 	addedIndexCount int
 	diskImages      map[*storetest.Machine][]diskImage
@@ -62,25 +67,39 @@ func runSeed(t *testing.T, seed uint64) {
 	if options.NodeCount == 12 {
 		options.StorageNodeCount = 6
 	}
-	config := table.Config{ShardMaxAge: r.drawDuration(4*time.Second, time.Minute), ChunkSize: drawElement(r, []record.ChunkSize{1024, 0})}
+	if r.drawChance(15) {
+		options.Policy = placement.Policy{}
+	}
+	// The records of the first tokens have the shortest lifetime if their bucket is about to end.
+	options.FirstVersion = wire.VersionsIn(token.BucketSpan - r.drawDuration(5*time.Second, 2*time.Minute))
+	longDuration := r.drawLongDuration(options.NodeCount)
+	config := table.Config{ShardMaxAge: max(r.drawDuration(4*time.Second, time.Minute), longDuration/maxRolloverCount), ChunkSize: drawElement(r, []record.ChunkSize{1024, 0})}
 	r.system = startSystem(t, options, 2+r.random.IntN(2), config)
 	t.Cleanup(r.operations.Wait)
 	r.logEvent("%+v, shard age %v, chunk size %d", options, config.ShardMaxAge, config.ChunkSize)
 	r.startWorkload(seed)
-	for startTime := time.Now(); time.Since(startTime) < loadDuration; {
-		r.runRound()
+	shortDuration := time.Duration(r.random.Int64N(int64(loadDuration)))
+	if r.drawChance(40) {
+		shortDuration = 0
 	}
+	r.runShortRounds(shortDuration)
+	if *drawsAllFaults {
+		r.runRound(func() { r.injectLongFaults(longDuration) })
+	}
+	r.runShortRounds(loadDuration - shortDuration)
 	r.checkResults()
 }
 
 func (r *randomRun) startWorkload(seed uint64) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), resumeTimeout)
 	defer cancel()
+	r.callInterval = r.drawDuration(20*time.Millisecond, 120*time.Millisecond)
 	var err error
 	r.workload, err = history.Start(ctx, history.Config{
 		Transport: r, NodeCount: len(r.apiNodes), Seed: seed, ClientCount: clientCount,
-		CallInterval:    r.drawDuration(20*time.Millisecond, 120*time.Millisecond),
+		CallInterval:    r.callInterval,
 		MaxPayloadBytes: drawElement(r, []int{10_000, 100_000, 380_000}),
+		HasKindIndex:    r.drawChance(50),
 		WarmWriteUnits:  drawElement(r, []int{0, 0, 8000}),
 		Deadline:        requestTimeout + deadlineMargin,
 	})
@@ -93,8 +112,17 @@ func (r *randomRun) startWorkload(seed uint64) {
 	}
 }
 
-// runRound takes a healthy cluster through faults and their repair.
-func (r *randomRun) runRound() {
+func (r *randomRun) runShortRounds(duration time.Duration) {
+	for startTime := time.Now(); time.Since(startTime) < duration; {
+		if r.drawChance(25) && *drawsAllFaults {
+			r.runRound(r.changeMembership)
+		}
+		r.runRound(r.injectShortFaults)
+	}
+}
+
+// runRound takes a healthy cluster through the faults and repairs of injectFaults.
+func (r *randomRun) runRound(injectFaults func()) {
 	r.waitUntilHealthy()
 	for _, machine := range r.Machines {
 		if !slices.Contains(r.members, machine) {
@@ -104,21 +132,29 @@ func (r *randomRun) runRound() {
 	for r.drawChance(60) {
 		r.startOperation()
 	}
+	injectFaults()
+	r.waitForCommits("commits resume after the repairs")
+}
+
+func (r *randomRun) saveDiskImages() {
+	for _, machine := range r.members {
+		r.diskImages[machine] = append(r.diskImages[machine], diskImage{machine.Disk.CloneAfterPowerLoss(nil), time.Now()})
+	}
+}
+
+func (r *randomRun) injectShortFaults() {
 	// A draining node holds data, so it counts as one more failure of the round.
 	isDraining := r.drawChance(10)
 	if isDraining {
 		r.replaceMachine(r.drawMachine(40))
 	}
-	for _, machine := range r.members {
-		r.diskImages[machine] = append(r.diskImages[machine], diskImage{machine.Disk.CloneAfterPowerLoss(nil), time.Now()})
-	}
+	r.saveDiskImages()
 	time.Sleep(r.drawDuration(10*time.Millisecond, 2*time.Second))
 	if r.options.NodeCount > 1 && !isDraining && r.drawChance(40) {
 		r.injectToleratedFaults()
 	} else {
 		r.injectOverlappingFaults()
 	}
-	r.waitForCommits("commits resume after the repairs")
 }
 
 // injectToleratedFaults fails as many nodes as the cluster tolerates, or one
@@ -190,6 +226,7 @@ func (r *randomRun) checkResults() {
 	ctx, cancel := context.WithTimeout(r.t.Context(), recoveryTimeout)
 	defer cancel()
 	r.logEvent("stop the load at history time %v", r.workload.GetElapsedTime())
+	r.lateRequests.Wait()
 	recorded, err := r.workload.Finish(ctx)
 	if err != nil {
 		r.t.Errorf("finishing the workload: %v; %s", err, r.describeState())
@@ -200,12 +237,21 @@ func (r *randomRun) checkResults() {
 	r.waitForBackfills()
 	r.waitUntilHealthy()
 	r.verifyStoredData()
+	r.waitUntilLogsAreTrimmed()
 	var forwardCount int64
 	for _, node := range r.apiNodes {
 		forwardCount += node.forwardCount.Load()
 	}
 	r.t.Logf("%d store nodes, %v of load, %d forwarded writes, %d ranges, %v", len(r.members), recorded.LoadEnd.Round(time.Second),
 		forwardCount, len(r.Admin.Locator.GetTopology().Ranges), recorded.ComputeStatistics(recorded.LoadStart, recorded.LoadEnd))
+}
+
+// waitUntilLogsAreTrimmed requires that no fault has left a log growing.
+func (r *randomRun) waitUntilLogsAreTrimmed() {
+	r.waitUntil("the logs are trimmed", recoveryTimeout, func() bool {
+		status, err := r.fetchStatus()
+		return err == nil && status.Version-status.TrimVersion < wire.VersionsIn(2*wire.FlushInterval) && len(r.Admin.Locator.GetTopology().Handoffs) == 0
+	})
 }
 
 func (r *randomRun) drawChance(percent int) bool { return r.random.IntN(100) < percent }

@@ -122,7 +122,7 @@ func fillDisksWithStreamRecords(t *testing.T, s *system) {
 				i, acceptedCount+1, base64.StdEncoding.EncodeToString(payload))
 		}
 		body := `{"RequestItems": {"accounts": [` + strings.Join(requests, ",") + `]}}`
-		response, err := s.apiNodes[0].sendRequest(history.Request{Operation: "BatchWriteItem", Body: []byte(body)})
+		response, err := s.Send(t.Context(), 0, history.Request{Operation: "BatchWriteItem", Body: []byte(body)})
 		if response.Status == http.StatusOK {
 			acceptedCount++
 		} else if !bytes.Contains(response.Body, []byte("ThrottlingException")) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime/pprof"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,8 +38,10 @@ type system struct {
 	options  storetest.Options
 	apiNodes []*apiNode
 	// members holds the machines that have not been removed from the cluster.
-	members     []*storetest.Machine
-	lastTokenID atomic.Int64
+	members      []*storetest.Machine
+	lastTokenID  atomic.Int64
+	requestHold  atomic.Pointer[requestHold]
+	lateRequests sync.WaitGroup
 }
 
 // startSystem must be called in a bubble. The system stops when the test ends.
@@ -64,7 +67,7 @@ func startSystem(t *testing.T, options storetest.Options, apiNodeCount int, conf
 
 func shortenTime(_ []string, attribute slog.Attr) slog.Attr {
 	if attribute.Key == slog.TimeKey && attribute.Value.Kind() == slog.KindTime {
-		return slog.String(slog.TimeKey, attribute.Value.Time().Format("04:05.0000"))
+		return slog.String(slog.TimeKey, attribute.Value.Time().Format("15:04:05.0000"))
 	}
 	return attribute
 }
@@ -73,18 +76,13 @@ func (s *system) logEvent(format string, arguments ...any) {
 	s.Logger.Info("SIMULATION: " + fmt.Sprintf(format, arguments...))
 }
 
-// Send implements history.Transport.
-func (s *system) Send(_ context.Context, nodeIndex int, request history.Request) (history.Response, error) {
-	return s.apiNodes[nodeIndex].sendRequest(request)
-}
-
 // executeCall sends a call with one token to each API node in turn until it has a definite result.
 func (s *system) executeCall(operation, body string) (history.Response, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), recoveryTimeout)
 	defer cancel()
 	request := history.Request{Operation: operation, Body: []byte(body), InvocationID: fmt.Sprint(s.lastTokenID.Add(1))}
 	for attempt := 0; ; attempt++ {
-		response, err := s.apiNodes[attempt%len(s.apiNodes)].sendRequest(request)
+		response, err := s.Send(ctx, attempt%len(s.apiNodes), request)
 		if err == nil && !response.HasRetryAfter {
 			return response, nil
 		}
