@@ -23,6 +23,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/store/storage"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -75,7 +76,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
-	if err := storage.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleStorage))); err != nil {
+	if err := engine.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleStorage))); err != nil {
 		return nil, errors.Join(err, lock.Close(), config.Listener.Close())
 	}
 	if err := claimAddress(&config); err != nil {

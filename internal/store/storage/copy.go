@@ -164,7 +164,7 @@ func (a *applier) applyPage(fetched page) {
 // wait for the periodic flush. A flush of any size adds a level-0 sublevel, and a
 // few of those make Pebble rewrite its whole base level.
 func (a *applier) needsEarlyFlush(key []byte) bool {
-	if !a.database.hasCostlyCompactions.Load() || (len(a.missing) == 0 && a.copier.unflushedRangeCount >= minScatteredRangeCount) {
+	if !a.database.GetStats().HasCostlyCompactions || (len(a.missing) == 0 && a.copier.unflushedRangeCount >= minScatteredRangeCount) {
 		return true
 	}
 	topology := a.getNewestTopology(a.topology)

@@ -2,17 +2,19 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
+	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -163,10 +165,12 @@ func TestCompareReplicasFindsADifferentRow(t *testing.T) {
 		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
 		h.loadRows()
 		second.stop()
-		database, err := pebble.Open("/storage", &pebble.Options{FS: second.config.FS, Logger: engineLogger{}})
+		database, err := engine.Open(h.t.Context(), engine.Config{FS: second.config.FS, Directory: "/storage", Sizes: engine.NewSizes(1<<20, 0)})
 		requireNoError(h.t, err)
-		requireNoError(h.t, database.Set(getRowKey(1500), append(make([]byte, 999), 1), nil))
-		requireNoError(h.t, database.Close())
+		state, err := database.ReadState()
+		var buffer writebuffer.Buffer
+		buffer.AddMutations([]kv.Mutation{kv.Set(getRowKey(1500), append(make([]byte, 999), 1))})
+		requireNoError(h.t, errors.Join(err, database.Flush(engine.Layer{View: buffer.NewView()}, state), database.Close()))
 		h.startNode(2, second.config.FS)
 		if mismatches := h.compareReplicas(); len(mismatches) != 1 || !mismatches[0].Contains(getRowKey(1500)) || mismatches[0].Contains(getRowKey(0)) {
 			h.t.Fatalf("mismatches %v, expected one page around row 1500", mismatches)

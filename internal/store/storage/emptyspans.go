@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 )
 
@@ -132,17 +133,17 @@ func (a *applier) startEmptySpanSearch() {
 
 // findEmptySpans returns ranges with dead entries and no row, or nil after a read error.
 func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
-	iterator := &rowIterator{}
-	if iterator.open(&at.rows) != nil {
+	iterator := &engine.Iterator{}
+	if iterator.Open(&at.rows) != nil {
 		return nil
 	}
-	defer iterator.close()
+	defer iterator.Close()
 	var found []kv.Range
 	for _, next := range probes {
 		for _, part := range at.empty.AppendUncovered(nil, next.Range) {
 			index := at.empty.SearchKey(part.Begin)
 			isExtension := index > 0 && bytes.Equal(at.empty[index-1].End, part.Begin)
-			if found = appendDeadRuns(found, iterator, part, isExtension, &next.rowLimit); iterator.getError() != nil {
+			if found = appendDeadRuns(found, iterator, part, isExtension, &next.rowLimit); iterator.GetError() != nil {
 				return nil
 			}
 			if next.rowLimit <= 0 {
@@ -156,11 +157,11 @@ func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
 // appendDeadRuns appends the long runs of dead entries between the rows of part,
 // and decrements rowLimit for each row. With isExtension, a run at the start of
 // part adjoins a known span and may have any length.
-func appendDeadRuns(runs []kv.Range, iterator *rowIterator, part kv.Range, isExtension bool, rowLimit *int) []kv.Range {
-	for iterator.startScan(part, false); ; {
-		visitedCount := iterator.countVisitedEntries()
-		hasRow := iterator.readRow()
-		run, skippedCount := part, iterator.countVisitedEntries()-visitedCount
+func appendDeadRuns(runs []kv.Range, iterator *engine.Iterator, part kv.Range, isExtension bool, rowLimit *int) []kv.Range {
+	for iterator.StartScan(part, false); ; {
+		visitedCount := iterator.CountVisitedEntries()
+		hasRow := iterator.ReadRow()
+		run, skippedCount := part, iterator.CountVisitedEntries()-visitedCount
 		if hasRow {
 			run.End = bytes.Clone(iterator.Key)
 			skippedCount--

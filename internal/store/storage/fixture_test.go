@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -28,9 +29,16 @@ func requireNoError(t testing.TB, err error) {
 }
 
 func newLocalNode(t testing.TB, fs vfs.FS, directory string, cacheBytes int64) *localNode {
-	s := &Storage{config: Config{ID: 1, Directory: directory, CacheBytes: cacheBytes, Logger: slog.Default()}, metrics: newMetrics(nil)}
+	return newSizedNode(t, fs, directory, engine.NewSizes(cacheBytes, 1))
+}
+
+func newSizedNode(t testing.TB, fs vfs.FS, directory string, sizes engine.Sizes) *localNode {
+	s := &Storage{config: Config{ID: 1, Logger: slog.Default()}, metrics: newMetrics(nil)}
 	fail := func(err error) { t.Error(err) }
-	database, err := openEngine(newRetryingFS(t.Context(), fs, func() { t.Error("the disk is full") }), &s.config, fail)
+	database, err := engine.Open(t.Context(), engine.Config{
+		FS: fs, Directory: directory, Sizes: sizes, Logger: s.config.Logger,
+		OnFailure: fail, OnDamage: func(damage *engine.DamageError) { fail(damage) }, OnDiskFull: func() { t.Error("the disk is full") },
+	})
 	requireNoError(t, err)
 	topology := new(wire.Topology).Apply([]wire.Change{
 		{Initialize: 1}, {PutNode: &wire.Node{ID: 1}}, {Assign: &wire.KeyRange{Replicas: []wire.NodeID{1}}},

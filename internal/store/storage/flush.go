@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -24,8 +25,8 @@ type flusher struct {
 	active  *writebuffer.Buffer
 	cleared spanset.Set
 	// frozen is empty unless a flush is in progress. base does not include it.
-	frozen layer
-	base   *baseSnapshot
+	frozen engine.Layer
+	base   *engine.Snapshot
 
 	durableVersion kv.Version
 	// incomplete holds the owned keys whose copy is not flushed.
@@ -43,14 +44,14 @@ type flusher struct {
 }
 
 type flushResult struct {
-	base *baseSnapshot // nil after an error
+	base *engine.Snapshot // nil after an error
 	err  error
 }
 
-func newFlusher(database *engine, state appliedState, id wire.NodeID) flusher {
+func newFlusher(database *engine.DB, state appliedState, id wire.NodeID) flusher {
 	const phaseCount = 16 // staggers the flushes of nodes that start together
 	return flusher{
-		active: &writebuffer.Buffer{}, base: newBaseSnapshot(database), durableVersion: state.version, incomplete: state.missing,
+		active: &writebuffer.Buffer{}, base: database.AcquireSnapshot(), durableVersion: state.version, incomplete: state.missing,
 		dueTime: time.Now().Add(wire.FlushInterval * time.Duration(1+id*7%phaseCount) / phaseCount),
 	}
 }
@@ -68,14 +69,14 @@ func (f *flusher) addMutations(mutations []kv.Mutation) {
 	}
 }
 
-func (f *flusher) newActiveLayer() layer {
-	return layer{f.active.NewView(), f.cleared}
+func (f *flusher) newActiveLayer() engine.Layer {
+	return engine.Layer{View: f.active.NewView(), Cleared: f.cleared}
 }
 
 // acquireRows returns the newest state, with a reference to its base.
-func (f *flusher) acquireRows() rowSet {
-	f.base.referenceCount.Add(1)
-	return rowSet{[...]layer{f.newActiveLayer(), f.frozen}, f.base}
+func (f *flusher) acquireRows() engine.Rows {
+	f.base.Retain()
+	return engine.Rows{Layers: [...]engine.Layer{f.newActiveLayer(), f.frozen}, Base: f.base}
 }
 
 func (f *flusher) getUnflushedBytes() int64 {
@@ -101,7 +102,7 @@ func (a *applier) startFlushIfDue() {
 }
 
 func (a *applier) startFlushIfFull() {
-	if f := &a.flusher; f.finished == nil && (f.active.GetSize() >= a.database.bufferBytes || len(f.cleared) >= maxClearedSpans) {
+	if f := &a.flusher; f.finished == nil && (f.active.GetSize() >= a.database.GetSizes().BufferBytes || len(f.cleared) >= maxClearedSpans) {
 		a.startFlush()
 	}
 }
@@ -109,30 +110,34 @@ func (a *applier) startFlushIfFull() {
 // startFlush requires that all earlier flushes have succeeded.
 func (a *applier) startFlush() {
 	f := &a.flusher
-	frozen, state, finished := f.newActiveLayer(), a.appliedState, make(chan flushResult, 1)
-	f.active, f.cleared, f.frozen, f.finished = &writebuffer.Buffer{}, nil, frozen, finished
-	f.nextDurableVersion, f.nextIncomplete, a.copier.unflushedRangeCount = a.version, a.missing, 0
-	f.startTime, f.dueTime = time.Now(), time.Now().Add(wire.FlushInterval)
+	frozen, state := f.newActiveLayer(), a.appliedState
+	finished := make(chan flushResult, 1)
+	f.frozen, f.finished = frozen, finished
+	f.active, f.cleared = &writebuffer.Buffer{}, nil
+	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
+	f.startTime = time.Now()
+	f.dueTime = f.startTime.Add(wire.FlushInterval)
+	a.copier.unflushedRangeCount = 0
 	a.workers.Go(func() {
-		if err := a.database.ingestLayer(frozen, state); err != nil {
+		if err := a.database.Flush(frozen, state.encode()); err != nil {
 			finished <- flushResult{err: err}
 			return
 		}
-		a.database.observeSize(a.metrics)
-		base := newBaseSnapshot(a.database)
-		base.filters = a.database.updateFilters(base, &a.workers)
-		finished <- flushResult{base: base}
+		finished <- flushResult{base: a.database.AcquireSnapshot()}
 	})
 }
 
 // finishFlush takes the value received from flusher.finished.
 func (a *applier) finishFlush(result flushResult) {
 	f := &a.flusher
-	if f.finished, f.err = nil, result.err; f.err == nil {
-		f.base.releaseReference()
-		f.base = result.base
-		f.frozen, f.durableVersion, f.incomplete, a.isSnapshotStale = layer{}, f.nextDurableVersion, f.nextIncomplete, true
+	f.finished, f.err = nil, result.err
+	if f.err != nil {
+		return
 	}
+	f.base.Release()
+	f.base, f.frozen = result.base, engine.Layer{}
+	f.durableVersion, f.incomplete = f.nextDurableVersion, f.nextIncomplete
+	a.isSnapshotStale = true
 }
 
 // waitForFlush returns the result of the last flush.
@@ -154,8 +159,8 @@ func (a *applier) flushBeforeClose() error {
 // getBacklogPercent returns wire.StorageReport.BacklogPercent.
 func (a *applier) getBacklogPercent() int {
 	f := &a.flusher
-	percent := a.database.getSublevelPercent()
-	if limit := a.database.bufferBytes; f.finished != nil { // the next buffer may grow to 1.5 times limit
+	percent := a.database.GetBacklogPercent()
+	if limit := a.database.GetSizes().BufferBytes; f.finished != nil { // the next buffer may grow to 1.5 times limit
 		percent = max(percent, 100*(f.active.GetSize()-limit/2)/limit)
 	}
 	return percent
@@ -164,7 +169,8 @@ func (a *applier) getBacklogPercent() int {
 // waitForBacklog stalls the applier while flushes or compactions are too far behind.
 func (a *applier) waitForBacklog(ctx context.Context) error {
 	for f := &a.flusher; f.err == nil; {
-		if f.backlogPercent = a.getBacklogPercent(); f.backlogPercent < 100 {
+		f.backlogPercent = a.getBacklogPercent()
+		if f.backlogPercent < 100 {
 			break
 		}
 		a.publishProgress()
@@ -173,7 +179,7 @@ func (a *applier) waitForBacklog(ctx context.Context) error {
 		case result := <-f.finished:
 			a.finishFlush(result)
 		case <-time.After(stallPollInterval):
-			a.database.observeSize(a.metrics)
+			a.database.RefreshStats()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

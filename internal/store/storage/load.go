@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -126,14 +127,14 @@ func (t *loadTracker) addSample(key []byte, load wire.Load) {
 	}
 }
 
-func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine) {
+func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine.DB) {
 	for wait.Sleep(ctx, measurementPeriod) {
 		s.unsentLoad.Store(t.measureRanges(ctx, database))
-		database.observeSize(s.metrics)
+		s.metrics.observeStats(database.RefreshStats())
 	}
 }
 
-func (t *loadTracker) measureRanges(ctx context.Context, database *engine) *wire.LoadReport {
+func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *wire.LoadReport {
 	t.mu.Lock()
 	report, ranges := &wire.LoadReport{Epoch: t.epoch}, t.ranges
 	t.mu.Unlock()

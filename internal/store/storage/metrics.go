@@ -3,14 +3,16 @@ package storage
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 )
 
 type metrics struct {
-	appliedKeys, appliedBytes, pulledSlices, sourceSwitches prometheus.Counter
-	reads, refusedReads, skippedEntries                     prometheus.Counter
-	copiedBytes, replayedBytes, stallSeconds, resets        prometheus.Counter
-	diskBytes, readAmplification, writeAmplification        prometheus.Gauge
-	stepDuration, readDuration                              prometheus.Histogram
+	appliedKeys, appliedBytes, pulledSlices, sourceSwitches    prometheus.Counter
+	reads, refusedReads, skippedEntries                        prometheus.Counter
+	copiedBytes, replayedBytes, stallSeconds, resets           prometheus.Counter
+	diskBytes, runBytes, readAmplification, writeAmplification prometheus.Gauge
+	stepDuration, readDuration                                 prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -39,7 +41,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		stallSeconds:       newCounter("write_stall_seconds", "Time that writes waited for flushes or compactions."),
 		resets:             newCounter("resets", "Restarts from an empty database because the node could not catch up."),
 		diskBytes:          newGauge("disk_bytes", "Size of the database files."),
+		runBytes:           newGauge("run_file_bytes", "Part of disk_bytes that holds stream records, which is never compacted."),
 		readAmplification:  newGauge("read_amplification", "Sorted runs that a read may consult."),
 		writeAmplification: newGauge("write_amplification", "Bytes flushed and compacted per byte flushed."),
+	}
+}
+
+func (m *metrics) observeStats(stats engine.Stats) {
+	m.diskBytes.Set(float64(stats.DiskBytes))
+	m.runBytes.Set(float64(stats.RunBytes))
+	m.readAmplification.Set(float64(stats.ReadAmplification))
+	if stats.IngestedBytes > 0 {
+		m.writeAmplification.Set(1 + float64(stats.CompactedBytes)/float64(stats.IngestedBytes))
 	}
 }

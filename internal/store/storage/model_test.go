@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -79,8 +80,9 @@ func scanModel(rows map[string]string, scan kv.RangeRead) (expected []string) {
 }
 
 func TestReadsMatchModelAtEveryVersion(t *testing.T) {
-	n, random := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20), rand.New(rand.NewPCG(1, 1))
-	n.database.options.TargetFileSizes[0] = 1 // range clears then span several files of a flush
+	sizes := engine.NewSizes(1<<20, 1)
+	sizes.FileBytes, sizes.BlockBytes = 1, 4<<10 // range clears then span several files of a flush
+	n, random := newSizedNode(t, vfs.NewMem(), "/storage", sizes), rand.New(rand.NewPCG(1, 1))
 	rows, history, maxSpanCount := map[string]string{}, []map[string]string{}, 0
 	for step := range 3000 {
 		n.commitStep(encodeMutations(applyRandomMutations(random, rows)...))

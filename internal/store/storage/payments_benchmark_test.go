@@ -97,8 +97,8 @@ func (w *paymentWorkload) addPayment(position int, version kv.Version) {
 		kv.Set(getPaymentKey(settled), w.newValue(500)), kv.Clear(getStatusKey(0, settled)), kv.Set(getStatusKey(1, settled), nil),
 		kv.Set(encodeKey(0x11, 7, 30*w.merchants.Uint64(), settled, payer), w.newValue(30)))
 	for ordinal, size := range []int{520, 300, 300, 540} {
-		key := slices.Concat([]byte{0x03, byte(w.random.IntN(8))}, make([]byte, kv.VersionstampSize), []byte{byte(ordinal)})
-		w.addWrites(position, kv.SetVersionstampedKey(key, 2, w.newValue(size)))
+		key := slices.Concat([]byte{kv.AppendClass, 0, 0, 0, 1, byte(w.random.IntN(8)), 0}, make([]byte, kv.VersionstampSize), []byte{byte(ordinal)})
+		w.addWrites(position, kv.SetVersionstampedKey(key, kv.AppendPrefixSize, w.newValue(size)))
 	}
 	if w.random.IntN(replicaCount) != 0 { // another replica serves the reads
 		return
@@ -132,7 +132,6 @@ func BenchmarkPayments(b *testing.B) {
 		}
 	}
 	requireNoError(b, n.flushBeforeClose())
-	requireNoError(b, n.database.Compact(b.Context(), nil, kv.MaxKey, false))
 	var applyTime, readTime time.Duration
 	var request []byte
 	startCPUTime := getProcessCPUTime(b)
@@ -156,7 +155,7 @@ func BenchmarkPayments(b *testing.B) {
 			requireNoError(b, result.err)
 		default:
 		}
-		if w.paymentCount%(paymentsPerStep*uint64(wire.FlushInterval/stepInterval)) == 0 && n.flusher.finished == nil && n.flusher.active.GetSize() > n.database.bufferBytes/2 {
+		if w.paymentCount%(paymentsPerStep*uint64(wire.FlushInterval/stepInterval)) == 0 && n.flusher.finished == nil && n.flusher.active.GetSize() > n.database.GetSizes().BufferBytes/2 {
 			n.startFlush()
 		}
 		applyTime += time.Since(startTime)
@@ -165,6 +164,6 @@ func BenchmarkPayments(b *testing.B) {
 	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(applyTime.Microseconds())/float64(b.N), "apply-µs/op")
 	b.ReportMetric(float64(readTime.Microseconds())/float64(b.N), "read-µs/op")
-	b.ReportMetric(float64(n.database.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
-	b.ReportMetric(float64(n.database.Metrics().Total().TableBytesCompacted>>20), "compacted-MiB")
+	b.ReportMetric(float64(n.database.RefreshStats().DiskBytes>>20), "disk-MiB")
+	b.ReportMetric(float64(n.database.GetStats().CompactedBytes>>20), "compacted-MiB")
 }

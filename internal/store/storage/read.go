@@ -38,7 +38,6 @@ type reader struct {
 	history    *snapshotHistory
 	subscriber *subscriber
 	load       *loadTracker
-	filters    *keyFilters
 	probes     chan<- probe
 	fail       func(error)
 	// idleWorkers is unbuffered, so a call never queues behind one that waits for its version.
@@ -55,7 +54,7 @@ type reader struct {
 func newReader(ctx context.Context, a *applier) *reader {
 	return &reader{
 		ctx: ctx, metrics: a.metrics, history: &a.history, subscriber: a.subscriber, load: &a.load,
-		filters: &a.database.filters, probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
+		probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
 		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 	}
 }

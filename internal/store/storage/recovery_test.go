@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"log/slog"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -232,21 +231,4 @@ func TestBatchThatNoHolderHasCausesAReset(t *testing.T) {
 			h.t.Fatalf("report %+v, expected version %d", first.GetReport(), version)
 		}
 	})
-}
-
-func TestFlushFailsIfTheManifestIsNotSynced(t *testing.T) {
-	var isFailing atomic.Bool
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "MANIFEST") {
-			return syscall.EIO
-		}
-		return nil
-	}))
-	config := &Config{Directory: "/storage", CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
-	database, err := openEngine(newRetryingFS(t.Context(), fs, func() {}), config, func(error) {})
-	requireNoError(t, err)
-	defer database.Close()
-	if isFailing.Store(true); database.ingestLayer(layer{}, appliedState{version: 1}) == nil {
-		t.Error("the flush succeeded, so its version would be reported as durable")
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -40,7 +41,7 @@ func (s *Storage) runUntilClosed(ctx context.Context, started chan<- error) {
 			return
 		}
 		trySend(started, err)
-		if errors.Is(err, errObsolete) || isDamage(err) {
+		if errors.Is(err, errObsolete) || engine.IsDamage(err) {
 			s.setProgress(wire.StorageReport{NeedsReset: true, Epoch: s.getProgress().Epoch})
 			s.config.Logger.Warn("storage cannot catch up; it restarts empty once other nodes have its ranges", "error", err)
 			resetPosition = s.waitForResetPosition(ctx)
@@ -59,12 +60,12 @@ func (s *Storage) runUntilClosed(ctx context.Context, started chan<- error) {
 // installation, such as a missing permission. A node does not start with either.
 func needsOperator(err error) bool {
 	code, isSystemError := errors.AsType[syscall.Errno](err)
-	return errors.Is(err, errUnknownFormat) || (isSystemError && code != syscall.ENOENT && code != syscall.EIO)
+	return errors.Is(err, engine.ErrUnknownFormat) || (isSystemError && code != syscall.ENOENT && code != syscall.EIO)
 }
 
 // eraseDirectory checks the format again, because an I/O error may have hidden it at the start.
 func (s *Storage) eraseDirectory() error {
-	if err := CheckFormat(s.config.FS, s.config.Directory); err != nil {
+	if err := engine.CheckFormat(s.config.FS, s.config.Directory); err != nil {
 		return err
 	}
 	s.metrics.resets.Inc()

@@ -1,16 +1,12 @@
 package storage
 
 import (
-	"errors"
-	"io"
-	"maps"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -71,46 +67,16 @@ func TestDamagedDirectoryIsKeptWhileNoOtherReplicaIsUp(t *testing.T) {
 	})
 }
 
-func readFiles(t *testing.T, disk vfs.FS) map[string]string {
-	contents := map[string]string{}
-	for _, path := range listFiles(t, disk, "") {
-		file, err := disk.Open(path)
-		requireNoError(t, err)
-		content, err := io.ReadAll(file)
-		requireNoError(t, errors.Join(err, file.Close()))
-		contents[path] = string(content)
-	}
-	return contents
-}
-
-func TestNewerFormatIsRefusedAndNothingChanges(t *testing.T) {
-	renameMarker := func(name string) func(*testing.T, vfs.FS) {
-		return func(t *testing.T, disk vfs.FS) {
-			requireNoError(t, disk.Rename(listFiles(t, disk, "marker.format-version")[0], "/storage/marker.format-version."+name))
+func TestNewerFormatIsNotErased(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		const newerMarker = "marker.format-version.000099.099"
+		disk := first.config.FS
+		first.stop()
+		requireNoError(h.t, disk.Rename(listFiles(h.t, disk, "marker.format-version")[0], "/storage/"+newerMarker))
+		h.changeTopology(newAssignChange("", []wire.NodeID{2}))
+		h.startNode(1, disk)
+		if h.runIdleTicks(10 * time.Second); len(listFiles(h.t, disk, newerMarker)) == 0 {
+			h.t.Fatal("a node that is a member of no range has erased a newer format")
 		}
-	}
-	for name, upgrade := range map[string]func(*testing.T, vfs.FS){
-		"Pebble format that the library lacks": renameMarker("000099.099"),
-		"Pebble format of a later release":     renameMarker("000099.025"),
-		"storage format": func(t *testing.T, disk vfs.FS) {
-			database, err := pebble.Open("/storage", &pebble.Options{FS: disk, Logger: engineLogger{}})
-			requireNoError(t, err)
-			requireNoError(t, errors.Join(database.Set([]byte(formatKey), []byte("99"), nil), database.Flush(), database.Close()))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(h *harness, first *testNode) {
-				disk := first.config.FS
-				first.stop()
-				requireNoError(h.t, CheckFormat(disk, "/storage"))
-				upgrade(h.t, disk)
-				expected := readFiles(h.t, disk)
-				for _, err := range []error{CheckFormat(disk, "/storage"), first.eraseDirectory()} {
-					if !errors.Is(err, errUnknownFormat) || !maps.Equal(readFiles(h.t, disk), expected) {
-						h.t.Errorf("error %v, expected %v and unchanged files", err, errUnknownFormat)
-					}
-				}
-			})
-		})
-	}
+	})
 }

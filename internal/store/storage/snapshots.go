@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -18,7 +19,7 @@ const expiryGranularity = 100 * time.Millisecond
 // snapshot is the state of the readable keys at each version from firstVersion
 // to lastVersion.
 type snapshot struct {
-	rows         rowSet
+	rows         engine.Rows
 	firstVersion kv.Version
 	lastVersion  kv.Version // guarded by snapshotHistory.mu
 	// readable is owned without the keys that are not copied yet.
@@ -30,7 +31,7 @@ type snapshot struct {
 
 func (s *snapshot) releaseReference() {
 	if s.referenceCount.Add(-1) == 0 {
-		s.rows.base.releaseReference()
+		s.rows.Base.Release()
 	}
 }
 

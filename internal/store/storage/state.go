@@ -2,27 +2,13 @@ package storage
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
-
-const (
-	// The node's own keys are above kv.MaxKey, and hold JSON.
-	formatKey = "\xFEformat"
-	stateKey  = "\xFEstate"
-
-	formatVersion = 3
-)
-
-var errUnknownFormat = errors.New("unknown storage format")
 
 // appliedState describes the rows in the database. Each flush stores it atomically with them.
 type appliedState struct {
@@ -33,39 +19,25 @@ type appliedState struct {
 	missing spanset.Set
 }
 
-// storedState is the JSON form of appliedState.
+// storedState is the JSON form of appliedState. It is part of engine.FormatVersion.
 type storedState struct {
 	Version  kv.Version
 	Topology *wire.Topology
 	Missing  spanset.Set
 }
 
-// readJSON leaves target unchanged if key is absent.
-func readJSON(database *engine, key string, target any) error {
-	value, closer, err := database.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	return json.Unmarshal(value, target)
-}
-
-func writeState(writer *sstable.Writer, state appliedState) error {
-	format, _ := json.Marshal(formatVersion)
-	encoded, _ := json.Marshal(storedState{state.version, state.topology, state.missing}) // no field can fail
-	return errors.Join(writer.Set([]byte(formatKey), format), writer.Set([]byte(stateKey), encoded))
+func (s appliedState) encode() []byte {
+	encoded, _ := json.Marshal(storedState{s.version, s.topology, s.missing}) // no field can fail
+	return encoded
 }
 
 // loadState returns the stored state. That of an empty database is version 0.
-func loadState(database *engine) (appliedState, error) {
-	stored, format := storedState{Topology: &wire.Topology{}}, formatVersion
-	err := readJSON(database, formatKey, &format)
-	if format != formatVersion {
-		return appliedState{}, fmt.Errorf("%w: version %d, expected %d", errUnknownFormat, format, formatVersion)
+func loadState(database *engine.DB) (appliedState, error) {
+	stored := storedState{Topology: &wire.Topology{}}
+	encoded, err := database.ReadState()
+	if err == nil && encoded != nil {
+		err = json.Unmarshal(encoded, &stored)
 	}
-	err = errors.Join(err, readJSON(database, stateKey, &stored))
 	return appliedState{stored.Version, stored.Topology, stored.Missing}, err
 }
 

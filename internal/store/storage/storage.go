@@ -1,9 +1,9 @@
-// Package storage keeps a node's replicas in Pebble and serves snapshot reads.
+// Package storage keeps a node's replicas and serves snapshot reads.
 //
 // One goroutine, the applier, adds each order record to a write buffer, and keeps
-// a snapshot of the result for kv.TransactionLifetime. A flush writes the buffer and
-// the applied version to table files, which Pebble ingests atomically. Pebble's WAL
-// and memtables are unused: after a crash the node replays the commit log from its
+// a snapshot of the result for kv.TransactionLifetime. A flush gives the buffer and
+// the applied version to package engine, which stores them atomically. There is no
+// write-ahead log: after a crash the node replays the commit log from its
 // last flush. Range copies and drops take the same path, so a flush always holds the
 // exact state at one version.
 //
@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +26,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -140,16 +140,18 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 			return err
 		}
 	}
-	disk := newRetryingFS(ctx, s.config.FS, func() {
-		s.config.Logger.Error("the disk is full; storage waits for free space", "directory", s.config.Directory)
-		trySend(started, nil)
+	database, err := engine.Open(ctx, engine.Config{
+		FS: s.config.FS, Directory: s.config.Directory, Logger: s.config.Logger,
+		Sizes:     engine.NewSizes(s.config.CacheBytes, int(s.config.ID)),
+		OnFailure: fail,
+		OnDamage:  func(damage *engine.DamageError) { fail(damage) },
+		OnDiskFull: func() {
+			s.config.Logger.Error("the disk is full; storage waits for free space", "directory", s.config.Directory)
+			trySend(started, nil)
+		},
 	})
-	database, err := openEngine(disk, &s.config, fail)
 	if err != nil {
-		if disk.isAbandoned() {
-			return cmp.Or[error](context.Cause(ctx), syscall.ENOSPC)
-		}
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	state, err := loadState(database)
 	if err != nil {
@@ -164,7 +166,10 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 		_ = a.closeDatabase() // err is the cause of any failure
 		return err
 	}
-	s.closeError = disk.filterError(errors.Join(a.flushBeforeClose(), a.closeDatabase()))
+	err = errors.Join(a.flushBeforeClose(), a.closeDatabase())
+	if !database.IsAbandoned() { // the commit log has what a full disk did not take
+		s.closeError = err
+	}
 	return nil
 }
 

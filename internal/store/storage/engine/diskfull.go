@@ -1,4 +1,4 @@
-package storage
+package engine
 
 import (
 	"context"
@@ -27,33 +27,48 @@ const (
 	compactionRetryDelay = 5 * time.Second
 )
 
-var (
-	errAbandoned         = errors.New("storage stopped while the disk was full")
-	errNoCompactionSpace = errors.New("the disk has too little free space for a compaction")
-)
+var errNoCompactionSpace = errors.New("the disk has too little free space for a compaction")
 
-// retryingFS blocks a write until the disk has space for it, because Pebble
-// retries a failed flush in a busy loop and exits on a failed manifest write.
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// retryingFS hides from Pebble the errors that it cannot handle: it retries a failed
+// flush in a busy loop, exits on a failed manifest write, and panics on a failed sync of
+// its directory. A write blocks until the disk has space for it. After the other errors
+// the directory is abandoned: nothing changes it any more, so it is left as by a crash.
 type retryingFS struct {
 	vfs.FS
+	// ctx ends the wait for space, which abandons the directory.
 	ctx        context.Context
 	onDiskFull func()
-	// usable ends when ctx ends during a wait, or by abandonDirectory. Every later
-	// change then fails, which leaves the directory as a crash would.
-	usable           context.Context
-	abandonDirectory context.CancelFunc
-	// While isOpening is set, such changes are discarded without an error, because
-	// pebble.Open retries a failed write forever.
+	onFailure  func(error)
+	// usable ends when the directory is abandoned, with the cause.
+	usable    context.Context
+	endUsable context.CancelCauseFunc
+	// While isOpening is set, any failed write abandons the directory, and later ones
+	// are discarded without an error, because pebble.Open retries them forever.
 	isOpening             atomic.Bool
 	compactionFailureTime atomic.Pointer[time.Time]
 }
 
-func newRetryingFS(ctx context.Context, fs vfs.FS, onDiskFull func()) *retryingFS {
-	usable, abandonDirectory := context.WithCancel(context.Background())
-	return &retryingFS{FS: fs, ctx: ctx, onDiskFull: onDiskFull, usable: usable, abandonDirectory: abandonDirectory}
+func newRetryingFS(ctx context.Context, fs vfs.FS, onDiskFull func(), onFailure func(error)) *retryingFS {
+	usable, endUsable := context.WithCancelCause(context.Background())
+	return &retryingFS{FS: fs, ctx: ctx, onDiskFull: onDiskFull, onFailure: onFailure, usable: usable, endUsable: endUsable}
 }
 
 func (fs *retryingFS) isAbandoned() bool { return fs.usable.Err() != nil }
+
+// getAbandonCause returns nil unless the directory is abandoned.
+func (fs *retryingFS) getAbandonCause() error { return context.Cause(fs.usable) }
+
+// abandonDirectory reports cause as a failure of the database. Open returns its own failures.
+func (fs *retryingFS) abandonDirectory(cause error) {
+	fs.endUsable(cause)
+	if !fs.isOpening.Load() {
+		fs.onFailure(cause)
+	}
+}
 
 func (fs *retryingFS) hasFailedCompactionWithin(duration time.Duration) bool {
 	failureTime := fs.compactionFailureTime.Load()
@@ -62,21 +77,28 @@ func (fs *retryingFS) hasFailedCompactionWithin(duration time.Duration) bool {
 
 func (fs *retryingFS) retryOperation(operation func() error) error {
 	for attempt := 0; !fs.isAbandoned(); attempt++ {
-		if err := operation(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
-			return err
+		err := operation()
+		if !isDiskFull(err) {
+			return fs.filterOpeningError(err)
 		}
 		if attempt == 0 {
 			fs.onDiskFull()
 		}
 		// pebble.Open holds its mutex, so it is repeated instead of delayed.
 		if fs.isOpening.Load() || !wait.Sleep(fs.ctx, diskFullRetryInterval) {
-			fs.abandonDirectory()
+			fs.endUsable(err)
 		}
 	}
-	if fs.isOpening.Load() {
-		return nil
+	return fs.filterOpeningError(fs.getAbandonCause())
+}
+
+// filterOpeningError returns the result of a write as Pebble may see it.
+func (fs *retryingFS) filterOpeningError(err error) error {
+	if err == nil || isMissingFile(err) || !fs.isOpening.Load() {
+		return err
 	}
-	return errAbandoned
+	fs.endUsable(err)
+	return nil
 }
 
 // waitForSpace returns once directory exists and has room for a small file.
@@ -93,19 +115,11 @@ func (fs *retryingFS) waitForSpace(directory string) error {
 	return errors.Join(err, file.Close(), fs.FS.Remove(path))
 }
 
-// filterError returns err, or nil if it follows from abandoning the directory.
-func (fs *retryingFS) filterError(err error) error {
-	if fs.isAbandoned() {
-		return nil
-	}
-	return err
-}
-
 func (fs *retryingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionCategory && fs.hasFailedCompactionWithin(compactionRetryDelay) && !wait.Sleep(fs.ctx, compactionRetryDelay) {
-		fs.abandonDirectory()
+		fs.endUsable(errNoCompactionSpace)
 	}
 	file := &retryingFile{fs: fs}
 	err := fs.retryOperation(func() error {
@@ -137,7 +151,7 @@ func (fs *retryingFS) Lock(name string) (lock io.Closer, err error) {
 		return err
 	})
 	if lock == nil && err == nil {
-		return nil, errAbandoned
+		return nil, fs.getAbandonCause()
 	}
 	return lock, err
 }
@@ -158,11 +172,41 @@ func (fs *retryingFS) Remove(name string) error {
 	return fs.retryOperation(func() error { return fs.FS.Remove(name) })
 }
 
+// List counts as a write during pebble.Open, which leaks a goroutine if its last List fails.
+func (fs *retryingFS) List(directory string) ([]string, error) {
+	names, err := fs.FS.List(directory)
+	return names, fs.filterOpeningError(err)
+}
+
+func (fs *retryingFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedDirectory{directory, fs}, nil
+}
+
+// guardedDirectory abandons the directory instead of returning the error of a sync.
+type guardedDirectory struct {
+	vfs.File
+	fs *retryingFS
+}
+
+func (d *guardedDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.fs.abandonDirectory(err)
+	}
+	return nil
+}
+
 // retryingFile does not retry Sync: a failed sync may have dropped the dirty pages.
 type retryingFile struct {
 	vfs.File
 	fs *retryingFS
 }
+
+func (f *retryingFile) Sync() error     { return f.fs.filterOpeningError(f.File.Sync()) }
+func (f *retryingFile) SyncData() error { return f.fs.filterOpeningError(f.File.SyncData()) }
 
 func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
 	err = f.fs.retryOperation(func() error {
@@ -186,7 +230,8 @@ type compactionFile struct {
 }
 
 func (f *compactionFile) Write(data []byte) (writtenCount int, err error) {
-	if f.uncheckedBytes += len(data); f.uncheckedBytes >= spaceProbeBytes {
+	f.uncheckedBytes += len(data)
+	if f.uncheckedBytes >= spaceProbeBytes {
 		f.uncheckedBytes, err = 0, f.checkHeadroom()
 	}
 	if err == nil {

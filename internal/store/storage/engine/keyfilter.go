@@ -1,9 +1,8 @@
-package storage
+package engine
 
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,7 +27,7 @@ const (
 	maxBytesPerKey = 128
 )
 
-// keyFilter is a Bloom filter of all flushed keys of one class, which is a first
+// keyFilter is a Bloom filter of all keys of one class in Pebble. A class is a first
 // key byte. It answers a read of an absent key with one CPU cache miss, where
 // Pebble opens a table on each level. It is safe for concurrent use.
 type keyFilter struct {
@@ -49,9 +48,25 @@ func (f *keyFilter) addKey(key []byte) {
 
 func (f *keyFilter) mayContainKey(key []byte) bool { return f.hashes.Has(xxh3.Hash(key)) }
 
+func (f *keyFilter) getKeys() kv.Range { return kv.PrefixRange([]byte{f.class}) }
+
+// addTable adds the keys of a table that is about to be ingested. If it cannot read them, it drops the filter.
+func (f *keyFilter) addTable(db *DB, path string, keys kv.Range) {
+	cursor, err := db.openTableCursor(path, keys, false)
+	if err == nil {
+		for cursor.readRow() {
+			f.addKey(cursor.Key)
+		}
+		err = cursor.close()
+	}
+	if err != nil {
+		f.remainingCount.Store(-1)
+	}
+}
+
 // addSnapshot adds the keys of the filter's class in base.
-func (f *keyFilter) addSnapshot(ctx context.Context, base *baseSnapshot) (hasSucceeded bool) {
-	iterator, err := base.NewIter(&pebble.IterOptions{LowerBound: []byte{f.class}, UpperBound: []byte{f.class + 1}})
+func (f *keyFilter) addSnapshot(ctx context.Context, base *Snapshot) (hasSucceeded bool) {
+	iterator, err := base.tree.NewIter(&pebble.IterOptions{LowerBound: []byte{f.class}, UpperBound: []byte{f.class + 1}})
 	if err != nil {
 		return false
 	}
@@ -78,42 +93,47 @@ func (l filterList) findFilter(key []byte) *keyFilter {
 // such as idempotency tokens. A filter never loses a key. A full one is dropped, and
 // further reads then cause a new one, without the keys that have been cleared.
 type keyFilters struct {
-	// maintained belongs to the flush in progress, which adds its keys before it ingests them.
+	// maintained belongs to the change in progress, which adds its keys before it ingests them.
 	maintained filterList
 	// absentReadCounts counts by class the reads that found nothing and had no filter.
 	absentReadCounts [256]atomic.Int64
 }
 
-// updateFilters ends a flush, and returns the filters that hold every key of base, its result.
-func (e *engine) updateFilters(base *baseSnapshot, workers *sync.WaitGroup) (complete filterList) {
-	k, bitCount := &e.filters, 8*e.options.CacheSize/filterDivisor
+// listComplete drops the full filters, and returns those that hold every stored key of their class.
+func (k *keyFilters) listComplete() (complete filterList) {
 	k.maintained = slices.DeleteFunc(k.maintained, func(f *keyFilter) bool { return f.remainingCount.Load() < 0 })
 	for _, f := range k.maintained {
-		if k.absentReadCounts[f.class].Store(0); f.isComplete.Load() {
+		k.absentReadCounts[f.class].Store(0)
+		if f.isComplete.Load() {
 			complete = append(complete, f)
 		}
 	}
+	return complete
+}
+
+// updateFilters ends a change, and starts to build the filters that have become worth their scan.
+func (db *DB) updateFilters() {
+	k, bitCount := &db.filters, 8*db.config.Sizes.CacheBytes/filterDivisor
 	for class := range kv.MaxKey[0] {
 		readCount := k.absentReadCounts[class].Load()
 		if readCount < minAbsentReadCount || len(k.maintained) == maxFilterCount || k.maintained.findFilter([]byte{class}) != nil {
 			continue
 		}
-		size, err := e.EstimateDiskUsage([]byte{class}, []byte{class + 1})
+		size, err := db.tree.EstimateDiskUsage([]byte{class}, []byte{class + 1})
 		if err != nil || int64(size) > min(readCount*scanBytesPerAbsentRead, bitCount/minBitsPerKey*maxBytesPerKey) {
 			continue
 		}
 		f := &keyFilter{class: class, hashes: blobloom.NewSync(uint64(bitCount), filterHashCount)}
 		f.remainingCount.Store(bitCount / minBitsPerKey)
 		k.maintained = append(k.maintained, f)
-		base.referenceCount.Add(1)
-		workers.Go(func() {
-			defer base.releaseReference()
-			if f.addSnapshot(e.disk.ctx, base) {
+		base := db.AcquireSnapshot()
+		db.workers.Go(func() {
+			defer base.Release()
+			if f.addSnapshot(db.background, base) {
 				f.isComplete.Store(true)
 			} else {
 				f.remainingCount.Store(-1)
 			}
 		})
 	}
-	return complete
 }

@@ -1,0 +1,191 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// spanCopy is the payload of a copy: finished files, which the receiver stores as they are.
+type spanCopy struct {
+	Span kv.Range
+	// Table holds the rows that are in no run. It is empty if there are none.
+	Table []byte
+	Runs  []copiedRun
+}
+
+type copiedRun struct {
+	Keys    kv.Range
+	Content []byte
+}
+
+// copyWriter builds a spanCopy in memory.
+type copyWriter struct {
+	db     *DB
+	result spanCopy
+	// table is nil until it has a row.
+	table              *sstable.Writer
+	tableFile, runFile *objstorage.MemObj
+	runs               runWriter
+	finishedRunBytes   int
+}
+
+// EncodeCopy returns the payload for IngestCopy of the rows from span.Begin up to end.
+// That is span.End, or the key after the row with which the payload reaches about byteLimit.
+func (r *Rows) EncodeCopy(span kv.Range, byteLimit int) (payload, end []byte, err error) {
+	w := &copyWriter{db: r.Base.db, result: spanCopy{Span: span}}
+	w.runs = runWriter{db: w.db, sink: w}
+	if err := errors.Join(w.addRows(r, byteLimit), w.runs.endRun(), w.finishTable()); err != nil {
+		return nil, nil, err
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, len(w.result.Table)+w.finishedRunBytes+4<<10))
+	err = gob.NewEncoder(buffer).Encode(&w.result)
+	return buffer.Bytes(), w.result.Span.End, err
+}
+
+func (w *copyWriter) addRows(rows *Rows, byteLimit int) error {
+	var iterator Iterator
+	if err := iterator.Open(rows); err != nil {
+		return err
+	}
+	defer iterator.Close()
+	uncheckedBytes := 0
+	for iterator.StartScan(w.result.Span, false); iterator.ReadRow(); {
+		if err := w.addRow(iterator.Key, iterator.Value); err != nil {
+			return err
+		}
+		uncheckedBytes += len(iterator.Key) + len(iterator.Value)
+		if uncheckedBytes < min(byteLimit, w.db.config.Sizes.BlockBytes) {
+			continue
+		}
+		uncheckedBytes = 0
+		if w.estimateSize() >= byteLimit {
+			w.result.Span.End = kv.KeyAfter(iterator.Key)
+			break
+		}
+	}
+	return iterator.GetError()
+}
+
+func (w *copyWriter) addRow(key, value []byte) error {
+	if getSequence(key) != nil {
+		return w.runs.addRow(key, value)
+	}
+	if err := w.runs.endRun(); err != nil {
+		return err
+	}
+	return w.addTreeRow(key, value)
+}
+
+func (w *copyWriter) estimateSize() int {
+	size := w.finishedRunBytes + w.runs.pendingBytes
+	for _, writer := range []*sstable.Writer{w.table, w.runs.writer} {
+		if writer != nil {
+			size += int(writer.Raw().EstimatedSize())
+		}
+	}
+	return size
+}
+
+func (w *copyWriter) addTreeRow(key, value []byte) error {
+	if w.table == nil {
+		w.tableFile = &objstorage.MemObj{}
+		w.table = sstable.NewWriter(w.tableFile, w.db.tableOptions)
+	}
+	return w.table.Set(key, value)
+}
+
+func (w *copyWriter) createRun() (objstorage.Writable, error) {
+	w.runFile = &objstorage.MemObj{}
+	return w.runFile, nil
+}
+
+func (w *copyWriter) finishRun(keys kv.Range, size int64) {
+	w.result.Runs = append(w.result.Runs, copiedRun{keys, w.runFile.Data()})
+	w.finishedRunBytes += int(size)
+}
+
+func (w *copyWriter) finishTable() error {
+	if w.table == nil {
+		return nil
+	}
+	err := w.table.Close()
+	w.result.Table = w.tableFile.Data()
+	return err
+}
+
+// IngestCopy durably replaces the flushed rows of span by those of payload, which
+// EncodeCopy has returned for exactly that span. The table lands in the bottom level.
+// The conditions of DropSpan apply. After any error the database must be closed.
+func (db *DB) IngestCopy(span kv.Range, payload []byte) error {
+	var copied spanCopy
+	if err := gob.NewDecoder(bytes.NewReader(payload)).Decode(&copied); err != nil {
+		return fmt.Errorf("decoding a copy: %w", err)
+	}
+	if !bytes.Equal(copied.Span.Begin, span.Begin) || !bytes.Equal(copied.Span.End, span.End) {
+		return fmt.Errorf("the copy is of key prefixes %.6x to %.6x, expected %.6x to %.6x", copied.Span.Begin, copied.Span.End, span.Begin, span.End)
+	}
+	return db.replaceSpan(copied)
+}
+
+// DropSpan durably removes the flushed rows of span without reading them, so it also
+// removes damage. Snapshots from before it answer ErrReplaced for span.
+//
+// The state of the last Flush is kept, and must already say that the span is unusable. The
+// caller's layers are not affected: their writes to span apply on top of the result.
+func (db *DB) DropSpan(span kv.Range) error { return db.replaceSpan(spanCopy{Span: span}) }
+
+func (db *DB) replaceSpan(copied spanCopy) error {
+	if copied.Span.IsEmpty() || bytes.Compare(copied.Span.End, kv.MaxKey) > 0 {
+		return fmt.Errorf("cannot replace key prefixes %.6x to %.6x", copied.Span.Begin, copied.Span.End)
+	}
+	// The files are written before the change starts, so copies overlap each other and a flush.
+	var paths []string
+	if len(copied.Table) > 0 {
+		paths = append(paths, db.newStagedPath())
+		if err := db.writeFile(paths[0], copied.Table); err != nil {
+			return err
+		}
+	}
+	extents := make([]extent, len(copied.Runs))
+	for i, run := range copied.Runs {
+		extents[i] = extent{run.Keys, db.lastFileNumber.Add(1), int64(len(run.Content))}
+		if err := db.writeFile(db.getRunPath(extents[i].fileNumber), run.Content); err != nil {
+			return err
+		}
+	}
+	return db.runChange(func() error {
+		for _, filter := range db.filters.maintained {
+			if keys := filter.getKeys().Intersect(copied.Span); len(paths) > 0 && !keys.IsEmpty() {
+				filter.addTable(db, paths[0], keys)
+			}
+		}
+		db.extents.clearSpan(copied.Span)
+		for _, e := range extents {
+			db.extents.addExtent(e)
+		}
+		return db.ingestTables(paths, len(extents) > 0, nil, copied.Span)
+	})
+}
+
+// writeFile may modify content.
+func (db *DB) writeFile(path string, content []byte) error {
+	file, err := db.createFile(path)
+	if err != nil {
+		return err
+	}
+	for part := range slices.Chunk(content, bytesPerSync) {
+		if err := file.Write(part); err != nil {
+			file.Abort()
+			return err
+		}
+	}
+	return file.Finish()
+}

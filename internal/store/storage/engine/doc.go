@@ -1,0 +1,58 @@
+// Package engine stores a node's rows on disk. It is the only user of Pebble's
+// database and table formats.
+//
+// # Model
+//
+// The caller collects writes in a Layer, and DB.Flush makes a layer and an opaque
+// state durable together. Pebble's log and memtables are unused: every change is one
+// atomic ingestion, which ends with a new Snapshot. Rows reads layers over a snapshot.
+//
+// Most rows are in Pebble's LSM tree. Rows that a flush appends to a sequence (see
+// kv.AppendClass) go to a run file instead, which is written once, never compacted,
+// and deleted when all its rows are cleared. An extent is a span of keys that one run
+// file answers for. The extents are rows in Pebble, so they commit with the flush.
+//
+//   - Extents are disjoint. A row in Pebble overrides the row of an extent.
+//   - A clear removes its keys from Pebble and from the extents in one ingestion.
+//   - A run file is synced before an extent names it, and deleted only after every
+//     snapshot with that extent is released. Open deletes the files of no extent.
+//
+// # Format
+//
+// Keys from kv.MaxKey upwards are the engine's own:
+//
+//	"\xFEformat"          FormatVersion, in decimal
+//	"\xFErun" end-key     uvarint(file number), uvarint(bytes), begin-key
+//	"\xFEstate"           the caller's state
+//
+// A run file is "runs/NUMBER.sst", a Pebble table without a filter. Version 3 is
+// version 4 without extents, so its stream rows stay in the LSM tree until they are trimmed.
+//
+// # Reliance on Pebble's internals
+//
+// These behaviours are not part of Pebble's documented contract. After an upgrade
+// of Pebble, the named tests in pebble_test.go show whether they still hold.
+//
+//   - Compactions create their files with the write category "pebble-compaction", by
+//     which they are denied the last free space (TestCompactionsUseTheirWriteCategory).
+//   - Open retries a failed write forever, and leaks a goroutine if it fails late, so
+//     retryingFS hides those errors and lets it finish with its writes discarded
+//     (TestAnyFailedOperationLosesNoFlush).
+//   - A failed sync of the directory causes a panic, so retryingFS hides it and abandons
+//     the directory (TestAnyFailedOperationLosesNoFlush).
+//   - After Open, a table whose statistics are unreadable is retried in a busy loop, which
+//     is delayed from within Pebble's error callback (TestUnreadableTableCausesNoBusyLoop).
+//   - Logger.Fatalf may return. The operation then fails or changes only memory,
+//     because the directory is abandoned (TestFlushFailsIfTheManifestIsNotSynced).
+//   - The entries of an ingestion share one sequence number, so its range tombstones
+//     hide only older rows (TestRangeClearHidesNoRowOfItsOwnFlush).
+//   - An empty key is taken for nil, as a tombstone's start and as a bound
+//     (TestEmptyKeyIsAValidLowerBound).
+//   - An excise also removes rows from open snapshots, which must therefore refuse
+//     the span (TestOlderSnapshotRefusesAReplacedSpan). It reads no block inside the
+//     span, so it removes a corrupt one (TestCorruptBlockCostsOnlyItsKeys).
+//   - Get ignores the Bloom filters of the bottom level, and an iterator with
+//     UseL6Filters does not (TestAbsentKeysOfALargeTableReadNoDataBlock).
+//   - A newer format and a truncated table are recognizable only by their error
+//     messages (TestNewerFormatIsRefused, TestTruncatedTableIsDamage).
+package engine

@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const tableStatsRetryDelay = time.Second
+
+// Config describes a database. Its functions are called on any goroutine, and must not block.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Sizes     Sizes
+	Logger    *slog.Logger
+	// OnFailure reports an error after which the database must be closed.
+	OnFailure func(error)
+	// OnDamage reports corruption that a read or a compaction has met, and that is
+	// confined to a span of the caller's keys. It may repeat until that span is dropped.
+	OnDamage func(*DamageError)
+	// OnDiskFull reports that a write waits for free space.
+	OnDiskFull func()
+}
+
+// DB is an open database. It is safe for concurrent use.
+type DB struct {
+	config Config
+	tree   *pebble.DB
+	disk   *retryingFS
+	// fs is disk with buffered writes of table files.
+	fs                       vfs.FS
+	tableOptions, runOptions sstable.WriterOptions
+	readerOptions            sstable.ReaderOptions
+
+	// background ends with Close, which waits for workers.
+	background     context.Context
+	stopBackground context.CancelFunc
+	workers        sync.WaitGroup
+	corruptions    chan pebble.DataCorruptionInfo
+
+	// changeLock is a semaphore that a flush, copy or drop holds from its first read to its
+	// new snapshot. It guards the rest of this group, and keyFilters.maintained.
+	changeLock chan struct{}
+	// changeError is the failure of a change, after which the extents on disk are unknown.
+	changeError    error
+	extents        *extentEditor
+	fileBoundaries [][]byte
+
+	filters   keyFilters
+	absences  absenceTracker
+	snapshots snapshotList
+
+	lastFileNumber  atomic.Uint64
+	flushedRunBytes atomic.Int64
+	stats           atomic.Pointer[Stats]
+}
+
+// Open opens or creates the database. Until ctx ends, it and every later write wait
+// for space on a full disk. Call CheckFormat first, since Open changes files.
+func Open(ctx context.Context, config Config) (*DB, error) {
+	disk := newRetryingFS(ctx, config.FS, config.OnDiskFull, config.OnFailure)
+	db := &DB{
+		config: config, disk: disk, fs: tableBufferingFS{disk},
+		corruptions: make(chan pebble.DataCorruptionInfo, 1), changeLock: make(chan struct{}, 1),
+		snapshots: snapshotList{released: make(chan struct{}, 1)},
+	}
+	db.background, db.stopBackground = context.WithCancel(context.Background())
+	if err := db.openFiles(); err != nil {
+		db.stopBackground()
+		if db.tree != nil {
+			_ = db.tree.Close() // err is the cause of any failure
+		}
+		return nil, cmp.Or(disk.getAbandonCause(), err)
+	}
+	db.installSnapshot(nil)
+	db.RefreshStats()
+	db.workers.Go(db.deleteUnusedRuns)
+	db.workers.Go(db.reportCorruptions)
+	return db, nil
+}
+
+func (db *DB) openFiles() error {
+	if err := db.openTree(); err != nil {
+		return err
+	}
+	if err := checkFormatVersion(db.tree, db.config.Directory); err != nil {
+		return err
+	}
+	return db.loadExtents()
+}
+
+func (db *DB) openTree() error {
+	directory, sizes := db.config.Directory, &db.config.Sizes
+	if err := removeFiles(db.disk, directory, isStagedTable); err != nil {
+		return err
+	}
+	// Pebble syncs directory, and with it the entry of its subdirectory.
+	if err := db.disk.waitForSpace(db.fs.PathJoin(directory, runDirectory)); err != nil {
+		return err
+	}
+	if usage, err := db.disk.GetDiskUsage(directory); err == nil { // the node's report fails on an error
+		sizes.FileBytes = min(sizes.FileBytes, max(int64(usage.TotalBytes/diskToFileRatio), minFileBytes))
+	}
+	options := newPebbleOptions(*sizes)
+	options.FS = db.fs
+	options.Logger = pebbleLogger{db.config.Logger, db.disk}
+	options.EventListener = &pebble.EventListener{DataCorruption: db.queueCorruption, BackgroundError: db.handleBackgroundError}
+	options.EnsureDefaults()
+
+	db.disk.isOpening.Store(true)
+	defer db.disk.isOpening.Store(false)
+	tree, err := pebble.Open(directory, options)
+	if err != nil {
+		return err
+	}
+	db.tree = tree
+	db.tableOptions = options.MakeWriterOptions(0, tree.TableFormat())
+	db.runOptions = newRunOptions(db.tableOptions)
+	db.readerOptions = options.MakeReaderOptions()
+	return db.disk.getAbandonCause()
+}
+
+// handleBackgroundError fails the database after a failed system call, which Pebble
+// would repeat in a busy loop. Damage and a full disk have their own handling.
+func (db *DB) handleBackgroundError(err error) {
+	switch code, isSystemError := errors.AsType[syscall.Errno](err); {
+	case isSystemError && code != syscall.ENOENT && !isDiskFull(err):
+		db.config.OnFailure(err)
+	case !db.IsAbandoned() && !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err):
+		db.config.Logger.Error("a background task of storage failed", "error", err.Error()) // without Pebble's stack trace
+	}
+	if isCalledFrom("scanReadStateTableStats") { // unlike a failed compaction, it does not hold Pebble's mutex
+		wait.Sleep(db.background, tableStatsRetryDelay)
+	}
+}
+
+func isCalledFrom(functionName string) bool {
+	return bytes.Contains(debug.Stack(), []byte(functionName))
+}
+
+// GetSizes returns Config.Sizes, adjusted to the disk.
+func (db *DB) GetSizes() Sizes { return db.config.Sizes }
+
+// IsAbandoned reports whether the database has stopped changing its directory, which
+// it leaves as a crash would. That happens if the context of Open ends on a full disk,
+// or after Config.OnFailure. The errors of later calls then only follow from that.
+func (db *DB) IsAbandoned() bool { return db.disk.isAbandoned() }
+
+// Close requires that no call is in progress and that every snapshot is released.
+func (db *DB) Close() error {
+	db.stopBackground()
+	db.workers.Wait()
+	db.snapshots.latest.Release()
+	return db.tree.Close()
+}
+
+type pebbleLogger struct {
+	logger *slog.Logger
+	disk   *retryingFS
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage engine error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf stops all changes to the directory, as the exit that Pebble expects
+// would, but leaves the node's other roles running.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			l.disk.abandonDirectory(fmt.Errorf("storage engine failure: %w", err))
+			return
+		}
+	}
+	panic(fmt.Sprintf(format, arguments...)) // a broken invariant of Pebble
+}

@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
+	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
+)
+
+const testDirectory = "/storage"
+
+var allKeys = kv.Range{End: kv.MaxKey}
+
+func requireNoError(t testing.TB, err error) {
+	if err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}
+
+// testDB is a database with small files, whose callbacks fill channels.
+type testDB struct {
+	*DB
+	t        *testing.T
+	damages  chan *DamageError
+	isClosed bool
+}
+
+func newTestSizes() Sizes {
+	sizes := NewSizes(1<<20, 0)
+	sizes.FileBytes, sizes.BlockBytes = 16<<10, 1<<10
+	return sizes
+}
+
+func tryOpenTestDB(t *testing.T, fs vfs.FS, sizes Sizes) (*testDB, error) {
+	db := &testDB{t: t, damages: make(chan *DamageError, 100)}
+	ctx, fail := context.WithCancelCause(t.Context())
+	var err error
+	db.DB, err = Open(ctx, Config{
+		FS: fs, Directory: testDirectory, Sizes: sizes, Logger: slog.New(slog.DiscardHandler),
+		OnFailure: fail, OnDiskFull: func() {}, OnDamage: func(damage *DamageError) { db.damages <- damage },
+	})
+	if err == nil {
+		t.Cleanup(db.close)
+	}
+	return db, err
+}
+
+func openTestDB(t *testing.T, fs vfs.FS) *testDB {
+	db, err := tryOpenTestDB(t, fs, newTestSizes())
+	requireNoError(t, err)
+	return db
+}
+
+func (db *testDB) close() {
+	if !db.isClosed {
+		db.isClosed = true
+		if err := db.Close(); err != nil && !db.IsAbandoned() {
+			db.t.Error(err)
+		}
+	}
+}
+
+func newLayer(mutations ...kv.Mutation) Layer {
+	var buffer writebuffer.Buffer
+	var cleared spanset.Set
+	buffer.AddMutations(mutations)
+	for _, mutation := range mutations {
+		if mutation.Kind == kv.KindClearRange {
+			cleared = cleared.AddRanges([]kv.Range{{Begin: mutation.Key, End: mutation.Value}})
+		}
+	}
+	return Layer{buffer.NewView(), cleared}
+}
+
+func (db *testDB) flushMutations(mutations ...kv.Mutation) {
+	db.t.Helper()
+	requireNoError(db.t, db.Flush(newLayer(mutations...), []byte("state")))
+}
+
+// scanRows returns "key=value" strings.
+func scanRows(rows *Rows, keys kv.Range, isReverse bool) (formatted []string, err error) {
+	var iterator Iterator
+	if err := iterator.Open(rows); err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	for iterator.StartScan(keys, isReverse); iterator.ReadRow(); {
+		formatted = append(formatted, string(iterator.Key)+"="+string(iterator.Value))
+	}
+	return formatted, iterator.GetError()
+}
+
+func (db *testDB) scanLatest(keys kv.Range) ([]string, error) {
+	rows := Rows{Base: db.AcquireSnapshot()}
+	defer rows.Base.Release()
+	return scanRows(&rows, keys, false)
+}
+
+func (db *testDB) expectRows(keys kv.Range, expected model) {
+	db.t.Helper()
+	actual, err := db.scanLatest(keys)
+	if requireNoError(db.t, err); !slices.Equal(actual, expected.scan(keys, false)) {
+		db.t.Fatalf("%d rows %.20q, expected %.20q", len(actual), actual, expected.scan(keys, false))
+	}
+}
+
+func (db *testDB) hasKey(key []byte) bool {
+	rows := Rows{Base: db.AcquireSnapshot()}
+	defer rows.Base.Release()
+	isFound, err := rows.ReadValue(key, func([]byte) {})
+	requireNoError(db.t, err)
+	return isFound
+}
+
+func (db *testDB) encodeCopy(span kv.Range, byteLimit int) (payload, end []byte) {
+	rows := Rows{Base: db.AcquireSnapshot()}
+	defer rows.Base.Release()
+	payload, end, err := rows.EncodeCopy(span, byteLimit)
+	requireNoError(db.t, err)
+	return payload, end
+}
+
+// listFiles returns the paths in directory that contain namePart, in order.
+func listFiles(t *testing.T, fs vfs.FS, directory, namePart string) (paths []string) {
+	names, err := fs.List(directory)
+	requireNoError(t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.Contains(name, namePart) {
+			paths = append(paths, fs.PathJoin(directory, name))
+		}
+	}
+	return paths
+}
+
+func (db *testDB) listRuns() []string {
+	return listFiles(db.t, db.config.FS, testDirectory+"/"+runDirectory, tableSuffix)
+}
+
+// model is the expected rows.
+type model map[string]string
+
+func (m model) apply(mutations ...kv.Mutation) model {
+	for _, mutation := range mutations {
+		switch mutation.Kind {
+		case kv.KindSet:
+			m[string(mutation.Key)] = string(mutation.Value)
+		case kv.KindClear:
+			delete(m, string(mutation.Key))
+		default:
+			maps.DeleteFunc(m, func(key, _ string) bool { return string(mutation.Key) <= key && key < string(mutation.Value) })
+		}
+	}
+	return m
+}
+
+func (m model) scan(keys kv.Range, isReverse bool) (rows []string) {
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		if keys.Contains([]byte(key)) {
+			rows = append(rows, key+"="+m[key])
+		}
+	}
+	if isReverse {
+		slices.Reverse(rows)
+	}
+	return rows
+}
+
+// getKey returns a key of an append sequence if class is kv.AppendClass.
+func getKey(class byte, sequence, index int) []byte {
+	return fmt.Appendf([]byte{class}, "%06d%06d", sequence, index)
+}
+
+// newSets returns rows with the indexes from begin to end, whose values do not compress.
+func newSets(class byte, sequence, begin, end int) (mutations []kv.Mutation) {
+	for index := begin; index < end; index++ {
+		value := bytes.Repeat([]byte{0}, 100)
+		_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8), byte(sequence)}).Read(value)
+		mutations = append(mutations, kv.Set(getKey(class, sequence, index), value))
+	}
+	return mutations
+}

@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const modelSequenceCount = 3
+
+// workload mostly appends to sequences and trims them, and also makes every other change anywhere.
+type workload struct {
+	*rand.Rand
+	tails [modelSequenceCount]int
+}
+
+func (w *workload) newKey() []byte {
+	sequence := w.IntN(modelSequenceCount)
+	class := []byte{kv.AppendClass - 1, kv.AppendClass, kv.AppendClass, kv.AppendClass, kv.AppendClass + 1}[w.IntN(5)]
+	key := getKey(class, sequence, max(0, w.tails[sequence]+5-w.IntN(150)))
+	if w.IntN(20) == 0 {
+		return key[:1+w.IntN(len(key))]
+	}
+	return key
+}
+
+func (w *workload) newRange() kv.Range {
+	keys := [][]byte{w.newKey(), kv.KeyAfter(w.newKey())}
+	slices.SortFunc(keys, bytes.Compare)
+	return kv.Range{Begin: keys[0], End: kv.KeyAfter(keys[1])}
+}
+
+func (w *workload) newMutations() (mutations []kv.Mutation) {
+	for range w.IntN(8) {
+		sequence := w.IntN(modelSequenceCount)
+		switch choice := w.IntN(100); {
+		case choice < 45:
+			count := 1 + w.IntN(12)
+			mutations = append(mutations, newSets(kv.AppendClass, sequence, w.tails[sequence], w.tails[sequence]+count)...)
+			w.tails[sequence] += count + w.IntN(2)
+		case choice < 55:
+			marker := getKey(kv.AppendClass, sequence, max(0, w.tails[sequence]-w.IntN(200)))
+			mutations = append(mutations, kv.ClearRange(kv.Range{Begin: getKey(kv.AppendClass, sequence, 0), End: marker}), kv.Set(marker, []byte("marker")))
+		case choice < 56:
+			mutations = append(mutations, kv.ClearRange(w.newRange()))
+		case choice < 60:
+			index := max(0, w.tails[sequence]-w.IntN(100))
+			mutations = append(mutations, kv.ClearRange(kv.Range{Begin: getKey(kv.AppendClass, sequence, index), End: getKey(kv.AppendClass, sequence, index+1+w.IntN(15))}))
+		case choice < 75:
+			mutations = append(mutations, kv.Clear(w.newKey()))
+		default:
+			mutations = append(mutations, kv.Set(w.newKey(), fmt.Append(nil, w.Int())))
+		}
+	}
+	return mutations
+}
+
+// checkReads compares random reads of rows, under two random layers, with expected.
+func (w *workload) checkReads(t *testing.T, base *Snapshot, expected model) {
+	ahead := *w // the layers are never flushed
+	frozen, active := ahead.newMutations(), ahead.newMutations()
+	rows := &Rows{[...]Layer{newLayer(active...), newLayer(frozen...)}, base}
+	expected = maps.Clone(expected).apply(frozen...).apply(active...)
+	for _, keys := range []kv.Range{allKeys, w.newRange(), w.newRange()} {
+		isReverse := w.IntN(2) == 0
+		actual, err := scanRows(rows, keys, isReverse)
+		if !errors.Is(err, ErrReplaced) && (err != nil || !slices.Equal(actual, expected.scan(keys, isReverse))) {
+			t.Fatalf("scan of %q, reverse %t: error %v, rows %.16q, expected %.16q", keys, isReverse, err, actual, expected.scan(keys, isReverse))
+		}
+	}
+	for range 20 {
+		key, actual := w.newKey(), ""
+		isFound, err := rows.ReadValue(key, func(value []byte) { actual = string(value) })
+		value, isPresent := expected[string(key)]
+		if !errors.Is(err, ErrReplaced) && (err != nil || isFound != isPresent || actual != value) {
+			t.Fatalf("key %q: error %v, found %t, value %.9q, expected %t, %.9q", key, err, isFound, actual, isPresent, value)
+		}
+	}
+}
+
+func TestRowsMatchModelThroughFlushesCopiesAndCrashes(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { runModel(t, &workload{Rand: rand.New(rand.NewPCG(seed, 1))}) })
+		})
+	}
+}
+
+func runModel(t *testing.T, w *workload) {
+	disk := vfs.NewCrashableMem()
+	db, expected := openTestDB(t, disk), model{}
+	source, sourceRows := openTestDB(t, vfs.NewMem()), model{}
+	old, oldRows := db.AcquireSnapshot(), model{}
+	defer func() { old.Release() }()
+	maxRunCount := 0
+	for range 250 {
+		switch choice := w.IntN(100); {
+		case choice < 70:
+			mutations := w.newMutations()
+			db.flushMutations(mutations...)
+			expected.apply(mutations...)
+		case choice < 80:
+			mutations := slices.Concat(w.newMutations(), w.newMutations())
+			source.flushMutations(mutations...)
+			sourceRows.apply(mutations...)
+		case choice < 86:
+			span := w.newRange()
+			var payload []byte
+			payload, span.End = source.encodeCopy(span, 1<<w.IntN(16))
+			requireNoError(t, db.IngestCopy(span, payload))
+			expected.apply(kv.ClearRange(span))
+			for key, value := range sourceRows {
+				if span.Contains([]byte(key)) {
+					expected[key] = value
+				}
+			}
+		case choice < 88:
+			span := w.newRange()
+			requireNoError(t, db.DropSpan(span))
+			expected.apply(kv.ClearRange(span))
+		case choice < 91:
+			disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: w.IntN(2) * 50, RNG: rand.New(rand.NewPCG(w.Uint64(), 0))})
+			old.Release()
+			db.close()
+			db = openTestDB(t, disk)
+			old, oldRows = db.AcquireSnapshot(), maps.Clone(expected)
+		default:
+			old.Release()
+			old, oldRows = db.AcquireSnapshot(), maps.Clone(expected)
+		}
+		synctest.Wait() // unused run files are now deleted
+		db.expectRows(allKeys, expected)
+		latest := db.AcquireSnapshot()
+		w.checkReads(t, latest, expected)
+		latest.Release()
+		w.checkReads(t, old, oldRows)
+		maxRunCount = max(maxRunCount, len(db.listRuns()))
+	}
+	db.flushMutations(kv.ClearRange(allKeys))
+	old.Release()
+	old = db.AcquireSnapshot()
+	if synctest.Wait(); maxRunCount < 10 || len(db.listRuns()) > 0 || db.GetStats().RunBytes != 0 {
+		t.Errorf("at most %d run files, and after a clear of all keys %q of %d bytes; expected at least 10 and none", maxRunCount, db.listRuns(), db.GetStats().RunBytes)
+	}
+}

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// A write buffer gets 1 / bufferDivisor of the memory budget. Two are in memory
+	// for part of the time, and the garbage collector needs room too.
+	bufferDivisor  = 6
+	minBufferBytes = 256 << 10
+	maxBufferBytes = 384 << 20
+	// The block cache gets the memory budget less this many write buffers.
+	reservedBufferCount = 3
+	// maxRunsPerFlush bounds the run files of a full buffer, each of which costs a sync.
+	maxRunsPerFlush = 1024
+	// Files shrink to 1 / diskToFileRatio of a small disk, so that a compaction fits in its reserve.
+	diskToFileRatio = 1000
+	minFileBytes    = 64 << 10
+)
+
+// Sizes holds the sizes that shape the files. NewSizes derives them from a memory
+// budget, and the scale model shrinks them all. See journal/pebble-tuning.md.
+type Sizes struct {
+	// BufferBytes is the size at which the caller should flush a write buffer.
+	BufferBytes int
+	CacheBytes  int64
+	// BaseLevelBytes is the target size of the level that level 0 is compacted into.
+	BaseLevelBytes int64
+	// FileBytes is the target size of a flushed table file.
+	FileBytes  int64
+	BlockBytes int
+	// SublevelCount is the number of flushes after which level 0 is compacted.
+	SublevelCount int
+	// MinRunBytes is the least that a flush must append to a sequence to get a run file.
+	MinRunBytes int
+}
+
+// NewSizes divides memoryBytes between the block cache and the write buffers.
+// Nodes with different phases do not compact at the same time.
+func NewSizes(memoryBytes int64, phase int) Sizes {
+	bufferBytes := min(max(memoryBytes/bufferDivisor, minBufferBytes), maxBufferBytes)
+	return Sizes{
+		BufferBytes:    int(bufferBytes),
+		CacheBytes:     max(memoryBytes-reservedBufferCount*bufferBytes, memoryBytes/2),
+		BaseLevelBytes: 6 * bufferBytes,
+		FileBytes:      8 << 20,
+		BlockBytes:     16 << 10,
+		SublevelCount:  7 + phase%4,
+		MinRunBytes:    int(bufferBytes / maxRunsPerFlush),
+	}
+}
+
+func newPebbleOptions(sizes Sizes) *pebble.Options {
+	options := &pebble.Options{
+		FormatMajorVersion: pebbleFormat,
+		DisableWAL:         true,
+		CacheSize:          sizes.CacheBytes,
+		MemTableSize:       minBufferBytes, // it stays empty
+		MaxOpenFiles:       16384,
+		// Pebble's own write stalls cannot be cancelled, so the caller stalls instead.
+		L0StopWritesThreshold:      1 << 20,
+		L0CompactionThreshold:      2 * sizes.SublevelCount, // Pebble compacts at half as many sublevels
+		LBaseMaxBytes:              sizes.BaseLevelBytes,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+	}
+	options.TargetFileSizes[0] = sizes.FileBytes
+	options.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
+		BlockSize:      sizes.BlockBytes,
+		IndexBlockSize: 4 * sizes.BlockBytes,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 4)
+	// A second compaction starts only when one falls behind. The debt includes the whole base level.
+	options.Experimental.L0CompactionConcurrency = 14
+	options.Experimental.CompactionDebtConcurrency = uint64(4 * options.LBaseMaxBytes)
+	options.Experimental.ReadSamplingMultiplier = -1
+	return options
+}
+
+// newRunOptions returns the options of run files. They are compressed once and
+// seldom read, so they take Zstandard and large blocks.
+func newRunOptions(tableOptions sstable.WriterOptions) sstable.WriterOptions {
+	options := tableOptions
+	options.BlockSize, options.IndexBlockSize = 4*tableOptions.BlockSize, 4<<10
+	options.FilterPolicy = nil
+	options.Compression = sstable.BalancedCompression
+	return options
+}

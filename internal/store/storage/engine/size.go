@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"bytes"
+	"math/big"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const (
+	cheapCompactionBytes = 16 << 20
+	// The caller stalls its writes at maxSublevelCount.
+	maxSublevelCount  = 40
+	maxBisectionSteps = 48
+)
+
+// Stats describes the files at the time of the last change or RefreshStats.
+type Stats struct {
+	// DiskBytes includes RunBytes, the size of the run files.
+	DiskBytes, RunBytes int64
+	// IngestedBytes and CompactedBytes count what was written since Open.
+	IngestedBytes, CompactedBytes int64
+	ReadAmplification             int
+	IsCompacting                  bool
+	// HasCostlyCompactions means that the LSM tree is large enough for an extra flush to matter.
+	HasCostlyCompactions bool
+	sublevelCount        int
+}
+
+// GetStats does not wait, unlike RefreshStats.
+func (db *DB) GetStats() Stats { return *db.stats.Load() }
+
+// RefreshStats updates and returns the result of GetStats. It waits for any sync of Pebble's manifest.
+func (db *DB) RefreshStats() Stats {
+	metrics := db.tree.Metrics()
+	total, runBytes := metrics.Total(), db.extents.totalSize.Load()
+	stats := &Stats{
+		DiskBytes:            int64(metrics.DiskSpaceUsage()) + runBytes,
+		RunBytes:             runBytes,
+		IngestedBytes:        int64(total.TableBytesIngested) + db.flushedRunBytes.Load(),
+		CompactedBytes:       int64(total.TableBytesCompacted),
+		ReadAmplification:    metrics.ReadAmp(),
+		IsCompacting:         metrics.Compact.NumInProgress > 0,
+		HasCostlyCompactions: total.TablesSize > cheapCompactionBytes,
+		sublevelCount:        int(metrics.Levels[0].Sublevels),
+	}
+	db.stats.Store(stats)
+	return *stats
+}
+
+// GetBacklogPercent returns how far compactions are behind, as of GetStats. Writes must stall at 100.
+func (db *DB) GetBacklogPercent() int {
+	percent := 100 * db.stats.Load().sublevelCount / maxSublevelCount
+	if db.disk.hasFailedCompactionWithin(time.Minute) {
+		return min(percent, 99) // a stall would block the clears that free space
+	}
+	return percent
+}
+
+// EstimateSize returns the stored bytes of the flushed rows from span.Begin up to and
+// including span.End. It counts a whole block of each table at either end.
+func (db *DB) EstimateSize(span kv.Range) (int64, error) {
+	treeBytes, err := db.tree.EstimateDiskUsage(span.Begin, span.End)
+	size := int64(treeBytes)
+	if overlapsSequences(span) {
+		snapshot := db.AcquireSnapshot()
+		defer snapshot.Release()
+		for e := range snapshot.extents.iterateOverlapping(span) {
+			size += e.clipTo(span).size
+		}
+	}
+	return size, err
+}
+
+// FindSplitKey returns the key of a flushed row of span, other than the first, with about half of
+// totalBytes below it. It returns nil if span is below the resolution of EstimateSize, or unreadable.
+func (db *DB) FindSplitKey(span kv.Range, totalBytes int64) []byte {
+	rows := Rows{Base: db.AcquireSnapshot()}
+	defer rows.Base.Release()
+	var iterator Iterator
+	if iterator.Open(&rows) != nil {
+		return nil
+	}
+	defer iterator.Close()
+	median := db.findMedianKey(&iterator, span, totalBytes)
+	if median == nil {
+		return nil
+	}
+	if sharedBytes, err := db.EstimateSize(kv.Range{Begin: median, End: median}); err != nil || sharedBytes > totalBytes/2 {
+		return nil
+	}
+	return median
+}
+
+func (db *DB) findMedianKey(iterator *Iterator, span kv.Range, totalBytes int64) (median []byte) {
+	findKey := func(bounds kv.Range, isReverse bool) []byte {
+		if bounds.IsEmpty() {
+			return nil
+		}
+		iterator.StartScan(bounds, isReverse)
+		if !iterator.ReadRow() {
+			return nil
+		}
+		return bytes.Clone(iterator.Key)
+	}
+	low, high := findKey(span, false), findKey(span, true)
+	for step := 0; step < maxBisectionSteps && low != nil && bytes.Compare(low, high) < 0; step++ {
+		middle := kv.KeyAfter(getMidpoint(low, high))
+		next := findKey(kv.Range{Begin: middle, End: span.End}, false)
+		if next == nil {
+			break
+		}
+		median = next
+		switch lowerBytes, err := db.EstimateSize(kv.Range{Begin: span.Begin, End: median}); {
+		case err == nil && lowerBytes < totalBytes*45/100:
+			low = median
+		case err == nil && lowerBytes > totalBytes*55/100:
+			high = findKey(kv.Range{Begin: span.Begin, End: middle}, true)
+		default:
+			return median
+		}
+	}
+	return median
+}
+
+// getMidpoint returns the mean of two keys, read as base-256 fractions.
+func getMidpoint(low, high []byte) []byte {
+	length := max(len(low), len(high)) + 1
+	sum := new(big.Int)
+	for _, key := range [][]byte{low, high} {
+		value := new(big.Int).SetBytes(key)
+		sum.Add(sum, value.Lsh(value, uint(8*(length-len(key)))))
+	}
+	return sum.Rsh(sum, 1).FillBytes(make([]byte, length))
+}

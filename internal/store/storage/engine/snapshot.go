@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
+)
+
+// ErrReplaced means that a span was replaced or dropped after the snapshot that reads it.
+var ErrReplaced = errors.New("the snapshot is older than the replacement of its keys")
+
+// Snapshot is the stored rows between two changes. It is counted by references.
+type Snapshot struct {
+	db      *DB
+	tree    *pebble.Snapshot
+	extents extentIndex
+	filters filterList
+	// sequence counts the changes since Open.
+	sequence       uint64
+	referenceCount atomic.Int32
+	// replaced holds the keys that a later excise may have removed from tree.
+	replaced atomic.Pointer[spanset.Set]
+}
+
+// snapshotList tracks the open snapshots, and the run files that only they refer to.
+type snapshotList struct {
+	// released wakes deleteUnusedRuns.
+	released chan struct{}
+
+	mu sync.Mutex
+	// open is in order of sequence. It ends with latest, to which the list holds a reference.
+	open   []*Snapshot
+	latest *Snapshot
+	// retiredRuns is in order of sequence.
+	retiredRuns []retiredRun
+}
+
+// retiredRun is a run file that no snapshot from sequence on refers to.
+type retiredRun struct{ fileNumber, sequence uint64 }
+
+// AcquireSnapshot returns a reference to the result of the last change. It does no I/O.
+func (db *DB) AcquireSnapshot() *Snapshot {
+	db.snapshots.mu.Lock()
+	defer db.snapshots.mu.Unlock()
+	db.snapshots.latest.Retain()
+	return db.snapshots.latest
+}
+
+// Retain adds a reference. The caller must hold one.
+func (s *Snapshot) Retain() { s.referenceCount.Add(1) }
+
+// Release removes a reference.
+func (s *Snapshot) Release() {
+	if s.referenceCount.Add(-1) > 0 {
+		return
+	}
+	_ = s.tree.Close() // always nil
+	list := &s.db.snapshots
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	list.open = slices.DeleteFunc(list.open, func(other *Snapshot) bool { return other == s })
+	select {
+	case list.released <- struct{}{}:
+	default:
+	}
+}
+
+// installSnapshot ends a change, which has removed the last extents of the run files in retiredNumbers.
+func (db *DB) installSnapshot(retiredNumbers []uint64) {
+	next := &Snapshot{db: db, tree: db.tree.NewSnapshot(), extents: db.extents.cloneIndex(), filters: db.filters.listComplete()}
+	next.referenceCount.Store(1)
+
+	list := &db.snapshots
+	list.mu.Lock()
+	previous := list.latest
+	if previous != nil {
+		next.sequence = previous.sequence + 1
+	}
+	list.open, list.latest = append(list.open, next), next
+	for _, fileNumber := range retiredNumbers {
+		list.retiredRuns = append(list.retiredRuns, retiredRun{fileNumber, next.sequence})
+	}
+	list.mu.Unlock()
+
+	if previous != nil {
+		previous.Release()
+	}
+}
+
+// markReplaced makes the open snapshots refuse span. It must precede the excise, and
+// checkNotReplaced must follow the moment at which a read selects its table files.
+func (l *snapshotList) markReplaced(span kv.Range) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.open {
+		var replaced spanset.Set
+		if earlier := s.replaced.Load(); earlier != nil {
+			replaced = *earlier
+		}
+		s.replaced.Store(new(replaced.AddRanges([]kv.Range{span})))
+	}
+}
+
+// checkNotReplaced takes a range of keys, or a single key as a range with a nil End.
+func (s *Snapshot) checkNotReplaced(keys kv.Range) error {
+	replaced := s.replaced.Load()
+	if replaced != nil && (replaced.ContainsKey(keys.Begin) || len(replaced.GetOverlapping(keys)) > 0) {
+		return ErrReplaced
+	}
+	return nil
+}
+
+// takeUnusedRuns removes and returns the retired run files that no open snapshot refers to.
+func (l *snapshotList) takeUnusedRuns() []retiredRun {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	count := 0
+	for count < len(l.retiredRuns) && l.retiredRuns[count].sequence <= l.open[0].sequence {
+		count++
+	}
+	unused := l.retiredRuns[:count]
+	l.retiredRuns = l.retiredRuns[count:]
+	return unused
+}
+
+// deleteUnusedRuns runs until Close. The next Open deletes the files that it leaves.
+func (db *DB) deleteUnusedRuns() {
+	for {
+		select {
+		case <-db.snapshots.released:
+		case <-db.background.Done():
+			return
+		}
+		for _, run := range db.snapshots.takeUnusedRuns() {
+			if db.background.Err() != nil {
+				return
+			}
+			if err := db.fs.Remove(db.getRunPath(run.fileNumber)); err != nil && !isMissingFile(err) {
+				db.handleBackgroundError(err)
+			}
+		}
+	}
+}
