@@ -38,8 +38,12 @@ func (t *Topology) Apply(changes []Change) *Topology {
 	}
 	next := *t
 	next.Epoch++
-	next.Nodes, next.Ranges = slices.Clone(t.Nodes), slices.Clone(t.Ranges)
-	for _, change := range changes {
+	next.Nodes = slices.Clone(t.Nodes)
+	if slices.ContainsFunc(changes, func(change Change) bool { return change.Assign != nil || len(change.Merge) > 0 }) {
+		next.Ranges = slices.Clone(t.Ranges) // only these changes edit it in place
+	}
+	for len(changes) > 0 {
+		change, run := changes[0], changes[:1]
 		switch {
 		case len(next.Ranges) == 0:
 			if change.Initialize > 0 {
@@ -51,9 +55,11 @@ func (t *Topology) Apply(changes []Change) *Topology {
 		case change.RemoveNode != 0:
 			next.removeNode(change.RemoveNode)
 		case len(change.Split) > 0:
-			next.splitRange(change.Split)
+			run = getRun(changes, getSplitKey)
+			next.splitRanges(run)
 		case len(change.Merge) > 0:
-			next.mergeRanges(change.Merge)
+			run = getRun(changes, getMergeKey)
+			next.mergeRanges(run)
 		case change.Assign != nil:
 			next.assignRange(*change.Assign)
 		case change.AddHandoff != nil:
@@ -61,6 +67,7 @@ func (t *Topology) Apply(changes []Change) *Topology {
 		case change.EndHandoffs != 0:
 			next.removeHandoffs(func(handoff Handoff) bool { return handoff.Node == change.EndHandoffs })
 		}
+		changes = changes[len(run):]
 	}
 	return &next
 }
@@ -93,25 +100,63 @@ func (t *Topology) removeHandoffs(matches func(Handoff) bool) {
 	t.Handoffs = slices.DeleteFunc(slices.Clone(t.Handoffs), matches)
 }
 
-func (t *Topology) splitRange(key []byte) {
-	index := t.FindRange(key)
-	if upper := t.Ranges[index]; !bytes.Equal(upper.Begin, key) && t.GetBounds(index).Contains(key) {
-		upper.Begin = key
-		t.Ranges = slices.Insert(t.Ranges, index+1, upper)
+// splitRanges takes time proportional to the ranges, however many splits there are.
+func (t *Topology) splitRanges(splits []Change) {
+	keys := listSortedKeys(splits, getSplitKey)
+	ranges := make([]KeyRange, 0, len(t.Ranges)+len(keys))
+	for index, r := range t.Ranges {
+		ranges = append(ranges, r)
+		for end := t.GetBounds(index).End; len(keys) > 0 && bytes.Compare(keys[0], end) < 0; keys = keys[1:] {
+			if !bytes.Equal(keys[0], r.Begin) {
+				r.Begin = keys[0]
+				ranges = append(ranges, r)
+			}
+		}
 	}
+	t.Ranges = ranges
 }
 
-func (t *Topology) mergeRanges(key []byte) {
-	index := t.FindRange(key)
-	if !bytes.Equal(t.Ranges[index].Begin, key) {
-		return
+// mergeRanges takes time proportional to the ranges, however many merges there are.
+func (t *Topology) mergeRanges(merges []Change) {
+	keys := listSortedKeys(merges, getMergeKey)
+	ranges := t.Ranges[:1]
+	for _, upper := range t.Ranges[1:] {
+		for len(keys) > 0 && bytes.Compare(keys[0], upper.Begin) < 0 {
+			keys = keys[1:]
+		}
+		if lower := &ranges[len(ranges)-1]; len(keys) > 0 && bytes.Equal(keys[0], upper.Begin) && canMerge(lower, &upper) {
+			lower.AssignedEpoch = max(lower.AssignedEpoch, upper.AssignedEpoch)
+		} else {
+			ranges = append(ranges, upper)
+		}
 	}
-	lower, upper := &t.Ranges[index-1], &t.Ranges[index]
+	t.Ranges = ranges
+}
+
+func canMerge(lower, upper *KeyRange) bool {
 	hasEqualReplicas := slices.Equal(slices.Sorted(slices.Values(lower.Replicas)), slices.Sorted(slices.Values(upper.Replicas)))
-	if hasEqualReplicas && len(lower.Learners)+len(upper.Learners) == 0 {
-		lower.AssignedEpoch = max(lower.AssignedEpoch, upper.AssignedEpoch)
-		t.Ranges = slices.Delete(t.Ranges, index, index+1)
+	return hasEqualReplicas && len(lower.Learners)+len(upper.Learners) == 0
+}
+
+func getSplitKey(change *Change) []byte { return change.Split }
+func getMergeKey(change *Change) []byte { return change.Merge }
+
+// getRun returns the leading changes that have a key. Their order has no effect.
+func getRun(changes []Change, getKey func(*Change) []byte) []Change {
+	length := 0
+	for length < len(changes) && len(getKey(&changes[length])) > 0 {
+		length++
 	}
+	return changes[:length]
+}
+
+func listSortedKeys(changes []Change, getKey func(*Change) []byte) [][]byte {
+	keys := make([][]byte, len(changes))
+	for i := range changes {
+		keys[i] = getKey(&changes[i])
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys
 }
 
 func (t *Topology) assignRange(assigned KeyRange) {

@@ -91,8 +91,10 @@ func listCodecCases() map[string]codecCase {
 		"stamped mutation": newCodecCase(stamped, encodeMutation, decodeFirstMutation),
 		"range clear":      newCodecCase(mutationEntry{1, kv.ClearRange(kv.Range{Begin: low, End: high})}, encodeMutation, decodeFirstMutation),
 		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, func(b *Batch) []byte { return b.Append(nil) }, DecodeBatch),
-		"AppendResponse":   newCodecCase(AppendResponse{Holder: 7, Routing: routing}, (*AppendResponse).Encode, DecodeAppendResponse),
-		"Slices":           newCodecCase(slices, encodeSlices, DecodeSlices),
+		"HandoffChunk": newCodecCase(&HandoffChunk{Spans: []kv.Range{{Begin: low, End: high}}, Steps: []HandoffStep{{7, encodeMutation(&stamped), []Change{{Split: low}}}}},
+			func(c **HandoffChunk) []byte { return (*c).Encode() }, DecodeHandoffChunk),
+		"AppendResponse": newCodecCase(AppendResponse{Holder: 7, Routing: routing}, (*AppendResponse).Encode, DecodeAppendResponse),
+		"Slices":         newCodecCase(slices, encodeSlices, DecodeSlices),
 		"PullRequest": newCodecCase(PullRequest{IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
 			(*PullRequest).Encode, DecodePullRequest),
 		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{

@@ -39,12 +39,13 @@ func TestMessagesMatchPinnedEncodings(t *testing.T) {
 
 // The sequencer's log and the storage database hold this JSON.
 func TestTopologyMatchesPinnedEncoding(t *testing.T) {
-	node := Node{ID: 1, Name: "a", Zone: "z", Address: "a:1", Roles: []Role{RoleSequencer, RoleLog, RoleStorage}, IsDown: true, IsDraining: true, GrownEpoch: 2}
+	node := Node{ID: 1, Name: "a", Zone: "z", Address: "a:1", Roles: []Role{RoleSequencer, RoleLog, RoleStorage}, IsDown: true, IsDraining: true, GrownEpoch: 2, ProcessID: 9, RegisteredEpoch: 1}
+	handoff := Handoff{Node: 1, Keeper: 3, Since: 10, Epoch: 2}
 	keyRange := KeyRange{Begin: []byte("k"), Replicas: []NodeID{1}, Learners: []NodeID{3}, AssignedEpoch: 4}
 	var current strings.Builder
 	for _, value := range []any{
-		Topology{Epoch: 5, ReplicationFactor: 3, FirstVersion: 6, LastNodeID: 7, Nodes: []Node{node}, Ranges: []KeyRange{keyRange}},
-		Change{Initialize: 3, FirstVersion: 6, PutNode: &node, RemoveNode: 8, Split: []byte("s"), Merge: []byte("m"), Assign: &keyRange},
+		Topology{Epoch: 5, ReplicationFactor: 3, FirstVersion: 6, LastNodeID: 7, Nodes: []Node{node}, Ranges: []KeyRange{keyRange}, Handoffs: []Handoff{handoff}},
+		Change{Initialize: 3, FirstVersion: 6, PutNode: &node, RemoveNode: 8, Split: []byte("s"), Merge: []byte("m"), Assign: &keyRange, AddHandoff: &handoff, EndHandoffs: 11},
 	} {
 		if err := json.NewEncoder(&current).Encode(value); err != nil {
 			t.Fatal(err)
