@@ -112,6 +112,9 @@ type CommitRequest struct {
 	// ChangesMetadata advances ReadVersion.MetadataVersion.
 	ChangesMetadata bool
 	Priority        Priority
+	// CallCount, if above 1, is the count of users' calls that share the request.
+	// Admission control refuses first the requests with many bytes for each call.
+	CallCount int
 	// ReservationID, if not 0, is a hint against starvation: when this request
 	// conflicts, a Store may briefly abort other writers of its read
 	// keys until a request with the same random ReservationID commits.

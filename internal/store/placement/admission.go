@@ -18,8 +18,12 @@ const (
 )
 
 const (
-	// Background commits are shed from backgroundPressure.
+	// Background and bulk commits are shed from backgroundPressure. The others follow
+	// only after bulkRoundCount rounds of that, in which the bulk commits in flight arrive.
 	backgroundPressure = 0.6
+	bulkRoundCount     = 2
+	// A replica that recovers counts as overloaded after this many reports in which it has not gained.
+	slowReportLimit = 2
 	// The controller aims at setpointPressure, with these gains per round.
 	setpointPressure  = 0.7
 	errorGain         = 0.1
@@ -51,8 +55,10 @@ type admissionState struct {
 	wire.Admission
 	admittedShare float64
 	lastPressure  float64
-	reason        string
-	logTime       time.Time
+	// sheddingRoundCount counts the consecutive rounds in which bulk commits were shed.
+	sheddingRoundCount int
+	reason             string
+	logTime            time.Time
 }
 
 // updateAdmission adjusts the admitted share by the level and the slope of the
@@ -64,7 +70,7 @@ func (c *cluster) updateAdmission() wire.Admission {
 		a.admittedShare += recoveryStep
 	case math.IsInf(worst.pressure, 1):
 		a.admittedShare = minAdmittedShare
-	case worst.pressure > 1 || a.admittedShare < 1:
+	case a.admittedShare < 1 || (worst.pressure > 1 && a.sheddingRoundCount >= bulkRoundCount):
 		change := errorGain*(setpointPressure-worst.pressure) + slopeGain*(a.lastPressure-worst.pressure)
 		a.admittedShare *= 1 + min(max(change, -maxChangePerRound), maxChangePerRound)
 	}
@@ -74,6 +80,10 @@ func (c *cluster) updateAdmission() wire.Admission {
 		a.ShedPercent = 100
 	}
 	a.ShedsBackground = a.ShedPercent > 0 || worst.pressure >= backgroundPressure
+	a.sheddingRoundCount++
+	if !a.ShedsBackground {
+		a.sheddingRoundCount = 0
+	}
 	if worst.pressure >= backgroundPressure {
 		a.reason = fmt.Sprintf("node %s %s", worst.node.Name, worst.cause)
 	} else if !a.ShedsBackground {
@@ -89,6 +99,9 @@ func (c *cluster) updateAdmission() wire.Admission {
 func (c *cluster) getReplicaSignal(node *nodeState) signal {
 	// The network delay to the leader is part of lag, but shedding commits does not shorten it.
 	lagPressure := float64(max(0, node.lag-node.report.RoundTrip)) / float64(targetLag)
+	if !node.hasCaughtUp && node.slowReportCount < slowReportLimit {
+		lagPressure = 0 // it is gaining, or waits for another node, so commits are not the cause
+	}
 	switch backlogPressure := float64(node.getStorage().BacklogPercent) / targetBacklogPercent; {
 	case c.isDiskFull(node):
 		return newDiskFullSignal(node)

@@ -85,3 +85,31 @@ func TestAdmissionKeepsStorageBusyAtThreeTimesCapacity(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestBriefOverloadShedsOnlyBulkCommits(t *testing.T) {
+	m := newModel(t, 3)
+	m.runFor(5 * time.Second)
+	for _, lag := range []time.Duration{300, 450, 400, 200} {
+		m.editReport = reportLag(lag * time.Millisecond)
+		if m.runFor(planInterval); m.admission.Admission != (wire.Admission{ShedsBackground: true}) {
+			t.Fatalf("%+v at a lag of %d ms", m.admission.Admission, lag)
+		}
+	}
+}
+
+func TestReplayThatWaitsOrGainsShedsNothing(t *testing.T) {
+	m := newModel(t, 3)
+	m.runFor(time.Minute)
+	m.changeLeader()
+	appliedVersion := m.Version - wire.VersionsIn(wire.FlushInterval)
+	m.editReport = func(report *wire.Report) { report.Storage.AppliedVersion = min(appliedVersion, m.Version) }
+	m.state.TrimVersion = appliedVersion
+	for round := range 100 {
+		if round > 10 {
+			appliedVersion += wire.VersionsIn(wire.FlushInterval / 10)
+		}
+		if m.runFor(planInterval); m.admission.ShedPercent > 0 {
+			t.Fatalf("round %d: %+v because %s", round, m.admission.Admission, m.admission.reason)
+		}
+	}
+}

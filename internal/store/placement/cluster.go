@@ -54,6 +54,8 @@ type nodeState struct {
 	lag time.Duration
 	// hasCaughtUp is false from a failure of the node until its lag is small.
 	hasCaughtUp bool
+	// slowReportCount counts the consecutive reports in which the node applied versions, but its lag did not shrink.
+	slowReportCount int
 	// drainVersion is the version at which this leader first saw the node draining.
 	drainVersion kv.Version
 	// restartVersion is the version at which a log node last registered. It may lack earlier batches.
@@ -185,6 +187,7 @@ func (c *cluster) observeReport(report wire.Report) error {
 	if report.ProcessID == node.report.ProcessID && report.Sequence < node.report.Sequence {
 		return nil
 	}
+	previous := node.getStorage()
 	node.report, node.contactTime = report, c.now
 	if report.Storage != nil {
 		c.observeHandoffs(report.Storage.Handoffs)
@@ -196,6 +199,11 @@ func (c *cluster) observeReport(report wire.Report) error {
 	}
 	previousLag := node.lag
 	node.lag = c.getAge(storage.AppliedVersion)
+	if previous != nil && storage.AppliedVersion > previous.AppliedVersion && node.lag >= previousLag {
+		node.slowReportCount++
+	} else {
+		node.slowReportCount = 0
+	}
 	hasRestarted := node.lag > previousLag+downTimeout/2
 	node.hasCaughtUp = node.lag < targetLag || (node.hasCaughtUp && !hasRestarted)
 	c.observeProgress(node, storage)
