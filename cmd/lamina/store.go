@@ -42,7 +42,7 @@ func newStoreCommand() *cobra.Command {
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for this node's data (required)")
 	flags.StringSliceVar(&options.roles, "roles", []string{"sequencer", "log", "storage"}, "roles of this node")
 	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and write buffers")
-	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split")
+	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split; it grows once nodes have 200 ranges each")
 	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", 0, "time after which a down node's replicas are rebuilt elsewhere (default 2m to 15m, by the cost of the rebuild)")
 	requireFlags(command, "data-dir", "zone")
 	return command

@@ -22,8 +22,6 @@ const (
 	maxFlushAge = 5 * wire.FlushInterval / 2
 	// minProgress is the decrease of a node's absence that shows that it is catching up.
 	minProgress = time.Second
-	// measurementDelay is how long a new leader takes to learn the sizes of the ranges.
-	measurementDelay = 10 * time.Second
 )
 
 // rebuildUrgency says how much a node's replicas need replacements.
@@ -121,5 +119,5 @@ func (p *planner) isRebuildCheap(node *nodeState) bool {
 	for _, r := range node.memberOf {
 		storedBytes += r.load.Bytes
 	}
-	return p.now.Sub(p.startTime) >= measurementDelay && storedBytes <= p.getHandoffBytes(node)+p.policy.MaxRangeBytes/2
+	return p.areSizesKnown() && storedBytes <= p.getHandoffBytes(node)+p.policy.MaxRangeBytes/2
 }

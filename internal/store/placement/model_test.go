@@ -67,7 +67,7 @@ func (m *model) splitEvenly(rangeCount int) {
 	for index := range rangeCount {
 		keys = append(keys, getCellKey(1+index*cellCount/rangeCount))
 	}
-	m.commitChanges(m.planRequestedSplits(keys))
+	m.commitChanges(m.planScatteredSplits(selectMatches(keys, func(key []byte) bool { return m.findRange(key) == nil })))
 }
 
 func (m *model) changeLeader() {

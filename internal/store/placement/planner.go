@@ -10,10 +10,11 @@ import (
 const (
 	// maxChangesPerPlan bounds the size of an order record.
 	maxChangesPerPlan = 512
-	// A node gets no further range while it has this many ranges or bytes to
-	// copy. Storage paces the copy itself.
-	maxLearnersPerNode = 128
-	maxIncomingBytes   = 512 << 20
+	// A node gets no further range while it has maxLearnersPerNode to copy, or maxIncomingBytes
+	// in enough ranges to keep several sources busy. Storage paces the copy itself.
+	maxLearnersPerNode  = 128
+	maxIncomingBytes    = 4 << 30
+	minConcurrentCopies = 8
 	// A node receives ranges above targetReserveCount disk reserves of free
 	// space, and gives them away below evacuationReserveCount.
 	targetReserveCount     = 2
@@ -25,9 +26,10 @@ type planner struct {
 	*cluster
 	changes []wire.Change
 	// targets are the storage nodes that may keep and receive ranges.
-	targets   []*nodeState
-	zoneCount int // of targets
-	meanCost  cost
+	targets       []*nodeState
+	zoneCount     int // of targets
+	meanCost      cost
+	maxRangeBytes int64
 	// isOverBudget is the result of isLogOverBudget.
 	isOverBudget bool
 	// keptCounts counts the handoff logs of each keeper. withoutKeeper holds the nodes that need one more.
@@ -55,7 +57,7 @@ func (c *cluster) planChanges() ([]wire.Change, kv.Version) {
 }
 
 func newPlanner(c *cluster) *planner {
-	p := &planner{cluster: c, isOverBudget: c.isLogOverBudget(), keptCounts: map[wire.NodeID]int{}}
+	p := &planner{cluster: c, maxRangeBytes: c.getMaxRangeBytes(), isOverBudget: c.isLogOverBudget(), keptCounts: map[wire.NodeID]int{}}
 	zones := map[string]bool{}
 	for _, node := range c.nodes {
 		node.cost, node.memberOf, node.learnerCount, node.incomingBytes = cost{}, node.memberOf[:0], 0, 0
@@ -138,7 +140,7 @@ func (p *planner) moveToReplicas(r *rangeState, replicas []wire.NodeID) {
 
 // canReceive reports whether a node of p.targets has the capacity to copy r now.
 func (p *planner) canReceive(node *nodeState, r *rangeState) bool {
-	return node.learnerCount < maxLearnersPerNode && node.incomingBytes < maxIncomingBytes &&
+	return node.learnerCount < maxLearnersPerNode && (node.incomingBytes < maxIncomingBytes || node.learnerCount < minConcurrentCopies) &&
 		p.getSpareBytes(node, targetReserveCount) >= node.incomingBytes+r.load.Bytes
 }
 

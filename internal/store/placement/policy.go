@@ -20,7 +20,7 @@ type Policy struct {
 	// replicas are rebuilt elsewhere. Default: 2 minutes, extended to at most 15
 	// while the node's return would move fewer bytes than a rebuild.
 	RebuildDelay time.Duration
-	// MaxRangeBytes is the size at which a range is split.
+	// MaxRangeBytes is the size at which a range is split, until the nodes have about 200 ranges each.
 	MaxRangeBytes int64
 	// MinSplitRate is the operations per second below which no range is split
 	// for its load. Default: 1,000.
