@@ -33,6 +33,7 @@ var formats = []format{
 	{"Index entry", 1, "table/index/entry.go"},
 	{"Stream record", 1, "table/stream/write.go"},
 	{"Shard iterator", 2, "table/stream/iterator.go"},
+	{"PartiQL NextToken", 1, "partiql/cursor.go"},
 	{"Token record", 2, "table/token/record.go"},
 	{"API node heartbeat", 1, "table/hotkey/peers.go"},
 	{"Protocol between nodes", 5, "rpc/preface.go"},

@@ -84,7 +84,7 @@ func (l *Legacy) compile() (Expressions, error) {
 		if entryCounts[parameter] == 0 {
 			continue
 		}
-		var builder legacyBuilder
+		var builder treeBuilder
 		switch parameter {
 		case kindUpdate:
 			err = builder.buildUpdate(l.AttributeUpdates)
@@ -108,18 +108,7 @@ func (l *Legacy) compile() (Expressions, error) {
 	return compiled, nil
 }
 
-// legacyBuilder translates one legacy parameter into an expression tree.
-type legacyBuilder struct {
-	result template
-	values []item.Value
-}
-
-func (b *legacyBuilder) addValue(value item.Value) *node {
-	b.values = append(b.values, value)
-	return &node{operator: opValue, slot: len(b.values) - 1}
-}
-
-func (b *legacyBuilder) buildProjection(names []string) error {
+func (b *treeBuilder) buildProjection(names []string) error {
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if err := item.CheckName(name); err != nil {
 			return err
@@ -131,7 +120,7 @@ func (b *legacyBuilder) buildProjection(names []string) error {
 	return nil
 }
 
-func (b *legacyBuilder) buildUpdate(updates []AttributeUpdate) error {
+func (b *treeBuilder) buildUpdate(updates []AttributeUpdate) error {
 	// No limit bounds the entry count, and in name order each insertion is an append.
 	sorted := slices.SortedFunc(slices.Values(updates), func(a, b AttributeUpdate) int { return strings.Compare(a.Name, b.Name) })
 	for _, update := range sorted {

@@ -52,7 +52,7 @@ func parseConditionalOperator(text string, conditionCount int) (Operator, error)
 	return connective, nil
 }
 
-func (b *legacyBuilder) buildExpected(entries []ExpectedValue, connective Operator) (err error) {
+func (b *treeBuilder) buildExpected(entries []ExpectedValue, connective Operator) (err error) {
 	conditions := make([]LegacyCondition, len(entries))
 	for i, entry := range entries {
 		if conditions[i], err = entry.toCondition(); err != nil {
@@ -97,7 +97,7 @@ func (e ExpectedValue) toCondition() (LegacyCondition, error) {
 	return condition, nil
 }
 
-func (b *legacyBuilder) buildKeyCondition(conditions []LegacyCondition) error {
+func (b *treeBuilder) buildKeyCondition(conditions []LegacyCondition) error {
 	if len(conditions) > maxKeyAttributes {
 		return item.ValidationErrorf("The number of query conditions (%d) exceeds the maximum number of key attributes (%d)", len(conditions), maxKeyAttributes)
 	}
@@ -112,7 +112,7 @@ func (b *legacyBuilder) buildKeyCondition(conditions []LegacyCondition) error {
 	return nil
 }
 
-func (b *legacyBuilder) buildCondition(conditions []LegacyCondition, connective Operator) error {
+func (b *treeBuilder) buildCondition(conditions []LegacyCondition, connective Operator) error {
 	root := &node{operator: connective}
 	// Sorting makes the canonical form independent of the order of the JSON members.
 	sorted := slices.SortedFunc(slices.Values(conditions), func(a, b LegacyCondition) int { return strings.Compare(a.Name, b.Name) })
@@ -126,12 +126,7 @@ func (b *legacyBuilder) buildCondition(conditions []LegacyCondition, connective 
 		for _, value := range condition.Values {
 			term.operands = append(term.operands, b.addValue(value))
 		}
-		if operator == opIn { // Unlike in an expression, it may have thousands of operands.
-			term.candidates = make(map[item.Value]struct{}, len(condition.Values))
-			for _, value := range condition.Values {
-				term.candidates[value] = struct{}{}
-			}
-		}
+		b.indexCandidates(term)
 		if condition.Operator == "NOT_CONTAINS" { // Unlike NOT contains(), it is false for a missing attribute.
 			term = &node{operator: opAnd, operands: []*node{
 				{operator: opExists, operands: []*node{attribute}},

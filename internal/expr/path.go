@@ -17,6 +17,13 @@ type step struct {
 
 func (s step) isIndex() bool { return s.name == "" }
 
+func (s step) selectValue(container item.Value, lookup *item.Lookup) item.Value {
+	if s.isIndex() {
+		return lookup.GetElement(container, s.index)
+	}
+	return lookup.GetEntry(container, s.name)
+}
+
 // path is a document path. Its first step is a name.
 type path []step
 
@@ -33,11 +40,7 @@ func (p path) String() string {
 func (p path) getValue(it item.Item, lookup *item.Lookup) item.Value {
 	value, _ := it.Get(p[0].name)
 	for _, step := range p[1:] {
-		if step.isIndex() {
-			value = lookup.GetElement(value, step.index)
-		} else {
-			value = lookup.GetEntry(value, step.name)
-		}
+		value = step.selectValue(value, lookup)
 	}
 	return value
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 )
 
-// Operator is the operation of a node of an expression tree. The exported ones
-// are those that a KeyTerm can have.
+// Operator is the operation of a node of an expression tree. Those exported
+// here are the ones that a KeyTerm can have.
 type Operator uint8
 
 const (
@@ -76,7 +76,7 @@ type node struct {
 	slot          int  // For opValue: the index in the bound values.
 	path          path // For opPath, and the target of an action.
 	operands      []*node
-	// candidates, for an opIn of a legacy parameter, is the set of operands[1:].
+	// candidates, for an opIn from a treeBuilder, is the set of operands[1:].
 	// Such a tree is not shared between requests, so it may hold values.
 	candidates map[item.Value]struct{}
 }
@@ -153,4 +153,27 @@ func (t *template) analyzeTree() {
 	slices.Sort(t.referencedNames)
 	t.referencedNames = slices.Clip(slices.Compact(t.referencedNames))
 	t.digest = digestTrees(roots)
+}
+
+// treeBuilder builds the tree of one request, from a legacy parameter or from terms.
+type treeBuilder struct {
+	result template
+	values []item.Value
+}
+
+func (b *treeBuilder) addValue(value item.Value) *node {
+	b.values = append(b.values, value)
+	return &node{operator: opValue, slot: len(b.values) - 1}
+}
+
+// indexCandidates sets n.candidates if n is an IN over constants. Unlike one in an
+// expression's text, it may have thousands of them.
+func (b *treeBuilder) indexCandidates(n *node) {
+	if n.operator != opIn || slices.ContainsFunc(n.operands[1:], func(operand *node) bool { return operand.operator != opValue }) {
+		return
+	}
+	n.candidates = make(map[item.Value]struct{}, len(n.operands))
+	for _, operand := range n.operands[1:] {
+		n.candidates[b.values[operand.slot]] = struct{}{}
+	}
 }

@@ -23,7 +23,8 @@ type JSONDecoder struct {
 	attributes   []Attribute // The members of all open objects.
 	elements     []Value     // The elements of all open arrays.
 	invalidError error       // The first *ValidationError of the current call.
-	invalidName  string      // The top-level attribute that holds invalidError.
+	isParameter  bool
+	invalidName  string // The top-level attribute that holds invalidError.
 }
 
 // DecodeItem reads an object of attribute values. JSON null gives a nil Item.
@@ -56,6 +57,14 @@ func (d *JSONDecoder) DecodeValue(input *jx.Decoder) (Value, error) {
 		return Value{}, err
 	}
 	return value, nil
+}
+
+// DecodeParameter is DecodeValue for a PartiQL parameter, whose numbers DynamoDB
+// reads with a 32-bit exponent.
+func (d *JSONDecoder) DecodeParameter(input *jx.Decoder) (Value, error) {
+	d.isParameter = true
+	defer func() { d.isParameter = false }()
+	return d.DecodeValue(input)
 }
 
 // GetInvalidName returns the top-level name in which DecodeItem or
@@ -218,6 +227,9 @@ func (d *JSONDecoder) readScalar(input *jx.Decoder, dataType Type) (Value, error
 	var buffer [64]byte
 	switch dataType {
 	case TypeNumber:
+		if d.isParameter {
+			d.recordInvalid(CheckNumberLiteral(viewString(text)))
+		}
 		payload, err := appendParsedNumber(buffer[:0], viewString(text))
 		d.recordInvalid(err)
 		return Value{d.copyToArena(payload), dataType}, nil

@@ -1,6 +1,9 @@
 package item
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // A number is ±0.p1p2…pn × 100^e, with base-100 digits ("pairs") p1 and pn not
 // zero. DynamoDB's range is exactly -64 ≤ e ≤ 63. The payload of a positive
@@ -36,6 +39,30 @@ func ParseNumber(text string) (Value, error) {
 	return Value{string(payload), TypeNumber}, nil
 }
 
+const notANumberMessage = "The parameter cannot be converted to a numeric value"
+
+func newNotANumberError(text string) error {
+	return &ValidationError{notANumberMessage + ": " + text[:min(len(text), 256)]}
+}
+
+// CheckNumberLiteral returns a *ValidationError for what PartiQL refuses before it
+// looks at a number's range: no text, or an exponent or scale beyond 32 bits.
+func CheckNumberLiteral(text string) error {
+	if text == "" {
+		return &ValidationError{notANumberMessage}
+	}
+	exponentStart := strings.IndexAny(text, "eE")
+	if exponentStart < 0 {
+		return nil
+	}
+	_, fraction, _ := strings.Cut(text[:exponentStart], ".")
+	exponent, err := strconv.ParseInt(text[exponentStart+1:], 10, 32)
+	if scale := int64(len(fraction)) - exponent; err != nil || scale != int64(int32(scale)) {
+		return newNotANumberError(text)
+	}
+	return nil
+}
+
 // Int returns an N value.
 func Int(number int64) Value {
 	var d decimal
@@ -46,7 +73,7 @@ func Int(number int64) Value {
 func appendParsedNumber(dst []byte, text string) ([]byte, error) {
 	var d decimal
 	if !d.parseText(text) {
-		return dst, &ValidationError{"The parameter cannot be converted to a numeric value: " + text[:min(len(text), 256)]}
+		return dst, newNotANumberError(text)
 	}
 	if err := d.checkLimits(); err != nil {
 		return dst, err

@@ -43,7 +43,7 @@ func (c *call) decodeBatch(decodeTable func() (requestCount int, err error)) err
 			return err
 		}
 		if slices.ContainsFunc(c.batchTables, func(other batchTable) bool { return other.reference == decoded.reference }) {
-			return item.SerializationErrorf("Malformed JSON: the member %.255s appears twice", decoded.reference)
+			return newRepeatedMemberError(decoded.reference)
 		}
 		previousEntryCount := len(c.entries)
 		decoded.requestCount, err = decodeTable()

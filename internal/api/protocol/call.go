@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/go-faster/jx"
@@ -92,5 +93,5 @@ func (c *call) getTableSpelling(tableName string) string {
 			return entry.strings[memberTableName]
 		}
 	}
-	return c.root.strings[memberTableName]
+	return cmp.Or(c.root.strings[memberTableName], tableName) // A statement has only the name.
 }

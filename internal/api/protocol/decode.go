@@ -56,19 +56,33 @@ func (c *call) decodeMembers(decodeMember func(name []byte) error) error {
 
 func (c *call) decodeParameters(p *parameters, s *shape) error {
 	p.shape = s
-	return c.decodeMembers(func(name []byte) error {
-		for _, m := range s.members {
-			if jsonNames[m] != string(name) {
-				continue
-			}
-			if p.present.contains(m) {
-				return item.SerializationErrorf("Malformed JSON: the member %s appears twice", jsonNames[m])
-			}
-			p.present |= 1 << m
-			return c.decodeMember(p, m)
-		}
+	return c.decodeMembers(func(name []byte) error { return c.decodeNamedMember(p, name) })
+}
+
+// decodeNamedMember skips a member that p's shape does not have.
+func (c *call) decodeNamedMember(p *parameters, name []byte) error {
+	m, found := p.shape.findMember(name)
+	if !found {
 		return c.input.Skip()
-	})
+	}
+	if p.present.contains(m) {
+		return newRepeatedMemberError(jsonNames[m])
+	}
+	p.present |= 1 << m
+	return c.decodeMember(p, m)
+}
+
+func (s *shape) findMember(name []byte) (_ member, found bool) {
+	for _, m := range s.members {
+		if jsonNames[m] == string(name) {
+			return m, true
+		}
+	}
+	return 0, false
+}
+
+func newRepeatedMemberError(name string) error {
+	return item.SerializationErrorf("Malformed JSON: the member %.255s appears twice", name)
 }
 
 func (c *call) decodeMember(p *parameters, m member) (err error) {

@@ -5,11 +5,34 @@ import (
 	"strconv"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table"
 )
 
 // MaxResponseBytes bounds the items in a response body. Pages and batches end
 // well below it; a cancelled transaction can reach it with 100 full-size items.
 const MaxResponseBytes = 64 << 20
+
+const omittedItemSuffix = ". The item is omitted, because the response has reached its size limit"
+
+// fitsInResponse reports whether value can follow dst, with room left for the codes and
+// messages of a whole transaction.
+func fitsInResponse(dst []byte, value item.Item) bool {
+	const maxReasonsBytes = 1 << 20
+	return len(value) == 0 || len(dst)+value.MeasureJSON() <= MaxResponseBytes-maxReasonsBytes
+}
+
+// appendReason appends why one action or statement failed.
+func appendReason(dst []byte, reason table.CancellationReason) []byte {
+	if !fitsInResponse(dst, reason.Item) {
+		reason.Item = nil
+		reason.Message += omittedItemSuffix
+	}
+	dst = appendStringMember(append(dst, '{'), "Code", string(reason.Code))
+	if reason.Message != "" {
+		dst = appendStringMember(dst, "Message", reason.Message)
+	}
+	return append(appendItemMember(dst, "Item", reason.Item), '}')
+}
 
 // growForItems makes room for items whose JSON has jsonSize bytes, and for the
 // usual members around them, so that a large response is allocated once.

@@ -48,7 +48,6 @@ func RecoverPanic(err *error) {
 // unsupportedFeatures names the feature behind each DynamoDB operation that is
 // not served, by a substring of the operation's name. The first match applies.
 var unsupportedFeatures = []struct{ substring, feature string }{
-	{"Execute", "PartiQL; use the item operations"},
 	{"Export", "exports; use a parallel Scan"},
 	{"Import", "imports; use BatchWriteItem"},
 	{"Bulk", "bulk loads; use BatchWriteItem"},
@@ -154,9 +153,6 @@ func EncodeError(request *Request, err error, buffer []byte) Response {
 	return encodeFailure(classifyError(err), buffer[:0])
 }
 
-// maxReasonsBytes is room for a transaction's cancellation reasons without their items.
-const maxReasonsBytes = 1 << 20
-
 func encodeFailure(f failure, dst []byte) Response {
 	dst = appendStringMember(append(dst, '{'), "__type", f.namespace+"#"+string(f.Code))
 	messageName := "message" // Some SDK releases read only the service model's spelling.
@@ -168,15 +164,7 @@ func encodeFailure(f failure, dst []byte) Response {
 	if f.Reasons != nil {
 		dst = append(appendMemberName(dst, "CancellationReasons"), '[')
 		for _, reason := range f.Reasons {
-			if len(reason.Item) > 0 && len(dst)+reason.Item.MeasureJSON() > MaxResponseBytes-maxReasonsBytes {
-				reason.Item = nil
-				reason.Message += ". The item is omitted, because the response has reached its size limit"
-			}
-			dst = appendStringMember(append(appendSeparator(dst), '{'), "Code", string(reason.Code))
-			if reason.Message != "" {
-				dst = appendStringMember(dst, "Message", reason.Message)
-			}
-			dst = append(appendItemMember(dst, "Item", reason.Item), '}')
+			dst = appendReason(appendSeparator(dst), reason)
 		}
 		dst = append(dst, ']')
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/partiql"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
 
@@ -61,11 +62,12 @@ type Response struct {
 type Handler struct {
 	service     *table.Service
 	expressions *expr.Cache
+	statements  *partiql.Executor
 }
 
 // NewHandler returns a Handler that calls service.
 func NewHandler(service *table.Service) *Handler {
-	return &Handler{service: service, expressions: expr.NewCache()}
+	return &Handler{service: service, expressions: expr.NewCache(), statements: partiql.NewExecutor(service)}
 }
 
 // Handle executes request under ctx, which must have a deadline. The response
@@ -108,6 +110,10 @@ var operations = map[string]operation{
 	"TransactGetItems":   {execute: (*call).transactGetItems},
 	"Query":              {execute: (*call).queryItems},
 	"Scan":               {execute: (*call).scanItems},
+
+	"ExecuteStatement":      {execute: (*call).executeStatement, isWrite: true},
+	"BatchExecuteStatement": {execute: (*call).batchExecuteStatement, isWrite: true},
+	"ExecuteTransaction":    {execute: (*call).executeTransaction, isWrite: true},
 
 	"CreateTable":               defineSchemaCall((*table.Service).CreateTable, auth.Admin),
 	"UpdateTable":               defineSchemaCall((*table.Service).UpdateTable, auth.Admin),

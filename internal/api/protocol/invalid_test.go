@@ -18,7 +18,6 @@ const (
 )
 
 var invalidCalls = []struct{ operation, body, code, message string }{
-	{"ExecuteStatement", `{}`, "UnknownOperationException", "no PartiQL"},
 	{"CreateBackup", `{}`, "UnknownOperationException", "no backups"},
 	{"Put\"Item\xff", `{}`, "UnknownOperationException", "X-Amz-Target"},
 
@@ -60,6 +59,23 @@ var invalidCalls = []struct{ operation, body, code, message string }{
 	{"Scan", `{"TableName":"accounts","IndexName":""}`, validation, "indexName"},
 	{"Scan", `{"TableName":"accounts","Segment":2,"TotalSegments":2}`, validation, "zero-based"},
 	{"Scan", `{"TableName":"accounts","Select":"COUNT","ProjectionExpression":"a"}`, validation, "only the Count"},
+
+	{"ExecuteStatement", `{}`, validation, "Value null at 'statement'"},
+	{"ExecuteStatement", `{"Statement":"` + strings.Repeat("(", 8193) + `"}`, validation, "less than or equal to 8192"},
+	{"ExecuteStatement", `{"Statement":"` + strings.Repeat("(", 8192) + `"}`, validation, "well formed"},
+	{"ExecuteStatement", `{"Statement":"a","Statement":"b"}`, serialization, "Statement appears twice"},
+	{"ExecuteStatement", `{"Statement":"SELECT * FROM accounts","Parameters":[]}`, validation, "at 'parameters'"},
+	{"ExecuteStatement", `{"Statement":"SELECT * FROM accounts","Parameters":[{"N":"1e2147483648"}]}`, validation, "cannot be converted"},
+	{"ExecuteStatement", `{"Statement":"SELECT * FROM accounts","Limit":0}`, validation, "at 'limit'"},
+	{"ExecuteStatement", `{"Statement":"SELECT * FROM accounts","NextToken":"AQ=="}`, validation, "Invalid NextToken"},
+	{"ExecuteStatement", `{"Statement":"DELETE FROM absent WHERE id = 'a'"}`, "ResourceNotFoundException", ""},
+	{"BatchExecuteStatement", `{"Statements":[` + repeatElement(`{}`, 1_000_000) + `]}`, validation, "less than or equal to 25"},
+	{"BatchExecuteStatement", formatStatements("Statements", "SELECT * FROM accounts", insertAlice), validation, "Read and write"},
+	{"BatchExecuteStatement", formatStatements("Statements", insertAlice, "DELETE FROM accounts WHERE id = 'alice'"), validation, "duplicates"},
+	{"ExecuteTransaction", `{}`, validation, "Value null at 'transactStatements'"},
+	{"ExecuteTransaction", formatStatements("TransactStatements", insertAlice, "SELECT * FROM accounts"), validation, "both read and write"},
+	{"ExecuteTransaction", formatStatements("TransactStatements", insertAlice, insertAlice), validation, "multiple operations on one item"},
+	{"ExecuteTransaction", formatStatements("TransactStatements", insertAlice, "DELETE FROM payments"), validation, "TransactStatements[1]: Where"},
 
 	{"BatchWriteItem", `{}`, validation, "Value null at 'requestItems'"},
 	{"BatchWriteItem", `{"RequestItems":{}}`, validation, "greater than or equal to 1"},

@@ -101,11 +101,15 @@ func (c *call) transactGetItems(ctx context.Context, dst []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	dst = append(growForItems(dst, response.JSONSize), `{"Responses":[`...)
-	for _, found := range response.Items {
+	return c.appendTransactionItems(growForItems(dst, response.JSONSize), response.Items, response.Capacity), nil
+}
+
+func (c *call) appendTransactionItems(dst []byte, items []item.Item, capacity []table.ConsumedCapacity) []byte {
+	dst = append(dst, `{"Responses":[`...)
+	for _, found := range items {
 		dst = append(appendItemMember(append(appendSeparator(dst), '{'), "Item", found), '}')
 	}
-	return append(c.appendCapacity(append(dst, ']'), response.Capacity, transactionCapacity), '}'), nil
+	return append(c.appendCapacity(append(dst, ']'), capacity, transactionCapacity), '}')
 }
 
 func (c *call) batchGetItem(ctx context.Context, dst []byte) ([]byte, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/partiql"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
 
@@ -68,6 +69,9 @@ func newActionShape(name string, kind table.ActionKind, required ...member) *sha
 func NewWriteDecoder() func(table.WriteOperation, []byte) (*table.WriteRequest, error) {
 	handler := NewHandler(nil)
 	return func(operation table.WriteOperation, body []byte) (*table.WriteRequest, error) {
+		if partiql.IsForwardedWrite(body) {
+			return partiql.DecodeForwardedWrite(body)
+		}
 		if int(operation) >= len(writeShapes) {
 			return nil, item.SerializationErrorf("Unknown forwarded write operation %d", operation)
 		}

@@ -55,6 +55,11 @@ type Error struct {
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
+// IsRetryable reports whether the client should send the call again.
+func (e *Error) IsRetryable() bool {
+	return e.Code == CodeThrottling || e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown
+}
+
 // Errorf returns an *Error with a formatted message.
 func Errorf(code Code, format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

@@ -37,11 +37,27 @@ func EnsureEntry(list *[]Capacity, tableName string, isWrite bool) *Capacity {
 
 // AddIndexUnits adds units to the element of c.Indexes for descriptor.
 func (c *Capacity) AddIndexUnits(descriptor *catalog.Index, units float64) {
-	i := slices.IndexFunc(c.Indexes, func(capacity IndexCapacity) bool { return capacity.IndexName == descriptor.Name })
-	if i < 0 {
-		i, c.Indexes = len(c.Indexes), append(c.Indexes, IndexCapacity{IndexName: descriptor.Name, IsLocal: descriptor.IsLocal})
+	c.addIndexCapacity(IndexCapacity{IndexName: descriptor.Name, IsLocal: descriptor.IsLocal, Units: units})
+}
+
+func (c *Capacity) addIndexCapacity(added IndexCapacity) {
+	if i := slices.IndexFunc(c.Indexes, func(capacity IndexCapacity) bool { return capacity.IndexName == added.IndexName }); i >= 0 {
+		c.Indexes[i].Units += added.Units
+	} else {
+		c.Indexes = append(c.Indexes, added)
 	}
-	c.Indexes[i].Units += units
+}
+
+// Merge adds the units of added to list, table by table.
+func Merge(list, added []Capacity) []Capacity {
+	for _, capacity := range added {
+		entry := EnsureEntry(&list, capacity.TableName, capacity.IsWrite)
+		entry.TableUnits += capacity.TableUnits
+		for _, index := range capacity.Indexes {
+			entry.addIndexCapacity(index)
+		}
+	}
+	return list
 }
 
 // Detail is the ReturnConsumedCapacity parameter.

@@ -106,7 +106,7 @@ func changeSchema[Response any](ctx context.Context, c *Controller, caller Calle
 
 func isRetryable(err error) bool {
 	converted, ok := errors.AsType[*apierror.Error](err)
-	return ok && (converted.Code == apierror.CodeThrottling || converted.Code == apierror.CodeUnavailable || converted.Code == apierror.CodeOutcomeUnknown)
+	return ok && converted.IsRetryable()
 }
 
 // applySchemaChange returns the outcome recorded under callToken, or else runs

@@ -53,6 +53,19 @@ type pageReader struct {
 	// readSize is the size of the items or entries read. fetchedUnitCount is the
 	// number of read units of the items that fetchesItems caused to be read.
 	readSize, fetchedUnitCount int
+	// earlier is what the page's earlier ranges have used; see QueryRanges.
+	earlier pageUsage
+}
+
+// pageUsage is the amounts that end a page.
+type pageUsage struct{ size, jsonSize, filterSteps int }
+
+func (p *pageReader) getUsage() pageUsage {
+	return pageUsage{
+		size:        p.earlier.size + p.readSize + p.fetchedUnitCount*consumed.ReadUnitSize,
+		jsonSize:    p.earlier.jsonSize + p.response.JSONSize,
+		filterSteps: p.earlier.filterSteps + p.response.ScannedCount*p.request.Filter.CountSteps(),
+	}
 }
 
 // rangePlanner returns the non-empty ranges that a page merges, at most one per bucket.
@@ -71,32 +84,35 @@ func (r *Reader) Scan(ctx context.Context, request *PageRequest) (PageResponse, 
 func (r *Reader) readPage(ctx context.Context, request *PageRequest, planRange rangePlanner) (PageResponse, error) {
 	var page pageReader
 	err := kv.ReadSnapshot(ctx, r.store, func(snapshot *kv.Snapshot) error {
-		table, err := r.catalog.Get(ctx, snapshot.At, request.TableName)
-		if err != nil {
-			return err
-		}
-		page = pageReader{reader: r, snapshot: snapshot, request: request, table: table}
-		bucketOffset := 0
-		if request.IndexName != "" {
-			if err := page.selectIndex(); err != nil {
-				return err
-			}
-			bucketOffset = keys.GetIndexBucketOffset(page.index.ID)
-		}
-		reads, err := planRange(&page)
-		if err != nil || len(reads) == 0 {
-			return err
-		}
-		merger := rowMerger{snapshot: snapshot, suffixOffset: bucketOffset + 1, reads: reads}
-		return page.readItems(ctx, &merger)
+		page = pageReader{reader: r, snapshot: snapshot, request: request}
+		return page.readPage(ctx, planRange)
 	})
 	if err != nil {
 		return PageResponse{}, apierror.Convert(err)
 	}
-	if request.ReturnCapacity != consumed.DetailNone {
-		page.reportCapacity()
-	}
 	return page.response, nil
+}
+
+// readPage fills p.response.
+func (p *pageReader) readPage(ctx context.Context, planRange rangePlanner) (err error) {
+	if p.table, err = p.reader.catalog.Get(ctx, p.snapshot.At, p.request.TableName); err != nil {
+		return err
+	}
+	bucketOffset := 0
+	if p.request.IndexName != "" {
+		if err := p.selectIndex(); err != nil {
+			return err
+		}
+		bucketOffset = keys.GetIndexBucketOffset(p.index.ID)
+	}
+	reads, err := planRange(p)
+	if len(reads) > 0 {
+		err = p.readItems(ctx, &rowMerger{snapshot: p.snapshot, suffixOffset: bucketOffset + 1, reads: reads})
+	}
+	if err == nil && p.request.ReturnCapacity != consumed.DetailNone {
+		p.reportCapacity()
+	}
+	return err
 }
 
 // selectIndex resolves the request's index and checks that it can serve the request.
@@ -153,7 +169,7 @@ func (p *pageReader) extractCursor(it item.Item) item.Item {
 }
 
 func (p *pageReader) getRemainingSize() int {
-	return maxPageSize - p.readSize - p.fetchedUnitCount*consumed.ReadUnitSize
+	return maxPageSize - p.getUsage().size
 }
 
 func (p *pageReader) readItems(ctx context.Context, merger *rowMerger) error {
@@ -263,8 +279,8 @@ func (p *pageReader) addItem(it item.Item) {
 			p.addOutput(entry)
 		}
 	}
-	if response.ScannedCount == request.Limit || p.getRemainingSize() <= 0 ||
-		response.JSONSize >= maxPageJSONSize || response.ScannedCount*request.Filter.CountSteps() >= maxPageFilterSteps {
+	used := p.getUsage()
+	if response.ScannedCount == request.Limit || used.size >= maxPageSize || used.jsonSize >= maxPageJSONSize || used.filterSteps >= maxPageFilterSteps {
 		if !p.hasLastAllowedKey(it) {
 			response.LastEvaluatedKey = p.extractCursor(it)
 		}

@@ -61,7 +61,7 @@ func (p *pageReader) planQuery() ([]kv.RangeRead, error) {
 		return nil, err
 	}
 	for _, name := range p.request.Filter.AttributeNames() {
-		if keySchema.Contains(name) {
+		if keySchema.Contains(name) && !p.request.AllowsKeyFilter {
 			return nil, item.ValidationErrorf("Filter Expression can only contain non-primary key attributes: Primary key attribute: %s", name)
 		}
 	}

@@ -68,6 +68,8 @@ type PageRequest struct {
 	// KeyCondition and Descending apply to Query.
 	KeyCondition []expr.KeyTerm
 	Descending   bool
+	// AllowsKeyFilter lets Filter read key attributes, as a PartiQL statement can.
+	AllowsKeyFilter bool
 
 	// Segment and TotalSegments apply to Scan. TotalSegments is 0 if absent.
 	Segment, TotalSegments int

@@ -1,0 +1,128 @@
+package protocol
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
+	"github.com/beacon-ledger/lamina/internal/table"
+)
+
+const (
+	insertAlice = "INSERT INTO accounts VALUE {'id': 'alice', 'balance': 100}"
+	debitAlice  = "UPDATE accounts SET balance = balance - 30 WHERE id = 'alice' AND balance >= 30"
+)
+
+// formatStatements returns a request whose member listName has the given statements.
+func formatStatements(listName string, texts ...string) string {
+	var statements []map[string]string
+	for _, text := range texts {
+		statements = append(statements, map[string]string{"Statement": text})
+	}
+	body, _ := json.Marshal(map[string]any{listName: statements})
+	return string(body)
+}
+
+func formatStatement(text string) string {
+	body, _ := json.Marshal(map[string]string{"Statement": text})
+	return string(body)
+}
+
+func (f *fixture) checkRows(statement, expectedJSON string) {
+	f.t.Helper()
+	f.checkResult("ExecuteStatement", formatStatement(statement), `{"Items":[`+expectedJSON+`]}`)
+}
+
+func (f *fixture) checkBalance(id, expected string) {
+	f.t.Helper()
+	f.checkRows("SELECT balance FROM accounts WHERE id = '"+id+"'", `{"balance":{"N":"`+expected+`"}}`)
+}
+
+func TestWriteStatementsHaveImplicitConditions(t *testing.T) {
+	f := newFixture(t, teststore.Open(t))
+	f.caller.InvocationID = "call"
+	f.checkError("ExecuteStatement", formatStatement("UPDATE accounts SET a = 1 WHERE id = 'alice'"), "ConditionalCheckFailedException", "")
+	f.checkRows("DELETE FROM accounts WHERE id = 'alice' AND a = 1 RETURNING ALL OLD *", ``)
+	f.checkRows(insertAlice, ``)
+	f.checkError("ExecuteStatement", formatStatement("INSERT INTO accounts VALUE {'id': 'alice', 'other': 1}"), "DuplicateItemException", "")
+	f.checkError("ExecuteStatement", formatStatement("DELETE FROM accounts WHERE id = 'alice' AND a = 2"), "ConditionalCheckFailedException", "")
+	f.checkRows(`FROM accounts WHERE id = 'alice' SET m = {'l': [1, 'it''s']}, tags = set_add(tags, <<'a'>>) REMOVE balance RETURNING ALL NEW *`,
+		`{"id":{"S":"alice"},"m":{"M":{"l":{"L":[{"N":"1"},{"S":"it's"}]}}},"tags":{"SS":["a"]}}`)
+	f.checkRows(`select m.l[1], "tags", absent from accounts -- all of them`, `{"l[1]":{"S":"it's"},"tags":{"SS":["a"]}}`)
+}
+
+func TestStatementTransactionIsAtomicAndReplays(t *testing.T) {
+	f := newFixture(t, teststore.Open(t))
+	f.checkRows(insertAlice, ``)
+	f.checkRows("INSERT INTO accounts VALUE {'id': 'bob', 'enabled': true}", ``)
+	payment := formatStatements("TransactStatements", "INSERT INTO payments VALUE {'id': 'order-1'}", debitAlice,
+		"EXISTS(SELECT * FROM accounts WHERE id = 'bob' AND enabled = true)")
+	withToken := func(token string) string { return `{"ClientRequestToken":"` + token + `",` + payment[1:] }
+	f.requireSuccess("ExecuteTransaction", withToken("first"))
+	f.requireSuccess("ExecuteTransaction", strings.ReplaceAll(withToken("first"), "- 30", "-  3e1"))
+	f.checkError("ExecuteTransaction", strings.ReplaceAll(withToken("first"), "- 30", "- 31"), "IdempotentParameterMismatchException", "")
+	f.checkError("ExecuteTransaction", withToken("second"), "TransactionCanceledException", "[DuplicateItem, None, None]")
+	f.checkError("ExecuteTransaction", strings.NewReplacer("order-1", "order-2", "true", "false").Replace(withToken("third")),
+		"TransactionCanceledException", "[None, None, ConditionalCheckFailed]")
+	f.checkBalance("alice", "70")
+}
+
+func TestStatementsUseTheCallsToken(t *testing.T) {
+	f := newFixture(t, teststore.Open(t))
+	f.checkRows(insertAlice, ``)
+	f.checkError("ExecuteStatement", formatStatement(debitAlice), validation, "lamina:require-token")
+	f.caller.IdempotencyKey = "debit"
+	for _, f.caller.InvocationID = range []string{"first", "second"} {
+		f.checkRows(debitAlice+" RETURNING MODIFIED NEW *", `{"balance":{"N":"70"}}`)
+	}
+}
+
+func TestRetriedBatchAppliesEachStatementOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewFaultStore(kvtest.NewModel())
+		f := newFixture(t, store)
+		f.checkRows(insertAlice, ``)
+		f.checkRows(strings.ReplaceAll(insertAlice, "alice", "bob"), ``)
+		var commitCount atomic.Int32
+		store.SetCommitHook(func(context.Context, *kv.CommitRequest) kvtest.Fault {
+			if commitCount.Add(1) == 2 {
+				return kvtest.Overloaded
+			}
+			return kvtest.NoFault
+		})
+		batch := formatStatements("Statements", debitAlice, strings.ReplaceAll(debitAlice, "alice", "bob"))
+		f.caller.IdempotencyKey = "batch"
+		f.checkError("BatchExecuteStatement", batch, "OutcomeUnknown", "")
+
+		f.caller.IsRetry = true
+		store.SetError(kv.ErrUnavailable)
+		f.checkError("BatchExecuteStatement", batch, "OutcomeUnknown", "")
+		store.SetError(nil)
+		f.checkResult("BatchExecuteStatement", batch, `{"Responses":[{"TableName":"accounts"},{"TableName":"accounts"}]}`)
+		f.checkBalance("alice", "70")
+		f.checkBalance("bob", "70")
+	})
+}
+
+func TestStatementSeesATableThatAnotherNodeReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := kvtest.NewModel()
+		other, f := newFixture(t, model), &fixture{t: t, handler: NewHandler(table.NewService(table.Config{Store: model.NewClient()}))}
+		f.caller = other.caller
+		f.checkRows(insertAlice, ``)
+		other.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
+		other.requireSuccess("CreateTable", strings.ReplaceAll(formatCreateTable("accounts"), `"id"`, `"owner"`))
+		other.requireSuccess("CreateTable", formatCreateTable("refunds"))
+		other.checkRows("INSERT INTO accounts VALUE {'owner': 'alice'}", ``)
+		f.checkRows("SELECT * FROM refunds", ``)
+		f.checkRows("SELECT * FROM accounts WHERE id = 'alice'", ``)
+		f.checkError("ExecuteStatement", formatStatement("INSERT INTO accounts VALUE {'owner': 'alice', 'id': 'a'}"), "DuplicateItemException", "")
+		f.checkRows("UPDATE accounts SET a = 1 WHERE owner = 'alice'", ``)
+	})
+}

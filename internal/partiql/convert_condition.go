@@ -1,0 +1,124 @@
+package partiql
+
+import (
+	"github.com/beacon-ledger/lamina/internal/expr"
+	"github.com/beacon-ledger/lamina/internal/item"
+)
+
+var (
+	comparators = map[string]expr.Operator{
+		"=": expr.Equal, "<>": expr.NotEqual, "!=": expr.NotEqual,
+		"<": expr.Less, "<=": expr.LessOrEqual, ">": expr.Greater, ">=": expr.GreaterOrEqual,
+	}
+	connectives = map[string]expr.Operator{"AND": expr.And, "OR": expr.Or}
+
+	conditionFunctions = map[string]function{
+		"attribute_exists":     {operator: expr.Exists, operandCount: 1, needsPath: true},
+		"attribute_not_exists": {operator: expr.NotExists, operandCount: 1, needsPath: true},
+		"attribute_type":       {operator: expr.HasType, operandCount: 2},
+		"begins_with":          {operator: expr.BeginsWith, operandCount: 2},
+		"contains":             {operator: expr.Contains, operandCount: 2},
+	}
+	operandFunctions = map[string]function{"size": {operator: expr.Size, operandCount: 1}}
+)
+
+// function describes the calls of one function.
+type function struct {
+	operator     expr.Operator
+	operandCount int
+	needsPath    bool // As its first operand.
+}
+
+// convertCall converts a call of one of functions. convertOperand converts its operands.
+func (c *converter) convertCall(call *syntax, functions map[string]function, convertOperand func(*syntax) *expr.Term) *expr.Term {
+	called, isKnown := functions[call.text]
+	switch {
+	case !isKnown:
+		c.reportErrorAt(call, "Unrecognized function: %s", call.text)
+	case len(call.children) != called.operandCount:
+		c.reportErrorf("Incorrect number of operands for operator or function; operator or function: %s, number of operands: %d", call.text, len(call.children))
+	case called.needsPath && call.children[0].kind != syntaxPath:
+		c.reportErrorf("Operator or function requires a document path; operator or function: %s", call.text)
+	}
+	return convertOperands(called.operator, call.children, convertOperand)
+}
+
+func convertOperands(operator expr.Operator, operands []*syntax, convertOperand func(*syntax) *expr.Term) *expr.Term {
+	term := expr.NewTerm(operator)
+	for _, operand := range operands {
+		term.Operands = append(term.Operands, convertOperand(operand))
+	}
+	return term
+}
+
+// convertCondition flattens nested uses of one connective.
+func (c *converter) convertCondition(written *syntax) *expr.Term {
+	connective, isConnective := connectives[written.text]
+	switch {
+	case written.kind == syntaxCall:
+		return c.convertCall(written, conditionFunctions, c.convertOperand)
+	case written.kind == syntaxTypeTest:
+		return c.convertTypeTest(written)
+	case written.kind != syntaxOperator:
+	case isConnective:
+		left, right := c.convertCondition(written.children[0]), c.convertCondition(written.children[1])
+		return expr.NewTerm(connective, append(listOperands(left, connective), listOperands(right, connective)...)...)
+	case isComparator(written.text):
+		return c.convertComparison(comparators[written.text], written.children[0], written.children[1])
+	case written.text == "NOT":
+		return expr.NewTerm(expr.Not, c.convertCondition(written.children[0]))
+	case written.text == "BETWEEN":
+		return convertOperands(expr.Between, written.children, c.convertOperand)
+	case written.text == "IN":
+		return c.convertIn(written.children[0], written.children[1])
+	}
+	c.reportErrorAt(written, "Unsupported operator in Condition Expression. Operator: %s", written.describeKind())
+	return expr.NewTerm(expr.Not)
+}
+
+func (c *converter) convertComparison(comparator expr.Operator, left, right *syntax) *expr.Term {
+	isTest := left.kind == syntaxCall && conditionFunctions[left.text] != function{}
+	if isTest && (comparator == expr.Equal || comparator == expr.NotEqual) {
+		test, expected := c.convertCondition(left), c.convertValue(right)
+		if expected.Type() != item.TypeBool {
+			c.reportErrorAt(right, "The result of %s can be compared only with true or false", left.text)
+		}
+		if expected.Bool() == (comparator == expr.Equal) {
+			return test
+		}
+		return expr.NewTerm(expr.Not, test)
+	}
+	return expr.NewTerm(comparator, c.convertOperand(left), c.convertOperand(right))
+}
+
+func (c *converter) convertTypeTest(test *syntax) *expr.Term {
+	operand := c.convertOperand(test.children[0])
+	switch {
+	case operand.Operator != expr.Attribute:
+		c.reportErrorf("Operator or function requires a document path; operator or function: IS")
+	case test.testedType == item.TypeMissing:
+		return expr.NewTerm(expr.NotExists, operand)
+	}
+	return expr.NewTerm(expr.HasType, operand, expr.NewConstant(item.String(test.testedType.String())))
+}
+
+func (c *converter) convertIn(subject, candidates *syntax) *expr.Term {
+	term := expr.NewTerm(expr.In, c.convertOperand(subject))
+	if candidates.kind != syntaxList || len(candidates.children) == 0 {
+		c.reportErrorAt(candidates, "IN needs a list of one or more values, such as [?, ?],")
+	}
+	for _, candidate := range candidates.children {
+		term.Operands = append(term.Operands, c.convertOperand(candidate))
+	}
+	return term
+}
+
+func (c *converter) convertOperand(written *syntax) *expr.Term {
+	switch written.kind {
+	case syntaxPath:
+		return &expr.Term{Operator: expr.Attribute, Path: written.path}
+	case syntaxCall:
+		return c.convertCall(written, operandFunctions, c.convertOperand)
+	}
+	return expr.NewConstant(c.convertValue(written))
+}

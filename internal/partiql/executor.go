@@ -1,0 +1,187 @@
+package partiql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
+)
+
+// The refusal of an INSERT whose item exists, alone and in a transaction.
+const (
+	CodeDuplicateItem   table.ErrorCode  = "DuplicateItemException"
+	ReasonDuplicateItem table.ReasonCode = "DuplicateItem"
+)
+
+// Executor runs statements that the caller has authorized. It is safe for concurrent use.
+type Executor struct{ service *table.Service }
+
+// NewExecutor returns an Executor that calls service.
+func NewExecutor(service *table.Service) *Executor { return &Executor{service} }
+
+// Options holds the members of a call that are not those of one statement.
+type Options struct {
+	Identity       idempotency.Identity
+	ReturnCapacity table.CapacityDetail
+	// Limit, which is 0 if absent, and NextToken apply to a SELECT in Execute.
+	Limit     int
+	NextToken string
+}
+
+// Result is the answer to Execute or ExecuteTransaction.
+type Result struct {
+	// Items is a page of rows, or the item that RETURNING asks for, if it is not empty.
+	// In a transaction of reads it has one element per statement, nil for a missing item.
+	Items []item.Item
+	// JSONSize is about the size of Items as JSON, if they were read.
+	JSONSize  int
+	NextToken string
+	Capacity  []table.ConsumedCapacity
+}
+
+// NewStatementError names the statement of a transaction in which err was found.
+func NewStatementError(statementIndex int, err error) error {
+	return item.ValidationErrorf("Validation failed in TransactStatements[%d]: %v", statementIndex, err)
+}
+
+// Execute runs one statement.
+func (e *Executor) Execute(ctx context.Context, statement *Statement, options Options) (Result, error) {
+	if statement.Kind == Exists {
+		return Result{}, errMisplacedExists
+	}
+	return e.runWithTables(ctx, []*Statement{statement}, options, func(tables []*catalog.Table) (Result, error) {
+		if statement.Kind != Select {
+			return e.executeWrite(ctx, &write{statements: []boundStatement{bindStatement(tables[0], statement)}}, options)
+		}
+		selection, err := e.bindSelect(tables[0], statement)
+		if err != nil {
+			return Result{}, err
+		}
+		selection.options = options
+		return selection.readPage(ctx)
+	})
+}
+
+var errMisplacedExists = item.ValidationErrorf("EXISTS can only be used in ExecuteTransaction write requests.")
+
+// ExecuteTransaction runs one or more SELECTs on one snapshot, or else other statements atomically.
+func (e *Executor) ExecuteTransaction(ctx context.Context, statements []*Statement, options Options) (Result, error) {
+	isRead := statements[0].Kind == Select
+	for i, statement := range statements {
+		switch {
+		case (statement.Kind == Select) != isRead:
+			return Result{}, item.ValidationErrorf("ExecuteTransaction API does not support both read and write operations in the same request.")
+		case statement.returning != table.ReturnNone:
+			return Result{}, NewStatementError(i, item.ValidationErrorf("RETURNING clause is not supported in ExecuteTransaction."))
+		case isRead && statement.indexName != "":
+			return Result{}, NewStatementError(i, item.ValidationErrorf("Reads on indices are not supported within transactions."))
+		}
+	}
+	return e.runWithTables(ctx, statements, options, func(tables []*catalog.Table) (Result, error) {
+		if isRead {
+			return e.readTransaction(ctx, tables, statements, options)
+		}
+		transaction := &write{isTransaction: true}
+		for i, statement := range statements {
+			transaction.statements = append(transaction.statements, bindStatement(tables[i], statement))
+		}
+		return e.executeWrite(ctx, transaction, options)
+	})
+}
+
+func (e *Executor) readTransaction(ctx context.Context, tables []*catalog.Table, statements []*Statement, options Options) (Result, error) {
+	request := &table.ReadRequest{Operation: table.TransactGetItems, ReturnCapacity: options.ReturnCapacity}
+	for i, statement := range statements {
+		get, err := e.bindGet(tables[i], statement, "ExecuteTransaction")
+		if err != nil {
+			return Result{}, NewStatementError(i, err)
+		}
+		request.Gets = append(request.Gets, get)
+	}
+	response, err := e.service.Read(ctx, request)
+	for i, found := range response.Items {
+		response.Items[i] = statements[i].selectColumns(found)
+	}
+	return Result{Items: response.Items, JSONSize: response.JSONSize, Capacity: response.Capacity}, err
+}
+
+// bindGet returns the read for a SELECT whose WHERE clause must be one item's key.
+func (e *Executor) bindGet(descriptor *catalog.Table, statement *Statement, operationName string) (table.Get, error) {
+	if _, err := e.bindSelect(descriptor, statement); err != nil {
+		return table.Get{}, err
+	}
+	key, others := bindStatement(descriptor, statement).splitKey()
+	if key == nil || others != nil || statement.indexName != "" {
+		return table.Get{}, item.ValidationErrorf("Select statements within %s must specify the primary key in the where clause.", operationName)
+	}
+	return statement.buildGet(key), nil
+}
+
+func (e *Executor) executeWrite(ctx context.Context, w *write, options Options) (Result, error) {
+	w.returnCapacity = options.ReturnCapacity
+	request, err := w.buildRequest()
+	if err != nil {
+		return Result{}, err
+	}
+	request.Identity, request.Body = options.Identity, w.encode()
+	response, err := e.service.Write(ctx, request)
+	result := Result{Capacity: response.Capacity}
+	if len(response.Attributes) > 0 {
+		result.Items = []item.Item{response.Attributes}
+	}
+	return result, w.convertError(err)
+}
+
+// runWithTables calls run with the descriptor of each statement's table.
+//
+// Recent descriptors need no round trip, but a table may have been replaced or changed
+// since. The service checks every key and index against the current descriptor, so a
+// stale one can only cause a refusal, which writes nothing. Before a refusal is
+// reported, the descriptors are confirmed, and run is repeated if any has changed.
+func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, options Options, run func([]*catalog.Table) (Result, error)) (result Result, err error) {
+	recent, err := e.findTables(ctx, statements, options, false)
+	if err != nil {
+		return result, err
+	}
+	if !slices.Contains(recent, nil) {
+		result, err = run(recent)
+		if !isSchemaRefusal(err) {
+			return result, err
+		}
+	}
+	current, findErr := e.findTables(ctx, statements, options, true)
+	switch {
+	case findErr != nil:
+		return Result{}, findErr
+	case slices.Contains(current, nil):
+		return Result{}, catalog.ErrTableNotFound
+	case slices.Equal(current, recent):
+		return Result{}, err
+	}
+	return run(current)
+}
+
+func isSchemaRefusal(err error) bool {
+	refusal, ok := errors.AsType[*table.Error](table.ConvertError(err))
+	isInvalid := func(reason table.CancellationReason) bool { return reason.Code == table.ReasonValidation }
+	return ok && (refusal.Code == table.CodeValidation || slices.ContainsFunc(refusal.Reasons, isInvalid))
+}
+
+// findTables returns the descriptor of each statement's table, or nil if there is none.
+func (e *Executor) findTables(ctx context.Context, statements []*Statement, options Options, needsCurrent bool) ([]*catalog.Table, error) {
+	names := make([]string, len(statements))
+	for i, statement := range statements {
+		names[i] = statement.TableName
+	}
+	tables, err := e.service.FindTables(ctx, names, needsCurrent)
+	if err != nil && options.Identity.IsRetry && statements[0].Kind != Select {
+		err = fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err) // An earlier attempt may have committed.
+	}
+	return tables, err
+}

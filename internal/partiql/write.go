@@ -1,0 +1,129 @@
+package partiql
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/expr"
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// This file turns statements about one item into write requests. It does no I/O.
+
+// boundStatement is a statement with what it needs of its table's schema.
+type boundStatement struct {
+	*Statement
+	keyNames []string
+}
+
+func bindStatement(descriptor *catalog.Table, statement *Statement) boundStatement {
+	bound := boundStatement{Statement: statement}
+	for _, attribute := range descriptor.KeySchema.ListAttributes() {
+		bound.keyNames = append(bound.keyNames, attribute.Name)
+	}
+	return bound
+}
+
+// splitKey returns the key that the WHERE clause gives, or nil if it gives none, and
+// the clause's other conjuncts. The key of an INSERT is that of its item.
+func (s boundStatement) splitKey() (key item.Item, others []*expr.Term) {
+	for _, attribute := range s.inserted {
+		if slices.Contains(s.keyNames, attribute.Name) {
+			key = append(key, attribute)
+		}
+	}
+	for _, conjunct := range s.where {
+		term, ok := conjunct.ToKeyTerm()
+		if ok && term.Operator == expr.Equal && slices.Contains(s.keyNames, term.Name) && key.Index(term.Name) < 0 {
+			key = key.With(term.Name, term.Value)
+		} else {
+			others = append(others, conjunct)
+		}
+	}
+	if len(key) < len(s.keyNames) {
+		return nil, nil
+	}
+	return key, others
+}
+
+func (s boundStatement) buildAction() (action table.Action, err error) {
+	key, conditions := s.splitKey()
+	action = table.Action{TableName: s.TableName, Item: key, Update: s.update, ReturnOldOnFailure: s.ReturnOldOnFailure}
+	firstKey := expr.NewAttribute(s.keyNames[0])
+	switch {
+	case s.Kind == Insert:
+		// An existing item has the key attributes, whichever they are. So this condition
+		// is right even if the table was replaced after its key schema was read.
+		action.Kind, action.Item = table.ActionPut, s.inserted
+		for _, attribute := range s.inserted {
+			conditions = append(conditions, expr.NewTerm(expr.NotExists, expr.NewAttribute(attribute.Name)))
+		}
+	case s.Kind == Exists && (key == nil || conditions == nil || s.indexName != ""):
+		return action, item.ValidationErrorf("EXISTS() must contain a single item read with additional condition")
+	case key == nil:
+		return action, item.ValidationErrorf("Where clause does not contain a mandatory equality on all key attributes")
+	case s.Kind == Delete:
+		action.Kind = table.ActionDelete
+		if conditions != nil { // Deleting a missing item succeeds, whatever the conditions.
+			conditions = []*expr.Term{expr.NewTerm(expr.Or, expr.NewTerm(expr.NotExists, firstKey), expr.NewTerm(expr.And, conditions...))}
+		}
+	case s.Kind == Update:
+		action.Kind = table.ActionUpdate
+		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
+	default:
+		action.Kind = table.ActionConditionCheck
+		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
+	}
+	action.Condition, err = expr.CompileCondition(conditions...)
+	return action, err
+}
+
+// write is the statements of one store transaction.
+type write struct {
+	statements     []boundStatement
+	isTransaction  bool
+	returnCapacity table.CapacityDetail
+}
+
+var operationsByKind = map[Kind]table.WriteOperation{Insert: table.PutItem, Update: table.UpdateItem, Delete: table.DeleteItem}
+
+// buildRequest returns the request without its Identity and Body.
+func (w *write) buildRequest() (*table.WriteRequest, error) {
+	request := &table.WriteRequest{Operation: table.TransactWriteItems, ReturnCapacity: w.returnCapacity}
+	if !w.isTransaction {
+		request.Operation, request.ReturnValues = operationsByKind[w.statements[0].Kind], w.statements[0].returning
+	}
+	for i, statement := range w.statements {
+		action, err := statement.buildAction()
+		if err != nil && w.isTransaction {
+			return nil, NewStatementError(i, err)
+		} else if err != nil {
+			return nil, err
+		}
+		request.Actions = append(request.Actions, action)
+	}
+	return request, nil
+}
+
+const duplicateItemMessage = "Duplicate primary key exists in table"
+
+// convertError reports the failed condition of an INSERT as a duplicate.
+func (w *write) convertError(err error) error {
+	refusal, ok := errors.AsType[*table.Error](err)
+	switch {
+	case ok && refusal.Code == table.CodeConditionFailed && w.statements[0].Kind == Insert:
+		return &table.Error{Code: CodeDuplicateItem, Message: duplicateItemMessage, Item: refusal.Item}
+	case ok && refusal.Code == table.CodeTransactionCanceled:
+		reasons := slices.Clone(refusal.Reasons)
+		for i := range reasons {
+			if reasons[i].Code == table.ReasonConditionFailed && w.statements[i].Kind == Insert {
+				reasons[i].Code, reasons[i].Message = ReasonDuplicateItem, duplicateItemMessage
+			}
+		}
+		return apierror.NewCancellation(reasons)
+	}
+	return err
+}
