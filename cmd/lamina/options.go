@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/beacon-ledger/lamina/internal/admin"
+	"github.com/beacon-ledger/lamina/internal/congestion"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/status"
@@ -54,11 +55,13 @@ func (s *byteSize) Set(text string) error {
 type clusterOptions struct {
 	seeds                []string
 	certificateDirectory string
+	congestionControl    string
 }
 
 func (o *clusterOptions) addFlags(command *cobra.Command) {
 	command.Flags().StringSliceVar(&o.seeds, "join", nil, "HOST:PORT of some store nodes, separated by commas")
 	command.Flags().StringVar(&o.certificateDirectory, "certs-dir", "", "directory with the cluster's ca.crt and node.pem")
+	command.Flags().StringVar(&o.congestionControl, "tcp-congestion-control", string(congestion.Default), "algorithm for connections between nodes on Linux; empty for the system's default")
 }
 
 func (o *clusterOptions) validateSeeds() error {
@@ -77,7 +80,12 @@ func (o *clusterOptions) loadIdentity() (*pki.Identity, error) {
 	if o.certificateDirectory == "" {
 		return nil, errors.New("--certs-dir is required; `lamina certs create` writes that directory")
 	}
-	return pki.Load(o.certificateDirectory)
+	identity, err := pki.Load(o.certificateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	identity.ConfigureSocket = congestion.Algorithm(o.congestionControl).ConfigureSocket
+	return identity, nil
 }
 
 func (o *clusterOptions) connect(zone string) (*store.Connection, error) {

@@ -71,7 +71,7 @@ func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Con
 		if len(nodes) == 0 {
 			return o.openDevDirectory(command.Context(), directory, logger, body)
 		}
-		cluster = clusterOptions{localcluster.ListAddresses(nodes), localcluster.GetCertificateDirectory(directory)}
+		cluster = clusterOptions{seeds: localcluster.ListAddresses(nodes), certificateDirectory: localcluster.GetCertificateDirectory(directory)}
 	} else if o.dataDirectory != "" {
 		return errors.New("--data-dir, --join and --fdb-cluster-file each select a store; set one of them, as a flag or a LAMINA_ variable")
 	}

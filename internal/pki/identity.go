@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,7 +21,9 @@ import (
 // handshake, so replaced certificates take effect without a restart.
 type Identity struct {
 	ClusterID string
-	directory string
+	// ConfigureSocket, if not nil, is the Control function of Listen and Dial.
+	ConfigureSocket func(network, address string, socket syscall.RawConn) error
+	directory       string
 }
 
 // Load returns the identity in a certificate directory.
@@ -81,7 +84,7 @@ func (i *Identity) ListProblems() []health.Problem {
 
 // Listen accepts connections from the cluster's nodes on a TCP address.
 func (i *Identity) Listen(address string) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", address)
+	listener, err := (&net.ListenConfig{Control: i.ConfigureSocket}).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +99,7 @@ func (i *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&tls.Dialer{NetDialer: &net.Dialer{Control: configureSocket}, Config: config}).DialContext(ctx, "tcp", address)
+	return (&tls.Dialer{NetDialer: &net.Dialer{Control: i.ConfigureSocket}, Config: config}).DialContext(ctx, "tcp", address)
 }
 
 func (i *Identity) loadConfig() (*tls.Config, error) {
