@@ -51,14 +51,15 @@ type Config struct {
 
 // Node is a running store node.
 type Node struct {
-	config    Config
-	lock      io.Closer
-	server    *rpc.Server
-	client    *rpc.Client
-	locator   *locator.Locator
-	sequencer *sequencer.Sequencer
-	placement *placement.Controller
-	hold      *logHold
+	config Config
+	lock   io.Closer
+	server *rpc.Server
+	// client carries Raft and reports, which must not queue behind the slices and copies of dataClient.
+	client, dataClient *rpc.Client
+	locator            *locator.Locator
+	sequencer          *sequencer.Sequencer
+	placement          *placement.Controller
+	hold               *logHold
 	// log and storage belong to the membership goroutine until stopped is closed.
 	log     *commitlog.Log
 	storage *storage.Storage
@@ -88,6 +89,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, lock: lock, server: rpc.NewServer(config.Listener), client: rpc.NewClient(config.Dial), stopped: make(chan struct{})}
 	n.server.LogMismatches(config.Logger)
 	n.client.LogMismatches(config.Logger)
+	n.dataClient = n.client.NewSibling()
 	n.locator = locator.New(n.client, append([]string{config.Self.Address}, config.Seeds...))
 	n.hold = openLogHold(config.FS, config.Directory, config.Logger)
 	n.sequencer, err = sequencer.Open(sequencer.Config{
@@ -157,6 +159,7 @@ func (n *Node) closeNetwork() {
 	n.server.Close()
 	n.locator.Close()
 	n.client.Close()
+	n.dataClient.Close()
 }
 
 func (n *Node) getRoleDirectory(role wire.Role) string {
