@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -20,7 +21,7 @@ const (
 )
 
 type readQueue struct {
-	peers  peerSet
+	peers  peerhealth.Tracker
 	hedges hedgeBudget
 	bulk   bulkWindows
 
@@ -115,7 +116,7 @@ func (c *Client) chooseReplica(topology *wire.Topology, index int, operation *re
 			if node == nil { // a former replica that has left the cluster
 				continue
 			}
-			target = &readTarget{node: node, penalty: ranking.CombineFlags(node.IsDown, c.reads.peers.isSuspect(node.Address, now), node.Zone != c.zone)}
+			target = &readTarget{node: node, penalty: ranking.CombineFlags(node.IsDown, c.reads.peers.IsSuspect(node.Address, now), node.Zone != c.zone)}
 			c.reads.targets[id] = target
 		}
 		if best == nil || target.penalty < best.penalty {
@@ -127,8 +128,8 @@ func (c *Client) chooseReplica(topology *wire.Topology, index int, operation *re
 
 func (c *Client) sendSharedMessage(target *readTarget) {
 	if len(target.message) > 0 {
-		timer := c.reads.peers.startTimer(target.node.Address)
-		c.sendReadMessage(c.transport, c.newReadMessage(target.node, target.message, c.reads.peers.getHedgeDelay(), nil), timer.stop)
+		timer := c.reads.peers.StartTimer(target.node.Address)
+		c.sendReadMessage(c.transport, c.newReadMessage(target.node, target.message, c.reads.peers.GetHedgeDelay(), nil), timer.Stop)
 		target.message = nil
 	}
 }

@@ -73,7 +73,7 @@ func (c *Client) handleReadReply(message *readMessage, response []byte, err erro
 		}
 	}
 	if err != nil || isBusy {
-		c.reads.peers.recordFailure(message.node.Address)
+		c.reads.peers.RecordFailure(message.node.Address)
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 
 // readCall is a set of operations that one caller waits for.
 type readCall struct {
-	// pendingCount has a share for each operation, and another until its validation.
+	// pendingCount counts the events that the caller waits for: the result of each
+	// operation and, in a fresh read, the proof that this result is current.
 	pendingCount atomic.Int32
 	done         chan struct{}
 	// isAbandoned means that the caller has returned, so no operation or repetition is sent again.

@@ -6,9 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
+
+// fixedHedgeDelay applies where the mean latency is no guide.
+const fixedHedgeDelay = 100 * time.Millisecond
 
 // transferTimePerByte extends the hedge delay of a large batch (50 MB/s).
 const transferTimePerByte = 20 * time.Nanosecond
@@ -40,8 +44,10 @@ type appendResult struct {
 
 // replication is the progress of one batch towards durability.
 type replication struct {
-	client   *Client
-	encoded  []byte
+	client  *Client
+	encoded []byte
+	// isBulk means that the batch is one large transaction, whose transfer time says nothing about a node.
+	isBulk   bool
 	attempts []appendAttempt
 	results  chan appendResult
 	routing  wire.Routing // its Epoch is 0 until a holder that pushes has answered
@@ -50,18 +56,21 @@ type replication struct {
 // replicateBatch appends a batch to as many log nodes as the replication factor,
 // in at least two zones if the cluster has them. Any nodes will do, so it adds
 // another instead of waiting for a slow one.
-func (c *Client) replicateBatch(ctx context.Context, encoded []byte) ([]wire.NodeID, wire.Routing, error) {
+func (c *Client) replicateBatch(ctx context.Context, encoded []byte, isBulk bool) ([]wire.NodeID, wire.Routing, error) {
 	defer c.startStepTimer("append").ObserveDuration()
 	topology, err := c.getTopology(ctx)
 	if err != nil {
 		return nil, wire.Routing{}, err
 	}
-	r := replication{client: c, encoded: encoded, results: make(chan appendResult, maxAppendAttempts)}
-	maxDelay := maxHedgeDelay
+	r := replication{client: c, encoded: encoded, isBulk: isBulk, results: make(chan appendResult, maxAppendAttempts)}
+	maxDelay := peerhealth.MaxHedgeDelay
 	if topology.GetMinBatchCopies() < topology.ReplicationFactor {
 		maxDelay = fixedHedgeDelay // a slow node cannot be avoided, so it raises the mean latency
 	}
-	hedgeDelay := min(c.commits.peers.getHedgeDelay(), maxDelay) + time.Duration(len(encoded))*transferTimePerByte
+	hedgeDelay := min(c.commits.peers.GetHedgeDelay(), maxDelay) + time.Duration(len(encoded))*transferTimePerByte
+	if isBulk {
+		hedgeDelay = max(hedgeDelay, fixedHedgeDelay)
+	}
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
 	for {
@@ -163,13 +172,14 @@ func assignPushTargets(topology *wire.Topology, previous, added []appendAttempt)
 }
 
 func (r *replication) sendAppend(node *wire.Node, pushTargets wire.Bitmap) {
-	var timer callTimer
-	if len(r.encoded) <= maxBatchBytes {
-		timer = r.client.commits.peers.startTimer(node.Address)
+	var timer peerhealth.CallTimer
+	transport := r.client.bulkTransport
+	if !r.isBulk {
+		timer, transport = r.client.commits.peers.StartTimer(node.Address), r.client.transport
 	}
 	results := r.results
-	r.client.transport.Start(node.Address, wire.MethodAppend, wire.AppendPushTargets(r.encoded, pushTargets), func(payload []byte, err error) {
-		timer.stop(err)
+	transport.Start(node.Address, wire.MethodAppend, wire.AppendPushTargets(r.encoded, pushTargets), func(payload []byte, err error) {
+		timer.Stop(err)
 		results <- appendResult{node.ID, payload, err}
 	})
 }
@@ -187,7 +197,7 @@ func (r *replication) chooseLogNode(topology *wire.Topology, expected []*wire.No
 		if sharesZone && len(expected) >= topology.ReplicationFactor {
 			continue // only a second zone is missing
 		}
-		isSuspect := r.client.commits.peers.isSuspect(node.Address, now)
+		isSuspect := r.client.commits.peers.IsSuspect(node.Address, now)
 		rank := uint64(ranking.CombineFlags(node.IsDown, isSuspect, sharesZone))<<32 | uint64(rand.Uint32())
 		if best.node == nil || rank < bestRank {
 			best, bestRank = appendAttempt{node: node, isSuspect: isSuspect || node.IsDown}, rank
@@ -201,7 +211,7 @@ func (r *replication) recordResult(result appendResult) {
 	response, err := wire.DecodeAppendResponse(result.payload)
 	if result.err != nil || err != nil || response.Holder != result.node {
 		attempt.state = appendFailed
-		r.client.commits.peers.recordFailure(attempt.node.Address)
+		r.client.commits.peers.RecordFailure(attempt.node.Address)
 		return
 	}
 	attempt.state = appendDurable

@@ -5,7 +5,8 @@ package ranking
 func CombineFlags(flags ...bool) int {
 	rank := 0
 	for _, isSet := range flags {
-		if rank *= 2; isSet {
+		rank *= 2
+		if isSet {
 			rank++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -44,20 +45,20 @@ type copier struct {
 	// appliedBytes counts the mutations since the last fetch started, with the given byteLimit.
 	appliedBytes, byteLimit int
 	// cursor rotates over the missing ranges, so that none waits for a large or unavailable one.
-	cursor       []byte
-	failureTimes map[wire.NodeID]time.Time
+	cursor  []byte
+	sources *peerhealth.Tracker
 	// unflushedRangeCount counts the copies that have finished since the last flush started.
 	unflushedRangeCount int
 }
 
 type page struct {
 	kv.RangeResult
-	source wire.NodeID
-	err    error
+	sourceAddress string
+	err           error
 }
 
 func newCopier() copier {
-	return copier{fetched: make(chan page, 1), failureTimes: map[wire.NodeID]time.Time{}}
+	return copier{fetched: make(chan page, 1), sources: &peerhealth.Tracker{}}
 }
 
 func (c *copier) recordMutations(mutations []kv.Mutation) {
@@ -90,7 +91,7 @@ func (a *applier) startPageFetch(ctx context.Context) {
 	index := topology.FindRange(span.Begin)
 	span = span.Intersect(topology.GetBounds(index))
 	c.cursor = span.End
-	source := a.choosePeer(topology, topology.Ranges[index].Replicas, []wire.NodeID{a.config.ID}, c.failureTimes)
+	source := a.choosePeer(topology, topology.Ranges[index].Replicas, []wire.NodeID{a.config.ID}, c.sources)
 	if source == nil {
 		return
 	}
@@ -119,7 +120,7 @@ func (a *applier) startPageFetch(ctx context.Context) {
 			duration := min(time.Duration(byteCount+appliedBytes)*(time.Second/copyBytesPerSecond), time.Duration(byteCount)*(time.Second/minCopyBytesPerSecond))
 			wait.Sleep(ctx, duration-time.Since(startTime))
 		}
-		c.fetched <- page{result, source.ID, err}
+		c.fetched <- page{result, source.Address, err}
 	})
 }
 
@@ -128,10 +129,10 @@ func (a *applier) applyPage(fetched page) {
 	copied, laterMutations := c.requested, c.laterMutations
 	c.isFetching, c.requested, c.laterMutations = false, nil, nil
 	if fetched.err != nil {
-		c.failureTimes[fetched.source] = time.Now()
+		c.sources.RecordFailure(fetched.sourceAddress)
 		return
 	}
-	delete(c.failureTimes, fetched.source)
+	c.sources.ForgetFailure(fetched.sourceAddress)
 	if copied == nil {
 		return
 	}

@@ -8,31 +8,11 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-const (
-	// suspicionDuration is how long a peer is avoided after a failure or a timeout.
-	suspicionDuration = 30 * time.Second
-	scanTimeout       = 2 * time.Second
-)
-
-// rankPeer returns a lower value for a peer that is more likely to answer soon.
-// Suspected peers rank last, in the order of their failures. node may be nil.
-func rankPeer(node *wire.Node, zone string, failureTime time.Time, isLastResort bool) int64 {
-	switch age := time.Since(failureTime); {
-	case age < suspicionDuration:
-		return 4 + int64(suspicionDuration-age)
-	case node != nil && node.IsDown:
-		return 3
-	case isLastResort:
-		return 2
-	case node == nil || node.Zone != zone:
-		return 1
-	default:
-		return 0
-	}
-}
+const scanTimeout = 2 * time.Second
 
 // getNewestTopology returns the later of known and the locator's topology.
 func (s *Storage) getNewestTopology(known *wire.Topology) *wire.Topology {
@@ -43,12 +23,12 @@ func (s *Storage) getNewestTopology(known *wire.Topology) *wire.Topology {
 }
 
 // choosePeer returns the best of candidates that is not in excluded, or nil.
-func (s *Storage) choosePeer(topology *wire.Topology, candidates, excluded []wire.NodeID, failureTimes map[wire.NodeID]time.Time) *wire.Node {
+func (s *Storage) choosePeer(topology *wire.Topology, candidates, excluded []wire.NodeID, health *peerhealth.Tracker) *wire.Node {
 	var best *wire.Node
 	var bestRank int64
 	for _, id := range candidates {
 		if node := topology.FindNode(id); node != nil && !slices.Contains(excluded, id) {
-			if rank := rankPeer(node, s.config.Zone, failureTimes[id], false); best == nil || rank < bestRank {
+			if rank := health.RankPeer(node.Address, node.IsDown, node.Zone != s.config.Zone); best == nil || rank < bestRank {
 				best, bestRank = node, rank
 			}
 		}

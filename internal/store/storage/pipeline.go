@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -64,7 +65,7 @@ type pipeline struct {
 	steps          []*step
 	collectedBytes int
 	activePulls    map[wire.NodeID]*pull
-	failureTimes   map[wire.NodeID]time.Time
+	holders        peerhealth.Tracker
 	pullFinished   chan struct{}
 
 	mu            sync.Mutex
@@ -74,7 +75,7 @@ type pipeline struct {
 func newPipeline(s *Storage, current *assignment) *pipeline {
 	return &pipeline{
 		Storage: s, assignment: current, pullFinished: make(chan struct{}, 1),
-		activePulls: map[wire.NodeID]*pull{}, failureTimes: map[wire.NodeID]time.Time{},
+		activePulls: map[wire.NodeID]*pull{},
 	}
 }
 
@@ -166,9 +167,10 @@ func (p *pipeline) collectPulls() {
 // endPull lets the slices that call has not delivered be requested again.
 func (p *pipeline) endPull(call *pull, hasSucceeded bool) {
 	delete(p.activePulls, call.holder.ID)
-	delete(p.failureTimes, call.holder.ID)
-	if !hasSucceeded {
-		p.failureTimes[call.holder.ID] = time.Now()
+	if hasSucceeded {
+		p.holders.ForgetFailure(call.holder.Address)
+	} else {
+		p.holders.RecordFailure(call.holder.Address)
 	}
 	for _, pending := range call.slices {
 		if pending.isRequested = false; !hasSucceeded {
@@ -239,7 +241,7 @@ func (p *pipeline) addToPull(pending *pendingSlice, at *assignment) {
 
 // chooseHolder returns the best holder that has not failed in this round, or nil.
 func (p *pipeline) chooseHolder(pending *pendingSlice) *wire.Node {
-	return p.choosePeer(p.getNewestTopology(p.assignment.topology), pending.batch.Holders, pending.tried, p.failureTimes)
+	return p.choosePeer(p.getNewestTopology(p.assignment.topology), pending.batch.Holders, pending.tried, &p.holders)
 }
 
 func (p *pipeline) sendPull(call *pull) {

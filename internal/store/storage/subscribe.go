@@ -7,6 +7,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -24,7 +25,6 @@ const (
 type orderSource struct {
 	address      string
 	isSubscribed bool
-	failureTime  time.Time // zero once it has delivered the newest record
 }
 
 // subscriber receives the order records in sequence. A subscription cannot be
@@ -33,6 +33,7 @@ type subscriber struct {
 	*Storage
 	// arrived tells the applier of new records. ended and delayed wake run.
 	arrived, ended, delayed chan struct{}
+	health                  peerhealth.Tracker
 
 	mu              sync.Mutex
 	sources         map[string]*orderSource
@@ -110,11 +111,13 @@ func (s *subscriber) chooseSource() *orderSource {
 			s.sources[address] = &orderSource{address: address}
 		}
 		source := s.sources[address]
-		if rank := rankPeer(nodes[address], s.config.Zone, source.failureTime, address == leader); best == nil || rank < bestRank {
+		node := nodes[address]
+		rank := s.health.RankPeer(address, node != nil && node.IsDown, address == leader, node == nil || node.Zone != s.config.Zone)
+		if best == nil || rank < bestRank {
 			best, bestRank = source, rank
 		}
 	}
-	if best == nil || len(s.records) >= maxQueuedRecords || time.Since(best.failureTime) < locator.RetryInterval {
+	if best == nil || len(s.records) >= maxQueuedRecords || time.Since(s.health.GetFailureTime(best.address)) < locator.RetryInterval {
 		return nil
 	}
 	return best
@@ -139,7 +142,7 @@ func (s *subscriber) startSubscription(source *orderSource) {
 		defer s.mu.Unlock()
 		source.isSubscribed = false
 		if err != nil || end.IsTrimmed {
-			source.failureTime = time.Now()
+			s.health.RecordFailure(source.address)
 		}
 		if end.IsTrimmed && s.receivedVersion == request.After { // a delayed answer about an earlier position proves nothing
 			s.hasGap = true
@@ -164,7 +167,7 @@ func (s *subscriber) receiveRecords(source *orderSource, payload []byte) {
 		}
 	}
 	if records[len(records)-1].Version == s.receivedVersion {
-		source.failureTime = time.Time{}
+		s.health.ForgetFailure(source.address)
 	}
 }
 
@@ -177,7 +180,7 @@ func (s *subscriber) monitorSource(ctx context.Context, source *orderSource) {
 		isSlow := isDelayed || silence >= silenceTimeout
 		if isSlow {
 			s.metrics.sourceSwitches.Inc()
-			source.failureTime = time.Now()
+			s.health.RecordFailure(source.address)
 		}
 		hasEnded := !source.isSubscribed
 		s.mu.Unlock()
