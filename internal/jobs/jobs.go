@@ -41,6 +41,21 @@ func Add[State any](transaction *kv.Transaction, key []byte, state State) error 
 	return catalog.WriteValue(transaction, key, row[State]{State: state})
 }
 
+// Read returns the state of the job under key, or nil, and the store time at which its last lease ends.
+func Read[State any](ctx context.Context, transaction *kv.Transaction, key []byte) (state *State, leaseEnd time.Duration, err error) {
+	stored, err := catalog.ReadValue[row[State]](ctx, transaction, key)
+	if stored == nil {
+		return nil, 0, err
+	}
+	return &stored.State, stored.LeaseEnd, nil
+}
+
+// IsAnyQueued reports whether a job has a key that starts with prefix.
+func IsAnyQueued(ctx context.Context, transaction *kv.Transaction, prefix []byte) (bool, error) {
+	result, err := transaction.GetRange(ctx, kv.RangeRead{Range: kv.PrefixRange(prefix), RowLimit: 1})
+	return len(result.Rows) > 0, err
+}
+
 // Claim is a job whose lease this node took. One goroutine uses it.
 type Claim[State any] struct {
 	Key []byte
@@ -67,15 +82,26 @@ func (c *Claim[State]) update(ctx context.Context, change func(*kv.Transaction, 
 // Save stores state, atomically with the writes of body, which may be nil or run
 // several times. After an error the job must return, since the outcome may be unknown.
 func (c *Claim[State]) Save(ctx context.Context, state State, body func(*kv.Transaction) error) error {
-	err := c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
-		stored.State = state
-		if err := catalog.WriteValue(transaction, c.Key, stored); err != nil || body == nil {
-			return err
+	return c.Change(ctx, func(transaction *kv.Transaction, stored *State) error {
+		if *stored = state; body == nil {
+			return nil
 		}
 		return body(transaction)
 	})
+}
+
+// Change is Save for a body that derives the new state from a private copy of the stored one.
+func (c *Claim[State]) Change(ctx context.Context, body func(*kv.Transaction, *State) error) error {
+	var changed State
+	err := c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+		if err := body(transaction, &stored.State); err != nil {
+			return err
+		}
+		changed = stored.State
+		return catalog.WriteValue(transaction, c.Key, stored)
+	})
 	if err == nil {
-		c.State = state
+		c.State = changed
 	}
 	return err
 }

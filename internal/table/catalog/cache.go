@@ -137,6 +137,9 @@ func (c *Cache) resolveTable(ctx context.Context, at kv.ReadVersion, tableName s
 	if err != nil {
 		return nil, err
 	}
+	if table.IsCreating {
+		return nil, ErrTableNotFound
+	}
 	tags, err := ReadValue[map[string]string](ctx, kv.NewTransaction(c.store, at), keys.TableTags(table.ID))
 	if err != nil {
 		return nil, err

@@ -70,6 +70,10 @@ type Table struct {
 	// SettingsRevision rises with each change of Settings, so that caches reload them.
 	SettingsRevision uint64 `json:",omitempty"`
 
+	// IsCreating means that a restore or an import is still filling the table. A Cache
+	// does not find such a table, so no item call can use it.
+	IsCreating bool `json:",omitempty"`
+
 	// The remaining fields do not affect item calls.
 	UUID               string
 	CreatedAt          time.Time
@@ -80,6 +84,16 @@ type Table struct {
 	PayPerRequestSince time.Time `json:",omitzero"`
 	TableClass         string    `json:",omitempty"`
 	Capacity           Capacity  `json:",omitzero"`
+	// RestoredFrom is nil unless a restore created the table.
+	RestoredFrom *RestoreSource `json:",omitempty"`
+}
+
+// RestoreSource says what a restore has read.
+type RestoreSource struct {
+	TableName string
+	// BackupID is empty for a restore to a point in time.
+	BackupID string `json:",omitempty"`
+	Time     time.Time
 }
 
 // FindIndex returns the index with the given name, or nil.

@@ -85,7 +85,7 @@ func (c *Controller) presplitTable(ctx context.Context, tableName string) {
 	ctx, cancel := context.WithTimeout(ctx, presplitTimeout)
 	defer cancel()
 	err := kv.RunTransaction(ctx, c.config.Store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-		table, err := c.config.Catalog.Get(ctx, transaction.At, tableName)
+		table, err := catalog.Read(ctx, transaction, tableName)
 		if err != nil {
 			return err
 		}

@@ -84,6 +84,9 @@ func (c *Controller) UpdateTable(ctx context.Context, caller Caller, request *sc
 		if err != nil {
 			return nil, err
 		}
+		if err := schema.CheckCreated(table); err != nil {
+			return nil, err
+		}
 		change, err := request.Apply(table, transaction.At.WallTime.UTC())
 		if err != nil {
 			return nil, err

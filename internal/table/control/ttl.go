@@ -25,6 +25,9 @@ func (c *Controller) UpdateTimeToLive(ctx context.Context, caller Caller, reques
 		if err != nil {
 			return nil, err
 		}
+		if err := schema.CheckCreated(table); err != nil {
+			return nil, err
+		}
 		if err := request.CheckTransition(table.TimeToLive); err != nil {
 			return nil, err
 		}

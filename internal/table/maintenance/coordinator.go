@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,6 +62,7 @@ func (r *Runner) runTask(ctx context.Context, task periodicTask) error {
 			if err != nil {
 				return err
 			}
+			tables = slices.DeleteFunc(tables, func(table *catalog.Table) bool { return table.IsCreating })
 			list = &tableList{transaction.At.MetadataVersion, tables}
 			r.tables.Store(list)
 		}

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	statusActive = "ACTIVE"
+	statusActive   = "ACTIVE"
+	statusCreating = "CREATING"
 
 	// maxListLimit is the page size of ListTables, ListStreams and DescribeStream.
 	maxListLimit = 100
@@ -71,6 +72,10 @@ func (a Account) DescribeTable(table *catalog.Table, statistics *catalog.Statist
 		DeletionProtectionEnabled: table.DeletionProtection,
 		CapacityDescription:       describeCapacity(table, table.Capacity),
 	}
+	if table.IsCreating {
+		description.TableStatus = statusCreating
+	}
+	description.RestoreSummary = a.describeRestore(table)
 	types := collectAttributeTypes(table)
 	for _, name := range slices.Sorted(maps.Keys(types)) {
 		description.AttributeDefinitions = append(description.AttributeDefinitions, AttributeDefinition{name, string(types[name])})
@@ -111,8 +116,11 @@ func (a Account) describeIndex(table *catalog.Table, index *catalog.Index, usage
 	if !index.IsLocal {
 		description.IndexStatus, description.CapacityDescription = statusActive, describeCapacity(table, index.Capacity)
 	}
+	if table.IsCreating && !index.IsLocal {
+		description.IndexStatus = statusCreating
+	}
 	if index.State == catalog.IndexBackfilling {
-		description.IndexStatus, description.Backfilling = "CREATING", new(true)
+		description.IndexStatus, description.Backfilling = statusCreating, new(true)
 	}
 	return description
 }

@@ -28,6 +28,7 @@ type TableDescription struct {
 	StreamSpecification       *StreamSpecification `json:",omitempty"`
 	LatestStreamArn           string               `json:",omitempty"`
 	LatestStreamLabel         string               `json:",omitempty"`
+	RestoreSummary            *RestoreSummary      `json:",omitempty"`
 	DeletionProtectionEnabled bool
 	CapacityDescription
 }
