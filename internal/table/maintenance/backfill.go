@@ -14,13 +14,27 @@ import (
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
-// runBackfill writes the entries of one segment of a table.
+// maxUndividedRows is the size of the largest table whose backfill is one job.
+const maxUndividedRows = 100
+
+// runBackfill writes the entries of one segment of a table, or of all of a small one.
 func (r *Runner) runBackfill(ctx context.Context, claimed *claim) (isDone bool, err error) {
-	table, _, err := r.readJobTable(ctx, claimed)
+	table, at, err := r.readJobTable(ctx, claimed)
 	if err != nil {
 		return false, ignoreDropped(err)
 	}
 	segment := keys.SegmentRange(keys.ItemPrefix(table.ID), int(claimed.Segment), backfillSegmentCount)
+	if claimed.Kind == kindNewBackfill {
+		segment = kv.PrefixRange(keys.ItemPrefix(table.ID))
+		results, err := r.Store.GetRanges(ctx, at.Version, []kv.RangeRead{{Range: segment, RowLimit: maxUndividedRows}})
+		if err != nil {
+			return false, err
+		}
+		if results[0].More {
+			err = r.runCleanup(ctx, func(transaction *kv.Transaction) error { return divideBackfill(ctx, transaction, claimed) })
+			return err == nil, ignoreDropped(err)
+		}
+	}
 	isComplete, err := claimed.processRange(segment, func(remaining kv.Range) (kv.Range, error) {
 		step := backfillStep{runner: r, indexID: claimed.IndexID, firstHeads: map[string][]byte{}}
 		startTime := time.Now()
@@ -37,6 +51,22 @@ func (r *Runner) runBackfill(ctx context.Context, claimed *claim) (isDone bool, 
 		err = r.runCleanup(ctx, func(transaction *kv.Transaction) error { return finishSegment(ctx, transaction, claimed) })
 	}
 	return isComplete && err == nil, ignoreDropped(err)
+}
+
+// divideBackfill replaces a kindNewBackfill job by one job for each segment.
+func divideBackfill(ctx context.Context, transaction *kv.Transaction, claimed *claim) error {
+	stored, err := catalog.ReadValue[job](ctx, transaction, claimed.buildKey())
+	if err != nil || stored == nil { // It was completed, divided or dropped meanwhile.
+		return err
+	}
+	transaction.Write(kv.Clear(claimed.buildKey()))
+	for segment := range uint8(backfillSegmentCount) {
+		backfill := job{Kind: kindBackfill, TableName: claimed.TableName, IndexID: claimed.IndexID, Segment: segment}
+		if err := backfill.write(transaction); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // backfillStep is the state of one batch across its attempts.
@@ -106,23 +136,20 @@ func finishSegment(ctx context.Context, transaction *kv.Transaction, claimed *cl
 // reportBackfillProgress publishes the fraction of the hash space that each
 // backfill has passed.
 func (r *Runner) reportBackfillProgress(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
+	jobs, err := listJobs(ctx, kv.NewTransaction(r.Store, at), keys.JobPrefix())
+	if err != nil {
+		return err
+	}
+	jobsByIndex := map[uint32][]*job{}
+	for _, pending := range jobs {
+		jobsByIndex[pending.IndexID] = append(jobsByIndex[pending.IndexID], pending)
+	}
 	progress := map[[2]string]float64{}
 	for _, table := range tables {
 		for _, target := range walk.ListIndexes(table) {
-			if *target.State != catalog.IndexBackfilling {
-				continue
+			if *target.State == catalog.IndexBackfilling {
+				progress[[2]string{table.Name, target.Name}] = getCompletedFraction(table, jobsByIndex[target.ID])
 			}
-			jobs, err := listJobs(ctx, kv.NewTransaction(r.Store, at), keys.IndexJobPrefix(target.ID))
-			if err != nil {
-				return err
-			}
-			fraction := 1.0
-			for _, pending := range jobs {
-				if begin := float64(pending.Segment) / backfillSegmentCount; pending.Kind == kindBackfill {
-					fraction -= begin + 1.0/backfillSegmentCount - max(begin, keys.GetItemHashFraction(table.ID, pending.Cursor))
-				}
-			}
-			progress[[2]string{table.Name, target.Name}] = fraction
 		}
 	}
 	r.metrics.backfillProgress.Reset()
@@ -130,4 +157,17 @@ func (r *Runner) reportBackfillProgress(ctx context.Context, at kv.ReadVersion, 
 		r.metrics.backfillProgress.WithLabelValues(labels[:]...).Set(fraction)
 	}
 	return nil
+}
+
+func getCompletedFraction(table *catalog.Table, jobs []*job) float64 {
+	fraction := 1.0
+	for _, pending := range jobs {
+		switch begin := float64(pending.Segment) / backfillSegmentCount; pending.Kind {
+		case kindNewBackfill:
+			return 0
+		case kindBackfill:
+			fraction -= begin + 1.0/backfillSegmentCount - max(begin, keys.GetItemHashFraction(table.ID, pending.Cursor))
+		}
+	}
+	return fraction
 }

@@ -17,8 +17,12 @@ const (
 	// kindBackfill builds an index for one segment of a table.
 	kindBackfill jobKind = 1
 	// kindSweep deletes the expired items in one bucket of a time-to-live index.
-	kindSweep    jobKind = 2
-	jobKindCount jobKind = 3
+	kindSweep jobKind = 2
+	// kindNewBackfill builds the whole index of a small table, and replaces itself by
+	// kindBackfill jobs on any other. So it is short, and never waits behind a long job.
+	kindNewBackfill jobKind = 3
+
+	jobKindCount jobKind = 4
 )
 
 // backfillSegmentCount is the number of jobs that share a backfill.
@@ -46,14 +50,9 @@ func (j *job) write(transaction *kv.Transaction) error {
 	return catalog.WriteValue(transaction, j.buildKey(), j)
 }
 
-// ScheduleBackfill queues the jobs that build a secondary or time-to-live index.
+// ScheduleBackfill queues the job that builds a secondary or time-to-live index.
 // transaction must be the one that adds the index to the table's descriptor.
 func ScheduleBackfill(transaction *kv.Transaction, tableName string, indexID uint32) error {
-	for segment := range uint8(backfillSegmentCount) {
-		backfill := job{Kind: kindBackfill, TableName: tableName, IndexID: indexID, Segment: segment}
-		if err := backfill.write(transaction); err != nil {
-			return err
-		}
-	}
-	return nil
+	backfill := job{Kind: kindNewBackfill, TableName: tableName, IndexID: indexID}
+	return backfill.write(transaction)
 }

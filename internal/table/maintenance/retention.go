@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -43,7 +44,8 @@ func (r *Runner) announceRetention(ctx context.Context) {
 	for logged := r.StreamRetention; ctx.Err() == nil; {
 		applied, err := r.refreshAnnouncement(ctx)
 		r.reportFailure(ctx, "announce_retention", err)
-		delay := announcementInterval
+		// Without the jitter, nodes that started together would all commit an announcement.
+		delay := announcementInterval + rand.N(announcementInterval/4)
 		if err != nil {
 			delay = pollInterval
 		} else if applied != logged {

@@ -38,7 +38,7 @@ const (
 
 const (
 	pollInterval = time.Second
-	// maxJobsPerKind bounds the backfill jobs, and the sweep jobs, on one node.
+	// maxJobsPerKind bounds the running jobs of each kind on one node.
 	maxJobsPerKind = 2
 )
 
@@ -62,6 +62,8 @@ type Runner struct {
 	pollRequests  chan struct{}
 	runningCounts [jobKindCount]atomic.Int32
 	tables        atomic.Pointer[tableList]
+	// sweepCheckCount counts the tables that scheduleSweeps has checked, which it does in turn.
+	sweepCheckCount atomic.Int64
 }
 
 // NewRunner returns a Runner. It starts no goroutine.
@@ -111,7 +113,7 @@ func listJobs(ctx context.Context, transaction *kv.Transaction, prefix []byte) (
 	return catalog.ReadValues[job](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(prefix)})
 }
 
-// claimJobs takes as many unleased jobs as the node has room for, in random order.
+// claimJobs takes as many unleased jobs as the node has room for.
 func (r *Runner) claimJobs(ctx context.Context, start func(*claim)) error {
 	ctx, cancel := context.WithTimeout(ctx, leaseDuration)
 	defer cancel()
@@ -127,11 +129,11 @@ func (r *Runner) claimJobs(ctx context.Context, start func(*claim)) error {
 	if err != nil {
 		return err
 	}
-	for _, i := range rand.Perm(len(available)) {
-		if kind := available[i].Kind; kind >= jobKindCount || r.runningCounts[kind].Load() >= maxJobsPerKind {
+	for _, next := range orderJobs(available) {
+		if kind := next.Kind; kind >= jobKindCount || r.runningCounts[kind].Load() >= maxJobsPerKind {
 			continue
 		}
-		claimed, err := r.claimJob(ctx, available[i])
+		claimed, err := r.claimJob(ctx, next)
 		if err == nil {
 			r.runningCounts[claimed.Kind].Add(1)
 			start(claimed)
@@ -140,6 +142,20 @@ func (r *Runner) claimJobs(ctx context.Context, start func(*claim)) error {
 		}
 	}
 	return nil
+}
+
+// orderJobs puts jobs in random order, so that nodes seldom claim the same one. The newest
+// backfill comes first, so that its caller does not wait for a long queue of earlier ones.
+func orderJobs(jobs []*job) []*job {
+	var ordered []*job
+	for _, listed := range slices.Backward(jobs) { // Keys are ordered by index id.
+		if listed.Kind == kindNewBackfill {
+			ordered = append(ordered, listed)
+			break
+		}
+	}
+	rand.Shuffle(len(jobs), func(i, j int) { jobs[i], jobs[j] = jobs[j], jobs[i] })
+	return append(ordered, jobs...)
 }
 
 // runJob works on a claimed job until it is done, fails, or loses its lease.
@@ -153,7 +169,7 @@ func (r *Runner) runJob(ctx context.Context, claimed *claim) {
 	var isDone bool
 	var err error
 	switch claimed.Kind {
-	case kindBackfill:
+	case kindBackfill, kindNewBackfill:
 		isDone, err = r.runBackfill(workContext, claimed)
 		r.reportFailure(workContext, "backfill", err)
 	case kindSweep:

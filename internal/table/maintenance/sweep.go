@@ -22,12 +22,17 @@ const (
 	maxSweepBytes    = 40 << 20
 )
 
-// scheduleSweeps creates a job for each time-to-live bucket that has an expired item.
+// maxTablesPerCheck bounds the scans of one scheduleSweeps, which would otherwise delay calls.
+const maxTablesPerCheck = 16
+
+// scheduleSweeps creates a job for each time-to-live bucket, of the next few tables, that has an expired item.
 func (r *Runner) scheduleSweeps(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
 	var sweeps []job
 	var dueRanges []kv.Range
-	for _, table := range tables {
-		for bucket := uint8(0); table.TimeToLive != nil && bucket < expiry.BucketCount; bucket++ {
+	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Table) bool { return table.TimeToLive == nil })
+	for range min(len(tables), maxTablesPerCheck) {
+		table := tables[r.sweepCheckCount.Add(1)%int64(len(tables))]
+		for bucket := range uint8(expiry.BucketCount) {
 			sweeps = append(sweeps, job{Kind: kindSweep, TableName: table.Name, IndexID: table.TimeToLive.IndexID, Segment: bucket})
 			dueRanges = append(dueRanges, expiry.GetDueRange(table.TimeToLive, bucket, at.WallTime))
 		}
