@@ -17,6 +17,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/bench"
 	"github.com/beacon-ledger/lamina/internal/bench/breadth"
+	"github.com/beacon-ledger/lamina/internal/bench/bulk"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 )
 
@@ -27,6 +28,7 @@ type benchOptions struct {
 	config       bench.Config
 	breadth      breadth.Config
 	schedule     []string
+	bulkLoad     string
 	caFile       string
 	timelineFile string
 	printJSON    bool
@@ -48,7 +50,8 @@ func newBenchCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringSliceVar(&options.client.Endpoints, "endpoints", []string{"127.0.0.1:8000"}, "API nodes, as HOST:PORT,...")
 	flags.DurationVar(&options.startTimeout, "wait", 30*time.Second, "time to wait for a cluster that is still starting")
-	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), fmt.Sprintf("one of %v, or %s to time every operation", bench.Workloads, breadthWorkload))
+	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), fmt.Sprintf("one of %v; %s to time every operation; or %s for --bulk alone", bench.Workloads, breadthWorkload, bulkWorkload))
+	flags.StringVar(&options.bulkLoad, "bulk", "", fmt.Sprintf("repeat the last step beside a costly load, as NAME or NAME:CLIENTS; one of %v", bulk.ListLoads()))
 	flags.Int64Var(&config.AccountCount, "accounts", config.AccountCount, "number of accounts")
 	flags.Float64Var(&config.Steps[0].Rate, "rate", config.Steps[0].Rate, "calls per second, over all generators")
 	flags.DurationVar(&config.Steps[0].Duration, "duration", config.Steps[0].Duration, "measured time; for breadth, the time per case, 1s unless set")
@@ -98,8 +101,11 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 	if err := client.WaitUntilReachable(command.Context(), o.startTimeout); err != nil {
 		return err
 	}
-	if o.config.Workload == breadthWorkload {
+	switch o.config.Workload {
+	case breadthWorkload:
 		return o.runBreadth(command, client)
+	case bulkWorkload:
+		return o.runBulkAlone(command)
 	}
 	return o.runPayments(command, client)
 }
@@ -129,6 +135,14 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 			return err
 		}
 	}
+	if o.bulkLoad != "" {
+		runner, cleanUp, prepareErr := o.prepareBulkLoad(command.Context())
+		if prepareErr != nil {
+			return prepareErr
+		}
+		defer func() { err = errors.Join(err, cleanUp()) }()
+		addBulkStep(&config, runner, command.OutOrStdout())
+	}
 	var timeline *os.File
 	if config.Timeline = o.timelineFile != ""; config.Timeline && config.GeneratorIndex == 0 {
 		if timeline, err = os.Create(o.timelineFile); err != nil {
@@ -145,7 +159,7 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 	}
 
 	tuneRuntime()
-	if os.Getenv("GOMAXPROCS") == "" {
+	if os.Getenv("GOMAXPROCS") == "" && o.bulkLoad == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.EstimateThreadCount()))
 	}
 	report, err := bench.Run(command.Context(), client, config, command.ErrOrStderr())

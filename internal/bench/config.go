@@ -9,6 +9,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -77,6 +78,8 @@ type Config struct {
 	// OnMeasured, if set, receives the merged figures on generator 0 before the final
 	// checks run. That report has no data size, and counts no violation yet.
 	OnMeasured func(*Report) error
+	// RunBeside, if set, runs during the workload, which began its warm-up at start.
+	RunBeside func(ctx context.Context, start time.Time) error
 }
 
 // NewConfig returns the default configuration.
@@ -106,7 +109,7 @@ func (c *Config) validate() error {
 	_, knownGates := gateProfiles[c.Gates]
 	switch {
 	case !slices.Contains(Workloads, c.Workload):
-		return fmt.Errorf("--workload must be breadth or one of %v, got %q", Workloads, c.Workload)
+		return fmt.Errorf("--workload must be breadth, bulk or one of %v, got %q", Workloads, c.Workload)
 	case len(c.Steps) == 0:
 		return errors.New("--schedule needs at least one step")
 	case c.AccountCount < 2*accountsPerMerchant:

@@ -217,6 +217,9 @@ func (g *generator) runWorkload(ctx context.Context, start *runStart) (*loadResu
 			return err
 		})
 	}
+	if g.config.RunBeside != nil {
+		group.Go(func() error { return g.config.RunBeside(ctx, g.start) })
+	}
 	group.Go(func() (err error) {
 		result.Usage, err = g.monitor.MeasurePeriods(ctx, g.start, g.recorder.periodEnds)
 		return err

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -71,6 +72,8 @@ type Request struct {
 	// TCP windows have then grown to the size of the responses.
 	KeepsConnection bool
 	AcceptsGzip     bool
+	// HasLowPriority makes the server treat the call as batch work, whose latency it does not protect.
+	HasLowPriority bool
 }
 
 // NewRequest returns a request that has a random idempotency key if it is a write.
@@ -135,6 +138,19 @@ func (c *Caller) sendAttempt(request *Request, endpoint *Endpoint, now time.Time
 	}
 	c.decompressed, err = fasthttp.AppendGunzipBytes(c.decompressed[:0], c.response.Body())
 	return c.decompressed, true, err
+}
+
+// SendUnanswered sends request on a new connection, and leaves the response unread.
+func (c *Caller) SendUnanswered(request Request) (io.Closer, error) {
+	endpoint := c.client.SelectEndpoint(nil)
+	conn, err := endpoint.dialConnection(defaultPolicy.AttemptTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := conn.Write(c.signer.buildMessage(&request, endpoint.address, time.Now())); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
 }
 
 // Call sends request until it has a final answer. The error is an *APIError,
@@ -214,8 +230,8 @@ func decodeAPIError(body []byte) *APIError {
 // Object is a JSON object in the input of CallJSON.
 type Object = map[string]any
 
-// CallJSON is Call with encoding/json, for calls whose CPU cost does not matter.
-// The output may be nil.
+// CallJSON is Call with encoding/json, for calls whose CPU cost and latency do not matter.
+// With normal priority, a generator that polls would slow the others' loading. The output may be nil.
 func (c *Client) CallJSON(ctx context.Context, operation Operation, input Object, output any) error {
 	body, err := json.Marshal(input)
 	if err != nil {
@@ -223,7 +239,9 @@ func (c *Client) CallJSON(ctx context.Context, operation Operation, input Object
 	}
 	caller := c.AcquireCaller()
 	defer caller.Release()
-	response, err := caller.Call(ctx, NewRequest(operation, body))
+	request := NewRequest(operation, body)
+	request.HasLowPriority = true
+	response, err := caller.Call(ctx, request)
 	if err == nil && output != nil {
 		err = json.Unmarshal(response.Body, output)
 	}

@@ -81,6 +81,9 @@ func (s *signer) buildMessage(request *Request, host string, now time.Time) []by
 	message = Append(message, "\r\nContent-Type: "+contentType+"\r\nX-Amz-Date: ", s.timestamp, "\r\nX-Amz-Target: ", target,
 		"\r\nAuthorization: AWS4-HMAC-SHA256 Credential=", s.accessKey, "/", s.date, scopeSuffix+", SignedHeaders=", signedHeaders, ", Signature=")
 	message = hex.AppendEncode(message, s.scratch)
+	if request.HasLowPriority {
+		message = append(message, "\r\nLamina-Priority: low"...)
+	}
 	if request.AcceptsGzip {
 		message = append(message, "\r\nAccept-Encoding: gzip"...)
 	}
