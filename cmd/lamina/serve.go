@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/beacon-ledger/lamina/internal/admin"
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -53,9 +54,9 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.service.ShardMaxAge, "shard-max-age", maintenance.DefaultShardMaxAge, "age at which a stream shard rolls over")
 	flags.DurationVar(&o.server.RequestTimeout, "request-timeout", api.DefaultRequestTimeout, "time to execute a call, including conflict retries and failovers")
 	flags.DurationVar(&o.server.TransferTimeout, "transfer-timeout", api.DefaultTransferTimeout, "time to receive a request, and to send a response")
-	flags.IntVar(&o.server.MaxInFlightRequests, "max-in-flight-requests", api.DefaultMaxInFlightRequests, "concurrent calls above which the node throttles")
-	o.maxInFlightSize = api.DefaultMaxInFlightBytes
-	flags.Var(&o.maxInFlightSize, "max-in-flight-bytes", "size of buffered requests and responses above which the node throttles")
+	flags.IntVar(&o.server.Admission.MaxSmallCalls, "max-in-flight-requests", admission.DefaultMaxSmallCalls, "concurrent small calls above which the node throttles")
+	o.maxInFlightSize = admission.DefaultMaxBulkBytes
+	flags.Var(&o.maxInFlightSize, "max-in-flight-bytes", "memory for bulk calls and their responses; further ones wait")
 }
 
 // validate runs before a node opens anything, and reports missing credentials first.
@@ -73,7 +74,7 @@ func (o *serveOptions) validate(process *processOptions) error {
 		return fmt.Errorf("--request-timeout must be positive and at most %v, which the token window allows for", token.MaxCallDuration)
 	case o.server.TransferTimeout <= 0:
 		return errors.New("--transfer-timeout must be a positive duration, such as 15s")
-	case o.server.MaxInFlightRequests < 1:
+	case o.server.Admission.MaxSmallCalls < 1:
 		return errors.New("--max-in-flight-requests must be at least 1")
 	case o.maxInFlightSize < minInFlightSize || o.maxInFlightSize > math.MaxInt:
 		return fmt.Errorf("--max-in-flight-bytes must be at least %v, so that the largest request fits", new(minInFlightSize))
@@ -102,7 +103,8 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, ba
 		return fmt.Errorf("--listen: %w", err)
 	}
 	config := o.server
-	config.MaxInFlightBytes = int(o.maxInFlightSize)
+	config.Admission.MaxBulkBytes, config.Admission.Store = int(o.maxInFlightSize), backend
+	config.Admission.HasTable = service.HasTable
 	config.Handler, config.Logger, config.Registerer = gate, logger, process.apiMetrics
 	config.CheckReady = gate.checkReady
 	server, err := api.NewServer(listener, config)
@@ -118,7 +120,7 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, ba
 	collector := newCollector(backend, peerClient, process.reporter)
 
 	// The service outlives ctx, because draining calls still need it.
-	serviceContext, stopService := context.WithCancel(context.Background())
+	serviceContext, stopService := context.WithCancel(admission.WithGate(context.Background(), server.GetGate()))
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stopService()

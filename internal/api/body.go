@@ -9,24 +9,24 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zlib"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
 
 const (
-	// bodyReadIncrement is the first reservation for a body. Later ones double
-	// it, so a client holds at most twice the bytes that it has really sent.
-	bodyReadIncrement = 8 << 10
+	// A body is read in steps that double between these sizes, and each is charged when it has arrived.
+	minBodyReadBytes = 8 << 10
+	maxBodyReadBytes = 256 << 10
 
 	maxPooledBufferBytes = 4 << 20
 )
 
 // buffer is pooled memory for a request or response body.
 type buffer struct {
-	data          []byte
-	pool          *sync.Pool
-	budget        *budget
-	reservedBytes int
+	data []byte
+	pool *sync.Pool
 }
 
 // Responses with many items have their own pool. Otherwise every buffer would grow to their size.
@@ -35,63 +35,67 @@ var (
 	largeBuffers = sync.Pool{New: smallBuffers.New}
 )
 
-func acquireBuffer(byteBudget *budget) *buffer { return acquirePooledBuffer(&smallBuffers, byteBudget) }
+func acquireBuffer() *buffer { return acquirePooledBuffer(&smallBuffers) }
 
-func acquireResponseBuffer(operation string, byteBudget *budget) *buffer {
+func acquireResponseBuffer(operation string) *buffer {
 	if operation == "GetRecords" || operation == "Scan" {
-		return acquirePooledBuffer(&largeBuffers, byteBudget)
+		return acquirePooledBuffer(&largeBuffers)
 	}
-	return acquireBuffer(byteBudget)
+	return acquireBuffer()
 }
 
-func acquirePooledBuffer(pool *sync.Pool, byteBudget *budget) *buffer {
+func acquirePooledBuffer(pool *sync.Pool) *buffer {
 	b := pool.Get().(*buffer)
-	b.pool, b.budget = pool, byteBudget
+	b.pool = pool
 	return b
 }
 
+// release returns b to the pool for its size. Otherwise every small buffer would
+// in time grow to the size of a large body, and be held by a small call.
 func (b *buffer) release() {
-	if b.reservedBytes > 0 {
-		b.budget.release(b.reservedBytes)
+	if cap(b.data) > admission.SmallCallCost {
+		b.pool = &largeBuffers
 	}
 	if cap(b.data) <= maxPooledBufferBytes {
-		pool := b.pool
-		*b = buffer{data: b.data[:0]}
-		pool.Put(b)
+		b.data = b.data[:0]
+		b.pool.Put(b)
 	}
 }
 
-// readBody fills b with all of source, up to protocol.MaxRequestBytes.
-func (b *buffer) readBody(source io.Reader) error {
+// readBody fills b with all of source, up to protocol.MaxRequestBytes, at the cost of ticket.
+func (b *buffer) readBody(ticket *admission.Ticket, source io.Reader) error {
 	for {
-		if len(b.data) == b.reservedBytes {
-			increment := min(max(b.reservedBytes, bodyReadIncrement), protocol.MaxRequestBytes+1-b.reservedBytes)
-			if !b.budget.tryAcquire(increment) {
-				return protocol.ErrOverloaded
-			}
-			b.reservedBytes += increment
-			b.data = slices.Grow(b.data, increment)
-		}
-		byteCount, err := source.Read(b.data[len(b.data):b.reservedBytes])
+		stepSize := min(max(len(b.data), minBodyReadBytes), maxBodyReadBytes)
+		b.data = slices.Grow(b.data, minBodyReadBytes)
+		byteCount, readErr := source.Read(b.data[len(b.data):min(len(b.data)+stepSize, cap(b.data))])
 		b.data = b.data[:len(b.data)+byteCount]
-		switch {
-		case len(b.data) > protocol.MaxRequestBytes:
+		if len(b.data) > protocol.MaxRequestBytes {
 			return protocol.ErrRequestTooLarge
-		case err == io.EOF:
-			return nil
-		case err != nil:
-			return translateReadError(err)
+		}
+		switch err := admission.Spend(ticket, admission.RequestByteCost*byteCount); {
+		case err != nil || readErr == io.EOF:
+			return err
+		case readErr != nil:
+			return translateReadError(readErr)
 		}
 	}
 }
 
-// decompressBody fills b with the gzip content of compressed.
-func (b *buffer) decompressBody(compressed []byte) error {
-	source, err := gzip.NewReader(bytes.NewReader(compressed))
+// decompressBody fills b with the content of compressed, which has the given Content-Encoding.
+func (b *buffer) decompressBody(ticket *admission.Ticket, encoding, compressed []byte) (err error) {
+	var source io.Reader
+	switch {
+	case bytes.EqualFold(encoding, []byte("gzip")):
+		source, err = gzip.NewReader(bytes.NewReader(compressed))
+	case bytes.EqualFold(encoding, []byte("deflate")):
+		source, err = zlib.NewReader(bytes.NewReader(compressed))
+	default:
+		err = errors.New("Content-Encoding must be gzip, deflate or identity")
+	}
 	if err != nil {
 		return translateReadError(err)
 	}
-	return b.readBody(source)
+	return b.readBody(ticket, source)
 }
 
 var gzipWriters = sync.Pool{New: func() any {

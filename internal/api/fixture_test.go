@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/smithy-go"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
@@ -73,6 +75,9 @@ func startServer(t testing.TB, config Config) *testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
+	if config.Registerer == nil {
+		config.Registerer = prometheus.NewRegistry()
+	}
 	server, err := NewServer(listener, config)
 	requireSuccess(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -143,4 +148,24 @@ func (s *testServer) sendRequest(method, path string, body io.Reader, headers ..
 func (s *testServer) sendCall(body string, headers ...string) testResponse {
 	s.t.Helper()
 	return s.sendRequest(http.MethodPost, "/", strings.NewReader(body), headers...)
+}
+
+// sumMetric returns the sum of a counter's or gauge's series that have all of labelValues.
+func (s *testServer) sumMetric(name string, labelValues ...string) (sum float64) {
+	families, err := s.config.Registerer.(prometheus.Gatherer).Gather()
+	requireSuccess(s.t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			matchCount := 0
+			for _, label := range metric.GetLabel() {
+				if slices.Contains(labelValues, label.GetValue()) {
+					matchCount++
+				}
+			}
+			if family.GetName() == name && matchCount == len(labelValues) {
+				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			}
+		}
+	}
+	return sum
 }

@@ -30,12 +30,6 @@ func newMetrics(server *Server) *metrics {
 		return 0
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "lamina_api_in_flight_requests", Help: "Calls being executed.",
-	}, func() float64 { return float64(server.requestBudget.used.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "lamina_api_in_flight_bytes", Help: "Bytes reserved for request bodies and large unsent responses.",
-	}, func() float64 { return float64(server.byteBudget.used.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_api_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate that clients see expires; 0 without TLS.",
 	}, func() float64 { return float64(max(0, server.getCertificateExpiry().Unix())) })
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{

@@ -3,14 +3,15 @@ package api
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 	"unsafe"
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/loopback"
@@ -22,6 +23,9 @@ const (
 	// maxDiscardedBytes bounds how much of a refused request is still read.
 	maxDiscardedBytes = 2 * protocol.MaxRequestBytes
 )
+
+// anyAccessKey labels the calls to a node with no credentials, so that clients cannot create series.
+const anyAccessKey = "(any)"
 
 var allRights = auth.GrantAll()
 
@@ -60,7 +64,7 @@ func (s *Server) serveReadiness(exchange *fasthttp.RequestCtx) {
 
 // refuseUnreadableRequest answers a request whose HTTP framing is invalid or late.
 func (s *Server) refuseUnreadableRequest(exchange *fasthttp.RequestCtx, err error) {
-	if !getConnection(exchange).hasReceivedInput {
+	if getConnection(exchange).transferredByteCount.Load() == 0 {
 		// A client with this connection in its pool would take a response for the answer to its first request.
 		_ = exchange.Conn().Close()
 		return
@@ -70,7 +74,7 @@ func (s *Server) refuseUnreadableRequest(exchange *fasthttp.RequestCtx, err erro
 
 func (s *Server) refuseRequest(exchange *fasthttp.RequestCtx, err error) {
 	request := &protocol.Request{}
-	s.writeResponse(exchange, request, protocol.EncodeError(request, err, nil), acquireBuffer(&s.byteBudget))
+	s.writeResponse(exchange, request, protocol.EncodeError(request, err, nil), acquireBuffer())
 }
 
 func (s *Server) serveCall(exchange *fasthttp.RequestCtx) {
@@ -80,18 +84,20 @@ func (s *Server) serveCall(exchange *fasthttp.RequestCtx) {
 		Host:           header.Host(),
 		IdempotencyKey: string(header.PeekCanonical([]byte("Idempotency-Key"))),
 		InvocationID:   string(header.PeekCanonical([]byte("Amz-Sdk-Invocation-Id"))),
+		TableNames:     request.TableNames[:0],
 		IsRetry:        isRetryAttempt(header.PeekCanonical([]byte("Amz-Sdk-Request"))),
 	}
-	output := acquireResponseBuffer(request.Operation, &s.byteBudget)
+	output := acquireResponseBuffer(request.Operation)
 	response, err := s.executeCall(exchange, request, output.data)
-	if request.Body = nil; err != nil {
+	request.Body = nil
+	if err != nil {
 		response = protocol.EncodeError(request, err, output.data)
 		discardBody(exchange)
-		if errors.Is(err, protocol.ErrOverloaded) {
-			time.Sleep(s.overload.reserveRefusal(time.Now()))
-		}
 	}
 	s.writeResponse(exchange, request, response, output)
+	if response.IsThrottled {
+		s.gate.DelayRefusal() // The library sends the response when this function returns.
+	}
 	s.metrics.observeDuration(request.Operation, time.Since(exchange.Time()))
 }
 
@@ -123,21 +129,18 @@ func (s *Server) executeCall(exchange *fasthttp.RequestCtx, request *protocol.Re
 		request.Rights = &key.Rights
 	}
 
-	body := acquireBuffer(&s.byteBudget)
+	caller, err := identifyCaller(key, header)
+	if err != nil {
+		return response, err
+	}
+	ticket := s.gate.NewTicket(caller)
+	getConnection(exchange).ticket = ticket
+
+	body, err := s.receiveBody(exchange)
 	defer body.release()
-	if source := exchange.RequestBodyStream(); source != nil {
-		if err := body.readBody(source); err != nil {
-			return response, err
-		}
+	if err != nil {
+		return response, err
 	}
-	if len(body.data) < header.ContentLength() {
-		return response, protocol.NewUnreadableRequestError("the body is shorter than Content-Length")
-	}
-	// Only a completely received call counts, so slow senders cannot exhaust this budget.
-	if s.requestBudget.used.Load() >= s.overload.limit.Load() || !s.requestBudget.tryAcquire(1) {
-		return response, protocol.ErrOverloaded
-	}
-	defer s.requestBudget.release(1)
 	now := time.Now()
 	if key != nil {
 		if err := key.Verify(&signature, header, body.data, now); err != nil {
@@ -152,20 +155,64 @@ func (s *Server) executeCall(exchange *fasthttp.RequestCtx, request *protocol.Re
 		}
 	}
 
+	// Only a completely received call starts, so slow senders cannot take the slots of small calls.
+	if err := ticket.Start(s.deadlines.getContext(now), now); err != nil {
+		return response, err
+	}
+
 	request.Body = body.data
-	switch encoding := header.ContentEncoding(); {
-	case len(encoding) == 0 || bytes.EqualFold(encoding, []byte("identity")):
-	case bytes.EqualFold(encoding, []byte("gzip")):
-		decompressed := acquireBuffer(&s.byteBudget)
+	if encoding := header.ContentEncoding(); len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
+		decompressed := acquireBuffer()
 		defer decompressed.release()
-		if err := decompressed.decompressBody(body.data); err != nil {
+		if err := decompressed.decompressBody(ticket, encoding, body.data); err != nil {
 			return response, err
 		}
 		request.Body = decompressed.data
-	default:
-		return response, protocol.NewUnreadableRequestError("Content-Encoding must be gzip or identity")
 	}
-	return s.config.Handler.Handle(s.deadlines.getContext(now), request, output), nil
+	return s.config.Handler.Handle(ticket, request, output), nil
+}
+
+// identifyCaller returns the admission settings of key, which is nil on a node with no
+// credentials. A request may lower its own priority, but not raise it.
+func identifyCaller(key *auth.AccessKey, header *fasthttp.RequestHeader) (admission.Caller, error) {
+	caller := admission.Caller{AccessKeyID: anyAccessKey}
+	if key != nil {
+		caller = key.Caller
+	}
+	switch priority := header.PeekCanonical([]byte("Lamina-Priority")); {
+	case bytes.EqualFold(priority, []byte("low")):
+		caller.Priority = admission.PriorityLow
+	case len(priority) > 0:
+		return caller, protocol.NewUnreadableRequestError(`the Lamina-Priority header must be "low" or absent`)
+	}
+	return caller, nil
+}
+
+// receiveBody returns a buffer even with an error. A large body waits for admission
+// before it is read, so that the client's socket holds it meanwhile.
+func (s *Server) receiveBody(exchange *fasthttp.RequestCtx) (*buffer, error) {
+	c, source, length := getConnection(exchange), exchange.RequestBodyStream(), exchange.Request.Header.ContentLength()
+	if source == nil {
+		return acquireBuffer(), nil
+	}
+	pool := &smallBuffers
+	if cost := admission.RequestByteCost * length; cost > admission.SmallCallCost || length < 0 {
+		if err := admission.Reserve(c.ticket, cost); err != nil {
+			return acquireBuffer(), err
+		}
+		s.transfers.add(c)
+		defer s.transfers.remove(c)
+	}
+	if length > admission.SmallCallCost {
+		pool = &largeBuffers
+	}
+	body := acquirePooledBuffer(pool)
+	body.data = slices.Grow(body.data, max(length, 0)+minBodyReadBytes)
+	err := body.readBody(c.ticket, source)
+	if err == nil && len(body.data) < length {
+		err = protocol.NewUnreadableRequestError("the body is shorter than Content-Length")
+	}
+	return body, err
 }
 
 // discardBody reads the rest of a refused request. Closing a connection with

@@ -12,6 +12,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
 
@@ -20,9 +21,6 @@ const (
 
 	// maxWarningsPerSecond keeps an outage of the store from flooding the log.
 	maxWarningsPerSecond = 20
-
-	// A response above maxUncountedBytes counts as in flight until it is sent.
-	maxUncountedBytes = 32 << 10
 )
 
 // writeResponse sends response, whose body was appended to output, and takes ownership of output.
@@ -30,7 +28,7 @@ func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.
 	header := &exchange.Response.Header
 	output.data = response.Body
 	if len(output.data) >= minCompressedBytes && exchange.Request.Header.HasAcceptEncoding("gzip") {
-		compressed := acquireBuffer(&s.byteBudget)
+		compressed := acquireBuffer()
 		compressed.compressBody(output.data)
 		output.release()
 		output = compressed
@@ -51,12 +49,30 @@ func (s *Server) writeResponse(exchange *fasthttp.RequestCtx, request *protocol.
 	}
 	s.logCall(exchange, requestID, request, &response)
 
-	if len(output.data) > maxUncountedBytes {
-		output.reservedBytes = len(output.data)
-		s.byteBudget.acquire(output.reservedBytes)
+	c := getConnection(exchange)
+	var uses []admission.TableUse
+	if c.ticket != nil {
+		uses = c.ticket.ListTables()
+		c.ticket.Finish(request.GetKind(), classifyOutcome(&response), len(output.data), time.Now())
+		if len(output.data) > admission.SmallCallCost {
+			s.transfers.add(c)
+		}
 	}
+	s.audit.recordCall(exchange, requestID[:], request, &response, uses)
 	exchange.Response.SetBodyRaw(output.data)
-	getConnection(exchange).output = output
+	c.output = output
+}
+
+func classifyOutcome(response *protocol.Response) admission.Outcome {
+	switch {
+	case response.IsThrottled:
+		return admission.OutcomeThrottled
+	case response.Status >= fasthttp.StatusInternalServerError:
+		return admission.OutcomeFailed
+	case response.Status >= fasthttp.StatusBadRequest:
+		return admission.OutcomeRejected
+	}
+	return admission.OutcomeSuccess
 }
 
 // logCall logs internal faults as errors, other 5xx responses as warnings, and

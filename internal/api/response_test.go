@@ -35,7 +35,7 @@ func TestConcurrentCompressedResponsesAreComplete(t *testing.T) {
 		response := protocol.Response{Status: http.StatusOK, Body: bytes.Clone(body)}
 		calls.Go(func() {
 			<-start
-			server.writeResponse(exchange, &protocol.Request{}, response, acquireBuffer(&server.byteBudget))
+			server.writeResponse(exchange, &protocol.Request{}, response, acquireBuffer())
 			if actual, err := exchange.Response.BodyGunzip(); err != nil || !bytes.Equal(actual, body) {
 				incompleteCount.Add(1)
 			}

@@ -1,7 +1,7 @@
 // Package api serves the DynamoDB and DynamoDB Streams protocol over HTTP.
 //
 // A Server owns the transport: TLS, admission control, authentication,
-// compression, checksums, deadlines and metrics. Package protocol decodes,
+// compression, checksums, deadlines, metrics and the audit log. Package protocol decodes,
 // validates and authorizes each call and passes it to the table service.
 //
 // Besides POST /, a Server answers two unauthenticated requests: GET / while the
@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/time/rate"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/loopback"
@@ -32,10 +32,8 @@ import (
 
 // Defaults for the zero values of Config.
 const (
-	DefaultRequestTimeout      = 5 * time.Second
-	DefaultTransferTimeout     = 15 * time.Second
-	DefaultMaxInFlightRequests = 4096
-	DefaultMaxInFlightBytes    = 256 << 20
+	DefaultRequestTimeout  = 5 * time.Second
+	DefaultTransferTimeout = 15 * time.Second
 )
 
 const (
@@ -82,10 +80,11 @@ type Config struct {
 	// starts to fail. It should exceed the load balancer's detection time.
 	DrainDelay time.Duration
 
-	RequestTimeout      time.Duration // For executing one call.
-	TransferTimeout     time.Duration // For receiving a request, and for sending a response.
-	MaxInFlightRequests int
-	MaxInFlightBytes    int // Of request bodies and large unsent responses.
+	RequestTimeout  time.Duration // For executing one call.
+	TransferTimeout time.Duration // For receiving a request, and for sending a response.
+
+	// Admission configures the Gate. The Server sets its HasAccessKey and Registerer.
+	Admission admission.Config
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -113,10 +112,12 @@ type Server struct {
 	metrics     *metrics
 	logLimiter  *rate.Limiter
 
-	requestBudget, byteBudget budget
-	overload                  *overloadControl
-	deadlines                 deadlineSource
-	isDraining                atomic.Bool
+	audit *auditLog
+
+	gate       *admission.Gate
+	transfers  transferSet
+	deadlines  deadlineSource
+	isDraining atomic.Bool
 }
 
 // NewServer validates config and loads its files. If it fails, the caller still
@@ -126,9 +127,9 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 	config.TransferTimeout = cmp.Or(config.TransferTimeout, DefaultTransferTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, listener: listener, logLimiter: rate.NewLimiter(maxWarningsPerSecond, maxWarningsPerSecond)}
-	s.requestBudget.limit = cmp.Or(config.MaxInFlightRequests, DefaultMaxInFlightRequests)
-	s.byteBudget.limit = cmp.Or(config.MaxInFlightBytes, DefaultMaxInFlightBytes)
-	s.overload = newOverloadControl(s.requestBudget.limit, runtime.GOMAXPROCS(0))
+	s.audit = newAuditLog(config.Logger)
+	config.Admission.HasAccessKey, config.Admission.Registerer = s.hasAccessKey, config.Registerer
+	s.gate = admission.NewGate(config.Admission)
 	s.deadlines.timeout = config.RequestTimeout
 	if err := errors.Join(config.CheckAddress(listener.Addr().String()), s.loadCredentials(), s.loadCertificate()); err != nil {
 		return nil, err
@@ -137,7 +138,7 @@ func NewServer(listener net.Listener, config Config) (*Server, error) {
 	s.http = &fasthttp.Server{
 		Handler:         s.routeRequest,
 		ErrorHandler:    s.refuseUnreadableRequest,
-		ConnState:       releaseOutput,
+		ConnState:       s.releaseCall,
 		Logger:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 		Concurrency:     maxConnections,
 		ReadBufferSize:  maxHeaderBytes,
@@ -198,6 +199,17 @@ func (s *Server) loadCertificate() (err error) {
 	return nil
 }
 
+func (s *Server) hasAccessKey(id string) bool {
+	if s.credentials == nil {
+		return true
+	}
+	_, err := s.credentials.current.Load().FindKey(id)
+	return err == nil
+}
+
+// GetGate returns the admission control that the node's background work should wait at.
+func (s *Server) GetGate() *admission.Gate { return s.gate }
+
 // GetReloadFailure returns why the credentials or the certificate in use differ from their files, or nil.
 func (s *Server) GetReloadFailure() error {
 	return errors.Join(s.credentials.getFailure(), s.certificate.getFailure())
@@ -211,7 +223,8 @@ func (s *Server) Serve(ctx context.Context) error {
 	defer watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchers.Go(func() { s.overload.run(ctx, &s.requestBudget.used) })
+	watchers.Go(func() { s.gate.Run(ctx) })
+	watchers.Go(func() { s.transfers.abortStalled(ctx, s.gate) })
 	if s.credentials != nil {
 		watchers.Go(func() { s.credentials.watchFiles(ctx, s.config.Logger) })
 	}

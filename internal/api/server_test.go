@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -69,7 +70,7 @@ func compressText(text string) string { return string(fasthttp.AppendGzipBytes(n
 func TestCompressionAndChecksum(t *testing.T) {
 	server := startServer(t, Config{Handler: echoHandler})
 	requestIDs := map[string]bool{"": true}
-	for _, size := range []int{0, 1, minCompressedBytes, bodyReadIncrement, maxUncountedBytes + 1, protocol.MaxRequestBytes} {
+	for _, size := range []int{0, 1, minCompressedBytes, minBodyReadBytes, admission.SmallCallCost + 1, protocol.MaxRequestBytes} {
 		body := strings.Repeat("x", size)
 		for encoding, response := range map[string]testResponse{
 			"identity": server.sendCall(body),
@@ -94,7 +95,7 @@ func TestCompressionAndChecksum(t *testing.T) {
 			}
 		}
 	}
-	waitUntil(t, "sent responses leave the byte budget", func() bool { return server.byteBudget.used.Load() == 0 })
+	waitUntil(t, "sent responses leave the byte budget", func() bool { return server.sumMetric("lamina_api_in_flight_bytes") == 0 })
 }
 
 // startUpload sends the headers of a call and returns the connection.
@@ -140,9 +141,7 @@ func TestBadBodiesNeverReachTheHandler(t *testing.T) {
 	fmt.Fprint(connection, "{}")
 	requireSuccess(t, connection.CloseWrite())
 	receiveResponse().requireContent(t, 400, "shorter than Content-Length")
-	if used := server.byteBudget.used.Load(); used != 0 {
-		t.Errorf("%d bytes are still reserved", used)
-	}
+	waitUntil(t, "no memory is reserved", func() bool { return server.sumMetric("lamina_api_in_flight_bytes") == 0 })
 
 	config.TransferTimeout = 100 * time.Millisecond
 	connection, receiveResponse = startServer(t, config).startUpload(100, "")
@@ -152,7 +151,7 @@ func TestBadBodiesNeverReachTheHandler(t *testing.T) {
 
 func TestPanicIsAnInternalError(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	server := startServer(t, Config{Registerer: registry, MaxInFlightRequests: 1, Handler: handlerFunc(func(_ context.Context, request *protocol.Request) []byte {
+	server := startServer(t, Config{Registerer: registry, Admission: admission.Config{MaxSmallCalls: 1}, Handler: handlerFunc(func(_ context.Context, request *protocol.Request) []byte {
 		if string(request.Body) == "panic" {
 			panic("private detail")
 		}
@@ -171,7 +170,9 @@ func TestPanicIsAnInternalError(t *testing.T) {
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			callCount += int(metric.GetHistogram().GetSampleCount())
-			errorCount += int(metric.GetCounter().GetValue())
+			if family.GetName() == "lamina_api_errors_total" {
+				errorCount += int(metric.GetCounter().GetValue())
+			}
 		}
 	}
 	if callCount != 2 || errorCount != 1 {
@@ -180,17 +181,17 @@ func TestPanicIsAnInternalError(t *testing.T) {
 }
 
 // startBlockedCall starts a server with one call in flight. The returned function completes that call.
-func startBlockedCall(t *testing.T, config Config) (*testServer, func() testResponse) {
+func startBlockedCall(t *testing.T, config Config, padding string) (*testServer, func() testResponse) {
 	started, unblocked, result := make(chan struct{}), make(chan struct{}), make(chan testResponse)
 	config.Handler = handlerFunc(func(_ context.Context, request *protocol.Request) []byte {
-		if string(request.Body) == "block" {
+		if strings.HasPrefix(string(request.Body), "block") {
 			close(started)
 			<-unblocked
 		}
 		return request.Body
 	})
 	server := startServer(t, config)
-	go func() { result <- server.sendCall("block") }()
+	go func() { result <- server.sendCall("block" + padding) }()
 	<-started
 	return server, func() testResponse {
 		close(unblocked)
@@ -199,18 +200,26 @@ func startBlockedCall(t *testing.T, config Config) (*testServer, func() testResp
 }
 
 func TestExcessLoadIsShed(t *testing.T) {
-	for name, config := range map[string]Config{"requests": {MaxInFlightRequests: 1}, "bytes": {MaxInFlightBytes: bodyReadIncrement}} {
+	for name, test := range map[string]struct {
+		limits  admission.Config
+		padding string
+	}{
+		"small calls": {admission.Config{MaxSmallCalls: 1}, ""},
+		"bulk bytes":  {admission.Config{MaxBulkBytes: admission.SmallCallCost}, strings.Repeat(" ", admission.SmallCallCost)},
+	} {
 		t.Run(name, func(t *testing.T) {
-			server, completeCall := startBlockedCall(t, config)
-			response := server.sendCall("{}", "amz-sdk-request", "max=3; attempt=1")
+			body := "{}" + test.padding
+			server, completeCall := startBlockedCall(t, Config{Admission: test.limits}, test.padding)
+			response := server.sendCall(body, "amz-sdk-request", "max=3; attempt=1")
 			response.requireContent(t, 400, "#ThrottlingException")
 			if delay, _ := strconv.Atoi(response.header.Get("x-amz-retry-after")); delay <= 0 {
 				t.Errorf("x-amz-retry-after is %d", delay)
 			}
-			server.sendCall("{}", "amz-sdk-request", "attempt=10; max=10").requireContent(t, 500, "#OutcomeUnknown")
-			server.sendCall("{}", "amz-sdk-request", "attempt=2", "X-Amz-Target", "DynamoDB_20120810.GetItem").requireContent(t, 400, "#ThrottlingException")
+			server.sendCall(body, "amz-sdk-request", "attempt=10; max=10").requireContent(t, 500, "#OutcomeUnknown")
+			server.sendCall(body, "amz-sdk-request", "attempt=2", "X-Amz-Target", "DynamoDB_20120810.GetItem").requireContent(t, 400, "#ThrottlingException")
 			completeCall().requireContent(t, 200, "block")
-			server.sendCall("{}").requireContent(t, 200, "{}")
+			waitUntil(t, "no memory is reserved", func() bool { return server.sumMetric("lamina_api_in_flight_bytes") == 0 })
+			server.sendCall(body).requireContent(t, 200, "{}")
 		})
 	}
 }
@@ -236,7 +245,7 @@ func TestSharedDeadlineKeepsAlmostTheWholeTimeout(t *testing.T) {
 
 func TestDrainCompletesCallsInFlight(t *testing.T) {
 	t.Parallel()
-	server, completeCall := startBlockedCall(t, Config{DrainDelay: 2 * time.Second})
+	server, completeCall := startBlockedCall(t, Config{DrainDelay: 2 * time.Second}, "")
 	var stopping sync.WaitGroup
 	stopping.Go(server.stop)
 	waitUntil(t, "readiness fails", func() bool { return server.sendRequest(http.MethodGet, "/ready", nil).status == 503 })

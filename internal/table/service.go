@@ -127,6 +127,12 @@ const (
 	withdrawalTimeout    = 500 * time.Millisecond
 )
 
+// HasTable reports whether the named table exists, or the store cannot say.
+func (s *Service) HasTable(ctx context.Context, name string) bool {
+	tables, err := s.FindTables(ctx, []string{name}, true)
+	return err != nil || tables[0] != nil
+}
+
 // Run does the node's periodic work until ctx ends. Calls are correct without
 // it, but hot items and hot index values are then slow, and at least one node must
 // run it for backfills, expiry and trimming to happen.

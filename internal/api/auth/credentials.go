@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/BurntSushi/toml"
+
+	"github.com/beacon-ledger/lamina/internal/admission"
 )
 
 const (
@@ -32,6 +34,7 @@ type Credentials struct {
 // AccessKey is one client identity.
 type AccessKey struct {
 	Rights      Rights
+	Caller      admission.Caller
 	secret      string
 	signingKeys signingKeyCache
 }
@@ -42,8 +45,10 @@ type credentialsFile struct {
 }
 
 type keyEntry struct {
-	AccessKeyID     string `toml:"access_key_id"`
-	SecretAccessKey string `toml:"secret_access_key"`
+	AccessKeyID       string `toml:"access_key_id"`
+	SecretAccessKey   string `toml:"secret_access_key"`
+	Priority          string `toml:"priority"`
+	MaxCallsPerSecond *int   `toml:"max_calls_per_second"`
 	Rights
 }
 
@@ -63,7 +68,7 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 	case file.Version != credentialsFormatVersion:
 		return nil, fmt.Errorf("version is %d, but only version %d is supported", file.Version, credentialsFormatVersion)
 	case len(unknown) > 0:
-		return nil, fmt.Errorf("unknown setting %q: a [[key]] section has access_key_id, secret_access_key, read, write and admin", unknown[0].String())
+		return nil, fmt.Errorf("unknown setting %q: a [[key]] section has access_key_id, secret_access_key, read, write, admin, priority and max_calls_per_second", unknown[0].String())
 	case len(file.Keys) == 0:
 		return nil, errors.New("no [[key]] section: at least one access key is required")
 	}
@@ -75,9 +80,21 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 		if credentials.keys[entry.AccessKeyID] != nil {
 			return nil, fmt.Errorf("[[key]] number %d: access_key_id %q appears twice", index+1, entry.AccessKeyID)
 		}
-		credentials.keys[entry.AccessKeyID] = &AccessKey{Rights: entry.Rights, secret: entry.SecretAccessKey}
+		credentials.keys[entry.AccessKeyID] = entry.buildKey()
 	}
 	return credentials, nil
+}
+
+var priorities = map[string]admission.Priority{
+	"": admission.PriorityNormal, "normal": admission.PriorityNormal, "low": admission.PriorityLow, "high": admission.PriorityHigh,
+}
+
+func (e *keyEntry) buildKey() *AccessKey {
+	caller := admission.Caller{AccessKeyID: e.AccessKeyID, Priority: priorities[strings.ToLower(e.Priority)]}
+	if e.MaxCallsPerSecond != nil {
+		caller.MaxCallsPerSecond = *e.MaxCallsPerSecond
+	}
+	return &AccessKey{Rights: e.Rights, Caller: caller, secret: e.SecretAccessKey}
 }
 
 func (e *keyEntry) validate() error {
@@ -88,6 +105,11 @@ func (e *keyEntry) validate() error {
 		return fmt.Errorf("secret_access_key must have at least %d characters", minSecretLength)
 	case strings.TrimSpace(e.SecretAccessKey) != e.SecretAccessKey:
 		return errors.New("secret_access_key must not start or end with whitespace")
+	case e.MaxCallsPerSecond != nil && *e.MaxCallsPerSecond < 1:
+		return errors.New("max_calls_per_second must be at least 1; omit it for no limit")
+	}
+	if _, isKnown := priorities[strings.ToLower(e.Priority)]; !isKnown {
+		return errors.New(`priority must be "low", "normal" or "high"`)
 	}
 	for _, pattern := range slices.Concat(e.Read, e.Write, e.Admin) {
 		if _, err := path.Match(pattern, ""); err != nil || !tablePatternSyntax.MatchString(pattern) {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/go-faster/jx"
@@ -11,6 +12,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
+
+const maxTableNameBytes = 255
 
 // call is the pooled state of one request.
 type call struct {
@@ -52,6 +55,9 @@ func (c *call) getIdentity() token.Identity {
 }
 
 func (c *call) checkRight(right auth.Right, tableName string) error {
+	if names := &c.request.TableNames; !slices.Contains(*names, tableName) {
+		*names = append(*names, tableName[:min(len(tableName), maxTableNameBytes)])
+	}
 	if c.request.Rights.Allows(right, tableName) {
 		return nil
 	}

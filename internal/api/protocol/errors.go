@@ -10,6 +10,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 )
@@ -26,7 +27,6 @@ const (
 
 // Errors with which a transport refuses a request; see EncodeError.
 var (
-	ErrOverloaded      = table.Errorf(table.CodeThrottling, "This node has too many requests in flight. This attempt wrote nothing.")
 	ErrRequestTooLarge = table.Errorf(codeRequestTooLarge, "The request body exceeds the limit of %d bytes", MaxRequestBytes)
 	ErrRequestTimeout  = table.Errorf(codeRequestTimeout, "The request was not received within the transfer timeout")
 	ErrUnknownPath     = table.Errorf(codeUnknownPath, "This server answers POST / (the DynamoDB protocol), GET / and GET /ready")
@@ -113,7 +113,8 @@ func getErrorFormat(code table.ErrorCode) errorFormat {
 type failure struct {
 	*table.Error
 	errorFormat
-	internalError error
+	internalError     error
+	isUnauthenticated bool
 }
 
 func newFailure(code table.ErrorCode, message string) failure {
@@ -129,7 +130,7 @@ func classifyError(err error) (result failure) {
 	}
 	if refusal, ok := errors.AsType[*auth.Error](err); ok {
 		result = newFailure(table.ErrorCode(refusal.Code), refusal.Message)
-		result.namespace = frameworkNamespace
+		result.namespace, result.isUnauthenticated = frameworkNamespace, true
 		return result
 	}
 	result = newFailure(codeInternal, "Internal error; the node's log has the cause under this request id. "+
@@ -145,12 +146,15 @@ func classifyError(err error) (result failure) {
 // refused for a transient reason, an earlier attempt may have committed, so the
 // answer is OutcomeUnknown.
 func EncodeError(request *Request, err error, buffer []byte) Response {
-	isTransient := errors.Is(err, ErrOverloaded) || errors.Is(err, ErrRequestTimeout)
+	isThrottled := errors.Is(err, kv.ErrOverloaded)
+	isTransient := isThrottled || errors.Is(err, ErrRequestTimeout)
 	if isTransient && request.IsRetry && operations[request.Operation].isWrite {
 		err = table.Errorf(table.CodeOutcomeUnknown, "This retry was refused (%s), and an earlier attempt may have been committed. "+
 			"Retry with the same token to get its result.", classifyError(err).Code)
 	}
-	return encodeFailure(classifyError(err), buffer[:0])
+	response := encodeFailure(classifyError(err), buffer[:0])
+	response.IsThrottled = isThrottled
+	return response
 }
 
 func encodeFailure(f failure, dst []byte) Response {
@@ -168,5 +172,8 @@ func encodeFailure(f failure, dst []byte) Response {
 		}
 		dst = append(dst, ']')
 	}
-	return Response{Status: f.status, Body: append(dst, '}'), ErrorCode: string(f.Code), RetryAfter: f.retryAfter, InternalError: f.internalError}
+	return Response{
+		Status: f.status, Body: append(dst, '}'), ErrorCode: string(f.Code), RetryAfter: f.retryAfter, InternalError: f.internalError,
+		IsThrottled: f.Code == table.CodeThrottling, IsDenied: f.isUnauthenticated || f.Code == codeAccessDenied,
+	}
 }

@@ -43,6 +43,9 @@ type Request struct {
 	IdempotencyKey string // The Idempotency-Key header.
 	InvocationID   string // The amz-sdk-invocation-id header.
 	IsRetry        bool   // The amz-sdk-request header has an attempt above 1.
+
+	// TableNames is an output: Handle appends each table on which it checks a right.
+	TableNames []string
 	// Time is the X-Amz-Date of a write, or zero if it has none.
 	Time time.Time
 }
@@ -53,6 +56,9 @@ type Response struct {
 	Body       []byte
 	ErrorCode  string        // Empty on success.
 	RetryAfter time.Duration // Positive if the client should retry.
+	// IsThrottled means that admission control refused the call, even if its code is
+	// OutcomeUnknown. IsDenied means that its sender is unknown or lacks a right.
+	IsThrottled, IsDenied bool
 
 	// InternalError is the cause of an InternalServerError, for the log only.
 	InternalError error

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -94,6 +95,7 @@ func Convert(err error) error {
 	if validation, ok := errors.AsType[*item.ValidationError](err); ok {
 		return &Error{Code: CodeValidation, Message: validation.Message}
 	}
+	limit, isAboveLimit := errors.AsType[*admission.LimitError](err)
 	stale, isStale := errors.AsType[*token.StaleError](err)
 	switch {
 	case isStale && errors.Is(err, kv.ErrUnknownOutcome):
@@ -102,6 +104,8 @@ func Convert(err error) error {
 		return Errorf(CodeUnavailable, "%s This attempt wrote nothing.", stale.Message)
 	case errors.Is(err, kv.ErrUnknownOutcome):
 		return Errorf(CodeOutcomeUnknown, "The write may or may not have been committed. Retry with the same token to get its result.")
+	case isAboveLimit:
+		return Errorf(CodeThrottling, "%v. This attempt wrote nothing.", limit)
 	case errors.Is(err, kv.ErrOverloaded):
 		return Errorf(CodeThrottling, "The service is overloaded. This attempt wrote nothing.")
 	case errors.Is(err, kv.ErrUnavailable), kv.IsAborted(err), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):

@@ -29,11 +29,17 @@ func moveToBucket(keyRange kv.Range, bucketOffset, bucket int) kv.Range {
 	return kv.Range{Begin: begin, End: end}
 }
 
-// readRows returns the next 1 to rowLimit rows, or none at the end. It reads
-// about byteLimit bytes at most.
-func (m *rowMerger) readRows(ctx context.Context, rowLimit, byteLimit int) ([]kv.Row, error) {
-	if err := m.fillBuffers(ctx, rowLimit, byteLimit); err != nil {
-		return nil, err
+// readRows returns the next 1 to rowLimit rows, or none at the end. If it must
+// read the store, it reads about as many bytes at most as getByteLimit returns.
+func (m *rowMerger) readRows(ctx context.Context, rowLimit int, getByteLimit func() (int, error)) ([]kv.Row, error) {
+	if m.results == nil || slices.ContainsFunc(m.results, hasUnreadRows) {
+		byteLimit, err := getByteLimit()
+		if err == nil {
+			err = m.fillBuffers(ctx, rowLimit, byteLimit)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	if len(m.results) == 1 {
 		return m.takeRows(0, min(rowLimit, len(m.results[0].Rows))), nil
@@ -58,9 +64,10 @@ func (m *rowMerger) takeRows(bucket, count int) []kv.Row {
 	return rows
 }
 
-func (m *rowMerger) needsRead(bucket int) bool {
-	return len(m.results[bucket].Rows) == 0 && m.results[bucket].More
-}
+// hasUnreadRows reports whether a bucket's next row is in the store, and not in result.
+func hasUnreadRows(result kv.RangeResult) bool { return len(result.Rows) == 0 && result.More }
+
+func (m *rowMerger) needsRead(bucket int) bool { return hasUnreadRows(m.results[bucket]) }
 
 // findNextBucket returns the bucket of the next row, or -1 if there is none or
 // it may be unread.
@@ -94,9 +101,6 @@ func (m *rowMerger) fillBuffers(ctx context.Context, rowLimit, byteLimit int) (e
 			read.RowLimit, read.ByteLimit = min(rowLimit, maxRowsPerRead), byteLimit
 			reads = append(reads, read)
 		}
-	}
-	if len(reads) == 0 {
-		return nil
 	}
 	results, err := m.snapshot.GetRanges(ctx, reads)
 	if err != nil || isFirstRead {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -53,6 +54,8 @@ type pageReader struct {
 	// readSize is the size of the items or entries read. fetchedUnitCount is the
 	// number of read units of the items that fetchesItems caused to be read.
 	readSize, fetchedUnitCount int
+	// rowCount and rowBytes measure the rows read from the store.
+	rowCount, rowBytes int
 	// earlier is what the page's earlier ranges have used; see QueryRanges.
 	earlier pageUsage
 }
@@ -106,13 +109,23 @@ func (p *pageReader) readPage(ctx context.Context, planRange rangePlanner) (err 
 		bucketOffset = keys.GetIndexBucketOffset(p.index.ID)
 	}
 	reads, err := planRange(p)
-	if len(reads) > 0 {
-		err = p.readItems(ctx, &rowMerger{snapshot: p.snapshot, suffixOffset: bucketOffset + 1, reads: reads})
+	if err != nil {
+		return err
 	}
-	if err == nil && p.request.ReturnCapacity != consumed.DetailNone {
+	use := bind.DescribeUse(p.table, p.index, false)
+	if err := admission.UseTable(ctx, use); err != nil {
+		return err
+	}
+	if len(reads) > 0 {
+		if err := p.readItems(ctx, &rowMerger{snapshot: p.snapshot, suffixOffset: bucketOffset + 1, reads: reads}); err != nil {
+			return err
+		}
+	}
+	admission.ChargeUnits(ctx, use, consumed.CountReadUnits(p.readSize+p.fetchedUnitCount*consumed.ReadUnitSize, p.request.ConsistentRead))
+	if p.request.ReturnCapacity != consumed.DetailNone {
 		p.reportCapacity()
 	}
-	return err
+	return admission.Spend(ctx, p.response.JSONSize)
 }
 
 // selectIndex resolves the request's index and checks that it can serve the request.
@@ -178,8 +191,11 @@ func (p *pageReader) readItems(ctx context.Context, merger *rowMerger) error {
 		if p.request.Limit > 0 {
 			rowLimit = min(rowLimit, p.request.Limit-p.response.ScannedCount)
 		}
-		rows, err := merger.readRows(ctx, rowLimit, p.getRemainingSize())
+		rows, err := merger.readRows(ctx, rowLimit, func() (int, error) { return p.reserveRead(ctx, rowLimit) })
 		if err != nil || len(rows) == 0 {
+			return err
+		}
+		if err := p.spendOnRows(ctx, rows); err != nil {
 			return err
 		}
 		if p.request.Select != SelectCount && p.request.Filter == nil {
@@ -200,6 +216,9 @@ func (p *pageReader) addRows(ctx context.Context, rows []kv.Row) error {
 		return err
 	}
 	p.skipUnusedChunks(images)
+	if err := reserveChunks(ctx, images, p.getRemainingSize()+chunkReadAheadSize); err != nil {
+		return err
+	}
 	for i := 0; i < len(images) && !p.isComplete; i++ {
 		it, err := p.reader.loadFirstImage(ctx, p.snapshot.At.Version, images[i:])
 		if err != nil {

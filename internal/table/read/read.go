@@ -3,7 +3,9 @@ package read
 import (
 	"context"
 	"errors"
+	"math"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -33,7 +35,7 @@ func (r *Reader) Read(ctx context.Context, request *Request) (response Response,
 		}
 		images, err := readHeads(ctx, snapshot, targets)
 		if err == nil {
-			response, err = r.buildReadResponse(ctx, snapshot.At.Version, request, images)
+			response, err = r.buildReadResponse(ctx, snapshot.At.Version, request, targets, images)
 		}
 		return err
 	})
@@ -53,6 +55,9 @@ func (r *Reader) bindGets(ctx context.Context, at kv.ReadVersion, request *Reque
 		if err == nil {
 			targets, err = bind.AppendTarget(targets, &arena, table, get.Key, isTransaction)
 		}
+		if err == nil {
+			err = admission.UseTable(ctx, bind.DescribeUse(table, nil, false))
+		}
 		if err != nil && isTransaction {
 			err = cancelOnKeyTypeError(err, i, len(request.Gets))
 		}
@@ -69,8 +74,18 @@ func readHeads(ctx context.Context, snapshot *kv.Snapshot, targets []bind.Target
 	for i := range targets {
 		itemKeys[i] = targets[i].Key
 	}
+	if err := admission.Prepay(ctx, admission.KeyReadCost*len(targets)); err != nil {
+		return nil, err
+	}
 	heads, err := snapshot.Get(ctx, itemKeys)
 	if err != nil {
+		return nil, err
+	}
+	byteCount := 0
+	for _, head := range heads {
+		byteCount += len(head)
+	}
+	if err := admission.Spend(ctx, admission.StoredByteCost*byteCount); err != nil {
 		return nil, err
 	}
 	images := make([]record.Image, len(targets))
@@ -100,12 +115,15 @@ func (r *Reader) loadFirstImage(ctx context.Context, version kv.Version, images 
 	return images[0].Item, err
 }
 
-func (r *Reader) buildReadResponse(ctx context.Context, version kv.Version, request *Request, images []record.Image) (Response, error) {
+func (r *Reader) buildReadResponse(ctx context.Context, version kv.Version, request *Request, targets []bind.Target, images []record.Image) (Response, error) {
 	response := Response{Items: make([]item.Item, 0, len(images))}
 	for i := range images {
 		if images[i].NeedsLoad() && projectsOnlyHead(request.Gets[i].Projection, &images[i]) {
 			images[i].SkipChunks()
 		}
+	}
+	if err := reserveChunks(ctx, images, math.MaxInt/admission.ReturnedByteCost); err != nil {
+		return Response{}, err
 	}
 	responseSize := 0
 	for i := range images {
@@ -130,15 +148,20 @@ func (r *Reader) buildReadResponse(ctx context.Context, version kv.Version, requ
 		}
 		response.JSONSize = jsonSize
 		response.Items = append(response.Items, projected)
+		use := bind.DescribeUse(targets[i].Table, nil, false)
+		if request.ReturnCapacity == consumed.DetailNone && use.MaxUnitsPerSecond == 0 {
+			continue
+		}
+		units := consumed.CountReadUnits(stored.Size(), get.ConsistentRead)
+		if request.Operation == TransactGetItems {
+			units = consumed.TransactionFactor * consumed.CountReadUnits(stored.Size(), true)
+		}
+		admission.ChargeUnits(ctx, use, units)
 		if request.ReturnCapacity != consumed.DetailNone {
-			units := consumed.CountReadUnits(stored.Size(), get.ConsistentRead)
-			if request.Operation == TransactGetItems {
-				units = consumed.TransactionFactor * consumed.CountReadUnits(stored.Size(), true)
-			}
 			consumed.EnsureEntry(&response.Capacity, get.TableName, false).TableUnits += units
 		}
 	}
-	return response, nil
+	return response, admission.Spend(ctx, response.JSONSize)
 }
 
 // cancelOnKeyTypeError turns a *bind.KeyTypeError in one of a transaction's gets into

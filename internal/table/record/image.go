@@ -50,6 +50,14 @@ func (m *Image) GetChunkCount() int {
 	return len(m.chunks.ids)
 }
 
+// GetChunkedSize returns the size, by DynamoDB's rules, of the attributes that are in chunks.
+func (m *Image) GetChunkedSize() int {
+	if m.chunks == nil {
+		return 0
+	}
+	return m.chunks.size
+}
+
 // AppendChunkKeys appends the store key of each of m's chunks to dst.
 func (m *Image) AppendChunkKeys(dst [][]byte) [][]byte {
 	if m.chunks != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -21,6 +22,7 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 	var chunkKeys [][]byte
 	var lists []*chunkList
 	var previous *chunkList
+	size := 0
 	for _, image := range images {
 		if !image.NeedsLoad() {
 			continue
@@ -30,11 +32,15 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 			image.chunks = previous
 		} else {
 			chunkKeys, lists = image.AppendChunkKeys(chunkKeys), append(lists, image.chunks)
+			size += image.chunks.size
 		}
 		previous = image.chunks
 	}
 	if len(chunkKeys) == 0 {
 		return nil
+	}
+	if err := admission.Prepay(ctx, admission.StoredByteCost*size); err != nil {
+		return err
 	}
 	getValues := store.Get
 	if reader, ok := store.(kv.BulkReader); ok {

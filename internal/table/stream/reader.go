@@ -67,6 +67,9 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 		}
 		descriptor, err := r.findDescriptor(ctx, transaction, tableName, &position)
 		if err == nil {
+			err = admitPage(ctx, descriptor, &position, transaction.At.Version)
+		}
+		if err == nil {
 			page, err = descriptor.readPage(ctx, transaction, position, limit, &r.decoders)
 		}
 		return err
@@ -119,6 +122,9 @@ func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, 
 	at := transaction.At
 	rows, err := d.readPageRows(ctx, transaction, position, limit)
 	if err != nil {
+		return nil, err
+	}
+	if err := spendOnRows(ctx, rows); err != nil {
 		return nil, err
 	}
 	decoder := decoders.Get().(*pageDecoder)

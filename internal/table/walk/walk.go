@@ -8,6 +8,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -39,6 +40,8 @@ type Batch struct {
 	Transaction *kv.Transaction
 	Table       *catalog.Table
 	Rows        []kv.Row
+	// loadedBytes is about the size of the chunks that were read.
+	loadedBytes int
 }
 
 // Visitor processes a batch that has at least one row. If it, or the commit of
@@ -47,7 +50,26 @@ type Visitor func(context.Context, *Batch) error
 
 // VisitBatch processes the first batch of remaining, and returns the rest of the
 // range. It returns catalog.ErrTableNotFound if table has been deleted.
+//
+// If ctx has an admission gate, the batch's cost delays the return, so that background
+// work takes only the capacity that calls leave.
 func (w Walker) VisitBatch(ctx context.Context, table *catalog.Table, remaining kv.Range, visit Visitor) (kv.Range, error) {
+	cost := 0
+	rest, err := w.retryBatch(ctx, table, remaining, func(ctx context.Context, batch *Batch) error {
+		err := visit(ctx, batch)
+		cost += batch.loadedBytes * admission.StoredByteCost
+		for _, row := range batch.Rows {
+			cost += admission.ItemWriteCost + admission.StoredByteCost*len(row.Value)
+		}
+		return err
+	})
+	if err == nil && cost > 0 {
+		_ = admission.Pace(ctx, cost) // The next batch reports the end of ctx.
+	}
+	return rest, err
+}
+
+func (w Walker) retryBatch(ctx context.Context, table *catalog.Table, remaining kv.Range, visit Visitor) (kv.Range, error) {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	for {
@@ -132,6 +154,7 @@ func (b *Batch) loadItems(ctx context.Context, itemRows []kv.Row, canSkipChunks 
 		}
 	}
 	items, b.Rows = items[:len(images)], b.Rows[:len(images)]
+	b.loadedBytes += len(chunkKeys) * int(record.DefaultChunkSize)
 
 	store, version := b.Transaction.Store, b.Transaction.At.Version
 	if err := record.Load(ctx, store, version, images...); !isDamage(err) {

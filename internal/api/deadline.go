@@ -6,25 +6,6 @@ import (
 	"time"
 )
 
-// budget bounds the use of a resource. It never waits: the excess is refused.
-type budget struct {
-	limit int
-	used  atomic.Int64
-}
-
-func (b *budget) tryAcquire(amount int) bool {
-	if b.used.Add(int64(amount)) > int64(b.limit) {
-		b.release(amount)
-		return false
-	}
-	return true
-}
-
-// acquire records use that can no longer be refused, even above the limit.
-func (b *budget) acquire(amount int) { b.used.Add(int64(amount)) }
-
-func (b *budget) release(amount int) { b.used.Add(-int64(amount)) }
-
 // deadlineSource gives calls that arrive close together one shared context, so
 // that a call allocates no context and starts no timer. A call gets between 99%
 // and 100% of timeout.

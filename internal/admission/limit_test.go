@@ -1,0 +1,102 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+func TestLimitsAreClusterWideHoweverCallsAreSpread(t *testing.T) {
+	const limit, duration = 200, 20 * time.Second
+	use := TableUse{Table: "orders", MaxUnitsPerSecond: 5 * limit}
+	calls := map[string]func(*Gate) error{
+		"access key": func(gate *Gate) error {
+			return runCall(gate, Caller{AccessKeyID: "batch", MaxCallsPerSecond: limit}, spendFor(1, 0))
+		},
+		"table": func(gate *Gate) error {
+			return runCall(gate, Caller{}, func(ctx context.Context) error {
+				err := UseTable(ctx, use)
+				if err == nil {
+					ChargeUnits(ctx, use, 5)
+				}
+				return err
+			})
+		},
+	}
+	for name, call := range calls {
+		for _, offeredRates := range [][]int{{1000, 0, 0}, {500, 500, 500}, {1000, 50, 10}, {120, 30, 10}} {
+			t.Run(fmt.Sprint(name, offeredRates), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					cluster, offeredTotal := startCluster(t, len(offeredRates)), 0
+					var admittedCount atomic.Int64
+					var running sync.WaitGroup
+					const warmup = 5 * time.Second
+					for index, rate := range offeredRates {
+						offeredTotal += rate
+						repeatUntil(&running, time.Now().Add(warmup+duration), min(rate, 1), func() {
+							if err := call(cluster.gates[index]); err == nil {
+								admittedCount.Add(1)
+							} else if _, isLimit := errors.AsType[*LimitError](err); !isLimit || !errors.Is(err, kv.ErrOverloaded) {
+								t.Error(err)
+							}
+							time.Sleep(time.Second / time.Duration(rate))
+						})
+					}
+					time.Sleep(warmup)
+					admittedCount.Store(0)
+					running.Wait()
+					actual, expected := float64(admittedCount.Load())/duration.Seconds(), float64(min(limit, offeredTotal))
+					if actual < 0.95*expected || actual > 1.05*expected {
+						t.Errorf("%.0f calls a second were admitted, expected %.0f", actual, expected)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestIdleNodeWritesNoReportAndOldReportsAreDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewModel()
+		first, second := startGate(t, Config{Store: store}), startGate(t, Config{Store: store})
+		for index, gate := range []*Gate{first, second} {
+			time.Sleep(2 * reportRetention)
+			laminatest.RequireEqual(t, "report count", len(store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))), index)
+			laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(mebibyte, 0)))
+		}
+		time.Sleep(reportLifetime)
+		rows := store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))
+		laminatest.RequireEqual(t, "report count", len(rows), 1)
+	})
+}
+
+func TestUsageSeriesAreBoundedAndEndWithTheirTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := prometheus.NewRegistry()
+		gate := startGate(t, Config{Registerer: registry, HasTable: func(_ context.Context, name string) bool { return name == "table-0" }})
+		for index := range 2 * maxUsageNames {
+			laminatest.RequireNoError(t, runCall(gate, Caller{AccessKeyID: "key"}, func(ctx context.Context) error {
+				return UseTable(ctx, TableUse{Table: fmt.Sprint("table-", index)})
+			}))
+		}
+		for _, expected := range []int{maxUsageNames + 1, 2} { // One series is that of the other tables.
+			count, err := testutil.GatherAndCount(registry, "lamina_api_table_cost_bytes_total")
+			laminatest.RequireNoError(t, err)
+			laminatest.RequireEqual(t, "series count", count, expected)
+			time.Sleep(2 * usageSweepInterval)
+		}
+	})
+}

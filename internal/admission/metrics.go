@@ -1,0 +1,54 @@
+package admission
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func (g *Gate) registerMetrics(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
+	readLocked := func(read func() float64) func() float64 {
+		return func() float64 {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			return read()
+		}
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_api_in_flight_requests", Help: "Calls being executed.",
+	}, readLocked(func() float64 { return float64(g.smallCallCount.Load()) + float64(g.countRunningCalls(classHigh)) }))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_api_in_flight_bytes", Help: "Memory reserved for bulk calls and their unsent responses.",
+	}, readLocked(func() float64 { return float64(g.heldBytes) }))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_api_bulk_waiting_calls", Help: "Bulk calls that wait for memory or their turn.",
+	}, readLocked(func() (count float64) {
+		for index := range g.classes {
+			count += float64(g.classes[index].waiters.Len())
+		}
+		return count
+	}))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lamina_api_bulk_rate_bytes", Help: "Cost that each class of bulk calls may start per second; +Inf while there are no small calls.",
+	}, readLocked(func() float64 { return g.rate }))
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lamina_api_bulk_refusals_total", Help: "Bulk calls that were refused for lack of memory or of a turn.",
+	}, readLocked(func() float64 { return float64(g.refusalCount) }))
+	registerer.MustRegister(
+		newUsageCollector(&g.usage.tables, "table", "lamina_api_table_calls_total", "lamina_api_table_cost_bytes_total"),
+		newUsageCollector(&g.usage.accessKeys, "access_key", "lamina_api_access_key_calls_total", "lamina_api_access_key_cost_bytes_total"))
+}
+
+func newUsageCollector(usages *usageMap, label, callsName, costName string) prometheus.CollectorFunc {
+	calls := prometheus.NewDesc(callsName, "Answered calls, by outcome.", []string{label, "outcome"}, nil)
+	cost := prometheus.NewDesc(costName, "Cost of the answered calls, as admission control counts it.", []string{label}, nil)
+	return func(metrics chan<- prometheus.Metric) {
+		for name, value := range usages.byName.Range {
+			used := value.(*usage)
+			for outcome, outcomeLabel := range outcomeLabels {
+				metrics <- prometheus.MustNewConstMetric(calls, prometheus.CounterValue, float64(used.calls[outcome].Load()), name.(string), outcomeLabel)
+			}
+			metrics <- prometheus.MustNewConstMetric(cost, prometheus.CounterValue, float64(used.cost.Load()), name.(string))
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package admission
+
+import (
+	"container/list"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// waiterOverhead is the memory of a waiting call besides its cost so far: its stack and buffers.
+	waiterOverhead = 16 << 10
+	// burstDuration is how much unused rate a class may save up.
+	burstDuration = 20 * time.Millisecond
+)
+
+var unlimitedRate = math.Inf(1)
+
+// bulkQueue starts bulk calls when there is memory and the rate allows it.
+//
+// New calls may fill half of maxBytes. The other half lets running calls grow, and a call
+// that runs alone may take all. Waiting calls hold at most a further quarter.
+type bulkQueue struct {
+	maxBytes int64
+
+	mutex                   sync.Mutex
+	heldBytes, waitingBytes int64
+	// rate is the cost that each paced class may start per second.
+	rate    float64
+	classes [classCount]classQueue
+	// timer calls dispatch when a class's debt has been paid.
+	timer           *time.Timer
+	isShortOfMemory bool
+	use             bulkUse
+	refusalCount    int
+}
+
+// classQueue is a token bucket with a first-in, first-out queue. A call starts when balance
+// is not negative, and may then leave a debt, so that no call is too large for the bucket.
+type classQueue struct {
+	waiters      list.List // of *waiter
+	runningCount int
+	balance      float64
+	refillTime   time.Time
+}
+
+type waiter struct {
+	ticket     *Ticket
+	total      int64
+	isAdmitted chan struct{}
+}
+
+// bulkUse is what the paced bulk calls did during one control interval.
+type bulkUse struct {
+	cost         int64
+	runningCount int // at its end
+	// wasActive means that one ran, and wasPaced that one waited because of the rate.
+	wasActive, wasPaced bool
+}
+
+// admitBulk waits until ticket, whose mutex the caller holds, may run with a total cost.
+// Meanwhile it holds usedBytes.
+func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout time.Duration) error {
+	ticket.class = chooseClass(ticket.caller.Priority, total)
+	waiters, waiterBytes := &q.classes[ticket.class].waiters, usedBytes+waiterOverhead
+	queued := &waiter{ticket, total, make(chan struct{})}
+	q.mutex.Lock()
+	element := waiters.PushBack(queued)
+	q.dispatch()
+	if !ticket.isBulk && q.waitingBytes+waiterBytes <= q.maxBytes/4 {
+		q.waitingBytes += waiterBytes
+		q.mutex.Unlock()
+		select {
+		case <-queued.isAdmitted:
+		case <-time.After(timeout):
+		case <-ticket.Done():
+		}
+		q.mutex.Lock()
+		q.waitingBytes -= waiterBytes
+	}
+	defer q.mutex.Unlock()
+	if ticket.isBulk {
+		return nil
+	}
+	waiters.Remove(element)
+	q.refusalCount++
+	q.dispatch()
+	return ErrRefused
+}
+
+// dispatch starts the waiting calls that may run. The caller holds q.mutex.
+func (q *bulkQueue) dispatch() {
+	now, nextDispatch := time.Now(), time.Duration(math.MaxInt64)
+	q.isShortOfMemory = false
+	for index := 0; index < len(q.classes) && !q.isShortOfMemory; index++ {
+		queue := &q.classes[index]
+		for queue.waiters.Len() > 0 && !q.isShortOfMemory {
+			if delay := q.getDelay(class(index), now); delay > 0 {
+				q.use.wasPaced, nextDispatch = true, min(nextDispatch, delay)
+				break
+			}
+			first := queue.waiters.Front().Value.(*waiter)
+			q.isShortOfMemory = !q.tryReserve(first.ticket, first.total, q.getStartLimit(class(index)))
+			if !q.isShortOfMemory {
+				queue.waiters.Remove(queue.waiters.Front())
+				queue.runningCount++
+				first.ticket.isBulk = true
+				close(first.isAdmitted)
+			}
+		}
+	}
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	if nextDispatch <= controlInterval { // Otherwise setRate dispatches in time.
+		q.timer = time.AfterFunc(nextDispatch, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.dispatch()
+		})
+	}
+}
+
+// getStartLimit returns the memory that may be held once a call of a class has started.
+func (q *bulkQueue) getStartLimit(starting class) int64 {
+	switch {
+	case q.countRunningCalls(classHigh) == 0:
+		return q.maxBytes
+	case starting == classHigh:
+		return q.maxBytes * 3 / 4
+	}
+	return q.maxBytes / 2
+}
+
+// countRunningCalls counts the calls of first and the later classes.
+func (q *bulkQueue) countRunningCalls(first class) (count int) {
+	for index := first; index < classCount; index++ {
+		count += q.classes[index].runningCount
+	}
+	return count
+}
+
+// getDelay refills the bucket of a class, and returns the time until its next call may start.
+func (q *bulkQueue) getDelay(paced class, now time.Time) time.Duration {
+	queue := &q.classes[paced]
+	elapsed := now.Sub(queue.refillTime)
+	queue.refillTime = now
+	switch {
+	case paced == classHigh || q.rate == unlimitedRate:
+		queue.balance = 0
+		return 0
+	case q.rate == 0:
+		return math.MaxInt64
+	}
+	queue.balance = min(queue.balance+q.rate*elapsed.Seconds(), q.rate*burstDuration.Seconds())
+	return time.Duration(math.Ceil(-queue.balance / q.rate * float64(time.Second)))
+}
+
+// tryReserve raises ticket's reservation to total, if the memory held then stays within limit.
+func (q *bulkQueue) tryReserve(ticket *Ticket, total, limit int64) bool {
+	addedBytes := min(total, q.maxBytes) - ticket.heldBytes
+	if addedBytes > 0 && q.heldBytes+addedBytes > limit {
+		return false
+	}
+	q.heldBytes += addedBytes
+	ticket.heldBytes += addedBytes
+	q.chargeRate(ticket, total)
+	return true
+}
+
+// chargeRate makes the pacer's charge for ticket equal to total, which may be a refund.
+func (q *bulkQueue) chargeRate(ticket *Ticket, total int64) {
+	added := total - ticket.reserved
+	ticket.reserved = total
+	if ticket.class != classHigh { // Work that is not paced is part of the baseline.
+		q.classes[ticket.class].balance -= float64(added)
+		q.use.cost += added
+		q.use.wasActive = true
+	}
+}
+
+func (q *bulkQueue) growReservation(ticket *Ticket, total int64) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.tryReserve(ticket, total, q.maxBytes) {
+		q.refusalCount++
+		return ErrRefused
+	}
+	return nil
+}
+
+// settleReservation ends ticket's execution, and leaves it retainedBytes, even above the limit.
+func (q *bulkQueue) settleReservation(ticket *Ticket, retainedBytes int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if ticket.isBulk {
+		ticket.isBulk = false
+		q.classes[ticket.class].runningCount--
+		q.chargeRate(ticket, ticket.spent)
+	}
+	q.heldBytes += retainedBytes - ticket.heldBytes
+	ticket.heldBytes = retainedBytes
+	q.dispatch()
+}
+
+func (q *bulkQueue) setRate(rate float64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	for index := range classCount {
+		q.getDelay(index, now) // The elapsed time counts at the previous rate.
+	}
+	q.rate = rate
+	q.dispatch()
+}
+
+func (q *bulkQueue) takeBulkUse() bulkUse {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	use := q.use
+	use.runningCount = q.countRunningCalls(classModerate)
+	q.use = bulkUse{wasActive: use.runningCount > 0}
+	return use
+}
+
+// IsShortOfMemory reports whether a bulk call is waiting for memory that others hold.
+func (q *bulkQueue) IsShortOfMemory() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isShortOfMemory
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"bytes"
+	"compress/zlib"
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+)
+
+func TestStalledTransfersDelayNoSmallCallAndYieldTheirMemory(t *testing.T) {
+	const size = protocol.MaxRequestBytes
+	for name, stall := range map[string]func(*testServer){
+		"unread response": func(server *testServer) {
+			connection, _ := server.startUpload(5, "")
+			fmt.Fprint(connection, "large")
+		},
+		"unsent body": func(server *testServer) {
+			connection, _ := server.startUpload(size, "")
+			fmt.Fprint(connection, "{")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := startServer(t, Config{
+				Admission: admission.Config{MaxBulkBytes: size}, TransferTimeout: 10 * DefaultTransferTimeout,
+				Handler: handlerFunc(func(_ context.Context, request *protocol.Request) []byte {
+					if string(request.Body) == "large" {
+						return make([]byte, size)
+					}
+					return []byte("done")
+				}),
+			})
+			stall(server)
+			waitUntil(t, "the memory is held", func() bool { return server.sumMetric("lamina_api_in_flight_bytes") == size })
+			server.sendCall("{}").requireContent(t, 200, "done")
+			waitUntil(t, "a bulk call gets the memory", func() bool { return server.sendCall(strings.Repeat(" ", 1<<20)).status == 200 })
+		})
+	}
+}
+
+func TestAccessKeyHasARateLimitAndItsOwnMetrics(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials.toml")
+	writeFile(t, path, formatKey("BATCH", "max_calls_per_second = 1\npriority = \"Low\"")+formatKey("PAYMENTS", ""))
+	server := startServer(t, Config{Handler: echoHandler, CredentialsFile: path})
+	var err error
+	waitUntil(t, "a call is refused", func() bool {
+		err = listTablesOnce(server.getSDKConfig("BATCH", testSecret))
+		return err != nil
+	})
+	requireErrorCode(t, err, "ThrottlingException")
+	if !strings.Contains(err.Error(), "Access key BATCH exceeds its configured maximum of 1 calls") {
+		t.Errorf("the error does not name the limit: %v", err)
+	}
+	requireSuccess(t, listTablesOnce(server.getSDKConfig("PAYMENTS", testSecret)))
+	for _, labels := range [][]string{{"BATCH", "throttled"}, {"PAYMENTS", "success"}} {
+		if count := server.sumMetric("lamina_api_access_key_calls_total", labels...); count != 1 {
+			t.Errorf("the count of %v is %v, expected 1", labels, count)
+		}
+	}
+}
+
+func TestRequestMayOnlyLowerItsPriority(t *testing.T) {
+	server := startServer(t, Config{Handler: handlerFunc(func(ctx context.Context, _ *protocol.Request) []byte {
+		return fmt.Append(nil, "is bulk: ", ctx.(*admission.Ticket).HoldsMemory())
+	})})
+	server.sendCall("{}").requireContent(t, 200, "is bulk: false")
+	server.sendCall("{}", "Lamina-Priority", "Low").requireContent(t, 200, "is bulk: true")
+	server.sendCall("{}", "Lamina-Priority", "high").requireContent(t, 400, "Lamina-Priority")
+}
+
+func TestDeflateRequest(t *testing.T) {
+	var compressed bytes.Buffer
+	writer := zlib.NewWriter(&compressed)
+	fmt.Fprint(writer, `{"a":1}`)
+	requireSuccess(t, writer.Close())
+	server := startServer(t, Config{Handler: echoHandler})
+	server.sendCall(compressed.String(), "Content-Encoding", "deflate").requireContent(t, 200, `{"a":1}`)
+	server.sendCall("{}", "Content-Encoding", "deflate").requireContent(t, 400, "zlib")
+}
