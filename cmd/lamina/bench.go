@@ -158,7 +158,6 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 		return report.WriteTimeline(timeline)
 	}
 
-	tuneRuntime()
 	if os.Getenv("GOMAXPROCS") == "" && o.bulkLoad == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.EstimateThreadCount()))
 	}

@@ -23,6 +23,9 @@ func newClusterCommand() *cobra.Command {
 			if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 				return err
 			}
+			if err := addSharedCacheSize(&options); err != nil {
+				return err
+			}
 			return localcluster.Run(command.Context(), options, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 		},
 	}

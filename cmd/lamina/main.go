@@ -33,9 +33,9 @@ func newRootCommand() *cobra.Command {
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
 	}
 	root.AddCommand(
-		newDevCommand(), newClusterCommand(), newAPICommand(), newStoreCommand(),
+		newClusterCommand(), addRuntimeTuning(newDevCommand()), addRuntimeTuning(newAPICommand()), addRuntimeTuning(newStoreCommand()),
 		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(),
-		newDrainCommand(), newDiscardCommand(), newRecoverCommand(), newRelocateCommand(), newBenchCommand(), newVersionCommand(),
+		newDrainCommand(), newDiscardCommand(), newRecoverCommand(), newRelocateCommand(), addRuntimeTuning(newBenchCommand()), newVersionCommand(),
 	)
 	root.SetOut(os.Stdout)
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

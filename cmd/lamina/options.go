@@ -40,8 +40,15 @@ const minSizeFlag byteSize = 1 << 20
 // byteSize is a flag value such as 512MiB.
 type byteSize uint64
 
-func (s *byteSize) String() string { return humanize.IBytes(uint64(*s)) }
-func (s *byteSize) Type() string   { return "size" }
+// String returns "0" for 0, which the help then omits as a default.
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*s))
+}
+
+func (s *byteSize) Type() string { return "size" }
 func (s *byteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
 	if err != nil {
@@ -122,7 +129,6 @@ func (o *processOptions) addFlags(flags *pflag.FlagSet) {
 
 // startProcess waits for the start gate, if there is one, and returns the node's logger.
 func (o *processOptions) startProcess(name, zone string) *slog.Logger {
-	tuneRuntime()
 	if os.Getenv(localcluster.StartGateVariable) != "" {
 		_, _ = io.Copy(io.Discard, os.Stdin) // an error also ends the wait
 	}

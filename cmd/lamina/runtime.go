@@ -1,26 +1,49 @@
 package main
 
 import (
+	"fmt"
 	"os"
-	"runtime/debug"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/localcluster"
+	"github.com/beacon-ledger/lamina/internal/runtimetune"
 )
 
-// ballastBytes of untouched memory count as live heap, so a garbage collection
-// starts only after at least that much allocation. An API node's own live heap
-// is small, and would be collected several times a second.
-const ballastBytes = 256 << 20
+const (
+	// baseMemoryBytes is about what a store node needs besides its cache and write buffers.
+	baseMemoryBytes     = 512 << 20
+	minDefaultCacheSize = 64 << 20
+)
 
-var heapBallast []byte
-
-// tuneRuntime prepares a process that serves or generates load.
-func tuneRuntime() {
-	heapBallast = make([]byte, ballastBytes)
-	reserveKernelResources()
+// addRuntimeTuning makes a command that serves or generates load tune its process first.
+func addRuntimeTuning(command *cobra.Command) *cobra.Command {
+	isEnabled := command.Flags().Bool("runtime-tuning", true, "use a heap ballast, huge pages and timer slack; turn it off to rule them out as the cause of a problem")
+	command.PreRunE = func(*cobra.Command, []string) error { return runtimetune.Apply(*isEnabled) }
+	return command
 }
 
-// limitHeapGrowth suits a store node, whose heap is large but has few pointers to scan.
-func limitHeapGrowth() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(40)
+// chooseCacheSize returns the default --cache-size of a store node that shares the memory equally among nodeCount nodes.
+func chooseCacheSize(nodeCount int) (byteSize, error) {
+	memoryBytes, err := runtimetune.GetAvailableMemory()
+	if err != nil {
+		return 0, fmt.Errorf("cannot find the size of the memory; set --cache-size: %w", err)
 	}
+	return getDefaultCacheSize(memoryBytes / uint64(max(nodeCount, 1))), nil
+}
+
+// getDefaultCacheSize leaves the other half to the operating system, which caches compressed blocks.
+func getDefaultCacheSize(memoryBytes uint64) byteSize {
+	return byteSize(max((max(memoryBytes, baseMemoryBytes)-baseMemoryBytes)/2, minDefaultCacheSize))
+}
+
+// addSharedCacheSize divides the memory among the nodes of a local cluster. A later --store-arg overrides it.
+func addSharedCacheSize(options *localcluster.Options) error {
+	if _, isSet := os.LookupEnv("LAMINA_CACHE_SIZE"); isSet {
+		return nil
+	}
+	size, err := chooseCacheSize(options.StoreNodeCount + options.APINodeCount)
+	options.StoreArguments = slices.Insert(options.StoreArguments, 0, fmt.Sprintf("--cache-size=%d", uint64(size)))
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/beacon-ledger/lamina/internal/admin"
+	"github.com/beacon-ledger/lamina/internal/runtimetune"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -29,19 +30,27 @@ type storeOptions struct {
 }
 
 func newStoreCommand() *cobra.Command {
-	options := storeOptions{cacheSize: 2 << 30, maxRangeSize: placement.DefaultMaxRangeBytes}
+	options := storeOptions{maxRangeSize: placement.DefaultMaxRangeBytes}
 	command := &cobra.Command{
 		Use:   "store",
 		Short: "Run one store node",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return options.run(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if !command.Flags().Changed("cache-size") {
+				options.cacheSize, err = chooseCacheSize(1)
+			}
+			if err != nil {
+				return err
+			}
+			return options.run(command.Context())
+		},
 	}
 	options.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.listenAddress, "listen", ":7000", "HOST:PORT for other nodes, with mutual TLS")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for this node's data (required)")
 	flags.StringSliceVar(&options.roles, "roles", []string{"sequencer", "log", "storage"}, "roles of this node")
-	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and write buffers")
+	flags.Var(&options.cacheSize, "cache-size", "memory for the storage role's block cache and write buffers (default: about half of the machine's or cgroup's memory)")
 	flags.Var(&options.maxRangeSize, "max-range-size", "size above which a key range is split; it grows once nodes have 200 ranges each")
 	flags.DurationVar(&options.rebuildDelay, "rebuild-delay", 0, "time after which a down node's replicas are rebuilt elsewhere (default 2m to 15m, by the cost of the rebuild)")
 	requireFlags(command, "data-dir", "zone")
@@ -75,8 +84,8 @@ func (o *storeOptions) run(ctx context.Context) error {
 		return err
 	}
 	logger := o.startProcess(o.name, o.zone)
-	limitHeapGrowth()
-	go prefaultBlockCache()
+	runtimetune.LimitHeapGrowth()
+	go runtimetune.PrefaultBlockCache()
 	roles, err := parseRoles(o.roles)
 	if err := errors.Join(err, o.validateSeeds(), o.validateLimits()); err != nil {
 		return err

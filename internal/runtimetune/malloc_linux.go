@@ -1,4 +1,4 @@
-package main
+package runtimetune
 
 /*
 #include <malloc.h>
@@ -32,8 +32,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// prefaultBlockCache is prefaultHeap for the C heap. It never returns.
-func prefaultBlockCache() {
+// PrefaultBlockCache is prefaultHeap for the C heap. It never returns.
+func PrefaultBlockCache() {
 	// A block of probeBytes is too large for the gaps, so it comes from the heap's unused end.
 	const probeBytes, maxLeadBytes = 4 << 20, 64 << 20
 	firstAddress := uintptr(C.findFreeRange(probeBytes))

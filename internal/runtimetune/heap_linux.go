@@ -1,4 +1,4 @@
-package main
+package runtimetune
 
 import (
 	"runtime/debug"
@@ -16,14 +16,17 @@ const (
 	prefaultInterval        = 250 * time.Millisecond
 )
 
+// advisedAddress is the start of the range that has huge pages.
+var advisedAddress uintptr
+
 // reserveKernelResources only affects speed, so it ignores errors.
 func reserveKernelResources() {
 	// The advice stays with the address range, which the heap then grows into.
 	heapRange := make([]byte, hugePageHeapBytes)
 	_ = unix.Madvise(heapRange, unix.MADV_HUGEPAGE)
-	heapAddress := uintptr(unsafe.Pointer(&heapRange[0]))
+	advisedAddress = uintptr(unsafe.Pointer(&heapRange[0]))
 	debug.FreeOSMemory()
-	go prefaultHeap(heapAddress, uint64(len(heapBallast)))
+	go prefaultHeap(advisedAddress)
 
 	// Each doubling of the descriptor table blocks new connections for an RCU grace period.
 	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, reservedDescriptorCount); err == nil {
@@ -34,7 +37,7 @@ func reserveKernelResources() {
 // prefaultHeap maps the pages that the heap is about to grow into, and changes no
 // content. In a virtual machine the first access to a huge page can take 10 ms,
 // which would otherwise stall whichever goroutine allocates there.
-func prefaultHeap(heapAddress uintptr, ballastBytes uint64) {
+func prefaultHeap(heapAddress uintptr) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
@@ -42,7 +45,8 @@ func prefaultHeap(heapAddress uintptr, ballastBytes uint64) {
 	var mappedBytes, peakBytes, previousReleasedBytes uint64
 	for range time.Tick(prefaultInterval) {
 		metrics.Read(samples)
-		goalBytes, objectBytes := max(samples[0].Value.Uint64(), ballastBytes)-ballastBytes, max(samples[1].Value.Uint64(), ballastBytes)-ballastBytes
+		goalBytes := max(samples[0].Value.Uint64(), ballastBytes) - ballastBytes
+		objectBytes := max(samples[1].Value.Uint64(), ballastBytes) - ballastBytes
 		stackBytes, releasedBytes := samples[2].Value.Uint64(), samples[3].Value.Uint64()
 		if releasedBytes > previousReleasedBytes {
 			mappedBytes = 0

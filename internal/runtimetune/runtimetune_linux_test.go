@@ -1,0 +1,58 @@
+//go:build !race
+
+// The race detector has its own memory, and places the heap differently.
+
+package runtimetune
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"testing"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+)
+
+// applyOnce tunes the test process.
+var applyOnce = sync.OnceValue(func() error { return Apply(true) })
+
+func requireNoError(t *testing.T, err error) {
+	if err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}
+
+func TestBallastIsNotResident(t *testing.T) {
+	requireNoError(t, applyOnce())
+	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(goal)
+	process, err := procfs.Self()
+	requireNoError(t, err)
+	status, err := process.NewStatus()
+	requireNoError(t, err)
+	if goal[0].Value.Uint64() < 2*ballastBytes || status.VmRSS > ballastBytes/2 {
+		t.Errorf("heap goal %d and %d bytes resident, expected twice and under half of %d", goal[0].Value.Uint64(), status.VmRSS, ballastBytes)
+	}
+}
+
+func TestHeapGrowsIntoAdvisedRange(t *testing.T) {
+	requireNoError(t, applyOnce())
+	allocation := make([]byte, 32<<20)
+	address := uintptr(unsafe.Pointer(&allocation[0]))
+	if address < advisedAddress || address >= advisedAddress+hugePageHeapBytes {
+		t.Errorf("an allocation is at %#x, outside the %d bytes from %#x", address, hugePageHeapBytes, advisedAddress)
+	}
+	runtime.KeepAlive(allocation)
+}
+
+func TestAvailableMemoryIsAtMostTheMachines(t *testing.T) {
+	fs, err := procfs.NewDefaultFS()
+	requireNoError(t, err)
+	machine, err := fs.Meminfo()
+	requireNoError(t, err)
+	if actual, err := GetAvailableMemory(); err != nil || actual < 64<<20 || actual > *machine.MemTotalBytes {
+		t.Errorf("%d bytes and error %v on a machine with %d", actual, err, *machine.MemTotalBytes)
+	}
+}
