@@ -53,6 +53,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), fmt.Sprintf("one of %v; %s to time every operation; or %s for --bulk alone", bench.Workloads, breadthWorkload, bulkWorkload))
 	flags.StringVar(&options.bulkLoad, "bulk", "", fmt.Sprintf("repeat the last step beside a costly load, as NAME or NAME:CLIENTS; one of %v", bulk.ListLoads()))
 	flags.Int64Var(&config.AccountCount, "accounts", config.AccountCount, "number of accounts")
+	flags.Int64Var(&config.HistoryCount, "history", 0, "number of settled payments to load before the run; reads and checks cover them")
 	flags.Float64Var(&config.Steps[0].Rate, "rate", config.Steps[0].Rate, "calls per second, over all generators")
 	flags.DurationVar(&config.Steps[0].Duration, "duration", config.Steps[0].Duration, "measured time; for breadth, the time per case, 1s unless set")
 	flags.StringSliceVar(&options.schedule, "schedule", nil, "steps to report separately, as RATE:DURATION,...; replaces --rate and --duration")

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -96,13 +95,13 @@ func (g *generator) scanSources(ctx context.Context, sources ...scanSource) (*ta
 			return nil
 		})
 	}
-	lastWindow := int(slices.Max(g.config.listPeriodEnds())/settledWindow) + 1
+	bounds := g.listWindowBounds()
 	for _, source := range sources {
 		for segment := g.config.GeneratorIndex; segment < segmentsPerGenerator*g.config.GeneratorCount; segment += g.config.GeneratorCount {
 			startPart(source.table, func() (*tableSummary, error) { return g.scanSegment(ctx, source, segment) })
 		}
-		for window := 1 + g.config.GeneratorIndex; source.index == statusIndex && window <= lastWindow; window += g.config.GeneratorCount {
-			startPart(source.table, func() (*tableSummary, error) { return g.querySettledWindow(ctx, window, window == lastWindow) })
+		for window := g.config.GeneratorIndex; source.index == statusIndex && window+1 < len(bounds); window += g.config.GeneratorCount {
+			startPart(source.table, func() (*tableSummary, error) { return g.querySettledWindow(ctx, bounds[window], bounds[window+1]) })
 		}
 	}
 	return &total, group.Wait()
@@ -172,7 +171,9 @@ func (g *generator) auditTables(input *auditInput) {
 	expectedBalances := before.Balances
 	expectedBalances.Merge(&input.BalanceChanges)
 	g.compareDigests(CheckAppliedOnce, "cents in the accounts, against the acknowledged payments", accountsTable, &expectedBalances, &after.Balances)
-	g.compareDigests(CheckAppliedOnce, "payment items, against the acknowledged writes", paymentsTable, &input.AcknowledgedPayments, &after.Items[paymentsTable])
+	expectedPayments := before.Items[paymentsTable]
+	expectedPayments.Merge(&input.AcknowledgedPayments)
+	g.compareDigests(CheckAppliedOnce, "payment items, against the acknowledged writes", paymentsTable, &expectedPayments, &after.Items[paymentsTable])
 	g.compareDigests(CheckDeclined, "items of declined payments", paymentsTable, &digest.Digest{}, &after.Declined)
 	for index, definition := range paymentIndexes {
 		g.compareDigests(CheckIndex, "entries of "+definition.name+", against the table", paymentsTable, &after.ExpectedEntries[index], &after.Entries[index])

@@ -56,6 +56,7 @@ func ParseStep(text string) (Step, error) {
 type Plan struct {
 	Workload       Workload
 	AccountCount   int64
+	HistoryCount   int64 // settled payments that are loaded first
 	Steps          []Step
 	Warmup         time.Duration // precedes Steps; checked but not measured
 	SettleDelay    time.Duration
@@ -116,6 +117,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--accounts must be at least %d, got %d", 2*accountsPerMerchant, c.AccountCount)
 	case c.countOfferedCalls()/float64(c.AccountCount) > maxCallsPerAccount:
 		return fmt.Errorf("%.0f calls would exhaust the balances of %d accounts; raise --accounts", c.countOfferedCalls(), c.AccountCount)
+	case c.HistoryCount < 0 || c.HistoryCount > maxHistoryCount:
+		return fmt.Errorf("--history must be between 0 and %d, got %d", maxHistoryCount, c.HistoryCount)
 	case c.Warmup < 0 || c.SettleDelay < 0:
 		return errors.New("--warmup and --settle-delay must not be negative")
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:

@@ -55,6 +55,7 @@ type dataset struct {
 	workload      Workload
 	seed          uint64
 	accountCount  int64
+	historyCount  int64
 	merchantCount int64
 	hotMerchant   int64     // the merchant of Zipf rank 1
 	zipfWeights   []float64 // cumulative, by rank
@@ -80,6 +81,7 @@ func newDataset(plan *Plan) *dataset {
 		workload:      plan.Workload,
 		seed:          digest.Mix(plan.Seed),
 		accountCount:  plan.AccountCount,
+		historyCount:  plan.HistoryCount,
 		merchantCount: plan.AccountCount / accountsPerMerchant,
 		epoch:         time.Now(),
 		settleDelay:   plan.SettleDelay,

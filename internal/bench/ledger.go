@@ -131,17 +131,30 @@ func (l *ledger) dequeueSettlements(now time.Duration) []scheduledCall {
 }
 
 // sampleRecent returns an acknowledged payment with a log-uniform age, if there is one.
+// The ages beyond the ring buffer select a payment of the history.
 func (l *ledger) sampleRecent(random *rand.Rand) (committedPayment, bool) {
+	recent, historyAge, isFound := l.sampleAge(random)
+	if historyAge > 0 {
+		return l.data.getHistoryTarget(-historyAge), true
+	}
+	return recent, isFound
+}
+
+// sampleAge returns a payment of the ring buffer, or a positive age within the history.
+func (l *ledger) sampleAge(random *rand.Rand) (recent committedPayment, historyAge int64, isFound bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.newestNumber < 0 {
-		return committedPayment{}, false
+		return committedPayment{}, 0, false
 	}
-	windowSize := float64(min(l.newestNumber/l.generatorCount+1, recentPaymentCapacity))
+	windowSize := min(l.newestNumber/l.generatorCount+1, recentPaymentCapacity)
 	for {
-		age := int64(math.Pow(windowSize+1, random.Float64())) - 1
+		age := int64(math.Pow(float64(windowSize+l.data.historyCount+1), random.Float64())) - 1
+		if age >= windowSize && l.data.historyCount > 0 {
+			return committedPayment{}, min(age-windowSize+1, l.data.historyCount), true
+		}
 		if entry := l.findRecent(l.newestNumber - age*l.generatorCount); entry != nil {
-			return *entry, true
+			return *entry, 0, true
 		}
 	}
 }

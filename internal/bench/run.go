@@ -157,7 +157,7 @@ func (g *generator) setUpRun(ctx context.Context) error {
 	return nil
 }
 
-// prepareAccounts loads or scans the accounts into g.audit.Before, and finds the end of each stream.
+// prepareAccounts loads or scans the accounts, and loads the history, into g.audit.Before, and finds the end of each stream.
 func (g *generator) prepareAccounts(ctx context.Context) (*runStart, error) {
 	var before *tableSummary
 	var err error
@@ -170,6 +170,13 @@ func (g *generator) prepareAccounts(ctx context.Context) (*runStart, error) {
 	if err != nil {
 		return nil, err
 	}
+	if g.config.HistoryCount > 0 {
+		history, err := g.loadHistory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		before.merge(history)
+	}
 	g.audit.Before = *before
 	accountCount := before.Items[accountsTable].Count()
 	if err := gatherValues(ctx, g.coordinator, "loaded", &accountCount, func(other *int64) { accountCount += *other }); err != nil {
@@ -181,10 +188,10 @@ func (g *generator) prepareAccounts(ctx context.Context) (*runStart, error) {
 		if accountCount != g.config.AccountCount {
 			return nil, fmt.Errorf("--reuse-accounts: table %s has %d accounts, but --accounts is %d", g.tableNames[accountsTable], accountCount, g.config.AccountCount)
 		}
-		if err := g.enableAccountStream(ctx); err != nil {
-			return nil, err
-		}
 		for table := range tableCount {
+			if err := g.enableStream(ctx, g.tableNames[table]); err != nil {
+				return nil, err
+			}
 			if start.Streams[table], err = g.getStreamPosition(ctx, table); err != nil {
 				return nil, err
 			}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
@@ -13,9 +15,20 @@ import (
 // reads that partition's first window of created_at, and parallel queries read the others.
 const settledWindow = time.Second
 
-// formatWindowStart returns a timestamp without its final Z, which no entry equals.
-func (g *generator) formatWindowStart(window int) []byte {
-	return bytes.TrimSuffix(g.data.appendTimestamp(nil, time.Duration(window)*settledWindow), []byte("Z"))
+// listWindowBounds returns the first key of each window that is queried, and then lastWindowEnd.
+// They are timestamps without the final Z, which no entry equals.
+func (g *generator) listWindowBounds() (bounds []string) {
+	addBound := func(runTime time.Duration) {
+		bounds = append(bounds, strings.TrimSuffix(string(g.data.appendTimestamp(nil, runTime)), "Z"))
+	}
+	historyStep := 1 + g.config.HistoryCount/int64(historyWindowCount*g.config.GeneratorCount)
+	for number := -g.config.HistoryCount; number < 0; number += historyStep {
+		addBound(g.data.getHistoryTime(number))
+	}
+	for start, end := settledWindow, slices.Max(g.config.listPeriodEnds()); start <= end+settledWindow; start += settledWindow {
+		addBound(start)
+	}
+	return append(bounds, lastWindowEnd)
 }
 
 // scanStatusSegment summarizes the entries of a segment that no window's query returns.
@@ -24,7 +37,7 @@ func (g *generator) scanStatusSegment(ctx context.Context, prefix string) (*tabl
 		summary   tableSummary
 		isQueried bool
 	)
-	firstQueried := g.formatWindowStart(1)
+	firstQueried := []byte(g.listWindowBounds()[0])
 	return &summary, g.readPages(ctx, wire.Scan, prefix, func(item *image) {
 		isQueried = string(item.values[attributeStatus]) == statusSettled && bytes.Compare(item.values[attributeCreatedAt], firstQueried) >= 0 &&
 			string(item.values[attributeCreatedAt]) < lastWindowEnd
@@ -42,14 +55,10 @@ func (g *generator) scanStatusSegment(ctx context.Context, prefix string) (*tabl
 // lastWindowEnd sorts after every timestamp.
 const lastWindowEnd = "~"
 
-func (g *generator) querySettledWindow(ctx context.Context, window int, isLast bool) (*tableSummary, error) {
-	end := g.formatWindowStart(window + 1)
-	if isLast {
-		end = []byte(lastWindowEnd)
-	}
+func (g *generator) querySettledWindow(ctx context.Context, begin, end string) (*tableSummary, error) {
 	prefix := fmt.Sprintf(`{"TableName":%q,"IndexName":%q,"KeyConditionExpression":"#s = :s AND created_at BETWEEN :begin AND :end",`+
 		`"ExpressionAttributeNames":{"#s":"status"},"ExpressionAttributeValues":{":s":{"S":%q},":begin":{"S":%q},":end":{"S":%q}}`,
-		g.tableNames[paymentsTable], paymentIndexes[statusIndex].name, statusSettled, g.formatWindowStart(window), end)
+		g.tableNames[paymentsTable], paymentIndexes[statusIndex].name, statusSettled, begin, end)
 	var summary tableSummary
 	return &summary, g.readPages(ctx, wire.Query, prefix, func(item *image) {
 		summary.Entries[statusIndex].Add(g.data.newElement(paymentsTable, item), 1)

@@ -82,9 +82,8 @@ func newStreamSpecification() wire.Object {
 	return wire.Object{"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}
 }
 
-// enableAccountStream follows the load, whose rate would otherwise set the number of shards.
-func (g *generator) enableAccountStream(ctx context.Context) error {
-	name := g.tableNames[accountsTable]
+// enableStream follows the load, whose rate would otherwise set the number of shards.
+func (g *generator) enableStream(ctx context.Context, name string) error {
 	table, err := g.client.DescribeTable(ctx, name)
 	if err != nil || table.StreamSpecification.StreamEnabled {
 		return err
@@ -136,16 +135,23 @@ func (g *generator) createTables(ctx context.Context) error {
 	payments["AttributeDefinitions"] = wire.DefineStringAttributes("payer_id", "payment_id", "created_at", "status", "order_id", "device_id", "merchant_id")
 	payments["LocalSecondaryIndexes"] = localIndexes
 	payments["GlobalSecondaryIndexes"] = globalIndexes
-	payments["StreamSpecification"] = newStreamSpecification()
+	if g.config.HistoryCount == 0 {
+		payments["StreamSpecification"] = newStreamSpecification()
+	}
 	payments["WarmThroughput"] = newWarmThroughput(6, 12)
 	return g.client.RecreateTable(ctx, payments)
 }
 
 // loadAccounts writes this generator's share of the accounts and returns their summary.
 func (g *generator) loadAccounts(ctx context.Context) (*tableSummary, error) {
-	first := g.config.AccountCount * int64(g.config.GeneratorIndex) / int64(g.config.GeneratorCount)
-	end := g.config.AccountCount * int64(g.config.GeneratorIndex+1) / int64(g.config.GeneratorCount)
-	bar := g.newProgressBar("Loading accounts", end-first)
+	return g.loadItems(ctx, accountsTable, g.config.AccountCount, g.data.appendAccountItem)
+}
+
+// loadItems writes this generator's share of the items with the indexes below count, and returns their summary.
+func (g *generator) loadItems(ctx context.Context, table tableID, count int64, appendItem func(buffer []byte, index int64) []byte) (*tableSummary, error) {
+	first := count * int64(g.config.GeneratorIndex) / int64(g.config.GeneratorCount)
+	end := count * int64(g.config.GeneratorIndex+1) / int64(g.config.GeneratorCount)
+	bar := g.newProgressBar("Loading "+g.tableNames[table], end-first)
 
 	var (
 		batchCount atomic.Int64
@@ -168,18 +174,18 @@ func (g *generator) loadAccounts(ctx context.Context) (*tableSummary, error) {
 					break
 				}
 				itemCount := min(loadBatchSize, end-start)
-				body = wire.Append(body[:0], `{"RequestItems":{"`, g.tableNames[accountsTable], `":[`)
+				body = wire.Append(body[:0], `{"RequestItems":{"`, g.tableNames[table], `":[`)
 				for offset := range itemCount {
 					body = append(body, `{"PutRequest":{"Item":`...)
 					itemOffset := len(body)
-					body = g.data.appendAccountItem(body, start+offset)
+					body = appendItem(body, start+offset)
 					item.decode(wire.NewDecoder(body[itemOffset:]))
-					summary.addItem(g.data, accountsTable, &item)
+					summary.addItem(g.data, table, &item)
 					body = append(body, "}},"...)
 				}
 				body = append(body[:len(body)-1], "]}}"...)
 				if err := caller.WriteBatch(ctx, body); err != nil {
-					return fmt.Errorf("load accounts: %w", err)
+					return fmt.Errorf("load %s: %w", g.tableNames[table], err)
 				}
 				_ = bar.Add64(itemCount) // A failure to show progress does not fail the run.
 			}
