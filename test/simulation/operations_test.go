@@ -6,12 +6,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
+
+// clockSampleLifetime exceeds the interval at which the leader reads the voters' clocks.
+const clockSampleLifetime = 1500 * time.Millisecond
 
 // startOperation starts a change that is no failure, so that faults overlap it.
 func (r *randomRun) startOperation() {
@@ -51,6 +55,7 @@ func (r *randomRun) shiftClock() {
 	for _, other := range r.Machines {
 		other.SetClockOffset(0)
 	}
+	time.Sleep(clockSampleLifetime) // otherwise the leader may hold two wrong samples
 	machine.SetClockOffset(offset)
 }
 

@@ -19,16 +19,13 @@ import (
 	"github.com/beacon-ledger/lamina/test/history"
 )
 
-const (
-	fixedSeedCount = 10
-	// seedTimeout is in real time. It ends a run whose bubble has a busy loop or a deadlock on a mutex.
-	seedTimeout = 3 * time.Minute
-)
+const fixedSeedCount = 10
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "the first seed")
 	seedCount       = flag.Uint64("seed-count", 0, "the count of seeds that TestSeedRange runs")
 	drawsAllFaults  = flag.Bool("all-faults", false, "also draw long rounds, membership changes and I/O errors")
+	seedTimeout     = flag.Duration("seed-timeout", 3*time.Minute, "the real time after which TestSeedRange ends a seed, for a busy loop or a deadlock on a mutex")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "the directory for the event logs and histories of failed seeds")
 
 	causePattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE| +\w+\.go:\d+: ).{0,400}`)
