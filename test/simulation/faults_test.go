@@ -74,9 +74,6 @@ func (r *randomRun) fillDisk(machine *storetest.Machine) func() {
 // injectIOErrors fails some kinds of operation on the files of one role or of all.
 // The node may restart meanwhile, on the same page cache.
 func (r *randomRun) injectIOErrors(machine *storetest.Machine) func() {
-	if !*drawsAllFaults {
-		return r.slowDownDisk(machine)
-	}
 	operations := []storetest.Operation{storetest.OperationRead, storetest.OperationWrite, storetest.OperationSync}
 	if r.drawChance(75) {
 		operations = []storetest.Operation{drawElement(r, operations)}

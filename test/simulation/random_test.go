@@ -83,9 +83,7 @@ func runSeed(t *testing.T, seed uint64) {
 		shortDuration = 0
 	}
 	r.runShortRounds(shortDuration)
-	if *drawsAllFaults {
-		r.runRound(func() { r.injectLongFaults(longDuration) })
-	}
+	r.runRound(func() { r.injectLongFaults(longDuration) })
 	r.runShortRounds(loadDuration - shortDuration)
 	r.checkResults()
 }
@@ -114,7 +112,7 @@ func (r *randomRun) startWorkload(seed uint64) {
 
 func (r *randomRun) runShortRounds(duration time.Duration) {
 	for startTime := time.Now(); time.Since(startTime) < duration; {
-		if r.drawChance(25) && *drawsAllFaults {
+		if r.drawChance(25) {
 			r.runRound(r.changeMembership)
 		}
 		r.runRound(r.injectShortFaults)

@@ -24,7 +24,6 @@ const fixedSeedCount = 10
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "the first seed")
 	seedCount       = flag.Uint64("seed-count", 0, "the count of seeds that TestSeedRange runs")
-	drawsAllFaults  = flag.Bool("all-faults", false, "also draw long rounds, membership changes and I/O errors")
 	seedTimeout     = flag.Duration("seed-timeout", 3*time.Minute, "the real time after which TestSeedRange ends a seed, for a busy loop or a deadlock on a mutex")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "the directory for the event logs and histories of failed seeds")
 
@@ -64,7 +63,7 @@ func TestSeedRange(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
 			command := exec.CommandContext(t.Context(), executable, fmt.Sprintf("-test.run=^TestRandomFaults$/^seed=%d$", seed),
-				fmt.Sprintf("-first-seed=%d", seed), "-test.timeout="+seedTimeout.String(), "-output-directory="+*outputDirectory, fmt.Sprint("-all-faults=", *drawsAllFaults))
+				fmt.Sprintf("-first-seed=%d", seed), "-test.timeout="+seedTimeout.String(), "-output-directory="+*outputDirectory)
 			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200")
 			output, err := command.CombinedOutput()
 			if err == nil {
