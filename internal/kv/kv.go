@@ -78,10 +78,7 @@ type Store interface {
 type Splitter interface {
 	// SplitAt requests a range boundary at each of keys, with the ranges that
 	// start there spread over the storage nodes. It is idempotent.
-	//
-	// isSpreading means that many of those ranges still share their nodes, so load
-	// should not be directed to them yet. A fault can keep it true.
-	SplitAt(ctx context.Context, keys [][]byte) (isSpreading bool, err error)
+	SplitAt(ctx context.Context, keys [][]byte) error
 }
 
 // BulkReader is an optional Store interface that changes speed, never results.

@@ -14,7 +14,7 @@ func newSuite(nodeCount int) kvtest.Suite {
 	return kvtest.Suite{UseSynctest: true, OpenClients: func(t testing.TB, clientCount int) []kv.Store {
 		cluster := storetest.Start(t, storetest.Options{NodeCount: nodeCount})
 		boundaries := [][]byte{{1}, []byte("b"), []byte("c"), []byte("k"), []byte("s")}
-		if _, err := cluster.Admin.SplitAt(t.Context(), boundaries); err != nil {
+		if err := cluster.Admin.SplitAt(t.Context(), boundaries); err != nil {
 			t.Fatal(err)
 		}
 		clients := make([]kv.Store, clientCount)

@@ -31,7 +31,7 @@ func runLoadedCluster(t *testing.T, options storetest.Options, scenario func(t *
 			boundaries = append(boundaries, []byte(keys[i]))
 		}
 		time.Sleep(2 * time.Second)
-		if _, err := cluster.Admin.SplitAt(t.Context(), boundaries); err != nil {
+		if err := cluster.Admin.SplitAt(t.Context(), boundaries); err != nil {
 			t.Fatal(err)
 		}
 		for _, key := range keys {

@@ -33,7 +33,7 @@ type simulatedCluster struct {
 	requests                                  sync.Map // Body to *WriteRequest.
 	requestCount, conflictCount, forwardCount atomic.Int64
 	splitCount                                atomic.Int64
-	dropsReplies, isSpreading                 atomic.Bool
+	dropsReplies                              atomic.Bool
 	extraCommitDelay                          atomic.Int64
 }
 
@@ -58,9 +58,9 @@ func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest
 	return stamp, err
 }
 
-func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) (isSpreading bool, err error) {
+func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) error {
 	c.splitCount.Add(int64(len(keys)))
-	return c.isSpreading.Load(), nil
+	return nil
 }
 
 func (c *simulatedCluster) forward(ctx context.Context, address string, message []byte) ([]byte, error) {

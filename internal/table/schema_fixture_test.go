@@ -201,11 +201,11 @@ type splitRecorder struct {
 	boundaries sync.Map
 }
 
-func (s *splitRecorder) SplitAt(_ context.Context, splitKeys [][]byte) (isSpreading bool, err error) {
+func (s *splitRecorder) SplitAt(_ context.Context, splitKeys [][]byte) error {
 	for _, key := range splitKeys {
 		s.boundaries.Store(string(key), true)
 	}
-	return false, nil
+	return nil
 }
 
 func (s *splitRecorder) countBoundaries(prefix []byte) (count int) {

@@ -68,7 +68,7 @@ func startModel(t *testing.T) *model {
 	})
 	time.Sleep(3 * time.Second)
 	splitKeys := listSplitKeys(*storageNodeCount)
-	if _, err := m.cluster.Admin.SplitAt(t.Context(), splitKeys); err != nil {
+	if err := m.cluster.Admin.SplitAt(t.Context(), splitKeys); err != nil {
 		t.Fatal(err)
 	}
 	for isMoving := true; isMoving; isMoving = m.cluster.GetStatus().MovingRangeCount > 0 {

@@ -40,7 +40,7 @@ func (r *randomRun) splitRanges() {
 			return err
 		})
 		if err == nil {
-			_, err = r.Admin.SplitAt(ctx, boundaries)
+			err = r.Admin.SplitAt(ctx, boundaries)
 		}
 		r.logEvent("split at %x: error %v", boundaries, err)
 	})

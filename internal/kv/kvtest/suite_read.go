@@ -121,7 +121,7 @@ func checkSplitChangesNoResult(t, other *tester) {
 	}
 	t.commitMutations(newSet("a", "1"), newSet("b", "1"), newSet("c", "1"), newSet("d", "1"))
 	for range 2 {
-		_, err := splitter.SplitAt(t.ctx, newKeys("b", "bb", "d"))
+		err := splitter.SplitAt(t.ctx, newKeys("b", "bb", "d"))
 		t.requireError("SplitAt", err, nil)
 		t.requireContents(t.getReadVersion(), "a", "1", "b", "1", "c", "1", "d", "1")
 	}

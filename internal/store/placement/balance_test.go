@@ -52,34 +52,18 @@ func TestRequestedSplitsAreScatteredQuickly(t *testing.T) {
 	}
 }
 
-func TestRequestedRangesAreSpreadingUntilTheyMove(t *testing.T) {
-	for _, isCopyStalled := range []bool{false, true} {
-		m := newModel(t, 12)
-		m.cells[0].Bytes = m.policy.MaxRangeBytes * 3 / 4 // the empty ranges inherit a share of this
-		if m.runFor(15 * time.Second); isCopyStalled {
-			m.editReport = reportIncompleteCopy
-		}
-		var keys [][]byte
-		for cell := 1; cell <= 8; cell++ {
-			keys = append(keys, getCellKey(cell))
-		}
-		wasSpreading := m.isSpreading(keys)
-		m.commitChanges(m.planRequestedSplits(keys))
-		if m.runFor(planInterval); !wasSpreading || !m.isSpreading(keys) {
-			t.Errorf("isCopyStalled=%t: ranges that have not moved count as spread", isCopyStalled)
-		}
-		if m.runFor(4 * time.Second); m.isSpreading(keys) != isCopyStalled || m.moveCount < len(keys)/2 {
-			t.Errorf("isCopyStalled=%t: isSpreading is %t after %d moves", isCopyStalled, m.isSpreading(keys), m.moveCount)
-		}
+func TestRequestedRangesOfALargeRangeMove(t *testing.T) {
+	m := newModel(t, 12)
+	m.cells[0].Bytes = m.policy.MaxRangeBytes * 3 / 4 // the empty ranges inherit a share of this
+	m.runFor(15 * time.Second)
+	var keys [][]byte
+	for cell := 1; cell <= 8; cell++ {
+		keys = append(keys, getCellKey(cell))
 	}
-}
-
-func TestRequestedRangesAreNotSpreadingIfEveryNodeIsAReplica(t *testing.T) {
-	keys := [][]byte{getCellKey(1), getCellKey(2), getCellKey(3)}
-	for nodeCount, expected := range map[int]bool{3: false, 4: true} {
-		if actual := newModel(t, nodeCount).isSpreading(keys); actual != expected {
-			t.Errorf("nodeCount=%d: isSpreading is %t, expected %t", nodeCount, actual, expected)
-		}
+	m.commitChanges(m.planRequestedSplits(keys))
+	m.runFor(planInterval + 4*time.Second)
+	if m.moveCount < len(keys)/2 {
+		t.Errorf("%d of %d ranges moved", m.moveCount, len(keys))
 	}
 }
 

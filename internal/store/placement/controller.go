@@ -159,12 +159,11 @@ func (c *Controller) receiveReport(_ context.Context, report wire.Report) (respo
 	return response, err
 }
 
-func (c *Controller) splitAt(ctx context.Context, keys [][]byte) (response wire.SplitResponse, err error) {
-	err = c.proposeChanges(ctx, func(current *cluster, proposal *wire.Proposal) error {
-		proposal.Changes, response.IsSpreading = current.planRequestedSplits(keys), current.isSpreading(keys)
+func (c *Controller) splitAt(ctx context.Context, keys [][]byte) (struct{}, error) {
+	return struct{}{}, c.proposeChanges(ctx, func(current *cluster, proposal *wire.Proposal) error {
+		proposal.Changes = current.planRequestedSplits(keys)
 		return nil
 	})
-	return response, err
 }
 
 func (c *Controller) drainNode(ctx context.Context, name string) (struct{}, error) {

@@ -92,8 +92,3 @@ type DiscardRequest struct {
 	// IsConfirmed is false to only list those ranges.
 	IsConfirmed bool `json:"confirmed"`
 }
-
-// SplitResponse is the result of kv.Splitter.
-type SplitResponse struct {
-	IsSpreading bool `json:"spreading,omitempty"`
-}

@@ -90,7 +90,7 @@ func (c *Controller) presplitTable(ctx context.Context, tableName string) {
 			return err
 		}
 		if splitKeys := listSplitKeys(table); len(splitKeys) > 0 {
-			_, err = splitter.SplitAt(ctx, splitKeys)
+			err = splitter.SplitAt(ctx, splitKeys)
 		}
 		return err
 	})

@@ -34,8 +34,6 @@ const (
 	// maxHotValuesPerTable keeps bucket counts to half of a descriptor's size limit.
 	maxHotValuesPerTable = 2000
 	splitTimeout         = time.Second
-	// maxSpreadingWait exceeds the time that the store needs to move an empty range.
-	maxSpreadingWait = 15 * time.Second
 )
 
 // Monitor finds the hot partition values among one node's writes. Load balancers
@@ -45,14 +43,6 @@ type Monitor struct {
 	mutationCount atomic.Int64
 	mutex         sync.Mutex
 	samples       map[valueID]valueSample
-	// waitTimes holds how long each growth has been due.
-	waitTimes map[growthID]time.Duration
-}
-
-// growthID includes the current count, so growth through any node ends the wait on all.
-type growthID struct {
-	valueID
-	bucketCount int
 }
 
 type valueID struct {
@@ -108,8 +98,6 @@ func chooseBucketCount(share, rate float64) int {
 type growthPlan struct {
 	bucketCounts map[valueID]int
 	splitKeys    [][]byte
-	// waitTime is the longest of its values.
-	waitTime time.Duration
 }
 
 // planGrowth consumes the samples and returns a plan for each table name.
@@ -119,9 +107,6 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 	defer clear(m.samples)
 	mutationCount := float64(max(1, m.mutationCount.Swap(0)))
 	plans := map[string]*growthPlan{}
-	if m.waitTimes == nil || len(m.waitTimes) >= maxSampledValues {
-		m.waitTimes = map[growthID]time.Duration{}
-	}
 	for id, sample := range m.samples {
 		if sample.count < minSampleCount {
 			continue
@@ -137,9 +122,7 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 			plan = &growthPlan{bucketCounts: map[valueID]int{}}
 			plans[sample.tableName] = plan
 		}
-		growth := growthID{id, sample.bucketCount}
-		plan.bucketCounts[id], plan.waitTime = count, max(plan.waitTime, m.waitTimes[growth])
-		m.waitTimes[growth] += elapsed
+		plan.bucketCounts[id] = count
 		for bucket := range count {
 			splitKey := slices.Clone(sample.prefix)
 			splitKey[keys.GetIndexBucketOffset(id.indexID)] = uint8(bucket)
@@ -158,11 +141,8 @@ func (m *Monitor) GrowBuckets(ctx context.Context, store kv.Store, elapsed time.
 		// Split first: a range moves at no cost while it is empty.
 		if splitter, ok := store.(kv.Splitter); ok {
 			splitContext, cancel := context.WithTimeout(ctx, splitTimeout)
-			isSpreading, err := splitter.SplitAt(splitContext, plan.splitKeys)
+			errs = append(errs, splitter.SplitAt(splitContext, plan.splitKeys))
 			cancel()
-			if errs = append(errs, err); isSpreading && plan.waitTime < maxSpreadingWait {
-				continue // The new buckets would share one set of nodes. A later call plans them again.
-			}
 		}
 		errs = append(errs, catalog.RaiseBucketCounts(ctx, store, tableName, plan.applyTo))
 	}

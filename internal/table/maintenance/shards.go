@@ -76,7 +76,7 @@ func (r *Runner) applySplits(ctx context.Context, planned *catalog.Table, newSta
 		// The hint comes first, because a range moves at no cost while it is empty.
 		// Unlike index buckets, children start on their parent's nodes, so they need not wait for the moves.
 		hintContext, cancel := context.WithTimeout(ctx, splitHintTimeout)
-		_, err := splitter.SplitAt(hintContext, stream.ListSplitKeys(planned.Stream.ID, shardCount))
+		err := splitter.SplitAt(hintContext, stream.ListSplitKeys(planned.Stream.ID, shardCount))
 		cancel()
 		r.reportFailure(ctx, "split_ranges", err)
 	}
