@@ -15,9 +15,6 @@ func NewArena(keyCount int) Arena {
 	return Arena{free: make([]byte, 0, arenaMinFreeSize+typicalKeySize*max(0, keyCount-1))}
 }
 
-// NewArenaIn returns an Arena that first fills block. Its results are valid until block is reused.
-func NewArenaIn(block []byte) Arena { return Arena{free: block[:0]} }
-
 // Reserve returns an empty slice to append about sizeHint bytes to.
 func (a *Arena) Reserve(sizeHint int) []byte {
 	if cap(a.free) < max(sizeHint, arenaMinFreeSize) {

@@ -8,8 +8,7 @@
 //
 // A Store is safe for concurrent use. Slices that it returns are read-only and
 // stay valid indefinitely. Slices passed to it must not be modified afterwards,
-// because a call can outlive its context. Only a commit that has succeeded no longer
-// refers to its arguments. Keys must be non-empty and below MaxKey.
+// because a call can outlive its context. Keys must be non-empty and below MaxKey.
 package kv
 
 import (

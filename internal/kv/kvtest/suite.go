@@ -34,7 +34,6 @@ func (s Suite) RunConformance(t *testing.T) {
 		"RangeBoundsAndLimits":      checkRangeBoundsAndLimits,
 		"LargeReads":                checkLargeReads,
 		"MutationOrder":             checkMutationOrder,
-		"ReuseAfterCommit":          checkReuseAfterCommit,
 		"VersionstampedKeys":        checkVersionstampedKeys,
 		"ConcurrentVersionstamps":   checkConcurrentVersionstamps,
 		"ConcurrentTransfers":       checkConcurrentTransfers,

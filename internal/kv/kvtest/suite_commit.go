@@ -26,17 +26,6 @@ func checkMutationOrder(t, _ *tester) {
 	t.requireContents(t.getReadVersion(), "a", "2", "c", "1", "e", "1", "e"+string(stamp[:]), "2", "f", "1")
 }
 
-func checkReuseAfterCommit(t, other *tester) {
-	before, mutation := other.getReadVersion(), newSet("a", "1")
-	t.commitMutations(mutation)
-	mutation.Key[0], mutation.Value[0] = 'b', '2'
-	t.requireContents(t.getReadVersion(), "a", "1")
-	request := newWriteRequest(newSet("c", "1"))
-	request.ReadKeys = [][]byte{[]byte("a")}
-	_, err := other.commitAt(before, request)
-	t.requireError("Commit", err, kv.ErrConflict)
-}
-
 func checkVersionstampedKeys(t, other *tester) {
 	before := t.getReadVersion()
 	mutation := newStampedSet("log", "1", "b")

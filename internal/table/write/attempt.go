@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -42,35 +41,6 @@ type writeAttempt struct {
 	adds            []kv.Add
 	// resultKey is nil unless addResultKey has put it in the conflict sets.
 	resultKey []byte
-	// These back the arena, the calls' states and the lists of keys.
-	arenaBlock    []byte
-	statePointers []*itemState
-	keyLists      [][]byte
-}
-
-const (
-	attemptArenaSize    = 6 << 10
-	maxPooledStateCount = 32
-)
-
-var writeAttempts = sync.Pool{New: func() any { return &writeAttempt{arenaBlock: make([]byte, attemptArenaSize)} }}
-
-// release lets another attempt reuse a's memory. The commit must have succeeded;
-// otherwise the store or its error may still refer to that memory.
-func (a *writeAttempt) release() {
-	for _, call := range a.calls {
-		call.states = nil
-	}
-	if len(a.statePointers) > maxPooledStateCount {
-		return
-	}
-	clear(a.states)
-	clear(a.commit.Mutations)
-	*a = writeAttempt{
-		arenaBlock: a.arenaBlock, keyLists: a.keyLists, states: a.states[:0], statePointers: a.statePointers[:0],
-		adds: a.adds[:0], commit: kv.CommitRequest{Mutations: a.commit.Mutations[:0]},
-	}
-	writeAttempts.Put(a)
 }
 
 // itemState is an item as the attempt's next call sees it.
@@ -100,8 +70,7 @@ func (w *Writer) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wri
 	if len(calls) == 0 {
 		return nil
 	}
-	attempt := writeAttempts.Get().(*writeAttempt)
-	attempt.writer, attempt.at, attempt.calls, attempt.arena = w, at, calls, keys.NewArenaIn(attempt.arenaBlock)
+	attempt := &writeAttempt{writer: w, at: at, calls: calls}
 	attempt.commit.ReadVersion, attempt.commit.Priority, attempt.commit.ReservationID = at.Version, kv.PriorityBackground, reservationID
 	for _, call := range calls {
 		if err := w.bindCall(ctx, at, call); err != nil {
@@ -122,9 +91,7 @@ func (w *Writer) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wri
 	}
 	w.config.IndexMonitor.CountMutations(len(attempt.commit.Mutations))
 	_, err := attempt.sendCommit(ctx)
-	if err == nil {
-		defer attempt.release()
-	} else if attempt.hasLostToDuplicate(err) {
+	if attempt.hasLostToDuplicate(err) {
 		w.metrics.observeAttemptError(err)
 		calls[0].isReplay, err = true, nil
 	}
@@ -157,15 +124,16 @@ func (a *writeAttempt) assignStates() {
 	for _, call := range a.calls {
 		targetCount += len(call.targets)
 	}
-	a.states, a.statePointers = slices.Grow(a.states, targetCount), slices.Grow(a.statePointers, targetCount)
+	a.states = make([]itemState, 0, targetCount)
+	statePointers := make([]*itemState, 0, targetCount)
 	if len(a.calls) > 1 {
 		a.statesByHash = make(map[uint64]*itemState, targetCount)
 	}
 	for _, call := range a.calls {
 		for i := range call.targets {
-			a.statePointers = append(a.statePointers, a.getOrCreateState(&call.targets[i]))
+			statePointers = append(statePointers, a.getOrCreateState(&call.targets[i]))
 		}
-		call.states = a.statePointers[len(a.statePointers)-len(call.targets):]
+		call.states = statePointers[len(statePointers)-len(call.targets):]
 	}
 }
 
@@ -270,10 +238,10 @@ func (a *writeAttempt) evaluateCalls() []*writeCall {
 	}
 	a.commit.Mutations = slices.Grow(a.commit.Mutations, mutationCount)
 	readKeyStart := descriptorsPerAttempt + len(a.calls) + 1 // The tokens and the result key.
-	a.keyLists = slices.Grow(a.keyLists, 2*readKeyStart+len(a.states))
-	a.descriptorKeys = a.keyLists[:0:descriptorsPerAttempt]
-	a.commit.WriteKeys = a.keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]
-	a.commit.ReadKeys = a.keyLists[readKeyStart:readKeyStart]
+	keyLists := make([][]byte, 0, 2*readKeyStart+len(a.states))
+	a.descriptorKeys = keyLists[:0:descriptorsPerAttempt]
+	a.commit.WriteKeys = keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]
+	a.commit.ReadKeys = keyLists[readKeyStart:readKeyStart]
 	a.changeTime = stream.GetChangeTime(a.at)
 	defer a.removeSupersededHeads()
 	if len(a.calls) == 1 {
