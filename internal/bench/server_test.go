@@ -49,7 +49,7 @@ type testServer struct{ handler *protocol.Handler }
 func runWithServer(t *testing.T, test func(*testing.T, *testServer)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		service := table.NewService(table.Config{Store: kvtest.OpenModelClients(t, 1)[0]})
+		service := table.NewService(table.Config{Store: kvtest.NewModel().NewClients(1)[0]})
 		test(t, &testServer{protocol.NewHandler(service)})
 	})
 }

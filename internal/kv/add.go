@@ -1,27 +1,25 @@
 package kv
 
-import "context"
+import (
+	"errors"
+	"fmt"
+)
 
-// Adder is an optional Store interface that changes speed, never results. It lets
-// transactions that only add to the counters in a value commit without conflicts.
-// An Adder also applies CommitRequest.ReservationID, oldest reservation first.
-// Its ConflictError names a key only if a committed transaction wrote that key after
-// the read version, or a request with a ReservationID read it. It may compare keys by
-// a randomly seeded hash of at least 64 bits.
-type Adder interface {
-	// CommitWithAdds is Store.Commit with up to 255 adds, in ascending order of ReadIndex.
-	CommitWithAdds(ctx context.Context, request *CommitRequest, adds []Add) (Versionstamp, error)
-}
+// Limits of CommitRequest.Adds.
+const (
+	MaxAddCount = 255
+	// MaxCounterMagnitude bounds every field of a Counter, so that no sum overflows.
+	MaxCounterMagnitude = 1 << 61
+)
 
-// Add describes a transaction's use of one key that it has read. The transaction
-// must write that key if, and only if, a counter has a Delta other than 0.
+// Add describes a transaction's use of one key that it has read, so that transactions
+// which only add to the counters in a value do not conflict. The transaction must write
+// that key if, and only if, a counter has a Delta other than 0.
 //
-// If the key was written after the read version, the read is still valid when
-// each of those writes had an Add of the same Shape, and every counter's current
-// value is within its bounds. The store then appends a correction to the value of
-// each mutation whose AddNumber names this Add:
-//
-//	correction = varint(current value - Counter.Value)*, Constants of the last write
+// The read is valid if every write of the key after the read version had an Add of the
+// same Shape, and every counter's current value is within its bounds. If there was such
+// a write, the store appends a correction (see AppendCorrection) to the value of each
+// mutation whose AddNumber names this Add.
 type Add struct {
 	// ReadIndex is the key's index in CommitRequest.ReadKeys.
 	ReadIndex int
@@ -30,9 +28,13 @@ type Add struct {
 	Counters []Counter
 	// Constants encodes the new content of those other parts.
 	Constants []byte
+
+	// Correction is an output. A commit that succeeds sets it to the correction, or to
+	// nil if there is none or the Add is not a write.
+	Correction []byte
 }
 
-// Counter is one number of an Add. No field's magnitude may exceed 1<<61.
+// Counter is one number of an Add.
 type Counter struct {
 	// Value is the number at the read version.
 	Value, Delta int64
@@ -48,4 +50,29 @@ func (a *Add) IsWrite() bool {
 		}
 	}
 	return false
+}
+
+func (r *CommitRequest) validateAdds() error {
+	if len(r.Adds) > MaxAddCount {
+		return fmt.Errorf("add count %d exceeds %d", len(r.Adds), MaxAddCount)
+	}
+	previousIndex := -1
+	for i := range r.Adds {
+		add := &r.Adds[i]
+		if add.ReadIndex <= previousIndex || add.ReadIndex >= len(r.ReadKeys) {
+			return fmt.Errorf("add %d: ReadIndex %d is not ascending, or not below the %d read keys", i, add.ReadIndex, len(r.ReadKeys))
+		}
+		previousIndex = add.ReadIndex
+		for _, c := range add.Counters {
+			if max(c.Value, c.Delta, c.Min, c.Max) > MaxCounterMagnitude || min(c.Value, c.Delta, c.Min, c.Max) < -MaxCounterMagnitude {
+				return fmt.Errorf("add %d: counter %+v exceeds MaxCounterMagnitude", i, c)
+			}
+		}
+	}
+	for i := range r.Mutations {
+		if int(r.Mutations[i].AddNumber) > len(r.Adds) {
+			return errors.New("a mutation's AddNumber exceeds the add count")
+		}
+	}
+	return nil
 }

@@ -115,9 +115,10 @@ type CommitRequest struct {
 	// CallCount, if above 1, is the count of users' calls that share the request.
 	// Admission control refuses first the requests with many bytes for each call.
 	CallCount int
-	// ReservationID, if not 0, is a hint against starvation: when this request
-	// conflicts, a Store may briefly abort other writers of its read
-	// keys until a request with the same random ReservationID commits.
+	// Adds, in ascending order of ReadIndex, needs Capabilities.Adds.
+	Adds []Add
+	// ReservationID, if not 0, is a random number that a retry loop keeps, as a hint
+	// against starvation. A Store without Capabilities.Reservations ignores it.
 	ReservationID uint64
 }
 
@@ -139,8 +140,15 @@ func (r *CommitRequest) Size() int {
 	return size
 }
 
-// Validate returns an error that matches ErrInvalidRequest if r breaks a limit.
-func (r *CommitRequest) Validate() error {
+// Validate returns an error that matches ErrInvalidRequest if r breaks a limit, or
+// needs a capability that offered lacks.
+func (r *CommitRequest) Validate(offered Capabilities) error {
+	if len(r.Adds) > 0 && !offered.Adds {
+		return fmt.Errorf("%w: the store does not offer adds", ErrInvalidRequest)
+	}
+	if err := r.validateAdds(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
 	for i := range r.Mutations {
 		if err := r.Mutations[i].validate(); err != nil {
 			return fmt.Errorf("%w: mutation %d: %w", ErrInvalidRequest, i, err)

@@ -71,19 +71,9 @@ type Store interface {
 	// matches ErrUnknownOutcome means that the commit may have happened or may
 	// yet; every other error means that it never will.
 	Commit(ctx context.Context, request *CommitRequest) (Versionstamp, error)
-}
 
-// Splitter is an optional Store interface that changes speed, never results.
-type Splitter interface {
-	// SplitAt requests a range boundary at each of keys, with the ranges that
-	// start there spread over the storage nodes. It is idempotent.
-	SplitAt(ctx context.Context, keys [][]byte) error
-}
-
-// BulkReader is an optional Store interface that changes speed, never results.
-type BulkReader interface {
-	// GetLargeValues is Get for values of several kilobytes each.
-	GetLargeValues(ctx context.Context, version Version, keys [][]byte) ([][]byte, error)
+	// GetCapabilities returns the same value on every call, and does no I/O.
+	GetCapabilities() Capabilities
 }
 
 // VersionstampSize is the length of a Versionstamp in bytes.

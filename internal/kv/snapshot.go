@@ -5,14 +5,6 @@ import (
 	"errors"
 )
 
-// FreshReader is an optional Store interface that changes speed, never results.
-// Each method equals GetReadVersion and then a read at that version, but usually
-// takes one round trip instead of two.
-type FreshReader interface {
-	GetFresh(ctx context.Context, keys [][]byte) ([][]byte, ReadVersion, error)
-	GetFreshRanges(ctx context.Context, reads []RangeRead) ([]RangeResult, ReadVersion, error)
-}
-
 // Snapshot is the state that one read-only call sees. It is not safe for concurrent use.
 type Snapshot struct {
 	// At may be stale until the first Get or GetRanges, which advances it but keeps
@@ -27,7 +19,7 @@ type Snapshot struct {
 // before the call. It may call read several times; only the last result is valid.
 func ReadSnapshot(ctx context.Context, store Store, read func(*Snapshot) error) (err error) {
 	snapshot, getVersion := Snapshot{store: store}, Store.GetReadVersion
-	if reader, isFreshReader := store.(FreshReader); isFreshReader {
+	if reader := store.GetCapabilities().FreshReader; reader != nil {
 		snapshot.freshReader, getVersion = reader, Store.GetRecentReadVersion
 	}
 	for {
@@ -67,7 +59,8 @@ func (s *Snapshot) FinalizeVersion(ctx context.Context) error {
 }
 
 func (s *Snapshot) advanceVersion(at ReadVersion, readErr error) error {
-	if s.freshReader = nil; readErr != nil {
+	s.freshReader = nil
+	if readErr != nil {
 		return readErr
 	}
 	if at.MetadataVersion != s.At.MetadataVersion {

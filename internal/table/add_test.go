@@ -28,14 +28,10 @@ type countingAdder struct {
 }
 
 func (c *countingAdder) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	return c.CommitWithAdds(ctx, request, nil)
-}
-
-func (c *countingAdder) CommitWithAdds(ctx context.Context, request *kv.CommitRequest, adds []kv.Add) (kv.Versionstamp, error) {
-	stamp, err := c.Connection.CommitWithAdds(ctx, request, adds)
+	stamp, err := c.Connection.Commit(ctx, request)
 	if errors.Is(err, kv.ErrConflict) {
 		c.conflictCount.Add(1)
-	} else if err == nil && len(adds) > 0 {
+	} else if err == nil && len(request.Adds) > 0 {
 		c.addCommitCount.Add(1)
 	}
 	return stamp, err

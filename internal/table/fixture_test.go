@@ -206,7 +206,7 @@ func newPaymentFixture(t testing.TB) *paymentFixture {
 
 // newModelPaymentFixture is for tests that control time or need a stale recent version.
 func newModelPaymentFixture(t testing.TB) (*paymentFixture, *kvtest.Model) {
-	model := kvtest.NewModel()
+	model := teststore.NewModel(t)
 	return buildPaymentFixture(t, model, model.NewClient()), model
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -73,7 +74,7 @@ func (s withoutReservations) Commit(ctx context.Context, request *kv.CommitReque
 
 func TestBackfillCompletesWhileOneItemIsUpdated500TimesASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
+		model := teststore.NewModel(t)
 		writer := newOrdersNode(t, Config{Store: newSlowStore(model, 2*time.Millisecond)})
 		writer.createTable()
 		writer.putOrders(300, "color", "red")
@@ -94,7 +95,7 @@ func TestBackfillCompletesWhileOneItemIsUpdated500TimesASecond(t *testing.T) {
 func TestIndexesMatchTableAfterBackfillUnderTrafficAndFaults(t *testing.T) {
 	for seed := range uint64(5) {
 		synctest.Test(t, func(t *testing.T) {
-			model, random := kvtest.NewModel(), rand.New(rand.NewPCG(seed, 0))
+			model, random := teststore.NewModel(t), rand.New(rand.NewPCG(seed, 0))
 			writer := newOrdersNode(t, Config{Store: newSlowStore(model, 10*time.Millisecond)})
 			writer.createTable(bothImagesMember)
 			writer.putOrders(400, "color", "red", "expires", 4_000_000_000)
@@ -122,7 +123,7 @@ func TestIndexesMatchTableAfterBackfillUnderTrafficAndFaults(t *testing.T) {
 func TestBackfillResumesAfterItsNodeDies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const itemCount = 5000
-		model, firstMetrics, secondMetrics := kvtest.NewModel(), prometheus.NewRegistry(), prometheus.NewRegistry()
+		model, firstMetrics, secondMetrics := teststore.NewModel(t), prometheus.NewRegistry(), prometheus.NewRegistry()
 		survivor := newOrdersNode(t, Config{Store: model, Registerer: secondMetrics})
 		survivor.createTable(`"AttributeDefinitions": [{}, {"AttributeName": "line", "AttributeType": "N"}], "KeySchema": [{}, {"AttributeName": "line", "KeyType": "RANGE"}]`)
 		for line := range itemCount { // One partition is one job.
@@ -147,7 +148,7 @@ func TestBackfillResumesAfterItsNodeDies(t *testing.T) {
 
 func TestDroppingAnIndexDuringItsBackfillLeavesNoKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		model, metrics := kvtest.NewModel(), prometheus.NewRegistry()
+		model, metrics := teststore.NewModel(t), prometheus.NewRegistry()
 		node := newOrdersNode(t, Config{Store: model})
 		node.createTable()
 		node.putOrders(200, "color", "red")
@@ -169,7 +170,7 @@ func TestDroppingAnIndexDuringItsBackfillLeavesNoKeys(t *testing.T) {
 func TestTimeToLiveDeletesOnlyExpiredItems(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		metrics := prometheus.NewRegistry()
-		node := newOrdersNode(t, Config{Store: kvtest.NewModel(), Registerer: metrics})
+		node := newOrdersNode(t, Config{Store: teststore.NewModel(t), Registerer: metrics})
 		node.start()
 		arn := node.createTable(bothImagesMember).LatestStreamArn
 		node.updateTable(colorIndexMember)
@@ -202,7 +203,7 @@ func TestTimeToLiveDeletesOnlyExpiredItems(t *testing.T) {
 
 func TestItemRenewedDuringSweepSurvives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
+		model := teststore.NewModel(t)
 		writer := newOrdersNode(t, Config{Store: model})
 		writer.createTable()
 		writer.setTimeToLive(true)
@@ -226,7 +227,7 @@ func TestItemRenewedDuringSweepSurvives(t *testing.T) {
 
 func TestCoordinatorFailsOverAndTokensExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
+		model := teststore.NewModel(t)
 		failingStore := kvtest.NewFaultStore(model)
 		newOrdersNode(t, Config{Store: failingStore}).start()
 		time.Sleep(token.BucketSpan - time.Second)
@@ -255,7 +256,7 @@ func TestCoordinatorFailsOverAndTokensExpire(t *testing.T) {
 func TestChunksOutliveTheirLastReferenceAndNothingLeaks(t *testing.T) {
 	for _, retention := range []time.Duration{time.Minute, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			model, note := kvtest.NewModel(), strings.Repeat("large", 20_000)
+			model, note := teststore.NewModel(t), strings.Repeat("large", 20_000)
 			node := newOrdersNode(t, Config{Store: model, StreamRetention: retention})
 			node.start()
 			arn := node.createTable(bothImagesMember).LatestStreamArn
@@ -292,7 +293,7 @@ func TestChunksOutliveTheirLastReferenceAndNothingLeaks(t *testing.T) {
 func TestStatisticsAreExactForSmallTablesAndSampledForLargeOnes(t *testing.T) {
 	for itemCount, tolerance := range map[int]float64{40: 0, 3000: 0, 60_000: 0.03} {
 		synctest.Test(t, func(t *testing.T) {
-			node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
+			node := newOrdersNode(t, Config{Store: teststore.NewModel(t)})
 			node.createTable()
 			node.updateTable(colorIndexMember)
 			for i := range itemCount {
@@ -318,7 +319,7 @@ func TestStatisticsAreExactForSmallTablesAndSampledForLargeOnes(t *testing.T) {
 
 func TestIdleNodesCommitOnlyForTheCoordinator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, commitCount := kvtest.NewFaultStore(kvtest.NewModel()), new(atomic.Int32)
+		store, commitCount := kvtest.NewFaultStore(teststore.NewModel(t)), new(atomic.Int32)
 		node := newOrdersNode(t, Config{Store: store})
 		node.createTable(bothImagesMember)
 		node.setTimeToLive(true)

@@ -334,29 +334,31 @@ func (r *propertyRun) checkStream(iterator string) {
 }
 
 func TestServiceMatchesNaiveTable(t *testing.T) {
-	for seed := range 12 {
-		t.Run(formatID("seed", seed), func(t *testing.T) {
-			t.Parallel()
-			r := &propertyRun{T: t, random: rand.New(rand.NewPCG(uint64(seed), 1)), store: kvtest.NewFaultStore(teststore.Open(t))}
-			r.naive.items = map[string]item.Item{}
-			r.table = storeDescriptor(t, r.store, "things", makeKeySchema(1, "pk:S", "sk:B"),
-				&catalog.Index{Name: "local", IsLocal: true, KeySchema: makeKeySchema(1, "pk:S", "score:N"), Projection: catalog.ProjectKeysOnly},
-				&catalog.Index{Name: "unsorted", KeySchema: makeKeySchema(1, "color:S"), Projection: catalog.ProjectAll},
-				&catalog.Index{Name: "inverted", KeySchema: makeKeySchema(1, "sk:B", "pk:S"), Projection: catalog.ProjectInclude, NonKeyAttributes: []string{"body", "hits"}},
-				&catalog.Index{Name: "composite", KeySchema: makeKeySchema(2, "color:S", "pk:S", "score:N", "tag:B"), Projection: catalog.ProjectKeysOnly},
-				&catalog.Index{Name: "sorted", KeySchema: makeKeySchema(1, "color:S", "tag:B", "score:N"), Projection: catalog.ProjectInclude, NonKeyAttributes: []string{"note"}},
-			)
-			for _, chunkSize := range []int{64 + r.random.IntN(500), 500 + r.random.IntN(8000)} {
-				r.nodes = append(r.nodes, NewService(Config{Store: r.store, ChunkSize: record.ChunkSize(chunkSize)}))
-			}
-			iterator := r.openStream(catalog.ViewNewAndOldImages)
-			for range 60 {
-				r.writeGroup()
-				r.writeGroup()
-				r.checkReads()
-			}
-			r.checkChunks()
-			r.checkStream(iterator)
-		})
-	}
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		for seed := range 12 {
+			t.Run(formatID("seed", seed), func(t *testing.T) {
+				t.Parallel()
+				r := &propertyRun{T: t, random: rand.New(rand.NewPCG(uint64(seed), 1)), store: kvtest.NewFaultStore(teststore.Open(t))}
+				r.naive.items = map[string]item.Item{}
+				r.table = storeDescriptor(t, r.store, "things", makeKeySchema(1, "pk:S", "sk:B"),
+					&catalog.Index{Name: "local", IsLocal: true, KeySchema: makeKeySchema(1, "pk:S", "score:N"), Projection: catalog.ProjectKeysOnly},
+					&catalog.Index{Name: "unsorted", KeySchema: makeKeySchema(1, "color:S"), Projection: catalog.ProjectAll},
+					&catalog.Index{Name: "inverted", KeySchema: makeKeySchema(1, "sk:B", "pk:S"), Projection: catalog.ProjectInclude, NonKeyAttributes: []string{"body", "hits"}},
+					&catalog.Index{Name: "composite", KeySchema: makeKeySchema(2, "color:S", "pk:S", "score:N", "tag:B"), Projection: catalog.ProjectKeysOnly},
+					&catalog.Index{Name: "sorted", KeySchema: makeKeySchema(1, "color:S", "tag:B", "score:N"), Projection: catalog.ProjectInclude, NonKeyAttributes: []string{"note"}},
+				)
+				for _, chunkSize := range []int{64 + r.random.IntN(500), 500 + r.random.IntN(8000)} {
+					r.nodes = append(r.nodes, NewService(Config{Store: r.store, ChunkSize: record.ChunkSize(chunkSize)}))
+				}
+				iterator := r.openStream(catalog.ViewNewAndOldImages)
+				for range 60 {
+					r.writeGroup()
+					r.writeGroup()
+					r.checkReads()
+				}
+				r.checkChunks()
+				r.checkStream(iterator)
+			})
+		}
+	})
 }

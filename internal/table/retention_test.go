@@ -5,12 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 )
 
 func TestLongestRecentStreamRetentionApplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
+		model := teststore.NewModel(t)
 		short := newOrdersNode(t, Config{Store: model, StreamRetention: time.Minute})
 		stopShort := short.start()
 		time.Sleep(time.Second) // The node with the short retention becomes the coordinator.

@@ -56,6 +56,12 @@ func (s tracingStore) GetRanges(ctx context.Context, version kv.Version, reads [
 	return s.Connection.GetRanges(ctx, version, reads)
 }
 
+func (s tracingStore) GetCapabilities() kv.Capabilities {
+	offered := s.Connection.GetCapabilities()
+	offered.FreshReader = s
+	return offered
+}
+
 func (s tracingStore) GetFresh(ctx context.Context, keys [][]byte) ([][]byte, kv.ReadVersion, error) {
 	defer recordRoundTrip(ctx, time.Now())
 	return s.Connection.GetFresh(ctx, keys)
@@ -67,12 +73,8 @@ func (s tracingStore) GetFreshRanges(ctx context.Context, reads []kv.RangeRead) 
 }
 
 func (s tracingStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	return s.CommitWithAdds(ctx, request, nil)
-}
-
-func (s tracingStore) CommitWithAdds(ctx context.Context, request *kv.CommitRequest, adds []kv.Add) (kv.Versionstamp, error) {
 	defer recordRoundTrip(ctx, time.Now())
-	return s.Connection.CommitWithAdds(ctx, request, adds)
+	return s.Connection.Commit(ctx, request)
 }
 
 // roundTripRun sends payments, with their duplicates, settlements and reads.
@@ -229,18 +231,18 @@ func TestConcurrentDuplicateWithAnotherResultReadsTheRecord(t *testing.T) {
 	})
 }
 
-// interceptingStore calls beforeCommit once, between a write's read and its commit with adds.
+// interceptingStore calls beforeCommit once, between a write's read and its commit.
 type interceptingStore struct {
 	*store.Connection
 	beforeCommit func()
 }
 
-func (s *interceptingStore) CommitWithAdds(ctx context.Context, request *kv.CommitRequest, adds []kv.Add) (kv.Versionstamp, error) {
+func (s *interceptingStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
 	if beforeCommit := s.beforeCommit; beforeCommit != nil {
 		s.beforeCommit = nil
 		beforeCommit()
 	}
-	return s.Connection.CommitWithAdds(ctx, request, adds)
+	return s.Connection.Commit(ctx, request)
 }
 
 func TestBucketGrowthAbortsNoWrite(t *testing.T) {

@@ -5,47 +5,49 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
-	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // Every item exists, with the same index key, whenever a page is read.
 func TestScanSegmentsStayDisjointWhileEntriesChangeBuckets(t *testing.T) {
-	const itemCount = 60
-	for _, segmentCount := range []int{1, 3, 8, 50} {
-		store := kvtest.NewModel()
-		storeDescriptor(t, store, "jobs", makeKeySchema(1, "id:N"),
-			&catalog.Index{Name: "by_stage", KeySchema: makeKeySchema(1, "stage:S", "id:N"), Projection: catalog.ProjectKeysOnly})
-		service := NewService(Config{Store: store})
-		rewriteItems := func(bucketCount int) {
-			err := catalog.RaiseBucketCounts(t.Context(), store, "jobs", func(table *catalog.Table) bool {
-				_, valueHash := keys.AppendIndexPartition(nil, table.Indexes[0].ID, 0, []item.Value{item.String("DONE")})
-				table.Indexes[0].BucketCounts = map[uint64]int{valueHash: bucketCount}
-				return true
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			for id := range itemCount {
-				mustWrite(t, service, makeSingleWrite(Action{Kind: ActionDelete, TableName: "jobs", Item: makeItem("id", id)}))
-				mustWrite(t, service, makeSingleWrite(Action{TableName: "jobs", Item: makeItem("id", id, "stage", "DONE")}))
-			}
-		}
-		scanned, entryCount, pageCount := map[string]bool{}, 0, 0
-		for segment := range segmentCount {
-			request := &PageRequest{TableName: "jobs", IndexName: "by_stage", Segment: segment, TotalSegments: segmentCount, Limit: 17}
-			for hasMore := true; hasMore; hasMore = request.ExclusiveStartKey != nil {
-				pageCount++
-				rewriteItems(pageCount)
-				page := must(service.Scan(t.Context(), request))
-				for _, entry := range page.Items {
-					scanned[encodeItem(entry)] = true
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		const itemCount = 60
+		for _, segmentCount := range []int{1, 3, 8, 50} {
+			store := teststore.NewModel(t)
+			storeDescriptor(t, store, "jobs", makeKeySchema(1, "id:N"),
+				&catalog.Index{Name: "by_stage", KeySchema: makeKeySchema(1, "stage:S", "id:N"), Projection: catalog.ProjectKeysOnly})
+			service := NewService(Config{Store: store})
+			rewriteItems := func(bucketCount int) {
+				err := catalog.RaiseBucketCounts(t.Context(), store, "jobs", func(table *catalog.Table) bool {
+					_, valueHash := keys.AppendIndexPartition(nil, table.Indexes[0].ID, 0, []item.Value{item.String("DONE")})
+					table.Indexes[0].BucketCounts = map[uint64]int{valueHash: bucketCount}
+					return true
+				})
+				if err != nil {
+					t.Fatal(err)
 				}
-				entryCount, request.ExclusiveStartKey = entryCount+page.Count, page.LastEvaluatedKey
+				for id := range itemCount {
+					mustWrite(t, service, makeSingleWrite(Action{Kind: ActionDelete, TableName: "jobs", Item: makeItem("id", id)}))
+					mustWrite(t, service, makeSingleWrite(Action{TableName: "jobs", Item: makeItem("id", id, "stage", "DONE")}))
+				}
+			}
+			scanned, entryCount, pageCount := map[string]bool{}, 0, 0
+			for segment := range segmentCount {
+				request := &PageRequest{TableName: "jobs", IndexName: "by_stage", Segment: segment, TotalSegments: segmentCount, Limit: 17}
+				for hasMore := true; hasMore; hasMore = request.ExclusiveStartKey != nil {
+					pageCount++
+					rewriteItems(pageCount)
+					page := must(service.Scan(t.Context(), request))
+					for _, entry := range page.Items {
+						scanned[encodeItem(entry)] = true
+					}
+					entryCount, request.ExclusiveStartKey = entryCount+page.Count, page.LastEvaluatedKey
+				}
+			}
+			if entryCount != itemCount || len(scanned) != itemCount {
+				t.Errorf("%d segments have %d entries of %d items, expected %d", segmentCount, entryCount, len(scanned), itemCount)
 			}
 		}
-		if entryCount != itemCount || len(scanned) != itemCount {
-			t.Errorf("%d segments have %d entries of %d items, expected %d", segmentCount, entryCount, len(scanned), itemCount)
-		}
-	}
+	})
 }

@@ -201,6 +201,8 @@ type splitRecorder struct {
 	boundaries sync.Map
 }
 
+func (s *splitRecorder) GetCapabilities() kv.Capabilities { return kv.Capabilities{Splitter: s} }
+
 func (s *splitRecorder) SplitAt(_ context.Context, splitKeys [][]byte) error {
 	for _, key := range splitKeys {
 		s.boundaries.Store(string(key), true)

@@ -9,7 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
@@ -27,31 +27,33 @@ func (c *chunkReadCounter) Get(ctx context.Context, version kv.Version, readKeys
 }
 
 func TestCallsOnSmallAttributesReadNoChunk(t *testing.T) {
-	store := &chunkReadCounter{Store: kvtest.NewModel()}
-	service, _ := newDocumentService(t, store, 5, 0)
-	key, put := makeItem("id", 1), makeDocumentPut(rand.New(rand.NewPCG(1, 1)), 1, 409_500)
-	mustWrite(t, service, makeSingleWrite(put))
-	setNote := func(size int) error {
-		_, err := service.Write(t.Context(), makeSingleWrite(Action{
-			Kind: ActionUpdate, TableName: "documents", Item: key,
-			Update: compileUpdate("SET note = :0", make([]byte, size)), Condition: compileCondition("kind = :0", "receipt"),
-		}))
-		return err
-	}
-	maxNoteSize := item.MaxSize - put.Item.Size() - len("note")
-	requireEqual(t, "error at the size limit", setNote(maxNoteSize), nil)
-	checkErrorCode(t, setNote(maxNoteSize+1), CodeValidation)
-	must(service.Read(t.Context(), &ReadRequest{Gets: []Get{{TableName: "documents", Key: key, Projection: compileProjection("note")}}}))
-	for _, request := range []PageRequest{
-		{Select: SelectCount},
-		{Filter: compileCondition("kind = :0", "invoice")},
-		{Projection: compileProjection("note"), IndexName: formatID("index", 0)},
-	} {
-		request.TableName = "documents"
-		requireEqual(t, "scanned count", must(service.Scan(t.Context(), &request)).ScannedCount, 1)
-	}
-	mustWrite(t, service, makeSingleWrite(Action{Kind: ActionDelete, TableName: "documents", Item: key}))
-	requireEqual(t, "chunks read", store.chunkCount, 0)
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		store := &chunkReadCounter{Store: teststore.NewModel(t)}
+		service, _ := newDocumentService(t, store, 5, 0)
+		key, put := makeItem("id", 1), makeDocumentPut(rand.New(rand.NewPCG(1, 1)), 1, 409_500)
+		mustWrite(t, service, makeSingleWrite(put))
+		setNote := func(size int) error {
+			_, err := service.Write(t.Context(), makeSingleWrite(Action{
+				Kind: ActionUpdate, TableName: "documents", Item: key,
+				Update: compileUpdate("SET note = :0", make([]byte, size)), Condition: compileCondition("kind = :0", "receipt"),
+			}))
+			return err
+		}
+		maxNoteSize := item.MaxSize - put.Item.Size() - len("note")
+		requireEqual(t, "error at the size limit", setNote(maxNoteSize), nil)
+		checkErrorCode(t, setNote(maxNoteSize+1), CodeValidation)
+		must(service.Read(t.Context(), &ReadRequest{Gets: []Get{{TableName: "documents", Key: key, Projection: compileProjection("note")}}}))
+		for _, request := range []PageRequest{
+			{Select: SelectCount},
+			{Filter: compileCondition("kind = :0", "invoice")},
+			{Projection: compileProjection("note"), IndexName: formatID("index", 0)},
+		} {
+			request.TableName = "documents"
+			requireEqual(t, "scanned count", must(service.Scan(t.Context(), &request)).ScannedCount, 1)
+		}
+		mustWrite(t, service, makeSingleWrite(Action{Kind: ActionDelete, TableName: "documents", Item: key}))
+		requireEqual(t, "chunks read", store.chunkCount, 0)
+	})
 }
 
 // generateDocumentCall returns a random call whose attributes may or may not be chunked.
@@ -94,21 +96,23 @@ func generateDocumentCall(ctx context.Context, random *rand.Rand) func(*Service)
 }
 
 func TestChunkedItemsGiveTheAnswersOfUnchunkedItems(t *testing.T) {
-	var services []*Service
-	for _, chunkSize := range []record.ChunkSize{2048, 90_000} {
-		store := kvtest.NewModel()
-		storeDescriptor(t, store, "documents", makeKeySchema(1, "id:N"),
-			&catalog.Index{Name: "all", KeySchema: makeKeySchema(1, "kind:B"), Projection: catalog.ProjectAll},
-			&catalog.Index{Name: "include", KeySchema: makeKeySchema(1, "id:N", "kind:B"), Projection: catalog.ProjectInclude, NonKeyAttributes: []string{"note"}})
-		services = append(services, NewService(Config{Store: store, ChunkSize: chunkSize}))
-	}
-	random := rand.New(rand.NewPCG(1, 4))
-	for step := range 10_000 {
-		call := generateDocumentCall(t.Context(), random)
-		actual, actualErr := call(services[0])
-		expected, expectedErr := call(services[1])
-		if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(actualErr, expectedErr) {
-			t.Fatalf("step %d returned %v and %v, expected %v and %v", step, actual, actualErr, expected, expectedErr)
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		var services []*Service
+		for _, chunkSize := range []record.ChunkSize{2048, 90_000} {
+			store := teststore.NewModel(t)
+			storeDescriptor(t, store, "documents", makeKeySchema(1, "id:N"),
+				&catalog.Index{Name: "all", KeySchema: makeKeySchema(1, "kind:B"), Projection: catalog.ProjectAll},
+				&catalog.Index{Name: "include", KeySchema: makeKeySchema(1, "id:N", "kind:B"), Projection: catalog.ProjectInclude, NonKeyAttributes: []string{"note"}})
+			services = append(services, NewService(Config{Store: store, ChunkSize: chunkSize}))
 		}
-	}
+		random := rand.New(rand.NewPCG(1, 4))
+		for step := range 10_000 {
+			call := generateDocumentCall(t.Context(), random)
+			actual, actualErr := call(services[0])
+			expected, expectedErr := call(services[1])
+			if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(actualErr, expectedErr) {
+				t.Fatalf("step %d returned %v and %v, expected %v and %v", step, actual, actualErr, expected, expectedErr)
+			}
+		}
+	})
 }

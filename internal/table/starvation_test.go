@@ -151,12 +151,8 @@ type hookedAdder struct {
 }
 
 func (h *hookedAdder) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	return h.CommitWithAdds(ctx, request, nil)
-}
-
-func (h *hookedAdder) CommitWithAdds(ctx context.Context, request *kv.CommitRequest, adds []kv.Add) (kv.Versionstamp, error) {
 	h.beforeCommit()
-	return h.Connection.CommitWithAdds(ctx, request, adds)
+	return h.Connection.Commit(ctx, request)
 }
 
 // The call's retry needs no commit if it is a replay, and could be an add otherwise.

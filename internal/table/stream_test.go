@@ -28,134 +28,144 @@ func joinRecordIDs(records []stream.Record, _ string) string {
 }
 
 func TestStreamViewsOfSmallAndLargeItems(t *testing.T) {
-	small, large := makeItem("id", "a", "note", "small"), makeItem("id", "a", "note", strings.Repeat("large", 80_000))
-	states := []item.Item{nil, small, large, large.With("count", item.Int(1)), small, small.Without("note"), nil}
-	eventNames := []string{"INSERT", "MODIFY", "MODIFY", "MODIFY", "MODIFY", "REMOVE"}
-	for _, view := range []catalog.StreamView{catalog.ViewKeysOnly, catalog.ViewNewImage, catalog.ViewOldImage, catalog.ViewNewAndOldImages} {
-		node := newOrdersNode(t, Config{Store: teststore.Open(t)})
-		arn := node.createTable(strings.Replace(bothImagesMember, "NEW_AND_OLD_IMAGES", string(view), 1)).LatestStreamArn
-		for _, state := range states[1:] {
-			for range 2 { // The repetition changes nothing, so it has no record.
-				if state == nil {
-					node.deleteOrder("a")
-				} else {
-					mustWrite(t, node.Service, makeSingleWrite(Action{Kind: ActionPut, TableName: "orders", Item: state}))
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		small, large := makeItem("id", "a", "note", "small"), makeItem("id", "a", "note", strings.Repeat("large", 80_000))
+		states := []item.Item{nil, small, large, large.With("count", item.Int(1)), small, small.Without("note"), nil}
+		eventNames := []string{"INSERT", "MODIFY", "MODIFY", "MODIFY", "MODIFY", "REMOVE"}
+		for _, view := range []catalog.StreamView{catalog.ViewKeysOnly, catalog.ViewNewImage, catalog.ViewOldImage, catalog.ViewNewAndOldImages} {
+			node := newOrdersNode(t, Config{Store: teststore.Open(t)})
+			arn := node.createTable(strings.Replace(bothImagesMember, "NEW_AND_OLD_IMAGES", string(view), 1)).LatestStreamArn
+			for _, state := range states[1:] {
+				for range 2 { // The repetition changes nothing, so it has no record.
+					if state == nil {
+						node.deleteOrder("a")
+					} else {
+						mustWrite(t, node.Service, makeSingleWrite(Action{Kind: ActionPut, TableName: "orders", Item: state}))
+					}
+				}
+			}
+			records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+			requireEqual(t, "record count", len(records), len(eventNames))
+			for i, record := range records {
+				var expectedOld, expectedNew item.Item
+				if strings.Contains(string(view), "OLD") {
+					expectedOld = states[i]
+				}
+				if strings.Contains(string(view), "NEW") {
+					expectedNew = states[i+1]
+				}
+				if record.EventName != eventNames[i] || !record.Keys.Equal(makeItem("id", "a")) || !record.OldImage.Equal(expectedOld) ||
+					!record.NewImage.Equal(expectedNew) || record.SizeBytes != 3+expectedOld.Size()+expectedNew.Size() {
+					t.Errorf("view %s: record %d (%s, %d bytes) does not match the change", view, i, record.EventName, record.SizeBytes)
 				}
 			}
 		}
-		records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
-		requireEqual(t, "record count", len(records), len(eventNames))
-		for i, record := range records {
-			var expectedOld, expectedNew item.Item
-			if strings.Contains(string(view), "OLD") {
-				expectedOld = states[i]
-			}
-			if strings.Contains(string(view), "NEW") {
-				expectedNew = states[i+1]
-			}
-			if record.EventName != eventNames[i] || !record.Keys.Equal(makeItem("id", "a")) || !record.OldImage.Equal(expectedOld) ||
-				!record.NewImage.Equal(expectedNew) || record.SizeBytes != 3+expectedOld.Size()+expectedNew.Size() {
-				t.Errorf("view %s: record %d (%s, %d bytes) does not match the change", view, i, record.EventName, record.SizeBytes)
-			}
-		}
-	}
+	})
 }
 
 func TestIteratorOnNeverWrittenShardGetsFirstRecord(t *testing.T) {
-	stores := teststore.OpenClients(t, 2)
-	writer, consumer := newOrdersNode(t, Config{Store: stores[0]}), newOrdersNode(t, Config{Store: stores[1]})
-	arn := writer.createTable(bothImagesMember).LatestStreamArn
-	start := `"SequenceNumber": "` + consumer.listShards(arn, "")[0].SequenceNumberRange.StartingSequenceNumber + `"`
-	iterators := map[string]string{}
-	for iteratorType, member := range map[string]string{"LATEST": "", "TRIM_HORIZON": "", "AT_TIMESTAMP": `"Timestamp": 1`, "AT_SEQUENCE_NUMBER": start, "AFTER_SEQUENCE_NUMBER": start} {
-		_, iterators[iteratorType] = consumer.drainShard(consumer.openFirstShard(arn, iteratorType, member))
-	}
-	writer.putOrder("first")
-	for iteratorType, iterator := range iterators {
-		requireEqual(t, "records from "+iteratorType, joinRecordIDs(consumer.drainShard(iterator)), "first")
-	}
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		stores := teststore.OpenClients(t, 2)
+		writer, consumer := newOrdersNode(t, Config{Store: stores[0]}), newOrdersNode(t, Config{Store: stores[1]})
+		arn := writer.createTable(bothImagesMember).LatestStreamArn
+		start := `"SequenceNumber": "` + consumer.listShards(arn, "")[0].SequenceNumberRange.StartingSequenceNumber + `"`
+		iterators := map[string]string{}
+		for iteratorType, member := range map[string]string{"LATEST": "", "TRIM_HORIZON": "", "AT_TIMESTAMP": `"Timestamp": 1`, "AT_SEQUENCE_NUMBER": start, "AFTER_SEQUENCE_NUMBER": start} {
+			_, iterators[iteratorType] = consumer.drainShard(consumer.openFirstShard(arn, iteratorType, member))
+		}
+		writer.putOrder("first")
+		for iteratorType, iterator := range iterators {
+			requireEqual(t, "records from "+iteratorType, joinRecordIDs(consumer.drainShard(iterator)), "first")
+		}
+	})
 }
 
 func TestIteratorTypes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newOrdersNode(t, Config{Store: kvtest.NewModel().NewClient()})
-		arn := node.createTable(bothImagesMember).LatestStreamArn
-		var writeTimes []time.Time
-		for i := range 60 {
-			time.Sleep(time.Duration(1+i%7*i*20) * time.Millisecond)
-			writeTimes = append(writeTimes, time.Now())
-			node.putOrder(formatID("order", i))
-		}
-		records, iterator := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
-		requireEqual(t, "record count", len(records), len(writeTimes))
-		for i, record := range records {
-			checkSuffix := func(iteratorType, member string, firstIndex int) {
-				requireEqual(t, iteratorType, joinRecordIDs(node.drainShard(node.openFirstShard(arn, iteratorType, member))), joinRecordIDs(records[firstIndex:], ""))
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			node := newOrdersNode(t, Config{Store: teststore.NewModel(t).NewClient()})
+			arn := node.createTable(bothImagesMember).LatestStreamArn
+			var writeTimes []time.Time
+			for i := range 60 {
+				time.Sleep(time.Duration(1+i%7*i*20) * time.Millisecond)
+				writeTimes = append(writeTimes, time.Now())
+				node.putOrder(formatID("order", i))
 			}
-			checkSuffix("AT_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, record.Position), i)
-			checkSuffix("AFTER_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, record.Position), i+1)
-			checkSuffix("AT_TIMESTAMP", fmt.Sprintf(`"Timestamp": %.3f`, schema.NewEpochSeconds(writeTimes[i])), i)
-		}
-		for _, sequenceNumber := range []string{"1" + strings.Repeat("0", 30), "100" + strings.Repeat("1", 28), strings.Repeat("9", 40), "x"} {
-			_, err := node.requestIterator(arn, node.listShards(arn, "")[0].ShardID, "AT_SEQUENCE_NUMBER", `"SequenceNumber": "`+sequenceNumber+`"`)
-			checkErrorCode(t, err, CodeValidation)
-		}
-		node.requireReadError(iterator[:20], CodeValidation)
-		time.Sleep(stream.IteratorLifetime + time.Second)
-		node.requireReadError(iterator, CodeExpiredIterator)
+			records, iterator := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+			requireEqual(t, "record count", len(records), len(writeTimes))
+			for i, record := range records {
+				checkSuffix := func(iteratorType, member string, firstIndex int) {
+					requireEqual(t, iteratorType, joinRecordIDs(node.drainShard(node.openFirstShard(arn, iteratorType, member))), joinRecordIDs(records[firstIndex:], ""))
+				}
+				checkSuffix("AT_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, record.Position), i)
+				checkSuffix("AFTER_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, record.Position), i+1)
+				checkSuffix("AT_TIMESTAMP", fmt.Sprintf(`"Timestamp": %.3f`, schema.NewEpochSeconds(writeTimes[i])), i)
+			}
+			for _, sequenceNumber := range []string{"1" + strings.Repeat("0", 30), "100" + strings.Repeat("1", 28), strings.Repeat("9", 40), "x"} {
+				_, err := node.requestIterator(arn, node.listShards(arn, "")[0].ShardID, "AT_SEQUENCE_NUMBER", `"SequenceNumber": "`+sequenceNumber+`"`)
+				checkErrorCode(t, err, CodeValidation)
+			}
+			node.requireReadError(iterator[:20], CodeValidation)
+			time.Sleep(stream.IteratorLifetime + time.Second)
+			node.requireReadError(iterator, CodeExpiredIterator)
+		})
 	})
 }
 
 func TestReenabledStreamIsSeparate(t *testing.T) {
-	node := newOrdersNode(t, Config{Store: teststore.Open(t)})
-	firstARN := node.createTable(bothImagesMember).LatestStreamArn
-	node.putOrder("first")
-	requireEqual(t, "LatestStreamArn", node.updateTable(`"StreamSpecification": {"StreamEnabled": false}`).LatestStreamArn, firstARN)
-	node.putOrder("unrecorded")
-	secondARN := node.updateTable(bothImagesMember).LatestStreamArn
-	node.putOrder("second")
-	requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		node := newOrdersNode(t, Config{Store: teststore.Open(t)})
+		firstARN := node.createTable(bothImagesMember).LatestStreamArn
+		node.putOrder("first")
+		requireEqual(t, "LatestStreamArn", node.updateTable(`"StreamSpecification": {"StreamEnabled": false}`).LatestStreamArn, firstARN)
+		node.putOrder("unrecorded")
+		secondARN := node.updateTable(bothImagesMember).LatestStreamArn
+		node.putOrder("second")
+		requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
 
-	request := &schema.ListStreamsRequest{Limit: new(int64(1))}
-	for _, expected := range [][2]string{{secondARN, "second"}, {firstARN, "first"}} {
-		page := must(node.ListStreams(t.Context(), node.caller, request))
-		requireEqual(t, "listed stream", page.Streams[0].StreamArn, expected[0])
-		records, nextIterator := node.drainShard(node.openFirstShard(expected[0], "TRIM_HORIZON"))
-		requireEqual(t, "records and next iterator", joinRecordIDs(records, "")+nextIterator, expected[1])
-		ending := `"SequenceNumber": "` + node.listShards(expected[0], "")[0].SequenceNumberRange.EndingSequenceNumber + `"`
-		_, nextIterator = node.drainShard(node.openFirstShard(expected[0], "AFTER_SEQUENCE_NUMBER", ending))
-		requireEqual(t, "iterator after the ending sequence number", nextIterator, "")
-		request.ExclusiveStartStreamArn = page.LastEvaluatedStreamArn
-	}
-	requireEqual(t, "LastEvaluatedStreamArn", request.ExclusiveStartStreamArn, "")
+		request := &schema.ListStreamsRequest{Limit: new(int64(1))}
+		for _, expected := range [][2]string{{secondARN, "second"}, {firstARN, "first"}} {
+			page := must(node.ListStreams(t.Context(), node.caller, request))
+			requireEqual(t, "listed stream", page.Streams[0].StreamArn, expected[0])
+			records, nextIterator := node.drainShard(node.openFirstShard(expected[0], "TRIM_HORIZON"))
+			requireEqual(t, "records and next iterator", joinRecordIDs(records, "")+nextIterator, expected[1])
+			ending := `"SequenceNumber": "` + node.listShards(expected[0], "")[0].SequenceNumberRange.EndingSequenceNumber + `"`
+			_, nextIterator = node.drainShard(node.openFirstShard(expected[0], "AFTER_SEQUENCE_NUMBER", ending))
+			requireEqual(t, "iterator after the ending sequence number", nextIterator, "")
+			request.ExclusiveStartStreamArn = page.LastEvaluatedStreamArn
+		}
+		requireEqual(t, "LastEvaluatedStreamArn", request.ExclusiveStartStreamArn, "")
+	})
 }
 
 func TestStreamWritersShareNoKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const writerCount = 600
-		store := kvtest.NewFaultStore(kvtest.NewModel())
-		node := newOrdersNode(t, Config{Store: store})
-		arn := node.createTable(bothImagesMember).LatestStreamArn
-		requests := make(chan *kv.CommitRequest, 10*writerCount)
-		var writtenKeys sync.Map
-		store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
-			for _, mutation := range request.Mutations {
-				if _, isShared := writtenKeys.LoadOrStore(string(mutation.Key), true); isShared && mutation.Kind != kv.KindSetVersionstampedKey {
-					t.Errorf("two writers wrote key %x", mutation.Key)
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const writerCount = 600
+			store := kvtest.NewFaultStore(teststore.NewModel(t))
+			node := newOrdersNode(t, Config{Store: store})
+			arn := node.createTable(bothImagesMember).LatestStreamArn
+			requests := make(chan *kv.CommitRequest, 10*writerCount)
+			var writtenKeys sync.Map
+			store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
+				for _, mutation := range request.Mutations {
+					if _, isShared := writtenKeys.LoadOrStore(string(mutation.Key), true); isShared && mutation.Kind != kv.KindSetVersionstampedKey {
+						t.Errorf("two writers wrote key %x", mutation.Key)
+					}
 				}
+				requests <- request
+				time.Sleep(time.Millisecond) // Every writer reads before any commits.
+				return kvtest.NoFault
+			})
+			var writers sync.WaitGroup
+			for i := range writerCount {
+				writers.Go(func() { node.putOrder(formatID("order", i)) })
 			}
-			requests <- request
-			time.Sleep(time.Millisecond) // Every writer reads before any commits.
-			return kvtest.NoFault
+			writers.Wait()
+			requireEqual(t, "commit attempts", len(requests), writerCount)
+			records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+			requireEqual(t, "record count", len(records), writerCount)
 		})
-		var writers sync.WaitGroup
-		for i := range writerCount {
-			writers.Go(func() { node.putOrder(formatID("order", i)) })
-		}
-		writers.Wait()
-		requireEqual(t, "commit attempts", len(requests), writerCount)
-		records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
-		requireEqual(t, "record count", len(records), writerCount)
 	})
 }
 
@@ -195,83 +205,89 @@ func (c *lineageConsumer) pollShards() {
 }
 
 func TestItemOrderHoldsAcrossSplitsAndRollovers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const writerCount, writesPerWriter = 10, 3000 // 5,000 records a second for 6 s.
-		model := kvtest.NewModel()
-		var nodes []*ordersNode
-		for range 3 {
-			nodes = append(nodes, newOrdersNode(t, Config{Store: newSlowStore(model, 2*time.Millisecond)}))
-		}
-		arn := nodes[0].createTable(bothImagesMember).LatestStreamArn
-		splits := &splitRecorder{Store: model}
-		newOrdersNode(t, Config{Store: splits, ShardMaxAge: 1500 * time.Millisecond}).start()
-		var writers sync.WaitGroup
-		defer writers.Wait()
-		for writer := range writerCount {
-			writers.Go(func() {
-				for i := range writesPerWriter {
-					nodes[i%len(nodes)].putOrder(formatID("order", writer*100+i%100), "count", i)
-				}
-			})
-		}
-		consumer := lineageConsumer{reader: nodes[0], lister: nodes[1], arn: arn, latestImages: map[string]item.Item{}}
-		consumer.iterators = map[string]string{nodes[0].listShards(arn, "")[0].ShardID: nodes[0].openFirstShard(arn, "TRIM_HORIZON")}
-		for range 200 {
-			time.Sleep(100 * time.Millisecond)
-			consumer.pollShards()
-		}
-		requireEqual(t, "record count", consumer.recordCount, writerCount*writesPerWriter)
-		open := nodes[0].readDescriptor().Stream
-		if shardCount := len(open.ShardStarts); shardCount < 4 || shardCount > 16 || splits.countBoundaries(keys.StreamPrefix(open.ID)) < 4 {
-			t.Errorf("%d shards are open, expected 4 to 16 in at least 4 store ranges", shardCount)
-		}
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const writerCount, writesPerWriter = 10, 3000 // 5,000 records a second for 6 s.
+			model := teststore.NewModel(t)
+			var nodes []*ordersNode
+			for range 3 {
+				nodes = append(nodes, newOrdersNode(t, Config{Store: newSlowStore(model, 2*time.Millisecond)}))
+			}
+			arn := nodes[0].createTable(bothImagesMember).LatestStreamArn
+			splits := &splitRecorder{Store: model}
+			newOrdersNode(t, Config{Store: splits, ShardMaxAge: 1500 * time.Millisecond}).start()
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			for writer := range writerCount {
+				writers.Go(func() {
+					for i := range writesPerWriter {
+						nodes[i%len(nodes)].putOrder(formatID("order", writer*100+i%100), "count", i)
+					}
+				})
+			}
+			consumer := lineageConsumer{reader: nodes[0], lister: nodes[1], arn: arn, latestImages: map[string]item.Item{}}
+			consumer.iterators = map[string]string{nodes[0].listShards(arn, "")[0].ShardID: nodes[0].openFirstShard(arn, "TRIM_HORIZON")}
+			for range 200 {
+				time.Sleep(100 * time.Millisecond)
+				consumer.pollShards()
+			}
+			requireEqual(t, "record count", consumer.recordCount, writerCount*writesPerWriter)
+			open := nodes[0].readDescriptor().Stream
+			if shardCount := len(open.ShardStarts); shardCount < 4 || shardCount > 16 || splits.countBoundaries(keys.StreamPrefix(open.ID)) < 4 {
+				t.Errorf("%d shards are open, expected 4 to 16 in at least 4 store ranges", shardCount)
+			}
+		})
 	})
 }
 
 func TestTrimmingFailsOnlyIteratorsThatMissedARecord(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
-		node := newOrdersNode(t, Config{Store: model, StreamRetention: 10 * time.Second})
-		node.start()
-		arn := node.createTable(bothImagesMember).LatestStreamArn
-		lagging, horizon := node.openFirstShard(arn, "LATEST"), node.openFirstShard(arn, "TRIM_HORIZON")
-		node.putOrders(5)
-		model.ShiftWallTime(48 * time.Hour)
-		time.Sleep(9 * time.Second)
-		records, current := node.drainShard(lagging)
-		requireEqual(t, "record count inside the retention", len(records), 5)
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			model := teststore.NewModel(t)
+			node := newOrdersNode(t, Config{Store: model, StreamRetention: 10 * time.Second})
+			node.start()
+			arn := node.createTable(bothImagesMember).LatestStreamArn
+			lagging, horizon := node.openFirstShard(arn, "LATEST"), node.openFirstShard(arn, "TRIM_HORIZON")
+			node.putOrders(5)
+			model.ShiftWallTime(48 * time.Hour)
+			time.Sleep(9 * time.Second)
+			records, current := node.drainShard(lagging)
+			requireEqual(t, "record count inside the retention", len(records), 5)
 
-		node.putOrder("recent")
-		time.Sleep(4 * time.Second)
-		node.requireReadError(lagging, CodeTrimmedData)
-		_, err := node.requestIterator(arn, node.listShards(arn, "")[0].ShardID, "AT_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, records[4].Position))
-		checkErrorCode(t, err, CodeTrimmedData)
-		resumed := node.openFirstShard(arn, "AFTER_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, records[4].Position))
-		for _, iterator := range []string{current, horizon, resumed, node.openFirstShard(arn, "AT_TIMESTAMP", `"Timestamp": 1`)} {
-			requireEqual(t, "records after trimming", joinRecordIDs(node.drainShard(iterator)), "recent")
-		}
-		requireEqual(t, "log row count", countRows(model, keys.StreamPrefix(node.readDescriptor().Stream.ID)), 2)
+			node.putOrder("recent")
+			time.Sleep(4 * time.Second)
+			node.requireReadError(lagging, CodeTrimmedData)
+			_, err := node.requestIterator(arn, node.listShards(arn, "")[0].ShardID, "AT_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, records[4].Position))
+			checkErrorCode(t, err, CodeTrimmedData)
+			resumed := node.openFirstShard(arn, "AFTER_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, records[4].Position))
+			for _, iterator := range []string{current, horizon, resumed, node.openFirstShard(arn, "AT_TIMESTAMP", `"Timestamp": 1`)} {
+				requireEqual(t, "records after trimming", joinRecordIDs(node.drainShard(iterator)), "recent")
+			}
+			requireEqual(t, "log row count", countRows(model, keys.StreamPrefix(node.readDescriptor().Stream.ID)), 2)
 
-		requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
-		time.Sleep(15 * time.Second)
-		requireEqual(t, "stream count", len(must(node.ListStreams(t.Context(), node.caller, &schema.ListStreamsRequest{})).Streams), 0)
-		node.requireReadError(current, CodeTrimmedData)
+			requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
+			time.Sleep(15 * time.Second)
+			requireEqual(t, "stream count", len(must(node.ListStreams(t.Context(), node.caller, &schema.ListStreamsRequest{})).Streams), 0)
+			node.requireReadError(current, CodeTrimmedData)
+		})
 	})
 }
 
 func TestIteratorOfTrimmedShardDoesNotEnterItsChild(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newOrdersNode(t, Config{Store: kvtest.NewModel(), StreamRetention: 10 * time.Second, ShardMaxAge: 20 * time.Second})
-		node.start()
-		arn := node.createTable(bothImagesMember).LatestStreamArn
-		parentID, parentIterator := node.listShards(arn, "")[0].ShardID, node.openFirstShard(arn, "TRIM_HORIZON")
-		metadataVersion := must(node.config.Store.GetReadVersion(t.Context())).MetadataVersion
-		time.Sleep(35 * time.Second)
-		node.putOrder("child")
-		node.requireReadError(parentIterator, CodeTrimmedData)
-		requireEqual(t, "parent of the oldest shard", node.listShards(arn, "")[0].ParentShardID, parentID)
-		requireEqual(t, "records of the child", joinRecordIDs(node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))), "child")
-		requireEqual(t, "metadata version after a rollover", must(node.config.Store.GetReadVersion(t.Context())).MetadataVersion, metadataVersion)
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			node := newOrdersNode(t, Config{Store: teststore.NewModel(t), StreamRetention: 10 * time.Second, ShardMaxAge: 20 * time.Second})
+			node.start()
+			arn := node.createTable(bothImagesMember).LatestStreamArn
+			parentID, parentIterator := node.listShards(arn, "")[0].ShardID, node.openFirstShard(arn, "TRIM_HORIZON")
+			metadataVersion := must(node.config.Store.GetReadVersion(t.Context())).MetadataVersion
+			time.Sleep(35 * time.Second)
+			node.putOrder("child")
+			node.requireReadError(parentIterator, CodeTrimmedData)
+			requireEqual(t, "parent of the oldest shard", node.listShards(arn, "")[0].ParentShardID, parentID)
+			requireEqual(t, "records of the child", joinRecordIDs(node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))), "child")
+			requireEqual(t, "metadata version after a rollover", must(node.config.Store.GetReadVersion(t.Context())).MetadataVersion, metadataVersion)
+		})
 	})
 }
 
@@ -292,24 +308,26 @@ func (s *staleStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error)
 }
 
 func TestOnlyFullPagesOfABacklogAreReadAtAStaleVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const recordCount, staleRecordCount, pageSize = 45, 35, 10
-		store := &staleStore{Store: kvtest.NewModel()}
-		writer := newOrdersNode(t, Config{Store: store.Store})
-		iterator := writer.openFirstShard(writer.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
-		for i := range recordCount {
-			if time.Sleep(time.Millisecond); i == staleRecordCount {
-				store.recent = must(store.Store.GetReadVersion(t.Context()))
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const recordCount, staleRecordCount, pageSize = 45, 35, 10
+			store := &staleStore{Store: teststore.NewModel(t)}
+			writer := newOrdersNode(t, Config{Store: store.Store})
+			iterator := writer.openFirstShard(writer.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
+			for i := range recordCount {
+				if time.Sleep(time.Millisecond); i == staleRecordCount {
+					store.recent = must(store.Store.GetReadVersion(t.Context()))
+				}
+				writer.putOrder(formatID("order", i))
 			}
-			writer.putOrder(formatID("order", i))
-		}
-		expected, reader := joinRecordIDs(writer.drainShard(iterator)), stream.NewReader(store, nil)
-		var records []stream.Record
-		for range recordCount/pageSize + 1 {
-			page := must(reader.GetRecords(t.Context(), iterator, pageSize))
-			records, iterator = append(records, page.Records...), page.NextShardIterator
-		}
-		requireEqual(t, "records", joinRecordIDs(records, ""), expected)
-		requireEqual(t, "fresh versions, for pages 1, 4 and 5", store.freshVersionCount, 3)
+			expected, reader := joinRecordIDs(writer.drainShard(iterator)), stream.NewReader(store, nil)
+			var records []stream.Record
+			for range recordCount/pageSize + 1 {
+				page := must(reader.GetRecords(t.Context(), iterator, pageSize))
+				records, iterator = append(records, page.Records...), page.NextShardIterator
+			}
+			requireEqual(t, "records", joinRecordIDs(records, ""), expected)
+			requireEqual(t, "fresh versions, for pages 1, 4 and 5", store.freshVersionCount, 3)
+		})
 	})
 }

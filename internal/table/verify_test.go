@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/verify"
 )
@@ -52,30 +53,32 @@ func buildDamage(model *kvtest.Model, node *ordersNode) map[verify.ProblemKind][
 }
 
 func TestVerifyDetectsEachKindOfDamage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
-		node := newOrdersNode(t, Config{Store: model})
-		damage := buildDamage(model, node)
-		report := node.requireNoDamage()
-		requireEqual(t, "item, entry and chunk counts", [3]int{report.ItemCount, report.EntryCount, report.ChunkCount}, [3]int{1, 2, 2})
-		intactRows := model.ListRows(kv.PrefixRange(nil))
-		for kind, mutations := range damage {
-			for _, mutation := range mutations {
-				must(0, kv.RunTransaction(t.Context(), model, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-					transaction.Write(kv.ClearRange(kv.PrefixRange(nil)))
-					for _, row := range intactRows {
-						transaction.Write(kv.Set(row.Key, row.Value))
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			model := teststore.NewModel(t)
+			node := newOrdersNode(t, Config{Store: model})
+			damage := buildDamage(model, node)
+			report := node.requireNoDamage()
+			requireEqual(t, "item, entry and chunk counts", [3]int{report.ItemCount, report.EntryCount, report.ChunkCount}, [3]int{1, 2, 2})
+			intactRows := model.ListRows(kv.PrefixRange(nil))
+			for kind, mutations := range damage {
+				for _, mutation := range mutations {
+					must(0, kv.RunTransaction(t.Context(), model, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+						transaction.Write(kv.ClearRange(kv.PrefixRange(nil)))
+						for _, row := range intactRows {
+							transaction.Write(kv.Set(row.Key, row.Value))
+						}
+						transaction.Write(mutation)
+						return nil
+					}))
+					if problems := must(node.Verify(t.Context(), []string{"orders"}))[0].Problems; len(problems) != 1 || problems[0].Kind != kind {
+						t.Errorf("problems are %v, expected one %q", problems, kind)
 					}
-					transaction.Write(mutation)
-					return nil
-				}))
-				if problems := must(node.Verify(t.Context(), []string{"orders"}))[0].Problems; len(problems) != 1 || problems[0].Kind != kind {
-					t.Errorf("problems are %v, expected one %q", problems, kind)
 				}
 			}
-		}
-		_, err := node.Verify(t.Context(), []string{"absent"})
-		checkErrorCode(t, err, CodeResourceNotFound)
+			_, err := node.Verify(t.Context(), []string{"absent"})
+			checkErrorCode(t, err, CodeResourceNotFound)
+		})
 	})
 }
 
@@ -93,22 +96,24 @@ func (s slowReadStore) GetRanges(ctx context.Context, version kv.Version, reads 
 }
 
 func TestVerifyReportsNoFalseProblemUnderLiveTraffic(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		model, random := kvtest.NewModel(), rand.New(rand.NewPCG(1, 0))
-		writer := newOrdersNode(t, Config{Store: newSlowStore(model, 10*time.Millisecond)})
-		writer.createTable()
-		writer.setTimeToLive(true)
-		writer.updateTable(colorIndexMember)
-		newOrdersNode(t, Config{Store: model, StreamRetention: time.Second}).start()
-		defer repeatUntilStopped(func(i int) {
-			if writer.changeRandomOrder(random); i%150 == 0 {
-				model.AdvanceStoreTime(time.Hour) // Ends the verifier's snapshots, and makes chunks collectable.
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			model, random := teststore.NewModel(t), rand.New(rand.NewPCG(1, 0))
+			writer := newOrdersNode(t, Config{Store: newSlowStore(model, 10*time.Millisecond)})
+			writer.createTable()
+			writer.setTimeToLive(true)
+			writer.updateTable(colorIndexMember)
+			newOrdersNode(t, Config{Store: model, StreamRetention: time.Second}).start()
+			defer repeatUntilStopped(func(i int) {
+				if writer.changeRandomOrder(random); i%150 == 0 {
+					model.AdvanceStoreTime(time.Hour) // Ends the verifier's snapshots, and makes chunks collectable.
+				}
+			})()
+			verifier, chunkCount := newOrdersNode(t, Config{Store: slowReadStore{model}}), 0
+			for range 20 {
+				chunkCount += verifier.requireNoDamage().ChunkCount
 			}
-		})()
-		verifier, chunkCount := newOrdersNode(t, Config{Store: slowReadStore{model}}), 0
-		for range 20 {
-			chunkCount += verifier.requireNoDamage().ChunkCount
-		}
-		requireEqual(t, "chunks were checked", chunkCount > 1000, true)
+			requireEqual(t, "chunks were checked", chunkCount > 1000, true)
+		})
 	})
 }

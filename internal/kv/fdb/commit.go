@@ -15,7 +15,7 @@ import (
 
 // Commit implements kv.Store. It ignores ReservationID.
 func (s *Store) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	if err := request.Validate(); err != nil {
+	if err := request.Validate(s.GetCapabilities()); err != nil {
 		return kv.Versionstamp{}, err
 	}
 	if request.Priority == kv.PriorityBackground {

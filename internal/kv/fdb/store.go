@@ -97,6 +97,9 @@ func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallCl
 	return s
 }
 
+// GetCapabilities implements kv.Store.
+func (s *Store) GetCapabilities() kv.Capabilities { return kv.Capabilities{} }
+
 // Close ends the store's goroutines. No call may follow it.
 func (s *Store) Close() {
 	s.cancel()

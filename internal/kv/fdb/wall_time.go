@@ -60,11 +60,16 @@ type clockEstimate struct {
 type wallTimeView struct {
 	loadTime    time.Time
 	wallTime    time.Time
+	storeTime   time.Duration
 	estimates   map[string]clockEstimate // by key
 	expiredKeys [][]byte
 }
 
-func (v *wallTimeView) getWallTime() time.Time { return v.wallTime.Add(time.Since(v.loadTime)) }
+// getWallTime returns the wall time of a version with storeTime. If this machine was
+// frozen and its monotonic clock stopped, only store time shows how long that lasted.
+func (v *wallTimeView) getWallTime(storeTime time.Duration) time.Time {
+	return v.wallTime.Add(max(time.Since(v.loadTime), storeTime-v.storeTime-2*maxClockStep))
+}
 
 // selectWallTime returns the lower median of the live clocks. If they are too few,
 // it returns the earliest of all clocks, since a late expiry loses no data.
@@ -93,7 +98,7 @@ func (s *Store) loadWallTime(ctx context.Context, at kv.ReadVersion) (*wallTimeV
 	}
 	previous := s.wallTime.Load()
 	localSample := clockSample{s.wallClock.Now().Round(0), at.StoreTime}
-	view := &wallTimeView{loadTime: time.Now(), estimates: map[string]clockEstimate{}}
+	view := &wallTimeView{loadTime: time.Now(), storeTime: at.StoreTime, estimates: map[string]clockEstimate{}}
 	for _, row := range results[0].Rows {
 		key := string(row.Key)
 		if err := checkFormat(key, row.Value, sampleValueSize); err != nil {

@@ -2,7 +2,6 @@ package kvtest
 
 import (
 	"context"
-	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -44,12 +43,11 @@ func (c *Client) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Vers
 	return c.commit(ctx, request, &c.recent)
 }
 
-// OpenModelClients returns clientCount clients of a new Model.
-func OpenModelClients(_ testing.TB, clientCount int) []kv.Store {
-	model := NewModel()
+// NewClients returns clientCount new clients.
+func (m *Model) NewClients(clientCount int) []kv.Store {
 	clients := make([]kv.Store, clientCount)
 	for i := range clients {
-		clients[i] = model.NewClient()
+		clients[i] = m.NewClient()
 	}
 	return clients
 }

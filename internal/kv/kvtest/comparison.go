@@ -101,7 +101,7 @@ func (c *comparison) compareCommit(t *tester, index int) {
 	if len(request.Mutations) > 0 && (stamp.Version() <= last.at.Version || stamp.Version() > next.at.Version) {
 		t.Fatalf("%s: version %d is outside (%d, %d]", operation, stamp.Version(), last.at.Version, next.at.Version)
 	}
-	next.applyRequest(&request, stamp)
+	next.applyRequest(&request, stamp, c.history[index+1:])
 	for _, mutation := range request.Mutations {
 		if mutation.Kind == kv.KindSetVersionstampedKey {
 			c.stampedWrites = append(c.stampedWrites, stampedWrite{len(c.history), kv.PrefixRange(mutation.Key[:mutation.StampOffset])})

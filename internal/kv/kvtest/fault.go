@@ -83,6 +83,56 @@ func (s *FaultStore) CommitDelayed(ctx context.Context) []error {
 	return results
 }
 
+// GetCapabilities implements kv.Store. It offers what the wrapped store does.
+func (s *FaultStore) GetCapabilities() kv.Capabilities {
+	offered := s.store.GetCapabilities()
+	forwarder := faultForwarder{s, offered}
+	if offered.FreshReader != nil {
+		offered.FreshReader = forwarder
+	}
+	if offered.BulkReader != nil {
+		offered.BulkReader = forwarder
+	}
+	if offered.Splitter != nil {
+		offered.Splitter = forwarder
+	}
+	return offered
+}
+
+// faultForwarder applies SetError to the optional interfaces of the wrapped store.
+type faultForwarder struct {
+	faults  *FaultStore
+	wrapped kv.Capabilities
+}
+
+func (f faultForwarder) GetFresh(ctx context.Context, keys [][]byte) ([][]byte, kv.ReadVersion, error) {
+	if err := f.faults.getError(); err != nil {
+		return nil, kv.ReadVersion{}, err
+	}
+	return f.wrapped.FreshReader.GetFresh(ctx, keys)
+}
+
+func (f faultForwarder) GetFreshRanges(ctx context.Context, reads []kv.RangeRead) ([]kv.RangeResult, kv.ReadVersion, error) {
+	if err := f.faults.getError(); err != nil {
+		return nil, kv.ReadVersion{}, err
+	}
+	return f.wrapped.FreshReader.GetFreshRanges(ctx, reads)
+}
+
+func (f faultForwarder) GetLargeValues(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	if err := f.faults.getError(); err != nil {
+		return nil, err
+	}
+	return f.wrapped.BulkReader.GetLargeValues(ctx, version, keys)
+}
+
+func (f faultForwarder) SplitAt(ctx context.Context, keys [][]byte) error {
+	if err := f.faults.getError(); err != nil {
+		return err
+	}
+	return f.wrapped.Splitter.SplitAt(ctx, keys)
+}
+
 // GetReadVersion implements kv.Store.
 func (s *FaultStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 	if err := s.getError(); err != nil {

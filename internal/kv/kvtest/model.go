@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,16 +20,18 @@ import (
 // Model is the reference kv.Store. Its own GetRecentReadVersion is never stale;
 // NewClient returns a handle whose recent version is.
 type Model struct {
-	startTime time.Time
+	startTime    time.Time
+	capabilities kv.Capabilities
 
 	mutex          sync.Mutex
 	elapsedOffset  time.Duration
 	wallTimeOffset time.Duration
 	// history holds one snapshot per version, in version order. It is never empty.
-	history []*snapshot
+	history      []*snapshot
+	reservations reservationList
 }
 
-// NewModel returns an empty store.
+// NewModel returns an empty store that, like FoundationDB, offers no capability.
 func NewModel() *Model {
 	now := time.Now()
 	first := &snapshot{at: kv.ReadVersion{Version: 1, WallTime: now}, rows: newRowTree()}
@@ -107,24 +110,40 @@ func (m *Model) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versi
 // commit advances recent, which m.mutex guards, to the commit's own version or
 // to that of the newest conflicting write.
 func (m *Model) commit(ctx context.Context, request *kv.CommitRequest, recent *kv.ReadVersion) (kv.Versionstamp, error) {
-	if err := cmp.Or(request.Validate(), checkContext(ctx)); err != nil {
+	if err := cmp.Or(request.Validate(m.capabilities), checkContext(ctx)); err != nil {
 		return kv.Versionstamp{}, err
 	}
+	var blockedKey []byte
+	defer func() {
+		if blockedKey != nil { // Otherwise a retry loop in fake time would never see the reservation expire.
+			time.Sleep(time.Millisecond)
+		}
+	}()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	index, err := m.findSnapshot(request.ReadVersion)
 	if err != nil {
 		return kv.Versionstamp{}, err
 	}
-	if conflictKeys, newest := findConflicts(request, m.history[index+1:]); len(conflictKeys) > 0 {
+	laterSnapshots := slices.Clone(m.history[index+1:])
+	conflictKeys, newest := findConflicts(request, laterSnapshots)
+	blockedKey = m.reservations.findBlockedKey(request, m.getStoreTime())
+	if blockedKey != nil && slices.ContainsFunc(request.ReadKeys, convertKeyToRange(blockedKey).Contains) {
+		conflictKeys = append(conflictKeys, blockedKey)
+	}
+	if len(conflictKeys) > 0 || blockedKey != nil {
 		if newest.Version > recent.Version {
 			*recent = newest
 		}
+		if request.ReservationID != 0 && m.capabilities.Reservations {
+			m.reservations.reserveKeys(request.ReservationID, conflictKeys, m.getStoreTime())
+		}
 		return kv.Versionstamp{}, &kv.ConflictError{Keys: conflictKeys}
 	}
+	m.reservations.release(request.ReservationID)
 	next := m.appendSnapshot()
 	stamp := kv.NewVersionstamp(next.at.Version, 0)
-	next.applyRequest(request, stamp)
+	next.applyRequest(request, stamp, laterSnapshots)
 	if request.ChangesMetadata {
 		next.at.MetadataVersion = next.at.Version
 	}

@@ -8,10 +8,24 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-var modelSuite = Suite{OpenClients: OpenModelClients, UseSynctest: true}
+var modelSuite = Suite{UseSynctest: true, OpenClients: func(_ testing.TB, clientCount int) []kv.Store { return NewModel().NewClients(clientCount) }}
 
 func TestModelConformance(t *testing.T) {
 	modelSuite.RunConformance(t)
+}
+
+func TestCapableModelConformsBehindAFaultStore(t *testing.T) {
+	Suite{UseSynctest: true, OpenClients: func(t testing.TB, clientCount int) []kv.Store {
+		clients := NewCapableModel().NewClients(clientCount)
+		for i := range clients {
+			clients[i] = NewFaultStore(clients[i])
+		}
+		if offered := clients[0].GetCapabilities(); !offered.Adds || !offered.Reservations || !offered.ExactConflictKeys ||
+			offered.FreshReader == nil || offered.BulkReader == nil || offered.Splitter == nil {
+			t.Fatalf("the FaultStore offers only %+v", offered)
+		}
+		return clients
+	}}.RunConformance(t)
 }
 
 func TestModelComparison(t *testing.T) {

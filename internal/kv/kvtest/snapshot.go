@@ -16,6 +16,8 @@ type snapshot struct {
 	rows *btree.BTreeG[*kv.Row]
 	// writeRanges is the write conflict set of the commit at this version.
 	writeRanges []kv.Range
+	// addedValues holds, by key, the results of that commit's adds.
+	addedValues map[string]*addedValue
 }
 
 func newRowTree() *btree.BTreeG[*kv.Row] {
@@ -58,27 +60,36 @@ func (s *snapshot) hasWriteIn(readRange kv.Range) bool {
 }
 
 // findConflicts returns the members of request's read set that laterSnapshots
-// wrote, and the version of the newest such write.
+// have made invalid, and the version of the newest such write.
 func findConflicts(request *kv.CommitRequest, laterSnapshots []*snapshot) (keys [][]byte, newest kv.ReadVersion) {
-	for _, readRange := range append(convertKeysToRanges(request.ReadKeys), request.ReadRanges...) {
+	for readIndex, readRange := range append(convertKeysToRanges(request.ReadKeys), request.ReadRanges...) {
+		var lastWrite kv.ReadVersion
 		for _, later := range slices.Backward(laterSnapshots) {
 			if later.hasWriteIn(readRange) {
-				keys = append(keys, readRange.Begin)
-				if later.at.Version > newest.Version {
-					newest = later.at
-				}
+				lastWrite = later.at
 				break
 			}
+		}
+		isValid := lastWrite.Version == 0
+		if i := slices.IndexFunc(request.Adds, func(add kv.Add) bool { return add.ReadIndex == readIndex }); i >= 0 {
+			_, _, isValid = resolveAdd(&request.Adds[i], readRange.Begin, laterSnapshots)
+		}
+		if isValid {
+			continue
+		}
+		keys = append(keys, readRange.Begin)
+		if lastWrite.Version > newest.Version {
+			newest = lastWrite
 		}
 	}
 	return keys, newest
 }
 
-// applyRequest makes s the result of committing request.
-func (s *snapshot) applyRequest(request *kv.CommitRequest, stamp kv.Versionstamp) {
+// applyRequest makes s the result of committing request, whose read version precedes laterSnapshots.
+func (s *snapshot) applyRequest(request *kv.CommitRequest, stamp kv.Versionstamp, laterSnapshots []*snapshot) {
 	s.rows = s.rows.Clone()
 	s.writeRanges = convertKeysToRanges(request.WriteKeys)
-	for _, mutation := range request.Mutations {
+	for _, mutation := range s.applyAdds(request, laterSnapshots) {
 		writeRange := s.applyMutation(mutation, stamp)
 		if !mutation.SkipConflict {
 			s.writeRanges = append(s.writeRanges, writeRange)

@@ -115,10 +115,8 @@ func checkLargeReads(t, _ *tester) {
 }
 
 func checkSplitChangesNoResult(t, other *tester) {
-	splitter, isSplitter := t.store.(kv.Splitter)
-	if !isSplitter {
-		t.Skip("the store does not implement kv.Splitter")
-	}
+	splitter := t.store.GetCapabilities().Splitter
+	t.skipUnless(splitter != nil)
 	t.commitMutations(newSet("a", "1"), newSet("b", "1"), newSet("c", "1"), newSet("d", "1"))
 	for range 2 {
 		err := splitter.SplitAt(t.ctx, newKeys("b", "bb", "d"))

@@ -6,10 +6,9 @@ import (
 	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 )
 
 // OpenClients returns clientCount independent clients of one empty store.
 func OpenClients(t testing.TB, clientCount int) []kv.Store {
-	return kvtest.OpenModelClients(t, clientCount)
+	return NewModel(t).NewClients(clientCount)
 }

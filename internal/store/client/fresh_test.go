@@ -28,7 +28,7 @@ func (f *fixture) writeThroughAdmin(changesMetadata bool, mutation kv.Mutation) 
 func (f *fixture) requireFreshRows(scanned kv.Range, expectedRowCount int) {
 	f.t.Helper()
 	minVersion, reads := f.getVersion(), []kv.RangeRead{{Range: scanned}}
-	actual, at, err := f.client.(kv.FreshReader).GetFreshRanges(f.newContext(5*time.Second), reads)
+	actual, at, err := f.client.GetCapabilities().FreshReader.GetFreshRanges(f.newContext(5*time.Second), reads)
 	if err != nil || at.Version < minVersion {
 		f.t.Fatalf("version %d, error %v; expected at least version %d", at.Version, err, minVersion)
 	}
@@ -83,7 +83,7 @@ func TestFreshReadIsRepeatedOnlyAfterAWrite(t *testing.T) {
 		f.Network.SetDelay(clientHost, delay)
 		readKey := func() (isPresent bool, virtualDuration time.Duration) {
 			start := time.Now()
-			values, _, err := f.client.(kv.FreshReader).GetFresh(f.newContext(time.Second), [][]byte{[]byte("key")})
+			values, _, err := f.client.GetCapabilities().FreshReader.GetFresh(f.newContext(time.Second), [][]byte{[]byte("key")})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -136,7 +136,7 @@ func TestRepeatedReadEndsWithItsCall(t *testing.T) {
 		for _, machine := range f.Machines[3:] {
 			machine.Crash()
 		}
-		if _, _, err := f.client.(kv.FreshReader).GetFresh(f.newContext(time.Second), [][]byte{[]byte("key")}); !errors.Is(err, kv.ErrUnavailable) {
+		if _, _, err := f.client.GetCapabilities().FreshReader.GetFresh(f.newContext(time.Second), [][]byte{[]byte("key")}); !errors.Is(err, kv.ErrUnavailable) {
 			t.Fatalf("error %v without storage nodes, expected %v", err, kv.ErrUnavailable)
 		}
 		time.Sleep(30 * time.Second) // the messages in flight fail

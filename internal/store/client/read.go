@@ -117,8 +117,6 @@ func (c *Client) Get(ctx context.Context, version kv.Version, keys [][]byte) ([]
 	return c.getValues(ctx, &kv.ReadVersion{Version: version}, keys, false)
 }
 
-var _ kv.BulkReader = (*Client)(nil)
-
 // GetLargeValues implements kv.BulkReader. Its reads delay no small read's reply,
 // and their transfer time is not mistaken for a slow node.
 func (c *Client) GetLargeValues(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {

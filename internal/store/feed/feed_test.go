@@ -74,7 +74,8 @@ func TestFeedHasStampsAndCorrectionsButNoAborts(t *testing.T) {
 			mutation := kv.Set(counter, []byte{byte(i)})
 			mutation.AddNumber = 1
 			request := &kv.CommitRequest{ReadVersion: readVersion, ReadKeys: [][]byte{counter}, Mutations: []kv.Mutation{mutation}}
-			if _, err := connection.CommitWithAdds(t.Context(), request, []kv.Add{{Shape: []byte("s"), Counters: []kv.Counter{{Delta: 5, Max: 100}}}}); err != nil {
+			request.Adds = []kv.Add{{Shape: []byte("s"), Counters: []kv.Counter{{Delta: 5, Max: 100}}}}
+			if _, err := connection.Commit(t.Context(), request); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -17,15 +17,18 @@ type Correction struct {
 	Suffix    []byte
 }
 
-// FindCorrection returns the suffix for an Add of the transaction at position, or nil.
-func (b *OrderedBatch) FindCorrection(position int, addNumber uint8) []byte {
-	index, isFound := slices.BinarySearchFunc(b.Corrections, position, func(c Correction, position int) int {
+// Corrections holds those of one batch, sorted by Position and AddNumber.
+type Corrections []Correction
+
+// Find returns the suffix for an Add of the transaction at position, or nil.
+func (list Corrections) Find(position int, addNumber uint8) []byte {
+	index, isFound := slices.BinarySearchFunc(list, position, func(c Correction, position int) int {
 		return cmp.Or(cmp.Compare(c.Position, position), cmp.Compare(c.AddNumber, addNumber))
 	})
 	if !isFound {
 		return nil
 	}
-	return b.Corrections[index].Suffix
+	return list[index].Suffix
 }
 
 func appendCorrections(buffer []byte, corrections []Correction) []byte {

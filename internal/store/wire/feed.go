@@ -44,6 +44,6 @@ func (b *OrderedBatch) ResolveMutation(position int, mutation *kv.Mutation) {
 		mutation.Kind = kv.KindSet
 	}
 	if mutation.AddNumber != 0 {
-		mutation.Value = append(mutation.Value, b.FindCorrection(position, mutation.AddNumber)...) // Value has no spare capacity
+		mutation.Value = append(mutation.Value, b.Corrections.Find(position, mutation.AddNumber)...) // Value has no spare capacity
 	}
 }

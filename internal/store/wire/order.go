@@ -12,13 +12,12 @@ const IdleTickInterval = 50 * time.Millisecond
 
 // OrderedBatch is the replicated verdict on one batch.
 type OrderedBatch struct {
-	ID        BatchID
-	Version   kv.Version
-	Holders   []NodeID // empty if the batch has no mutations
-	Routing   Routing
-	Committed Bitmap // of transaction positions
-	// Corrections is sorted by Position and AddNumber.
-	Corrections []Correction
+	ID          BatchID
+	Version     kv.Version
+	Holders     []NodeID // empty if the batch has no mutations
+	Routing     Routing
+	Committed   Bitmap // of transaction positions
+	Corrections Corrections
 }
 
 // OrderRecord is one step of the commit order. Reads happen only at the Version

@@ -113,9 +113,10 @@ type Abort struct {
 type SubmitResponse struct {
 	Outcome Outcome
 	// State is at or after the order record that holds the batch.
-	State     LeaderState
-	Version   kv.Version
-	Committed Bitmap // of transaction positions
+	State       LeaderState
+	Version     kv.Version
+	Committed   Bitmap // of transaction positions
+	Corrections Corrections
 	// Aborts is not replicated. A transaction that is in neither Committed nor
 	// Aborts fails with kv.ErrVersionTooOld.
 	Aborts []Abort
@@ -125,6 +126,7 @@ type SubmitResponse struct {
 func (r *SubmitResponse) Append(buffer []byte) []byte {
 	buffer = appendLeaderState(appendUint(buffer, r.Outcome), &r.State)
 	buffer = appendBytes(appendUint(buffer, r.Version), r.Committed)
+	buffer = appendCorrections(buffer, r.Corrections)
 	for _, abort := range r.Aborts {
 		buffer = appendUints(appendUint(buffer, abort.Position), abort.ReadIndexes)
 	}
@@ -135,6 +137,7 @@ func (r *SubmitResponse) Append(buffer []byte) []byte {
 func DecodeSubmitResponse(input []byte) (SubmitResponse, error) {
 	d := decoder{input: input}
 	response := SubmitResponse{Outcome: Outcome(d.readUint()), State: d.readLeaderState(), Version: d.readVersion(), Committed: d.readBytes()}
+	response.Corrections = d.readCorrections()
 	for d.hasMore() {
 		response.Aborts = append(response.Aborts, Abort{int(d.readUint()), readUints[int](&d)})
 	}

@@ -78,8 +78,8 @@ func listSplitKeys(table *catalog.Table) [][]byte {
 // presplitTable prepares the store for a table's expected load. A failure does
 // not fail the call, since the store also splits ranges when the load arrives.
 func (c *Controller) presplitTable(ctx context.Context, tableName string) {
-	splitter, ok := c.config.Store.(kv.Splitter)
-	if !ok {
+	splitter := c.config.Store.GetCapabilities().Splitter
+	if splitter == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, presplitTimeout)

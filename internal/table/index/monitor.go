@@ -139,7 +139,7 @@ func (m *Monitor) GrowBuckets(ctx context.Context, store kv.Store, elapsed time.
 	var errs []error
 	for tableName, plan := range m.planGrowth(elapsed, nodeCount) {
 		// Split first: a range moves at no cost while it is empty.
-		if splitter, ok := store.(kv.Splitter); ok {
+		if splitter := store.GetCapabilities().Splitter; splitter != nil {
 			splitContext, cancel := context.WithTimeout(ctx, splitTimeout)
 			errs = append(errs, splitter.SplitAt(splitContext, plan.splitKeys))
 			cancel()

@@ -72,7 +72,7 @@ func (m *loadMonitor) splitShards(ctx context.Context, _ kv.ReadVersion, tables 
 // its shards have changed since planned was read.
 func (r *Runner) applySplits(ctx context.Context, planned *catalog.Table, newStarts []uint16) error {
 	shardCount := len(planned.Stream.ShardStarts) + len(newStarts)
-	if splitter, ok := r.Store.(kv.Splitter); ok {
+	if splitter := r.Store.GetCapabilities().Splitter; splitter != nil {
 		// The hint comes first, because a range moves at no cost while it is empty.
 		// Unlike index buckets, children start on their parent's nodes, so they need not wait for the moves.
 		hintContext, cancel := context.WithTimeout(ctx, splitHintTimeout)

@@ -43,7 +43,7 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 		return err
 	}
 	getValues := store.Get
-	if reader, ok := store.(kv.BulkReader); ok {
+	if reader := store.GetCapabilities().BulkReader; reader != nil {
 		getValues = reader.GetLargeValues
 	}
 	values, err := getValues(ctx, version, chunkKeys)

@@ -1,7 +1,6 @@
 package write
 
 import (
-	"context"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -45,7 +44,7 @@ func (c *writeCall) allowsAdd(actionIndex int) bool {
 // planAdds follows evaluateActions. A group submits no adds, since its calls read
 // each other's writes, but still learns which calls could not be adds.
 func (a *writeAttempt) planAdds(call *writeCall, hasFailed bool) {
-	if a.writer.adder == nil {
+	if !a.writer.capabilities.Adds {
 		return
 	}
 	for i, state := range call.states {
@@ -56,8 +55,8 @@ func (a *writeAttempt) planAdds(call *writeCall, hasFailed bool) {
 			// A missing item says nothing about later calls.
 			call.addRefusals[i] = state.current.Exists()
 		} else if len(a.calls) == 1 {
-			a.adds = append(slices.Grow(a.adds, len(call.states)-i), add)
-			state.addNumber, state.trailer = uint8(len(a.adds)), a.arena.Retain(record.AppendTrailer(a.arena.Reserve(0), add.Shape))
+			a.commit.Adds = append(slices.Grow(a.commit.Adds, len(call.states)-i), add)
+			state.addNumber, state.trailer = uint8(len(a.commit.Adds)), a.arena.Retain(record.AppendTrailer(a.arena.Reserve(0), add.Shape))
 		}
 	}
 }
@@ -110,12 +109,4 @@ func buildCounter(action *Action, old item.Attribute, updated item.Value, hasFai
 	counter.Value, counter.Delta = oldValue, newValue-oldValue
 	counter.Min, counter.Max, ok = action.Condition.FindBounds(old.Name, oldValue)
 	return counter, ok && counter.Min < counter.Max
-}
-
-func (a *writeAttempt) sendCommit(ctx context.Context) (kv.Versionstamp, error) {
-	if len(a.adds) == 0 {
-		return a.writer.store.Commit(ctx, &a.commit)
-	}
-	a.writer.metrics.adds.Add(float64(len(a.adds)))
-	return a.writer.adder.CommitWithAdds(ctx, &a.commit, a.adds)
 }

@@ -38,7 +38,6 @@ type writeAttempt struct {
 	supersededHeads []int
 	changeCount     uint16
 	changeTime      time.Time
-	adds            []kv.Add
 	// resultKey is nil unless addResultKey has put it in the conflict sets.
 	resultKey []byte
 }
@@ -82,7 +81,7 @@ func (w *Writer) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wri
 	}
 	evaluated := attempt.evaluateCalls()
 	if len(attempt.commit.ReadKeys) == 0 {
-		if reservationID != 0 && calls[0].failureCount > 0 && w.hasReservations() {
+		if reservationID != 0 && calls[0].failureCount > 0 && w.capabilities.Reservations {
 			// An empty commit ends the previous attempt's reservation, which otherwise expires.
 			attempt.commit.Priority = kv.PriorityCleanup
 			_, _ = w.store.Commit(ctx, &attempt.commit)
@@ -90,7 +89,8 @@ func (w *Writer) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*wri
 		return nil
 	}
 	w.config.IndexMonitor.CountMutations(len(attempt.commit.Mutations))
-	_, err := attempt.sendCommit(ctx)
+	w.metrics.adds.Add(float64(len(attempt.commit.Adds)))
+	_, err := w.store.Commit(ctx, &attempt.commit)
 	if attempt.hasLostToDuplicate(err) {
 		w.metrics.observeAttemptError(err)
 		calls[0].isReplay, err = true, nil

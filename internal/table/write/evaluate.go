@@ -86,7 +86,7 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 		case call.request.Operation == BatchWriteItem && appliedCount > 1:
 			appliedCount--
 		default:
-			appliedCount, failures, a.adds = 0, nil, nil
+			appliedCount, failures, a.commit.Adds = 0, nil, nil
 			refusal = &apierror.Error{Code: apierror.CodeValidation, Message: fmt.Sprintf("The write takes %d bytes with its index entries and stream records, which exceeds the limit of %d bytes. Nothing was written.",
 				size, kv.MaxTransactionSize)}
 		}

@@ -98,7 +98,7 @@ func (w *Writer) runNextAttempt(ctx context.Context, calls []*writeCall, reserva
 func (w *Writer) runGroup(ctx context.Context, laneID uint64, calls []*writeCall) {
 	defer w.recoverGroup(calls)
 	// After a conflict, the lane's own reservation would abort released calls.
-	if w.adder != nil && calls[0].groupConflictCount == 0 && w.releaseCalls(ctx, laneID, calls) {
+	if w.capabilities.Adds && calls[0].groupConflictCount == 0 && w.releaseCalls(ctx, laneID, calls) {
 		return
 	}
 	calls = calls[:w.chooseGroupSize(calls)]
@@ -109,7 +109,7 @@ func (w *Writer) runGroup(ctx context.Context, laneID uint64, calls []*writeCall
 	start := time.Now()
 	// The id is constant, so whichever group is next uses the lane's reservation.
 	err := w.runNextAttempt(ctx, calls, (w.reservationSalt^laneID)|1)
-	if w.adder != nil && computeCommonShapeID(calls, laneID) == 0 { // The stored item may have refused adds.
+	if w.capabilities.Adds && computeCommonShapeID(calls, laneID) == 0 { // The stored item may have refused adds.
 		w.lanes.ContinueGrouping(laneID, 0)
 	}
 	w.metrics.groupSize.Observe(float64(len(calls)))
@@ -130,18 +130,15 @@ func (w *Writer) runGroup(ctx context.Context, laneID uint64, calls []*writeCall
 			call.memberConflictCount++
 		}
 	}
-	if !w.hasReservations() && !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
+	if !w.capabilities.Reservations && !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
 		// One attempt may still lose to a group in flight, so the pause covers two.
 		w.pauseCompetingLanes(ctx, laneID, conflict.Keys, min(2*elapsed, maxLanePause))
 	}
 }
 
-// hasReservations reports whether the store applies kv.CommitRequest.ReservationID.
-func (w *Writer) hasReservations() bool { return w.adder != nil }
-
 // chooseGroupSize returns how many of a lane's first calls the next attempt takes.
 func (w *Writer) chooseGroupSize(calls []*writeCall) int {
-	if !w.hasReservations() {
+	if !w.capabilities.Reservations {
 		// The chance that some member's other item conflicts grows with the group.
 		return max(1, len(calls)>>max(0, calls[0].memberConflictCount-1))
 	}

@@ -58,7 +58,7 @@ func (c *writeCall) appendTableIDs(tableIDs []uint32) []uint32 {
 // Invariant: no request with a ReservationID reads a result key, so a conflict on
 // one always means that a transaction with an equal token and result has committed.
 func (a *writeAttempt) addResultKey(callToken *token.Token, encodedResult []byte) {
-	if a.writer.adder == nil || a.commit.ReservationID != 0 || len(a.calls) > 1 || callToken.Source == token.SourceGenerated {
+	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || len(a.calls) > 1 || callToken.Source == token.SourceGenerated {
 		return
 	}
 	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint, encodedResult))

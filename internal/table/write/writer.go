@@ -36,12 +36,11 @@ type Config struct {
 
 // Writer executes item writes. It is safe for concurrent use, and starts no goroutine.
 type Writer struct {
-	config  Config
-	store   kv.Store
-	metrics *writeMetrics
-	lanes   *hotkey.Lanes[*writeCall]
-	// adder is the store, or nil if it is not a kv.Adder.
-	adder kv.Adder
+	config       Config
+	store        kv.Store
+	metrics      *writeMetrics
+	lanes        *hotkey.Lanes[*writeCall]
+	capabilities kv.Capabilities
 	// reservationSalt makes the reservation ids of this node's lanes its own.
 	reservationSalt uint64
 }
@@ -49,7 +48,7 @@ type Writer struct {
 // NewWriter returns a Writer.
 func NewWriter(config Config) *Writer {
 	w := &Writer{config: config, store: config.Store, metrics: newWriteMetrics(config.Registerer), reservationSalt: rand.Uint64()}
-	w.adder, _ = config.Store.(kv.Adder)
+	w.capabilities = config.Store.GetCapabilities()
 	w.lanes = hotkey.NewLanes(w.runGroup)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_write_queued_calls", Help: "Writes in this node's queues for contended items.",

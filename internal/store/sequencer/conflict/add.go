@@ -91,27 +91,27 @@ func (t *Table) checkAdd(transaction *wire.Transaction, index int, key []byte, l
 	if state.baseVersion > transaction.ReadVersion {
 		return false
 	}
-	var suffix []byte
-	if last.version > transaction.ReadVersion {
-		suffix = make([]byte, 0, binary.MaxVarintLen64*len(add.Counters)+len(state.constants))
-	}
+	isWritten := last.version > transaction.ReadVersion
+	offsets := make([]int64, 0, 8)
 	counterOffset := len(pending.counterBytes)
 	for i, counter := range add.Counters {
 		value := counter.Value
-		if suffix != nil {
-			if value = int64(binary.LittleEndian.Uint64(state.counters[8*i:])); value < counter.Min || value > counter.Max {
-				return false
-			}
-			suffix = binary.AppendVarint(suffix, value-counter.Value)
+		if isWritten {
+			value = int64(binary.LittleEndian.Uint64(state.counters[8*i:]))
 		}
+		if value < counter.Min || value > counter.Max {
+			return false
+		}
+		offsets = append(offsets, value-counter.Value)
 		pending.counterBytes = binary.LittleEndian.AppendUint64(pending.counterBytes, uint64(value+counter.Delta))
 	}
 	if !add.IsWrite() {
 		return true
 	}
 	pending.states = append(pending.states, addState{state.baseVersion, key, add.Shape, pending.counterBytes[counterOffset:], add.Constants})
-	if suffix != nil {
-		pending.corrections = append(pending.corrections, wire.Correction{AddNumber: uint8(index + 1), Suffix: append(suffix, state.constants...)})
+	if isWritten {
+		suffix := make([]byte, 0, binary.MaxVarintLen64*len(offsets)+len(state.constants))
+		pending.corrections = append(pending.corrections, wire.Correction{AddNumber: uint8(index + 1), Suffix: kv.AppendCorrection(suffix, offsets, state.constants)})
 	}
 	return true
 }

@@ -67,7 +67,7 @@ func TestAddsMatchNaiveModel(t *testing.T) {
 			correctionCount++
 		}
 		batch := wire.OrderedBatch{Corrections: table.AppendCorrections(nil, 7)}
-		if actual := batch.FindCorrection(7, 1); !bytes.Equal(actual, expectedSuffix) {
+		if actual := batch.Corrections.Find(7, 1); !bytes.Equal(actual, expectedSuffix) {
 			t.Fatalf("step %d: correction %x, expected %x", step, actual, expectedSuffix)
 		}
 		histories[keyIndex] = append(history, counterWrite{version, last.value + counter.Delta, add.Shape, add.Constants})

@@ -94,7 +94,7 @@ func TestAddsMatchNaiveModelAcrossGenerations(t *testing.T) {
 			}
 		}
 		batch := wire.OrderedBatch{Corrections: table.AppendCorrections(nil, 0)}
-		if actual := batch.FindCorrection(0, 1); !mayCommit || !bytes.Equal(actual, expectedSuffix) {
+		if actual := batch.Corrections.Find(0, 1); !mayCommit || !bytes.Equal(actual, expectedSuffix) {
 			t.Fatalf("step %d: committed with correction %x; expected mayCommit=%t and %x", step, actual, mayCommit, expectedSuffix)
 		}
 		histories[keyIndex] = append(history, counterWrite{version, last.value + 1, add.Shape, add.Constants})

@@ -1,0 +1,156 @@
+package kvtest
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// NewCapableModel returns an empty store that offers every capability.
+func NewCapableModel() *Model {
+	m := NewModel()
+	m.capabilities = kv.Capabilities{
+		Adds: true, Reservations: true, ExactConflictKeys: true,
+		FreshReader: plainReader{m}, BulkReader: plainReader{m}, Splitter: plainReader{m},
+	}
+	return m
+}
+
+// GetCapabilities implements kv.Store.
+func (m *Model) GetCapabilities() kv.Capabilities { return m.capabilities }
+
+// plainReader implements the optional interfaces by their definitions.
+type plainReader struct{ store kv.Store }
+
+func (r plainReader) GetFresh(ctx context.Context, keys [][]byte) ([][]byte, kv.ReadVersion, error) {
+	at, err := r.store.GetReadVersion(ctx)
+	if err != nil {
+		return nil, at, err
+	}
+	values, err := r.store.Get(ctx, at.Version, keys)
+	return values, at, err
+}
+
+func (r plainReader) GetFreshRanges(ctx context.Context, reads []kv.RangeRead) ([]kv.RangeResult, kv.ReadVersion, error) {
+	at, err := r.store.GetReadVersion(ctx)
+	if err != nil {
+		return nil, at, err
+	}
+	results, err := r.store.GetRanges(ctx, at.Version, reads)
+	return results, at, err
+}
+
+func (r plainReader) GetLargeValues(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	return r.store.Get(ctx, version, keys)
+}
+
+func (r plainReader) SplitAt(context.Context, [][]byte) error { return nil }
+
+// addedValue is the state in which an Add left its key.
+type addedValue struct {
+	shape, constants []byte
+	counters         []int64
+}
+
+// resolveAdd applies add to key after laterSnapshots. ok is false if its read is invalid.
+func resolveAdd(add *kv.Add, key []byte, laterSnapshots []*snapshot) (result addedValue, correction []byte, ok bool) {
+	var last *addedValue
+	for _, later := range laterSnapshots {
+		if !later.hasWriteIn(convertKeyToRange(key)) {
+			continue
+		}
+		last = later.addedValues[string(key)]
+		if last == nil || !bytes.Equal(last.shape, add.Shape) || len(last.counters) != len(add.Counters) {
+			return result, nil, false
+		}
+	}
+	result = addedValue{shape: add.Shape, constants: add.Constants}
+	var offsets []int64
+	for i, counter := range add.Counters {
+		current := counter.Value
+		if last != nil {
+			current = last.counters[i]
+		}
+		if current < counter.Min || current > counter.Max {
+			return result, nil, false
+		}
+		result.counters = append(result.counters, current+counter.Delta)
+		offsets = append(offsets, current-counter.Value)
+	}
+	if last != nil && add.IsWrite() {
+		correction = kv.AppendCorrection(nil, offsets, last.constants)
+	}
+	return result, correction, true
+}
+
+// applyAdds records the adds of a valid request in s, sets their corrections, and returns
+// the request's mutations with those appended.
+func (s *snapshot) applyAdds(request *kv.CommitRequest, laterSnapshots []*snapshot) []kv.Mutation {
+	s.addedValues = map[string]*addedValue{}
+	for i := range request.Adds {
+		add := &request.Adds[i]
+		key := request.ReadKeys[add.ReadIndex]
+		result, correction, _ := resolveAdd(add, key, laterSnapshots)
+		add.Correction = correction
+		if add.IsWrite() {
+			s.addedValues[string(key)] = &result
+		}
+	}
+	mutations := slices.Clone(request.Mutations)
+	for i := range mutations {
+		if number := mutations[i].AddNumber; number != 0 {
+			mutations[i].Value = slices.Concat(mutations[i].Value, request.Adds[number-1].Correction)
+		}
+	}
+	return mutations
+}
+
+const reservationLifetime = 100 * time.Millisecond
+
+type reservation struct {
+	id     uint64
+	keys   []kv.Range
+	expiry time.Duration
+}
+
+// reservationList holds the reservations, oldest first.
+type reservationList []*reservation
+
+// findBlockedKey returns a key that request writes and that an older reservation holds, or nil.
+func (l reservationList) findBlockedKey(request *kv.CommitRequest, storeTime time.Duration) []byte {
+	written := slices.Clone(request.WriteKeys)
+	for _, mutation := range request.Mutations {
+		if !mutation.SkipConflict && (mutation.Kind == kv.KindSet || mutation.Kind == kv.KindClear) {
+			written = append(written, mutation.Key)
+		}
+	}
+	for _, holder := range l {
+		if holder.id == request.ReservationID {
+			break
+		}
+		for _, reserved := range holder.keys {
+			if i := slices.IndexFunc(written, reserved.Contains); i >= 0 && storeTime < holder.expiry {
+				return written[i]
+			}
+		}
+	}
+	return nil
+}
+
+func (l *reservationList) reserveKeys(id uint64, keys [][]byte, storeTime time.Duration) {
+	i := slices.IndexFunc(*l, func(holder *reservation) bool { return holder.id == id })
+	if i < 0 {
+		i = len(*l)
+		*l = append(*l, &reservation{id: id})
+	}
+	holder := (*l)[i]
+	holder.keys = append(holder.keys, convertKeysToRanges(keys)...)
+	holder.expiry = storeTime + reservationLifetime
+}
+
+func (l *reservationList) release(id uint64) {
+	*l = slices.DeleteFunc(*l, func(holder *reservation) bool { return holder.id == id })
+}
