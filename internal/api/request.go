@@ -31,12 +31,15 @@ var allRights = auth.GrantAll()
 
 func (s *Server) routeRequest(exchange *fasthttp.RequestCtx) {
 	isProbe := exchange.IsGet() || exchange.IsHead()
+	isFromPage := s.allowOrigin(exchange)
 	switch path := exchange.Path(); {
 	// A web page can reach loopback under its own host name by DNS rebinding.
 	case s.credentials == nil && !loopback.IsHost(string(exchange.Request.Header.Host())):
 		s.refuseRequest(exchange, protocol.ErrForeignHost)
 	case exchange.IsPost() && string(path) == "/":
 		s.serveCall(exchange)
+	case isFromPage && exchange.IsOptions() && string(path) == "/":
+		servePreflight(exchange)
 	case isProbe && string(path) == "/":
 		writeText(exchange, http.StatusOK, "healthy: "+string(exchange.Host()))
 	case isProbe && string(path) == "/ready":
