@@ -9,7 +9,7 @@ import (
 const (
 	// A baseline needs minBaselineCount calls, and remembers about maxBaselineCount.
 	minBaselineCount = 50
-	maxBaselineCount = 2000
+	maxBaselineCount = 4000
 	// confirmationIntervalCount covers the delay with which other nodes report bulk work.
 	confirmationIntervalCount = 12
 )
@@ -50,13 +50,14 @@ func (b *baseline) addPauseInterval(latencies *histogram) {
 	b.pause.addRecent(latencies, math.Inf(1))
 }
 
-// endPause replaces the baseline, which may be from a fault or another load, if the pause
-// had enough calls. In case a backlog outlasted the pause, the threshold at most doubles.
+// endPause adds the pause's calls. They are too few to show rare delays, so they replace
+// the baseline only if that is plainly from a fault or another load. In case a backlog
+// outlasted the pause, the threshold at most doubles.
 func (b *baseline) endPause() {
-	if b.pause.countFrom(0) >= minBaselineCount {
+	if b.pause.countFrom(0) >= minBaselineCount && b.latencies.getQuantile(0.9) > 2*b.pause.getQuantile(0.9) {
 		b.latencies = histogram{}
 	}
-	b.latencies.addRecent(&b.pause, 2*minBaselineCount)
+	b.latencies.addRecent(&b.pause, maxBaselineCount)
 	b.pause = histogram{}
 	previous := b.threshold
 	b.updateThreshold()
@@ -68,7 +69,7 @@ func (b *baseline) endPause() {
 func (b *baseline) updateThreshold() {
 	if b.latencies.countFrom(0) >= minBaselineCount {
 		// The p90 bounds the effect of one stall. The constant is scheduling noise.
-		b.threshold = min(b.latencies.getQuantile(0.99)*3/2, 3*b.latencies.getQuantile(0.9)) + 250*time.Microsecond
+		b.threshold = min(b.latencies.getQuantile(0.99)*3/2, 8*b.latencies.getQuantile(0.9)) + 250*time.Microsecond
 	}
 }
 

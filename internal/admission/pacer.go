@@ -19,7 +19,7 @@ const (
 	// Bulk work is paced while the cluster has at least minSmallCallRate small calls a second.
 	minSmallCallRate = 10
 	// targetSlowShare is the share of small calls that may be slow, so slow ones stay beyond their p99.
-	targetSlowShare = 0.006
+	targetSlowShare = 0.008
 	// The debt of slow calls takes at most maxDebtIntervals to repay, and a credit lasts maxCreditIntervals.
 	maxDebtIntervals   = 100
 	maxCreditIntervals = 20
@@ -88,7 +88,7 @@ func (p *pacer) update(now time.Time, observed *observation) (rate float64, own 
 	p.bulkCost += averagingWeight * (float64(observed.cost) - p.bulkCost)
 	own = load{
 		HasSmallCalls: p.clientCallCount >= minSmallCallRate*controlInterval.Seconds(),
-		RunsBulk:      observed.wasActive || observed.wasPaced,
+		RunsBulk:      observed.cost > SmallCallCost || observed.runningCount > 0 || observed.wasPaced,
 		IsHeavy:       p.getUsedRate() >= min(p.rate/2, heavyRate) || observed.runningCount >= heavyCallCount,
 	}
 	if own.IsHeavy || observed.peers.IsHeavy {

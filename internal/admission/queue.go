@@ -54,8 +54,8 @@ type waiter struct {
 type bulkUse struct {
 	cost         int64
 	runningCount int // at its end
-	// wasActive means that one ran, and wasPaced that one waited because of the rate.
-	wasActive, wasPaced bool
+	// wasPaced means that one waited because of the rate.
+	wasPaced bool
 }
 
 // admitBulk waits until ticket, whose mutex the caller holds, may run with a total cost.
@@ -175,7 +175,6 @@ func (q *bulkQueue) chargeRate(ticket *Ticket, total int64) {
 	if ticket.class != classHigh { // Work that is not paced is part of the baseline.
 		q.classes[ticket.class].balance -= float64(added)
 		q.use.cost += added
-		q.use.wasActive = true
 	}
 }
 
@@ -219,7 +218,7 @@ func (q *bulkQueue) takeBulkUse() bulkUse {
 	defer q.mutex.Unlock()
 	use := q.use
 	use.runningCount = q.countRunningCalls(classModerate)
-	q.use = bulkUse{wasActive: use.runningCount > 0}
+	q.use = bulkUse{}
 	return use
 }
 

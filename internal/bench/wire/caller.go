@@ -230,8 +230,8 @@ func decodeAPIError(body []byte) *APIError {
 // Object is a JSON object in the input of CallJSON.
 type Object = map[string]any
 
-// CallJSON is Call with encoding/json, for calls whose CPU cost and latency do not matter.
-// With normal priority, a generator that polls would slow the others' loading. The output may be nil.
+// CallJSON is Call with encoding/json, for calls whose CPU cost does not matter.
+// The output may be nil.
 func (c *Client) CallJSON(ctx context.Context, operation Operation, input Object, output any) error {
 	body, err := json.Marshal(input)
 	if err != nil {
@@ -240,7 +240,8 @@ func (c *Client) CallJSON(ctx context.Context, operation Operation, input Object
 	caller := c.AcquireCaller()
 	defer caller.Release()
 	request := NewRequest(operation, body)
-	request.HasLowPriority = true
+	// Such a Query is a generator's poll. With normal priority it would slow the others' loading.
+	request.HasLowPriority = operation == Query
 	response, err := caller.Call(ctx, request)
 	if err == nil && output != nil {
 		err = json.Unmarshal(response.Body, output)
