@@ -78,36 +78,48 @@ func TestOpensRowsOfEarlierReleases(t *testing.T) {
 
 func TestOpensKilledClusterOfEarlierReleases(t *testing.T) {
 	runForEachRelease(t, "cluster", func(t *testing.T, directory string, recorded transcript) {
-		disk, network := extractCluster(t, directory), simnet.New(1)
-		stopCluster := startCluster(t, disk, network)
+		disks, network := extractCluster(t, directory), simnet.New(1)
+		stopCluster := startCluster(t, disks, network)
 		connection := store.Connect(network.NewHost("api").Dial, storeAddresses, "")
 		defer connection.Close()
 		waitUntilReadable(t, connection)
 		checkReads(newServiceClient(t, connection), recorded)
+		laminatest.RequireEqual(t, "directory version, which stops earlier releases", readIdentity(t, disks[0]).FormatVersion > 1, true)
 
 		// Whatever the first start migrated must open too.
 		stopCluster()
-		stopCluster = startCluster(t, disk, network)
+		stopCluster = startCluster(t, disks, network)
 		defer stopCluster()
 		waitUntilReadable(t, connection)
 		checkDataSet(t, connection, recorded)
 	})
 }
 
-// extractCluster returns a disk with each recorded node's directory under its name.
-func extractCluster(t *testing.T, directory string) *storetest.Disk {
-	disk := storetest.NewDisk()
-	disk.SetFreeBytes(storetest.DefaultFreeBytes)
+// dataDirectory is where a simulated disk expects a node's files.
+var dataDirectory = path.Dir(storetest.GetRoleDirectory(wire.RoleLog))
+
+// extractCluster returns the disk of each recorded node.
+func extractCluster(t *testing.T, directory string) (disks []*storetest.Disk) {
+	disksByName := map[string]*storetest.Disk{}
+	for index := range storeAddresses {
+		disks = append(disks, storetest.NewDisk())
+		disks[index].SetFreeBytes(storetest.DefaultFreeBytes)
+		disksByName[getStoreName(index)] = disks[index]
+	}
 	archive := tar.NewReader(bytes.NewReader(readCompressedFile(t, filepath.Join(directory, "cluster.tar.gz"))))
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
-			return disk
+			return disks
 		}
 		laminatest.RequireNoError(t, err)
-		name := path.Join("/", header.Name)
+		nodeName, relativePath, _ := strings.Cut(path.Clean(header.Name), "/")
+		disk, name := disksByName[nodeName], path.Join(dataDirectory, relativePath)
+		if disk == nil {
+			continue // the archive's root
+		}
 		if header.Typeflag == tar.TypeDir {
-			laminatest.RequireNoError(t, disk.MkdirAll(name, 0o700))
+			laminatest.RequireNoError(t, durable.MakeDirectory(disk, name))
 			continue
 		}
 		content, err := io.ReadAll(archive)
@@ -115,14 +127,14 @@ func extractCluster(t *testing.T, directory string) *storetest.Disk {
 	}
 }
 
-func openNode(t *testing.T, disk vfs.FS, network *simnet.Network, index int) (*store.Node, error) {
-	name, address := getStoreName(index), storeAddresses[index]
-	var identity struct {
-		ClusterID string `json:"cluster_id"`
-	}
-	file, err := disk.Open(path.Join("/", name, "node.json"))
+func readIdentity(t *testing.T, disk vfs.FS) store.Identity {
+	identity, err := store.ReadIdentity(disk, dataDirectory)
 	laminatest.RequireNoError(t, err)
-	laminatest.RequireNoError(t, errors.Join(json.NewDecoder(file).Decode(&identity), file.Close()))
+	return identity
+}
+
+func openNode(disk vfs.FS, network *simnet.Network, clusterID string, index int) (*store.Node, error) {
+	name, address := getStoreName(index), storeAddresses[index]
 	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("LAMINA_TEST_LOG") != "" {
 		logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name)
@@ -133,12 +145,12 @@ func openNode(t *testing.T, disk vfs.FS, network *simnet.Network, index int) (*s
 			Name: name, Zone: storetest.GetZone(index), Address: address,
 			Roles: []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage},
 		},
-		ClusterID: identity.ClusterID, Seeds: storeAddresses, Listener: host.Listen(address), Dial: host.Dial,
-		FS: disk, Directory: "/" + name, CacheBytes: 4 << 20, WallClock: time.Now, Logger: logger,
+		ClusterID: clusterID, Seeds: storeAddresses, Listener: host.Listen(address), Dial: host.Dial,
+		FS: disk, Directory: dataDirectory, CacheBytes: 4 << 20, WallClock: time.Now, Logger: logger,
 	})
 }
 
-func startCluster(t *testing.T, disk vfs.FS, network *simnet.Network) (stop func()) {
+func startCluster(t *testing.T, disks []*storetest.Disk, network *simnet.Network) (stop func()) {
 	var nodes []*store.Node
 	stop = func() {
 		for _, node := range nodes {
@@ -149,8 +161,8 @@ func startCluster(t *testing.T, disk vfs.FS, network *simnet.Network) (stop func
 		nodes = nil
 	}
 	t.Cleanup(stop)
-	for index := range storeAddresses {
-		node, err := openNode(t, disk, network, index)
+	for index, disk := range disks {
+		node, err := openNode(disk, network, readIdentity(t, disk).ClusterID, index)
 		laminatest.RequireNoError(t, err)
 		nodes = append(nodes, node)
 	}

@@ -44,6 +44,8 @@ type clusterOptions struct {
 	usesProxies bool
 	// prepareDisk, if set, is called on each empty data directory.
 	prepareDisk func(t *testing.T, directory string)
+	// executable, if set, is an earlier release that creates and runs the cluster.
+	executable string
 	// workload is completed with the transport, node count and seed.
 	workload history.Config
 }
@@ -106,7 +108,11 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		c.addAPINode()
 	}
 	c.startNodes(c.apiNodes...)
-	c.waitUntilHealthy()
+	if options.executable == "" {
+		c.waitUntilHealthy()
+	} else { // c.connection may not speak its protocol
+		c.runAdminCommand("status", "--wait", laminatest.WaitTimeout.String())
+	}
 	c.startWorkload()
 	return c
 }
@@ -179,10 +185,14 @@ func (c *cluster) addStoreNode(roles string) *node {
 	return n
 }
 
+func (c *cluster) getExecutable() string {
+	return cmp.Or(c.options.executable, laminatest.BuildLamina(c.t))
+}
+
 func (c *cluster) runCommand(arguments ...string) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), laminatest.WaitTimeout)
 	defer cancel()
-	if output, err := exec.CommandContext(ctx, laminatest.BuildLamina(c.t), arguments...).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, c.getExecutable(), arguments...).CombinedOutput(); err != nil {
 		c.t.Fatalf("lamina %s: %v\n%s", strings.Join(arguments, " "), err, output)
 	}
 }

@@ -52,7 +52,7 @@ func (c *cluster) startNodes(nodes ...*node) {
 	for _, n := range nodes {
 		logFile, err := os.OpenFile(c.getLogPath(n), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		laminatest.RequireNoError(c.t, err)
-		command, exited := exec.Command(laminatest.BuildLamina(c.t), append(n.arguments, "--join", c.getSeeds())...), make(chan struct{})
+		command, exited := exec.Command(c.getExecutable(), append(n.arguments, "--join", c.getSeeds())...), make(chan struct{})
 		command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, laminatest.GetProcessAttributes()
 		laminatest.RequireNoError(c.t, command.Start())
 		n.command, n.exited = command, exited
