@@ -35,7 +35,7 @@ func runCommand(t *testing.T, directory string, environment []string, executable
 // runWithLostReplies runs a client against a new server. The first reply to each
 // write is lost, so every result that the client checks is the replay of a retry.
 func runWithLostReplies(t *testing.T, directory, executable string, arguments ...string) {
-	writeOperations := []string{"CreateTable", "DeleteTable", "PutItem", "UpdateItem", "BatchWriteItem", "TransactWriteItems"}
+	writeOperations := []string{"CreateTable", "DeleteTable", "PutItem", "UpdateItem", "BatchWriteItem", "TransactWriteItems", "ExecuteTransaction"}
 	var invocationIDs sync.Map
 	proxy := laminatest.StartLossyProxy(t, laminatest.StartDev(t), func(operation string, header http.Header) bool {
 		_, isRetry := invocationIDs.LoadOrStore(header.Get("Amz-Sdk-Invocation-Id"), true)
@@ -62,6 +62,7 @@ func TestPython(t *testing.T) {
 	runCommand(t, "python", nil, python, "-m", "pip", "install", "--quiet", "--disable-pip-version-check", "--requirement", "requirements.txt")
 	t.Run("SDK", func(t *testing.T) { runWithLostReplies(t, "python", python, "-m", "unittest", "--verbose") })
 	t.Run("CLI", func(t *testing.T) { checkReadmeScript(t, binaryDirectory) })
+	t.Run("CLIToken", func(t *testing.T) { checkCLIToken(t, binaryDirectory) })
 }
 
 func TestJava(t *testing.T) {

@@ -8,6 +8,7 @@ import {
   DynamoDB,
   IdempotentParameterMismatchException,
   TransactionCanceledException,
+  UpdateItemCommand,
   paginateQuery,
   waitUntilTableExists,
 } from "@aws-sdk/client-dynamodb";
@@ -59,6 +60,25 @@ test("writes apply once and errors are typed", async () => {
     assert.deepEqual(error.CancellationReasons[1].Item.balance, { N: "75" });
     return error instanceof TransactionCanceledException;
   });
+});
+
+function withIdempotencyKey(command, key) {
+  const setHeader = (next) => (args) => {
+    args.request.headers["idempotency-key"] = key;
+    return next(args);
+  };
+  command.middlewareStack.add(setHeader, { step: "build" });
+  return command;
+}
+
+test("Idempotency-Key protects a repeated call", async () => {
+  const { TableName } = await createTable("refunds");
+  const Key = { id: { S: "payer" } };
+  const credit = { TableName, Key, UpdateExpression: "ADD balance :amount", ExpressionAttributeValues: { ":amount": { N: "25" } } };
+  for (let attempt = 0; attempt < 2; attempt++) {
+    await tables.send(withIdempotencyKey(new UpdateItemCommand(credit), "refund-17"));
+  }
+  assert.deepEqual((await tables.getItem({ TableName, Key })).Item.balance, { N: "25" });
 });
 
 test("the paginator reads an index", async () => {

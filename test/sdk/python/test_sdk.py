@@ -5,6 +5,7 @@ import os
 import unittest
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
+from typing import Any
 
 import boto3
 
@@ -15,6 +16,19 @@ PAYER_KEY = {"id": {"S": "payer"}}
 session = boto3.Session(aws_access_key_id="test", aws_secret_access_key="test", region_name="us-east-1")
 tables = session.client("dynamodb", endpoint_url=ENDPOINT)
 streams = session.client("dynamodbstreams", endpoint_url=ENDPOINT)
+
+
+def take_idempotency_key(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
+    context["idempotency_key"] = params.pop("IdempotencyKey", None)
+
+
+def set_idempotency_header(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
+    if context["idempotency_key"]:
+        params["headers"]["Idempotency-Key"] = context["idempotency_key"]
+
+
+tables.meta.events.register("before-parameter-build.dynamodb", take_idempotency_key)
+tables.meta.events.register("before-call.dynamodb", set_idempotency_header)
 
 
 class SdkTest(unittest.TestCase):
@@ -60,6 +74,41 @@ class SdkTest(unittest.TestCase):
         reasons = decline.exception.response["CancellationReasons"]
         self.assertEqual([reason["Code"] for reason in reasons], ["None", "ConditionalCheckFailed"])
         self.assertEqual(reasons[1]["Item"]["balance"], {"N": "75"})
+
+    def test_idempotency_key_protects_a_repeated_call(self):
+        credit = {
+            "TableName": self.table_name,
+            "Key": PAYER_KEY,
+            "UpdateExpression": "ADD balance :amount",
+            "ExpressionAttributeValues": {":amount": {"N": "25"}},
+        }
+        for _ in range(2):
+            tables.update_item(**credit, IdempotencyKey="refund-17")
+        resource = session.resource("dynamodb", endpoint_url=ENDPOINT).Table(self.table_name)
+        resource.meta.client.meta.events.register("before-parameter-build.dynamodb", take_idempotency_key)
+        resource.meta.client.meta.events.register("before-call.dynamodb", set_idempotency_header)
+        for _ in range(2):
+            resource.update_item(Key={"id": "payer"}, AttributeUpdates={"balance": {"Action": "ADD", "Value": 1}}, IdempotencyKey="refund-18")
+        self.assertEqual(tables.get_item(TableName=self.table_name, Key=PAYER_KEY)["Item"]["balance"], {"N": "26"})
+
+    def test_partiql_payment_charges_once(self):
+        for name in ("accounts", "payments"):
+            tables.create_table(TableName=name, **TABLE_DEFINITION)
+        tables.execute_statement(Statement="INSERT INTO accounts VALUE {'id': 'alice', 'balance': 100}")
+
+        def submit_order():
+            tables.execute_transaction(TransactStatements=[
+                {"Statement": "INSERT INTO payments VALUE {'id': ?, 'amount': ?}",
+                 "Parameters": [{"S": "order-17"}, {"N": "25"}]},
+                {"Statement": "UPDATE accounts SET balance = balance - ? WHERE id = ? AND balance >= ?",
+                 "Parameters": [{"N": "25"}, {"S": "alice"}, {"N": "25"}]},
+            ])
+
+        submit_order()
+        with self.assertRaises(tables.exceptions.TransactionCanceledException) as repetition:
+            submit_order()
+        self.assertEqual(repetition.exception.response["CancellationReasons"][0]["Code"], "DuplicateItem")
+        self.assertEqual(tables.execute_statement(Statement="SELECT balance FROM accounts")["Items"], [{"balance": {"N": "75"}}])
 
     def test_paginator_reads_index(self):
         items = [{"id": {"S": f"p{index}"}, "stage": {"S": "PENDING"}} for index in range(7)]

@@ -58,6 +58,23 @@ class SdkTest {
   }
 
   @Test
+  void idempotencyKeyProtectsARepeatedCall() {
+    Fixtures.createTable(tables, "refunds");
+    var credit = UpdateItemRequest.builder()
+        .tableName("refunds")
+        .key(PAYER_KEY)
+        .updateExpression("ADD balance :amount")
+        .expressionAttributeValues(Map.of(":amount", fromN("25")))
+        .build();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      tables.updateItem(credit.toBuilder()
+          .overrideConfiguration(call -> call.putHeader("Idempotency-Key", "refund-17"))
+          .build());
+    }
+    assertEquals(fromN("25"), tables.getItem(request -> request.tableName("refunds").key(PAYER_KEY)).item().get("balance"));
+  }
+
+  @Test
   void paginatorReadsIndex() {
     Fixtures.createTable(tables, "pages");
     var items = IntStream.range(0, 7).mapToObj(index -> Map.of("id", fromS("p" + index), "stage", fromS("PENDING"))).toList();
