@@ -73,16 +73,3 @@ func getUnassignedSpans(topology *wire.Topology) spanset.Set {
 	}
 	return spanset.Set{}.AddRanges(spans)
 }
-
-// discardRows deletes the rows of owned spans that can no longer be kept current, and marks them as missing.
-func (a *applier) discardRows(spans spanset.Set) {
-	if len(spans) == 0 {
-		return
-	}
-	for _, span := range spans {
-		a.writeMutations([]kv.Mutation{kv.ClearRange(span)})
-	}
-	a.copier.discardPageIn(spans)
-	a.setMissing(a.missing.AddRanges(spans))
-	a.flusher.changeIncomplete(nil, spans)
-}

@@ -1,179 +1,295 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
+	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
-	// A page is small enough that writing it delays the next step by about a millisecond.
-	pageBytes          = 256 << 10
-	pageRows           = 4096
-	copyBytesPerSecond = 32 << 20
-	// Unless the range lacks a replica, the node's own writes count towards that
-	// rate, down to minCopyBytesPerSecond. While they exceed the copy, pages are smaller.
-	minCopyBytesPerSecond = 6 << 20
-	smallPageBytes        = 64 << 10
-	pageRetryInterval     = 25 * time.Millisecond
+	// A page takes 1 / pageDivisor of the memory budget, and becomes one table file.
+	pageDivisor  = 128
+	minPageBytes = 64 << 10
+	maxPageBytes = 16 << 20
+	// Each page in flight is of another range.
+	maxPagesInFlight  = 8
+	maxPagesPerSource = 4
+	pageRetryInterval = 25 * time.Millisecond
+
+	// A node ingests at most maxCopyBytesPerSecond. After each page it leaves the disk
+	// idle for 1 / diskPauseDivisor of the time that the page took to write.
+	maxCopyBytesPerSecond = 256 << 20
+	diskPauseDivisor      = 3
+	// moveBytesPerSecond limits each range that has all its replicas. A single balancing
+	// move is then gentle, and a new node, which gets many ranges at once, still fills quickly.
+	moveBytesPerSecond = 32 << 20
 	// Copying pauses at maxCopyBacklogPercent, before admission control sheds commits.
 	maxCopyBacklogPercent = 35
-	// copyFlushDelay lets the ranges that finish close together share a flush.
-	copyFlushDelay = time.Second
+
+	// These delays let the ranges that finish close together share a flush.
+	cheapFlushDelay  = time.Second
+	costlyFlushDelay = 5 * time.Second
 	// minScatteredRangeCount copies between two flushes are those of a new table, whose
 	// load stays on a few nodes until they are flushed.
 	minScatteredRangeCount = 8
 )
 
-// copier fills the missing spans from other replicas, one page at a time. A page
-// is an ordinary scan at the version that this node had applied when it asked.
-// Writing its rows and then repeating the mutations applied since gives the
-// current state, so no snapshot is pinned and a copy resumes after any failure.
+// copier fills the missing spans from other replicas, in pages. A page is a table file that a
+// source builds from its snapshot of the version that this node had applied when it asked.
+// Ingesting it, and then writing the mutations applied since, gives the current state. So no
+// snapshot is pinned, and a copy resumes after any failure. Other mutations of missing keys are
+// skipped, which lets the pages land in the bottom level. The next flush makes a page readable.
 type copier struct {
-	// fetched receives exactly one page for each fetch.
-	fetched    chan page
-	isFetching bool
-	// requested holds the keys of the fetch in progress. It is nil if the page must be discarded.
-	requested      spanset.Set
-	laterMutations []kv.Mutation
-	// appliedBytes counts the mutations since the last fetch started, with the given byteLimit.
-	appliedBytes, byteLimit int
+	pages []*page
+	// finished receives each of pages once.
+	finished chan *page
+	// ingestSlot is held during an ingestion and the pause after it.
+	ingestSlot chan struct{}
 	// cursor rotates over the missing ranges, so that none waits for a large or unavailable one.
-	cursor  []byte
-	sources *peerhealth.Tracker
+	cursor []byte
+	health peerhealth.Tracker
+
+	// An ingestion bypasses the write buffer and is durable at once. So it must wait until the
+	// buffer has no write to its keys, and the flushed state no longer claims to have them.
+	// unflushedLosses and flushingLosses hold the keys for which that is not yet so.
+	unflushedLosses, flushingLosses spanset.Set
 	// unflushedRangeCount counts the copies that have finished since the last flush started.
 	unflushedRangeCount int
 }
 
+// page is one fetch and ingestion. Until done is closed, its goroutine owns copied and the errors.
 type page struct {
-	kv.RangeResult
-	sourceAddress string
-	err           error
+	requested kv.Range
+	source    *wire.Node
+	// isUrgent means that the range has too few full copies.
+	isUrgent bool
+	cancel   context.CancelFunc
+	done     chan struct{}
+
+	// copied is the ingested start of requested.
+	copied                  kv.Range
+	fetchError, ingestError error
+
+	laterMutations []kv.Mutation
+	isDiscarded    bool
 }
 
 func newCopier() copier {
-	return copier{fetched: make(chan page, 1), sources: &peerhealth.Tracker{}}
+	return copier{finished: make(chan *page, maxPagesInFlight), ingestSlot: make(chan struct{}, 1)}
 }
 
-func (c *copier) recordMutations(mutations []kv.Mutation) {
-	for i := 0; c.requested != nil && i < len(mutations); i++ {
-		c.laterMutations = c.requested.AppendClipped(c.laterMutations, &mutations[i])
+// skipMissing returns the mutations of the keys that the node has, and saves the others for the pages in flight.
+func (a *applier) skipMissing(mutations []kv.Mutation) []kv.Mutation {
+	if len(a.missing) == 0 {
+		return mutations
 	}
-}
-
-// discardPageIn invalidates a fetch of lost keys, whose mutations no longer arrive.
-func (c *copier) discardPageIn(lost spanset.Set) {
-	if c.requested != nil && len(lost.GetOverlapping(c.requested[0])) > 0 {
-		c.requested = nil
+	kept := make([]kv.Mutation, 0, len(mutations))
+	for i := range mutations {
+		mutation := &mutations[i]
+		if mutation.Kind != kv.KindClearRange && !a.missing.ContainsKey(mutation.Key) {
+			kept = append(kept, *mutation)
+			continue
+		}
+		if mutation.Kind == kv.KindClearRange {
+			for _, part := range a.missing.AppendUncovered(nil, kv.Range{Begin: mutation.Key, End: mutation.Value}) {
+				kept = append(kept, kv.ClearRange(part))
+			}
+		}
+		for _, p := range a.copier.pages {
+			p.laterMutations = spanset.Set{p.requested}.AppendClipped(p.laterMutations, mutation)
+		}
 	}
+	return kept
 }
 
-func (a *applier) startPageFetch(ctx context.Context) {
+// clearSpans deletes the rows of spans that the node loses or can no longer keep current.
+func (a *applier) clearSpans(spans spanset.Set) {
+	for _, p := range a.copier.pages {
+		if len(spans.GetOverlapping(p.requested)) > 0 {
+			p.cancel()
+			<-p.done // an ingestion must not follow the clear
+			p.isDiscarded = true
+		}
+	}
+	for _, span := range spans {
+		a.writeMutations([]kv.Mutation{kv.ClearRange(span)})
+	}
+	a.copier.unflushedLosses = a.copier.unflushedLosses.AddRanges(spans)
+}
+
+// discardRows deletes the rows of owned spans, and marks them as missing.
+func (a *applier) discardRows(spans spanset.Set) {
+	if len(spans) == 0 {
+		return
+	}
+	a.clearSpans(spans)
+	a.missing = a.missing.AddRanges(spans)
+	a.flusher.changeIncomplete(nil, spans)
+	a.updateReadable()
+}
+
+func (c *copier) observeFlushStart() {
+	c.flushingLosses, c.unflushedLosses = c.unflushedLosses, nil
+	c.unflushedRangeCount = 0
+}
+
+func (c *copier) observeFlushEnd() { c.flushingLosses = nil }
+
+// getBusySpans returns the keys on which no ingestion may start now.
+func (c *copier) getBusySpans() spanset.Set {
+	spans := slices.Concat(c.unflushedLosses, c.flushingLosses)
+	for _, p := range c.pages {
+		spans = append(spans, p.requested)
+	}
+	return spanset.Set{}.AddRanges(spans)
+}
+
+// startPages starts a page for the next missing range that has none, while there is room.
+func (a *applier) startPages(ctx context.Context) {
 	c := &a.copier
-	if len(a.missing) == 0 || c.isFetching || a.flusher.backlogPercent >= maxCopyBacklogPercent {
+	if len(a.missing) == 0 || len(c.pages) == maxPagesInFlight || a.flusher.backlogPercent >= maxCopyBacklogPercent {
 		return
 	}
-	missing := a.missing.SubtractSpans(a.deferred)
-	if len(missing) == 0 {
-		return
+	if len(a.missing.Intersect(c.unflushedLosses)) > 0 {
+		a.flusher.requestFlush(0)
 	}
-	if missing.SearchKey(c.cursor) == len(missing) {
-		c.cursor = nil
-	}
-	span := missing[missing.SearchKey(c.cursor)].Intersect(kv.Range{Begin: c.cursor, End: kv.MaxKey})
+	candidates := a.missing.SubtractSpans(c.getBusySpans()).SubtractSpans(a.deferred).SubtractSpans(a.repairer.damaged)
 	topology := a.getNewestTopology(a.topology)
-	index := topology.FindRange(span.Begin)
-	span = span.Intersect(topology.GetBounds(index))
-	c.cursor = span.End
-	source := a.choosePeer(topology, topology.Ranges[index].Replicas, []wire.NodeID{a.config.ID}, c.sources)
-	if source == nil {
-		return
+	for range maxPagesInFlight - len(c.pages) {
+		if len(candidates) == 0 {
+			return
+		}
+		if candidates.SearchKey(c.cursor) == len(candidates) {
+			c.cursor = nil
+		}
+		span := candidates[candidates.SearchKey(c.cursor)].Intersect(kv.Range{Begin: c.cursor, End: kv.MaxKey})
+		index := topology.FindRange(span.Begin)
+		span = span.Intersect(topology.GetBounds(index))
+		candidates, c.cursor = candidates.SubtractSpans(spanset.Set{span}), span.End
+		if source := a.chooseSource(topology, topology.Ranges[index].Replicas); source != nil {
+			a.startPage(ctx, span, source, lacksReplica(topology, index, a.config.ID))
+		}
 	}
-	c.isFetching, c.requested = true, spanset.Set{span}
-	appliedBytes := c.appliedBytes
-	if lacksReplica(topology, index) {
-		appliedBytes = 0
+}
+
+// chooseSource spreads the pages over the replicas that answer. It returns nil if all are busy.
+func (a *applier) chooseSource(topology *wire.Topology, replicas []wire.NodeID) *wire.Node {
+	var best *wire.Node
+	var bestRank [2]int64
+	for _, id := range replicas {
+		node, pageCount := topology.FindNode(id), 0
+		for _, p := range a.copier.pages {
+			if p.source.ID == id {
+				pageCount++
+			}
+		}
+		if id == a.config.ID || node.IsDown || pageCount == maxPagesPerSource {
+			continue
+		}
+		rank := [...]int64{a.copier.health.RankPeer(node.Address), int64(2*pageCount + ranking.CombineFlags(node.Zone != a.config.Zone))}
+		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank = node, rank
+		}
 	}
-	if c.appliedBytes = 0; appliedBytes > c.byteLimit {
-		c.byteLimit = smallPageBytes
-	} else {
-		c.byteLimit = pageBytes
-	}
-	scan := wire.ReadOperation{Version: a.version, IsScan: true, RangeRead: kv.RangeRead{Range: span, RowLimit: pageRows, ByteLimit: c.byteLimit}}
+	return best
+}
+
+func (a *applier) startPage(ctx context.Context, span kv.Range, source *wire.Node, isUrgent bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	p := &page{requested: span, source: source, isUrgent: isUrgent, cancel: cancel, done: make(chan struct{})}
+	a.copier.pages = append(a.copier.pages, p)
+	request := copyRequest{Version: a.version, Span: span, ByteLimit: int(min(max(a.config.CacheBytes/pageDivisor, minPageBytes), maxPageBytes))}
 	a.workers.Go(func() {
-		startTime := time.Now()
-		result, err := callScan(ctx, a.config.Client, source, wire.MethodRead, &scan)
-		byteCount := 0
-		for _, row := range result.Rows {
-			byteCount += len(row.Key) + len(row.Value)
-		}
-		a.metrics.copiedBytes.Add(float64(byteCount))
-		if err != nil {
-			wait.Sleep(ctx, pageRetryInterval)
-		} else {
-			duration := min(time.Duration(byteCount+appliedBytes)*(time.Second/copyBytesPerSecond), time.Duration(byteCount)*(time.Second/minCopyBytesPerSecond))
-			wait.Sleep(ctx, duration-time.Since(startTime))
-		}
-		c.fetched <- page{result, source.Address, err}
+		defer cancel()
+		a.copyPage(ctx, p, request)
+		close(p.done)
+		a.copier.finished <- p
 	})
 }
 
-func (a *applier) applyPage(fetched page) {
+// copyPage runs on its own goroutine.
+func (a *applier) copyPage(ctx context.Context, p *page, request copyRequest) {
+	startTime := time.Now()
+	payload, end, err := a.fetchCopy(ctx, p.source, request)
+	if err != nil {
+		p.fetchError = err
+		wait.Sleep(ctx, pageRetryInterval)
+		return
+	}
+	a.metrics.copiedBytes.Add(float64(len(payload)))
+	select {
+	case a.copier.ingestSlot <- struct{}{}:
+	case <-ctx.Done():
+		p.fetchError = ctx.Err()
+		return
+	}
+	ingestTime := time.Now()
+	p.copied = kv.Range{Begin: request.Span.Begin, End: end}
+	p.ingestError = a.database.IngestCopy(p.copied, payload)
+	duration := time.Since(ingestTime)
+	wait.Sleep(ctx, max(duration/diskPauseDivisor, getTransferTime(len(payload), maxCopyBytesPerSecond)-duration))
+	<-a.copier.ingestSlot
+	if !p.isUrgent {
+		wait.Sleep(ctx, getTransferTime(len(payload), moveBytesPerSecond)-time.Since(startTime))
+	}
+}
+
+func getTransferTime(byteCount, bytesPerSecond int) time.Duration {
+	return time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+}
+
+// finishPage takes a value received from copier.finished.
+func (a *applier) finishPage(p *page) error {
 	c := &a.copier
-	copied, laterMutations := c.requested, c.laterMutations
-	c.isFetching, c.requested, c.laterMutations = false, nil, nil
-	if fetched.err != nil {
-		c.sources.RecordFailure(fetched.sourceAddress)
-		return
+	c.pages = slices.DeleteFunc(c.pages, func(other *page) bool { return other == p })
+	if p.isDiscarded || p.ingestError != nil {
+		return p.ingestError
 	}
-	c.sources.ForgetFailure(fetched.sourceAddress)
-	if copied == nil {
-		return
+	if p.fetchError != nil {
+		c.health.RecordFailure(p.source.Address)
+		return nil
 	}
-	if fetched.More {
-		copied = spanset.Set{{Begin: copied[0].Begin, End: kv.KeyAfter(fetched.Rows[len(fetched.Rows)-1].Key)}}
-	}
-	mutations := make([]kv.Mutation, 0, len(fetched.Rows))
-	for _, row := range fetched.Rows {
-		mutations = append(mutations, kv.Set(row.Key, row.Value))
-	}
-	for i := range laterMutations {
-		mutations = copied.AppendClipped(mutations, &laterMutations[i])
+	c.health.ForgetFailure(p.source.Address)
+	copied := spanset.Set{p.copied}
+	var mutations []kv.Mutation
+	for i := range p.laterMutations {
+		mutations = copied.AppendClipped(mutations, &p.laterMutations[i])
 	}
 	a.writeMutations(mutations)
-	a.setMissing(a.missing.SubtractSpans(copied))
-	if !fetched.More {
+	a.emptySpans.excludeSpan(p.copied)
+	a.missing = a.missing.SubtractSpans(copied)
+	if bytes.Equal(p.copied.End, p.requested.End) {
 		c.unflushedRangeCount++
+		a.requestFlushOfCopy(p.isUrgent)
 	}
+	return nil
+}
+
+// requestFlushOfCopy decides whether a copied range waits for the periodic flush.
+// A flush of any size adds a level-0 sublevel, and a few of those make Pebble rewrite its whole base level.
+func (a *applier) requestFlushOfCopy(isUrgent bool) {
+	isCostly, isLast := a.database.GetStats().HasCostlyCompactions, len(a.missing) == 0
 	switch {
-	case fetched.More || !a.needsEarlyFlush(copied[0].Begin):
-	case len(a.missing) == 0:
+	case isLast && (!isCostly || isUrgent || a.copier.unflushedRangeCount >= minScatteredRangeCount):
 		a.flusher.requestFlush(0)
-	default:
-		a.flusher.requestFlush(copyFlushDelay)
+	case !isCostly:
+		a.flusher.requestFlush(cheapFlushDelay)
+	case isUrgent:
+		a.flusher.requestFlush(costlyFlushDelay)
 	}
-	a.startFlushIfFull()
 }
 
-// needsEarlyFlush reports whether the copied range that contains key should not
-// wait for the periodic flush. A flush of any size adds a level-0 sublevel, and a
-// few of those make Pebble rewrite its whole base level.
-func (a *applier) needsEarlyFlush(key []byte) bool {
-	if !a.database.GetStats().HasCostlyCompactions || (len(a.missing) == 0 && a.copier.unflushedRangeCount >= minScatteredRangeCount) {
-		return true
-	}
-	topology := a.getNewestTopology(a.topology)
-	return lacksReplica(topology, topology.FindRange(key))
-}
-
-func lacksReplica(topology *wire.Topology, rangeIndex int) bool {
+// lacksReplica reports whether a range that the node copierID is copying has too few full copies.
+func lacksReplica(topology *wire.Topology, rangeIndex int, copierID wire.NodeID) bool {
 	replicas := topology.Ranges[rangeIndex].Replicas
 	return len(replicas) < topology.ReplicationFactor ||
-		slices.ContainsFunc(replicas, func(id wire.NodeID) bool { return topology.FindNode(id).IsDown })
+		slices.ContainsFunc(replicas, func(id wire.NodeID) bool { return id == copierID || topology.FindNode(id).IsDown })
 }

@@ -22,11 +22,14 @@ const loadedRowCount = 3000
 
 func getRowKey(index int) []byte { return fmt.Appendf(nil, "row-%05d", index) }
 
-// loadRows commits about twelve pages of rows.
+// loadRows commits about fifty pages of rows, which do not compress.
 func (h *harness) loadRows() {
 	var mutations []kv.Mutation
+	source := rand.NewChaCha8([32]byte{})
 	for index := range loadedRowCount {
-		mutations = append(mutations, kv.Set(getRowKey(index), make([]byte, 1000)))
+		value := make([]byte, 1000)
+		_, _ = source.Read(value)
+		mutations = append(mutations, kv.Set(getRowKey(index), value))
 	}
 	h.commitMutations(mutations...)
 	h.runIdleTicks(time.Second)
@@ -48,7 +51,7 @@ func TestCopyUnderWritesAndPowerLossEqualsItsSource(t *testing.T) {
 		h.loadRows()
 		h.network.SetDelay(getHostName(1), 60*time.Millisecond)
 		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
-		for step := range 1000 {
+		for step := range 3000 {
 			if index := random.IntN(loadedRowCount); step%10 == 0 {
 				h.commitMutations(kv.ClearRange(kv.Range{Begin: getRowKey(index), End: getRowKey(index + 3)}))
 			} else {
@@ -129,10 +132,22 @@ func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
 	})
 }
 
-// copyRow applies a page that holds one row.
+// copyRow replaces the keys that start with key by a page that holds only that row.
 func (n *localNode) copyRow(key []byte) {
-	n.copier.requested = spanset.Set{kv.PrefixRange(key)}
-	n.applyPage(page{RangeResult: kv.RangeResult{Rows: []kv.Row{{Key: key}}}})
+	span := kv.PrefixRange(key)
+	source := newLocalNode(n.t, vfs.NewMem(), "/source", 1<<20)
+	source.commitStep(encodeMutations(kv.Set(key, nil)))
+	at, _ := source.history.acquireSnapshot(source.version)
+	defer at.releaseReference()
+	payload, _, err := at.rows.EncodeCopy(span, minPageBytes)
+	requireNoError(n.t, err)
+
+	n.discardRows(spanset.Set{span})
+	n.advanceFlush()
+	n.advanceFlush()
+	requireNoError(n.t, n.finishPage(&page{requested: span, copied: span, source: &wire.Node{}, ingestError: n.database.IngestCopy(span, payload)}))
+	n.advanceFlush()
+	n.advanceFlush()
 }
 
 func TestPageWrittenAfterAFlushOfItsVersionIsVisible(t *testing.T) {

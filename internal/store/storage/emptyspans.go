@@ -47,6 +47,8 @@ type emptySpanIndex struct {
 	searchTime  time.Time
 	// laterKeys were set after the snapshot of the search in progress.
 	laterKeys [][]byte
+	// isSearchStale means that rows were ingested after that snapshot.
+	isSearchStale bool
 	// discoveryKey is the cleared key at which the next discovery probe starts.
 	discoveryKey           []byte
 	clearCount, splitCount int
@@ -93,6 +95,11 @@ func (e *emptySpanIndex) excludeKey(key []byte) {
 	e.spans = slices.Concat(e.spans[:index], spanset.Set{excluded}.AppendUncovered(nil, e.spans[index]), e.spans[index+1:])
 }
 
+// excludeSpan forgets what is known of a span whose rows were replaced.
+func (e *emptySpanIndex) excludeSpan(span kv.Range) {
+	e.spans, e.isSearchStale = e.spans.SubtractSpans(spanset.Set{span}), e.isSearching
+}
+
 func (e *emptySpanIndex) finishSearch(found []kv.Range) {
 	if len(e.spans) > maxEmptySpans {
 		// Scans rediscover the spans that still matter.
@@ -102,12 +109,13 @@ func (e *emptySpanIndex) finishSearch(found []kv.Range) {
 		}
 		e.spans = retained
 	}
-	if len(found) > 0 {
+	if len(found) > 0 && !e.isSearchStale {
 		e.spans, e.splitCount = e.spans.AddRanges(found), 0
 		for _, key := range e.laterKeys {
 			e.excludeKey(key)
 		}
 	}
+	e.isSearchStale = false
 	e.isSearching, e.searchTime, e.laterKeys = false, time.Now(), nil
 }
 
@@ -140,7 +148,7 @@ func findEmptySpans(at *snapshot, probes map[string]probe) []kv.Range {
 	defer iterator.Close()
 	var found []kv.Range
 	for _, next := range probes {
-		for _, part := range at.empty.AppendUncovered(nil, next.Range) {
+		for _, part := range (spanset.Set{next.Range}).Intersect(at.readable).SubtractSpans(at.empty) {
 			index := at.empty.SearchKey(part.Begin)
 			isExtension := index > 0 && bytes.Equal(at.empty[index-1].End, part.Begin)
 			if found = appendDeadRuns(found, iterator, part, isExtension, &next.rowLimit); iterator.GetError() != nil {

@@ -117,7 +117,7 @@ func (a *applier) startFlush() {
 	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
 	f.startTime = time.Now()
 	f.dueTime = f.startTime.Add(wire.FlushInterval)
-	a.copier.unflushedRangeCount = 0
+	a.copier.observeFlushStart()
 	a.workers.Go(func() {
 		if err := a.database.Flush(frozen, state.encode()); err != nil {
 			finished <- flushResult{err: err}
@@ -137,7 +137,8 @@ func (a *applier) finishFlush(result flushResult) {
 	f.base.Release()
 	f.base, f.frozen = result.base, engine.Layer{}
 	f.durableVersion, f.incomplete = f.nextDurableVersion, f.nextIncomplete
-	a.isSnapshotStale = true
+	a.copier.observeFlushEnd()
+	a.updateReadable()
 }
 
 // waitForFlush returns the result of the last flush.

@@ -96,7 +96,7 @@ func (s *Storage) readHandoffChunk(ctx context.Context, keeper *wire.Node, reque
 	ctx, cancel := context.WithTimeout(ctx, handoffReadTimeout)
 	defer cancel()
 	payload, _ := json.Marshal(request) // no field can fail
-	response, err := s.config.Client.Call(ctx, keeper.Address, methodReadHandoff, payload)
+	response, err := s.bulkClient.Call(ctx, keeper.Address, methodReadHandoff, payload)
 	if err != nil || len(response) == 0 {
 		return nil, err
 	}

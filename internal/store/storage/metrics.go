@@ -11,6 +11,7 @@ type metrics struct {
 	appliedKeys, appliedBytes, pulledSlices, sourceSwitches    prometheus.Counter
 	reads, refusedReads, skippedEntries                        prometheus.Counter
 	copiedBytes, replayedBytes, stallSeconds, resets           prometheus.Counter
+	scrubbedBytes, damagedSpans                                prometheus.Counter
 	diskBytes, runBytes, readAmplification, writeAmplification prometheus.Gauge
 	stepDuration, readDuration                                 prometheus.Histogram
 }
@@ -36,8 +37,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		reads:              newCounter("reads", "Point reads and scans answered with data."),
 		refusedReads:       newCounter("refused_reads", "Point reads and scans answered as busy, too old or not owned."),
 		skippedEntries:     newCounter("scan_skipped_entries", "Tombstones and overwritten values that scans stepped over."),
-		copiedBytes:        newCounter("copied_bytes", "Bytes copied from other replicas."),
+		copiedBytes:        newCounter("copied_bytes", "Bytes of table files copied from other replicas."),
 		replayedBytes:      newCounter("replayed_bytes", "Bytes of handoff logs read after an absence."),
+		scrubbedBytes:      newCounter("scrubbed_bytes", "Bytes of files whose checksums the background scrub has verified."),
+		damagedSpans:       newCounter("damaged_spans", "Spans of keys found in corrupt blocks, which are copied again from other replicas."),
 		stallSeconds:       newCounter("write_stall_seconds", "Time that writes waited for flushes or compactions."),
 		resets:             newCounter("resets", "Restarts from an empty database because the node could not catch up."),
 		diskBytes:          newGauge("disk_bytes", "Size of the database files."),

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -109,27 +108,6 @@ func expectResetAfterRemoval(h *harness, first *testNode) {
 	}
 	h.changeTopology(newAssignChange("", []wire.NodeID{2}, 1))
 	h.runIdleTicks(time.Second)
-}
-
-func TestCorruptionFoundByAReadCausesAReset(t *testing.T) {
-	runScenario(t, func(h *harness, first *testNode) {
-		h.startNode(2, vfs.NewMem())
-		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
-		h.commitMutations(parseSet("a=1"))
-		h.runIdleTicks(time.Second) // a later copy would read the rows into the cache
-		h.loadRows()
-		scan := newScan(h.runIdleTicks(0), allKeys, 0, false)
-		corruptFiles(h.t, first.config.FS, ".sst", 5000) // an ingestion caches the first block
-		if _, err := h.client.Call(h.t.Context(), getAddress(1), wire.MethodRead, scan.Append(nil)); err == nil {
-			h.t.Fatal("a scan of a corrupt block succeeded")
-		}
-		expectResetAfterRemoval(h, first)
-		first.expectRows(h.changeTopology(), kv.PrefixRange([]byte("a")), "a=1")
-		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
-		if mismatches := h.compareReplicas(); len(mismatches) > 0 {
-			h.t.Fatal(mismatches)
-		}
-	})
 }
 
 // newFillableDisk returns a disk on which creating and writing files with namePart fails while isFull is set.

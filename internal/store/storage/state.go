@@ -14,8 +14,8 @@ import (
 type appliedState struct {
 	version  kv.Version
 	topology *wire.Topology
-	// missing holds the assigned keys that are not copied yet. Any row there
-	// is current, but rows may be absent.
+	// missing holds the assigned keys that are not copied yet. Rows there are
+	// not maintained, and the copy replaces them.
 	missing spanset.Set
 }
 
@@ -47,9 +47,9 @@ func loadState(database *engine.DB) (appliedState, error) {
 // the cluster only after other nodes had all its ranges.
 func (a *applier) discardRowsOfFormerID() {
 	if a.topology.Epoch > 0 && a.topology.FindNode(a.config.ID) == nil {
-		a.writeMutations([]kv.Mutation{kv.ClearRange(kv.Range{End: kv.MaxKey})})
+		a.clearSpans(spanset.Set{{End: kv.MaxKey}})
 		a.flusher.changeIncomplete(a.missing, nil)
-		a.setMissing(nil)
+		a.missing = nil
 	}
 }
 

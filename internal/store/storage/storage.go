@@ -52,6 +52,11 @@ type Storage struct {
 	metrics *metrics
 	pushed  *sliceBuffer
 	keeper  keeper
+	// bulkClient carries copies and handoff logs, so that no order record or slice waits behind one.
+	bulkClient *rpc.Client
+	copyCalls  chan copyCall
+	// damage passes the findings of the engine and the scrub to the applier.
+	damage chan *engine.DamageError
 	// reader is nil while the database is not open.
 	reader atomic.Pointer[reader]
 	// unsentLoad is the measurement that the next report carries.
@@ -74,6 +79,7 @@ func Open(config Config) (*Storage, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Storage{
 		config: config, metrics: newMetrics(config.Registerer), cancel: cancel,
+		bulkClient: config.Client.NewSibling(), copyCalls: make(chan copyCall, maxQueuedCopies),
 		pushed: newSliceBuffer(), report: wire.StorageReport{IsOpening: true}, storedSpans: spanset.Set{{End: kv.MaxKey}},
 	}
 	started := make(chan error, 1)
@@ -84,6 +90,7 @@ func Open(config Config) (*Storage, error) {
 	}
 	s.keeper.storage = s
 	s.workers.Go(func() { s.keeper.run(ctx) })
+	config.Server.Handle(methodCopy, s.handleCopy)
 	config.Server.HandleBlocking(methodReadHandoff, s.keeper.handleRead)
 	config.Server.Handle(wire.MethodPushSlices, s.pushed.handlePush)
 	config.Server.Handle(wire.MethodRead, func(request []byte, reply rpc.Reply) { s.handleRead(readCall{request, reply, false}) })
@@ -95,6 +102,7 @@ func Open(config Config) (*Storage, error) {
 func (s *Storage) Close() error {
 	s.cancel()
 	s.workers.Wait()
+	s.bulkClient.Close()
 	return s.closeError
 }
 
@@ -140,11 +148,12 @@ func (s *Storage) runDatabase(parent context.Context, resetPosition *wire.OrderP
 			return err
 		}
 	}
+	s.damage = make(chan *engine.DamageError, maxQueuedDamage)
 	database, err := engine.Open(ctx, engine.Config{
 		FS: s.config.FS, Directory: s.config.Directory, Logger: s.config.Logger,
 		Sizes:     engine.NewSizes(s.config.CacheBytes, int(s.config.ID)),
 		OnFailure: fail,
-		OnDamage:  func(damage *engine.DamageError) { fail(damage) },
+		OnDamage:  func(damage *engine.DamageError) { trySend(s.damage, damage) }, // a dropped report is repeated
 		OnDiskFull: func() {
 			s.config.Logger.Error("the disk is full; storage waits for free space", "directory", s.config.Directory)
 			trySend(started, nil)

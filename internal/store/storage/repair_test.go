@@ -1,0 +1,161 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// corruptOffset is in the middle of the loaded rows, and beyond the end of every other table.
+const corruptOffset = 1 << 20
+
+// runWithCorruptBlock runs scenario with two replicas, of which first has one corrupt block.
+func runWithCorruptBlock(t *testing.T, scenario func(h *harness, first, second *testNode)) {
+	runScenario(t, func(h *harness, first *testNode) {
+		second := h.startNode(2, vfs.NewMem())
+		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
+		h.runIdleTicks(time.Second) // a later copy would read the rows into the cache
+		h.loadRows()
+		for _, path := range listFiles(h.t, first.config.FS, ".sst") {
+			file, err := first.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			requireNoError(h.t, err)
+			if info, _ := file.Stat(); info.Size() > corruptOffset {
+				_, err = file.WriteAt([]byte("corrupt"), corruptOffset)
+			}
+			requireNoError(h.t, errors.Join(err, file.Sync(), file.Close()))
+		}
+		scenario(h, first, second)
+	})
+}
+
+func (n *testNode) scanCorruptBlock() error {
+	scan := newScan(n.h.runIdleTicks(0), kv.Range{Begin: getRowKey(900), End: getRowKey(1200)}, 0, false)
+	_, err := n.h.client.Call(n.h.t.Context(), getAddress(n.config.ID), wire.MethodRead, scan.Append(nil))
+	return err
+}
+
+func (n *testNode) readCorruptBlock() {
+	if n.scanCorruptBlock() == nil {
+		n.h.t.Fatal("a scan of a corrupt block succeeded")
+	}
+}
+
+func (n *testNode) expectRepaired() {
+	n.h.t.Helper()
+	if report := n.GetReport(); len(report.Incomplete) > 0 || report.NeedsReset {
+		n.h.t.Fatalf("report %+v, expected a complete replica", report)
+	}
+	if copiedBytes := testutil.ToFloat64(n.metrics.copiedBytes); copiedBytes > 100<<10 {
+		n.h.t.Errorf("%.0f bytes were copied for one block", copiedBytes)
+	}
+	if mismatches := n.h.compareReplicas(); len(mismatches) > 0 {
+		n.h.t.Fatal(mismatches)
+	}
+}
+
+func TestCorruptionFoundByAReadCostsOnlyItsKeys(t *testing.T) {
+	runWithCorruptBlock(t, func(h *harness, first, _ *testNode) {
+		first.readCorruptBlock()
+		for step := range 1000 {
+			version := h.commitMutations(kv.Set(getRowKey(900+step%300), getRowKey(step)), parseSet("a=1"))
+			time.Sleep(stepInterval)
+			first.expectRows(version, kv.PrefixRange([]byte("a")), "a=1")
+		}
+		first.expectRepaired()
+	})
+}
+
+func TestScrubFindsCorruptionThatNoReadMeets(t *testing.T) {
+	runWithCorruptBlock(t, func(h *harness, first, _ *testNode) {
+		h.runIdleTicks(firstScrubDelay + 10*time.Second)
+		if count := testutil.ToFloat64(first.metrics.damagedSpans); count != 1 {
+			h.t.Fatalf("the scrub has found %.0f damaged spans, expected 1", count)
+		}
+		first.expectRepaired()
+	})
+}
+
+func TestDamagedKeysAreKeptUntilAnotherReplicaConfirmsThem(t *testing.T) {
+	runWithCorruptBlock(t, func(h *harness, first, second *testNode) {
+		second.stop()
+		first.readCorruptBlock()
+		h.runIdleTicks(30 * time.Second)
+		incomplete := first.GetReport().Incomplete
+		if len(incomplete) != 1 {
+			h.t.Fatalf("incomplete spans %q, expected the damaged one", incomplete)
+		}
+		key := incomplete[0].Begin
+		if result := first.runRead(newGet(h.commitMutations(kv.Set(key, []byte("new"))), key)); string(result.Value) != "new" {
+			h.t.Fatalf("an intact key of the damaged span has the result %+v", result)
+		}
+		h.startNode(2, second.config.FS)
+		h.runIdleTicks(5 * time.Second)
+		first.expectRepaired()
+	})
+}
+
+func TestRepairSurvivesPowerLossAtAnyStep(t *testing.T) {
+	for _, delay := range []time.Duration{1, 3, 5, 8, 100, 255, 260, 300} {
+		runWithCorruptBlock(t, func(h *harness, first, _ *testNode) {
+			first.readCorruptBlock()
+			h.commitMutations(kv.ClearRange(kv.Range{Begin: getRowKey(1020), End: getRowKey(1025)}))
+			time.Sleep(delay * time.Millisecond)
+			first = h.startNode(1, first.cutPower())
+			_ = first.scanCorruptBlock() // it fails if the restart has forgotten the damage
+			h.runIdleTicks(3 * time.Second)
+			first.expectRepaired()
+		})
+	}
+}
+
+// Ranges come and go at random, with writes, range clears, append sequences and power losses in between.
+func TestRandomMovesKeepReplicasEqual(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runScenario(t, func(h *harness, _ *testNode) {
+				second, random := h.startNode(2, vfs.NewCrashableMem()), rand.New(rand.NewPCG(seed, 1))
+				drawKey := func() []byte { return getRowKey(random.IntN(loadedRowCount)) }
+				h.loadRows()
+				begins := []string{""}
+				for index := 0; index < loadedRowCount; index += 250 {
+					begins = append(begins, string(getRowKey(index)))
+					h.changeTopology(wire.Change{Split: getRowKey(index)})
+				}
+				h.network.SetDelay(getHostName(1), 10*time.Millisecond)
+				for step := range 3000 {
+					begin := begins[random.IntN(len(begins))]
+					switch draw := random.IntN(1000); {
+					case draw < 30:
+						h.changeTopology(newAssignChange(begin, []wire.NodeID{1}, 2))
+					case draw < 45:
+						h.changeTopology(newAssignChange(begin, []wire.NodeID{1}))
+					case draw < 47:
+						second = h.startNode(2, second.cutPower())
+					case draw < 100:
+						index := random.IntN(loadedRowCount)
+						h.commitMutations(kv.ClearRange(kv.Range{Begin: getRowKey(index), End: getRowKey(index + 5)}))
+					default:
+						appended := fmt.Appendf([]byte{kv.AppendClass}, "stream%06d", step)
+						h.commitMutations(kv.Set(drawKey(), getRowKey(step)), kv.Clear(drawKey()), kv.Set(appended, make([]byte, 100)))
+					}
+					time.Sleep(stepInterval)
+				}
+				for _, begin := range begins {
+					h.changeTopology(newAssignChange(begin, []wire.NodeID{1, 2}))
+				}
+				h.runIdleTicks(3 * time.Second)
+				if mismatches := h.compareReplicas(); len(mismatches) > 0 {
+					h.t.Fatal(mismatches)
+				}
+			})
+		})
+	}
+}
