@@ -103,6 +103,9 @@ func (a *Attempt) decodeWriteResult(body *responseBody) error {
 		}
 	}
 	if a.Status == http.StatusOK && a.Write.ReturnValues != "" {
+		if a.Write.IsPartiQL && len(body.Items) == 1 {
+			body.Attributes = body.Items[0]
+		}
 		addItem(0, body.Attributes)
 		if strings.HasPrefix(a.Write.ReturnValues, "UPDATED_") {
 			a.Items[0].Key = a.Write.Actions[0].Key

@@ -72,6 +72,9 @@ func (e encoder) encodeCreateTable(table string, config *Config) object {
 }
 
 func (e encoder) encodeWrite(id int64, write *Write) (operation string, body object) {
+	if write.IsPartiQL {
+		return e.encodeStatements(id, write)
+	}
 	if write.Token != ClientRequestToken && len(write.Actions) > 1 {
 		return "BatchWriteItem", e.encodeBatchWrite(id, write)
 	}

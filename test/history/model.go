@@ -85,6 +85,7 @@ const (
 // Condition guards an action. At most one field is set; the zero value always holds.
 type Condition struct {
 	IsAbsent   bool   `json:"absent,omitempty"`
+	IsPresent  bool   `json:"present,omitempty"` // only in PartiQL
 	MinBalance int64  `json:"min_balance,omitempty"`
 	Status     string `json:"status,omitempty"`
 	Version    int64  `json:"version,omitempty"`
@@ -94,6 +95,8 @@ func (c Condition) matchesItem(item Item) bool {
 	switch {
 	case c.IsAbsent:
 		return !item.exists()
+	case c.IsPresent:
+		return item.exists()
 	case c.MinBalance != 0:
 		return item.Balance >= c.MinBalance
 	case c.Status != "":
@@ -175,6 +178,8 @@ type Write struct {
 	SharedTokenID int64 `json:"shared_token,omitempty"`
 	// ReturnsItems asks for the item that fails a condition.
 	ReturnsItems bool `json:"returns_items,omitempty"`
+	// IsPartiQL selects ExecuteTransaction or ExecuteStatement.
+	IsPartiQL bool `json:"partiql,omitempty"`
 	// ReturnValues is that parameter of a single-item call.
 	ReturnValues string `json:"return_values,omitempty"`
 }

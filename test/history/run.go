@@ -29,6 +29,8 @@ type Config struct {
 	WarmWriteUnits int
 	// HasKindIndex gives the accounts an index that projects their balances.
 	HasKindIndex bool
+	// OmitsPartiQL suits a run that starts on release 0.1.0.
+	OmitsPartiQL bool
 	// Deadline, if set, is the longest time that an attempt may take. Leave it
 	// zero when API nodes are paused or cut off from the clients.
 	Deadline time.Duration

@@ -110,6 +110,9 @@ func (c *client) sendWrite(id int64, actions ...Action) bool {
 			write.ReturnValues = drawElement(c, "", "", "ALL_NEW", "ALL_NEW", "ALL_OLD", "UPDATED_NEW", "UPDATED_OLD")
 		}
 	}
+	if c.drawChance(15) && !c.run.config.OmitsPartiQL {
+		write.convertToStatements()
+	}
 	return c.executeWrite(id, write)
 }
 
