@@ -54,11 +54,28 @@ func (c *checker) checkStreams() {
 		}
 	})
 	for _, key := range c.keys {
-		if live, final := liveRecords[key], finalRecords[key]; !slices.Equal(live, final) {
+		live, final := c.removeTrimmedRecords(key, liveRecords[key], finalRecords[key]), finalRecords[key]
+		if !slices.Equal(live, final) {
 			c.addViolation(StreamOrder, "the %d records of %v read during the load differ from the %d read afterwards", len(live), key, len(final))
 		}
 		c.chains[key].computeTimeBounds()
 	}
+}
+
+// removeTrimmedRecords returns live without the records that final lacks and
+// that had passed their retention when the run ended.
+func (c *checker) removeTrimmedRecords(key Key, live, final []StreamRecord) (kept []StreamRecord) {
+	retention, endTime := c.history.StreamRetention, c.history.Attempts[len(c.history.Attempts)-1].ReturnTime
+	for i, record := range live {
+		writer := c.chains[key][i+1].writer
+		if len(final) > 0 && final[0] == record {
+			final = final[1:]
+		} else if retention > 0 && writer != nil && writer.startTime <= endTime-retention {
+			continue
+		}
+		kept = append(kept, record)
+	}
+	return kept
 }
 
 // visitRecords calls visit for each distinct record in the order in which the

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 )
 
 var (
@@ -249,6 +250,23 @@ func TestCheckComparesReturnedValuesWithTheChange(t *testing.T) {
 			if report := Check(recorded); (report.Err() == nil) != (name == returnValues) {
 				t.Errorf("a write with %s returned its %s values:\n%v", returnValues, name, report)
 			}
+		}
+	}
+}
+
+func TestCheckAllowsTrimmingOnlyAfterTheRetention(t *testing.T) {
+	for retention, isViolation := range map[time.Duration]bool{0: true, 500: false, 2000: true} {
+		b := newBuilder()
+		b.commitWrite(creditPayer)
+		b.now, b.StreamRetention = 1000, retention
+		b.commitWrite(creditPayer)
+		b.editFinalPage = func(page *Attempt) {
+			if page.Shard != nil && page.Shard.Consumer == finalConsumer {
+				page.Records = page.Records[1:]
+			}
+		}
+		if report := Check(b.finishHistory()); (report[StreamOrder].ViolationCount > 0) != isViolation {
+			t.Errorf("retention %v: expected isViolation=%t:\n%v", retention, isViolation, report)
 		}
 	}
 }

@@ -45,6 +45,14 @@ type cursor struct {
 	isDrained bool
 }
 
+// reset makes the next read take a new iterator after the error of an expired one.
+func (c *cursor) reset(errorCode string) {
+	c.iterator, c.hasEnded = "", errorCode == "ResourceNotFoundException"
+	if errorCode == "TrimmedDataAccessException" {
+		c.lastSequenceNumber = ""
+	}
+}
+
 // readStream returns once the run is quiescent and every lineage has been followed
 // to a shard that is still open and has no further record.
 func (c *consumer) readStream() error {
@@ -70,7 +78,13 @@ func (c *consumer) readStream() error {
 	}
 }
 
+// mayMissRecords reports whether records may be trimmed before c reaches them.
+func (c *consumer) mayMissRecords() bool {
+	return c.name == finalConsumer && c.run.config.StreamRetention > 0
+}
+
 func (c *consumer) executeCall(call Call, body object) (reply, error) {
+	call.MayBeTrimmed = c.mayMissRecords()
 	return c.run.executeCall(call, body, delivery{firstNode: c.passCount})
 }
 
@@ -101,7 +115,9 @@ func (c *consumer) listShards(skipsKnownShards bool) error {
 
 func (c *consumer) listReadableCursors() (readable []*cursor) {
 	for _, cursor := range c.cursors {
-		if parent := c.cursorsByID[cursor.ParentShardID]; !cursor.hasEnded && !cursor.isDrained && parent != nil && parent.hasEnded {
+		parent := c.cursorsByID[cursor.ParentShardID]
+		isParentRead := parent != nil && parent.hasEnded || parent == nil && c.mayMissRecords()
+		if isParentRead && !cursor.hasEnded && !cursor.isDrained {
 			readable = append(readable, cursor)
 		}
 	}
@@ -125,6 +141,10 @@ func (c *consumer) readPage(cursor *cursor) error {
 			body["ShardIteratorType"], body["SequenceNumber"] = "AFTER_SEQUENCE_NUMBER", cursor.lastSequenceNumber
 		}
 		result, err := c.executeCall(c.run.newCall("GetShardIterator"), body)
+		if result.isExpired() {
+			cursor.reset(result.ErrorCode)
+			return nil
+		}
 		if err != nil {
 			return err
 		}
@@ -138,8 +158,8 @@ func (c *consumer) readPage(cursor *cursor) error {
 		body["Limit"] = smallPageLimit
 	}
 	page, err := c.executeCall(call, body)
-	if page.Attempt != nil && page.getOutcome() == expired {
-		cursor.iterator = ""
+	if page.isExpired() {
+		cursor.reset(page.ErrorCode)
 		return nil
 	}
 	if err != nil {

@@ -21,6 +21,8 @@ type History struct {
 	// LoadStart and LoadEnd bound the time in which clients started calls.
 	LoadStart time.Duration `json:"load_start_ns"`
 	LoadEnd   time.Duration `json:"load_end_ns"`
+	// StreamRetention, if not zero, is the age from which stream records may be trimmed.
+	StreamRetention time.Duration `json:"stream_retention_ns,omitempty"`
 	// HasKindIndex means that the accounts table has an index.
 	HasKindIndex bool `json:"kind_index,omitempty"`
 	// IsComplete means that every call ended and the final reads succeeded.
@@ -50,6 +52,8 @@ type Call struct {
 	Shard     *ShardRead `json:"shard,omitempty"`
 	// IteratorTime is when the attempt was sent that returned the iterator of a GetRecords call.
 	IteratorTime time.Duration `json:"iterator_ns,omitempty"`
+	// MayBeTrimmed means that the call reads a shard whose records may have passed their retention.
+	MayBeTrimmed bool `json:"may_be_trimmed,omitempty"`
 }
 
 // Query describes one page of a query on the payments table or on an index.
@@ -166,7 +170,7 @@ const (
 	refused            // this attempt wrote nothing
 	mismatched         // a different write holds the token
 	unknown            // this attempt may have written
-	expired            // the shard iterator is older than iteratorLifetime
+	expired            // the shard iterator is older than iteratorLifetime, or its position is trimmed
 	invalid            // no promise allows this response
 )
 
@@ -185,6 +189,8 @@ func (a *Attempt) getOutcome() outcome {
 	case hasError(http.StatusBadRequest, "IdempotentParameterMismatchException") && a.Write != nil && a.Write.SharedTokenID != 0:
 		return mismatched
 	case hasError(http.StatusBadRequest, "ExpiredIteratorException") && a.Shard != nil && a.ReturnTime-a.IteratorTime >= iteratorLifetime:
+		return expired
+	case a.MayBeTrimmed && (hasError(http.StatusBadRequest, "TrimmedDataAccessException") || hasError(http.StatusBadRequest, "ResourceNotFoundException")):
 		return expired
 	case a.Status == http.StatusBadRequest && a.Write != nil && a.hasOnlyFailedConditions():
 		return declined

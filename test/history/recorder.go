@@ -61,6 +61,8 @@ type reply struct {
 	body *responseBody
 }
 
+func (r reply) isExpired() bool { return r.Attempt != nil && r.getOutcome() == expired }
+
 // getElapsedTime returns strictly increasing times, so that events keep their
 // order when the clock is coarse or simulated.
 func (r *recorder) getElapsedTime() time.Duration {

@@ -31,6 +31,8 @@ type Config struct {
 	HasKindIndex bool
 	// OmitsPartiQL suits a run that starts on release 0.1.0.
 	OmitsPartiQL bool
+	// StreamRetention is the server's, if the run may last longer. No outage may.
+	StreamRetention time.Duration
 	// Deadline, if set, is the longest time that an attempt may take. Leave it
 	// zero when API nodes are paused or cut off from the clients.
 	Deadline time.Duration
@@ -114,7 +116,7 @@ func (r *Run) Finish(ctx context.Context) (*History, error) {
 	defer r.cancelCallsAfter(ctx)()
 	h := &History{
 		Format: formatVersion, Seed: r.seed, Deadline: r.config.Deadline,
-		HasKindIndex: r.config.HasKindIndex, LoadStart: r.loadStart, LoadEnd: r.getElapsedTime(),
+		HasKindIndex: r.config.HasKindIndex, StreamRetention: r.config.StreamRetention, LoadStart: r.loadStart, LoadEnd: r.getElapsedTime(),
 	}
 	r.stopLoad()
 	r.clients.Wait()

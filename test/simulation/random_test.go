@@ -28,6 +28,8 @@ const (
 	clientCount    = 5
 	// maxRolloverCount bounds the generations of stream shards in the long round.
 	maxRolloverCount = 10
+	// shortStreamRetention applies to runs whose outages are far shorter.
+	shortStreamRetention = 3 * time.Minute
 )
 
 var clockJumps = []time.Duration{-time.Hour, time.Hour}
@@ -74,21 +76,27 @@ func runSeed(t *testing.T, seed uint64) {
 	options.FirstVersion = wire.VersionsIn(token.BucketSpan - r.drawDuration(5*time.Second, 2*time.Minute))
 	longDuration := r.drawLongDuration(options.NodeCount)
 	config := table.Config{ShardMaxAge: max(r.drawDuration(4*time.Second, time.Minute), longDuration/maxRolloverCount), ChunkSize: drawElement(r, []record.ChunkSize{1024, 0})}
+	if longDuration < shortStreamRetention/6 {
+		config.StreamRetention = shortStreamRetention
+	}
 	r.system = startSystem(t, options, 2+r.random.IntN(2), config)
 	t.Cleanup(r.operations.Wait)
 	r.logEvent("%+v, shard age %v, chunk size %d", options, config.ShardMaxAge, config.ChunkSize)
-	r.startWorkload(seed)
+	r.startWorkload(seed, config.StreamRetention)
 	shortDuration := time.Duration(r.random.Int64N(int64(loadDuration)))
 	if r.drawChance(40) {
 		shortDuration = 0
 	}
 	r.runShortRounds(shortDuration)
+	if config.StreamRetention > 0 { // so that trimming overlaps the remaining faults
+		r.sleepUnderLightLoad(config.StreamRetention, func() {})
+	}
 	r.runRound(func() { r.injectLongFaults(longDuration) })
 	r.runShortRounds(loadDuration - shortDuration)
 	r.checkResults()
 }
 
-func (r *randomRun) startWorkload(seed uint64) {
+func (r *randomRun) startWorkload(seed uint64, streamRetention time.Duration) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), resumeTimeout)
 	defer cancel()
 	r.callInterval = r.drawDuration(20*time.Millisecond, 120*time.Millisecond)
@@ -97,6 +105,7 @@ func (r *randomRun) startWorkload(seed uint64) {
 		Transport: r, NodeCount: len(r.apiNodes), Seed: seed, ClientCount: clientCount,
 		CallInterval:    r.callInterval,
 		MaxPayloadBytes: drawElement(r, []int{10_000, 100_000, 380_000}),
+		StreamRetention: streamRetention,
 		HasKindIndex:    r.drawChance(50),
 		WarmWriteUnits:  drawElement(r, []int{0, 0, 8000}),
 		Deadline:        requestTimeout + deadlineMargin,
