@@ -140,9 +140,12 @@ func (r *randomRun) drawNodeSet() nodeSet {
 func (r *randomRun) stopAllStorage(duration time.Duration) {
 	var repairs []func()
 	faults := []machineFault{r.crashMachine, r.crashMachine, func(machine *storetest.Machine) func() { return r.pauseHost(machine.Host) }}
-	if !slices.ContainsFunc(r.members, func(machine *storetest.Machine) bool {
+	hasOtherRoles := slices.ContainsFunc(r.members, func(machine *storetest.Machine) bool {
 		return machine.HasRole(wire.RoleStorage) && len(machine.Roles) > 1
-	}) {
+	})
+	// While the log is whole, an empty node replays it, and its real disk is then a rolled-back one.
+	isLogTrimmed := r.GetStatus().TrimVersion > r.options.FirstVersion+wire.VersionsIn(time.Second)
+	if !hasOtherRoles && isLogTrimmed {
 		faults = append(faults, r.unmountDisk, r.unmountDisk)
 	}
 	fault := drawElement(r, faults)
