@@ -106,6 +106,21 @@ func (c *Claim[State]) Change(ctx context.Context, body func(*kv.Transaction, *S
 	return err
 }
 
+// CheckExists adds the job to transaction's read set, and fails if it is finished or
+// cancelled. It is safe for concurrent use.
+func (c *Claim[State]) CheckExists(ctx context.Context, transaction *kv.Transaction) error {
+	values, err := transaction.Get(ctx, c.Key)
+	if err == nil && values[0] == nil {
+		return ErrLeaseLost
+	}
+	return err
+}
+
+// Confirm fails unless c still owns the job. The rows that only an owner deletes were then intact until now.
+func (c *Claim[State]) Confirm(ctx context.Context) error {
+	return c.update(ctx, func(*kv.Transaction, *row[State]) error { return nil })
+}
+
 // Finish deletes the job, atomically with the writes of body, which may run several times.
 func (c *Claim[State]) Finish(ctx context.Context, body func(*kv.Transaction) error) error {
 	return c.update(ctx, func(transaction *kv.Transaction, _ *row[State]) error {

@@ -34,8 +34,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/blob"
 )
 
-// FormatVersion is that of documents, data files and their names.
-const FormatVersion = 1
+// formatVersion is that of documents, data files and their names.
+const formatVersion = 1
 
 const magic = "lamina-backup"
 
@@ -56,8 +56,8 @@ func markMissingAsDamage(err error) error {
 }
 
 func checkFormatVersion(location blob.Location, name string, version int) error {
-	if version != FormatVersion {
-		return newDamageError(location, name, "format version %d is not the supported version %d; it may be from a newer release", version, FormatVersion)
+	if version != formatVersion {
+		return newDamageError(location, name, "format version %d is not the supported version %d; it may be from a newer release", version, formatVersion)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ func WriteDocument(ctx context.Context, location blob.Location, name string, val
 	if err != nil {
 		return err
 	}
-	return location.Write(ctx, name, fmt.Appendf(nil, documentHeader+"\n%s", FormatVersion, xxh3.Hash(body), body))
+	return location.Write(ctx, name, fmt.Appendf(nil, documentHeader+"\n%s", formatVersion, xxh3.Hash(body), body))
 }
 
 // ReadDocument reverses WriteDocument. If the file is absent, the error matches

@@ -91,7 +91,7 @@ func (e *fileEncoder) finish(name string, clears []kv.Range) []byte {
 		index = appendBytes(appendBytes(index, cleared.Begin), cleared.End)
 	}
 	content := binary.BigEndian.AppendUint32(append(e.content, index...), uint32(len(index)))
-	return append(append(binary.BigEndian.AppendUint64(content, xxh3.Hash(index)), FormatVersion), magic...)
+	return append(append(binary.BigEndian.AppendUint64(content, xxh3.Hash(index)), formatVersion), magic...)
 }
 
 // Writer stores rows in files with random names, so that a repeated attempt replaces nothing.

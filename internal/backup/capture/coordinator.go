@@ -1,0 +1,246 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// checkpointTimeout ends a round whose location does not answer, so that the status names the cause.
+	checkpointTimeout = 15 * time.Second
+	maxFailureLength  = 500
+)
+
+// errChainMissing means that the location was emptied or replaced.
+var errChainMissing = errors.New("the location no longer holds the earlier files")
+
+// coordinator is the state of one claim of the coordinator's job.
+type coordinator struct {
+	*Runner
+	claim      *jobs.Claim[State]
+	timeline   timeline
+	dispatcher *dispatcher
+	// horizonUpdateTime is when the horizon last advanced while there was no chain.
+	horizonUpdateTime time.Time
+}
+
+// runCoordinator keeps its lease while the location or the feed fails, since another
+// node would fail too. It returns when its own state cannot be saved.
+func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var expiry sync.WaitGroup
+	defer expiry.Wait()
+	defer cancel()
+	expiry.Go(func() { r.runExpiry(ctx) })
+
+	c, failureLog := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r)}, rate.Sometimes{Interval: 30 * time.Second}
+	for ctx.Err() == nil {
+		roundError := c.runRound(ctx)
+		if roundError == nil {
+			continue
+		}
+		// A commit with an unknown outcome may still land, after which claim.State would be stale.
+		if errors.Is(roundError, kv.ErrUnknownOutcome) || ctx.Err() != nil {
+			return roundError
+		}
+		failureLog.Do(func() { r.config.Logger.Warn("the backup failed and will be retried", "error", roundError) })
+		c.timeline = timeline{}
+		err := claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+			if state.Chain == nil && state.Failure == "" {
+				state.UnprotectedSince = archive.GetSecond(transaction.At.WallTime)
+			}
+			state.Failure = fmt.Sprintf("%.*s", maxFailureLength, roundError)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		wait.Sleep(ctx, retryDelay)
+	}
+	return nil
+}
+
+func (c *coordinator) runRound(ctx context.Context) error {
+	if c.claim.State.Chain == nil {
+		return c.startIfRequired(ctx)
+	}
+	c.config.Feed.HoldChanges(c.claim.State.Cursor)
+	err := c.extendChain(ctx)
+	if errors.Is(err, kv.ErrHistoryLost) || errors.Is(err, errChainMissing) || errors.Is(err, errClockStepped) {
+		return c.startChain(ctx, err)
+	}
+	return err
+}
+
+func (c *coordinator) startIfRequired(ctx context.Context) error {
+	var policy Policy
+	err := jobs.RunTransaction(ctx, c.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
+		policy, err = c.config.UpdatePolicy(ctx, transaction)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if policy.IsRequired {
+		return c.startChain(ctx, nil)
+	}
+	wait.Sleep(ctx, time.Second/2)
+	if state := c.claim.State; state.Failure == "" && (state.Horizon == 0 || time.Since(c.horizonUpdateTime) < expiryInterval) {
+		return nil
+	}
+	c.horizonUpdateTime = time.Now()
+	return c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		_, err := c.applyPolicy(ctx, transaction, state)
+		return err
+	})
+}
+
+// startChain replaces the chain, if there is one, by a new one that starts now.
+func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
+	at, err := c.config.Store.GetReadVersion(ctx)
+	if err != nil {
+		return err
+	}
+	c.config.Feed.HoldChanges(at.Version)
+	now := archive.GetSecond(at.WallTime)
+	// The version in the id orders a cluster's chains.
+	chain := archive.Chain{ID: fmt.Sprintf("%016x-%s", at.Version, generateID()), Source: c.claim.State.Source, LatestTime: now, Version: at.Version}
+	if err := c.writeCheckpoint(ctx, chain); err != nil {
+		return err
+	}
+	c.timeline = timeline{}
+	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		if state.Chain == nil {
+			state.UnprotectedSince, state.GapCause = now, ""
+		} else if state.Chain.FirstTime != 0 {
+			state.UnprotectedSince, state.GapCause = state.Chain.LatestTime, gapCause.Error()
+		}
+		if errors.Is(gapCause, errChainMissing) {
+			state.Chain.FirstTime = 0
+		}
+		if err := closeChain(transaction, state); err != nil {
+			return err
+		}
+		state.Location, state.Chain, state.Failure = c.config.Location.String(), new(chain), ""
+		state.Cursor, state.CursorTime = at.Version, at.WallTime
+		if state.Horizon == 0 || state.Horizon > now {
+			state.Horizon = now
+		}
+		return c.scheduleSnapshot(transaction, state)
+	})
+	if err != nil {
+		return err
+	}
+	c.snapshots.RequestPoll()
+	if gapCause != nil {
+		c.metrics.gapCount.Inc()
+		c.config.Logger.Error("the backup has a gap, which a new snapshot will close", "cause", gapCause)
+	}
+	c.config.Logger.Info("started a continuous backup", "location", c.config.Location.String(), "chain", chain.ID)
+	return nil
+}
+
+// closeChain ends the chain, if there is one, and cancels its snapshot.
+func closeChain(transaction *kv.Transaction, state *State) error {
+	chain := state.Chain
+	if chain == nil {
+		return nil
+	}
+	state.Chain, state.Copying = nil, nil
+	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.SnapshotJobPrefix())), kv.ClearRange(kv.PrefixRange(keys.SnapshotFilePrefix())))
+	return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), chain)
+}
+
+// extendChain saves the next whole seconds of the log. Files are written before the
+// checkpoint that covers them, and the checkpoint before the state.
+func (c *coordinator) extendChain(ctx context.Context) error {
+	next := c.claim.State
+	next.Chain = new(*next.Chain)
+	steps, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
+	if err != nil {
+		return err
+	}
+	if err := c.checkChainExists(ctx, next.Chain.ID); err != nil {
+		return err
+	}
+	saved, err := c.dispatcher.saveSteps(ctx, *next.Chain, next.Cursor, steps)
+	if err != nil {
+		return err
+	}
+	if len(steps) > 0 {
+		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
+	}
+	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
+	isSnapshotComplete := next.Copying != nil && next.Copying.End != 0 && next.Copying.End <= next.Cursor
+	if isSnapshotComplete {
+		if err := c.publishSnapshot(ctx, &next); err != nil {
+			return err
+		}
+	}
+	if err := c.writeCheckpoint(ctx, *next.Chain); err != nil {
+		return err
+	}
+	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		*state = next
+		if isSnapshotComplete {
+			transaction.Write(kv.ClearRange(kv.PrefixRange(keys.SnapshotFilePrefix())))
+		}
+		switch policy, err := c.applyPolicy(ctx, transaction, state); {
+		case err != nil:
+			return err
+		case !policy.IsRequired && state.Chain.LatestTime >= policy.RequiredUntil:
+			return closeChain(transaction, state)
+		default:
+			return c.superviseSnapshot(ctx, transaction, state)
+		}
+	})
+	if err == nil && c.claim.State.Chain == nil {
+		c.config.Feed.HoldChanges(0)
+		c.config.Logger.Info("stopped the continuous backup, which nothing requires")
+	}
+	return err
+}
+
+// applyPolicy advances the horizon after a round without a failure.
+func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transaction, state *State) (Policy, error) {
+	policy, err := c.config.UpdatePolicy(ctx, transaction)
+	horizon := archive.GetSecond(transaction.At.WallTime.Add(-policy.Retention))
+	if policy.PinnedTime != 0 {
+		horizon = min(horizon, policy.PinnedTime)
+	}
+	state.Horizon, state.Retention, state.Failure = max(state.Horizon, horizon), policy.Retention, ""
+	return policy, err
+}
+
+// checkChainExists keeps a backup whose files were deleted from looking healthy.
+func (c *coordinator) checkChainExists(ctx context.Context, chainID string) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	switch _, err := archive.ReadCheckpoint(ctx, c.config.Location, chainID); {
+	case errors.Is(err, blob.ErrNotFound):
+		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
+	case errors.Is(err, archive.ErrDamaged):
+		return nil // this round rewrites it
+	default:
+		return err
+	}
+}
+
+func (c *coordinator) writeCheckpoint(ctx context.Context, chain archive.Chain) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	return archive.WriteCheckpoint(ctx, c.config.Location, chain)
+}

@@ -1,0 +1,144 @@
+package capture
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+const (
+	// targetTaskBytes of changes take a node about a quarter of a second.
+	targetTaskBytes = 16 << 20
+	// initialCommitBytes stands for the mean size of a commit until a round has measured it.
+	initialCommitBytes = 4 << 10
+	tasksPerNode       = 2
+
+	// A task goes to one peer, then to another, and then runs here. Later attempts
+	// get more time, in case the task is larger than estimated.
+	firstAttemptTimeout  = 3 * time.Second
+	secondAttemptTimeout = 10 * time.Second
+	localAttemptTimeout  = time.Minute
+	// A peer that has failed gets no task for avoidanceDuration.
+	avoidanceDuration = 30 * time.Second
+)
+
+// dispatcher spreads a round's log files over the nodes.
+type dispatcher struct {
+	runner      *Runner
+	commitBytes int
+
+	mu           sync.Mutex
+	failureTimes map[string]time.Time
+	nextIndex    int
+}
+
+func newDispatcher(runner *Runner) *dispatcher {
+	return &dispatcher{runner: runner, commitBytes: initialCommitBytes, failureTimes: map[string]time.Time{}}
+}
+
+// planTasks covers the steps that have commits, so that no task has commits of two seconds.
+func planTasks(chain archive.Chain, cursor kv.Version, steps []kv.Step, commitsPerTask int) (tasks []logTask, totalCommitCount int) {
+	commitCount := 0
+	for _, step := range steps {
+		if step.CommitCount == 0 {
+			continue
+		}
+		second := archive.GetSecond(step.WallTime)
+		if len(tasks) == 0 {
+			tasks = []logTask{{File: archive.LogFile{ChainID: chain.ID, After: chain.Version, Second: second}, Cursor: cursor}}
+		} else if previous := tasks[len(tasks)-1].File; previous.Second != second || commitCount >= commitsPerTask {
+			tasks = append(tasks, logTask{File: archive.LogFile{ChainID: chain.ID, After: previous.Until, Second: second}, Cursor: previous.Until})
+			commitCount = 0
+		}
+		tasks[len(tasks)-1].File.Until = step.Version
+		commitCount, totalCommitCount = commitCount+step.CommitCount, totalCommitCount+step.CommitCount
+	}
+	if len(tasks) > 0 {
+		tasks[len(tasks)-1].IsLast = true
+	}
+	return tasks, totalCommitCount
+}
+
+// saveSteps returns once the changes of steps, which follow cursor, are in log files.
+func (d *dispatcher) saveSteps(ctx context.Context, chain archive.Chain, cursor kv.Version, steps []kv.Step) (logResult, error) {
+	tasks, commitCount := planTasks(chain, cursor, steps, targetTaskBytes/d.commitBytes)
+	results := make([]logResult, len(tasks))
+	running, ctx := errgroup.WithContext(ctx)
+	running.SetLimit(tasksPerNode * (1 + len(d.listUsablePeers())))
+	for i := range tasks {
+		running.Go(func() (err error) {
+			results[i], err = d.runTask(ctx, tasks[i])
+			return err
+		})
+	}
+	if err := running.Wait(); err != nil {
+		return logResult{}, err
+	}
+	total := logResult{Version: chain.Version}
+	for _, result := range results {
+		total = logResult{result.Version, total.ChangedBytes + result.ChangedBytes, total.FileBytes + result.FileBytes}
+	}
+	if commitCount > 0 {
+		d.commitBytes = max(total.ChangedBytes/commitCount, initialCommitBytes/4)
+	}
+	return total, nil
+}
+
+func (d *dispatcher) runTask(ctx context.Context, task logTask) (logResult, error) {
+	for _, timeout := range []time.Duration{firstAttemptTimeout, secondAttemptTimeout} {
+		address := d.chooseNode()
+		if address == "" {
+			break
+		}
+		result, err := d.callPeer(ctx, address, task, timeout)
+		if err == nil || ctx.Err() != nil {
+			return result, errors.Join(err, ctx.Err())
+		}
+		d.runner.config.Logger.Warn("a peer failed to save a part of the backup's log; another node saves it", "peer", address, "error", err)
+		d.mu.Lock()
+		d.failureTimes[address] = time.Now()
+		d.mu.Unlock()
+	}
+	ctx, cancel := context.WithTimeout(ctx, localAttemptTimeout)
+	defer cancel()
+	return d.runner.saveLog(ctx, task)
+}
+
+func (d *dispatcher) listUsablePeers() []string {
+	if d.runner.config.CallPeer == nil {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.failureTimes, func(_ string, failureTime time.Time) bool { return time.Since(failureTime) >= avoidanceDuration })
+	return slices.DeleteFunc(d.runner.config.ListPeers(), func(address string) bool { return !d.failureTimes[address].IsZero() })
+}
+
+// chooseNode returns each usable peer's address in turn, and "" for this node.
+func (d *dispatcher) chooseNode() string {
+	addresses := append(d.listUsablePeers(), "")
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.nextIndex++
+	return addresses[d.nextIndex%len(addresses)]
+}
+
+func (d *dispatcher) callPeer(ctx context.Context, address string, task logTask, timeout time.Duration) (result logResult, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	message, _ := json.Marshal(task) // logTask has no field that can fail
+	reply, err := d.runner.config.CallPeer(ctx, address, message)
+	if err == nil {
+		err = json.Unmarshal(reply, &result)
+	}
+	return result, err
+}

@@ -1,0 +1,157 @@
+package capture
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	maxSnapshotPartCount = 256
+	pageBytes            = 256 << 10
+	// A node copies at these rates. The first snapshot of a chain is urgent, as nothing is restorable without it.
+	routineBytesPerSecond = 8 << 20
+	urgentBytesPerSecond  = 32 << 20
+	// uploadTimeout ends a write to a location that does not answer.
+	uploadTimeout = 5 * time.Minute
+
+	// A snapshot is due when the log since the last one is logToSnapshotRatio times its size.
+	// A restore then reads at most three times the data, and snapshots add at most half to the log.
+	logToSnapshotRatio = 2
+	minLogBytes        = 64 << 20
+	// Nothing expires without a newer snapshot, so one is also due by age.
+	minSnapshotInterval = 10 * time.Minute
+	maxSnapshotInterval = 24 * time.Hour
+)
+
+// snapshotPart is the job that copies one key range.
+type snapshotPart struct {
+	ChainID   string
+	Begin     kv.Version
+	IsUrgent  bool `json:",omitempty"`
+	Index     int
+	Remaining kv.Range
+	FileCount int `json:",omitempty"`
+}
+
+// scheduleSnapshot queues the parts. Their jobs start after transaction commits, so every page is newer than the log's end.
+func (c *coordinator) scheduleSnapshot(transaction *kv.Transaction, state *State) error {
+	state.Copying, state.LogBytes = &copyProgress{Begin: state.Chain.Version}, 0
+	for index, keyRange := range jobs.DivideRange(kv.Range{End: kv.MaxKey}, c.config.Feed.ListBoundaries(), maxSnapshotPartCount) {
+		part := snapshotPart{ChainID: state.Chain.ID, Begin: state.Copying.Begin, IsUrgent: state.Chain.FirstTime == 0, Index: index, Remaining: keyRange}
+		if err := jobs.Add(transaction, keys.AppendOrdinals(keys.SnapshotJobPrefix(), index), part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// superviseSnapshot starts a snapshot that is due, or records that all parts are copied.
+func (c *coordinator) superviseSnapshot(ctx context.Context, transaction *kv.Transaction, state *State) error {
+	if state.Copying == nil {
+		age := state.Chain.LatestTime.Time().Sub(state.SnapshotTime.Time())
+		isLogLong := state.LogBytes >= max(minLogBytes, logToSnapshotRatio*state.SnapshotBytes)
+		// A snapshot's files are named by its start, so two must not start at one version.
+		if state.LogBytes > 0 && age >= minSnapshotInterval && (isLogLong || age >= min(maxSnapshotInterval, state.Retention)) {
+			return c.scheduleSnapshot(transaction, state)
+		}
+		return nil
+	}
+	if state.Copying.End != 0 {
+		return nil
+	}
+	// Outside the read set: only the coordinator adds parts, and their lease renewals must not abort it.
+	isCopying, err := jobs.IsAnyQueued(ctx, kv.NewTransaction(transaction.Store, transaction.At), keys.SnapshotJobPrefix())
+	if err == nil && !isCopying {
+		state.Copying = &copyProgress{Begin: state.Copying.Begin, End: transaction.At.Version}
+	}
+	return err
+}
+
+// publishSnapshot makes a snapshot restorable from the chain's latest time, which follows all its pages.
+func (c *coordinator) publishSnapshot(ctx context.Context, state *State) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	files, err := jobs.ListResults[archive.File](ctx, c.config.Store, keys.SnapshotFilePrefix())
+	if err != nil {
+		return err
+	}
+	if err := c.claim.Confirm(ctx); err != nil {
+		return err
+	}
+	snapshot := archive.Snapshot{Time: state.Chain.LatestTime, Begin: state.Copying.Begin}
+	state.Copying, state.SnapshotTime, state.SnapshotBytes = nil, snapshot.Time, 0
+	for _, file := range files {
+		state.SnapshotBytes += file.Size
+	}
+	if state.Chain.FirstTime == 0 {
+		state.Chain.FirstTime = snapshot.Time
+	}
+	return archive.WriteSnapshot(ctx, c.config.Location, state.Chain.ID, snapshot, files)
+}
+
+// copyPart copies the next file of a part.
+func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) error {
+	part := claim.State
+	if err := r.CheckSharedLocation(ctx, part.ChainID); err != nil {
+		return err
+	}
+	writer := archive.NewWriter(r.config.Location, archive.GetRangePrefix(part.ChainID, part.Begin))
+	for !part.Remaining.IsEmpty() && !writer.IsFull() {
+		if err := r.copyPage(ctx, &part, writer); err != nil {
+			return err
+		}
+	}
+	uploadContext, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	files, err := writer.Flush(uploadContext)
+	if err != nil {
+		return err
+	}
+	recordFile := func(*kv.Transaction) error { return nil }
+	if len(files) > 0 {
+		r.metrics.writtenBytes.WithLabelValues("snapshot").Add(float64(files[0].Size))
+		key := keys.AppendOrdinals(keys.SnapshotFilePrefix(), part.Index, part.FileCount)
+		recordFile = func(transaction *kv.Transaction) error { return catalog.WriteValue(transaction, key, files[0]) }
+		part.FileCount++
+	}
+	if part.Remaining.IsEmpty() {
+		return claim.Finish(ctx, recordFile)
+	}
+	return claim.Save(ctx, part, recordFile)
+}
+
+// copyPage reads one page at a new version, and waits for its share of the rate.
+func (r *Runner) copyPage(ctx context.Context, part *snapshotPart, writer *archive.Writer) error {
+	startTime := time.Now()
+	var page kv.RangeResult
+	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityBackground, func(transaction *kv.Transaction) (err error) {
+		page, err = transaction.GetRange(ctx, kv.RangeRead{Range: part.Remaining, ByteLimit: pageBytes})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, row := range page.Rows {
+		if keys.IsBackedUp(row.Key) {
+			writer.AddRow(row.Key, row.Value)
+		}
+	}
+	if !page.More {
+		part.Remaining.Begin = part.Remaining.End
+		return nil
+	}
+	part.Remaining.Begin = kv.KeyAfter(page.Rows[len(page.Rows)-1].Key)
+	pageInterval := time.Second * pageBytes / routineBytesPerSecond
+	if part.IsUrgent {
+		pageInterval = time.Second * pageBytes / urgentBytesPerSecond
+	}
+	wait.Sleep(ctx, pageInterval-time.Since(startTime))
+	return nil
+}

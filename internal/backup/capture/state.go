@@ -1,0 +1,112 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// State is the coordinator's stored progress.
+type State struct {
+	Source   string
+	Location string `json:",omitempty"`
+	// Chain is nil while nothing requires a backup.
+	Chain *archive.Chain `json:",omitempty"`
+	// Cursor is the last step of the log that is saved. No backed-up key changed from Chain.Version to it.
+	Cursor kv.Version `json:",omitempty"`
+	// CursorTime is the time that was assigned to that step.
+	CursorTime time.Time `json:",omitzero"`
+
+	// Horizon is the earliest time that has not expired.
+	Horizon   archive.Second `json:",omitempty"`
+	Retention time.Duration  `json:",omitempty"`
+
+	// Copying is the snapshot in progress, if any.
+	Copying *copyProgress `json:",omitempty"`
+	// The time and size of the newest snapshot, and the size of the log since.
+	SnapshotTime  archive.Second `json:",omitempty"`
+	SnapshotBytes int64          `json:",omitempty"`
+	LogBytes      int64          `json:",omitempty"`
+
+	// UnprotectedSince starts the period that Chain will not restore: the gap, or the wait for the first snapshot.
+	UnprotectedSince archive.Second `json:",omitempty"`
+	// GapCause says why the previous chain ended, unless that was intended.
+	GapCause string `json:",omitempty"`
+	// Failure is the error of the last round, if it failed.
+	Failure string `json:",omitempty"`
+}
+
+type copyProgress struct {
+	Begin kv.Version
+	// End is 0 until every part is copied, and then follows the versions of all pages.
+	End kv.Version `json:",omitempty"`
+}
+
+func generateID() string { return fmt.Sprintf("%08x", rand.Uint32()) }
+
+// abandonmentDelay without a coordinator means that no API node has a backup location any more.
+const abandonmentDelay = time.Minute
+
+// Status is the backup as one transaction sees it.
+type Status struct {
+	State
+	// IsCoordinated means that some node runs the coordinator, or did until recently.
+	IsCoordinated bool
+	// Chains holds the unexpired chains that have a snapshot, oldest first.
+	Chains []archive.Chain
+	Now    time.Time
+}
+
+// ReadStatus adds the status to transaction's read set, so a commit that pins a time
+// fails if that time has expired meanwhile.
+func ReadStatus(ctx context.Context, transaction *kv.Transaction) (*Status, error) {
+	status := &Status{Now: transaction.At.WallTime}
+	state, leaseEnd, err := jobs.Read[State](ctx, transaction, keys.BackupCoordinator())
+	if state == nil {
+		return status, err
+	}
+	status.State, status.IsCoordinated = *state, transaction.At.StoreTime < leaseEnd+abandonmentDelay
+	chains, err := listClosedChains(ctx, transaction)
+	for _, chain := range append(chains, state.Chain) {
+		if chain != nil && chain.FirstTime != 0 && chain.LatestTime >= state.Horizon {
+			status.Chains = append(status.Chains, *chain)
+		}
+	}
+	return status, err
+}
+
+// GetStatus is ReadStatus in its own transaction.
+func GetStatus(ctx context.Context, store kv.Store) (status *Status, err error) {
+	err = kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		status, err = ReadStatus(ctx, transaction)
+		return err
+	})
+	return status, err
+}
+
+func listClosedChains(ctx context.Context, transaction *kv.Transaction) ([]*archive.Chain, error) {
+	return catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
+}
+
+// IsRunning reports whether the backup is growing, or trying to.
+func (s *Status) IsRunning() bool { return s.IsCoordinated && (s.Chain != nil || s.Failure != "") }
+
+// GetEarliestTime returns the first time that chain can still restore.
+func (s *Status) GetEarliestTime(chain archive.Chain) archive.Second {
+	return max(chain.FirstTime, s.Horizon)
+}
+
+// GetLag returns for how long commits have not been restorable. The backup must be running.
+func (s *Status) GetLag() time.Duration {
+	if s.Chain == nil || s.Chain.FirstTime == 0 {
+		return s.Now.Sub(s.UnprotectedSince.Time())
+	}
+	return s.Now.Sub(s.Chain.LatestTime.Time())
+}

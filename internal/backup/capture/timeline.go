@@ -1,0 +1,72 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// maxRoundSpan of versions bounds a round, so that one that catches up still advances the hold.
+	maxRoundSpan = 5 * time.Second
+	// stepDelay is the time after which an idle store has ordered another step.
+	stepDelay = 60 * time.Millisecond
+	// A clock that steps back by more than maxClockStep ends the chain.
+	maxClockStep = time.Minute
+)
+
+var errClockStepped = errors.New("the store's clock stepped back")
+
+// timeline assigns the steps of the commit order to seconds. Its zero value is empty.
+//
+// The assigned times never decrease, so each second is one span of versions. After the
+// clock has stepped back, they advance at half speed until it has caught up.
+type timeline struct {
+	// steps follow the cursor, and have their assigned time as WallTime.
+	steps []kv.Step
+}
+
+// convertVersions uses that a version of the built-in store is a microsecond of its leader's monotonic clock.
+func convertVersions(count kv.Version) time.Duration { return time.Duration(count) * time.Microsecond }
+
+// takeWholeSeconds waits until a second after the chain's latest time has ended. It returns
+// the steps after the cursor that precede endTime.
+func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (steps []kv.Step, endTime archive.Second, err error) {
+	last := kv.Step{Version: state.Cursor, WallTime: state.CursorTime}
+	for {
+		if len(t.steps) > 0 {
+			last = t.steps[len(t.steps)-1]
+		}
+		listed, err := feed.ListSteps(ctx, last.Version)
+		if err != nil {
+			return nil, 0, err
+		}
+		previousVersion := last.Version
+		for _, step := range listed {
+			if last.WallTime.Sub(step.WallTime) > maxClockStep {
+				return nil, 0, fmt.Errorf("%w from %v to %v", errClockStepped, last.WallTime.UTC(), step.WallTime.UTC())
+			}
+			if earliest := last.WallTime.Add(convertVersions(step.Version-last.Version) / 2); step.WallTime.Before(earliest) {
+				step.WallTime = earliest
+			}
+			t.steps, last = append(t.steps, step), step
+		}
+		isCaughtUp := convertVersions(last.Version-previousVersion) < stepDelay
+		endTime = archive.GetSecond(last.WallTime)
+		if endTime > state.Chain.LatestTime && (isCaughtUp || convertVersions(last.Version-state.Cursor) >= maxRoundSpan) {
+			break
+		}
+		if isCaughtUp && !wait.Sleep(ctx, (endTime+1).Time().Sub(last.WallTime)+stepDelay) {
+			return nil, 0, ctx.Err()
+		}
+	}
+	count := slices.IndexFunc(t.steps, func(step kv.Step) bool { return archive.GetSecond(step.WallTime) == endTime })
+	steps, t.steps = t.steps[:count], slices.Clone(t.steps[count:])
+	return steps, endTime, nil
+}
