@@ -12,6 +12,7 @@ import (
 
 func newClusterCommand() *cobra.Command {
 	var options localcluster.Options
+	var backupURL string
 	command := &cobra.Command{
 		Use:   "cluster",
 		Short: "Run a replicated cluster on this machine, with a process per node",
@@ -26,6 +27,7 @@ func newClusterCommand() *cobra.Command {
 			if err := addSharedCacheSize(&options); err != nil {
 				return err
 			}
+			options.APIArguments = append(getBackupArguments(options.Directory, backupURL, options.APIArguments), options.APIArguments...)
 			return localcluster.Run(command.Context(), options, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 		},
 	}
@@ -34,6 +36,7 @@ func newClusterCommand() *cobra.Command {
 	flags.IntVar(&options.StoreNodeCount, "store-nodes", 6, "number of store nodes")
 	flags.IntVar(&options.BasePort, "base-port", 8000, "API node i listens on 127.0.0.1 at this port plus i")
 	flags.StringVar(&options.Directory, "data-dir", "", "directory for data, logs, certificates and nodes.json (required)")
+	flags.StringVar(&backupURL, "backup-url", "", "directory or s3://BUCKET/PREFIX for a continuous backup (default: a directory in --data-dir, used once a table asks for it)")
 	flags.StringArrayVar(&options.APIArguments, "api-arg", nil, "extra argument for each API node; repeatable")
 	flags.StringArrayVar(&options.StoreArguments, "store-arg", nil, "extra argument for each store node; repeatable")
 	requireFlags(command, "data-dir")

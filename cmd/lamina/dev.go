@@ -27,7 +27,7 @@ func newDevCommand() *cobra.Command {
 	}
 	options.process.addFlags(command.Flags())
 	options.serve.addFlags(command.Flags())
-	command.Flags().StringVar(&options.dataDirectory, "data-dir", defaultDevDirectory, "directory for the data")
+	command.Flags().StringVar(&options.dataDirectory, "data-dir", defaultDevDirectory, "directory for the data, and without --backup-url for on-demand backups too")
 	return command
 }
 
@@ -35,6 +35,7 @@ func (o *devOptions) run(ctx context.Context) error {
 	if err := o.serve.validate(&o.process); err != nil {
 		return err
 	}
+	o.serve.backup.setLocalDefault(o.dataDirectory)
 	logger := o.process.startProcess(devNodeName, devNodeName)
 	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, reporter: o.process.reporter}
 	return local.run(ctx, func(ctx context.Context, backend kv.Store) error {

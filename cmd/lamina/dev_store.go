@@ -40,6 +40,8 @@ type devStore struct {
 	registerer prometheus.Registerer
 	// reporter, if set, opens a loopback port, with mutual TLS, for connectToDev.
 	reporter *status.Reporter
+	// firstVersion is 0 unless a new store is created for a restore.
+	firstVersion kv.Version
 }
 
 // run opens the store, runs body, and closes the store.
@@ -76,7 +78,7 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 	addresses := []string{devNodeName}
 	connection := store.Connect(dial, addresses, devNodeName)
 	defer connection.Close()
-	if err := connection.InitializeAndWait(ctx, addresses); err != nil {
+	if err := connection.InitializeAndWait(ctx, addresses, s.firstVersion); err != nil {
 		return err
 	}
 	if err := waitForReplay(ctx, connection); err != nil {

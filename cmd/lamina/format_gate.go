@@ -3,26 +3,32 @@ package main
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/api"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
-	formatRetryDelay    = 20 * time.Millisecond
-	formatCheckInterval = 5 * time.Second
+	formatRetryDelay     = 20 * time.Millisecond
+	restoreCheckInterval = 250 * time.Millisecond
+	formatCheckInterval  = 5 * time.Second
 )
 
 // formatGate keeps an API node from using the store until it knows that no later
-// release has. The node listens meanwhile, since the store may be down for long.
+// release has, and that no restore is still filling it. The node listens meanwhile, since the store may be down for long.
 type formatGate struct {
 	handler api.Handler
 	store   kv.Store
 	opened  chan struct{}
+	// isRestoring means that the gate stays closed for long, so calls do not wait for it.
+	isRestoring atomic.Bool
 }
 
 func newFormatGate(handler api.Handler, store kv.Store) *formatGate {
@@ -34,12 +40,21 @@ func (g *formatGate) run(ctx context.Context) error {
 	isOpen := false
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		attemptContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
-		err := catalog.ClaimFormat(attemptContext, g.store)
+		var err error
+		if !isOpen {
+			err = restore.CheckComplete(attemptContext, g.store)
+			g.isRestoring.Store(errors.Is(err, restore.ErrIncomplete))
+		}
+		if err == nil {
+			err = catalog.ClaimFormat(attemptContext, g.store)
+		}
 		cancel()
 		switch {
 		case errors.Is(err, catalog.ErrNewerFormat):
 			return err
 		case isOpen:
+		case g.isRestoring.Load():
+			delay = restoreCheckInterval
 		case err != nil:
 			delay = formatRetryDelay
 		default:
@@ -68,12 +83,21 @@ func (g *formatGate) waitUntilOpen(ctx context.Context) bool {
 // Handle implements api.Handler. If the gate stays closed, ctx has ended, so the
 // handler reaches no store and answers as it does for an unreachable one.
 func (g *formatGate) Handle(ctx context.Context, request *protocol.Request, buffer []byte) protocol.Response {
-	g.waitUntilOpen(ctx)
+	if g.isRestoring.Load() || (!g.waitUntilOpen(ctx) && g.isRestoring.Load()) {
+		code := table.CodeUnavailable
+		if request.IsRetry && request.IsWrite() {
+			code = table.CodeOutcomeUnknown // an earlier attempt may be in the backup
+		}
+		return protocol.EncodeError(request, table.Errorf(code, "This attempt wrote nothing: %v", restore.ErrIncomplete), buffer)
+	}
 	return g.handler.Handle(ctx, request, buffer)
 }
 
 // checkReady succeeds if the gate is open and the store answers.
 func (g *formatGate) checkReady(ctx context.Context) error {
+	if g.isRestoring.Load() {
+		return restore.ErrIncomplete
+	}
 	if !g.waitUntilOpen(ctx) {
 		return ctx.Err()
 	}

@@ -42,6 +42,7 @@ type serveOptions struct {
 	listenAddress   string
 	service         table.Config
 	server          api.Config
+	backup          backupOptions
 	maxInFlightSize byteSize
 }
 
@@ -50,6 +51,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.server.CredentialsFile, "credentials-file", "", "access keys and their rights; without it, any key is accepted, on loopback only")
 	flags.StringVar(&o.server.TLSCertificateFile, "tls-cert", "", "PEM certificate for HTTPS")
 	flags.StringVar(&o.server.TLSKeyFile, "tls-key", "", "PEM private key for HTTPS")
+	o.backup.addFlags(flags)
 	flags.DurationVar(&o.service.StreamRetention, "stream-retention", maintenance.DefaultStreamRetention, "time for which stream records are kept; the longest value among the API nodes applies")
 	flags.DurationVar(&o.service.ShardMaxAge, "shard-max-age", maintenance.DefaultShardMaxAge, "age at which a stream shard rolls over")
 	flags.DurationVar(&o.server.RequestTimeout, "request-timeout", api.DefaultRequestTimeout, "time to execute a call, including conflict retries and failovers")
@@ -95,6 +97,9 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, ba
 			return peers.client.Call(ctx, address, methodForward, message)
 		}
 	}
+	if err := o.backup.configureService(ctx, &serviceConfig, backend, peers); err != nil {
+		return err
+	}
 	service := table.NewService(serviceConfig)
 	gate := newFormatGate(protocol.NewHandler(service), backend)
 
@@ -135,6 +140,9 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, ba
 		}
 		if peers != nil {
 			peers.server.HandleBlocking(methodForward, service.HandleForward)
+		}
+		if peers != nil && service.Backups != nil {
+			peers.server.HandleBlocking(methodSaveLog, service.Backups.HandleCall)
 		}
 		service.Run(serviceContext)
 	})

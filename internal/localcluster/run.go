@@ -119,7 +119,7 @@ func waitForStore(ctx context.Context, identity *pki.Identity, addresses []strin
 	}()
 	connection := store.Connect(identity.Dial, addresses, "")
 	defer connection.Close()
-	return connection.InitializeAndWait(ctx, addresses)
+	return connection.InitializeAndWait(ctx, addresses, 0)
 }
 
 // buildEnvironment gives each node a share of the cores, unless GOMAXPROCS is set.

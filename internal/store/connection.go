@@ -28,9 +28,9 @@ func Connect(dial rpc.Dialer, seeds []string, zone string) *Connection {
 	return &Connection{client.New(transport, cluster, zone), transport, cluster, feed.New(dial, cluster, zone), seeds}
 }
 
-// InitializeAndWait creates the cluster unless it exists, and waits until it serves.
-func (c *Connection) InitializeAndWait(ctx context.Context, addresses []string) error {
-	if err := Initialize(ctx, c.Transport, addresses); err != nil && !errors.Is(err, ErrInitialized) {
+// InitializeAndWait is InitializeAbove, unless the cluster exists. It waits until the cluster serves.
+func (c *Connection) InitializeAndWait(ctx context.Context, addresses []string, firstVersion kv.Version) error {
+	if err := InitializeAbove(ctx, c.Transport, addresses, firstVersion); err != nil && !errors.Is(err, ErrInitialized) {
 		return err
 	}
 	_, err := c.GetReadVersion(ctx)

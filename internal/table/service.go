@@ -22,7 +22,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/control"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
@@ -56,6 +59,11 @@ type Config struct {
 	// DecodeWrite parses the WriteRequest.Body of a forwarded call.
 	DecodeWrite func(operation WriteOperation, body []byte) (*WriteRequest, error)
 
+	// Backup has no Location on a node that takes no part in backups.
+	Backup backup.Options
+	// Buckets holds the locations that exports and imports may use.
+	Buckets blob.Buckets
+
 	// router replaces the contention tracker in tests.
 	router hotkey.Router
 }
@@ -73,6 +81,8 @@ type Service struct {
 	indexMonitor index.Monitor
 	peers        *hotkey.Peers
 	maintenance  *maintenance.Runner
+	// Backups is nil unless Config.Backup has a Location.
+	Backups *backup.Runner
 }
 
 // NewService returns a Service. It starts no goroutine; see Run.
@@ -101,7 +111,17 @@ func NewService(config Config) *Service {
 		Forward:      config.Forward,
 		DecodeWrite:  config.DecodeWrite,
 	})
+	if config.Backup.Location == nil {
+		capture.RegisterDisabledMetrics(config.Registerer)
+	} else {
+		s.Backups = backup.NewRunner(backup.Config{
+			Options: config.Backup, Store: config.Store, Buckets: config.Buckets, ChunkSize: config.ChunkSize,
+			ListPeers: s.peers.ListAddresses, Logger: config.Logger, Registerer: config.Registerer,
+		})
+	}
 	s.Controller = control.NewController(control.Config{
+		Backups:   s.Backups,
+		Buckets:   config.Buckets,
 		Store:     config.Store,
 		Catalog:   s.catalog,
 		Tokens:    &s.tokens,
@@ -144,6 +164,9 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() {
 		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
 	})
+	if s.Backups != nil {
+		tasks.Go(func() { s.Backups.Run(ctx) })
+	}
 	if s.config.PeerAddress != "" {
 		tasks.Go(func() { s.sendHeartbeats(ctx) })
 		tasks.Go(func() { s.peers.ProbePeers(ctx, s.config.Logger, s.SendProbe) })

@@ -48,11 +48,8 @@ func RecoverPanic(err *error) {
 // unsupportedFeatures names the feature behind each DynamoDB operation that is
 // not served, by a substring of the operation's name. The first match applies.
 var unsupportedFeatures = []struct{ substring, feature string }{
-	{"Export", "exports; use a parallel Scan"},
 	{"Import", "imports; use BatchWriteItem"},
 	{"Bulk", "bulk loads; use BatchWriteItem"},
-	{"Backup", "backups"},
-	{"Restore", "backups"},
 	{"Kinesis", "Kinesis destinations; read the table's stream"},
 	{"ContributorInsights", "Contributor Insights"},
 	{"ResourcePolicy", "resource policies; set rights in the credentials file"},

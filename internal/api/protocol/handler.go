@@ -17,6 +17,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/partiql"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
 )
 
 const (
@@ -145,6 +146,17 @@ var operations = map[string]operation{
 	"DescribeBulkOperation":               {execute: (*call).describeBulkOperation},
 	"ListGlobalTables":                    defineEmptyList("GlobalTables"),
 	"ListBulkOperations":                  defineEmptyList("BulkOperationsSummaryList"),
+
+	"UpdateContinuousBackups":   defineSchemaCall((*table.Service).UpdateContinuousBackups, auth.Admin),
+	"CreateBackup":              defineSchemaCall((*table.Service).CreateBackup, auth.Admin),
+	"DeleteBackup":              defineSchemaCall((*table.Service).DeleteBackup, auth.Admin),
+	"DescribeBackup":            defineSchemaCall((*table.Service).DescribeBackup, auth.Describe),
+	"DescribeExport":            defineSchemaCall((*table.Service).DescribeExport, auth.Describe),
+	"RestoreTableToPointInTime": defineCopyCall((*table.Service).RestoreTableToPointInTime, getRecoveryTarget),
+	"RestoreTableFromBackup":    defineCopyCall((*table.Service).RestoreTableFromBackup, getBackupTarget),
+	"ExportTableToPointInTime":  defineCopyCall((*table.Service).ExportTableToPointInTime, (*schema.ExportTableRequest).ResolveTable),
+	"ListBackups":               {execute: (*call).listBackups},
+	"ListExports":               {execute: (*call).listExports},
 
 	"LookupToken": {execute: (*call).lookupToken},
 

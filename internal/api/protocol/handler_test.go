@@ -184,6 +184,9 @@ func TestEveryOperationNeedsItsRight(t *testing.T) {
 		"ListTables", "ListStreams", "DescribeLimits", "DescribeEndpoints",
 		"ListGlobalTables", "DescribeGlobalTable", "DescribeGlobalTableSettings", "ListBulkOperations", "DescribeBulkOperation",
 		"LookupToken", // TestLookupNeedsTheReadRightOnEveryTableOfTheWrite checks it.
+		// These need a backup location; TestCallsFollowAccessRules in test/backup checks their rights.
+		"UpdateContinuousBackups", "CreateBackup", "DescribeBackup", "DeleteBackup", "ListBackups",
+		"RestoreTableToPointInTime", "RestoreTableFromBackup", "ExportTableToPointInTime", "DescribeExport", "ListExports",
 		// These never succeed; TestAbsentFeaturesAreDescribedAsDisabled checks their rights.
 		"GetResourcePolicy", "DescribeTableReplicaAutoScaling",
 	} {

@@ -18,7 +18,7 @@ const (
 )
 
 var invalidCalls = []struct{ operation, body, code, message string }{
-	{"CreateBackup", `{}`, "UnknownOperationException", "no backups"},
+	{"CreateGlobalTable", `{}`, "UnknownOperationException", "no global tables"},
 	{"Put\"Item\xff", `{}`, "UnknownOperationException", "X-Amz-Target"},
 
 	{"PutItem", ``, serialization, ""},

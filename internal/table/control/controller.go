@@ -5,7 +5,9 @@ package control
 import (
 	"log/slog"
 
+	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
@@ -20,6 +22,9 @@ type Config struct {
 	Streams   *stream.Reader
 	ChunkSize record.ChunkSize
 	Logger    *slog.Logger
+	// Backups is nil if the node has no backup location.
+	Backups *backup.Runner
+	Buckets blob.Buckets
 }
 
 // Controller executes schema and stream calls. It is safe for concurrent use.

@@ -127,6 +127,9 @@ func (c *Controller) DeleteTable(ctx context.Context, caller Caller, request *sc
 		if err == nil {
 			err = schema.CheckDeletable(table)
 		}
+		if err == nil {
+			err = prepareDeletion(ctx, transaction, table)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -148,7 +151,7 @@ func (c *Controller) DescribeTable(ctx context.Context, caller Caller, request *
 	return readSchema(ctx, c, func(transaction *kv.Transaction) (*schema.DescribeTableResponse, error) {
 		table, statistics, err := readTableWithStatistics(ctx, transaction, tableName)
 		if err != nil {
-			return nil, err
+			return nil, explainMissingTable(ctx, transaction, tableName, err)
 		}
 		return &schema.DescribeTableResponse{Table: caller.Account.DescribeTable(table, statistics)}, nil
 	})
@@ -178,24 +181,6 @@ func (c *Controller) ListTables(ctx context.Context, _ Caller, request *schema.L
 		for _, table := range tables {
 			response.TableNames = append(response.TableNames, table.Name)
 		}
-		return response, err
-	})
-}
-
-// DescribeContinuousBackups reports that a table has no backups.
-func (c *Controller) DescribeContinuousBackups(ctx context.Context, caller Caller, request *schema.TableRequest) (*schema.DescribeContinuousBackupsResponse, error) {
-	tableName, err := caller.Account.ResolveTableName(request.TableName)
-	if err != nil {
-		return nil, convertSchemaError(err)
-	}
-	return readSchema(ctx, c, func(transaction *kv.Transaction) (*schema.DescribeContinuousBackupsResponse, error) {
-		existing, err := transaction.Get(ctx, keys.TableDescriptor(tableName))
-		if err == nil && existing[0] == nil {
-			err = apierror.Errorf(apierror.CodeTableNotFound, "Table not found: %s", tableName)
-		}
-		response := &schema.DescribeContinuousBackupsResponse{}
-		response.ContinuousBackupsDescription.ContinuousBackupsStatus = "DISABLED"
-		response.ContinuousBackupsDescription.PointInTimeRecoveryDescription.PointInTimeRecoveryStatus = "DISABLED"
 		return response, err
 	})
 }

@@ -107,14 +107,6 @@ type DescribeTimeToLiveResponse struct {
 	}
 }
 
-// DescribeContinuousBackupsResponse is the output of DescribeContinuousBackups.
-type DescribeContinuousBackupsResponse struct {
-	ContinuousBackupsDescription struct {
-		ContinuousBackupsStatus        string
-		PointInTimeRecoveryDescription struct{ PointInTimeRecoveryStatus string }
-	}
-}
-
 // EmptyResponse is the output of TagResource and UntagResource.
 type EmptyResponse struct{}
 

@@ -1,0 +1,256 @@
+// Package restore fills a new cluster from a backup, and verifies backups.
+//
+// The cluster is created above a first version, which marks it as a restored one from
+// its first moment. API nodes serve such a cluster only once its Progress says that the
+// restore is complete. The work is a set of jobs in that cluster, so any number of
+// processes can share it, and a new one resumes it.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// The files are divided into a part, and a range of the new cluster, for each bytesPerPart.
+	bytesPerPart = 4 << 20
+	maxPartCount = 256
+	pollInterval = 100 * time.Millisecond
+	splitTimeout = 10 * time.Second
+)
+
+// Cluster is a built-in store.
+type Cluster interface {
+	kv.Store
+	// GetFirstVersion returns 0 unless the cluster was created for a restore.
+	GetFirstVersion(ctx context.Context) (kv.Version, error)
+}
+
+// Progress describes the restore that created a cluster.
+type Progress struct {
+	Point archive.Point
+	// TokenParts are restored last, so that the time which the others take does not expire them.
+	TokenParts []kv.Range `json:",omitempty"`
+	// TokenTime is the store time at which they started, and TokenDeadline the
+	// wall time until which they are kept at least.
+	TokenTime     time.Duration `json:",omitempty"`
+	TokenDeadline time.Time     `json:",omitzero"`
+	// JobCount parts are queued or running.
+	JobCount, PartCount, FinishedPartCount int
+	RowCount, ByteCount                    int64
+	IsComplete                             bool `json:",omitempty"`
+}
+
+// part is the job that restores one key range.
+type part struct {
+	Remaining           kv.Range
+	RowCount, ByteCount int64
+}
+
+// ErrIncomplete means that a cluster was created for a restore that has not finished.
+var ErrIncomplete = errors.New("the cluster is being restored from a backup; it serves once `lamina restore` has finished")
+
+// CheckComplete returns ErrIncomplete if store must not be used yet.
+func CheckComplete(ctx context.Context, store kv.Store) error {
+	cluster, isCluster := store.(Cluster)
+	if !isCluster {
+		return nil
+	}
+	if firstVersion, err := cluster.GetFirstVersion(ctx); firstVersion == 0 {
+		return err
+	}
+	progress, err := ReadProgress(ctx, cluster)
+	if err == nil && (progress == nil || !progress.IsComplete) {
+		return ErrIncomplete
+	}
+	return err
+}
+
+// ReadProgress returns nil if no restore has started in store.
+func ReadProgress(ctx context.Context, store kv.Store) (progress *Progress, err error) {
+	err = jobs.RunTransaction(ctx, store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
+		progress, err = catalog.ReadValue[Progress](ctx, transaction, keys.RestoreProgress())
+		return err
+	})
+	return progress, err
+}
+
+// Config describes one process's part in a restore or a verification.
+type Config struct {
+	Location blob.Location
+	// Scratch holds temporary files.
+	Scratch blob.Location
+	// Concurrency is the number of parts that the process reads at one time.
+	Concurrency int
+	Logger      *slog.Logger
+}
+
+// Plan is the files of one state, and a division of their keys.
+type Plan struct {
+	Point      archive.Point
+	config     Config
+	view       *archive.View
+	boundaries [][]byte
+}
+
+// NewPlan finds the files of point. It fails if a log file is missing.
+func NewPlan(ctx context.Context, config Config, point archive.Point) (*Plan, error) {
+	view, err := archive.OpenView(ctx, config.Location, point)
+	if err != nil {
+		return nil, err
+	}
+	view.Scratch = config.Scratch
+	boundaries, err := view.SampleBoundaries(ctx, int(min(1+view.GetSize()/bytesPerPart, maxPartCount)))
+	return &Plan{point, config, view, boundaries}, err
+}
+
+func (p *Plan) divideRange(keyRange kv.Range) []kv.Range {
+	return jobs.DivideRange(keyRange, p.boundaries, maxPartCount)
+}
+
+// Restore works until the restore of p into cluster is complete, or fails for good.
+// It calls report with the progress of all processes, several times a second.
+func (p *Plan) Restore(ctx context.Context, cluster Cluster, report func(*Progress)) (*Progress, error) {
+	if err := p.startRestore(ctx, cluster); err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop(nil)
+	pool := jobs.NewPool(jobs.Config[part]{
+		Store: cluster, Prefix: keys.RestoreJobPrefix(), Concurrency: p.config.Concurrency, Logger: p.config.Logger,
+		Work: func(ctx context.Context, claim *jobs.Claim[part]) error {
+			err := p.restorePart(ctx, cluster, claim)
+			if errors.Is(err, archive.ErrDamaged) {
+				stop(err)
+			}
+			return err
+		},
+	})
+	running.Go(func() { pool.Run(ctx) })
+	for wait.Sleep(ctx, pollInterval) {
+		progress, err := ReadProgress(ctx, cluster)
+		if err != nil {
+			continue
+		}
+		if report(progress); progress.IsComplete {
+			return progress, nil
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+// startRestore queues the parts, unless another process has.
+func (p *Plan) startRestore(ctx context.Context, cluster Cluster) error {
+	firstVersion, err := cluster.GetFirstVersion(ctx)
+	if err != nil {
+		return err
+	}
+	if firstVersion <= p.view.Version {
+		return errors.New("the cluster is already initialized; a restore needs store nodes with empty data directories, on which `lamina init` has not run")
+	}
+	tokenKeys := keys.TokenRange()
+	parts := append(p.divideRange(kv.Range{End: tokenKeys.Begin}), p.divideRange(kv.Range{Begin: tokenKeys.End, End: kv.MaxKey})...)
+	err = jobs.RunTransaction(ctx, cluster, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		switch progress, err := catalog.ReadValue[Progress](ctx, transaction, keys.RestoreProgress()); {
+		case progress == nil && err == nil:
+			tokenParts := p.divideRange(tokenKeys)
+			return queueParts(transaction, &Progress{Point: p.Point, TokenParts: tokenParts, PartCount: len(parts) + len(tokenParts)}, parts)
+		case err == nil && (progress.Point.Chain.ID != p.Point.Chain.ID || progress.Point.Time != p.Point.Time):
+			return fmt.Errorf("the cluster holds a restore to %v from source %s; resume that one, or start with empty data directories", progress.Point.Time, progress.Point.Chain.Source)
+		default:
+			return err
+		}
+	})
+	if splitter := cluster.GetCapabilities().Splitter; splitter != nil && err == nil && len(p.boundaries) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+		defer cancel()
+		_ = splitter.SplitAt(ctx, p.boundaries) // Otherwise the store splits the ranges as they grow.
+	}
+	return err
+}
+
+func queueParts(transaction *kv.Transaction, progress *Progress, parts []kv.Range) error {
+	for i, keyRange := range parts {
+		if err := jobs.Add(transaction, keys.AppendOrdinals(keys.RestoreJobPrefix(), progress.FinishedPartCount+i), part{Remaining: keyRange}); err != nil {
+			return err
+		}
+	}
+	progress.JobCount = len(parts)
+	return catalog.WriteValue(transaction, keys.RestoreProgress(), progress)
+}
+
+func (p *Plan) restorePart(ctx context.Context, store kv.Store, claim *jobs.Claim[part]) error {
+	progress, err := ReadProgress(ctx, store)
+	if err != nil {
+		return err
+	}
+	writer := jobs.NewBulkWriter(ctx, store, checkIncomplete)
+	defer func() { _ = writer.Flush() }() // It only waits for the commits that an error has left running.
+	state, sourceTime, tokenKeys := claim.State, time.Duration(p.view.Version)*time.Microsecond, keys.TokenRange()
+	err = p.view.Scan(ctx, state.Remaining, func(key, value []byte) error {
+		targetKey := key
+		if tokenKeys.Contains(key) {
+			if targetKey = token.MoveKey(key, sourceTime, progress.TokenTime); targetKey == nil {
+				return nil
+			}
+		}
+		state.RowCount, state.ByteCount = state.RowCount+1, state.ByteCount+int64(len(key)+len(value))
+		if err := writer.Write(kv.Set(targetKey, value)); err != nil || state.ByteCount-claim.State.ByteCount < archive.MaxFileBytes {
+			return err
+		}
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+		state.Remaining.Begin = kv.KeyAfter(key)
+		return claim.Save(ctx, state, nil)
+	})
+	if err == nil {
+		err = writer.Flush()
+	}
+	if err != nil {
+		return err
+	}
+	return claim.Finish(ctx, func(transaction *kv.Transaction) error { return countFinishedPart(ctx, transaction, state) })
+}
+
+// checkIncomplete is the fence of every write, so that a process that was paused cannot change a cluster in use.
+func checkIncomplete(ctx context.Context, transaction *kv.Transaction) error {
+	values, err := transaction.Get(ctx, keys.RestoreCompletion())
+	if err == nil && values[0] != nil {
+		return jobs.ErrLeaseLost
+	}
+	return err
+}
+
+// countFinishedPart starts the token parts after the last other one, and completes the restore after those.
+func countFinishedPart(ctx context.Context, transaction *kv.Transaction, finished part) error {
+	progress, err := catalog.ReadValue[Progress](ctx, transaction, keys.RestoreProgress())
+	if err != nil {
+		return err
+	}
+	progress.RowCount, progress.ByteCount = progress.RowCount+finished.RowCount, progress.ByteCount+finished.ByteCount
+	progress.JobCount, progress.FinishedPartCount = progress.JobCount-1, progress.FinishedPartCount+1
+	if tokenParts := progress.TokenParts; progress.JobCount == 0 && len(tokenParts) > 0 {
+		progress.TokenParts, progress.TokenTime, progress.TokenDeadline = nil, transaction.At.StoreTime, transaction.At.WallTime.Add(token.BucketSpan).UTC()
+		return queueParts(transaction, progress, tokenParts)
+	}
+	if progress.IsComplete = progress.JobCount == 0; progress.IsComplete {
+		transaction.Write(kv.Set(keys.RestoreCompletion(), []byte{}))
+	}
+	return catalog.WriteValue(transaction, keys.RestoreProgress(), progress)
+}

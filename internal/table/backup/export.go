@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+)
+
+// ExportTarget is where an export goes, in DynamoDB's layout.
+type ExportTarget struct {
+	Bucket string
+	Prefix string `json:",omitempty"`
+	// TableARN has the caller's region, for the manifest.
+	TableARN    string
+	ClientToken string `json:",omitempty"`
+}
+
+func (o *Operation) getExportPrefix() string {
+	return path.Join(o.Export.Prefix, "AWSDynamoDB", o.ID) + "/"
+}
+
+// GetExportManifestName returns the name of the file whose presence means that an export is complete.
+func (o *Operation) GetExportManifestName() string {
+	return o.getExportPrefix() + "manifest-summary.json"
+}
+
+// exportedFile is one line of manifest-files.json.
+type exportedFile struct {
+	ItemCount   int    `json:"itemCount"`
+	MD5Checksum string `json:"md5Checksum"`
+	ETag        string `json:"etag"`
+	Name        string `json:"dataFileS3Key"`
+}
+
+// exportWriter writes the data files of one segment. Their names and contents are the
+// same in every attempt, so a reader that lists the directory sees each item once.
+type exportWriter struct {
+	location   blob.Location
+	namePrefix string
+	content    bytes.Buffer
+	compressor *gzip.Writer
+	line       []byte
+	itemCount  int
+}
+
+func (j *job) newExportWriter() (*exportWriter, error) {
+	location, err := j.config.Buckets.Resolve(j.operation.Export.Bucket)
+	w := &exportWriter{location: location, namePrefix: fmt.Sprintf("%sdata/%04d-", j.operation.getExportPrefix(), j.claim.State.Segment)}
+	w.compressor = gzip.NewWriter(&w.content)
+	return w, err
+}
+
+func (w *exportWriter) addItem(it item.Item) error {
+	w.line = append(item.AppendJSON(append(w.line[:0], `{"Item":`...), it), "}\n"...)
+	w.itemCount++
+	_, err := w.compressor.Write(w.line)
+	return err
+}
+
+func (w *exportWriter) flush(ctx context.Context, fileIndex int) (any, error) {
+	// As in DynamoDB, an empty table has a data file too.
+	if w.itemCount == 0 && fileIndex > 0 {
+		return nil, nil
+	}
+	if err := w.compressor.Close(); err != nil {
+		return nil, err
+	}
+	checksum := md5.Sum(w.content.Bytes())
+	file := exportedFile{w.itemCount, base64.StdEncoding.EncodeToString(checksum[:]), hex.EncodeToString(checksum[:]), fmt.Sprintf("%s%06d.json.gz", w.namePrefix, fileIndex)}
+	err := w.location.Write(ctx, file.Name, w.content.Bytes())
+	w.content, w.itemCount = bytes.Buffer{}, 0
+	w.compressor.Reset(&w.content)
+	return file, err
+}
+
+// finishExport writes the manifests, the summary last, or removes the files of a failed export.
+func (j *job) finishExport(ctx context.Context, isKept bool) error {
+	operation, prefix := j.operation, j.operation.getExportPrefix()
+	location, err := j.config.Buckets.Resolve(operation.Export.Bucket)
+	if err != nil {
+		return err
+	}
+	if !isKept {
+		return blob.DeleteAll(ctx, location, prefix)
+	}
+	files, err := jobs.ListResults[exportedFile](ctx, j.config.Store, j.getFileListPrefix(phaseItems))
+	if err == nil {
+		err = j.claim.Confirm(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	var fileList []byte
+	for _, file := range files {
+		line, _ := json.Marshal(file) // exportedFile has no field that can fail
+		fileList = append(append(fileList, line...), '\n')
+	}
+	formatTime := func(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+	summary, _ := json.Marshal(map[string]any{ // no value can fail
+		"version": "2020-06-30", "exportArn": operation.Export.TableARN + "/export/" + operation.ID,
+		"startTime": formatTime(operation.StartTime), "endTime": formatTime(time.Now()), "exportTime": formatTime(operation.Point.Time.Time()),
+		"tableArn": operation.Export.TableARN, "tableId": operation.Source.UUID,
+		"s3Bucket": operation.Export.Bucket, "s3Prefix": operation.Export.Prefix, "s3SseAlgorithm": "AES256", "s3SseKmsKeyId": nil,
+		"manifestFilesS3Key": prefix + "manifest-files.json", "billedSizeBytes": operation.SizeBytes, "itemCount": operation.ItemCount,
+		"outputFormat": "DYNAMODB_JSON",
+	})
+	if err := writeManifestFile(ctx, location, prefix+"manifest-files", fileList); err != nil {
+		return err
+	}
+	return writeManifestFile(ctx, location, prefix+"manifest-summary", summary)
+}
+
+func writeManifestFile(ctx context.Context, location blob.Location, stem string, content []byte) error {
+	if err := location.Write(ctx, stem+".md5", fmt.Appendf(nil, "%x", md5.Sum(content))); err != nil {
+		return err
+	}
+	return location.Write(ctx, stem+".json", content)
+}

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/load"
+	"github.com/beacon-ledger/lamina/internal/table/maintenance"
+)
+
+// finishOperation publishes the result of an operation, or removes it if the operation has failed or was deleted.
+func (j *job) finishOperation(ctx context.Context) (err error) {
+	location, isKept := j.config.Location, j.operation.Failure == "" && !j.operation.IsDeleted
+	switch {
+	case j.operation.Kind == KindExport:
+		err = j.finishExport(ctx, isKept)
+	case j.operation.Kind == KindBackup && isKept:
+		err = j.writeManifest(ctx)
+	case j.operation.Kind == KindBackup:
+		if err = location.Delete(ctx, manifestPrefix+j.operation.ID); err == nil {
+			err = blob.DeleteAll(ctx, location, j.operation.getFilePrefix())
+		}
+	}
+	if err == nil {
+		err = blob.DeleteAll(ctx, location, j.operation.getScratchPrefix())
+	}
+	if err != nil {
+		return err
+	}
+	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
+		transaction.Write(kv.Clear(keys.BackupPin(operation.ID)), kv.ClearRange(kv.PrefixRange(keys.BackupOperationFilePrefix(operation.ID))))
+		operation.Phase, operation.JobCount, operation.EndTime = phaseDone, 0, transaction.At.WallTime.UTC()
+		switch {
+		case operation.Kind == KindRestore:
+			return finishRestore(ctx, transaction, operation)
+		case operation.IsDeleted:
+			transaction.Write(kv.Clear(operation.buildKey()))
+			return nil
+		default:
+			return operation.write(transaction)
+		}
+	})
+}
+
+func (j *job) writeManifest(ctx context.Context) error {
+	itemFiles, itemError := jobs.ListResults[archive.File](ctx, j.config.Store, j.getFileListPrefix(phaseItems))
+	chunkFiles, chunkError := jobs.ListResults[archive.File](ctx, j.config.Store, j.getFileListPrefix(phaseChunks))
+	if err := errors.Join(itemError, chunkError); err != nil {
+		return err
+	}
+	if err := j.claim.Confirm(ctx); err != nil {
+		return err
+	}
+	operation := j.operation
+	manifest := Manifest{operation.BackupName, operation.Point.Time, operation.Source, operation.Usage, slices.Concat(itemFiles, chunkFiles)}
+	return archive.WriteDocument(ctx, j.config.Location, manifestPrefix+operation.ID, manifest)
+}
+
+// finishRestore activates the table, or deletes it after a failure, so that no partial table is ever usable.
+func finishRestore(ctx context.Context, transaction *kv.Transaction, operation *Operation) error {
+	failureKey := keys.BackupOperation(byte(kindFailedRestore), operation.TargetName)
+	transaction.Write(kv.Clear(operation.buildKey()))
+	target, err := load.ReadCreatingTable(ctx, transaction, operation.TargetName, operation.TargetID)
+	switch {
+	case errors.Is(err, catalog.ErrTableNotFound):
+		return nil
+	case err != nil:
+		return err
+	case operation.Failure != "":
+		maintenance.DropTable(transaction, target)
+		return catalog.WriteValue(transaction, failureKey, operation)
+	default:
+		transaction.Write(kv.Clear(failureKey))
+		return load.Activate(transaction, target)
+	}
+}

@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// Kind says what an Operation makes.
+type Kind byte
+
+// Stored format: the values are part of keys.
+const (
+	KindBackup  Kind = 'b'
+	KindRestore Kind = 'r'
+	KindExport  Kind = 'e'
+	// kindFailedRestore is a restore that has failed, stored under its target's name.
+	kindFailedRestore Kind = 'f'
+)
+
+// Phase is the step of an Operation that its jobs work on.
+type Phase uint8
+
+// Stored format: the values must not change.
+const (
+	phasePrepare Phase = 0
+	phaseChunks  Phase = 1
+	phaseItems   Phase = 2
+	phaseFinish  Phase = 3
+	phaseDone    Phase = 4
+)
+
+// Operation is an on-demand backup, a restore or an export. A restore is deleted when it has succeeded.
+type Operation struct {
+	Kind Kind
+	// ID sorts by StartTime.
+	ID                 string
+	StartTime, EndTime time.Time
+	Source             *catalog.Table
+	// Point is the state that is read. It is nil if BackupID is set, and until the prepare phase of a backup.
+	Point *archive.Point `json:",omitempty"`
+
+	// BackupName is that of a KindBackup.
+	BackupName string `json:",omitempty"`
+	// BackupID is the on-demand backup that a KindRestore reads, if any.
+	BackupID   string `json:",omitempty"`
+	TargetName string `json:",omitempty"`
+	TargetID   uint32 `json:",omitempty"`
+	// Export is set for a KindExport.
+	Export *ExportTarget `json:",omitempty"`
+
+	Phase        Phase
+	JobCount     int `json:",omitempty"` // of Phase, unfinished
+	SegmentCount int `json:",omitempty"`
+	catalog.Usage
+	// Failure is not empty if the operation has failed, or is removing its output after that.
+	Failure string `json:",omitempty"`
+	// IsDeleted marks a backup whose files are being removed.
+	IsDeleted bool `json:",omitempty"`
+}
+
+// NewOperation returns an operation that reads source. The caller completes it and calls Start.
+func NewOperation(transaction *kv.Transaction, kind Kind, source *catalog.Table) *Operation {
+	now := transaction.At.WallTime.UTC()
+	return &Operation{Kind: kind, ID: fmt.Sprintf("%014d-%08x", now.UnixMilli(), rand.Uint32()), StartTime: now, Source: trimDescriptor(source)}
+}
+
+// IsDone reports whether the operation has ended, with or without a Failure.
+func (o *Operation) IsDone() bool { return o.Phase == phaseDone }
+
+// Start stores o and queues its first job. Its Point must be restorable in transaction.
+func (o *Operation) Start(transaction *kv.Transaction) error {
+	if err := o.writePin(transaction); err != nil {
+		return err
+	}
+	return o.startPhase(transaction, phasePrepare)
+}
+
+// StartDeletion hides a finished backup, and queues the removal of its files.
+func (o *Operation) StartDeletion(transaction *kv.Transaction) error {
+	o.IsDeleted = true
+	return o.startPhase(transaction, phaseFinish)
+}
+
+// getRequestedTime returns the first second after the call that started o.
+func (o *Operation) getRequestedTime() archive.Second { return archive.GetSecond(o.StartTime) + 1 }
+
+func (o *Operation) writePin(transaction *kv.Transaction) error {
+	pinned := pin{BackupID: o.BackupID}
+	if o.Point != nil {
+		pinned.Time = min(o.Point.Time, cmp.Or(o.Point.MaxSnapshotTime, o.Point.Time))
+	} else if o.Kind == KindBackup {
+		pinned.Time, pinned.AwaitedTableID = o.getRequestedTime(), o.Source.ID
+	}
+	return catalog.WriteValue(transaction, keys.BackupPin(o.ID), pinned)
+}
+
+func (o *Operation) buildKey() []byte { return keys.BackupOperation(byte(o.Kind), o.ID) }
+
+func (o *Operation) write(transaction *kv.Transaction) error {
+	return catalog.WriteValue(transaction, o.buildKey(), o)
+}
+
+// startPhase replaces the jobs of o by those of phase, and stores o.
+func (o *Operation) startPhase(transaction *kv.Transaction, phase Phase) error {
+	o.Phase, o.JobCount = phase, 1
+	if phase == phaseChunks || phase == phaseItems {
+		o.JobCount = o.SegmentCount
+	}
+	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.BackupOperationJobPrefix(o.ID))))
+	for segment := range o.JobCount {
+		key := keys.AppendOrdinals(keys.BackupOperationJobPrefix(o.ID), int(phase), segment)
+		if err := jobs.Add(transaction, key, task{Kind: o.Kind, ID: o.ID, Segment: segment}); err != nil {
+			return err
+		}
+	}
+	return o.write(transaction)
+}
+
+// ReadOperation returns an operation, or nil.
+func ReadOperation(ctx context.Context, transaction *kv.Transaction, kind Kind, id string) (*Operation, error) {
+	return catalog.ReadValue[Operation](ctx, transaction, keys.BackupOperation(byte(kind), id))
+}
+
+// ListOperations returns up to limit operations after exclusiveStartID, oldest first.
+func ListOperations(ctx context.Context, transaction *kv.Transaction, kind Kind, exclusiveStartID string, limit int) ([]*Operation, error) {
+	read := kv.RangeRead{Range: kv.PrefixRange(keys.BackupOperation(byte(kind), "")), RowLimit: limit}
+	return catalog.ReadValues[Operation](ctx, transaction, read.ResumeAfter(keys.BackupOperation(byte(kind), exclusiveStartID)))
+}
+
+// failureVisibility is how long DescribeTable explains why a restored table does not exist.
+const failureVisibility = 24 * time.Hour
+
+// ReadRestoreFailure returns the cause of a recent failure to restore a table named targetName, or "".
+func ReadRestoreFailure(ctx context.Context, transaction *kv.Transaction, targetName string) (string, error) {
+	failed, err := ReadOperation(ctx, transaction, kindFailedRestore, targetName)
+	if failed == nil || transaction.At.WallTime.Sub(failed.EndTime) > failureVisibility {
+		return "", err
+	}
+	return fmt.Sprintf("A restore to this name failed at %s: %s", failed.EndTime.Format(time.RFC3339), failed.Failure), nil
+}

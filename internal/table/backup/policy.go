@@ -1,0 +1,174 @@
+// Package backup restores, exports and keeps tables from the continuous backup of the store.
+//
+// Package capture backs up the whole store at once, so all tables read at one time are
+// consistent with each other. A table's recovery setting only decides whether callers
+// may use that backup for the table, and for how long it is kept.
+//
+// An on-demand backup, a restore and an export are each an Operation, which runs in
+// phases of jobs on the API nodes:
+//
+//  1. prepare finds the files, and divides the table into segments by its size;
+//  2. chunks copies the table's chunks into sorted files, where items can look them up;
+//  3. items writes each segment's items to the operation's destination;
+//  4. finish publishes the result, or removes it after a failure.
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// Setting enables point-in-time recovery for one table, and outlives the table by its period.
+type Setting struct {
+	TableName  string
+	TableID    uint32
+	EnabledAt  archive.Second
+	PeriodDays int
+	// DeletedAt precedes the commit of the table's deletion. It is 0 while the table exists.
+	DeletedAt archive.Second `json:",omitempty"`
+	// Deleted is the table's last descriptor.
+	Deleted *catalog.Table `json:",omitempty"`
+}
+
+// deletionSeconds after Setting.DeletedAt, the deletion has committed.
+const deletionSeconds = archive.Second(kv.TransactionLifetime/time.Second) + 2
+
+func (s *Setting) getPeriod() time.Duration { return time.Duration(s.PeriodDays) * 24 * time.Hour }
+
+func (s *Setting) buildKey() []byte { return keys.RecoverySetting(s.TableName, s.TableID) }
+
+// Write stores s.
+func (s *Setting) Write(transaction *kv.Transaction) error {
+	return catalog.WriteValue(transaction, s.buildKey(), s)
+}
+
+// Delete removes s.
+func (s *Setting) Delete(transaction *kv.Transaction) { transaction.Write(kv.Clear(s.buildKey())) }
+
+// ReadSetting returns the setting of table, or nil.
+func ReadSetting(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) (*Setting, error) {
+	return catalog.ReadValue[Setting](ctx, transaction, keys.RecoverySetting(table.Name, table.ID))
+}
+
+// ListSettings returns the settings of the tables that had tableName, oldest first, or of all tables if it is empty.
+func ListSettings(ctx context.Context, transaction *kv.Transaction, tableName string) ([]*Setting, error) {
+	return catalog.ReadValues[Setting](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(tableName))})
+}
+
+// Window is an interval of times, with both ends, to which a table can be restored.
+type Window struct {
+	Chain                    archive.Chain
+	EarliestTime, LatestTime archive.Second
+}
+
+// ListWindows returns the windows of the table, oldest first. Gaps of the backup separate them.
+func (s *Setting) ListWindows(status *capture.Status) []Window {
+	var windows []Window
+	for _, chain := range status.Chains {
+		window := Window{chain, max(status.GetEarliestTime(chain), s.EnabledAt, archive.GetSecond(status.Now.Add(-s.getPeriod()))), chain.LatestTime}
+		if s.DeletedAt != 0 {
+			window.LatestTime = min(window.LatestTime, s.DeletedAt)
+		}
+		if window.EarliestTime <= window.LatestTime {
+			windows = append(windows, window)
+		}
+	}
+	return windows
+}
+
+// GetLatestPoint returns the newest state in window. For a deleted table that is the one
+// just before the deletion, which need not be that of any whole second: operations
+// ignore range clears, so they read past the deletion, from a snapshot that precedes it.
+func (s *Setting) GetLatestPoint(window Window) archive.Point {
+	if s.DeletedAt == 0 {
+		return archive.Point{Chain: window.Chain, Time: window.LatestTime}
+	}
+	return archive.Point{Chain: window.Chain, Time: min(window.Chain.LatestTime, s.DeletedAt+deletionSeconds), MaxSnapshotTime: s.DeletedAt}
+}
+
+// pin marks an unfinished operation.
+type pin struct {
+	// Time must stay restorable, unless it is 0.
+	Time archive.Second `json:",omitempty"`
+	// AwaitedTableID is the table of an on-demand backup that waits for the continuous backup to reach Time.
+	AwaitedTableID uint32 `json:",omitempty"`
+	// BackupID is the on-demand backup that a restore reads.
+	BackupID string `json:",omitempty"`
+}
+
+func listPins(ctx context.Context, transaction *kv.Transaction) ([]*pin, error) {
+	return catalog.ReadValues[pin](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.BackupPin(""))})
+}
+
+// IsAwaitingBackup reports whether an on-demand backup of the table has yet to fix the state that it will hold.
+func IsAwaitingBackup(ctx context.Context, transaction *kv.Transaction, tableID uint32) (bool, error) {
+	pins, err := listPins(ctx, transaction)
+	return slices.ContainsFunc(pins, func(p *pin) bool { return p.AwaitedTableID == tableID }), err
+}
+
+// IsBeingRestored reports whether a restore reads the on-demand backup.
+func IsBeingRestored(ctx context.Context, transaction *kv.Transaction, backupID string) (bool, error) {
+	pins, err := listPins(ctx, transaction)
+	return slices.ContainsFunc(pins, func(p *pin) bool { return p.BackupID == backupID }), err
+}
+
+// RecordDeletion keeps a table restorable after transaction has deleted it, if its setting allows that.
+func RecordDeletion(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) error {
+	setting, err := ReadSetting(ctx, transaction, table)
+	if setting == nil {
+		return err
+	}
+	setting.DeletedAt, setting.Deleted = archive.GetSecond(transaction.At.WallTime), trimDescriptor(table)
+	return setting.Write(transaction)
+}
+
+// trimDescriptor returns a copy of table without its large parts, which no operation needs.
+func trimDescriptor(table *catalog.Table) *catalog.Table {
+	trimmed := *table
+	trimmed.Indexes = nil
+	if table.Stream != nil {
+		trimmed.Stream = &catalog.Stream{ID: table.Stream.ID, View: table.Stream.View}
+	}
+	for _, index := range table.Indexes {
+		copied := *index
+		copied.BucketCounts = nil
+		trimmed.Indexes = append(trimmed.Indexes, &copied)
+	}
+	return &trimmed
+}
+
+// updatePolicy returns what the operator, the settings and the unfinished operations need
+// from the continuous backup. It deletes the settings whose deleted tables have expired.
+func (r *Runner) updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Policy, error) {
+	policy := capture.Policy{IsRequired: !r.config.IsOnDemand, Retention: r.config.Retention}
+	settings, err := ListSettings(ctx, transaction, "")
+	if err != nil {
+		return policy, err
+	}
+	for _, setting := range settings {
+		policy.Retention = max(policy.Retention, setting.getPeriod())
+		switch {
+		case setting.DeletedAt == 0:
+			policy.IsRequired = true
+		case transaction.At.WallTime.Sub(setting.DeletedAt.Time()) > setting.getPeriod():
+			setting.Delete(transaction)
+		default:
+			policy.RequiredUntil = max(policy.RequiredUntil, setting.DeletedAt+deletionSeconds)
+		}
+	}
+	pins, err := listPins(ctx, transaction)
+	for _, p := range pins {
+		policy.IsRequired = policy.IsRequired || p.AwaitedTableID != 0
+		if p.Time != 0 && (policy.PinnedTime == 0 || p.Time < policy.PinnedTime) {
+			policy.PinnedTime = p.Time
+		}
+	}
+	return policy, err
+}

@@ -1,0 +1,177 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/load"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// A table has one segment for each bytesPerSegment of files that may hold it. Each
+	// segment reads its part of every log file, so more segments mean more requests.
+	bytesPerSegment = 2 << 20
+	maxSegmentCount = 128
+	// The target of a restore starts with one range for each bytesPerRange, so that its load spreads at once.
+	bytesPerRange = 8 << 20
+
+	statusPollInterval = 100 * time.Millisecond
+	splitTimeout       = 5 * time.Second
+)
+
+// Manifest is the document that makes the files of an on-demand backup complete.
+type Manifest struct {
+	BackupName string
+	Time       archive.Second
+	Table      *catalog.Table
+	catalog.Usage
+	// Files holds the items, and then the chunks, under the source table's keys.
+	Files []archive.File
+}
+
+const (
+	backupPrefix = "tables/"
+	// manifestPrefix is apart from the data files, so that listing the backups is cheap.
+	manifestPrefix = "manifests/"
+)
+
+// ListBackupIDs returns the on-demand backups that are complete in location.
+func ListBackupIDs(ctx context.Context, location blob.Location) ([]string, error) {
+	files, err := location.List(ctx, manifestPrefix)
+	ids := make([]string, len(files))
+	for i, file := range files {
+		ids[i] = file.Name[len(manifestPrefix):]
+	}
+	return ids, err
+}
+
+// ReadManifest returns the manifest of an on-demand backup.
+func ReadManifest(ctx context.Context, location blob.Location, id string) (Manifest, error) {
+	return archive.ReadDocument[Manifest](ctx, location, manifestPrefix+id)
+}
+
+func (o *Operation) getScratchPrefix() string { return "scratch/" + o.ID + "/" }
+
+// getFilePrefix returns the prefix of the archive files that o writes.
+func (o *Operation) getFilePrefix() string {
+	if o.Kind == KindBackup {
+		return backupPrefix + o.ID + "/"
+	}
+	return o.getScratchPrefix()
+}
+
+// openView returns the rows that the operation reads.
+func (j *job) openView(ctx context.Context) (*archive.View, error) {
+	location := j.config.Location
+	if j.operation.BackupID != "" {
+		manifest, err := ReadManifest(ctx, location, j.operation.BackupID)
+		return &archive.View{Location: location, Base: manifest.Files}, err
+	}
+	view, err := archive.OpenView(ctx, location, *j.operation.Point)
+	if err != nil {
+		return nil, err
+	}
+	// Only the table's deletion clears a range of its items or chunks.
+	view.IgnoresRangeClears, view.Scratch, view.ScratchPrefix = true, location, j.operation.getScratchPrefix()
+	return view, nil
+}
+
+func (j *job) prepareOperation(ctx context.Context) error {
+	if j.operation.Kind == KindBackup && j.operation.Point == nil {
+		return j.waitForPoint(ctx)
+	}
+	view, err := j.openView(ctx)
+	if err != nil {
+		return err
+	}
+	itemKeys, byteCount := kv.PrefixRange(keys.ItemPrefix(j.operation.Source.ID)), int64(0)
+	chunkKeys := kv.PrefixRange(keys.ChunkPrefix(j.operation.Source.ID))
+	for _, file := range view.Base {
+		if !file.Keys.Intersect(itemKeys).IsEmpty() || !file.Keys.Intersect(chunkKeys).IsEmpty() {
+			byteCount += file.Size
+		}
+	}
+	for _, file := range view.Logs {
+		byteCount += file.Size
+	}
+	nextPhase := phaseChunks
+	if j.operation.BackupID != "" {
+		nextPhase = phaseItems // a backup has its chunks in sorted files already
+	}
+	if j.operation.Kind == KindRestore {
+		if err := j.splitTarget(ctx, roundSegmentCount(byteCount/bytesPerRange)); err != nil {
+			return err
+		}
+	}
+	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
+		operation.SegmentCount = roundSegmentCount(byteCount / bytesPerSegment)
+		return operation.startPhase(transaction, nextPhase)
+	})
+}
+
+// roundSegmentCount returns a power of two, so that the boundaries coincide with those of other splits.
+func roundSegmentCount(estimate int64) int {
+	count := 1
+	for int64(count) < min(estimate, maxSegmentCount) {
+		count *= 2
+	}
+	return count
+}
+
+// waitForPoint fixes the state of an on-demand backup: the first that the continuous
+// backup can restore after the call. Until then, the pin keeps that backup running.
+func (j *job) waitForPoint(ctx context.Context) error {
+	for requestedTime := j.operation.getRequestedTime(); ; {
+		status, err := capture.GetStatus(ctx, j.config.Store)
+		if err != nil {
+			return err
+		}
+		for _, chain := range status.Chains {
+			if chain.LatestTime < requestedTime {
+				continue
+			}
+			return j.claim.Save(ctx, j.claim.State, func(transaction *kv.Transaction) error {
+				j.operation.Point = &archive.Point{Chain: chain, Time: max(requestedTime, status.GetEarliestTime(chain))}
+				if err := j.operation.writePin(transaction); err != nil {
+					return err
+				}
+				return j.operation.write(transaction)
+			})
+		}
+		if !wait.Sleep(ctx, statusPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (j *job) readTarget(ctx context.Context) (target *catalog.Table, err error) {
+	err = jobs.RunTransaction(ctx, j.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
+		target, err = load.ReadCreatingTable(ctx, transaction, j.operation.TargetName, j.operation.TargetID)
+		return err
+	})
+	return target, err
+}
+
+func (j *job) splitTarget(ctx context.Context, rangeCount int) error {
+	target, err := j.readTarget(ctx)
+	splitter := j.config.Store.GetCapabilities().Splitter
+	if err != nil || splitter == nil || rangeCount == 1 {
+		return err
+	}
+	splitKeys := keys.SplitPoints(keys.ItemPrefix(target.ID), rangeCount)
+	for _, index := range target.Indexes {
+		splitKeys = append(splitKeys, keys.SplitPoints(keys.IndexBucketPrefix(index.ID, 0), max(1, rangeCount/4))...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+	defer cancel()
+	_ = splitter.SplitAt(ctx, splitKeys) // Otherwise the store splits the ranges as they grow.
+	return nil
+}

@@ -1,0 +1,195 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// DefaultRetention is the default of Options.Retention.
+const DefaultRetention = 7 * 24 * time.Hour
+
+const (
+	jobsPerNode      = 4
+	maxFailureLength = 1000
+)
+
+// Options is the operator's configuration of backups.
+type Options struct {
+	Location blob.Location
+	Feed     kv.ChangeFeed
+	// Retention is the least time for which the store stays restorable. A table's recovery period can extend it.
+	Retention time.Duration
+	// IsOnDemand runs the continuous backup only while a table or an on-demand backup needs it.
+	IsOnDemand bool
+	// CallPeer passes message to Runner.HandleCall on the API node at address. It may be nil.
+	CallPeer func(ctx context.Context, address string, message []byte) (reply []byte, err error)
+}
+
+// Config holds a Runner's dependencies.
+type Config struct {
+	Options
+	Store      kv.Store
+	Buckets    blob.Buckets
+	ChunkSize  record.ChunkSize
+	ListPeers  func() []string
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Runner is one API node's part in the continuous backup and in operations.
+type Runner struct {
+	config  Config
+	capture *capture.Runner
+	tasks   *jobs.Pool[task]
+}
+
+// task is the state of one job of an operation's current phase.
+type task struct {
+	Kind    Kind
+	ID      string
+	Segment int `json:",omitempty"`
+	// Cursor is the first key of the segment that is not done. The other fields count what precedes it.
+	Cursor    []byte `json:",omitempty"`
+	FileCount int    `json:",omitempty"`
+	catalog.Usage
+}
+
+// NewRunner returns a Runner. It starts no goroutine.
+func NewRunner(config Config) *Runner {
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	r := &Runner{config: config}
+	r.capture = capture.NewRunner(capture.Config{
+		Store: config.Store, Feed: config.Feed, Location: config.Location, UpdatePolicy: r.updatePolicy,
+		ListPeers: config.ListPeers, CallPeer: config.CallPeer, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	r.tasks = jobs.NewPool(jobs.Config[task]{
+		Store: config.Store, Prefix: keys.BackupOperationJobPrefix(""), Concurrency: jobsPerNode,
+		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask,
+	})
+	return r
+}
+
+// Run works until ctx ends.
+func (r *Runner) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { r.capture.Run(ctx) })
+	r.tasks.Run(ctx)
+	running.Wait()
+}
+
+// HandleCall serves Options.CallPeer.
+func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, err error) {
+	return r.capture.HandleCall(ctx, message)
+}
+
+// RequestPoll starts the jobs of a new operation without delay.
+func (r *Runner) RequestPoll() { r.tasks.RequestPoll() }
+
+var (
+	errClusterRestored = errors.New("the cluster was restored from a backup while the operation was in progress")
+	errTargetDeleted   = errors.New("the table was deleted before the restore had finished")
+)
+
+// isPermanent reports whether err fails an operation. Any other error is retried, on any node.
+func isPermanent(err error) bool {
+	for _, permanent := range []error{archive.ErrDamaged, record.ErrCorrupt, record.ErrMissingChunk, item.ErrCorrupt, keys.ErrCorrupt, catalog.ErrTableNotFound, errClusterRestored} {
+		if errors.Is(err, permanent) {
+			return true
+		}
+	}
+	return false
+}
+
+// job is one claim of a task, with its operation as it was at the claim.
+type job struct {
+	*Runner
+	claim     *jobs.Claim[task]
+	operation *Operation
+}
+
+func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
+	j := &job{Runner: r, claim: claim}
+	var status *capture.Status
+	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
+		if j.operation, err = j.readOperation(ctx, transaction); err == nil {
+			status, err = capture.ReadStatus(ctx, transaction)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err = j.runPhase(ctx, status); !isPermanent(err) {
+		return err
+	}
+	if errors.Is(err, catalog.ErrTableNotFound) {
+		err = errTargetDeleted
+	} else {
+		r.config.Logger.Error("a backup, restore or export failed", "table", j.operation.Source.Name, "id", j.operation.ID, "error", err)
+	}
+	failure := fmt.Sprintf("%.*s", maxFailureLength, err)
+	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
+		operation.Failure = failure
+		return operation.startPhase(transaction, phaseFinish)
+	})
+}
+
+func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
+	if point := j.operation.Point; point != nil && j.operation.Failure == "" && !j.operation.IsDeleted {
+		if status.Source != "" && point.Chain.Source != status.Source {
+			return errClusterRestored
+		}
+		// Missing files are damage only if this node's location is the one that the backup is written to.
+		if status.Chain != nil {
+			if err := j.capture.CheckSharedLocation(ctx, status.Chain.ID); err != nil {
+				return err
+			}
+		}
+	}
+	switch j.operation.Phase {
+	case phasePrepare:
+		return j.prepareOperation(ctx)
+	case phaseChunks:
+		return j.copySegment(ctx, keys.ChunkPrefix(j.operation.Source.ID), j.newFileSink(nil))
+	case phaseItems:
+		return j.copyItems(ctx)
+	default:
+		return j.finishOperation(ctx)
+	}
+}
+
+// readOperation checks that the job still exists, which implies that the operation is in the job's phase.
+func (j *job) readOperation(ctx context.Context, transaction *kv.Transaction) (*Operation, error) {
+	if err := j.claim.CheckExists(ctx, transaction); err != nil {
+		return nil, err
+	}
+	return ReadOperation(ctx, transaction, j.claim.State.Kind, j.claim.State.ID)
+}
+
+// finishTask deletes the job, in one transaction with a change of the stored operation.
+func (j *job) finishTask(ctx context.Context, change func(*kv.Transaction, *Operation) error) error {
+	return j.claim.Finish(ctx, func(transaction *kv.Transaction) error {
+		operation, err := j.readOperation(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		return change(transaction, operation)
+	})
+}

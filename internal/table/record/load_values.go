@@ -1,0 +1,23 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+)
+
+// LoadFrom is Load for one image whose chunks are not in a store. getValues is like kv.Store.Get.
+func LoadFrom(getValues func(chunkKeys [][]byte) ([][]byte, error), image *Image) error {
+	chunkKeys := image.AppendChunkKeys(nil)
+	values, err := getValues(chunkKeys)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(values, func(value []byte) bool { return value == nil }); i >= 0 {
+		return fmt.Errorf("%w: key %x", ErrMissingChunk, chunkKeys[i])
+	}
+	if err := image.chunks.decodeValues(values); err != nil {
+		return err
+	}
+	image.Item = Merge(image.Inline, image.chunks.attributes)
+	return nil
+}

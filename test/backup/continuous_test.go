@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
+)
+
+func (s *system) describeHealth() string {
+	findings, err := capture.CheckHealth(s.t.Context(), s.Admin)
+	requireNoError(s.t, err)
+	return fmt.Sprintf("%+v", findings)
+}
+
+func (s *system) waitForHealth(expected string) {
+	s.t.Helper()
+	s.waitUntil("the status has "+expected, func() bool { return strings.Contains(s.describeHealth(), expected) })
+}
+
+const noProblems = "Problems:[]"
+
+func (s *system) listWindows() []restore.Window {
+	windows, err := restore.ListWindows(s.t.Context(), s.location)
+	requireNoError(s.t, err)
+	return windows
+}
+
+func TestShortOutageLeavesNoGapAndLongOneIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		s.waitForHealth("there is no continuous backup")
+		s.startAPINode()
+		s.createTable("accounts")
+		s.setRecovery("accounts", true)
+		// runOutage returns a second within the outage, and the items at it.
+		runOutage := func(label string, duration time.Duration) (archive.Second, []string) {
+			s.location.isDown.Store(true)
+			s.putItems("accounts", 10, label)
+			second := sleepToNextSecond()
+			time.Sleep(duration)
+			s.waitForHealth(errLocationDown.Error())
+			s.location.isDown.Store(false)
+			return second, s.scanItems("accounts", "")
+		}
+		second, items := runOutage("a", wire.MaxHoldAge/3)
+		s.waitForHealth(noProblems)
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "short", second)
+		s.requireItems("short", items)
+
+		lostSecond, lastItems := runOutage("b", wire.MaxHoldAge+time.Minute)
+		s.waitForHealth("the backup has a gap since")
+		s.waitForHealth(noProblems + " Facts:[{Name:Backup ")
+		s.waitForHealth("Last backup gap")
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "lost", lostSecond+2)
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "before", second)
+		s.requireItems("before", items)
+		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "after")
+		s.requireItems("after", lastItems)
+	})
+}
+
+func TestEmptiedLocationStartsANewBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.createTable("accounts")
+		s.putItems("accounts", 10, "a")
+		s.setRecovery("accounts", true)
+		second := sleepToNextSecond()
+		time.Sleep(2500 * time.Millisecond)
+		requireNoError(t, blob.DeleteAll(t.Context(), s.location, ""))
+		s.waitForHealth("no longer holds")
+		s.waitForHealth(noProblems)
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "copy")
+		s.requireItems("copy", s.scanItems("accounts", ""))
+	})
+}
+
+func TestRetentionDeletesOnlyWhatNoTimeNeeds(t *testing.T) {
+	const retention = 2 * time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		// The log's first directory ends a minute after the start.
+		s := startStore(t, 1, 1<<32-wire.VersionsIn(time.Minute), backup.Options{Retention: retention})
+		s.startAPINode()
+		s.createTable("accounts")
+		s.putItems("accounts", 10, "a")
+		s.waitForHealth(noProblems)
+		firstWindow, firstFiles := s.listWindows()[0], append(s.listFiles("ranges/"), s.listFiles("logs/")...)
+		for range 15 {
+			time.Sleep(time.Minute)
+			s.putItems("accounts", 1, "b")
+			window := s.listWindows()[0]
+			if window.EarliestTime != firstWindow.EarliestTime && time.Since(window.EarliestTime.Time()) < retention {
+				t.Fatalf("at %v the backup restores only %v", time.Now().UTC(), window)
+			}
+			if reports := s.verifyBackup(restore.Selection{Time: window.EarliestTime}); len(reports) != 1 || reports[0].ItemCount != 10 {
+				t.Fatalf("the earliest time of %v has %+v, expected 10 items", window, reports)
+			}
+		}
+		for _, file := range firstFiles {
+			if len(s.listFiles(file.Name)) > 0 {
+				t.Errorf("%s has outlived the retention", file.Name)
+			}
+		}
+	})
+}
+
+func TestClockStepsKeepTheBackupRestorable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.createTable("accounts")
+		for round, offset := range []time.Duration{-5 * time.Second, 5 * time.Minute, 0} {
+			s.waitForHealth(noProblems)
+			s.Machines[0].SetClockOffset(offset)
+			s.putItems("accounts", round+1, "a")
+			time.Sleep(20 * time.Second)
+			windows := s.listWindows()
+			if lag := time.Now().Add(offset).Sub(windows[len(windows)-1].LatestTime.Time()); lag < 0 || lag > 3*time.Second {
+				t.Errorf("with the clock offset %v the latest time is %v behind the store's clock", offset, lag)
+			}
+			if reports := s.verifyBackup(restore.Selection{}); reports[0].ItemCount != int64(round+1) {
+				t.Errorf("with the clock offset %v the backup has %+v, expected %d items", offset, reports, round+1)
+			}
+		}
+	})
+}
