@@ -63,13 +63,8 @@ func assembleReport(seen *observation) *Report {
 	activities := report.addAPINodes(seen)
 	report.addNodeProblems(seen)
 	report.addTables(seen.schema, activities)
-	for _, hot := range report.ClusterStatus.HotRanges {
-		content := "keys from " + cmp.Or(hot.BeginPrefix, "the start")
-		if seen.schema != nil {
-			content = seen.schema.describeRange(hot.BeginPrefix, hot.EndPrefix)
-		}
-		report.HotRanges = append(report.HotRanges, HotRange{hot, content})
-	}
+	report.HotRanges = nameRanges(seen.lastSchema, report.ClusterStatus.HotRanges)
+	report.UnavailableRanges = nameRanges(seen.lastSchema, report.ClusterStatus.UnavailableRanges)
 	for _, findings := range seen.findings {
 		report.Details = append(report.Details, findings.Problems...)
 		report.Facts = append(report.Facts, findings.Facts...)
@@ -147,7 +142,7 @@ func (r *Report) addStoreFailure(seen *observation) {
 	hasMismatch := slices.ContainsFunc(r.Nodes, func(node StoreNode) bool { return node.State == stateMismatch })
 	switch {
 	case seen.storeError == nil && seen.readError != nil:
-		r.addProblem(actionReadFails, "the catalog cannot be read: %v", seen.readError)
+		r.addProblem(actionReadFails, "reads from the store fail: %v", seen.readError)
 	case seen.storeError == nil:
 	case seen.readError == nil:
 		r.addProblem(actionNoLeader, "the store serves reads, but its leader did not report its status in time")

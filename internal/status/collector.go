@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,11 +58,13 @@ type observation struct {
 	// store is nil on FoundationDB, or with storeError.
 	store      *wire.ClusterStatus
 	storeError error
-	// schema is nil with readError.
-	schema    *schema
-	readError error
-	findings  []health.Findings
-	directory directory
+	// schema is nil if the catalog cannot be read. lastSchema may then be older, and still names ranges, since ids are never reused.
+	schema, lastSchema *schema
+	readError          error
+	// heartbeatError is the failure to list the API nodes.
+	heartbeatError error
+	findings       []health.Findings
+	directory      directory
 	// answers is keyed by address, and local is this process's report.
 	answers map[string]answer
 	local   *nodeReport
@@ -76,6 +79,7 @@ type answer struct {
 func (c *Collector) Collect(ctx context.Context) *Report {
 	var seen observation
 	c.observeStore(ctx, &seen)
+	seen.readError = cmp.Or(seen.readError, seen.heartbeatError)
 	c.observeNodes(ctx, &seen)
 	return assembleReport(&seen)
 }
@@ -121,10 +125,11 @@ func (c *Collector) observeStore(ctx context.Context, seen *observation) {
 		})
 	}
 	running.Go(func() {
-		seen.directory.APIAddresses, seen.readError = c.readAPIAddresses(ctx)
-		if seen.readError == nil {
-			seen.schema, seen.readError = c.getSchema(ctx)
-		}
+		seen.directory.APIAddresses, seen.heartbeatError = c.readAPIAddresses(ctx)
+	})
+	running.Go(func() {
+		seen.schema, seen.readError = c.getSchema(ctx)
+		seen.lastSchema = c.schema.Load()
 	})
 	seen.findings = make([]health.Findings, len(c.Checks))
 	for index, check := range c.Checks {
@@ -149,8 +154,11 @@ func (c *Collector) getSchema(ctx context.Context) (current *schema, err error) 
 		current, err = readSchema(ctx, transaction)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
 	c.schema.Store(current)
-	return current, err
+	return current, nil
 }
 
 func (c *Collector) observeNodes(ctx context.Context, seen *observation) {
@@ -162,7 +170,7 @@ func (c *Collector) observeNodes(ctx context.Context, seen *observation) {
 		if seen.storeError != nil {
 			seen.directory.StoreNodes = known.StoreNodes
 		}
-		if seen.readError != nil {
+		if seen.heartbeatError != nil {
 			seen.directory.APIAddresses = known.APIAddresses
 		}
 	}

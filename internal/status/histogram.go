@@ -64,10 +64,11 @@ func (h histogram) getTotal() (total float64) {
 // estimateQuantile returns the middle of the quantile's bucket in seconds, or nil if h is empty.
 func (h histogram) estimateQuantile(quantile float64) *float64 {
 	buckets := slices.Sorted(maps.Keys(h))
-	remaining := quantile * h.getTotal()
-	for position, bucket := range buckets {
+	// The margin keeps rounding errors from choosing between two buckets when the rank is at their boundary.
+	remaining := quantile * h.getTotal() * (1 - 1e-9)
+	for _, bucket := range buckets {
 		remaining -= h[bucket]
-		if remaining <= 0 || position == len(buckets)-1 {
+		if remaining < 0 {
 			return new(math.Exp2((float64(bucket) - 0.5) / bucketsPerDoubling))
 		}
 	}

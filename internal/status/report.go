@@ -16,11 +16,13 @@ type Report struct {
 	Facts         []health.Fact `json:"facts"`
 
 	// Traffic is the sum over the APINodes that answered, or nil if none did.
-	Traffic   *Traffic    `json:"traffic"`
-	APINodes  []APINode   `json:"api_nodes"`
-	Nodes     []StoreNode `json:"nodes"`
-	Tables    []Table     `json:"tables"`
-	HotRanges []HotRange  `json:"hot_ranges"`
+	Traffic   *Traffic     `json:"traffic"`
+	APINodes  []APINode    `json:"api_nodes"`
+	Nodes     []StoreNode  `json:"nodes"`
+	Tables    []Table      `json:"tables"`
+	HotRanges []NamedRange `json:"hot_ranges"`
+	// UnavailableRanges holds the first of the ranges that have no current replica.
+	UnavailableRanges []NamedRange `json:"unavailable_ranges,omitempty"`
 }
 
 // Traffic describes the calls of the last few seconds.
@@ -114,8 +116,8 @@ type Consumer struct {
 	LagSeconds float64 `json:"lag_seconds"`
 }
 
-// HotRange is a busy key range.
-type HotRange struct {
+// NamedRange is a key range.
+type NamedRange struct {
 	wire.RangeStatus
 	// Content names the tables, indexes and streams in the range.
 	Content string `json:"content"`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -84,6 +85,18 @@ func listNamedSpans(descriptors []*catalog.Table) []namedSpan {
 	}
 	tokens := namedSpan{kv.Range{Begin: keys.TokenShardPrefix(0), End: kv.PrefixRange(keys.TokenShardPrefix(255)).End}, "idempotency tokens"}
 	return append(append(primary, tokens), secondary...)
+}
+
+// nameRanges falls back on the key prefixes if current is nil.
+func nameRanges(current *schema, ranges []wire.RangeStatus) (named []NamedRange) {
+	for _, keyRange := range ranges {
+		content := "keys from " + cmp.Or(keyRange.BeginPrefix, "the start")
+		if current != nil {
+			content = current.describeRange(keyRange.BeginPrefix, keyRange.EndPrefix)
+		}
+		named = append(named, NamedRange{keyRange, content})
+	}
+	return named
 }
 
 // describeRange names the content of the range between two hexadecimal key prefixes.

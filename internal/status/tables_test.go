@@ -3,6 +3,7 @@ package status
 import (
 	"testing"
 
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -11,6 +12,9 @@ func TestRangeIsNamedByItsContent(t *testing.T) {
 		{ID: 1, Name: "accounts", Stream: &catalog.Stream{ID: 4}},
 		{ID: 2, Name: "payments", Indexes: []*catalog.Index{{ID: 3, Name: "by-state"}}},
 	})}
+	lost := wire.RangeStatus{BeginPrefix: "1002", EndPrefix: "1003", Replicas: []string{"store-1", "store-2"}}
+	report := assembleReport(&observation{store: &wire.ClusterStatus{UnavailableRanges: []wire.RangeStatus{lost}}, lastSchema: &current})
+	requireText(t, report, "UNAVAILABLE RANGE REPLICAS table payments store-1 store-2")
 	for _, test := range []struct{ begin, end, expected string }{
 		{"110300c00000", "110301000000", "index by-state of payments"},
 		{"1001", "1002", "table accounts"},

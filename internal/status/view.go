@@ -55,7 +55,7 @@ func (s *Section) addRow(hasProblem bool, cells ...string) {
 
 // BuildView formats r.
 func (r *Report) BuildView() View {
-	sections := []Section{r.formatAPINodes(), r.formatStoreNodes(), r.formatTables(), r.formatHotRanges()}
+	sections := []Section{r.formatUnavailableRanges(), r.formatAPINodes(), r.formatStoreNodes(), r.formatTables(), r.formatHotRanges()}
 	return View{
 		IsHealthy: r.IsHealthy, Headline: r.formatHeadline(), Problems: r.Details, Facts: append(r.listFacts(), r.Facts...),
 		Sections: slices.DeleteFunc(sections, func(section Section) bool { return len(section.Rows) == 0 }),
@@ -98,6 +98,11 @@ func (r *Report) listFacts() (facts []health.Fact) {
 	addFact("Sequencer", "leader %s, term %d, %d of %d voters active", r.Leader, r.Term, r.ActiveVoterCount, r.TargetVoterCount)
 	addFact("Ranges", "%d with %d replicas; %d moving, %d under-replicated, %d unavailable",
 		r.RangeCount, r.ReplicationFactor, r.MovingRangeCount, r.UnderReplicatedRangeCount, r.UnavailableRangeCount)
+	for _, node := range r.Nodes {
+		if node.HandoffBytes > 0 {
+			addFact("Kept for "+node.Name, "%s of writes that it has missed", formatBytes(node.HandoffBytes))
+		}
+	}
 	return facts
 }
 
@@ -138,7 +143,7 @@ func (r *Report) formatStoreNodes() Section {
 }
 
 func (r *Report) formatTables() Section {
-	section := Section{Title: "Tables", TextColumnCount: 3, Headings: []string{"Table", "Index", "Stream consumers", "Items", "Size"}}
+	section := Section{Title: "Tables, with sizes from the last background measurement", TextColumnCount: 3, Headings: []string{"Table", "Index", "Stream consumers", "Items", "Size"}}
 	formatUsage := func(usage *Usage) []string {
 		if usage == nil {
 			return nil
@@ -172,6 +177,14 @@ func describeConsumers(table *Table) (text string, hasProblem bool) {
 	default:
 		return formatSeconds(consumer.LagSeconds) + " behind", consumer.isLagging()
 	}
+}
+
+func (r *Report) formatUnavailableRanges() Section {
+	section := Section{Title: "Unavailable ranges", TextColumnCount: 2, Headings: []string{"Unavailable range", "Replicas"}}
+	for _, lost := range r.UnavailableRanges {
+		section.addRow(true, lost.Content, strings.Join(lost.Replicas, " "))
+	}
+	return section
 }
 
 func (r *Report) formatHotRanges() Section {

@@ -52,7 +52,8 @@ function createSection({ title, headings, text_column_count, rows }) {
 /** @type {(problem: Problem) => HTMLElement} */
 function createProblem({ message, action, warning }) {
   const label = createElement("b", warning ? "warning" : "unhealthy", warning ? `Warning: ${message}` : message);
-  return createElement("li", "", label, createElement("div", "", action));
+  const actionParts = action.split("`").map((text, index) => (index % 2 ? createElement("code", "", text) : text));
+  return createElement("li", "", label, createElement("div", "", ...actionParts));
 }
 
 /**
