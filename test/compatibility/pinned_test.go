@@ -24,7 +24,9 @@ const maxPinnedValueSize = 200
 
 var (
 	uuidPattern = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
-	chunkClass  = keys.ChunkPrefix(0)[0]
+	// Whether a write has a load sample depends on its random chunk ids.
+	loadSamplePrefix = keys.LoadSample([keys.StreamPositionSize]byte{})[:2]
+	chunkClass       = keys.ChunkPrefix(0)[0]
 )
 
 // recordingStore lists the mutations of each commit. Versionstamps are not filled in
@@ -44,6 +46,9 @@ func (s *recordingStore) Commit(ctx context.Context, request *kv.CommitRequest) 
 	}
 	var lines []string
 	for _, mutation := range request.Mutations {
+		if bytes.HasPrefix(mutation.Key, loadSamplePrefix) {
+			continue
+		}
 		lines = append(lines, fmt.Sprintf("  %x %d %s", s.maskChunkIDs(mutation.Key), mutation.Kind, s.formatValue(mutation)))
 	}
 	slices.Sort(lines)
