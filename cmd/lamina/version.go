@@ -36,6 +36,7 @@ var formats = []format{
 	{"PartiQL NextToken", 1, "partiql/cursor.go"},
 	{"Token record", 2, "table/token/record.go"},
 	{"API node heartbeat", 1, "table/hotkey/peers.go"},
+	{"API node load report", 1, "admission/exchange.go"},
 	{"Backup files", 1, "backup/archive/doc.go"},
 	{"Protocol between nodes", 5, "rpc/preface.go"},
 	{"Forwarded write", 2, "table/write/forward.go"},

@@ -37,6 +37,9 @@ func TestFormatVersionsMatchSourceAndChangelog(t *testing.T) {
 
 func TestEveryDeclaredFormatIsListed(t *testing.T) {
 	laminatest.RequireNoError(t, fs.WalkDir(os.DirFS("../../internal"), ".", func(path string, _ fs.DirEntry, err error) error {
+		if path == "bench" { // No node reads the benchmark's reports.
+			return fs.SkipDir
+		}
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err
 		}
