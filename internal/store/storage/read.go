@@ -46,6 +46,7 @@ type reader struct {
 	// bulkSlots bounds the bulk calls that execute at once, so that they leave a thread
 	// for small reads, the applier and the sequencer.
 	bulkSlots chan struct{}
+	timer     operationTimer
 
 	mu          sync.Mutex
 	workerCount int

@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// Operations that take slowOperationTime on average wait for the disk. Cached ones take a fifth of that.
+	slowOperationTime = 50 * time.Microsecond
+	targetPartTime    = 250 * time.Microsecond
+	maxPartCount      = 16
+	// The mean covers about the last meanWindow operations.
+	meanWindow = 1024
+)
+
+// operationTimer estimates the time of one read operation. It may lose concurrent updates.
+type operationTimer struct{ meanNanoseconds atomic.Int64 }
+
+func (t *operationTimer) recordOperations(count int, elapsed time.Duration) {
+	mean := t.meanNanoseconds.Load()
+	t.meanNanoseconds.Store((mean*meanWindow + int64(elapsed)) / int64(meanWindow+count))
+}
+
+// choosePartSize returns how many operations of a call one goroutine should execute.
+func (t *operationTimer) choosePartSize(operationCount int) int {
+	mean := time.Duration(t.meanNanoseconds.Load())
+	if mean < slowOperationTime {
+		return operationCount
+	}
+	return max(int(targetPartTime/mean), (operationCount+maxPartCount-1)/maxPartCount)
+}
+
+// executeConcurrently sets w.response. A call carries the reads of many clients, and in sequence
+// each would wait for the disk reads of all the others. While operations are slow, the call is
+// therefore divided into parts, whose disk reads overlap.
+func (w *readWorker) executeConcurrently(operations []wire.ReadOperation) error {
+	partSize := w.timer.choosePartSize(len(operations))
+	if partSize >= len(operations) {
+		return w.executeTimed(operations, maxResponseBytes)
+	}
+	parts := slices.Collect(slices.Chunk(operations, partSize))
+	for len(w.helpers) < len(parts)-1 {
+		w.helpers = append(w.helpers, &readWorker{reader: w.reader})
+	}
+	helpers, errs := w.helpers[:len(parts)-1], make([]error, len(parts))
+	var running sync.WaitGroup
+	for i, helper := range helpers {
+		running.Go(func() { errs[i+1] = helper.executeTimed(parts[i+1], maxResponseBytes/len(parts)) })
+	}
+	errs[0] = w.executeTimed(parts[0], maxResponseBytes/len(parts))
+	running.Wait()
+	for _, helper := range helpers {
+		w.response = append(w.response, helper.response...)
+		if cap(helper.response) > maxRetainedBytes/maxPartCount {
+			helper.response = nil
+		}
+	}
+	return cmp.Or(errs...)
+}
+
+func (w *readWorker) executeTimed(operations []wire.ReadOperation, byteLimit int) error {
+	startTime := time.Now()
+	err := w.executeOperations(operations, byteLimit)
+	w.timer.recordOperations(len(operations), time.Since(startTime))
+	return err
+}
