@@ -12,9 +12,14 @@ import (
 )
 
 const (
+	// cheapFlushInterval applies while the data is small. Afterwards compactions cost more
+	// with each flush, which then waits for a full buffer or wire.FlushInterval.
+	cheapFlushInterval = 10 * time.Second
 	// minFlushInterval spaces early flushes, each of which adds a level-0 sublevel.
 	minFlushInterval  = 250 * time.Millisecond
 	stallPollInterval = 10 * time.Millisecond
+	// minBufferMemory is the least memory that the write buffers may hold together.
+	minBufferMemory = 128 << 20
 	// A write buffer is full at maxClearedSpans, each of which slows the next range clear.
 	maxClearedSpans = 1024
 )
@@ -41,6 +46,14 @@ type flusher struct {
 	err error
 
 	backlogPercent int
+	// retired holds the flushed buffers that snapshots may still refer to, oldest first.
+	retired []retiredBuffer
+}
+
+// retiredBuffer is a flushed write buffer, to which no snapshot after lastVersion refers.
+type retiredBuffer struct {
+	lastVersion kv.Version
+	size        int
 }
 
 type flushResult struct {
@@ -52,8 +65,15 @@ func newFlusher(database *engine.DB, state appliedState, id wire.NodeID) flusher
 	const phaseCount = 16 // staggers the flushes of nodes that start together
 	return flusher{
 		active: &writebuffer.Buffer{}, base: database.AcquireSnapshot(), durableVersion: state.version, incomplete: state.missing,
-		dueTime: time.Now().Add(wire.FlushInterval * time.Duration(1+id*7%phaseCount) / phaseCount),
+		dueTime: time.Now().Add(getFlushInterval(database) * time.Duration(1+id*7%phaseCount) / phaseCount),
 	}
+}
+
+func getFlushInterval(database *engine.DB) time.Duration {
+	if database.GetStats().HasCostlyCompactions {
+		return wire.FlushInterval
+	}
+	return cheapFlushInterval
 }
 
 func (f *flusher) addMutations(mutations []kv.Mutation) {
@@ -101,7 +121,28 @@ func (a *applier) startFlushIfDue() {
 	}
 }
 
+// limitBufferMemory ends the oldest snapshots early while the write buffers exceed their
+// share of the memory. That happens only if a buffer fills within about kv.TransactionLifetime,
+// as in a bulk load on a small machine. A slow transaction then restarts, and the node survives.
+func (a *applier) limitBufferMemory() {
+	f := &a.flusher
+	size := f.active.GetSize() + f.frozen.GetSize()
+	for _, buffer := range f.retired {
+		size += buffer.size
+	}
+	limit := max(2*a.database.GetSizes().BufferBytes, minBufferMemory)
+	for len(f.retired) > 0 && f.retired[0].lastVersion < a.version {
+		oldest := f.retired[0]
+		if size <= limit && a.version-oldest.lastVersion <= wire.VersionsIn(kv.TransactionLifetime+expiryGranularity) {
+			return
+		}
+		a.history.expireBefore(oldest.lastVersion + 1)
+		f.retired, size = f.retired[1:], size-oldest.size
+	}
+}
+
 func (a *applier) startFlushIfFull() {
+	a.limitBufferMemory()
 	if f := &a.flusher; f.finished == nil && (f.active.GetSize() >= a.database.GetSizes().BufferBytes || len(f.cleared) >= maxClearedSpans) {
 		a.startFlush()
 	}
@@ -116,7 +157,7 @@ func (a *applier) startFlush() {
 	f.active, f.cleared = &writebuffer.Buffer{}, nil
 	f.nextDurableVersion, f.nextIncomplete = a.version, a.missing
 	f.startTime = time.Now()
-	f.dueTime = f.startTime.Add(wire.FlushInterval)
+	f.dueTime = f.startTime.Add(getFlushInterval(a.database))
 	a.copier.observeFlushStart()
 	a.workers.Go(func() {
 		if err := a.database.Flush(frozen, state.encode()); err != nil {
@@ -134,6 +175,7 @@ func (a *applier) finishFlush(result flushResult) {
 	if f.err != nil {
 		return
 	}
+	f.retired = append(f.retired, retiredBuffer{a.version, f.frozen.GetSize()})
 	f.base.Release()
 	f.base, f.frozen = result.base, engine.Layer{}
 	f.durableVersion, f.incomplete = f.nextDurableVersion, f.nextIncomplete

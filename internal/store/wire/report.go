@@ -11,7 +11,7 @@ import (
 const ReportInterval = 200 * time.Millisecond
 
 // FlushInterval is the longest time between the flushes of a healthy storage node.
-const FlushInterval = 10 * time.Second
+const FlushInterval = 30 * time.Second
 
 // Report is a store node's heartbeat.
 type Report struct {

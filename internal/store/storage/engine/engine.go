@@ -114,7 +114,8 @@ func (db *DB) openTree() error {
 		return err
 	}
 	if usage, err := db.disk.GetDiskUsage(directory); err == nil { // the node's report fails on an error
-		sizes.FileBytes = min(sizes.FileBytes, max(int64(usage.TotalBytes/diskToFileRatio), minFileBytes))
+		limit := max(int64(usage.TotalBytes/diskToFileRatio), minFileBytes)
+		sizes.FileBytes, sizes.MaxFileBytes = min(sizes.FileBytes, limit), min(sizes.MaxFileBytes, 4*limit)
 	}
 	options := newPebbleOptions(*sizes)
 	options.FS = db.fs

@@ -39,7 +39,7 @@ type testDB struct {
 
 func newTestSizes() Sizes {
 	sizes := NewSizes(1<<20, 0)
-	sizes.FileBytes, sizes.BlockBytes = 16<<10, 1<<10
+	sizes.FileBytes, sizes.MaxFileBytes, sizes.BlockBytes = 16<<10, 64<<10, 1<<10
 	return sizes
 }
 

@@ -9,13 +9,20 @@ import (
 )
 
 const (
-	// A write buffer gets 1 / bufferDivisor of the memory budget. Two are in memory
-	// for part of the time, and the garbage collector needs room too.
-	bufferDivisor  = 6
+	// A write buffer gets 1 / bufferDivisor of the memory budget, and the block cache the budget less
+	// two buffers: snapshots keep the last one for some seconds, and the garbage collector needs room.
+	bufferDivisor  = 4
 	minBufferBytes = 256 << 10
-	maxBufferBytes = 384 << 20
-	// The block cache gets the memory budget less this many write buffers.
-	reservedBufferCount = 3
+	// maxBufferBytes holds wire.FlushInterval of a node's peak. It bounds the replay after a crash.
+	maxBufferBytes = 1 << 30
+	// A full buffer, of which about a sixth reaches the LSM tree, is flushed to about 20 tables.
+	// With fewer, each overlaps too much of the base level.
+	bufferToFileRatio   = 128
+	minFlushedFileBytes = 512 << 10
+	// maxFileBytes keeps a table's filter, which is read whole, and the span of its damage small.
+	maxFileBytes = 32 << 20
+	// Each level is levelRatio times the one above it.
+	levelRatio = 5
 	// maxRunsPerFlush bounds the run files of a full buffer, each of which costs a sync.
 	maxRunsPerFlush = 1024
 	// Files shrink to 1 / diskToFileRatio of a small disk, so that a compaction fits in its reserve.
@@ -31,9 +38,9 @@ type Sizes struct {
 	CacheBytes  int64
 	// BaseLevelBytes is the target size of the level that level 0 is compacted into.
 	BaseLevelBytes int64
-	// FileBytes is the target size of a flushed table file.
-	FileBytes  int64
-	BlockBytes int
+	// FileBytes is the target size of a flushed table. It doubles with each level, up to MaxFileBytes.
+	FileBytes, MaxFileBytes int64
+	BlockBytes              int
 	// SublevelCount is the number of flushes after which level 0 is compacted.
 	SublevelCount int
 	// MinRunBytes is the least that a flush must append to a sequence to get a run file.
@@ -46,9 +53,10 @@ func NewSizes(memoryBytes int64, phase int) Sizes {
 	bufferBytes := min(max(memoryBytes/bufferDivisor, minBufferBytes), maxBufferBytes)
 	return Sizes{
 		BufferBytes:    int(bufferBytes),
-		CacheBytes:     max(memoryBytes-reservedBufferCount*bufferBytes, memoryBytes/2),
-		BaseLevelBytes: 6 * bufferBytes,
-		FileBytes:      8 << 20,
+		CacheBytes:     max(memoryBytes-2*bufferBytes, memoryBytes/2),
+		BaseLevelBytes: bufferBytes * 3 / 2,
+		FileBytes:      max(bufferBytes/bufferToFileRatio, minFlushedFileBytes),
+		MaxFileBytes:   maxFileBytes,
 		BlockBytes:     16 << 10,
 		SublevelCount:  7 + phase%4,
 		MinRunBytes:    int(bufferBytes / maxRunsPerFlush),
@@ -64,11 +72,14 @@ func newPebbleOptions(sizes Sizes) *pebble.Options {
 		MaxOpenFiles:       16384,
 		// Pebble's own write stalls cannot be cancelled, so the caller stalls instead.
 		L0StopWritesThreshold:      1 << 20,
+		L0CompactionFileThreshold:  2000,                    // only sublevels should count
 		L0CompactionThreshold:      2 * sizes.SublevelCount, // Pebble compacts at half as many sublevels
 		LBaseMaxBytes:              sizes.BaseLevelBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
-	options.TargetFileSizes[0] = sizes.FileBytes
+	for depth := range options.TargetFileSizes {
+		options.TargetFileSizes[depth] = min(sizes.FileBytes<<depth, sizes.MaxFileBytes)
+	}
 	options.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
 		BlockSize:      sizes.BlockBytes,
 		IndexBlockSize: 4 * sizes.BlockBytes,
@@ -79,7 +90,10 @@ func newPebbleOptions(sizes Sizes) *pebble.Options {
 	// A second compaction starts only when one falls behind. The debt includes the whole base level.
 	options.Experimental.L0CompactionConcurrency = 14
 	options.Experimental.CompactionDebtConcurrency = uint64(4 * options.LBaseMaxBytes)
+	options.Experimental.LevelMultiplier = levelRatio
+	// Compactions for the sake of reads rewrite much to gain little, since scans seek past runs of tombstones.
 	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	return options
 }
 

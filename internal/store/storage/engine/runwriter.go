@@ -9,9 +9,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// A run file ends at runToFileRatio times Sizes.FileBytes, so that trimming frees space in small steps.
-const runToFileRatio = 4
-
 // getSequence returns the name of the append sequence of key, or nil if it is in none.
 func getSequence(key []byte) []byte {
 	if len(key) < kv.AppendPrefixSize || key[0] != kv.AppendClass {
@@ -74,7 +71,7 @@ func (w *runWriter) addRow(key, value []byte) error {
 }
 
 func (w *runWriter) isFileFull() bool {
-	return w.writer != nil && w.writer.Raw().EstimatedSize() >= runToFileRatio*uint64(w.db.config.Sizes.FileBytes)
+	return w.writer != nil && w.writer.Raw().EstimatedSize() >= uint64(w.db.config.Sizes.MaxFileBytes)
 }
 
 func (w *runWriter) drainPending(addRow func(key, value []byte) error) error {
