@@ -29,7 +29,7 @@ const EnvironmentVariable = "LAMINA_RUNTIME_TUNING"
 // is small, and would be collected several times a second.
 const ballastBytes = 256 << 20
 
-var heapBallast []byte
+var heapBallast []byte //nolint:unused // it is only kept alive
 
 // Apply tunes the process, or makes sure that it is not tuned. Call it once, before
 // the process does anything else: without isEnabled it may execute the program again.
