@@ -87,3 +87,16 @@ func TestUnsentResponseHoldsMemoryUntilItsRelease(t *testing.T) {
 		laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(mebibyte, 0)))
 	})
 }
+
+func TestCallThatGrowsLargeDelaysNoModerateOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{})
+		gate.setRate(initialRate)
+		laminatest.RequireNoError(t, runCall(gate, Caller{}, func(ctx context.Context) error {
+			return errors.Join(Spend(ctx, 2*SmallCallCost), Prepay(ctx, initialRate))
+		}))
+		start := time.Now()
+		laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(2*SmallCallCost, 0)))
+		laminatest.RequireEqual(t, "wait of the moderate call", time.Since(start), 0)
+	})
+}

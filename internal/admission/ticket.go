@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -158,13 +159,16 @@ func SkipPacing(ctx context.Context) {
 	}
 }
 
-// reserve covers a total cost. Only the step that makes a call a bulk call waits. A later
-// one that finds no memory is refused, because calls that wait while they hold memory
-// could wait for each other.
+// reserve covers a total cost. A step waits only if it moves the call to a costlier class,
+// and the call then gives up its reservation. Any other step that finds no memory is
+// refused, because calls that wait while they hold memory could wait for each other.
 func (t *Ticket) reserve(total, usedBytes int64) error {
 	switch {
 	case t.isFinished || total <= t.reserved:
 		return nil
+	case t.isBulk && t.class == classModerate && total > maxModerateCost:
+		t.gate.settleReservation(t, 0)
+		t.reserved = 0
 	case t.isBulk:
 		return t.gate.growReservation(t, total)
 	case total <= SmallCallCost && t.caller.Priority != PriorityLow:
@@ -175,6 +179,8 @@ func (t *Ticket) reserve(total, usedBytes int64) error {
 	if deadline, hasDeadline := t.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
+	// Without the jitter, calls that arrived together would be refused and retried together for good.
+	timeout -= time.Duration(rand.Float64() * float64(timeout) / 3)
 	return t.gate.admitBulk(t, total, usedBytes, timeout)
 }
 
