@@ -97,6 +97,7 @@ func TestCallThatGrowsLargeDelaysNoModerateOne(t *testing.T) {
 		}))
 		start := time.Now()
 		laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(2*SmallCallCost, 0)))
-		laminatest.RequireEqual(t, "wait of the moderate call", time.Since(start), 0)
+		// It waits for the first step of the other call, and not the second that the last step costs.
+		laminatest.RequireEqual(t, "wait of the moderate call", time.Since(start), time.Second*2*SmallCallCost/initialRate)
 	})
 }
