@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
@@ -132,6 +133,42 @@ func TestPageFetchedBeforeALossIsDiscarded(t *testing.T) {
 	})
 }
 
+func TestCopyWaitsUntilTheClearOfAnEarlierLossIsFlushed(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		second := h.startNode(2, vfs.NewMem())
+		h.commitMutations(parseSet("a=1"))
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		h.runIdleTicks(time.Second)
+		h.changeTopology(newLogFailureChange()) // its flush delays the next one beyond gainDelay
+		time.Sleep(5 * time.Millisecond)
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}))
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		for range time.Second / stepInterval {
+			h.changeTopology()
+			time.Sleep(stepInterval)
+		}
+		second.expectRows(h.changeTopology(), allKeys, "a=1")
+	})
+}
+
+func TestPageIngestedBeforeALossIsDiscarded(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		second := h.startNode(2, vfs.NewMem())
+		h.loadRows()
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		for testutil.ToFloat64(second.metrics.copiedBytes) == 0 {
+			h.changeTopology()
+			time.Sleep(100 * time.Microsecond)
+		}
+		h.changeTopology(newAssignChange("", []wire.NodeID{1})) // within the pause after the ingestion
+		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
+		h.runIdleTicks(2 * time.Second)
+		if mismatches := h.compareReplicas(); len(mismatches) > 0 {
+			h.t.Fatal(mismatches)
+		}
+	})
+}
+
 // copyRow replaces the keys that start with key by a page that holds only that row.
 func (n *localNode) copyRow(key []byte) {
 	span := kv.PrefixRange(key)
@@ -160,17 +197,24 @@ func TestPageWrittenAfterAFlushOfItsVersionIsVisible(t *testing.T) {
 	}
 }
 
-func TestPageWrittenBeforeAnEmptySpanSearchIsVisible(t *testing.T) {
-	n, nextIndex := newLocalNode(t, vfs.NewMem(), "/storage", 64<<20), 0
-	n.advanceQueue(&nextIndex, 2000)
-	n.scanQueueHead()
-	n.copyRow([]byte("queue-000000500"))
-	for range 3 {
-		n.advanceSearch()
-		n.commitStep(encodeMutations(parseSet("other=1")))
-	}
-	if rows := formatRows(n.scanQueueHead().Rows); len(n.emptySpans.spans) == 0 || rows[1] != "queue-000000500=" {
-		t.Errorf("rows %q with empty spans %q", rows[:2], n.emptySpans.spans)
+func TestPageIsVisibleWheneverAnEmptySpanSearchRuns(t *testing.T) {
+	for searchStepCount := range 3 { // before the page: none, the start, and the end of the search
+		n, nextIndex := newLocalNode(t, vfs.NewMem(), "/storage", 64<<20), 0
+		n.advanceQueue(&nextIndex, 2000)
+		n.scanQueueHead()
+		for range searchStepCount {
+			n.advanceSearch()
+			n.workers.Wait()
+		}
+		n.copyRow([]byte("queue-000000500"))
+		for range 3 {
+			n.advanceSearch()
+			n.commitStep(encodeMutations(parseSet("other=1")))
+			n.scanQueueHead()
+		}
+		if rows := formatRows(n.scanQueueHead().Rows); (len(n.emptySpans.spans) == 0 && searchStepCount != 1) || rows[1] != "queue-000000500=" {
+			t.Errorf("searchStepCount=%d: rows %q with empty spans %q", searchStepCount, rows[:2], n.emptySpans.spans)
+		}
 	}
 }
 

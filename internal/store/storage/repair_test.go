@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -103,17 +105,38 @@ func TestDamagedKeysAreKeptUntilAnotherReplicaConfirmsThem(t *testing.T) {
 }
 
 func TestRepairSurvivesPowerLossAtAnyStep(t *testing.T) {
-	for _, delay := range []time.Duration{1, 3, 5, 8, 100, 255, 260, 300} {
-		runWithCorruptBlock(t, func(h *harness, first, _ *testNode) {
-			first.readCorruptBlock()
-			h.commitMutations(kv.ClearRange(kv.Range{Begin: getRowKey(1020), End: getRowKey(1025)}))
-			time.Sleep(delay * time.Millisecond)
-			first = h.startNode(1, first.cutPower())
+	runWithCorruptBlock(t, func(h *harness, first, _ *testNode) {
+		first.stop()
+		var mu sync.Mutex
+		var images []vfs.FS // of the disk before each sync
+		disk := first.config.FS.(*vfs.MemFS)
+		first = h.startNode(1, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+				images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		})))
+		mu.Lock()
+		images = nil
+		mu.Unlock()
+		first.readCorruptBlock()
+		for index := 1000; index < 1060; index += 12 { // some page ends inside the corrupt block
+			h.changeTopology(wire.Change{Split: getRowKey(index)})
+		}
+		h.commitMutations(kv.ClearRange(kv.Range{Begin: getRowKey(1020), End: getRowKey(1025)}))
+		h.runIdleTicks(2 * time.Second)
+		first.stop()
+		for _, image := range images {
+			first = h.startNode(1, image)
+			h.runIdleTicks(time.Second)
 			_ = first.scanCorruptBlock() // it fails if the restart has forgotten the damage
-			h.runIdleTicks(3 * time.Second)
+			h.runIdleTicks(2 * time.Second)
 			first.expectRepaired()
-		})
-	}
+			first.stop()
+		}
+	})
 }
 
 // Ranges come and go at random, with writes, range clears, append sequences and power losses in between.
