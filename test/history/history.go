@@ -12,10 +12,11 @@ import (
 
 const formatVersion = 1
 
-// History is the record of a run. Times count from the start of the run.
+// History is the record of a run. Durations count from StartTime.
 type History struct {
-	Format int    `json:"format"`
-	Seed   uint64 `json:"seed"`
+	Format    int       `json:"format"`
+	Seed      uint64    `json:"seed"`
+	StartTime time.Time `json:"start_time"`
 	// Deadline, if not zero, is the longest time that an attempt may take.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 	// LoadStart and LoadEnd bound the time in which clients started calls.

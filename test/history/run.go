@@ -115,7 +115,7 @@ func (r *Run) Finish(ctx context.Context) (*History, error) {
 	defer r.Close()
 	defer r.cancelCallsAfter(ctx)()
 	h := &History{
-		Format: formatVersion, Seed: r.seed, Deadline: r.config.Deadline,
+		Format: formatVersion, Seed: r.seed, StartTime: r.startTime, Deadline: r.config.Deadline,
 		HasKindIndex: r.config.HasKindIndex, StreamRetention: r.config.StreamRetention, LoadStart: r.loadStart, LoadEnd: r.getElapsedTime(),
 	}
 	r.stopLoad()
@@ -154,7 +154,7 @@ func (h *History) listFinalScans() (scans []Scan) {
 // maxSegmentCount bounds the segments of a final scan. The seed selects their count.
 const maxSegmentCount = 3
 
-func (r *Run) scanSegment(scan *Scan, segment, segmentCount int) error {
+func (r *recorder) scanSegment(scan *Scan, segment, segmentCount int) error {
 	body := r.encodeScan(scan)
 	if segmentCount > 1 {
 		body["Segment"], body["TotalSegments"] = segment, segmentCount

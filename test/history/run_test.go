@@ -53,21 +53,24 @@ func (l *lossyTransport) Send(ctx context.Context, _ int, request Request) (Resp
 	return response, nil
 }
 
+// recordWorkload must be called in a bubble.
+func recordWorkload(t *testing.T, transport *lossyTransport) *History {
+	transport.handler = protocol.NewHandler(table.NewService(table.Config{Store: kvtest.NewModel()}))
+	transport.random = rand.New(rand.NewPCG(1, 1))
+	run, err := Start(t.Context(), Config{Transport: transport, NodeCount: 2, Seed: 1, HasKindIndex: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(2 * time.Second)
+	recorded, err := run.Finish(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return recorded
+}
+
 func checkWorkload(t *testing.T, transport *lossyTransport) (report *Report) {
-	synctest.Test(t, func(t *testing.T) {
-		transport.handler = protocol.NewHandler(table.NewService(table.Config{Store: kvtest.NewModel()}))
-		transport.random = rand.New(rand.NewPCG(1, 1))
-		run, err := Start(t.Context(), Config{Transport: transport, NodeCount: 2, Seed: 1, HasKindIndex: true})
-		if err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(2 * time.Second)
-		recorded, err := run.Finish(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		report = Check(recorded)
-	})
+	synctest.Test(t, func(t *testing.T) { report = Check(recordWorkload(t, transport)) })
 	return report
 }
 
@@ -85,5 +88,25 @@ func TestWorkloadDetectsDefectiveServer(t *testing.T) {
 		if report := checkWorkload(t, transport); report[promise].ViolationCount == 0 {
 			t.Errorf("expected a violation of %q:\n%v", promise, report)
 		}
+	}
+}
+
+// The store stands for a restored one. It has the state at the end of the load.
+func TestRestoredStateMustBeThatOfItsTime(t *testing.T) {
+	for _, test := range []struct {
+		loadPercent              time.Duration
+		dropsTokens, isViolation bool
+	}{{200, false, false}, {50, false, true}, {200, true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := &lossyTransport{}
+			recorded := recordWorkload(t, transport)
+			transport.dropsTokens = test.dropsTokens
+			time.Sleep(recorded.LoadEnd)
+			if err := recorded.AddRestoredState(t.Context(), transport, recorded.StartTime.Add(recorded.LoadEnd*test.loadPercent/100), time.Millisecond); err != nil && !test.isViolation {
+				t.Fatal(err)
+			} else if report := Check(recorded); (err != nil || report.Err() != nil) != test.isViolation {
+				t.Errorf("%+v gave the report:\n%v", test, report)
+			}
+		})
 	}
 }

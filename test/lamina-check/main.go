@@ -27,6 +27,8 @@ type options struct {
 	accessKeyID                           string
 	authorityPath, inputPath, outputPath  string
 	duration, recoveryTimeout, reportStep time.Duration
+	restoredEndpoint                      string
+	restoredTime                          time.Time
 }
 
 func main() {
@@ -63,6 +65,10 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.reportStep, "report-step", 10*time.Second, "length of the intervals for which stalls are printed; 0 prints none")
 	flags.StringVar(&o.outputPath, "output", "", "file that receives the history as JSON lines")
 	flags.StringVar(&o.inputPath, "input", "", "check this saved history instead of recording one")
+	flags.StringVar(&o.restoredEndpoint, "restored-endpoint", "", "with --input, an API node of a cluster that was restored from a backup of that run")
+	flags.TimeVar(&o.restoredTime, "restored-time", time.Time{}, []string{time.RFC3339}, "the second to which that cluster was restored")
+	command.MarkFlagsRequiredTogether("restored-endpoint", "restored-time")
+	command.MarkFlagsMutuallyExclusive("restored-endpoint", "endpoints")
 	command.MarkFlagsOneRequired("endpoints", "input")
 	command.MarkFlagsMutuallyExclusive("endpoints", "input")
 	return command
@@ -77,6 +83,9 @@ func (o *options) runCheck(output io.Writer) (err error) {
 	}
 	if recorded == nil {
 		return err
+	}
+	if o.restoredEndpoint != "" {
+		err = o.addRestoredState(recorded)
 	}
 	if o.outputPath != "" {
 		err = errors.Join(err, recorded.WriteFile(o.outputPath))
@@ -94,11 +103,10 @@ func (o *options) runCheck(output io.Writer) (err error) {
 }
 
 func (o *options) recordHistory(output io.Writer) (*history.History, error) {
-	tlsConfig, err := o.loadTLSConfig()
+	transport, err := o.newTransport(o.endpoints)
 	if err != nil {
 		return nil, err
 	}
-	transport := history.NewHTTPTransport(o.endpoints, o.accessKeyID, os.Getenv("LAMINA_SECRET_KEY"), tlsConfig)
 	defer transport.Close()
 	o.Transport, o.NodeCount = transport, len(o.endpoints)
 	if o.Seed == 0 {
@@ -120,6 +128,26 @@ func (o *options) recordHistory(output io.Writer) (*history.History, error) {
 	finishContext, cancelFinish := context.WithTimeout(context.Background(), o.recoveryTimeout)
 	defer cancelFinish()
 	return run.Finish(finishContext)
+}
+
+func (o *options) addRestoredState(recorded *history.History) error {
+	const clockTolerance = 250 * time.Millisecond
+	transport, err := o.newTransport([]string{o.restoredEndpoint})
+	if err != nil {
+		return err
+	}
+	defer transport.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), o.recoveryTimeout)
+	defer cancel()
+	return recorded.AddRestoredState(ctx, transport, o.restoredTime, clockTolerance)
+}
+
+func (o *options) newTransport(endpoints []string) (*history.HTTPTransport, error) {
+	tlsConfig, err := o.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return history.NewHTTPTransport(endpoints, o.accessKeyID, os.Getenv("LAMINA_SECRET_KEY"), tlsConfig), nil
 }
 
 func (o *options) loadTLSConfig() (*tls.Config, error) {
