@@ -29,6 +29,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/control"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/importer"
 	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/maintenance"
 	"github.com/beacon-ledger/lamina/internal/table/read"
@@ -81,6 +82,7 @@ type Service struct {
 	indexMonitor index.Monitor
 	peers        *hotkey.Peers
 	maintenance  *maintenance.Runner
+	imports      *importer.Runner
 	// Backups is nil unless Config.Backup has a Location.
 	Backups *backup.Runner
 }
@@ -119,7 +121,9 @@ func NewService(config Config) *Service {
 			ListPeers: s.peers.ListAddresses, Logger: config.Logger, Registerer: config.Registerer,
 		})
 	}
+	s.imports = importer.NewRunner(importer.Config{Store: config.Store, Buckets: config.Buckets, ChunkSize: config.ChunkSize, Logger: config.Logger})
 	s.Controller = control.NewController(control.Config{
+		Imports:   s.imports,
 		Backups:   s.Backups,
 		Buckets:   config.Buckets,
 		Store:     config.Store,
@@ -164,6 +168,9 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() {
 		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
 	})
+	if len(s.config.Buckets) > 0 {
+		tasks.Go(func() { s.imports.Run(ctx) })
+	}
 	if s.Backups != nil {
 		tasks.Go(func() { s.Backups.Run(ctx) })
 	}

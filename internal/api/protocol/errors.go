@@ -48,8 +48,7 @@ func RecoverPanic(err *error) {
 // unsupportedFeatures names the feature behind each DynamoDB operation that is
 // not served, by a substring of the operation's name. The first match applies.
 var unsupportedFeatures = []struct{ substring, feature string }{
-	{"Import", "imports; use BatchWriteItem"},
-	{"Bulk", "bulk loads; use BatchWriteItem"},
+	{"Bulk", "bulk loads; use ImportTable or BatchWriteItem"},
 	{"Kinesis", "Kinesis destinations; read the table's stream"},
 	{"ContributorInsights", "Contributor Insights"},
 	{"ResourcePolicy", "resource policies; set rights in the credentials file"},

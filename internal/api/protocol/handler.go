@@ -158,6 +158,10 @@ var operations = map[string]operation{
 	"ListBackups":               {execute: (*call).listBackups},
 	"ListExports":               {execute: (*call).listExports},
 
+	"ImportTable":    {execute: (*call).importTable, isWrite: true},
+	"DescribeImport": defineSchemaCall((*table.Service).DescribeImport, auth.Describe),
+	"ListImports":    {execute: (*call).listImports},
+
 	"LookupToken": {execute: (*call).lookupToken},
 
 	"ListStreams":      {execute: (*call).listStreams},

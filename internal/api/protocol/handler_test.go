@@ -187,6 +187,7 @@ func TestEveryOperationNeedsItsRight(t *testing.T) {
 		// These need a backup location; TestCallsFollowAccessRules in test/backup checks their rights.
 		"UpdateContinuousBackups", "CreateBackup", "DescribeBackup", "DeleteBackup", "ListBackups",
 		"RestoreTableToPointInTime", "RestoreTableFromBackup", "ExportTableToPointInTime", "DescribeExport", "ListExports",
+		"ImportTable", "DescribeImport", "ListImports", // TestImportReachesOnlyWhatTheCallerMay checks them.
 		// These never succeed; TestAbsentFeaturesAreDescribedAsDisabled checks their rights.
 		"GetResourcePolicy", "DescribeTableReplicaAutoScaling",
 	} {

@@ -20,11 +20,8 @@ const (
 	// segment reads its part of every log file, so more segments mean more requests.
 	bytesPerSegment = 2 << 20
 	maxSegmentCount = 128
-	// The target of a restore starts with one range for each bytesPerRange, so that its load spreads at once.
-	bytesPerRange = 8 << 20
 
 	statusPollInterval = 100 * time.Millisecond
-	splitTimeout       = 5 * time.Second
 )
 
 // Manifest is the document that makes the files of an on-demand backup complete.
@@ -107,9 +104,11 @@ func (j *job) prepareOperation(ctx context.Context) error {
 		nextPhase = phaseItems // a backup has its chunks in sorted files already
 	}
 	if j.operation.Kind == KindRestore {
-		if err := j.splitTarget(ctx, roundSegmentCount(byteCount/bytesPerRange)); err != nil {
+		target, err := j.readTarget(ctx)
+		if err != nil {
 			return err
 		}
+		load.SplitTable(ctx, j.config.Store, target, byteCount)
 	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
 		operation.SegmentCount = roundSegmentCount(byteCount / bytesPerSegment)
@@ -158,20 +157,4 @@ func (j *job) readTarget(ctx context.Context) (target *catalog.Table, err error)
 		return err
 	})
 	return target, err
-}
-
-func (j *job) splitTarget(ctx context.Context, rangeCount int) error {
-	target, err := j.readTarget(ctx)
-	splitter := j.config.Store.GetCapabilities().Splitter
-	if err != nil || splitter == nil || rangeCount == 1 {
-		return err
-	}
-	splitKeys := keys.SplitPoints(keys.ItemPrefix(target.ID), rangeCount)
-	for _, index := range target.Indexes {
-		splitKeys = append(splitKeys, keys.SplitPoints(keys.IndexBucketPrefix(index.ID, 0), max(1, rangeCount/4))...)
-	}
-	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
-	defer cancel()
-	_ = splitter.SplitAt(ctx, splitKeys) // Otherwise the store splits the ranges as they grow.
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/importer"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/internal/table/token"
@@ -24,6 +25,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// Backups is nil if the node has no backup location.
 	Backups *backup.Runner
+	Imports *importer.Runner
 	Buckets blob.Buckets
 }
 

@@ -23,27 +23,8 @@ func (c *Controller) CreateTable(ctx context.Context, caller Caller, request *sc
 		return nil, convertSchemaError(err)
 	}
 	response, err := changeSchema(ctx, c, caller, "CreateTable", request, func(transaction *kv.Transaction) (*schema.TableChangeResponse, error) {
-		table, err := request.BuildTable(tableName, transaction.At.WallTime.UTC())
+		table, err := createTable(ctx, transaction, tableName, request)
 		if err != nil {
-			return nil, err
-		}
-		if existing, err := transaction.Get(ctx, keys.TableDescriptor(tableName)); err != nil {
-			return nil, err
-		} else if existing[0] != nil {
-			return nil, apierror.Errorf(apierror.CodeResourceInUse, "Table already exists: %s", tableName)
-		}
-		ids, err := catalog.NewIDAllocator(ctx, transaction)
-		if err != nil {
-			return nil, err
-		}
-		table.ID, table.UUID = ids.AllocateID(), uuid.NewString()
-		for _, index := range table.Indexes {
-			index.ID = ids.AllocateID()
-		}
-		if err := applyStreamSettings(ctx, transaction, table, &request.TableSettings, ids); err != nil {
-			return nil, err
-		}
-		if err := changeTags(ctx, transaction, table, func(tags schema.TagSet) error { return tags.Add(request.Tags) }); err != nil {
 			return nil, err
 		}
 		return &schema.TableChangeResponse{TableDescription: caller.Account.DescribeTable(table, nil)}, catalog.Write(transaction, table)
@@ -52,6 +33,34 @@ func (c *Controller) CreateTable(ctx context.Context, caller Caller, request *sc
 		c.presplitTable(ctx, tableName)
 	}
 	return response, err
+}
+
+// createTable stores everything for a new table but its descriptor, which it returns.
+func createTable(ctx context.Context, transaction *kv.Transaction, tableName string, request *schema.CreateTableRequest) (*catalog.Table, error) {
+	table, err := request.BuildTable(tableName, transaction.At.WallTime.UTC())
+	if err != nil {
+		return nil, err
+	}
+	if existing, err := transaction.Get(ctx, keys.TableDescriptor(tableName)); err != nil {
+		return nil, err
+	} else if existing[0] != nil {
+		return nil, apierror.Errorf(apierror.CodeResourceInUse, "Table already exists: %s", tableName)
+	}
+	ids, err := catalog.NewIDAllocator(ctx, transaction)
+	if err != nil {
+		return nil, err
+	}
+	table.ID, table.UUID = ids.AllocateID(), uuid.NewString()
+	for _, index := range table.Indexes {
+		index.ID = ids.AllocateID()
+	}
+	if err := applyStreamSettings(ctx, transaction, table, &request.TableSettings, ids); err != nil {
+		return nil, err
+	}
+	if err := changeTags(ctx, transaction, table, func(tags schema.TagSet) error { return tags.Add(request.Tags) }); err != nil {
+		return nil, err
+	}
+	return table, nil
 }
 
 // applyStreamSettings enables or disables the stream of table, or else splits it

@@ -1,0 +1,196 @@
+// Package importer fills a new table from files, on all API nodes together.
+//
+// An import is a Record and some jobs (package jobs), so any node resumes the work of one
+// that fails. Its table stays CREATING, which no call can read, and the jobs of one
+// phase start when those of the one before have all finished:
+//
+//	load     a job for each file writes its items and their index entries, without reading
+//	count    a job for each part of the table counts its items
+//	compare  only if there are fewer items than records: a job for each file checks
+//	         that every record equals the stored item with its key
+//
+// Blind writes are right if no two records have one key and different contents. The last
+// two phases prove that, or else name such a record. The import ends in one transaction,
+// which either activates the table or deletes it.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/importer/source"
+	"github.com/beacon-ledger/lamina/internal/table/load"
+	"github.com/beacon-ledger/lamina/internal/table/maintenance"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+)
+
+// Status is the state of an import, spelled as in the protocol.
+type Status string
+
+// The values of Status.
+const (
+	StatusInProgress Status = "IN_PROGRESS"
+	StatusCompleted  Status = "COMPLETED"
+	StatusCancelled  Status = "CANCELLED"
+	StatusFailed     Status = "FAILED"
+)
+
+// phase is stored.
+type phase string
+
+const (
+	phaseLoad    phase = "load"
+	phaseCount   phase = "count"
+	phaseCompare phase = "compare"
+)
+
+const (
+	// recordRetention is how long DynamoDB lists an import.
+	recordRetention = 90 * 24 * time.Hour
+	// maxNewRecordSize leaves room in a store value for a failure's message.
+	maxNewRecordSize = kv.MaxValueSize / 2
+	maxMessageLength = 4000
+)
+
+// Record is the stored state of an import.
+type Record struct {
+	// ID starts with the time, so records are in the order of their start.
+	ID      string
+	Request *schema.ImportTableRequest
+	Options source.Options
+	// AccountID is the caller's account, and ReadableTables has the patterns of the tables
+	// that it may read. It can import an export of that account only if one matches.
+	AccountID      string
+	ReadableTables []string
+
+	TableName string
+	TableID   uint32
+	TableUUID string
+
+	Status             Status
+	StartTime, EndTime time.Time
+	// Failure is the cause of StatusFailed. While in progress it is a failure that is being retried.
+	Failure *source.Error `json:",omitempty"`
+	// Processed is what the load phase has read, and StoredItemCount what the count phase has found.
+	Processed       Progress
+	StoredItemCount int64
+
+	Phase phase
+	// PendingJobCount is the number of unfinished jobs, which are all of Phase.
+	PendingJobCount int
+}
+
+// Progress is an amount of input.
+type Progress struct{ RecordCount, SizeBytes int64 }
+
+func formatIDPrefix(start time.Time) string { return fmt.Sprintf("%014d-", start.UnixMilli()) }
+
+// Start stores r as a new import into table, which transaction creates, and queues its
+// first job. The caller has set the fields before TableName.
+func (r *Record) Start(transaction *kv.Transaction, table *catalog.Table) error {
+	r.StartTime = transaction.At.WallTime.UTC()
+	r.ID = fmt.Sprintf("%s%08x", formatIDPrefix(r.StartTime), rand.Uint32())
+	r.TableName, r.TableID, r.TableUUID, r.Status = table.Name, table.ID, table.UUID, StatusInProgress
+	if encoded, err := catalog.EncodeValue(r); err != nil || len(encoded) > maxNewRecordSize {
+		return catalog.ErrValueTooLarge
+	}
+	expired := kv.Range{Begin: keys.ImportRecord(""), End: keys.ImportRecord(formatIDPrefix(r.StartTime.Add(-recordRetention)))}
+	transaction.Write(kv.ClearRange(expired).WithoutConflict())
+	return errors.Join(r.startPhase(transaction, phaseLoad), r.write(transaction))
+}
+
+// ReadRecord returns the import with the given id, or nil.
+func ReadRecord(ctx context.Context, transaction *kv.Transaction, id string) (*Record, error) {
+	return catalog.ReadValue[Record](ctx, transaction, keys.ImportRecord(id))
+}
+
+// ListRecords returns up to limit imports, newest first, that are older than exclusiveStartID unless it is empty.
+func ListRecords(ctx context.Context, transaction *kv.Transaction, exclusiveStartID string, limit int) ([]*Record, error) {
+	read := kv.RangeRead{Range: kv.PrefixRange(keys.ImportRecord("")), RowLimit: limit, Reverse: true}
+	if exclusiveStartID != "" {
+		read = read.ResumeAfter(keys.ImportRecord(exclusiveStartID))
+	}
+	return catalog.ReadValues[Record](ctx, transaction, read)
+}
+
+func (r *Record) write(transaction *kv.Transaction) error {
+	return catalog.WriteValue(transaction, keys.ImportRecord(r.ID), r)
+}
+
+// addJob queues a job of the current phase. number is unique in the phase.
+func (r *Record) addJob(transaction *kv.Transaction, number int, state jobState) error {
+	r.PendingJobCount++
+	state.ImportID = r.ID
+	return jobs.Add(transaction, fmt.Appendf(keys.ImportJobPrefix(r.ID), "%s%06d", r.Phase, number), state)
+}
+
+// A job of the count phase has about bytesPerSegment of input.
+const (
+	bytesPerSegment = 16 << 20
+	maxSegmentCount = 256
+)
+
+func (r *Record) startPhase(transaction *kv.Transaction, next phase) error {
+	r.Phase = next
+	if next != phaseCount {
+		return r.addJob(transaction, 0, jobState{})
+	}
+	segmentCount := int(min(r.Processed.SizeBytes/bytesPerSegment+1, maxSegmentCount))
+	for segment := range segmentCount {
+		remaining := keys.SegmentRange(keys.ItemPrefix(r.TableID), segment, segmentCount)
+		if err := r.addJob(transaction, segment, jobState{Remaining: &remaining}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishJob starts the next phase, or ends the import, after the last job of a phase.
+func (r *Record) finishJob(ctx context.Context, transaction *kv.Transaction) error {
+	r.PendingJobCount--
+	switch {
+	case r.PendingJobCount > 0:
+		return nil
+	case r.Phase == phaseLoad:
+		return r.startPhase(transaction, phaseCount)
+	case r.StoredItemCount > r.Processed.RecordCount:
+		return source.Errorf("The files changed during the import: the table has %d items, but they have %d", r.StoredItemCount, r.Processed.RecordCount)
+	case r.Phase == phaseCount && r.StoredItemCount < r.Processed.RecordCount:
+		return r.startPhase(transaction, phaseCompare)
+	}
+	table, err := load.ReadCreatingTable(ctx, transaction, r.TableName, r.TableID)
+	if err != nil {
+		return err
+	}
+	r.Status, r.EndTime = StatusCompleted, transaction.At.WallTime.UTC()
+	return load.Activate(transaction, table)
+}
+
+// abort ends the import without a table. If DeleteTable has removed that, it is a cancellation.
+func (r *Record) abort(ctx context.Context, transaction *kv.Transaction, failure *source.Error) error {
+	r.EndTime = transaction.At.WallTime.UTC()
+	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.ImportJobPrefix(r.ID))))
+	table, err := load.ReadCreatingTable(ctx, transaction, r.TableName, r.TableID)
+	if errors.Is(err, catalog.ErrTableNotFound) {
+		r.Status, r.Failure = StatusCancelled, nil
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.Status = StatusFailed
+	r.setFailure(failure)
+	maintenance.DropTable(transaction, table)
+	return nil
+}
+
+func (r *Record) setFailure(failure *source.Error) {
+	r.Failure = &source.Error{Code: failure.Code, Message: strings.ToValidUTF8(failure.Message[:min(len(failure.Message), maxMessageLength)], "?")}
+}
