@@ -3,6 +3,7 @@ package commitlog
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,6 +40,7 @@ func TestDamageLosesOnlyItsOwnRecordAndIsLogged(t *testing.T) {
 				f.crashAndRestart()
 				f.log.Trim(9)
 				f.requirePulledKeys(test.expectedKeys...)
+				synctest.Wait()
 				if output := f.logOutput.String(); !strings.Contains(output, at.segment.path) {
 					t.Errorf("the log output %q does not name the damaged segment %s", output, at.segment.path)
 				}
