@@ -115,5 +115,21 @@ failed with a retryable error, and found no violation. The longest commit stall 
 ## A later run
 
 One run per workload of commit 8ae90cc, on tmpfs and 32 cores, gave a ratio at saturation of 4.7 for `peak`
-and 4.2 for `uniform`. The manual has three alternating runs of b221e00, whose medians give 5.2 and 4.6.
+and 4.2 for `uniform`. The last section has three alternating runs of b221e00, whose medians give 5.2 and 4.6.
 FoundationDB's process counts were not tuned again for the extra cores.
+
+## The figures that 0.1.0 published
+
+These runs of b221e00 gave a ratio of 5.2 at saturation. It was not reproducible: an independent rerun of
+345d2ec gave 4.1 there, and 1.1 to 1.4 at a common rate. Saturation compares the stores at rates seven
+times apart, and the built-in store's cost per payment falls with its rate.
+
+Payments per server CPU-second in each of three alternating runs. "None" means that no step passed.
+
+| Step | `peak`: built-in | FoundationDB | `uniform`: built-in | FoundationDB |
+|---|---|---|---|---|
+| 8,000 calls a second | 109, 115, 107 | 90, 89, 91 | 112, 119, 118 | 84, 91, 90 |
+| Highest inside the one-machine [gates](../docs/develop/benchmark.md#gates) | 597, 592, 458 | none, none, 62 | 568, 590, 592 | none |
+| Highest inside the many-machine gates | 653, 677, 552 | none, 61, 91 | 688, 676, 667 | none |
+| Best, near or beyond saturation | 792, 783, 773 | 167, 150, 147 | 779, 782, 796 | 169, 168, 176 |
+| Most calls answered per second, in thousands | 118, 118, 113 | 16, 15, 15 | 115, 119, 116 | 20, 17, 21 |

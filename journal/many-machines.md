@@ -1,6 +1,6 @@
 # Reaching full size
 
-The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first whole version. Shortly before it, `peak` ran for a minute on 3 API and 6 store processes at 6,007 calls a second with no violation. [The docs](../docs/performance-cluster.md) have the current figures and the machines. A full-size run is expensive, so each of these is a single run, not an alternating series.
+The tag `baseline` is commit a177b17bbf76b2292aa46963cbf2155dd4785df7, the first whole version. Shortly before it, `peak` ran for a minute on 3 API and 6 store processes at 6,007 calls a second with no violation. [The docs](0.1.0/many-machines.md) have the current figures and the machines. A full-size run is expensive, so each of these is a single run, not an alternating series.
 
 ## Runs
 

@@ -12,7 +12,7 @@ At 60,000 calls a second on 32 cores, `baseline` had a read p99 over 100 ms agai
 
 ## Total
 
-Each pair of commits ran alternately, three times each, on a 32-core virtual machine: 3 API and 6 store nodes, one million accounts, 60,000 calls a second, 30 s after 5 s of warm-up. [The docs](../docs/performance.md#one-machine) have the commands. Each commit used its own generator. Each pair had a new virtual machine with 32 GiB of memory touched beforehand, so only rows of one pair compare.
+Each pair of commits ran alternately, three times each, on a 32-core virtual machine: 3 API and 6 store nodes, one million accounts, 60,000 calls a second, 30 s after 5 s of warm-up. [The docs](0.1.0/one-machine.md#one-machine) have the commands. Each commit used its own generator. Each pair had a new virtual machine with 32 GiB of memory touched beforehand, so only rows of one pair compare.
 
 Steal time is how long the virtual cores waited for the host, summed over a whole run of 43 to 53 s, or 70 to 88 s in pair 5. No run had a violation or a refused attempt.
 

@@ -1,10 +1,10 @@
-# Performance on many machines
+# Performance on many machines (release 0.1.0)
 
-The full peak runs on 8-core and on 4-core machines, with correct answers and with stream consumers keeping up. **It misses the write and read latency [gates](develop/benchmark.md)** (p99 of 45 and 20 ms). [One machine](performance.md) is measured separately.
+The full peak runs on 8-core and on 4-core machines, with correct answers and with stream consumers keeping up. **It misses the write and read latency [gates](../../docs/develop/benchmark.md)** (p99 of 45 and 20 ms). [One machine](one-machine.md) is measured separately.
 
 Each node had its own shared AMD EPYC virtual machine, with 4 GiB per core and 8 cores unless stated. The machines differ by up to a factor of 2, and their hosts withheld up to 4 cores. Their traffic passes through user-space tunnels. A bare TCP round trip takes 2 ms when idle, and at the peak 3 to 4 ms with a p99 of 15 to 34 ms. A read needs two round trips, or three if its key was just written, and a write five.
 
-Except under [Data size](#data-size), every figure is from one run of `peak`, with three replicas, fsync, TLS between nodes, verified signatures, and stream retention shortened to 60 s. None had a violation. The [journal](../journal/many-machines.md#runs) has each run's commit, and the other runs.
+Except under [Data size](#data-size), every figure is from one run of `peak`, with three replicas, fsync, TLS between nodes, verified signatures, and stream retention shortened to 60 s. None had a violation. The [journal](../many-machines.md#runs) has each run's commit, and the other runs.
 
 ## Full size
 
@@ -64,7 +64,7 @@ A second run, with four endpoints per generator, raised the load and then killed
 
 **Four cores leave under 15% of headroom**, too little for the loss of a zone. Above the peak, storage nodes fell behind and commits were shed. That shedding had not quite ended when the storage node was killed. After the leader's kill, 5,119 calls were refused until they ran out of retries.
 
-Both full-size configurations were measured before [four changes](../journal/saturation-on-four-cores.md) aimed at their bottlenecks, whose effect there is unknown.
+Both full-size configurations were measured before [four changes](../saturation-on-four-cores.md) aimed at their bottlenecks, whose effect there is unknown.
 
 ## Scaling
 
@@ -105,7 +105,7 @@ Memory is the highest resident size, sampled every 2 s. One of the 30 minutes wa
 
 ## Data size
 
-These runs of `peak` used three API nodes on the [32-core machine](performance.md#one-machine), whose disk is larger. A memory limit is a cgroup per store node that includes the page cache. Those runs, and the ones with 100 million accounts, restarted the cluster and used `--reuse-accounts`. The former had `GOMAXPROCS=4`. Stream retention was 60 s, or the default with 100 million accounts.
+These runs of `peak` used three API nodes on the [32-core machine](one-machine.md#one-machine), whose disk is larger. A memory limit is a cgroup per store node that includes the page cache. Those runs, and the ones with 100 million accounts, restarted the cluster and used `--reuse-accounts`. The former had `GOMAXPROCS=4`. Stream retention was 60 s, or the default with 100 million accounts.
 
 | Accounts | Store nodes | Disk per node | Cache, memory limit | Calls/s | Duration | Write p50 / p99 (ms) | Read p50 / p99 (ms) | Payments per CPU-second |
 |---|---|---|---|---|---|---|---|---|
@@ -117,6 +117,6 @@ These runs of `peak` used three API nodes on the [32-core machine](performance.m
 
 The host withheld up to 2 cores, and most in the slowest runs of a row.
 
-The largest data that ran is 30 GB of items on one node, and 16 GB in a replicated cluster. **As a projection**, 4 TB on 40 storage nodes is 300 GB per node before compression; accounts took half their size on disk. That is 10 times the largest measured node, so expect more compaction work and a disk read for most cold items. [Deployment](operate/deployment.md#sizing) adds streams and headroom.
+The largest data that ran is 30 GB of items on one node, and 16 GB in a replicated cluster. **As a projection**, 4 TB on 40 storage nodes is 300 GB per node before compression; accounts took half their size on disk. That is 10 times the largest measured node, so expect more compaction work and a disk read for most cold items. [Deployment](../../docs/operate/deployment.md#sizing) adds streams and headroom.
 
-**A large node needs a large cache**, which sizes its [key filters](design/storage.md#reads). With the default 2 GiB, one node's loading rate fell from over 200,000 to 55,000 new items a second between 20 and 35 million items. With 12 GiB it averaged 355,000 up to 100 million.
+**A large node needs a large cache**, which sizes its [key filters](../../docs/design/storage.md#reads). With the default 2 GiB, one node's loading rate fell from over 200,000 to 55,000 new items a second between 20 and 35 million items. With 12 GiB it averaged 355,000 up to 100 million.

@@ -1,6 +1,6 @@
-# Performance of each operation
+# Performance of each operation (release 0.1.0)
 
-This page times every operation through HTTP at low concurrency. [performance.md](performance.md) has the payment workload.
+This page times every operation through HTTP at low concurrency. [one-machine.md](one-machine.md) has the payment workload.
 
 ## Method
 
