@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,21 +30,22 @@ type formatGate struct {
 	opened  chan struct{}
 	// isRestoring means that the gate stays closed for long, so calls do not wait for it.
 	isRestoring atomic.Bool
+	// checked is closed once the gate is open, or a restore is known to keep it closed.
+	checked chan struct{}
 }
 
 func newFormatGate(handler api.Handler, store kv.Store) *formatGate {
-	return &formatGate{handler: handler, store: store, opened: make(chan struct{})}
+	return &formatGate{handler: handler, store: store, opened: make(chan struct{}), checked: make(chan struct{})}
 }
 
 // run opens the gate, and keeps checking. It returns catalog.ErrNewerFormat, or nil when ctx ends.
 func (g *formatGate) run(ctx context.Context) error {
-	isOpen := false
+	isOpen, markChecked := false, sync.OnceFunc(func() { close(g.checked) })
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		attemptContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
 		var err error
 		if !isOpen {
 			err = restore.CheckComplete(attemptContext, g.store)
-			g.isRestoring.Store(errors.Is(err, restore.ErrIncomplete))
 		}
 		if err == nil {
 			err = catalog.ClaimFormat(attemptContext, g.store)
@@ -53,11 +55,15 @@ func (g *formatGate) run(ctx context.Context) error {
 		case errors.Is(err, catalog.ErrNewerFormat):
 			return err
 		case isOpen:
-		case g.isRestoring.Load():
+		case errors.Is(err, restore.ErrIncomplete):
+			g.isRestoring.Store(true)
+			markChecked()
 			delay = restoreCheckInterval
 		case err != nil:
 			delay = formatRetryDelay
 		default:
+			g.isRestoring.Store(false)
+			markChecked()
 			close(g.opened)
 			isOpen, delay = true, formatCheckInterval
 		}
@@ -66,14 +72,16 @@ func (g *formatGate) run(ctx context.Context) error {
 }
 
 // waitUntilOpen returns false if ctx ends first.
-func (g *formatGate) waitUntilOpen(ctx context.Context) bool {
+func (g *formatGate) waitUntilOpen(ctx context.Context) bool { return waitUntilClosed(ctx, g.opened) }
+
+func waitUntilClosed(ctx context.Context, channel <-chan struct{}) bool {
 	select {
-	case <-g.opened: // Unlike the select below, this takes no lock once the gate is open.
+	case <-channel: // Unlike the select below, this takes no lock once channel is closed.
 		return true
 	default:
 	}
 	select {
-	case <-g.opened:
+	case <-channel:
 		return true
 	case <-ctx.Done():
 		return false
@@ -83,7 +91,8 @@ func (g *formatGate) waitUntilOpen(ctx context.Context) bool {
 // Handle implements api.Handler. If the gate stays closed, ctx has ended, so the
 // handler reaches no store and answers as it does for an unreachable one.
 func (g *formatGate) Handle(ctx context.Context, request *protocol.Request, buffer []byte) protocol.Response {
-	if g.isRestoring.Load() || (!g.waitUntilOpen(ctx) && g.isRestoring.Load()) {
+	waitUntilClosed(ctx, g.checked)
+	if g.isRestoring.Load() {
 		code := table.CodeUnavailable
 		if request.IsRetry && request.IsWrite() {
 			code = table.CodeOutcomeUnknown // an earlier attempt may be in the backup

@@ -45,7 +45,12 @@ type clusterOptions struct {
 	// prepareDisk, if set, is called on each empty data directory.
 	prepareDisk func(t *testing.T, directory string)
 	// executable, if set, is an earlier release that creates and runs the cluster.
-	executable string
+	executable   string
+	apiArguments []string
+	// createArguments is the command that creates the cluster, in place of init.
+	createArguments []string
+	// hasNoWorkload leaves the load to the test.
+	hasNoWorkload bool
 	// workload is completed with the transport, node count and seed.
 	workload history.Config
 }
@@ -101,7 +106,10 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		c.addStoreNode(roles)
 	}
 	c.startNodes(c.storeNodes...)
-	c.runAdminCommand("init", "--timeout", laminatest.WaitTimeout.String())
+	if options.createArguments == nil {
+		options.createArguments = []string{"init"}
+	}
+	c.runAdminCommand(append(options.createArguments, "--timeout", laminatest.WaitTimeout.String())...)
 	c.connection = store.Connect(identity.Dial, strings.Split(c.getSeeds(), ","), "")
 	t.Cleanup(c.connection.Close)
 	for range 3 {
@@ -113,7 +121,9 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	} else { // c.connection may not speak its protocol
 		c.runAdminCommand("status", "--wait", laminatest.WaitTimeout.String())
 	}
-	c.startWorkload()
+	if !options.hasNoWorkload {
+		c.startWorkload()
+	}
 	return c
 }
 
@@ -170,6 +180,7 @@ func (c *cluster) addAPINode() {
 	n.clientAddress, n.adminAddress = c.allocateAddress(), c.allocateAddress()
 	shardMaxAge := cmp.Or(c.options.shardMaxAge, 5*time.Second)
 	n.arguments = append(n.arguments, "--listen", n.clientAddress, "--admin-listen", n.adminAddress, "--shard-max-age", shardMaxAge.String())
+	n.arguments = append(n.arguments, c.options.apiArguments...)
 	c.apiNodes = append(c.apiNodes, n)
 }
 

@@ -18,6 +18,7 @@ import (
 
 const (
 	methodForward  rpc.Method = 128
+	methodSaveLog  rpc.Method = 129
 	requestTimeout            = 5 * time.Second
 	probeSize                 = 2
 )
@@ -57,9 +58,16 @@ func (n *apiNode) startProcess() {
 		}
 		return connection.Transport.Call(ctx, address, methodForward, message)
 	}
+	config.Backup.Feed = connection.Feed
+	config.Backup.CallPeer = func(ctx context.Context, address string, message []byte) ([]byte, error) {
+		return connection.Transport.Call(ctx, address, methodSaveLog, message)
+	}
 	service := table.NewService(config)
 	server := rpc.NewServer(host.Listen(config.PeerAddress))
 	server.HandleBlocking(methodForward, service.HandleForward)
+	if service.Backups != nil {
+		server.HandleBlocking(methodSaveLog, service.Backups.HandleCall)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var background sync.WaitGroup
 	background.Go(func() { service.Run(ctx) })

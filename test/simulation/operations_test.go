@@ -47,6 +47,9 @@ func (r *randomRun) splitRanges() {
 }
 
 func (r *randomRun) shiftClock() {
+	if r.backups != nil { // its samples are named by the true time; test/backup steps the clock
+		return
+	}
 	machine, offset := r.drawMachine(40), drawElement(r, clockJumps)
 	if r.options.NodeCount == 1 { // no other voter outvotes it, and a larger error makes the store refuse all writes
 		offset /= 6

@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	sampleInterval = 3 * time.Second
+	// maxCheckedSamples are spread over the run.
+	maxCheckedSamples = 8
+)
+
+var backupSeedCount = flag.Uint64("backup-seed-count", 2, "the count of seeds that TestBackupUnderRandomFaults runs")
+
+// TestBackupUnderRandomFaults adds a backup, on a location that fails too, to the runs of TestRandomFaults.
+func TestBackupUnderRandomFaults(t *testing.T) {
+	for offset := range *backupSeedCount {
+		seed := *firstSeed + 1 + offset
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				files := blob.NewDirectory(vfs.NewMem(), "/backup")
+				runSeedWithBackup(t, seed, &backupCheck{files: files, location: &unreliableLocation{Location: files, random: rand.New(rand.NewPCG(seed, 3))}})
+			})
+		})
+	}
+}
+
+// unreliableLocation fails some writes, before or after their effect, and delays some beyond their callers' leases.
+type unreliableLocation struct {
+	blob.Location
+	mu     sync.Mutex
+	random *rand.Rand
+}
+
+var errInjected = errors.New("injected failure of the backup location")
+
+func (l *unreliableLocation) Write(ctx context.Context, name string, content []byte) error {
+	l.mu.Lock()
+	choice, delay := l.random.IntN(100), time.Duration(l.random.Int64N(int64(10*time.Second)))
+	l.mu.Unlock()
+	switch choice {
+	case 0, 1:
+		return errInjected
+	case 2, 3:
+		return errors.Join(errInjected, l.Location.Write(ctx, name, content))
+	case 4:
+		time.Sleep(delay)
+		return l.Location.Write(context.WithoutCancel(ctx), name, content)
+	default:
+		return l.Location.Write(ctx, name, content)
+	}
+}
+
+// rowDigest summarizes backed-up rows.
+type rowDigest struct {
+	count int
+	sum   uint64
+}
+
+func (d *rowDigest) addRow(key, value []byte) error {
+	if keys.IsBackedUp(key) {
+		d.count, d.sum = d.count+1, d.sum+xxh3.HashSeed(value, xxh3.Hash(key))
+	}
+	return nil
+}
+
+// sample is what the storage nodes held at the start of a second.
+type sample struct {
+	second archive.Second
+	all    rowDigest
+	// lasting omits the tokens, whose keys a restore changes.
+	lasting rowDigest
+}
+
+type backupCheck struct {
+	location, files blob.Location
+	samples         []sample
+	stopSampling    func()
+}
+
+func readDigests(ctx context.Context, store kv.Store, version kv.Version) (all, lasting rowDigest, err error) {
+	results, err := store.GetRanges(ctx, version, []kv.RangeRead{{Range: kv.Range{End: kv.MaxKey}}})
+	if err != nil {
+		return all, lasting, err
+	}
+	tokenKeys := keys.TokenRange()
+	for _, row := range results[0].Rows {
+		if _ = all.addRow(row.Key, row.Value); !tokenKeys.Contains(row.Key) {
+			_ = lasting.addRow(row.Key, row.Value)
+		}
+	}
+	return all, lasting, nil
+}
+
+// start samples the store until the returned function is called.
+func (b *backupCheck) start(s *system) (stop func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var sampling sync.WaitGroup
+	sampling.Go(func() {
+		// The interval grows, so that a long run has few samples too.
+		for startTime := time.Now(); wait.Sleep(ctx, max(sampleInterval, time.Since(startTime)/10)); {
+			if taken, err := takeSample(ctx, s); err == nil {
+				b.samples = append(b.samples, taken)
+			}
+		}
+	})
+	b.stopSampling = func() {
+		cancel()
+		sampling.Wait()
+	}
+	return b.stopSampling
+}
+
+// takeSample reads the store at the last version before the next second. It fails during many faults.
+func takeSample(ctx context.Context, s *system) (taken sample, err error) {
+	ctx, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+	defer cancel()
+	at, err := s.Admin.GetReadVersion(ctx)
+	if err != nil {
+		return taken, err
+	}
+	taken.second = archive.GetSecond(at.WallTime) + 1
+	for version := at.Version; wait.Sleep(ctx, pollInterval); {
+		steps, err := s.Admin.Feed.ListSteps(ctx, version)
+		if err != nil {
+			return taken, err
+		}
+		for _, step := range steps {
+			if archive.GetSecond(step.WallTime) >= taken.second {
+				taken.all, taken.lasting, err = readDigests(ctx, s.Admin, version)
+				return taken, err
+			}
+			version = step.Version
+		}
+	}
+	return taken, ctx.Err()
+}
+
+// checkResults compares the backup with the samples, and restores one of them into a new cluster.
+func (b *backupCheck) checkResults(r *randomRun) {
+	b.stopSampling()
+	ctx, endTime := r.t.Context(), archive.GetSecond(time.Now())
+	var windows []restore.Window
+	r.waitUntil("the backup is current", recoveryTimeout, func() bool {
+		windows, _ = restore.ListWindows(ctx, b.files)
+		return len(windows) > 0 && windows[len(windows)-1].LatestTime > endTime
+	})
+	var restorable []sample
+	for _, taken := range b.samples {
+		if _, err := restore.ChoosePoint(windows, restore.Selection{Time: taken.second}); err == nil {
+			restorable = append(restorable, taken)
+		}
+	}
+	r.t.Logf("%d of %d samples are in the windows %v", len(restorable), len(b.samples), windows)
+	if len(restorable) == 0 {
+		r.t.Fatal("no sample is restorable")
+	}
+	scratch, checkedCount := blob.NewDirectory(vfs.NewMem(), "/scratch"), min(len(restorable), maxCheckedSamples)
+	for i := range checkedCount {
+		taken := restorable[(i+1)*len(restorable)/checkedCount-1]
+		point, _ := restore.ChoosePoint(windows, restore.Selection{Time: taken.second})
+		var actual rowDigest
+		view, err := archive.OpenView(ctx, b.files, point)
+		if err == nil {
+			view.Scratch = scratch
+			err = view.Scan(ctx, kv.Range{End: kv.MaxKey}, actual.addRow)
+		}
+		if err != nil || actual != taken.all {
+			r.t.Fatalf("at %v the backup has %+v and error %v; the store had %+v", taken.second, actual, err, taken.all)
+		}
+	}
+	b.checkRestore(r, windows, drawElement(r, restorable))
+}
+
+func (b *backupCheck) checkRestore(r *randomRun, windows []restore.Window, taken sample) {
+	ctx := r.t.Context()
+	point, _ := restore.ChoosePoint(windows, restore.Selection{Time: taken.second})
+	plan, err := restore.NewPlan(ctx, restore.Config{Location: b.files, Scratch: blob.NewDirectory(vfs.NewMem(), "/scratch"), Concurrency: 2, Logger: r.Logger}, point)
+	if err == nil {
+		_, err = plan.Verify(ctx)
+	}
+	if err != nil {
+		r.t.Fatalf("verifying the backup at %v: %v", taken.second, err)
+	}
+	target := storetest.Start(r.t, storetest.Options{NodeCount: 3, Seed: r.options.Seed, FirstVersion: restore.ChooseFirstVersion(point, time.Now())})
+	leader, restored := target.FindLeader(), make(chan error)
+	go func() {
+		_, err := plan.Restore(ctx, target.Admin, func(*restore.Progress) {})
+		restored <- err
+	}()
+	time.Sleep(r.drawDuration(10*time.Millisecond, 200*time.Millisecond))
+	leader.Crash()
+	err = <-restored
+	at, versionError := target.Admin.GetReadVersion(ctx)
+	_, actual, readError := readDigests(ctx, target.Admin, at.Version)
+	if err := errors.Join(err, versionError, readError); err != nil || actual != taken.lasting {
+		r.t.Fatalf("the cluster restored to %v has %+v and error %v; the store had %+v", taken.second, actual, err, taken.lasting)
+	}
+}
