@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/test/history"
@@ -39,8 +40,9 @@ func (s *system) getTokenBucket() int {
 }
 
 func TestRetryReplaysAcrossABucketBoundaryFailoversAndClockJumps(t *testing.T) {
-	runScenario(t, storetest.Options{NodeCount: 3}, table.Config{}, func(t *testing.T, s *system) {
-		const retryAge, accountInterval = token.Window - time.Second, 10 * time.Second
+	const retryAge, accountInterval = token.Window - time.Second, 10 * time.Second
+	options := storetest.Options{NodeCount: 3, FirstVersion: wire.VersionsIn(token.BucketSpan - retryAge + 2*accountInterval)}
+	runScenario(t, options, table.Config{}, func(t *testing.T, s *system) {
 		// The debit is declined, and would succeed if it ran again after the credit.
 		sendCalls := func(account int) {
 			update := `{"ClientRequestToken": "%s-%d", "TransactItems": [{"Update": {"TableName": "accounts", "Key": {"id": {"S": "%[2]d"}},
@@ -60,7 +62,6 @@ func TestRetryReplaysAcrossABucketBoundaryFailoversAndClockJumps(t *testing.T) {
 			leader.Start()
 			s.waitUntilHealthy()
 		}
-		time.Sleep(token.BucketSpan - retryAge + 2*accountInterval)
 		firstTime, firstBucket := time.Now(), s.getTokenBucket()
 		for account := range clockJumps {
 			time.Sleep(time.Until(firstTime.Add(time.Duration(account) * accountInterval)))
