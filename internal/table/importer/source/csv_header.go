@@ -39,9 +39,6 @@ func (f *csvFormat) readHeader() error {
 		_, _ = f.text.Discard(len(hint) - 1) // The line feed stays, so that lines keep their numbers.
 		start = start[len(hint)-1:]
 	}
-	if strings.Contains(start, "\r") && !strings.Contains(start, "\n") {
-		return Errorf("%s ends its lines with a carriage return alone. Save it with LF or CRLF line endings", f.fileName)
-	}
 	f.limited.R = f.text
 	f.rows = newCSVReader(&f.limited, rune(cmp.Or(f.options.Delimiter, ",")[0]))
 	header := record{line: 1, fields: f.options.HeaderList}

@@ -48,7 +48,7 @@ func (f *jsonFormat) readLine() (line []byte, err error) {
 	for len(line) <= maxRecordBytes {
 		part, err := f.text.ReadSlice('\n')
 		line = append(line, part...)
-		if err == io.EOF && len(line) > 0 { //nolint:errorlint // Only the bare value means the end.
+		if err == io.EOF && len(line) > 0 {
 			return line, nil
 		}
 		if !errors.Is(err, bufio.ErrBufferFull) {

@@ -73,7 +73,7 @@ func (r *storedReader) Read(buffer []byte) (int, error) {
 	if r.checksum != nil {
 		r.checksum.Write(buffer[:length])
 	}
-	if err != nil && err != io.EOF { //nolint:errorlint // Only the bare value means the end.
+	if err != nil && err != io.EOF {
 		r.err = err
 	}
 	return length, err
@@ -81,6 +81,9 @@ func (r *storedReader) Read(buffer []byte) (int, error) {
 
 // Open returns a Reader of the items of file, which are for table. The caller closes it.
 func Open(ctx context.Context, location blob.Location, file File, options Options, table *catalog.Table) (*Reader, error) {
+	if file.Size == 0 {
+		return nil, Errorf("%s is empty, so it was probably truncated. Remove it if it is meant to have no items", file.Name)
+	}
 	input, err := location.Open(ctx, file.Name, 0, 0)
 	if errors.Is(err, blob.ErrNotFound) {
 		return nil, Errorf("%s was deleted during the import", file.Name)
@@ -96,13 +99,32 @@ func Open(ctx context.Context, location blob.Location, file File, options Option
 		r.Close()
 		return nil, r.convertError(err)
 	}
-	text := bufio.NewReaderSize(transform.NewReader(content, unicode.BOMOverride(transform.Nop)), bufferBytes)
+	text := normalizeLineEndings(bufio.NewReaderSize(transform.NewReader(content, unicode.BOMOverride(transform.Nop)), bufferBytes))
 	if options.Format == FormatCSV {
 		r.format = &csvFormat{fileName: file.Name, text: text, options: options, keyTypes: collectKeyTypes(table), tableKeys: table.KeySchema.ListAttributes()}
 	} else {
 		r.format = &jsonFormat{fileName: file.Name, text: text}
 	}
 	return r, nil
+}
+
+// normalizeLineEndings supports a file whose first line ends with a carriage return
+// alone, as in Excel's "CSV (Macintosh)".
+func normalizeLineEndings(text *bufio.Reader) *bufio.Reader {
+	start, _ := text.Peek(bufferBytes) // An error recurs in the next read.
+	end := bytes.IndexAny(start, "\r\n")
+	if end < 0 || start[end] == '\n' || bytes.HasPrefix(start[end:], []byte("\r\n")) {
+		return text
+	}
+	return bufio.NewReaderSize(carriageReturnReplacer{text}, bufferBytes)
+}
+
+type carriageReturnReplacer struct{ io.Reader }
+
+func (r carriageReturnReplacer) Read(buffer []byte) (int, error) {
+	length, err := r.Reader.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:length], []byte("\r"), []byte("\n")))
+	return length, err
 }
 
 // signatures has the first bytes of each kind of compressed file.
@@ -115,12 +137,10 @@ func (r *Reader) decompress(stored *bufio.Reader, compression Compression) (io.R
 			return nil, Errorf("%s is compressed with %s, but InputCompressionType is %s", r.file.Name, actual, compression)
 		}
 	}
-	switch {
-	case compression == CompressionNone:
+	switch compression {
+	case CompressionNone:
 		return stored, nil
-	case len(start) == 0:
-		return nil, io.ErrUnexpectedEOF
-	case compression == CompressionGzip:
+	case CompressionGzip:
 		return gzip.NewReader(stored)
 	}
 	decoder, err := zstd.NewReader(stored, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindow))
@@ -169,16 +189,16 @@ func (r *Reader) readRecord() (next record, ok bool) {
 	if r.err != nil {
 		return next, false
 	}
-	switch next, err := r.format.readRecord(); {
-	case err == nil:
+	next, err := r.format.readRecord()
+	switch err { //nolint:errorlint // Only the bare io.EOF means the end.
+	case nil:
 		r.recordCount++
-		return next, true
-	case err == io.EOF: //nolint:errorlint // Only the bare value means the end.
+	case io.EOF:
 		r.err = r.checkEnd()
 	default:
 		r.err = r.convertError(err)
 	}
-	return next, false
+	return next, err == nil
 }
 
 // SkipRecords passes over records that an earlier attempt has imported. ReadBatch reports an error.

@@ -100,7 +100,7 @@ func checkFailure(t *testing.T, name string, err error, expected string) {
 func compressGzip(text string) string {
 	var buffer bytes.Buffer
 	writer := gzip.NewWriter(&buffer)
-	writer.Write([]byte(text))
+	_, _ = writer.Write([]byte(text))
 	writer.Close()
 	return buffer.String()
 }
@@ -125,6 +125,7 @@ func TestFilesAsUsersSaveThem(t *testing.T) {
 		"zstd":                  {compressZstd(cleanJSON), Options{Format: FormatJSON, Compression: CompressionZstd}},
 		"CSV":                   {cleanCSV, csvOptions},
 		"CSV from Windows":      {"\uFEFF" + strings.ReplaceAll(cleanCSV, "\n", "\r\n"), csvOptions},
+		"CSV from a Macintosh":  {strings.ReplaceAll(cleanCSV, "\n", "\r"), csvOptions},
 		"UTF-16":                {utf16, csvOptions},
 		"semicolons":            {semicolons, csvOptions},
 		"Excel's hint":          {"sep=;\r\n" + semicolons, csvOptions},
@@ -167,7 +168,7 @@ func TestBadRecordsAreLocated(t *testing.T) {
 		{cleanCSV + "c,1,,*\n", csvOptions, "base64"},
 		{"Payments in January\n" + cleanCSV, csvOptions, `line 1: the header "Payments in January" has no column for the key attribute "id"`},
 		{"id,note,note\n", csvOptions, `column "note" twice`},
-		{strings.ReplaceAll(cleanCSV, "\n", "\r"), csvOptions, "carriage return alone"},
+		{"", csvOptions, "file is empty"},
 		{cleanCSV, Options{Format: FormatCSV, Compression: CompressionNone, Delimiter: ";"}, "line 1"},
 	} {
 		_, err := readItems(t.Context(), newLocation(t, map[string]string{"file": testCase.content}), "", testCase.options)
