@@ -190,10 +190,10 @@ func (r *Reader) readRecord() (next record, ok bool) {
 		return next, false
 	}
 	next, err := r.format.readRecord()
-	switch err { //nolint:errorlint // Only the bare io.EOF means the end.
+	switch err {
 	case nil:
 		r.recordCount++
-	case io.EOF:
+	case io.EOF: //nolint:errorlint // Only the bare value means the end.
 		r.err = r.checkEnd()
 	default:
 		r.err = r.convertError(err)
