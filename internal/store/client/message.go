@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 type readMessage struct {
 	node       *wire.Node
 	operations []*readOperation
+	// resultIndexes has, for each operation, the index of its result in the reply.
+	// Equal operations, such as the reads of a hot item, are sent once.
+	resultIndexes []uint8
 	// isSettled is set by the first of the two, which thereby owns the operations' attempts.
 	isSettled atomic.Bool
 	hedge     atomic.Pointer[time.Timer]
@@ -42,8 +47,19 @@ func (c *Client) newReadMessage(node *wire.Node, operations []*readOperation, he
 // sendReadMessage sends message, and calls onReply when its reply or error arrives.
 func (c *Client) sendReadMessage(transport *rpc.Client, message *readMessage, onReply func(error)) {
 	request := make([]byte, 0, 64*len(message.operations))
-	for _, operation := range message.operations {
-		request = operation.Append(request)
+	message.resultIndexes = make([]uint8, len(message.operations))
+	var distinct [maxOperationsPerMessage][]byte // the encoded operations
+	distinctCount := 0
+	for i, operation := range message.operations {
+		extended := operation.Append(request)
+		encoded := extended[len(request):]
+		index := slices.IndexFunc(distinct[:distinctCount], func(earlier []byte) bool { return bytes.Equal(earlier, encoded) })
+		if index < 0 {
+			index, request = distinctCount, extended
+			distinct[index] = encoded
+			distinctCount++
+		}
+		message.resultIndexes[i] = uint8(index)
 	}
 	stepTimer := c.startStepTimer("read")
 	transport.Start(message.node.Address, wire.MethodRead, request, func(response []byte, err error) {
@@ -57,10 +73,17 @@ func (c *Client) handleReadReply(message *readMessage, response []byte, err erro
 	message.hedge.Load().Stop()
 	ownsOperations := message.isSettled.CompareAndSwap(false, true)
 	isBusy := false
-	for _, operation := range message.operations {
+	// results[i] is the rest of the response from result i. Each operation decodes
+	// its own copy, since a scan's caller may append to the rows.
+	results := append(make([][]byte, 0, maxOperationsPerMessage+1), response)
+	for i, operation := range message.operations {
 		var result wire.ReadResult
 		if err == nil {
-			result, response, err = wire.DecodeReadResult(response)
+			index := int(message.resultIndexes[i])
+			result, response, err = wire.DecodeReadResult(results[index])
+			if index == len(results)-1 {
+				results = append(results, response)
+			}
 		}
 		isBusy = isBusy || result.Status == wire.ReadBusy || result.Status == wire.ReadBehind
 		switch {
