@@ -7,18 +7,25 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// prefixSlotCount gives about 1% false changes among 10,000 written keys.
-const prefixSlotCount = 1 << 20
+// prefixSlotCount gives about 0.5% false changes among the 20,000 prefixes that
+// the peak writes between a client's newest version and the leader's.
+const prefixSlotCount = 1 << 22
+
+// maxQueuedBatches exceeds the batches that are proposed and not committed at the peak.
+const maxQueuedBatches = 512
 
 // prefixTable holds an upper bound of the last write of each key prefix, for one
-// term. A batch is added before it is proposed, so the table covers every
+// term. A batch is recorded before it is proposed, so the table covers every
 // committed version after startVersion. It is safe for concurrent use.
 type prefixTable struct {
 	startVersion kv.Version
-	// queue moves the cost of recording a batch off the leader's goroutine.
+	// queue moves the cost of recording a batch off the leader's goroutine. It also
+	// keeps uncommitted batches out of the table, where they would repeat reads needlessly.
 	queue chan writtenPrefixes
 
-	mu          sync.Mutex
+	mu sync.Mutex
+	// oldest precedes the content of queue. Its hashes are nil once they are in the table.
+	oldest      writtenPrefixes
 	byFirstByte [256]kv.Version
 	byHash      [prefixSlotCount]kv.Version
 }
@@ -29,7 +36,6 @@ type writtenPrefixes struct {
 }
 
 func newPrefixTable(startVersion kv.Version) *prefixTable {
-	const maxQueuedBatches = 64
 	return &prefixTable{startVersion: startVersion, queue: make(chan writtenPrefixes, maxQueuedBatches)}
 }
 
@@ -37,22 +43,27 @@ func newPrefixTable(startVersion kv.Version) *prefixTable {
 func (t *prefixTable) recordWrites(hashes wire.PrefixHashes, version kv.Version) {
 	if len(t.queue) == cap(t.queue) {
 		t.mu.Lock()
-		t.drainQueueLocked()
+		t.drainQueueLocked(version)
 		t.mu.Unlock()
 	}
 	t.queue <- writtenPrefixes{hashes, version}
 }
 
-func (t *prefixTable) drainQueueLocked() {
-	for range len(t.queue) {
-		written := <-t.queue
-		for i := range written.hashes.Len() {
-			if hash := written.hashes.Get(i); hash.IsWildcard() {
-				t.byFirstByte[hash.GetFirstByte()] = written.version
+// drainQueueLocked moves the batches up to maxVersion into the table.
+func (t *prefixTable) drainQueueLocked(maxVersion kv.Version) {
+	for t.oldest.version <= maxVersion {
+		for i := range t.oldest.hashes.Len() {
+			if hash := t.oldest.hashes.Get(i); hash.IsWildcard() {
+				t.byFirstByte[hash.GetFirstByte()] = t.oldest.version
 			} else {
-				t.byHash[hash%prefixSlotCount] = written.version
+				t.byHash[hash%prefixSlotCount] = t.oldest.version
 			}
 		}
+		t.oldest.hashes = nil
+		if len(t.queue) == 0 {
+			return
+		}
+		t.oldest = <-t.queue
 	}
 }
 
@@ -64,7 +75,7 @@ func (t *prefixTable) findUnchanged(request wire.ReadVersionRequest, committedVe
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.drainQueueLocked()
+	t.drainQueueLocked(committedVersion)
 	for i := range request.Prefixes.Len() {
 		if hash := request.Prefixes.Get(i); max(t.byFirstByte[hash.GetFirstByte()], t.byHash[hash%prefixSlotCount]) <= request.Since {
 			unchanged.Add(i)
