@@ -51,6 +51,12 @@ func (c *Client) Send(address string, method Method, payload []byte) error {
 	return c.getConnection(address).send(method, payload)
 }
 
+// GetConnectionError returns the error that ended the connection to address, until
+// the next dial is due. It dials if there is no connection, and never waits.
+func (c *Client) GetConnectionError(address string) error {
+	return c.getConnection(address).queue.getError()
+}
+
 // Start begins a call and returns at once.
 func (c *Client) Start(address string, method Method, request []byte, done Callback) {
 	c.StartStream(address, method, request, nil, done)

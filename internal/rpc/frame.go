@@ -124,6 +124,12 @@ func (q *sendQueue) push(f frame) error {
 	return nil
 }
 
+func (q *sendQueue) getError() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.err
+}
+
 func (q *sendQueue) close(err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()

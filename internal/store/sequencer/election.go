@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -44,7 +46,7 @@ func (r *replica) handleTick() {
 		r.node.TickLeader()
 		r.leader.handleTick()
 	case r.leaderID != 0:
-		if r.tickCount-r.election.lastContactTick >= leaderTimeoutTicks {
+		if r.hasLeaderFailed() {
 			r.node.ForgetLeader()
 		}
 	case r.canCampaign() && !r.writer.isWriting:
@@ -54,6 +56,16 @@ func (r *replica) handleTick() {
 			r.node.Campaign()
 		}
 	}
+}
+
+// hasLeaderFailed reports whether the leader has been silent for the timeout, or is
+// silent and its machine refuses connections, which means that its process has ended.
+func (r *replica) hasLeaderFailed() bool {
+	silentTicks := r.tickCount - r.election.lastContactTick
+	if silentTicks >= leaderTimeoutTicks {
+		return true
+	}
+	return silentTicks > 1 && errors.Is(r.config.Client.GetConnectionError(r.addresses[r.leaderID]), syscall.ECONNREFUSED)
 }
 
 func (r *replica) canCampaign() bool {

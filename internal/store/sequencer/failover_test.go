@@ -22,7 +22,7 @@ func TestLeaderFaultStallsCommitsBriefly(t *testing.T) {
 		maxStall time.Duration
 		inject   func(c *testCluster, leader *testNode)
 	}{
-		{"crash", 600 * time.Millisecond, func(c *testCluster, leader *testNode) { c.crashNodes(leader) }},
+		{"crash", 200 * time.Millisecond, func(c *testCluster, leader *testNode) { c.crashNodes(leader) }},
 		{"restart", 600 * time.Millisecond, func(c *testCluster, leader *testNode) { c.restartNodes(leader) }},
 		{"partition", 600 * time.Millisecond, func(c *testCluster, leader *testNode) { c.partitionNodes(leader) }},
 		{"outbound blocked", 600 * time.Millisecond, func(c *testCluster, leader *testNode) { c.blockLinks([]*testNode{leader}, c.getOthers(leader)) }},
