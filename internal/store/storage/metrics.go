@@ -13,7 +13,7 @@ type metrics struct {
 	copiedBytes, replayedBytes, stallSeconds, resets           prometheus.Counter
 	scrubbedBytes, damagedSpans                                prometheus.Counter
 	diskBytes, runBytes, readAmplification, writeAmplification prometheus.Gauge
-	stepDuration, readDuration                                 prometheus.Histogram
+	stepDuration, readDuration, versionWait                    prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -30,6 +30,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		stepDuration:       newHistogram("step_duration_seconds", "Time to apply an order record that has mutations for this node."),
 		readDuration:       newHistogram("read_duration_seconds", "Time to execute a read message once its version is applied."),
+		versionWait:        newHistogram("version_wait_seconds", "Time that a read message waited for its version, if it had to."),
 		appliedKeys:        newCounter("applied_keys", "Committed mutations applied to this node's ranges."),
 		appliedBytes:       newCounter("applied_bytes", "Key and value bytes of the applied mutations."),
 		pulledSlices:       newCounter("pulled_slices", "Slices fetched from a log node because no usable push arrived."),

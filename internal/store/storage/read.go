@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -127,6 +129,7 @@ func (r *reader) waitForVersion(version kv.Version) {
 		r.subscriber.reportDelay(version)
 		return
 	}
+	defer prometheus.NewTimer(r.metrics.versionWait).ObserveDuration()
 	ticker := time.NewTicker(deliveryTimeout)
 	defer ticker.Stop()
 	for waited := time.Duration(0); waited < versionTimeout; {
