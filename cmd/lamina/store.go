@@ -85,7 +85,6 @@ func (o *storeOptions) run(ctx context.Context) error {
 	}
 	logger := o.startProcess(o.name, o.zone)
 	runtimetune.LimitHeapGrowth()
-	go runtimetune.PrefaultBlockCache()
 	roles, err := parseRoles(o.roles)
 	if err := errors.Join(err, o.validateSeeds(), o.validateLimits()); err != nil {
 		return err

@@ -2,7 +2,4 @@
 
 package runtimetune
 
-// PrefaultBlockCache does nothing without the C heap.
-func PrefaultBlockCache() {}
-
 func removeTimerSlack() error { return nil }
