@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -82,6 +83,35 @@ func TestEmptiedLocationStartsANewBackup(t *testing.T) {
 		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
 		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "copy")
 		s.requireItems("copy", s.scanItems("accounts", ""))
+	})
+}
+
+func TestNodeWithAnotherLocationIsReportedAndDoesNoHarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := startStore(t, 1, 0, backup.Options{})
+		misconfigured := &system{Cluster: first.Cluster, t: t, location: newLocation(), peerAddress: "misconfigured"}
+		first.peerAddress, first.options.CallPeer = "first", func(ctx context.Context, _ string, message []byte) ([]byte, error) {
+			return misconfigured.service.Backups.HandleCall(ctx, message)
+		}
+		first.startAPINode()
+		first.createTable("accounts")
+		first.waitForHealth(noProblems)
+		misconfigured.startAPINode()
+		first.waitForHealth("API node misconfigured takes no part in the backup: --backup-url must be the same")
+
+		// It becomes the coordinator for a while, which must not end the chain.
+		first.putItems("accounts", 10, "a")
+		first.killAPINode()
+		first.waitUntil("the other node has failed", func() bool {
+			status, err := capture.GetStatus(t.Context(), first.Admin)
+			return err == nil && strings.Contains(status.Failure, "no longer holds")
+		})
+		first.startAPINode()
+		misconfigured.killAPINode()
+		time.Sleep(10 * time.Second)
+		if reports := first.verifyBackup(restore.Selection{}); len(first.listWindows()) != 1 || reports[0].ItemCount != 10 || len(misconfigured.listFiles("")) > 0 {
+			t.Errorf("the backup has the windows %v and %+v; expected one window with 10 items, and no file in the other location", first.listWindows(), reports)
+		}
 	})
 }
 

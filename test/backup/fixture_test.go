@@ -62,11 +62,12 @@ func (l *faultyLocation) Write(ctx context.Context, name string, content []byte)
 // system is a one-node store and one API node.
 type system struct {
 	*storetest.Cluster
-	t        *testing.T
-	location *faultyLocation
-	exports  blob.Location
-	options  backup.Options
-	rights   *auth.Rights
+	t           *testing.T
+	location    *faultyLocation
+	exports     blob.Location
+	options     backup.Options
+	rights      *auth.Rights
+	peerAddress string
 
 	service     *table.Service
 	handler     *protocol.Handler
@@ -90,6 +91,7 @@ func (s *system) startAPINode() {
 	options.Location, options.Feed = s.location, connection.Feed
 	s.service = table.NewService(table.Config{
 		Store: connection, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
+		PeerAddress: s.peerAddress, Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, errors.ErrUnsupported },
 	})
 	s.handler = protocol.NewHandler(s.service)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -49,7 +49,7 @@ func (l *paymentLog) startProxy(t *testing.T, n *node) (address string) {
 	t.Cleanup(transport.CloseIdleConnections)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: n.clientAddress})
-		proxy.Transport, proxy.ModifyResponse = transport, l.observeRequest(request)
+		proxy.Transport, proxy.ModifyResponse = transport, l.observeRequest(request) //nolint:bodyclose // the proxy closes it
 		proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 		proxy.ServeHTTP(writer, request)
 	}))

@@ -112,8 +112,9 @@ func readDigests(ctx context.Context, store kv.Store, version kv.Version) (all, 
 	return all, lasting, nil
 }
 
-// start samples the store until the returned function is called.
+// start waits for the first snapshot, and then samples the store until the returned function is called.
 func (b *backupCheck) start(s *system) (stop func()) {
+	b.waitUntilCurrent(s)
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var sampling sync.WaitGroup
 	sampling.Go(func() {
@@ -156,15 +157,26 @@ func takeSample(ctx context.Context, s *system) (taken sample, err error) {
 	return taken, ctx.Err()
 }
 
+func (b *backupCheck) waitUntilCurrent(s *system) (windows []restore.Window) {
+	now := archive.GetSecond(time.Now())
+	s.waitUntil("the backup is current", recoveryTimeout, func() bool {
+		windows, _ = restore.ListWindows(s.t.Context(), b.files)
+		return len(windows) > 0 && windows[len(windows)-1].LatestTime > now
+	})
+	return windows
+}
+
 // checkResults compares the backup with the samples, and restores one of them into a new cluster.
 func (b *backupCheck) checkResults(r *randomRun) {
 	b.stopSampling()
-	ctx, endTime := r.t.Context(), archive.GetSecond(time.Now())
-	var windows []restore.Window
-	r.waitUntil("the backup is current", recoveryTimeout, func() bool {
-		windows, _ = restore.ListWindows(ctx, b.files)
-		return len(windows) > 0 && windows[len(windows)-1].LatestTime > endTime
-	})
+	b.waitUntilCurrent(r.system)
+	ctx := r.t.Context()
+	last, err := takeSample(ctx, r.system)
+	if err != nil {
+		r.t.Fatalf("sampling the healthy store: %v", err)
+	}
+	b.samples = append(b.samples, last)
+	windows := b.waitUntilCurrent(r.system)
 	var restorable []sample
 	for _, taken := range b.samples {
 		if _, err := restore.ChoosePoint(windows, restore.Selection{Time: taken.second}); err == nil {

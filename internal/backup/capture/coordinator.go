@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/jobs"
@@ -21,6 +19,9 @@ import (
 const (
 	// checkpointTimeout ends a round whose location does not answer, so that the status names the cause.
 	checkpointTimeout = 15 * time.Second
+	handoverDelay     = 5 * time.Second
+	// A chain whose files are missing is given up after missingChainDelay, in which the other nodes get their turn.
+	missingChainDelay = 30 * time.Second
 	maxFailureLength  = 500
 )
 
@@ -37,8 +38,8 @@ type coordinator struct {
 	horizonUpdateTime time.Time
 }
 
-// runCoordinator keeps its lease while the location or the feed fails, since another
-// node would fail too. It returns when its own state cannot be saved.
+// runCoordinator returns when its rounds have failed for handoverDelay, since the cause
+// may be this node's, or when its own state cannot be saved.
 func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var expiry sync.WaitGroup
@@ -46,17 +47,17 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 	defer cancel()
 	expiry.Go(func() { r.runExpiry(ctx) })
 
-	c, failureLog := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r)}, rate.Sometimes{Interval: 30 * time.Second}
-	for ctx.Err() == nil {
+	c := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r)}
+	for successTime := time.Now(); ctx.Err() == nil; {
 		roundError := c.runRound(ctx)
 		if roundError == nil {
+			successTime = time.Now()
 			continue
 		}
 		// A commit with an unknown outcome may still land, after which claim.State would be stale.
 		if errors.Is(roundError, kv.ErrUnknownOutcome) || ctx.Err() != nil {
 			return roundError
 		}
-		failureLog.Do(func() { r.config.Logger.Warn("the backup failed and will be retried", "error", roundError) })
 		c.timeline = timeline{}
 		err := claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
 			if state.Chain == nil && state.Failure == "" {
@@ -65,8 +66,8 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			state.Failure = fmt.Sprintf("%.*s", maxFailureLength, roundError)
 			return nil
 		})
-		if err != nil {
-			return err
+		if err != nil || time.Since(successTime) >= handoverDelay {
+			return errors.Join(roundError, err)
 		}
 		wait.Sleep(ctx, retryDelay)
 	}
@@ -79,10 +80,16 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	}
 	c.config.Feed.HoldChanges(c.claim.State.Cursor)
 	err := c.extendChain(ctx)
-	if errors.Is(err, kv.ErrHistoryLost) || errors.Is(err, errChainMissing) || errors.Is(err, errClockStepped) {
-		return c.startChain(ctx, err)
+	switch {
+	case errors.Is(err, errChainMissing):
+		at, versionError := c.config.Store.GetReadVersion(ctx)
+		if versionError != nil || convertVersions(at.Version-c.claim.State.Cursor) < missingChainDelay {
+			return err
+		}
+	case !errors.Is(err, kv.ErrHistoryLost) && !errors.Is(err, errClockStepped):
+		return err
 	}
-	return err
+	return c.startChain(ctx, err)
 }
 
 func (c *coordinator) startIfRequired(ctx context.Context) error {
@@ -184,6 +191,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
 	}
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
+	next.PeerFailure = c.dispatcher.describeFailingPeer()
 	isSnapshotComplete := next.Copying != nil && next.Copying.End != 0 && next.Copying.End <= next.Cursor
 	if isSnapshotComplete {
 		if err := c.publishSnapshot(ctx, &next); err != nil {

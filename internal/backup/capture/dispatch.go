@@ -1,9 +1,10 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -36,13 +37,19 @@ type dispatcher struct {
 	runner      *Runner
 	commitBytes int
 
-	mu           sync.Mutex
-	failureTimes map[string]time.Time
-	nextIndex    int
+	mu sync.Mutex
+	// failures has the live peers, by address, whose last task has failed.
+	failures  map[string]peerFailure
+	nextIndex int
+}
+
+type peerFailure struct {
+	firstTime, lastTime time.Time
+	err                 error
 }
 
 func newDispatcher(runner *Runner) *dispatcher {
-	return &dispatcher{runner: runner, commitBytes: initialCommitBytes, failureTimes: map[string]time.Time{}}
+	return &dispatcher{runner: runner, commitBytes: initialCommitBytes, failures: map[string]peerFailure{}}
 }
 
 // planTasks covers the steps that have commits, so that no task has commits of two seconds.
@@ -100,13 +107,13 @@ func (d *dispatcher) runTask(ctx context.Context, task logTask) (logResult, erro
 			break
 		}
 		result, err := d.callPeer(ctx, address, task, timeout)
-		if err == nil || ctx.Err() != nil {
-			return result, errors.Join(err, ctx.Err())
+		if ctx.Err() != nil {
+			return result, ctx.Err()
+		}
+		if d.recordOutcome(address, err); err == nil {
+			return result, nil
 		}
 		d.runner.config.Logger.Warn("a peer failed to save a part of the backup's log; another node saves it", "peer", address, "error", err)
-		d.mu.Lock()
-		d.failureTimes[address] = time.Now()
-		d.mu.Unlock()
 	}
 	ctx, cancel := context.WithTimeout(ctx, localAttemptTimeout)
 	defer cancel()
@@ -119,8 +126,31 @@ func (d *dispatcher) listUsablePeers() []string {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.failureTimes, func(_ string, failureTime time.Time) bool { return time.Since(failureTime) >= avoidanceDuration })
-	return slices.DeleteFunc(d.runner.config.ListPeers(), func(address string) bool { return !d.failureTimes[address].IsZero() })
+	addresses := d.runner.config.ListPeers()
+	maps.DeleteFunc(d.failures, func(address string, _ peerFailure) bool { return !slices.Contains(addresses, address) })
+	return slices.DeleteFunc(addresses, func(address string) bool { return time.Since(d.failures[address].lastTime) < avoidanceDuration })
+}
+
+func (d *dispatcher) recordOutcome(address string, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil {
+		delete(d.failures, address)
+	} else {
+		d.failures[address] = peerFailure{cmp.Or(d.failures[address].firstTime, time.Now()), time.Now(), err}
+	}
+}
+
+// describeFailingPeer returns "" unless a peer has failed again after it was avoided.
+func (d *dispatcher) describeFailingPeer() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, address := range slices.Sorted(maps.Keys(d.failures)) {
+		if failure := d.failures[address]; failure.lastTime.Sub(failure.firstTime) >= avoidanceDuration {
+			return fmt.Sprintf("API node %s takes no part in the backup: %.*s", address, maxFailureLength, failure.err)
+		}
+	}
+	return ""
 }
 
 // chooseNode returns each usable peer's address in turn, and "" for this node.

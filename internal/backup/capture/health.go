@@ -51,6 +51,8 @@ func (s *Status) findProblem() health.Problem {
 		}
 	case s.GetLag() > staleLag:
 		return health.Problem{Message: fmt.Sprintf("the backup is %v behind", s.GetLag().Round(time.Second)), Action: checkLocation}
+	case s.PeerFailure != "":
+		return health.Problem{Message: s.PeerFailure, Action: checkLocation, IsWarning: true}
 	default:
 		return health.Problem{}
 	}

@@ -41,6 +41,8 @@ type State struct {
 	GapCause string `json:",omitempty"`
 	// Failure is the error of the last round, if it failed.
 	Failure string `json:",omitempty"`
+	// PeerFailure names a live node that keeps failing its tasks.
+	PeerFailure string `json:",omitempty"`
 }
 
 type copyProgress struct {

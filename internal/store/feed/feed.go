@@ -6,6 +6,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,17 +19,13 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
-	"github.com/beacon-ledger/lamina/internal/store/ranking"
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
-const (
-	// callTimeout is the time after which another node is asked.
-	callTimeout = time.Second
-	// A node whose call has failed is asked last for avoidanceDuration.
-	avoidanceDuration = 10 * time.Second
-)
+// callTimeout is the time after which another node is asked.
+const callTimeout = time.Second
 
 // Feed is safe for concurrent use.
 type Feed struct {
@@ -36,9 +33,9 @@ type Feed struct {
 	transport *rpc.Client
 	locator   *locator.Locator
 	zone      string
+	peers     peerhealth.Tracker
 
-	mu           sync.Mutex
-	failureTimes map[string]time.Time // by address
+	mu sync.Mutex
 	// holdsInFlight has the addresses with an unanswered HoldLog call.
 	holdsInFlight map[string]bool
 	holdCalls     sync.WaitGroup
@@ -48,7 +45,7 @@ var _ kv.ChangeFeed = (*Feed)(nil)
 
 // New returns a Feed that prefers the nodes in zone. It connects on first use.
 func New(dial rpc.Dialer, cluster *locator.Locator, zone string) *Feed {
-	return &Feed{transport: rpc.NewClient(dial), locator: cluster, zone: zone, failureTimes: map[string]time.Time{}, holdsInFlight: map[string]bool{}}
+	return &Feed{transport: rpc.NewClient(dial), locator: cluster, zone: zone, holdsInFlight: map[string]bool{}}
 }
 
 // Close fails the calls in progress.
@@ -129,11 +126,11 @@ func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit f
 // times, so the records are lost only if every voter that answers says so.
 func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.OrderRecord, []int64, error) {
 	topology, leader, voters := f.locator.GetTopology(), f.locator.GetLeader(), slices.Clone(f.locator.GetVoters())
-	rankVoter := func(address string) int {
+	rankVoter := func(address string) int64 {
 		isInZone := slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.Address == address && node.Zone == f.zone })
-		return ranking.CombineFlags(f.isAvoided(address), address == leader, !isInZone)
+		return f.peers.RankPeer(address, address == leader, !isInZone)
 	}
-	slices.SortStableFunc(voters, func(a, b string) int { return rankVoter(a) - rankVoter(b) })
+	slices.SortStableFunc(voters, func(a, b string) int { return cmp.Compare(rankVoter(a), rankVoter(b)) })
 	lastError, lostCount := errors.New("no voter is known"), 0
 	for _, address := range voters {
 		var response wire.ReadOrderResponse
@@ -168,16 +165,10 @@ func (f *Feed) callNode(ctx context.Context, address string, call func(context.C
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := call(callContext)
-	if err != nil && ctx.Err() == nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.failureTimes[address] = time.Now()
+	if err == nil {
+		f.peers.ForgetFailure(address)
+	} else if ctx.Err() == nil {
+		f.peers.RecordFailure(address)
 	}
 	return err
-}
-
-func (f *Feed) isAvoided(address string) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return time.Since(f.failureTimes[address]) < avoidanceDuration
 }

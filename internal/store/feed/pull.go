@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -104,7 +103,7 @@ func (f *Feed) pullBatches(ctx context.Context, batches []*pendingBatch) error {
 
 // chooseHolder returns the best holder that has not been tried, or nil.
 func (f *Feed) chooseHolder(topology *wire.Topology, batch *pendingBatch) (best *wire.Node) {
-	bestRank := 0
+	var bestRank int64
 	for _, id := range batch.Holders {
 		node := topology.FindNode(id)
 		if id > topology.LastNodeID {
@@ -113,7 +112,7 @@ func (f *Feed) chooseHolder(topology *wire.Topology, batch *pendingBatch) (best 
 		if node == nil || slices.Contains(batch.tried, id) {
 			continue
 		}
-		if rank := ranking.CombineFlags(node.IsDown, f.isAvoided(node.Address), node.Zone != f.zone); best == nil || rank < bestRank {
+		if rank := f.peers.RankPeer(node.Address, node.IsDown, node.Zone != f.zone); best == nil || rank < bestRank {
 			best, bestRank = node, rank
 		}
 	}
