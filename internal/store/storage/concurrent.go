@@ -40,7 +40,7 @@ func (t *operationTimer) choosePartSize(operationCount int) int {
 // each would wait for the disk reads of all the others. While operations are slow, the call is
 // therefore divided into parts, whose disk reads overlap.
 func (w *readWorker) executeConcurrently(operations []wire.ReadOperation) error {
-	partSize := w.timer.choosePartSize(len(operations))
+	partSize := w.reader.timer.choosePartSize(len(operations))
 	if partSize >= len(operations) {
 		return w.executeTimed(operations, maxResponseBytes)
 	}
@@ -67,6 +67,6 @@ func (w *readWorker) executeConcurrently(operations []wire.ReadOperation) error 
 func (w *readWorker) executeTimed(operations []wire.ReadOperation, byteLimit int) error {
 	startTime := time.Now()
 	err := w.executeOperations(operations, byteLimit)
-	w.timer.recordOperations(len(operations), time.Since(startTime))
+	w.reader.timer.recordOperations(len(operations), time.Since(startTime))
 	return err
 }

@@ -162,7 +162,7 @@ func (a *applier) startPages(ctx context.Context) {
 		a.flusher.requestFlush(0)
 	}
 	candidates := a.missing.SubtractSpans(c.getBusySpans()).SubtractSpans(a.deferred).SubtractSpans(a.repairer.damaged)
-	topology := a.getNewestTopology(a.topology)
+	topology := a.role.getNewestTopology(a.topology)
 	for range maxPagesInFlight - len(c.pages) {
 		if len(candidates) == 0 {
 			return
@@ -175,7 +175,7 @@ func (a *applier) startPages(ctx context.Context) {
 		span = span.Intersect(topology.GetBounds(index))
 		candidates, c.cursor = candidates.SubtractSpans(spanset.Set{span}), span.End
 		if source := a.chooseSource(topology, topology.Ranges[index].Replicas); source != nil {
-			a.startPage(ctx, span, source, lacksReplica(topology, index, a.config.ID))
+			a.startPage(ctx, span, source, lacksReplica(topology, index, a.role.config.ID))
 		}
 	}
 }
@@ -191,10 +191,10 @@ func (a *applier) chooseSource(topology *wire.Topology, replicas []wire.NodeID) 
 				pageCount++
 			}
 		}
-		if id == a.config.ID || node.IsDown || pageCount == maxPagesPerSource {
+		if id == a.role.config.ID || node.IsDown || pageCount == maxPagesPerSource {
 			continue
 		}
-		rank := [...]int64{a.copier.health.RankPeer(node.Address), int64(2*pageCount + ranking.CombineFlags(node.Zone != a.config.Zone))}
+		rank := [...]int64{a.copier.health.RankPeer(node.Address), int64(2*pageCount + ranking.CombineFlags(node.Zone != a.role.config.Zone))}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = node, rank
 		}
@@ -206,7 +206,7 @@ func (a *applier) startPage(ctx context.Context, span kv.Range, source *wire.Nod
 	ctx, cancel := context.WithCancel(ctx)
 	p := &page{requested: span, source: source, isUrgent: isUrgent, cancel: cancel, done: make(chan struct{})}
 	a.copier.pages = append(a.copier.pages, p)
-	request := copyRequest{Version: a.version, Span: span, ByteLimit: int(min(max(a.config.CacheBytes/pageDivisor, minPageBytes), maxPageBytes))}
+	request := copyRequest{Version: a.version, Span: span, ByteLimit: int(min(max(a.role.config.CacheBytes/pageDivisor, minPageBytes), maxPageBytes))}
 	a.workers.Go(func() {
 		defer cancel()
 		a.copyPage(ctx, p, request)
@@ -218,13 +218,13 @@ func (a *applier) startPage(ctx context.Context, span kv.Range, source *wire.Nod
 // copyPage runs on its own goroutine.
 func (a *applier) copyPage(ctx context.Context, p *page, request copyRequest) {
 	startTime := time.Now()
-	payload, end, err := a.fetchCopy(ctx, p.source, request)
+	payload, end, err := a.role.fetchCopy(ctx, p.source, request)
 	if err != nil {
 		p.fetchError = err
 		wait.Sleep(ctx, pageRetryInterval)
 		return
 	}
-	a.metrics.copiedBytes.Add(float64(len(payload)))
+	a.role.metrics.copiedBytes.Add(float64(len(payload)))
 	select {
 	case a.copier.ingestSlot <- struct{}{}:
 	case <-ctx.Done():

@@ -80,7 +80,7 @@ func (a *applier) startCopyWorkers(ctx context.Context, r *reader) {
 		a.workers.Go(func() {
 			for {
 				select {
-				case call := <-a.copyCalls:
+				case call := <-a.role.copyCalls:
 					a.serveCopy(r, call)
 				case <-ctx.Done():
 					return
@@ -105,7 +105,7 @@ func (a *applier) serveCopy(r *reader, call copyCall) {
 
 func (a *applier) buildCopy(request copyRequest) ([]byte, error) {
 	if request.IsProbe {
-		request.Version = max(request.Version, a.getProgress().AppliedVersion)
+		request.Version = max(request.Version, a.role.getProgress().AppliedVersion)
 	}
 	at, refusal := a.history.acquireSnapshot(request.Version)
 	if at == nil {
@@ -117,7 +117,7 @@ func (a *applier) buildCopy(request copyRequest) ([]byte, error) {
 		return nil, fmt.Errorf("the node lacks key prefix %.6x at version %d", request.Span.Begin, request.Version)
 	}
 	if request.IsProbe {
-		if !at.readable.ContainsRange(request.Span) || len(spanset.Set(a.getProgress().Incomplete).GetOverlapping(request.Span)) > 0 {
+		if !at.readable.ContainsRange(request.Span) || len(spanset.Set(a.role.getProgress().Incomplete).GetOverlapping(request.Span)) > 0 {
 			return nil, fmt.Errorf("the node lacks keys between the prefixes %.6x and %.6x", request.Span.Begin, request.Span.End)
 		}
 		return nil, nil

@@ -226,7 +226,7 @@ func (a *applier) waitForBacklog(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		a.metrics.stallSeconds.Add(time.Since(startTime).Seconds())
+		a.role.metrics.stallSeconds.Add(time.Since(startTime).Seconds())
 	}
 	return a.flusher.err
 }

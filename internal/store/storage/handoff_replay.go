@@ -51,7 +51,7 @@ func (a *applier) startHandoffSearchIfDue(ctx context.Context) {
 		return
 	}
 	hasGap := a.subscriber.isTrimmed() || a.pipeline.isBatchLost()
-	if hasGap || len(a.config.Locator.GetTopology().GetHandoffs(a.config.ID)) > 0 {
+	if hasGap || len(a.role.config.Locator.GetTopology().GetHandoffs(a.role.config.ID)) > 0 {
 		a.startHandoffSearch(ctx, handoffSearch{after: a.version, hasGap: hasGap})
 	}
 }
@@ -59,7 +59,7 @@ func (a *applier) startHandoffSearchIfDue(ctx context.Context) {
 func (a *applier) startHandoffSearch(ctx context.Context, search handoffSearch) {
 	a.replayer.isSearching, a.replayer.searchTime = true, time.Now()
 	a.workers.Go(func() {
-		search.chunk, search.err = a.findHandoffChunk(ctx, search)
+		search.chunk, search.err = a.role.findHandoffChunk(ctx, search)
 		a.replayer.found <- search
 	})
 }
@@ -125,7 +125,7 @@ func (a *applier) finishHandoffSearch(ctx context.Context, search handoffSearch)
 }
 
 func (a *applier) applyHandoffChunk(ctx context.Context, chunk *wire.HandoffChunk) error {
-	current := newAssignment(a.topology, a.config.ID)
+	current := newAssignment(a.topology, a.role.config.ID)
 	a.discardRows(a.owned.SubtractSpans(chunk.Spans))
 	for _, saved := range chunk.Steps {
 		if saved.Version <= a.version {
@@ -140,7 +140,7 @@ func (a *applier) applyHandoffChunk(ctx context.Context, chunk *wire.HandoffChun
 			before: current, after: current, slices: []pendingSlice{{batch: batch, mutations: saved.Mutations}},
 		}
 		if len(saved.Changes) > 0 {
-			next.after = newAssignment(current.topology.Apply(saved.Changes), a.config.ID)
+			next.after = newAssignment(current.topology.Apply(saved.Changes), a.role.config.ID)
 		}
 		if err := a.applyStep(next); err != nil {
 			return err
@@ -151,6 +151,6 @@ func (a *applier) applyHandoffChunk(ctx context.Context, chunk *wire.HandoffChun
 		}
 	}
 	a.subscriber.restartAfter(a.version)
-	a.pipeline, a.deferred = newPipeline(a.Storage, current), nil
+	a.pipeline, a.deferred = newPipeline(a.role, current), nil
 	return nil
 }

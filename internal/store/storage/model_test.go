@@ -139,9 +139,9 @@ func TestQueueHeadScanSkipsFewTombstonesEvenIfItIsRare(t *testing.T) {
 		}
 		n.advanceSearch()
 	}
-	skippedBefore := testutil.ToFloat64(n.metrics.skippedEntries)
+	skippedBefore := testutil.ToFloat64(n.role.metrics.skippedEntries)
 	rows := formatRows(n.scanQueueHead().Rows)
-	if skippedCount := testutil.ToFloat64(n.metrics.skippedEntries) - skippedBefore; skippedCount > 1000 || rows[0] != "queue-000000100=" || rows[1] != "queue-000049000=" {
+	if skippedCount := testutil.ToFloat64(n.role.metrics.skippedEntries) - skippedBefore; skippedCount > 1000 || rows[0] != "queue-000000100=" || rows[1] != "queue-000049000=" {
 		t.Errorf("the scan skipped %v entries and returned %q", skippedCount, rows[:2])
 	}
 }
@@ -153,7 +153,7 @@ func TestFirstScanOfAQueueSkipsOnlyItsEarliestTombstones(t *testing.T) {
 		n.advanceSearch()
 	}
 	rows := formatRows(n.scanQueueHead().Rows)
-	if skippedCount := testutil.ToFloat64(n.metrics.skippedEntries); skippedCount > 2*clearsPerDiscovery || rows[0] != "queue-000000100=" || rows[1] != "queue-000049000=" {
+	if skippedCount := testutil.ToFloat64(n.role.metrics.skippedEntries); skippedCount > 2*clearsPerDiscovery || rows[0] != "queue-000000100=" || rows[1] != "queue-000049000=" {
 		t.Errorf("the scan skipped %v of 49,000 tombstones and returned %q", skippedCount, rows[:2])
 	}
 }

@@ -60,7 +60,7 @@ type pull struct {
 // pipeline turns order records into complete steps. It belongs to the applier's
 // goroutine, except for finishedPulls.
 type pipeline struct {
-	*Storage
+	role           *Storage
 	assignment     *assignment // after the last of steps
 	steps          []*step
 	collectedBytes int
@@ -74,7 +74,7 @@ type pipeline struct {
 
 func newPipeline(s *Storage, current *assignment) *pipeline {
 	return &pipeline{
-		Storage: s, assignment: current, pullFinished: make(chan struct{}, 1),
+		role: s, assignment: current, pullFinished: make(chan struct{}, 1),
 		activePulls: map[wire.NodeID]*pull{},
 	}
 }
@@ -83,7 +83,7 @@ func (p *pipeline) addRecords(records []wire.OrderRecord) {
 	pullTime := time.Now().Add(pushTimeout)
 	for i := range records {
 		record, before := &records[i], p.assignment
-		p.assignment = before.applyChanges(record.Changes, p.config.ID)
+		p.assignment = before.applyChanges(record.Changes, p.role.config.ID)
 		next := &step{record, before, p.assignment, make([]pendingSlice, 0, len(record.Batches))}
 		for j := range record.Batches {
 			batch := &record.Batches[j]
@@ -117,7 +117,7 @@ func (p *pipeline) collectPushes(s *step) (isComplete bool) {
 		if pending.isCollected {
 			continue
 		}
-		slice, isFound := p.pushed.takeSlice(pending.batch.ID, isComplete && s == p.steps[0])
+		slice, isFound := p.role.pushed.takeSlice(pending.batch.ID, isComplete && s == p.steps[0])
 		// A slice that was cut for another epoch may lack some of this node's keys.
 		if isFound && s.before.received.node.GrownEpoch <= slice.Epoch && slice.Epoch <= s.before.topology.Epoch {
 			p.collectSlice(pending, slice.Mutations)
@@ -152,7 +152,7 @@ func (p *pipeline) collectPulls() {
 				pending.absentCount++
 			}
 		}
-		p.metrics.pulledSlices.Add(float64(len(call.response)))
+		p.role.metrics.pulledSlices.Add(float64(len(call.response)))
 		if isActive {
 			p.endPull(call, len(call.response) > 0)
 		}
@@ -221,8 +221,8 @@ func (p *pipeline) addToPull(pending *pendingSlice, at *assignment) {
 	holder := p.chooseHolder(pending)
 	if holder == nil {
 		pending.isLost = pending.absentCount == len(pending.tried)
-		if pending.isLost && uint64(pending.batch.Version) <= p.acceptedLossVersion.Load() {
-			p.config.Logger.Error("skipping a lost batch, as the forced recovery allows", "version", pending.batch.Version)
+		if pending.isLost && uint64(pending.batch.Version) <= p.role.acceptedLossVersion.Load() {
+			p.role.config.Logger.Error("skipping a lost batch, as the forced recovery allows", "version", pending.batch.Version)
 			p.collectSlice(pending, nil)
 		}
 		pending.tried, pending.absentCount, pending.pullTime = nil, 0, time.Now().Add(pullRetryInterval)
@@ -241,7 +241,7 @@ func (p *pipeline) addToPull(pending *pendingSlice, at *assignment) {
 
 // chooseHolder returns the best holder that has not failed in this round, or nil.
 func (p *pipeline) chooseHolder(pending *pendingSlice) *wire.Node {
-	return p.choosePeer(p.getNewestTopology(p.assignment.topology), pending.batch.Holders, pending.tried, &p.holders)
+	return p.role.choosePeer(p.role.getNewestTopology(p.assignment.topology), pending.batch.Holders, pending.tried, &p.holders)
 }
 
 func (p *pipeline) sendPull(call *pull) {
@@ -251,7 +251,7 @@ func (p *pipeline) sendPull(call *pull) {
 	}
 	timeout := minPullTimeout + time.Duration(len(call.slices))*pullTimeoutPerSlice
 	call.deadline = time.Now().Add(timeout << min(call.slices[0].roundCount, maxTimeoutDoublings))
-	p.config.Client.Start(call.holder.Address, wire.MethodPullSlices, request.Encode(), func(payload []byte, err error) {
+	p.role.config.Client.Start(call.holder.Address, wire.MethodPullSlices, request.Encode(), func(payload []byte, err error) {
 		if err == nil {
 			call.isAbsent = len(payload) == 0
 			call.response, _ = wire.DecodeSlices(payload) // a malformed response delivers nothing

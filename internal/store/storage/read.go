@@ -56,7 +56,7 @@ type reader struct {
 
 func newReader(ctx context.Context, a *applier) *reader {
 	return &reader{
-		ctx: ctx, metrics: a.metrics, history: &a.history, subscriber: a.subscriber, load: &a.load,
+		ctx: ctx, metrics: a.role.metrics, history: &a.history, subscriber: a.subscriber, load: &a.load,
 		probes: a.emptySpans.probes, fail: a.fail, idleWorkers: make(chan readCall),
 		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 	}

@@ -48,8 +48,8 @@ func newRepairer(missing spanset.Set) repairer {
 
 func (a *applier) recordDamage(damage *engine.DamageError) {
 	if !a.repairer.damaged.ContainsRange(damage.Span) {
-		a.config.Logger.Error("a file is damaged; the affected keys are copied again from other replicas", "error", damage)
-		a.metrics.damagedSpans.Inc()
+		a.role.config.Logger.Error("a file is damaged; the affected keys are copied again from other replicas", "error", damage)
+		a.role.metrics.damagedSpans.Inc()
 		a.repairer.damaged = a.repairer.damaged.AddRanges([]kv.Range{damage.Span})
 	}
 }
@@ -83,10 +83,10 @@ func (a *applier) startRepairStep(ctx context.Context) {
 		return
 	}
 	r.isBusy, r.probeTime = true, time.Now()
-	version, topology := a.version, a.getNewestTopology(a.topology)
+	version, topology := a.version, a.role.getNewestTopology(a.topology)
 	a.workers.Go(func() {
 		r.finished <- repairResult{confirmed: slices.DeleteFunc(unconfirmed, func(span kv.Range) bool {
-			return !a.isHeldElsewhere(ctx, topology, version, held.Intersect(spanset.Set{span}))
+			return !a.role.isHeldElsewhere(ctx, topology, version, held.Intersect(spanset.Set{span}))
 		})}
 	})
 }

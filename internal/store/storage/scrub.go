@@ -29,7 +29,7 @@ func (a *applier) runScrub(ctx context.Context) {
 	for delay := firstScrubDelay; wait.Sleep(ctx, delay); {
 		startTime := time.Now()
 		if err := a.scrubFiles(ctx); err != nil {
-			a.config.Logger.Error("the scrub could not read a file; check the disk", "error", err)
+			a.role.config.Logger.Error("the scrub could not read a file; check the disk", "error", err)
 		}
 		delay = minScrubInterval - time.Since(startTime)
 	}
@@ -47,7 +47,7 @@ func (a *applier) scrubFiles(ctx context.Context) (firstError error) {
 	bytesPerSecond := max(int(totalBytes/int64(scrubPeriod.Seconds())), minScrubBytesPerSecond)
 	for _, file := range files {
 		err := a.database.VerifyFile(file)
-		a.metrics.scrubbedBytes.Add(float64(file.Bytes))
+		a.role.metrics.scrubbedBytes.Add(float64(file.Bytes))
 		switch damage, isDamage := errors.AsType[*engine.DamageError](err); {
 		case !isDamage:
 			firstError = cmp.Or(firstError, err)
@@ -55,7 +55,7 @@ func (a *applier) scrubFiles(ctx context.Context) (firstError error) {
 			a.fail(damage)
 		default:
 			select {
-			case a.damage <- damage:
+			case a.role.damage <- damage:
 			case <-ctx.Done():
 			}
 		}

@@ -46,7 +46,7 @@ func loadState(database *engine.DB) (appliedState, error) {
 // has rows only if it is listed there, and ids are never reused. The former id left
 // the cluster only after other nodes had all its ranges.
 func (a *applier) discardRowsOfFormerID() {
-	if a.topology.Epoch > 0 && a.topology.FindNode(a.config.ID) == nil {
+	if a.topology.Epoch > 0 && a.topology.FindNode(a.role.config.ID) == nil {
 		a.clearSpans(spanset.Set{{End: kv.MaxKey}})
 		a.flusher.changeIncomplete(a.missing, nil)
 		a.missing = nil

@@ -30,7 +30,7 @@ type orderSource struct {
 // subscriber receives the order records in sequence. A subscription cannot be
 // cancelled, so several may overlap; the first copy of each record counts.
 type subscriber struct {
-	*Storage
+	role *Storage
 	// arrived tells the applier of new records. ended and delayed wake run.
 	arrived, ended, delayed chan struct{}
 	health                  peerhealth.Tracker
@@ -46,7 +46,7 @@ type subscriber struct {
 
 func newSubscriber(s *Storage, after kv.Version) *subscriber {
 	return &subscriber{
-		Storage: s, sources: map[string]*orderSource{}, receivedVersion: after,
+		role: s, sources: map[string]*orderSource{}, receivedVersion: after,
 		arrived: make(chan struct{}, 1), ended: make(chan struct{}, 1), delayed: make(chan struct{}, 1),
 	}
 }
@@ -96,7 +96,7 @@ func (s *subscriber) run(ctx context.Context) {
 
 // chooseSource returns the best sequencer, or nil if the caller must wait.
 func (s *subscriber) chooseSource() *orderSource {
-	voters, leader, topology := s.config.Locator.GetVoters(), s.config.Locator.GetLeader(), s.config.Locator.GetTopology()
+	voters, leader, topology := s.role.config.Locator.GetVoters(), s.role.config.Locator.GetLeader(), s.role.config.Locator.GetTopology()
 	nodes := make(map[string]*wire.Node, len(topology.Nodes))
 	for i := range topology.Nodes {
 		nodes[topology.Nodes[i].Address] = &topology.Nodes[i]
@@ -106,13 +106,13 @@ func (s *subscriber) chooseSource() *orderSource {
 	var best *orderSource
 	var bestRank int64
 	for i := range voters {
-		address := voters[(i+int(s.config.ID))%len(voters)]
+		address := voters[(i+int(s.role.config.ID))%len(voters)]
 		if s.sources[address] == nil {
 			s.sources[address] = &orderSource{address: address}
 		}
 		source := s.sources[address]
 		node := nodes[address]
-		rank := s.health.RankPeer(address, node != nil && node.IsDown, address == leader, node == nil || node.Zone != s.config.Zone)
+		rank := s.health.RankPeer(address, node != nil && node.IsDown, address == leader, node == nil || node.Zone != s.role.config.Zone)
 		if best == nil || rank < bestRank {
 			best, bestRank = source, rank
 		}
@@ -133,7 +133,7 @@ func (s *subscriber) startSubscription(source *orderSource) {
 		return
 	}
 	onRecords := func(payload []byte) { s.receiveRecords(source, payload) }
-	s.config.Client.StartStream(source.address, wire.MethodSubscribeOrder, request.Encode(), onRecords, func(payload []byte, err error) {
+	s.role.config.Client.StartStream(source.address, wire.MethodSubscribeOrder, request.Encode(), onRecords, func(payload []byte, err error) {
 		var end wire.SubscribeEnd
 		if err == nil {
 			end, err = wire.DecodeSubscribeEnd(payload)
@@ -179,7 +179,7 @@ func (s *subscriber) monitorSource(ctx context.Context, source *orderSource) {
 		silence := min(time.Since(startTime), time.Since(s.receiveTime))
 		isSlow := isDelayed || silence >= silenceTimeout
 		if isSlow {
-			s.metrics.sourceSwitches.Inc()
+			s.role.metrics.sourceSwitches.Inc()
 			s.health.RecordFailure(source.address)
 		}
 		hasEnded := !source.isSubscribed
