@@ -1,4 +1,4 @@
-# The checks of docs/develop/contributing.md. .ci/run calls all but fdb, nightly and release.
+# The checks of docs/develop/contributing.md. .ci/run calls all but browser, deploy, fdb, nightly and release.
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
@@ -9,7 +9,7 @@ SEED_COUNT ?= 10000
 
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: test lint race cross faults sdk fdb seeds nightly release
+.PHONY: test lint race cross faults sdk browser deploy fdb seeds nightly release
 .NOTPARALLEL: # the fault tests use fixed ports
 
 test:
@@ -23,10 +23,10 @@ $(GOLANGCI_LINT):
 # Linux uses is unused there.
 lint: $(GOLANGCI_LINT)
 	go mod tidy -diff
-	go vet -tags sdk ./...
+	go vet -tags sdk,browser,deploy ./...
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
-	$(GOLANGCI_LINT) run --allow-serial-runners --build-tags sdk ./...
-	CGO_ENABLED=0 GOOS=darwin $(GOLANGCI_LINT) run --allow-serial-runners --disable unused --build-tags sdk ./...
+	$(GOLANGCI_LINT) run --allow-serial-runners --build-tags sdk,browser,deploy ./...
+	CGO_ENABLED=0 GOOS=darwin $(GOLANGCI_LINT) run --allow-serial-runners --disable unused --build-tags sdk,browser,deploy ./...
 
 # The simulation's seeds run in separate processes, because one process uses two cores.
 race:
@@ -45,6 +45,14 @@ faults:
 sdk:
 	go test -tags sdk -count 1 -timeout 20m ./test/sdk
 
+# This needs Chromium or Chrome.
+browser:
+	go test -tags browser -count 1 ./test/browser
+
+# This needs promtool and helm.
+deploy:
+	go test -tags deploy -count 1 ./test/deploy
+
 # This needs FoundationDB's client package, and a server in FDB_CLUSTER_FILE.
 fdb: $(GOLANGCI_LINT)
 	go vet -tags fdb ./...
@@ -55,7 +63,7 @@ seeds:
 	go test -count 1 -timeout 0 ./test/simulation -v -run SeedRange \
 		-first-seed $(FIRST_SEED) -seed-count $(SEED_COUNT) -output-directory $(CURDIR)/bin/failed-seeds
 
-nightly: lint test race cross faults sdk seeds
+nightly: lint test race cross faults sdk browser deploy seeds
 	LAMINA_TEST_LONG_FAULT=95m go test -count 1 -timeout 0 -parallel 3 -run TestLong ./test/faults
 
 release:

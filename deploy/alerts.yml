@@ -77,6 +77,45 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A stream consumer of {{ $labels.table }} is {{ $value | humanizeDuration }} behind."
+      # An empty page counts as a read, so an idle table does not fire this.
+      - alert: LaminaConsumerStopped
+        expr: |
+          sum by (table) (increase(lamina_stream_consumer_lag_seconds_count[1d])) > 0
+          unless sum by (table) (increase(lamina_stream_consumer_lag_seconds_count[5m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No consumer reads the stream of {{ $labels.table }}; its records are trimmed after the retention."
+      - alert: LaminaBackupStale
+        expr: max(lamina_backup_lag_seconds) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The commits of the last {{ $value | humanizeDuration }} cannot be restored; lamina status names the cause."
+      - alert: LaminaBackupGap
+        expr: sum(increase(lamina_backup_gaps_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup has a gap; lamina backup list shows the times that can be restored."
+      # Remove this rule on FoundationDB, which has its own backups.
+      - alert: LaminaNoBackup
+        expr: (max(lamina_backup_enabled) or vector(0)) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster keeps no backup; give every API node --backup-url."
+      - alert: LaminaReloadFailed
+        expr: lamina_api_reload_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its changed credentials file or client certificate."
+      - alert: LaminaClientCertificateExpiring
+        expr: (lamina_api_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate that clients see on {{ $labels.instance }} expires within 30 days."
       - alert: LaminaBackfillStalled
         expr: delta(lamina_backfill_progress_ratio[15m]) == 0
         for: 15m

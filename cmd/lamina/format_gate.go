@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,12 +105,30 @@ func (g *formatGate) Handle(ctx context.Context, request *protocol.Request, buff
 
 // checkReady succeeds if the gate is open and the store answers.
 func (g *formatGate) checkReady(ctx context.Context) error {
-	if g.isRestoring.Load() {
-		return restore.ErrIncomplete
-	}
-	if !g.waitUntilOpen(ctx) {
-		return ctx.Err()
-	}
-	_, err := g.store.GetReadVersion(ctx)
+	_, err := g.guardStore().GetReadVersion(ctx)
 	return err
+}
+
+// guardStore returns the store for work that starts before the gate opens.
+func (g *formatGate) guardStore() kv.Store { return guardedStore{g.store, g} }
+
+// guardedStore gives out no version, and so starts no transaction, until gate is open.
+type guardedStore struct {
+	kv.Store
+	gate *formatGate
+}
+
+func (s guardedStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	return s.getVersion(ctx, s.Store.GetReadVersion)
+}
+
+func (s guardedStore) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	return s.getVersion(ctx, s.Store.GetRecentReadVersion)
+}
+
+func (s guardedStore) getVersion(ctx context.Context, get func(context.Context) (kv.ReadVersion, error)) (kv.ReadVersion, error) {
+	if !s.gate.waitUntilOpen(ctx) {
+		return kv.ReadVersion{}, fmt.Errorf("%w: %w", kv.ErrUnavailable, ctx.Err())
+	}
+	return get(ctx)
 }

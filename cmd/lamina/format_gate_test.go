@@ -47,7 +47,9 @@ func TestFormatGateChangesNothingInStoreOfLaterRelease(t *testing.T) {
 		response := gate.Handle(ctx, &protocol.Request{Operation: "CreateTable", Rights: auth.GrantAll(), Body: []byte(`{"TableName": "accounts", "BillingMode": "PAY_PER_REQUEST",
 			"AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "S"}], "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}]}`)}, nil)
 		laminatest.RequireEqual(t, "status", response.Status, http.StatusServiceUnavailable)
-		laminatest.RequireEqual(t, "readiness", gate.checkReady(ctx), context.DeadlineExceeded)
+		ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		laminatest.RequireEqual(t, "the guarded store is unavailable", errors.Is(gate.checkReady(ctx), kv.ErrUnavailable), true)
 		laminatest.RequireEqual(t, "row count", len(model.ListRows(kv.Range{End: kv.MaxKey})), 1)
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,18 +37,23 @@ func registerAllMetrics(t *testing.T, registry *prometheus.Registry) {
 	}))
 }
 
-func TestAlertRulesAndRunbookNameRegisteredMetrics(t *testing.T) {
+func TestAlertRulesDashboardAndRunbookNameRegisteredMetrics(t *testing.T) {
 	t.Parallel()
 	registry := prometheus.NewRegistry()
 	registerAllMetrics(t, registry)
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/operate/operations.md"} {
+	// A collector that creates its series at each scrape is known only once a call has been made.
+	server, endpoint := startDev(t, t.TempDir())
+	createAccount(t, endpoint)
+	requireBalance(t, endpoint)
+	scraped, _ := sendRequest(t, http.MethodGet, laminatest.WaitForLog(t, server.logPath, ` url=(\S+)`)+"/metrics", "", http.Header{})
+	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana-dashboard.json", "../../docs/operate/operations.md"} {
 		matches := regexp.MustCompile(`(lamina_\w+?)(?:_bucket|_count)?\b`).FindAllStringSubmatch(laminatest.ReadFile(t, path), -1)
 		if len(matches) == 0 {
 			t.Errorf("%s names no metric", path)
 		}
 		for _, match := range matches {
 			// Gather omits a vector that has no series, but Register refuses its name.
-			if registry.Register(prometheus.NewGauge(prometheus.GaugeOpts{Name: match[1]})) == nil {
+			if !strings.Contains(scraped, "# TYPE "+match[1]+" ") && registry.Register(prometheus.NewGauge(prometheus.GaugeOpts{Name: match[1]})) == nil {
 				t.Errorf("%s names the metric %s, which no node registers", path, match[1])
 			}
 		}

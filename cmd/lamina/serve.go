@@ -108,7 +108,7 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, ba
 		return fmt.Errorf("--listen: %w", err)
 	}
 	config := o.server
-	config.Admission.MaxBulkBytes, config.Admission.Store = int(o.maxInFlightSize), backend
+	config.Admission.MaxBulkBytes, config.Admission.Store = int(o.maxInFlightSize), gate.guardStore()
 	config.Admission.HasTable = service.HasTable
 	config.Handler, config.Logger, config.Registerer = gate, logger, process.apiMetrics
 	config.CheckReady = gate.checkReady

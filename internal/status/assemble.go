@@ -16,6 +16,8 @@ import (
 const (
 	// maxErrorShare is the share of an API node's calls that it may refuse or fail.
 	maxErrorShare = 0.01
+	// Up to maxThrottledShare, throttling is only a warning, since it is how one client's limit is enforced.
+	maxThrottledShare = 0.1
 	// maxConsumerIdleTime exceeds the polling interval of the usual stream libraries.
 	maxConsumerIdleTime = time.Minute
 	maxConsumerLag      = time.Minute
@@ -183,8 +185,8 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	})
 	r.Traffic = sumTraffic(activities...)
-	r.addErrorRate(actionRefused, "are throttled", func(traffic *Traffic) float64 { return traffic.Refused })
-	r.addErrorRate(actionFailed, "fail", func(traffic *Traffic) float64 { return traffic.Failed })
+	r.addErrorRate(actionRefused, "are throttled", maxThrottledShare, func(traffic *Traffic) float64 { return traffic.Refused })
+	r.addErrorRate(actionFailed, "fail", maxErrorShare, func(traffic *Traffic) float64 { return traffic.Failed })
 
 	for _, address := range seen.directory.APIAddresses {
 		switch err := seen.answers[address].err; {
@@ -203,7 +205,8 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 }
 
 // addErrorRate adds one problem for all the API nodes on which getRate is above maxErrorShare of the calls.
-func (r *Report) addErrorRate(action, predicate string, getRate func(*Traffic) float64) {
+// It is a warning unless some node is above maxHealthyShare.
+func (r *Report) addErrorRate(action, predicate string, maxHealthyShare float64, getRate func(*Traffic) float64) {
 	var worstName string
 	var worstShare float64
 	nodeCount := 0
@@ -218,6 +221,7 @@ func (r *Report) addErrorRate(action, predicate string, getRate func(*Traffic) f
 	if nodeCount > 0 {
 		r.addProblem(action, "%s of all calls %s, on %d of %d API nodes; the worst is %s with %s",
 			formatPercent(getShare(getRate(r.Traffic), r.Traffic)), predicate, nodeCount, len(r.APINodes), worstName, formatPercent(worstShare))
+		r.Details[len(r.Details)-1].IsWarning = worstShare <= maxHealthyShare
 	}
 }
 

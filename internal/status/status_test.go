@@ -180,6 +180,12 @@ func TestRefusedCallsAreErrorsAndNotTraffic(t *testing.T) {
 		stop()
 		time.Sleep(windowSampleCount * sampleInterval)
 		laminatest.RequireEqual(c.t, "problems after the errors have ended", c.collect().Problems, []string{})
+
+		c.startRepeating(func() {
+			c.apiNodes[0].countCalls("GetItem", "", 95, time.Millisecond)
+			c.apiNodes[0].countCalls("Scan", "ThrottlingException", 5, time.Millisecond)
+		})
+		requireText(c.t, c.collect(), "HEALTHY. Further node failures tolerated: 1 - warning: 5% of all calls are throttled")
 	})
 }
 
