@@ -47,7 +47,7 @@ func (c *simulatedCluster) Get(ctx context.Context, version kv.Version, keys [][
 
 func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
 	delay := simulatedLogDelay
-	if request.Priority != kv.PriorityCleanup { // A late heartbeat rightly moves a node's lanes.
+	if request.Priority != kv.PriorityCleanup { // A late heartbeat rightly moves a node's queues.
 		delay += time.Duration(c.extraCommitDelay.Load())
 	}
 	sleepAbout(delay)
@@ -99,13 +99,18 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	return cluster
 }
 
-func (c *simulatedCluster) sendWrite(t *testing.T, node *Service, request *WriteRequest) (latency time.Duration) {
+func (c *simulatedCluster) tryWrite(t *testing.T, node *Service, request *WriteRequest) error {
 	request.Body = strconv.AppendInt(nil, c.requestCount.Add(1), 10)
 	c.requests.Store(string(request.Body), request)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
+	_, err := node.Write(ctx, request)
+	return err
+}
+
+func (c *simulatedCluster) sendWrite(t *testing.T, node *Service, request *WriteRequest) (latency time.Duration) {
 	start := time.Now()
-	if _, err := node.Write(ctx, request); err != nil && !t.Failed() {
+	if err := c.tryWrite(t, node, request); err != nil && !t.Failed() {
 		t.Errorf("write %s: %v", request.Body, err)
 	}
 	return time.Since(start)
@@ -209,7 +214,7 @@ func TestUnansweredForwardAppliesOnce(t *testing.T) {
 	})
 }
 
-func TestTimeoutOnTheOwnerDoesNotSplitTheLane(t *testing.T) {
+func TestTimeoutOnTheOwnerDoesNotSplitTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startSimulatedCluster(t, 12)
 		cluster.sendWrites(t, 1500, 300, func(i int) *WriteRequest {
@@ -229,7 +234,7 @@ func TestTimeoutOnTheOwnerDoesNotSplitTheLane(t *testing.T) {
 	})
 }
 
-func TestLaneSurvivesAPanic(t *testing.T) {
+func TestQueueSurvivesAPanic(t *testing.T) {
 	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
 		f := newPaymentFixture(t)
 		hasPanicked := false
@@ -252,7 +257,6 @@ func TestGroupMembersSeeEarlierItemsAndTokens(t *testing.T) {
 	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
 		f, _ := newModelPaymentFixture(t)
 		requests := []*WriteRequest{
-			makeSingleWrite(makeCredit("first", 1)),
 			makePayment("a", "payer", "shop", 60),
 			makePayment("a", "payer", "shop", 60), // A retry.
 			makePayment("a", "payer", "shop", 1),  // The same token for another request.
@@ -260,23 +264,28 @@ func TestGroupMembersSeeEarlierItemsAndTokens(t *testing.T) {
 			makePayment("c", "payer", "shop", 45), // Declined until the outside credit.
 		}
 		var headCounts []int
-		outcomes := writeInOneQueue(t, NewService(Config{Store: f.faults, router: groupingRouter}), f.faults, requests, func(commit *kv.CommitRequest) {
+		f.faults.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
+			if commit.CallCount <= 1 {
+				return kvtest.NoFault
+			}
 			if headCounts == nil { // This aborts the group, so every member is evaluated again.
 				mustWrite(t, f.otherNode, makeSingleWrite(makeCredit("payer", 10)))
 			}
 			heads := slices.DeleteFunc(slices.Clone(commit.Mutations), func(mutation kv.Mutation) bool { return mutation.SkipConflict })
 			headCounts = append(headCounts, len(heads))
+			return kvtest.NoFault
 		})
-		for i, expected := range []ErrorCode{"", "", "", CodeTokenMismatch, CodeTransactionCanceled, ""} {
+		outcomes := writeAsGroup(t, Config{Store: f.faults}, absentAccountDeletion, requests)
+		for i, expected := range []ErrorCode{"", "", CodeTokenMismatch, CodeTransactionCanceled, ""} {
 			if outcome := outcomes[i]; expected != "" {
 				_ = requireErrorCode(t, outcome.err, expected)
-			} else if outcome.err != nil || outcome.response.IsReplay != (i == 2) {
+			} else if outcome.err != nil || outcome.response.IsReplay != (i == 1) {
 				t.Errorf("call %d: response %+v, error %v", i, outcome.response, outcome.err)
 			}
 		}
 		checkBalance(t, f.service, "payer", 5)
 		checkBalance(t, f.service, "shop", 105)
-		if !slices.Equal(headCounts[:2], []int{3, 4}) {
+		if !slices.Equal(headCounts, []int{3, 4}) {
 			t.Errorf("the groups wrote %v heads, expected one for each of 3 and then 4 items", headCounts)
 		}
 	})

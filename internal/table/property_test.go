@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -109,7 +110,7 @@ func (r *propertyRun) generateRequest() *WriteRequest {
 
 // writeGroup executes a few calls as one group, and checks each call's answer.
 func (r *propertyRun) writeGroup() {
-	requests := make([]*WriteRequest, pickOne(r.random, 1, 1, 9))
+	requests := make([]*WriteRequest, pickOne(r.random, 1, 1, 8))
 	for i := range requests {
 		requests[i] = r.generateRequest()
 	}
@@ -120,10 +121,15 @@ func (r *propertyRun) writeGroup() {
 		outcomes[0].request = requests[0]
 		outcomes[0].response, outcomes[0].err = node.Write(r.Context(), requests[0])
 	} else {
-		config := node.config
-		config.router = groupingRouter
-		r.store.QueueFaults(kvtest.NoFault, fault)
-		outcomes = writeInOneQueue(r, NewService(config), r.store, requests, nil)
+		r.store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
+			if request.CallCount == 1 {
+				return kvtest.NoFault
+			}
+			r.store.SetCommitHook(nil)
+			return fault
+		})
+		blocker := Action{Kind: ActionDelete, TableName: r.table.Name, Item: makeItem("pk", "absent", "sk", []byte("absent"))}
+		outcomes = writeAsGroup(r, node.config, blocker, requests)
 	}
 	for _, outcome := range outcomes {
 		request := outcome.request

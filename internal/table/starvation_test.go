@@ -13,13 +13,14 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 )
 
 // startBuiltInCluster starts 3 API nodes on the built-in store, with network delays.
-func startBuiltInCluster(t *testing.T) *simulatedCluster {
+func startBuiltInCluster(t *testing.T) (*simulatedCluster, *storetest.Cluster) {
 	const nodeCount, oneWayDelay = 3, 1200 * time.Microsecond
 	backend, cluster := storetest.Start(t, storetest.Options{NodeCount: nodeCount}), &simulatedCluster{}
 	storePaymentDescriptors(t, backend.Admin)
@@ -34,7 +35,7 @@ func startBuiltInCluster(t *testing.T) *simulatedCluster {
 	}
 	t.Cleanup(tasks.Wait)
 	time.Sleep(3 * time.Second)
-	return cluster
+	return cluster, backend
 }
 
 // drawMixedWrite returns a transaction of adds on a payer and up to 3 hot accounts,
@@ -55,10 +56,10 @@ func drawMixedWrite(random *rand.Rand, balances map[string]int) *WriteRequest {
 	return request
 }
 
-func TestOverlappingLanesDoNotStarve(t *testing.T) {
+func TestOverlappingQueuesDoNotStarve(t *testing.T) {
 	const clientCount, writesPerClient, maxLatency = 100, 20, 400 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startBuiltInCluster(t)
+		cluster, _ := startBuiltInCluster(t)
 		random, expected := rand.New(rand.NewPCG(1, 2)), map[string]int{}
 		requests, latencies := make([]*WriteRequest, clientCount*writesPerClient), make([]time.Duration, clientCount*writesPerClient)
 		for i := range requests {
@@ -86,14 +87,15 @@ func TestOverlappingLanesDoNotStarve(t *testing.T) {
 	})
 }
 
-// Before each attempt a call joins the lane, and during it another node writes the
+// Before each attempt a call joins the queue, and during it another node writes the
 // payers of the newest call and of one that has not conflicted yet.
 func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 	const initialCallCount, maxOpenGroupConflicts = 400, 2 * kv.ReservationThreshold
 	synctest.Test(t, func(t *testing.T) {
 		connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
 		storePaymentDescriptors(t, connection)
-		backend := &hookedAdder{Connection: connection}
+		faults := kvtest.NewFaultStore(connection)
+		backend := gatedStore{faults, make(chan struct{}), new(atomic.Int32)}
 		owner, otherNode := NewService(Config{Store: backend, router: groupingRouter}), NewService(Config{Store: connection})
 		var calls sync.WaitGroup
 		var callCount, doneCount atomic.Int64
@@ -105,27 +107,32 @@ func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 				doneCount.Add(1)
 			})
 		}
-		attemptCount := 0
-		backend.beforeCommit = func() {
-			switch synctest.Wait(); {
-			case attemptCount == 0: // The others queue behind the first call.
-				for range initialCallCount {
-					startCall()
-				}
-			case attemptCount <= maxOpenGroupConflicts+1:
-				for _, payerIndex := range []int{1 + attemptCount, int(callCount.Load())} {
-					_ = tryWriteOnce(t, connection, makeSingleWrite(makeCredit(formatID("payer", payerIndex), 1))) // A reservation may abort it.
-				}
-				startCall()
-			case doneCount.Load() <= initialCallCount && !t.Failed():
-				t.Errorf("%d calls are done before attempt %d, expected more than %d", doneCount.Load(), attemptCount, initialCallCount)
+		var attemptCount atomic.Int64
+		faults.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
+			if request.CallCount < initialCallCount {
+				return kvtest.NoFault
 			}
-			attemptCount++
-			synctest.Wait()
+			attemptNumber := int(attemptCount.Add(1))
+			if attemptNumber > maxOpenGroupConflicts+1 {
+				t.Errorf("%d calls are done before attempt %d, expected at least %d", doneCount.Load(), attemptNumber, initialCallCount)
+				return kvtest.NoFault
+			}
+			for _, payerIndex := range []int{1 + attemptNumber, int(callCount.Load())} {
+				_ = tryWriteOnce(t, connection, makeSingleWrite(makeCredit(formatID("payer", payerIndex), 1))) // A reservation may abort it.
+			}
+			startCall()
+			return kvtest.NoFault
+		})
+		calls.Go(func() { must(owner.Write(t.Context(), makeSingleWrite(absentAccountDeletion))) })
+		time.Sleep(100 * time.Millisecond) // The others queue behind that call's read.
+		for range initialCallCount {
+			startCall()
 		}
-		startCall()
+		time.Sleep(100 * time.Millisecond)
+		close(backend.isOpen)
 		calls.Wait()
-		checkBalance(t, otherNode, "hot", initialCallCount+maxOpenGroupConflicts+2)
+		requireEqual(t, "attempt count", attemptCount.Load(), maxOpenGroupConflicts+1)
+		checkBalance(t, otherNode, "hot", initialCallCount+maxOpenGroupConflicts+1)
 	})
 }
 
@@ -156,7 +163,7 @@ func (h *hookedAdder) Commit(ctx context.Context, request *kv.CommitRequest) (kv
 }
 
 // The call's retry needs no commit if it is a replay, and could be an add otherwise.
-func TestLaneLeavesNoReservationAfterAConflict(t *testing.T) {
+func TestQueueLeavesNoReservationAfterAConflict(t *testing.T) {
 	for _, lastCompetingToken := range []string{"token", "other"} {
 		for conflictCount := 1; conflictCount <= 24; conflictCount++ {
 			synctest.Test(t, func(t *testing.T) {
@@ -178,7 +185,7 @@ func TestLaneLeavesNoReservationAfterAConflict(t *testing.T) {
 						mustWrite(t, otherNode, makeCall(lastCompetingToken))
 					}
 				}}
-				mustWrite(t, NewService(Config{Store: backend, router: fixedRouter{hotkey.SharedLaneID}}), makeCall("token"))
+				mustWrite(t, NewService(Config{Store: backend, router: fixedRouter{hotkey.SharedQueueID}}), makeCall("token"))
 				if err := tryWriteOnce(t, connection, makeCall("later")); err != nil || commitCount > conflictCount+1 {
 					t.Errorf("after %d conflicts and %d commits, a later write has the error %v", conflictCount, commitCount, err)
 				}

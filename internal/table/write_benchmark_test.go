@@ -95,15 +95,13 @@ func BenchmarkWrite(b *testing.B) {
 
 // BenchmarkGroup measures 128 payments to one account that share a store transaction.
 func BenchmarkGroup(b *testing.B) {
-	_, frozen := newFrozenService(b)
-	store := kvtest.NewFaultStore(frozen)
-	service := NewService(Config{Store: store, router: groupingRouter})
-	requests := make([]*WriteRequest, 1+128)
+	_, store := newFrozenService(b)
+	requests := make([]*WriteRequest, 128)
 	for i := range requests {
 		requests[i] = makeFullPayment(100+i, 1+i)
 	}
 	for b.Loop() {
-		writeInOneQueue(b, service, store, requests, nil)
+		writeAsGroup(b, Config{Store: store}, absentAccountDeletion, requests)
 	}
 }
 

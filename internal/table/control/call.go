@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -13,8 +12,10 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/token"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Caller identifies who makes a schema or stream call.
@@ -83,24 +84,25 @@ func changeSchema[Response any](ctx context.Context, c *Controller, caller Calle
 		priority = kv.PriorityCleanup
 	}
 
-	var outcome *schemaOutcome[Response]
-	for mayHaveCommitted := false; ; time.Sleep(settleRetryDelay) {
-		err := kv.RunTransaction(ctx, c.config.Store, priority, func(transaction *kv.Transaction) (err error) {
-			outcome, err = applySchemaChange(ctx, c, transaction, &callToken, body)
+	var recorded *schemaOutcome[Response]
+	state := outcome.NewState(identity.IsRetry)
+	for !state.IsFinal() {
+		err = kv.RunTransaction(ctx, c.config.Store, priority, func(transaction *kv.Transaction) (err error) {
+			recorded, err = applySchemaChange(ctx, c, transaction, &callToken, body)
 			return err
 		})
-		mayHaveCommitted = mayHaveCommitted || errors.Is(err, kv.ErrUnknownOutcome)
-		_, isStale := errors.AsType[*token.StaleError](err)
-		switch {
-		case err == nil && outcome.Refusal != nil:
-			return nil, outcome.Refusal
-		case err == nil:
-			return outcome.Response, nil
-		case !isRetryable(apierror.Convert(err)) || (!mayHaveCommitted && !identity.IsRetry):
-			return nil, convertSchemaError(err)
-		case !mayHaveCommitted || ctx.Err() != nil || isStale:
-			return nil, apierror.Convert(fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err))
+		state = outcome.Next(state, outcome.Classify(err))
+		if !state.IsFinal() && !wait.Sleep(ctx, settleRetryDelay) {
+			state = outcome.Next(state, outcome.Stop)
 		}
+	}
+	switch {
+	case state.Phase != outcome.Answered:
+		return nil, convertSchemaError(state.ExplainError(err))
+	case recorded.Refusal != nil:
+		return nil, recorded.Refusal
+	default:
+		return recorded.Response, nil
 	}
 }
 
@@ -138,16 +140,16 @@ func applySchemaChange[Response any](ctx context.Context, c *Controller, transac
 	}
 
 	response, err := body(transaction)
-	outcome := &schemaOutcome[Response]{Response: response}
+	recorded := &schemaOutcome[Response]{Response: response}
 	if err != nil {
 		refusal, ok := errors.AsType[*apierror.Error](convertSchemaError(err))
 		if !ok || isRetryable(refusal) {
 			return nil, err
 		}
-		outcome = &schemaOutcome[Response]{Refusal: refusal}
+		recorded = &schemaOutcome[Response]{Refusal: refusal}
 		commit.Mutations, commit.ChangesMetadata = nil, false
 	}
-	encoded, err := catalog.EncodeValue(outcome)
+	encoded, err := catalog.EncodeValue(recorded)
 	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime}), encoded...)
 	if len(value) > kv.MaxValueSize {
 		err = catalog.ErrValueTooLarge
@@ -155,5 +157,5 @@ func applySchemaChange[Response any](ctx context.Context, c *Controller, transac
 	for _, key := range tokenKeys.GetRecordKeys() {
 		writeRecord(kv.Set(key, value).WithoutConflict())
 	}
-	return outcome, err
+	return recorded, err
 }

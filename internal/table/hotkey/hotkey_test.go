@@ -2,11 +2,9 @@ package hotkey
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -41,62 +39,10 @@ func TestRouteOfSeveralContendedItems(t *testing.T) {
 				tracker.RecordWrite(keyHash, true)
 			}
 		}
-		for expected, keyHashes := range map[uint64][]uint64{fees: {first, fees, second}, first: {cold, first}, SharedLaneID: {second, first}} {
-			if route, _ := tracker.ChooseRoute(keyHashes, nil); route.LaneID != expected {
-				t.Errorf("the lane of %x is %x, expected %x", keyHashes, route.LaneID, expected)
+		for expected, keyHashes := range map[uint64][]uint64{fees: {first, fees, second}, first: {cold, first}, SharedQueueID: {second, first}} {
+			if route, _ := tracker.ChooseRoute(keyHashes, nil); route.QueueID != expected {
+				t.Errorf("the queue of %x is %x, expected %x", keyHashes, route.QueueID, expected)
 			}
-		}
-	})
-}
-
-type testCall struct{ isDone, hasReturned bool }
-
-func (c *testCall) IsDone() bool { return c.isDone }
-
-func (c *testCall) IsForwarded() bool { return false }
-
-func (c *testCall) GetWeight() int { return 100 }
-
-func TestLaneSurvivesAbortsTimeoutsAndOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var runningCount, groupCount, doneCount, timeoutCount, refusalCount atomic.Int32
-		lanes := NewLanes(func(_ context.Context, _ uint64, calls []*testCall) {
-			if runningCount.Add(1) > 1 {
-				t.Error("two groups run at once")
-			}
-			defer runningCount.Add(-1)
-			time.Sleep(10 * time.Millisecond)
-			isAborted := groupCount.Add(1)%3 == 0
-			for _, call := range calls {
-				if call.isDone || call.hasReturned {
-					t.Errorf("a group holds the finished call %+v", call)
-				}
-				call.isDone = !isAborted
-			}
-		})
-		var callers sync.WaitGroup
-		for i := range 2000 {
-			callers.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%80)*time.Millisecond)
-				defer cancel()
-				call := new(testCall)
-				_, err := lanes.Execute(ctx, 1, call)
-				switch call.hasReturned = true; {
-				case err == nil && call.isDone:
-					doneCount.Add(1)
-				case errors.Is(err, context.DeadlineExceeded):
-					timeoutCount.Add(1)
-				case errors.Is(err, kv.ErrOverloaded):
-					refusalCount.Add(1)
-				default:
-					t.Errorf("call %+v returned %v", call, err)
-				}
-			})
-			time.Sleep(250 * time.Microsecond)
-		}
-		callers.Wait()
-		if doneCount.Load() == 0 || timeoutCount.Load() == 0 || refusalCount.Load() == 0 || len(lanes.lanes) > 0 {
-			t.Errorf("%d done, %d timeouts, %d refusals, %d lanes left", doneCount.Load(), timeoutCount.Load(), refusalCount.Load(), len(lanes.lanes))
 		}
 	})
 }
@@ -117,17 +63,17 @@ func TestNodesAgreeOnOwnersAndForgetADeadNode(t *testing.T) {
 					}
 				}
 			}
-			for laneID := range uint64(100) {
+			for queueID := range uint64(100) {
 				owners := map[string]bool{}
 				for _, node := range live {
 					address := node.address
-					if owner := node.FindOwner(laneID); owner != nil {
+					if owner := node.FindOwner(queueID); owner != nil {
 						address = owner.Address
 					}
 					owners[address] = true
 				}
 				if len(owners) != 1 || live[0].CountNodes() != len(live) {
-					t.Fatalf("lane %d has owners %v among %d nodes", laneID, owners, live[0].CountNodes())
+					t.Fatalf("queue %d has owners %v among %d nodes", queueID, owners, live[0].CountNodes())
 				}
 			}
 		}
@@ -175,25 +121,5 @@ func TestSlowStoreFailsNoProbe(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-	})
-}
-
-func TestMemberReturnsAtItsOwnDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		lanes := NewLanes(func(ctx context.Context, _ uint64, _ []*testCall) { <-ctx.Done() })
-		var callers sync.WaitGroup
-		// The second call leads a group whose other member expires sooner.
-		for _, timeout := range []time.Duration{time.Second, 5 * time.Second, 2 * time.Second} {
-			callers.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), timeout)
-				defer cancel()
-				start := time.Now()
-				if _, err := lanes.Execute(ctx, 1, &testCall{}); err == nil || time.Since(start) != timeout {
-					t.Errorf("a call with timeout %v returned %v after %v", timeout, err, time.Since(start))
-				}
-			})
-			synctest.Wait()
-		}
-		callers.Wait()
 	})
 }

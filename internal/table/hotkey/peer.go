@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// An unresponsive peer stalls its lanes for at most two intervals, the round
+// An unresponsive peer stalls its queues for at most two intervals, the round
 // trips and the timeout.
 const (
 	probeInterval       = 40 * time.Millisecond
@@ -16,7 +16,7 @@ const (
 	probeTimeout        = 150 * time.Millisecond
 )
 
-// Peer is another API node. While it is suspended, its lanes go to their next owners.
+// Peer is another API node. While it is suspended, its queues go to their next owners.
 type Peer struct {
 	Address     string
 	addressHash uint64
@@ -70,7 +70,7 @@ func (p *Peer) checkStalled() bool {
 type Probe func(ctx context.Context, address string) error
 
 // ProbePeers calls probe for each stalled or suspended peer, until ctx ends. A
-// slow call alone never suspends a peer: a second owner of a lane makes the
+// slow call alone never suspends a peer: a second owner of a queue makes the
 // first slower still, so the split would sustain itself.
 func (p *Peers) ProbePeers(ctx context.Context, logger *slog.Logger, probe Probe) {
 	var probes sync.WaitGroup

@@ -42,10 +42,10 @@ func NewPeers(store kv.Store, address string) *Peers {
 // CountNodes returns the number of live API nodes, this one included.
 func (p *Peers) CountNodes() int { return 1 + len(*p.others.Load()) }
 
-// FindOwner returns the owner of a lane by rendezvous hashing, or nil for this node.
-func (p *Peers) FindOwner(laneID uint64) *Peer {
+// FindOwner returns the owner of a queue by rendezvous hashing, or nil for this node.
+func (p *Peers) FindOwner(queueID uint64) *Peer {
 	var encodedID [8]byte
-	binary.BigEndian.PutUint64(encodedID[:], laneID)
+	binary.BigEndian.PutUint64(encodedID[:], queueID)
 	var owner *Peer
 	highestScore := xxh3.HashSeed(encodedID[:], p.addressHash)
 	for _, peer := range *p.others.Load() {

@@ -1,10 +1,9 @@
 // Package hotkey schedules writes to contended items, so that they share store
 // transactions instead of aborting each other.
 //
-// A Tracker learns which items are contended and maps a call to a lane. Peers
-// maps a lane to the API node that owns it. Lanes queues a node's calls and
-// hands them out in groups. All three are hints: a wrong answer from any of
-// them costs a conflict, never correctness. All are safe for concurrent use.
+// A Tracker learns which items are contended and maps a call to a write queue. Peers
+// maps a queue to the API node that owns it. Both are hints: a wrong answer costs a
+// conflict, never correctness. Both are safe for concurrent use.
 package hotkey
 
 import (
@@ -24,11 +23,11 @@ const (
 const (
 	setCount    = 1 << 13
 	slotsPerSet = 4
-	// SharedLaneID is the lane of calls with several comparably hot items.
-	SharedLaneID = 1
+	// SharedQueueID is the queue of calls with several comparably hot items.
+	SharedQueueID = 1
 )
 
-// Router decides which calls run in which lane. *Tracker implements it.
+// Router decides which calls run in which queue. *Tracker implements it.
 type Router interface {
 	ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool)
 	RecordWrite(keyHash uint64, wasContended bool)
@@ -104,17 +103,17 @@ func (t *Tracker) RecordWrite(keyHash uint64, wasContended bool) {
 
 // Route says where a call on contended items runs.
 type Route struct {
-	LaneID uint64
-	// KeyHashes holds the items for whose sake the lane was chosen.
+	QueueID uint64
+	// KeyHashes holds the items for whose sake the queue was chosen.
 	KeyHashes []uint64
 }
 
 // ChooseRoute returns the route of a call that touches keyHashes, or false if it
 // should run by itself. conflictHashes holds those that have just aborted it.
 //
-// The lane is that of the call's most written contended item. If another is
+// The queue is that of the call's most written contended item. If another is
 // written at least half as often, as in transfers among a few hot accounts, one
-// lane per item would conflict all the time, so such calls share one lane.
+// queue per item would conflict all the time, so such calls share one queue.
 func (t *Tracker) ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool) {
 	var route Route
 	topIndex, topCount, secondCount := 0, -1, -1
@@ -134,9 +133,9 @@ func (t *Tracker) ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool) 
 	case route.KeyHashes == nil:
 		return route, false
 	case topCount > 2*secondCount:
-		return Route{LaneID: route.KeyHashes[topIndex], KeyHashes: route.KeyHashes[topIndex : topIndex+1]}, true
+		return Route{QueueID: route.KeyHashes[topIndex], KeyHashes: route.KeyHashes[topIndex : topIndex+1]}, true
 	default:
-		route.LaneID = SharedLaneID
+		route.QueueID = SharedQueueID
 		return route, true
 	}
 }

@@ -22,7 +22,7 @@ import (
 const maxAddConstantsSize = 256
 
 // allowsAdd reports whether the request and the descriptor allow an action to be an add.
-func (c *writeCall) allowsAdd(actionIndex int) bool {
+func (c *call) allowsAdd(actionIndex int) bool {
 	request, table := c.request, c.targets[actionIndex].Table
 	update := request.Actions[actionIndex].Update
 	if request.ReturnValues != ReturnNone || request.ReturnCapacity != consumed.DetailNone || !update.IsAdditive() {
@@ -43,19 +43,22 @@ func (c *writeCall) allowsAdd(actionIndex int) bool {
 
 // planAdds follows evaluateActions. A group submits no adds, since its calls read
 // each other's writes, but still learns which calls could not be adds.
-func (a *writeAttempt) planAdds(call *writeCall, hasFailed bool) {
+func (a *attempt) planAdds(c *attemptCall, hasFailed bool) {
 	if !a.writer.capabilities.Adds {
 		return
 	}
-	for i, state := range call.states {
-		if !call.allowsAdd(i) {
+	for i, state := range c.states {
+		if !c.allowsAdd(i) {
 			continue
 		}
-		if add, ok := a.buildAdd(state, &call.request.Actions[i], hasFailed); !ok {
+		if add, ok := a.buildAdd(state, &c.request.Actions[i], hasFailed); !ok {
 			// A missing item says nothing about later calls.
-			call.addRefusals[i] = state.current.Exists()
-		} else if len(a.calls) == 1 {
-			a.commit.Adds = append(slices.Grow(a.commit.Adds, len(call.states)-i), add)
+			if state.current.Exists() && !slices.Contains(c.refusedAddHashes, state.KeyHash) {
+				c.refusedAddHashes = append(c.refusedAddHashes, state.KeyHash)
+			}
+		} else if a.chain == nil {
+			a.writer.metrics.adds.Inc()
+			a.commit.Adds = append(slices.Grow(a.commit.Adds, len(c.states)-i), add)
 			state.addNumber, state.trailer = uint8(len(a.commit.Adds)), a.arena.Retain(record.AppendTrailer(a.arena.Reserve(0), add.Shape))
 		}
 	}
@@ -63,7 +66,7 @@ func (a *writeAttempt) planAdds(call *writeCall, hasFailed bool) {
 
 // buildAdd returns false if the stored item rules out an add. The add of a failed
 // call has no deltas, and only shows that this action's outcome still holds.
-func (a *writeAttempt) buildAdd(state *itemState, action *Action, hasFailed bool) (add kv.Add, ok bool) {
+func (a *attempt) buildAdd(state *itemState, action *Action, hasFailed bool) (add kv.Add, ok bool) {
 	old, updated := state.current.Item, state.next.Item
 	if hasFailed {
 		var err error

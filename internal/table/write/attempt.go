@@ -7,28 +7,37 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // maxGroupCommitSize is the size from which an attempt takes no further call.
 const maxGroupCommitSize = 4 << 20
 
-// writeAttempt is one store transaction for one call or a group of calls: read
-// all tokens and items in one round, evaluate the calls in order, commit.
-type writeAttempt struct {
+// attempt is one store transaction for one call or a group of calls, no two of which
+// share a token. Its steps are beginAttempt, readInputs, evaluateCalls and sendCommit.
+type attempt struct {
 	writer *Writer
 	at     kv.ReadVersion
-	calls  []*writeCall
+	calls  []attemptCall
+	// chain is nil unless the attempt is a group.
+	chain *chain
+	// endsReservation is true if an earlier attempt may have left a reservation.
+	endsReservation bool
+
 	// states has one element per distinct item, and is never reallocated.
 	states []itemState
-	// statesByHash is nil for a single call, whose items are distinct.
+	// statesByHash is nil for a call that runs alone, whose items are distinct.
 	statesByHash map[uint64]*itemState
-	arena        keys.Arena
-	commit       kv.CommitRequest
+
+	arena  keys.Arena
+	commit kv.CommitRequest
 	// measured is the part of commit whose size is measuredSize.
 	measured     kv.CommitRequest
 	measuredSize int
@@ -42,6 +51,18 @@ type writeAttempt struct {
 	resultKey []byte
 }
 
+// attemptCall is a call's part in one attempt.
+type attemptCall struct {
+	*call
+	// states has one element per target.
+	states    []*itemState
+	tokenKeys token.Keys
+	// recordCopy, unless its Key is nil, is all that a replay has yet to commit.
+	recordCopy kv.Mutation
+	// isInCommit is false for a call that has ended, or that did not fit.
+	isInCommit bool
+}
+
 // itemState is an item as the attempt's next call sees it.
 type itemState struct {
 	*bind.Target
@@ -52,92 +73,119 @@ type itemState struct {
 	next record.Record
 	// headIndex and nextHeadIndex locate the mutations of current and next, or are -1.
 	headIndex, nextHeadIndex int
-	isDecoded, isInReadSet   bool
-	// readIndex is the index of key in the read set.
+	// readIndex is the index of Key in the read set, or -1.
 	readIndex int
+	// useCount is the number of the attempt's calls that touch the item.
+	useCount  int
+	isDecoded bool
 	// addNumber is the kv.Mutation.AddNumber of the item's change. If it is not 0, trailer
 	// lets the store correct the head and the stream record.
 	addNumber uint8
 	trailer   []byte
 }
 
-// runAttempt executes calls as one store transaction at the given version. It
-// finishes each call whose answer is then certain. After a nil error, the
-// unfinished calls are those that did not fit.
-func (w *Writer) runAttempt(ctx context.Context, at kv.ReadVersion, calls []*writeCall, reservationID uint64) error {
-	calls = admitCalls(at, calls)
-	if len(calls) == 0 {
-		return nil
+// beginAttempt takes a read version and binds calls at it. It ends those that have
+// waited too long. The attempt has no calls if none can go on.
+func (w *Writer) beginAttempt(ctx context.Context, calls []*call, groupChain *chain) *attempt {
+	a := &attempt{writer: w, chain: groupChain, calls: make([]attemptCall, len(calls))}
+	for i, c := range calls {
+		a.calls[i].call = c
 	}
-	attempt := &writeAttempt{writer: w, at: at, calls: calls}
-	attempt.commit.ReadVersion, attempt.commit.Priority, attempt.commit.ReservationID = at.Version, kv.PriorityBackground, reservationID
-	for _, call := range calls {
-		if err := w.bindCall(ctx, at, call); err != nil {
-			return err
+	getVersion := kv.Store.GetRecentReadVersion
+	if slices.ContainsFunc(calls, (*call).needsFreshVersion) {
+		getVersion = kv.Store.GetReadVersion
+	}
+	var err error
+	a.at, err = getVersion(w.store, ctx)
+	for i := 0; i < len(calls) && err == nil; i++ {
+		if staleErr := calls[i].token.Admit(a.at); staleErr != nil {
+			calls[i].applyEvent(outcome.Stop, staleErr)
+		} else {
+			err = w.bindCall(ctx, a.at, calls[i])
 		}
 	}
-	if err := attempt.readInputs(ctx); err != nil {
-		return err
+	if err != nil {
+		a.failCalls(ctx, err)
+		a.calls = nil
 	}
-	evaluated := attempt.evaluateCalls()
-	if len(attempt.commit.ReadKeys) == 0 {
-		if reservationID != 0 && calls[0].failureCount > 0 && w.capabilities.Reservations {
-			// An empty commit ends the previous attempt's reservation, which otherwise expires.
-			attempt.commit.Priority = kv.PriorityCleanup
-			_, _ = w.store.Commit(ctx, &attempt.commit)
+	a.calls = slices.DeleteFunc(a.calls, func(c attemptCall) bool { return c.state.IsFinal() })
+	a.commit.ReadVersion, a.commit.Priority = a.at.Version, kv.PriorityBackground
+	return a
+}
+
+// failCalls applies an error that preceded the commit to every call.
+func (a *attempt) failCalls(ctx context.Context, err error) {
+	err = a.translateTimeout(ctx, err)
+	for i := range a.calls {
+		a.calls[i].applyAttemptError(err)
+	}
+}
+
+// translateTimeout turns the timeout of a group into an abort, since each of its calls
+// has a deadline of its own.
+func (a *attempt) translateTimeout(ctx context.Context, err error) error {
+	if a.chain != nil && ctx.Err() != nil && errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrUnknownOutcome) {
+		return kv.ErrVersionTooOld
+	}
+	return err
+}
+
+// sendCommit commits, applies the outcome to the calls, and returns it.
+func (a *attempt) sendCommit(ctx context.Context) error {
+	w := a.writer
+	if a.commit.CallCount == 0 {
+		if a.endsReservation && w.capabilities.Reservations {
+			// An empty commit ends the reservation, which otherwise expires.
+			a.commit.Priority = kv.PriorityCleanup
+			_, _ = w.store.Commit(ctx, &a.commit)
 		}
 		return nil
 	}
-	w.config.IndexMonitor.CountMutations(len(attempt.commit.Mutations))
-	w.metrics.adds.Add(float64(len(attempt.commit.Adds)))
-	_, err := w.store.Commit(ctx, &attempt.commit)
-	if attempt.hasLostToDuplicate(err) {
-		w.metrics.observeAttemptError(err)
-		calls[0].isReplay, err = true, nil
+	w.config.IndexMonitor.CountMutations(len(a.commit.Mutations))
+	_, err := w.store.Commit(ctx, &a.commit)
+	w.metrics.observeCommitError(err)
+	err = a.translateTimeout(ctx, err)
+	conflict, isConflict := errors.AsType[*kv.ConflictError](err)
+	if isConflict && a.hasLostToDuplicate(conflict) {
+		a.calls[0].isReplay = true
+		err, isConflict = nil, false
 	}
-	for _, call := range evaluated {
-		if !call.isDone {
-			call.applyCommitOutcome(err)
+	for i := range a.calls {
+		c := &a.calls[i]
+		if !c.isInCommit {
+			continue
+		}
+		c.applyAttemptError(err)
+		// The loss to a duplicate says nothing about contention.
+		if isConflict && !c.hasTokenConflict(conflict) {
+			c.recordConflict(conflict)
 		}
 	}
 	return err
 }
 
-// admitCalls finishes the calls that have waited too long, and returns the others.
-func admitCalls(at kv.ReadVersion, calls []*writeCall) []*writeCall {
-	isAnyStale := false
-	for _, call := range calls {
-		if err := call.token.Admit(at); err != nil {
-			call.abandon(err)
-			isAnyStale = true
-		}
-	}
-	if !isAnyStale {
-		return calls
-	}
-	return slices.DeleteFunc(slices.Clone(calls), func(call *writeCall) bool { return call.isDone })
-}
-
 // assignStates gives each distinct item one state, which its calls share.
-func (a *writeAttempt) assignStates() {
+func (a *attempt) assignStates() {
 	targetCount := 0
-	for _, call := range a.calls {
-		targetCount += len(call.targets)
+	for i := range a.calls {
+		targetCount += len(a.calls[i].targets)
 	}
 	a.states = make([]itemState, 0, targetCount)
-	statePointers := make([]*itemState, 0, targetCount)
-	if len(a.calls) > 1 {
+	if a.chain != nil {
 		a.statesByHash = make(map[uint64]*itemState, targetCount)
 	}
-	for _, call := range a.calls {
-		for i := range call.targets {
-			statePointers = append(statePointers, a.getOrCreateState(&call.targets[i]))
+	pointers := make([]*itemState, targetCount)
+	for i := range a.calls {
+		c := &a.calls[i]
+		c.states, pointers = pointers[:len(c.targets)], pointers[len(c.targets):]
+		for j := range c.targets {
+			c.states[j] = a.getOrCreateState(&c.targets[j])
+			c.states[j].useCount++
 		}
-		call.states = statePointers[len(statePointers)-len(call.targets):]
 	}
 }
 
-func (a *writeAttempt) getOrCreateState(target *bind.Target) *itemState {
+func (a *attempt) getOrCreateState(target *bind.Target) *itemState {
 	slot := target.KeyHash
 	for state := a.statesByHash[slot]; state != nil; state = a.statesByHash[slot] {
 		if bytes.Equal(state.Key, target.Key) {
@@ -147,54 +195,67 @@ func (a *writeAttempt) getOrCreateState(target *bind.Target) *itemState {
 	}
 	a.states = a.states[:len(a.states)+1]
 	state := &a.states[len(a.states)-1]
-	state.Target, state.headIndex = target, -1
+	state.Target, state.headIndex, state.readIndex = target, -1, -1
 	if a.statesByHash != nil {
 		a.statesByHash[slot] = state
 	}
 	return state
 }
 
-// readInputs reads every token and item, and finishes the calls that are
-// replays. A token record never changes, so finding one needs no validation.
-func (a *writeAttempt) readInputs(ctx context.Context) error {
+// readInputs reads every token and item in one round, and then any chunks.
+func (a *attempt) readInputs(ctx context.Context) error {
+	const typicalKeysPerToken = 2
 	a.assignStates()
-	const keysPerToken = 2
-	readKeys := make([][]byte, 0, len(a.states)+keysPerToken*len(a.calls))
+	readKeys := make([][]byte, 0, len(a.states)+typicalKeysPerToken*len(a.calls))
 	for i := range a.states {
 		readKeys = append(readKeys, a.states[i].Key)
 	}
-	for _, call := range a.calls {
-		call.tokenKeys = a.writer.config.Tokens.GetKeys(&call.token, &a.arena, a.at)
-		if call.mayHaveRecord() {
-			readKeys = append(readKeys, call.tokenKeys.Lookup...)
+	for i := range a.calls {
+		c := &a.calls[i]
+		c.tokenKeys = a.writer.config.Tokens.GetKeys(&c.token, &a.arena, a.at)
+		if c.mayHaveRecord() {
+			readKeys = append(readKeys, c.tokenKeys.Lookup...)
 		}
 	}
 	values, err := a.writer.store.Get(ctx, a.at.Version, readKeys)
 	if err != nil {
 		return err
 	}
+	headSize := 0
 	for i := range a.states {
 		a.states[i].storedHead = values[i]
+		headSize += len(values[i])
 	}
-	tokenValues := values[len(a.states):]
+	if err := admission.Spend(ctx, admission.StoredByteCost*headSize); err != nil {
+		return err
+	}
+	if err := a.replayCalls(ctx, values[len(a.states):]); err != nil {
+		return err
+	}
+	return a.loadItems(ctx)
+}
+
+// needsEvaluation reports whether the call's actions run in this attempt.
+func (c *attemptCall) needsEvaluation() bool {
+	return !c.state.IsFinal() && c.recordCopy.Key == nil && c.refusal == nil
+}
+
+func (a *attempt) loadItems(ctx context.Context) error {
 	var unloaded []*record.Image
-	for _, call := range a.calls {
-		if call.mayHaveRecord() {
-			keyCount := len(call.tokenKeys.Lookup)
-			if err := a.replayCall(ctx, call, tokenValues[:keyCount]); err != nil {
-				return err
-			}
-			tokenValues = tokenValues[keyCount:]
-		}
-		for _, state := range call.states {
-			if call.isDone || call.recordCopy.Key != nil || call.bindErr != nil || state.isDecoded {
+	for i := range a.calls {
+		c := &a.calls[i]
+		for _, state := range c.states {
+			if !c.needsEvaluation() || state.isDecoded {
 				continue
 			}
-			if state.current, err = record.Decode(state.Table, state.Key, state.storedHead); err != nil {
-				call.finish(err)
+			var err error
+			state.current, err = record.Decode(state.Table, state.Key, a.chain.getHead(state))
+			if err != nil {
+				c.applyEvent(outcome.Stop, err)
 				continue
 			}
-			state.isDecoded, unloaded = true, record.AppendIfUnloaded(unloaded, &state.current.Image)
+			state.isDecoded = true
+			unloaded = record.AppendIfUnloaded(unloaded, &state.current.Image)
 		}
 	}
 	if unloaded != nil {
@@ -203,121 +264,110 @@ func (a *writeAttempt) readInputs(ctx context.Context) error {
 	return record.Load(ctx, a.writer.store, a.at.Version, unloaded...)
 }
 
-// replayCall takes the call's result from its token's record, if tokenValues hold one.
-func (a *writeAttempt) replayCall(ctx context.Context, call *writeCall, tokenValues [][]byte) error {
-	found, err := call.token.FindRecord(&call.tokenKeys, tokenValues)
-	if err != nil {
-		call.finish(err)
-		return nil
-	}
-	if found == nil {
-		call.recordCopy = kv.Mutation{}
-		return nil
-	}
-	call.result, err = a.writer.loadResult(ctx, a.at.Version, found.Result)
-	if err != nil {
-		return err
-	}
-	call.isReplay, call.recordCopy = true, found.Copy
-	if found.Copy.Key == nil {
-		call.finish(nil)
-	}
-	return nil
-}
-
-// evaluateCalls builds the commit, and returns the calls that it covers. Each call
-// sees the items that earlier calls wrote. A call that shares a digest with an earlier
-// one is left for the next attempt, which finds that call's record.
-func (a *writeAttempt) evaluateCalls() []*writeCall {
-	const descriptorsPerAttempt = 2
+// evaluateCalls builds the commit from as many calls as fit. Each sees the items that
+// earlier calls wrote. It fails only if ctx ends.
+func (a *attempt) evaluateCalls(ctx context.Context) error {
+	const typicalDescriptorCount = 2
 	mutationCount := len(a.calls)
-	for _, call := range a.calls {
-		for _, state := range call.states {
+	for i := range a.calls {
+		for _, state := range a.calls[i].states {
 			mutationCount += 2 + len(state.Table.Indexes) // The head and the stream record.
 		}
 	}
-	a.commit.Mutations = slices.Grow(a.commit.Mutations, mutationCount)
-	readKeyStart := descriptorsPerAttempt + len(a.calls) + 1 // The tokens and the result key.
-	keyLists := make([][]byte, 0, 2*readKeyStart+len(a.states))
-	a.descriptorKeys = keyLists[:0:descriptorsPerAttempt]
-	a.commit.WriteKeys = keyLists[descriptorsPerAttempt:descriptorsPerAttempt:readKeyStart]
-	a.commit.ReadKeys = keyLists[readKeyStart:readKeyStart]
+	a.commit.Mutations = make([]kv.Mutation, 0, mutationCount)
+	writeKeyCount := len(a.calls) + 1 // The tokens and the result key.
+	a.commit.WriteKeys = make([][]byte, 0, writeKeyCount)
+	a.commit.ReadKeys = make([][]byte, 0, writeKeyCount+typicalDescriptorCount+len(a.states))
+	a.descriptorKeys = make([][]byte, 0, typicalDescriptorCount)
 	a.changeTime = stream.GetChangeTime(a.at)
-	defer a.removeSupersededHeads()
-	if len(a.calls) == 1 {
-		if !a.calls[0].isDone {
-			a.addCall(a.calls[0])
-		}
-		return a.calls
-	}
-	evaluated := make([]*writeCall, 0, len(a.calls))
-	usedDigests := make(map[keys.TokenDigest]bool, len(a.calls))
-	for _, call := range a.calls {
-		digests := call.token.GetDigests()
-		if call.isDone || slices.ContainsFunc(digests, func(digest keys.TokenDigest) bool { return usedDigests[digest] }) {
+	for i := 0; i < len(a.calls) && a.measuredSize < maxGroupCommitSize; i++ {
+		c := &a.calls[i]
+		if c.state.IsFinal() {
 			continue
 		}
-		if a.measuredSize >= maxGroupCommitSize || !a.addCall(call) {
+		if err := a.addCall(ctx, c); err != nil {
+			return err
+		}
+		if !c.isInCommit {
 			break
 		}
-		for _, digest := range digests {
-			usedDigests[digest] = true
-		}
-		evaluated = append(evaluated, call)
 	}
-	return evaluated
+	a.chain.linkItems(a)
+	a.removeSupersededHeads()
+	return nil
 }
 
-// addCall adds the call's conflict keys and mutations to the commit, or returns
-// false if they do not fit.
-func (a *writeAttempt) addCall(call *writeCall) bool {
+// addCall adds the call's conflict keys and mutations to the commit, if they fit.
+func (a *attempt) addCall(ctx context.Context, c *attemptCall) error {
 	commit := &a.commit
-	commit.ReadKeys = append(commit.ReadKeys, call.tokenKeys.Conflicts...)
-	commit.WriteKeys = append(commit.WriteKeys, call.tokenKeys.Conflicts...)
-	call.isReplay = call.recordCopy.Key != nil
+	commit.ReadKeys = append(commit.ReadKeys, c.tokenKeys.Conflicts...)
+	commit.WriteKeys = append(commit.WriteKeys, c.tokenKeys.Conflicts...)
+	c.isReplay, c.usage = c.recordCopy.Key != nil, nil
 	switch {
-	case call.isReplay:
-		commit.Mutations = append(commit.Mutations, call.recordCopy)
-	case call.bindErr != nil:
-		a.addRefusal(call)
+	case c.isReplay:
+		commit.Mutations = append(commit.Mutations, c.recordCopy)
+	case c.refusal != nil:
+		a.addRefusal(c)
 	default:
-		for _, state := range call.states {
-			a.addDescriptorKey(state.Table.ConflictKey)
-			if !state.isInReadSet {
-				state.readIndex = len(commit.ReadKeys)
-				state.isInReadSet, commit.ReadKeys = true, append(commit.ReadKeys, state.Key)
-			}
+		failures, err := a.evaluateActions(ctx, c)
+		if err != nil {
+			return err
 		}
-		if !a.evaluateCall(call, a.measuredSize == 0) {
-			*commit = a.measured
-			return false
+		a.addItemReads(c)
+		a.planAdds(c, failures != nil)
+		if !a.addEffects(c, failures) {
+			a.rollBack()
+			return nil
 		}
 	}
-	if call.request.Actions[0].Kind != actionExpire {
+	if c.request.Actions[0].Kind != actionExpire {
 		commit.Priority = kv.PriorityDefault
 	}
+	c.isInCommit = true
+	commit.CallCount++
 	a.measuredSize = a.measureCommit()
 	a.measured = *commit
-	return true
+	return nil
 }
 
-// addRefusal validates the descriptors behind call.bindErr. The error is usually not
+// rollBack removes the last call, which did not fit, from the commit.
+func (a *attempt) rollBack() {
+	a.commit = a.measured
+	for i := range a.states {
+		if state := &a.states[i]; state.readIndex >= len(a.commit.ReadKeys) {
+			state.readIndex = -1
+		}
+	}
+}
+
+func (a *attempt) addItemReads(c *attemptCall) {
+	for _, state := range c.states {
+		a.addDescriptorKey(state.Table.ConflictKey)
+		if state.readIndex < 0 {
+			state.readIndex = len(a.commit.ReadKeys)
+			a.commit.ReadKeys = append(a.commit.ReadKeys, state.Key)
+		}
+	}
+}
+
+// addRefusal validates the descriptors behind c.refusal. The error is usually not
 // recorded, so that the caller can correct the request and keep its token. It is if
 // another attempt may be waiting, which could otherwise commit after a schema change.
-func (a *writeAttempt) addRefusal(call *writeCall) {
-	for i := range call.targets {
-		a.addDescriptorKey(call.targets[i].Table.ConflictKey)
+func (a *attempt) addRefusal(c *attemptCall) {
+	for i := range c.targets {
+		a.addDescriptorKey(c.targets[i].Table.ConflictKey)
 	}
-	a.addDescriptorKey(keys.TableDescriptor(call.request.Actions[len(call.targets)].TableName))
-	call.result = newRefusedResult(call.bindErr, call.request, len(call.targets))
-	if call.hasOtherAttempts() || call.isForwarded {
-		a.appendRecordMutations(call)
+	a.addDescriptorKey(keys.TableDescriptor(c.request.Actions[len(c.targets)].TableName))
+	c.result = newRefusedResult(c.refusal, c.request, len(c.targets))
+	if c.state.Doubt != outcome.NoDoubt {
+		a.appendRecordMutations(c)
 	}
 }
 
-func (a *writeAttempt) addDescriptorKey(key []byte) {
+func (a *attempt) addDescriptorKey(key []byte) {
 	if !containsKey(a.descriptorKeys, key) {
-		a.descriptorKeys, a.commit.ReadKeys = append(a.descriptorKeys, key), append(a.commit.ReadKeys, key)
+		a.descriptorKeys = append(a.descriptorKeys, key)
+		a.commit.ReadKeys = append(a.commit.ReadKeys, key)
 	}
 }
 
@@ -326,7 +376,7 @@ func containsKey(list [][]byte, key []byte) bool {
 }
 
 // measureCommit returns a.commit.Size(), visiting only the last call's part.
-func (a *writeAttempt) measureCommit() int {
+func (a *attempt) measureCommit() int {
 	added := kv.CommitRequest{
 		ReadKeys:  a.commit.ReadKeys[len(a.measured.ReadKeys):],
 		WriteKeys: a.commit.WriteKeys[len(a.measured.WriteKeys):],
@@ -336,15 +386,16 @@ func (a *writeAttempt) measureCommit() int {
 }
 
 // acceptChange makes state.next visible to the later calls.
-func (a *writeAttempt) acceptChange(state *itemState) {
+func (a *attempt) acceptChange(state *itemState) {
 	if state.headIndex >= 0 && state.headIndex != state.nextHeadIndex {
 		a.supersededHeads = append(a.supersededHeads, state.headIndex)
 	}
 	state.current, state.headIndex = state.next, state.nextHeadIndex
 }
 
-// removeSupersededHeads leaves one write of a hot item's head per group.
-func (a *writeAttempt) removeSupersededHeads() {
+// removeSupersededHeads leaves one write of a hot item's head per group. It makes
+// every headIndex invalid.
+func (a *attempt) removeSupersededHeads() {
 	if len(a.supersededHeads) == 0 {
 		return
 	}
@@ -352,22 +403,4 @@ func (a *writeAttempt) removeSupersededHeads() {
 		a.commit.Mutations[i].Key = nil
 	}
 	a.commit.Mutations = slices.DeleteFunc(a.commit.Mutations, func(mutation kv.Mutation) bool { return mutation.Key == nil })
-}
-
-// applyCommitOutcome updates an evaluated call with the result of its commit.
-func (c *writeCall) applyCommitOutcome(commitErr error) {
-	if commitErr == nil {
-		c.isDone = true
-	} else if errors.Is(commitErr, kv.ErrUnknownOutcome) {
-		c.mayHaveCommitted = true
-	} else if conflict, ok := errors.AsType[*kv.ConflictError](commitErr); ok {
-		if c.hasTokenConflict(conflict) {
-			return // A duplicate won, which says nothing about contention.
-		}
-		for i := range c.targets {
-			if target := &c.targets[i]; containsKey(conflict.Keys, target.Key) && !slices.Contains(c.conflictHashes, target.KeyHash) {
-				c.conflictHashes = append(c.conflictHashes, target.KeyHash)
-			}
-		}
-	}
 }

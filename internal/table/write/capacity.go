@@ -9,15 +9,22 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/index"
 )
 
-// addWriteCapacity adds the cost of taking one item from before to after.
-func (r *writeResult) addWriteCapacity(table *catalog.Table, before, after item.Item, isTransaction bool) {
-	size := max(before.Size(), after.Size())
-	units := consumed.CountUnits(size, consumed.WriteUnitSize)
+// addCapacity adds the cost of taking one item from before to after, and of replaying that.
+func (r *writeResult) addCapacity(table *catalog.Table, before, after item.Item, isTransaction bool) {
+	addWriteCapacity(&r.capacity, table, before, after, isTransaction)
+	if isTransaction {
+		units := consumed.CountReadUnits(max(before.Size(), after.Size()), true)
+		consumed.EnsureEntry(&r.replayCapacity, table.Name, false).TableUnits += consumed.TransactionFactor * units
+	}
+}
+
+// addWriteCapacity adds the cost of taking one item from before to after to list.
+func addWriteCapacity(list *[]consumed.Capacity, table *catalog.Table, before, after item.Item, isTransaction bool) {
+	units := consumed.CountUnits(max(before.Size(), after.Size()), consumed.WriteUnitSize)
 	if isTransaction {
 		units *= consumed.TransactionFactor
-		consumed.EnsureEntry(&r.replayCapacity, table.Name, false).TableUnits += consumed.TransactionFactor * consumed.CountReadUnits(size, true)
 	}
-	capacity := consumed.EnsureEntry(&r.capacity, table.Name, true)
+	capacity := consumed.EnsureEntry(list, table.Name, true)
 	capacity.TableUnits += units
 	for _, descriptor := range table.Indexes {
 		oldEntry, newEntry := index.Project(table, descriptor, before), index.Project(table, descriptor, after)

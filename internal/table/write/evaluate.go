@@ -1,6 +1,7 @@
 package write
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -54,12 +55,10 @@ func applyUpdate(table *catalog.Table, action *Action, old item.Item) (item.Item
 	return updated, bind.ValidateIndexKeys(table, old, updated)
 }
 
-// evaluateCall sets call.result and appends the call's mutations. It returns
-// false, and leaves no mutation, if they do not fit beside those of earlier calls.
-func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
-	actions := call.request.Actions
-	failures := a.evaluateActions(call)
-	a.planAdds(call, failures != nil)
+// addEffects sets c.result and appends the mutations of a call whose actions have been
+// evaluated. It returns false if they do not fit beside those of earlier calls.
+func (a *attempt) addEffects(c *attemptCall, failures []actionFailure) bool {
+	actions, isFirst := c.request.Actions, a.commit.CallCount == 0
 	appliedCount := len(actions)
 	var refusal *apierror.Error
 	if failures != nil {
@@ -67,23 +66,23 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 	}
 	for firstMutation := len(a.commit.Mutations); ; {
 		for i := range appliedCount {
-			a.deriveMutations(call.states[i], actions[i].Kind == actionExpire)
+			a.deriveMutations(c.states[i], actions[i].Kind == actionExpire)
 		}
-		call.result = writeResult{failures: failures, refusal: refusal}
+		c.result, c.usage = writeResult{failures: failures, refusal: refusal}, nil
 		if appliedCount > 0 {
-			call.describeSuccess(appliedCount)
+			c.describeSuccess(appliedCount)
 		}
-		encodedResult := a.appendRecordMutations(call)
+		encodedResult := a.appendRecordMutations(c)
 		size := a.measureCommit()
 		if size <= kv.MaxTransactionSize {
-			a.addResultKey(&call.token, encodedResult)
+			a.addResultKey(&c.token, encodedResult)
 			break
 		}
 		a.commit.Mutations = a.commit.Mutations[:firstMutation]
 		switch {
 		case !isFirst:
 			return false
-		case call.request.Operation == BatchWriteItem && appliedCount > 1:
+		case c.request.Operation == BatchWriteItem && appliedCount > 1:
 			appliedCount--
 		default:
 			appliedCount, failures, a.commit.Adds = 0, nil, nil
@@ -91,17 +90,21 @@ func (a *writeAttempt) evaluateCall(call *writeCall, isFirst bool) bool {
 				size, kv.MaxTransactionSize)}
 		}
 	}
-	for _, state := range call.states[:appliedCount] {
+	for _, state := range c.states[:appliedCount] {
 		a.acceptChange(state)
 	}
 	return true
 }
 
 // evaluateActions sets next.Item in each of the call's item states, and returns
-// every failure.
-func (a *writeAttempt) evaluateActions(call *writeCall) (failures []actionFailure) {
-	for i, state := range call.states {
-		action := &call.request.Actions[i]
+// every failure. An action on a large item can take tens of milliseconds, so it stops
+// when ctx ends.
+func (a *attempt) evaluateActions(ctx context.Context, c *attemptCall) (failures []actionFailure, err error) {
+	for i, state := range c.states {
+		if err := ctx.Err(); err != nil {
+			return nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
+		}
+		action := &c.request.Actions[i]
 		if !action.Condition.Matches(state.current.Item) {
 			failure := actionFailure{actionIndex: i}
 			if action.ReturnOldOnFailure {
@@ -110,17 +113,17 @@ func (a *writeAttempt) evaluateActions(call *writeCall) (failures []actionFailur
 			failures = append(failures, failure)
 			continue
 		}
-		var err error
-		if state.next.Item, err = applyAction(state.Table, action, state.current.Item, a.at.WallTime); err != nil {
+		state.next.Item, err = applyAction(state.Table, action, state.current.Item, a.at.WallTime)
+		if err != nil {
 			failures = append(failures, actionFailure{actionIndex: i, validationMessage: err.Error()})
 		}
 	}
-	return failures
+	return failures, nil
 }
 
 // deriveMutations completes state.next from its Item, and appends every write
 // that the change implies: chunks, index entries, head and stream record.
-func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
+func (a *attempt) deriveMutations(state *itemState, isExpiry bool) {
 	table, before, after := state.Table, &state.current, &state.next
 	newItem := after.Item
 	if newItem.Equal(before.Item) {
@@ -144,7 +147,8 @@ func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
 	if newItem != nil {
 		head = kv.Set(state.Key, a.arena.Retain(append(after.AppendHead(a.arena.Reserve(after.Inline.EncodedSize()), table), state.trailer...)))
 	}
-	if head.AddNumber = state.addNumber; table.Stream != nil {
+	head.AddNumber = state.addNumber
+	if table.Stream != nil {
 		mutations[recordIndex].AddNumber = state.addNumber
 	}
 	state.nextHeadIndex = len(mutations)
@@ -153,7 +157,7 @@ func (a *writeAttempt) deriveMutations(state *itemState, isExpiry bool) {
 }
 
 // describeSuccess fills the result of a call whose first appliedCount actions apply.
-func (c *writeCall) describeSuccess(appliedCount int) {
+func (c *attemptCall) describeSuccess(appliedCount int) {
 	request, result := c.request, &c.result
 	result.unprocessedCount = len(request.Actions) - appliedCount
 	switch request.ReturnValues {
@@ -168,9 +172,13 @@ func (c *writeCall) describeSuccess(appliedCount int) {
 			result.attributes = record.NewInlineImage(updated)
 		}
 	}
+	isTransaction := request.Operation == TransactWriteItems
 	for i, state := range c.states[:appliedCount] {
 		if request.ReturnCapacity != consumed.DetailNone {
-			result.addWriteCapacity(state.Table, state.current.Item, state.next.Item, request.Operation == TransactWriteItems)
+			result.addCapacity(state.Table, state.current.Item, state.next.Item, isTransaction)
+		}
+		if hasAnyWriteLimit(state.Table) {
+			addWriteCapacity(&c.usage, state.Table, state.current.Item, state.next.Item, isTransaction)
 		}
 		if request.ReturnCollectionMetrics && request.Actions[i].Kind != ActionConditionCheck {
 			result.addCollectionMetrics(state.Table, request.Actions[i].Item)

@@ -9,14 +9,15 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // The messages between API nodes, with big-endian integers:
 //
-//	call  = version, messageCall, lane id (8), operation, token, body
+//	call  = version, messageCall, queue id (8), operation, token, body
 //	reply = version, status, was queued, conflict count, key hash (8)*, encoded result
-//	pause = version, messagePause, lane id (8), nanoseconds (8); its reply is empty
+//	pause = version, messagePause, queue id (8), nanoseconds (8); its reply is empty
 //	probe = version, messageProbe; its reply is empty
 const (
 	forwardVersion         = 2
@@ -45,38 +46,36 @@ const (
 	forwardTimedOut
 )
 
-// forwardedCallTimeout is far above a lane's longest queue, because a call that
-// times out during a commit makes the outcome of its whole group unknown.
+// forwardedCallTimeout bounds the work that an owner does for a sender that has gone.
 const forwardedCallTimeout = 2 * time.Second
 
-var errBadForwardMessage = fmt.Errorf("table: forwarded message is truncated or does not have version %d", forwardVersion)
+var errBadForwardMessage = fmt.Errorf("write: forwarded message is truncated or does not have version %d", forwardVersion)
 
-var errOwnerTimeout = errors.New("table: the forwarded call timed out on the lane's owner")
-
-// forwardCall sends call to owner. If call is unfinished afterwards it may have
-// committed, and its token settles that.
-func (w *Writer) forwardCall(ctx context.Context, call *writeCall, laneID uint64, owner *hotkey.Peer) error {
-	message := append(make([]byte, 0, forwardHeaderSize+maxForwardedTokenSize+len(call.request.Body)), forwardVersion, messageCall)
-	message = append(binary.BigEndian.AppendUint64(message, laneID), byte(call.request.Operation))
-	message = append(call.token.AppendForwarded(message), call.request.Body...)
+// forwardCall sends c to the owner of its queue, once.
+func (w *Writer) forwardCall(ctx context.Context, c *call) {
+	owner := w.config.Peers.FindOwner(c.route.QueueID)
+	if owner == nil || c.request.Body == nil {
+		c.applyEvent(outcome.LocalOwner, nil)
+		return
+	}
+	message := append(make([]byte, 0, forwardHeaderSize+maxForwardedTokenSize+len(c.request.Body)), forwardVersion, messageCall)
+	message = append(binary.BigEndian.AppendUint64(message, c.route.QueueID), byte(c.request.Operation))
+	message = append(c.token.AppendForwarded(message), c.request.Body...)
 
 	w.metrics.forwards.Inc()
 	forwardContext, endCall := owner.StartCall(ctx)
 	defer endCall()
 	reply, err := w.config.Forward(forwardContext, owner.Address, message)
 	if err == nil {
-		err = call.applyForwardReply(reply)
+		err = c.applyForwardReply(reply)
 	}
 	if err != nil {
-		call.mayHaveCommitted = true
-	}
-	if err != nil && !errors.Is(err, errOwnerTimeout) {
+		c.applyEvent(outcome.NoReply, nil)
 		w.metrics.forwardFailures.Inc()
 		if forwardContext.Err() == nil {
 			owner.Suspend()
 		}
 	}
-	return err
 }
 
 // SendProbe is the hotkey.Probe of a Writer.
@@ -85,16 +84,16 @@ func (w *Writer) SendProbe(ctx context.Context, address string) error {
 	return err
 }
 
-// forwardPause asks owner to pause a lane.
-func (w *Writer) forwardPause(ctx context.Context, laneID uint64, duration time.Duration, owner *hotkey.Peer) {
-	message := binary.BigEndian.AppendUint64([]byte{forwardVersion, messagePause}, laneID)
+// forwardPause asks owner to pause a queue.
+func (w *Writer) forwardPause(ctx context.Context, queueID uint64, duration time.Duration, owner *hotkey.Peer) {
+	message := binary.BigEndian.AppendUint64([]byte{forwardVersion, messagePause}, queueID)
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	// If the message is lost, the next conflict sends another.
 	_, _ = w.config.Forward(ctx, owner.Address, binary.BigEndian.AppendUint64(message, uint64(duration)))
 }
 
-func (c *writeCall) applyForwardReply(reply []byte) error {
+func (c *call) applyForwardReply(reply []byte) error {
 	if len(reply) < forwardReplyHeaderSize || reply[0] != forwardVersion || len(reply) < forwardReplyHeaderSize+8*int(reply[3]) {
 		return errBadForwardMessage
 	}
@@ -105,18 +104,18 @@ func (c *writeCall) applyForwardReply(reply []byte) error {
 	}
 	switch status {
 	case forwardExecuted, forwardReplayed:
-		var err error
-		if c.result, err = decodeWriteResult(rest); err != nil {
+		result, err := decodeWriteResult(rest)
+		if err != nil {
 			return err
 		}
-		c.isReplay = status == forwardReplayed
-		c.finish(nil)
+		c.result, c.isReplay, c.usage = result, status == forwardReplayed, nil
+		c.applyEvent(outcome.Answer, nil)
 	case forwardOverloaded:
-		c.abandon(kv.ErrOverloaded)
+		c.applyEvent(outcome.Stop, kv.ErrOverloaded)
 	case forwardTimedOut:
-		return errOwnerTimeout
+		c.applyEvent(outcome.OwnerTimeout, nil)
 	default:
-		c.mayHaveCommitted = true
+		c.applyEvent(outcome.OwnerFailure, nil)
 	}
 	return nil
 }
@@ -131,7 +130,7 @@ func (w *Writer) HandleForward(ctx context.Context, message []byte) (reply []byt
 	case message[1] == messageCall && len(message) >= forwardHeaderSize:
 		return w.executeForwardedCall(ctx, message)
 	case message[1] == messagePause && len(message) == pauseMessageSize:
-		w.lanes.Pause(binary.BigEndian.Uint64(message[2:]), min(time.Duration(binary.BigEndian.Uint64(message[10:])), maxLanePause))
+		w.queues.pauseQueue(binary.BigEndian.Uint64(message[2:]), min(time.Duration(binary.BigEndian.Uint64(message[10:])), maxQueuePause))
 		return nil, nil
 	case message[1] == messageProbe:
 		_, err := w.store.GetReadVersion(ctx)
@@ -149,19 +148,20 @@ func (w *Writer) executeForwardedCall(ctx context.Context, message []byte) (repl
 	if err != nil {
 		return nil, fmt.Errorf("table: decode forwarded call: %w", err)
 	}
-	call := &writeCall{request: request, isForwarded: true, token: callToken}
-	w.executeInLane(ctx, call, binary.BigEndian.Uint64(message[2:]))
-	return call.encodeForwardReply(errors.Is(ctx.Err(), context.DeadlineExceeded)), nil
+	c := &call{request: request, token: callToken, state: outcome.NewForwardedState()}
+	c.route.QueueID = binary.BigEndian.Uint64(message[2:])
+	w.executeCall(ctx, c)
+	return c.encodeForwardReply(errors.Is(ctx.Err(), context.DeadlineExceeded)), nil
 }
 
-func (c *writeCall) encodeForwardReply(hasTimedOut bool) []byte {
+func (c *call) encodeForwardReply(hasTimedOut bool) []byte {
 	status := byte(forwardUnsettled)
 	switch {
-	case c.err == nil && c.isReplay:
+	case c.cause == nil && c.isReplay:
 		status = forwardReplayed
-	case c.err == nil:
+	case c.cause == nil:
 		status = forwardExecuted
-	case errors.Is(c.err, kv.ErrOverloaded) && !c.hasOtherAttempts():
+	case errors.Is(c.cause, kv.ErrOverloaded) && c.state.Doubt != outcome.OwnAttempt:
 		status = forwardOverloaded
 	case hasTimedOut:
 		status = forwardTimedOut
@@ -170,7 +170,7 @@ func (c *writeCall) encodeForwardReply(hasTimedOut bool) []byte {
 	for _, keyHash := range c.conflictHashes {
 		reply = binary.BigEndian.AppendUint64(reply, keyHash)
 	}
-	if c.err != nil {
+	if c.cause != nil {
 		return reply
 	}
 	result := c.result.inlineImages(c.request)

@@ -1,182 +1,251 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 )
 
 const (
-	// maxUnansweredForwards bounds the owners that a call tries before it runs here.
-	maxUnansweredForwards = 2
-	maxPausedLanes        = 8
-	maxLanePause          = 100 * time.Millisecond
-	// maxOpenGroupConflicts is the conflict count from which a group takes no new call.
-	maxOpenGroupConflicts = 2 * kv.ReservationThreshold
+	// maxGroupsInFlight is a little above the ratio of a commit's duration to a read's.
+	maxGroupsInFlight = 4
+	// maxSkipCount is how many groups may pass a call before the queue waits for it.
+	maxSkipCount = 2 * maxGroupsInFlight
 )
 
-// routeCall returns the lane of a call that touches a contended item.
-func (w *Writer) routeCall(call *writeCall) (route hotkey.Route, isContended bool) {
-	if call.bindErr != nil {
-		return route, false
-	}
-	keyHashes := make([]uint64, 0, 8)
-	for i := range call.targets {
-		keyHashes = append(keyHashes, call.targets[i].KeyHash)
-	}
-	return w.config.Router.ChooseRoute(keyHashes, call.conflictHashes)
+// dispatcher starts the groups of one queue. It reads and evaluates one group at a time,
+// and leaves each commit to another goroutine. Only its own goroutine uses it.
+type dispatcher struct {
+	writer *Writer
+	queue  *queue
+	// waiting is in order of arrival, so the members of a failed group run first.
+	waiting []*member
+	// inFlight holds, oldest first, the groups that have not been collected.
+	inFlight []*group
+	ungrouper
 }
 
-// recordContention tells the tracker which of a finished call's items met
-// another write: by a conflict, or in the lane that queuedHashes selected.
-func (w *Writer) recordContention(call *writeCall, queuedHashes []uint64) {
-	for i := range call.targets {
-		keyHash := call.targets[i].KeyHash
-		w.config.Router.RecordWrite(keyHash, slices.Contains(call.conflictHashes, keyHash) || slices.Contains(queuedHashes, keyHash))
+// group is one attempt for some members of a queue.
+type group struct {
+	members   []*member
+	chain     *chain
+	startTime time.Time
+	// isRetry is true if a member has failed in an earlier group. Such a group runs with
+	// no other in flight, since it is likely to fail again and abort them too.
+	isRetry bool
+	// done is closed when members holds only those that need another group.
+	done chan struct{}
+}
+
+func (g *group) isDone() bool {
+	select {
+	case <-g.done:
+		return true
+	default:
+		return false
 	}
 }
 
-// executeContendedCall finishes call in a group, on the lane's owner if that
-// answers. Ownership is only a hint: the store's conflict check and the token
-// keep a call correct wherever, and however often, it runs.
-func (w *Writer) executeContendedCall(ctx context.Context, call *writeCall, route hotkey.Route) {
-	// Later calls must learn of these conflicts now, not after this call's group.
-	for _, keyHash := range call.conflictHashes {
-		w.config.Router.RecordWrite(keyHash, true)
-	}
-	call.conflictHashes = nil
-	// While the owner answers, a timeout there must not move the call here: the
-	// senders' groups would abort each other and the owner's, and cause more timeouts.
-	for unansweredCount := 0; unansweredCount < maxUnansweredForwards && call.request.Body != nil && ctx.Err() == nil; {
-		owner := w.config.Peers.FindOwner(route.LaneID)
-		if owner == nil {
-			break
-		}
-		if err := w.forwardCall(ctx, call, route.LaneID, owner); err == nil {
-			break
-		} else if !errors.Is(err, errOwnerTimeout) {
-			unansweredCount++
-		}
-	}
-	if !call.isDone {
-		w.executeInLane(ctx, call, route.LaneID)
-	}
-	if !call.wasQueued {
-		route.KeyHashes = nil
-	}
-	w.recordContention(call, route.KeyHashes)
-}
-
-// executeInLane finishes call in one of this node's groups, or by itself if the lane releases it.
-func (w *Writer) executeInLane(ctx context.Context, call *writeCall, laneID uint64) {
-	for !call.isDone {
-		var err error
-		if call.wasQueued, err = w.lanes.Execute(ctx, laneID, call); err != nil {
-			call.abandon(err)
-		} else if call.isReleased {
-			w.executeReleasedCall(ctx, call)
+func (d *dispatcher) run() {
+	for q := d.queue; q.ctx.Err() == nil; {
+		d.collectGroups()
+		d.waiting = d.writer.queues.appendArrivals(d.waiting, q)
+		d.waiting = slices.DeleteFunc(d.waiting, func(m *member) bool { return m.status.Load() == memberGone })
+		if len(d.waiting) == 0 {
+			select {
+			case <-q.wakeup:
+			case <-q.ctx.Done():
+			}
+		} else if !d.canStartGroup() || !d.startGroup() {
+			<-d.inFlight[0].done
 		}
 	}
 }
 
-func (w *Writer) runNextAttempt(ctx context.Context, calls []*writeCall, reservationID uint64) error {
-	at, err := w.getWriteVersion(ctx, calls[0].lastFailure)
-	if err != nil {
-		return err
+// collectGroups takes back the members of the groups that have ended. Groups leave in
+// order, so that a chain never shows an older write of an item in place of a newer one.
+func (d *dispatcher) collectGroups() {
+	for len(d.inFlight) > 0 && d.inFlight[0].isDone() {
+		if returned := d.inFlight[0].members; len(returned) > 0 {
+			d.waiting = append(d.waiting, returned...)
+			slices.SortFunc(d.waiting, func(a, b *member) int { return cmp.Compare(a.ordinal, b.ordinal) })
+		}
+		d.inFlight = slices.Delete(d.inFlight, 0, 1)
 	}
-	return w.runAttempt(ctx, at, calls, reservationID)
 }
 
-// runGroup makes one attempt for the calls at the front of a lane.
-func (w *Writer) runGroup(ctx context.Context, laneID uint64, calls []*writeCall) {
-	defer w.recoverGroup(calls)
-	// After a conflict, the lane's own reservation would abort released calls.
-	if w.capabilities.Adds && calls[0].groupConflictCount == 0 && w.releaseCalls(ctx, laneID, calls) {
+func (d *dispatcher) canStartGroup() bool {
+	if len(d.inFlight) == 0 {
+		return true
+	}
+	needsEmptyPipeline := func(m *member) bool { return m.hasFailed || m.skipCount > maxSkipCount }
+	mayFail := func(g *group) bool { return g.isRetry || (g.isDone() && len(g.members) > 0) }
+	return d.writer.capabilities.Adds && len(d.inFlight) < maxGroupsInFlight &&
+		!slices.ContainsFunc(d.inFlight, mayFail) && !slices.ContainsFunc(d.waiting, needsEmptyPipeline)
+}
+
+// startGroup makes an attempt for the first waiting members. It returns false if all of
+// them must wait for a group in flight.
+func (d *dispatcher) startGroup() (isStarted bool) {
+	w, first := d.writer, &d.waiting[0].call
+	if d.waiting[0].hasFailed {
+		waitBeforeRetry(d.queue.ctx, first.failureCount)
+	}
+	w.policy.waitForTurn(d.queue, first)
+
+	g := &group{members: d.takeCandidates(), startTime: time.Now(), done: make(chan struct{})}
+	g.isRetry = slices.ContainsFunc(g.members, func(m *member) bool { return m.hasFailed })
+	earlier := make([]*chain, len(d.inFlight))
+	for i := range earlier {
+		earlier[i] = d.inFlight[i].chain
+	}
+	g.chain = newChain(earlier)
+	ctx, cancel := context.WithTimeout(d.queue.ctx, kv.TransactionLifetime)
+	a, isBlocked := d.prepareGroup(ctx, g)
+	g.chain.earlier = nil // Otherwise each group would retain all before it.
+	if isBlocked {
+		cancel()
+		return false
+	}
+	d.inFlight = append(d.inFlight, g)
+	go func() {
+		defer d.queue.wake()
+		defer g.finish()
+		defer cancel()
+		if a != nil {
+			w.commitGroup(ctx, d.queue.id, g, a)
+		}
+	}()
+	return true
+}
+
+// takeCandidates removes the members that the next group may have from d.waiting.
+func (d *dispatcher) takeCandidates() []*member {
+	count := 0
+	for weight := 0; count < len(d.waiting) && weight < maxGroupWeight; count++ {
+		weight += len(d.waiting[count].request.Actions)
+	}
+	count = d.writer.policy.chooseGroupSize(d.waiting[:count])
+	candidates := slices.Clone(d.waiting[:count])
+	d.waiting = slices.Delete(d.waiting, 0, count)
+	return candidates
+}
+
+// prepareGroup reads and evaluates g. It returns nil if there is nothing to commit.
+// isBlocked means that every member is waiting again.
+func (d *dispatcher) prepareGroup(ctx context.Context, g *group) (a *attempt, isBlocked bool) {
+	defer d.writer.recoverGroup(g)
+	calls := make([]*call, len(g.members))
+	for i, m := range g.members {
+		calls[i] = &m.call
+	}
+	a = d.writer.beginAttempt(ctx, calls, g.chain)
+	if len(a.calls) == 0 {
+		return nil, false
+	}
+	if d.shouldUngroup(a) {
+		d.ungroupCalls(a)
+		return nil, false
+	}
+	d.selectMembers(g)
+	if len(g.members) == 0 {
+		return nil, len(d.inFlight) > 0
+	}
+	a.calls = a.calls[:0]
+	for _, m := range g.members {
+		if !m.call.state.IsFinal() {
+			a.calls = append(a.calls, attemptCall{call: &m.call})
+		}
+	}
+	a.endsReservation = g.isRetry
+	// The id is constant, so whichever group is next uses the queue's reservation.
+	a.commit.ReservationID = (d.writer.reservationSalt ^ d.queue.id) | 1
+	if err := a.readInputs(ctx); err != nil {
+		a.failCalls(ctx, err)
+		return nil, false
+	}
+	for _, m := range g.members {
+		if !m.expose() {
+			m.call.applyEvent(outcome.Stop, context.Canceled)
+		}
+	}
+	if err := a.evaluateCalls(ctx); err != nil {
+		a.failCalls(ctx, err)
+		return nil, false
+	}
+	d.observeRefusedAdds(a)
+	return a, false
+}
+
+// selectMembers makes the members that cannot run now wait again.
+func (d *dispatcher) selectMembers(g *group) {
+	var skipped []*member
+	g.members = slices.DeleteFunc(g.members, func(m *member) bool {
+		if m.call.state.IsFinal() {
+			return false
+		}
+		if g.chain.tryAddCall(&m.call) {
+			return false
+		}
+		m.skipCount++
+		skipped = append(skipped, m)
+		return true
+	})
+	d.waiting = slices.Insert(d.waiting, 0, skipped...)
+}
+
+func (w *Writer) commitGroup(ctx context.Context, queueID uint64, g *group, a *attempt) {
+	defer w.recoverGroup(g)
+	err := a.sendCommit(ctx)
+	duration := time.Since(g.startTime)
+	w.metrics.groupSize.Observe(float64(len(a.calls)))
+	w.metrics.groupSeconds.Observe(duration.Seconds())
+	conflict, isConflict := errors.AsType[*kv.ConflictError](err)
+	if !isConflict {
 		return
 	}
-	calls = calls[:w.chooseGroupSize(calls)]
-	// A lane that is starving itself ignores a pause, or two could yield to each other.
-	if calls[0].failureCount < kv.ReservationThreshold {
-		time.Sleep(w.lanes.GetRemainingPause(laneID))
-	}
-	start := time.Now()
-	// The id is constant, so whichever group is next uses the lane's reservation.
-	err := w.runNextAttempt(ctx, calls, (w.reservationSalt^laneID)|1)
-	if w.capabilities.Adds && computeCommonShapeID(calls, laneID) == 0 { // The stored item may have refused adds.
-		w.lanes.ContinueGrouping(laneID, 0)
-	}
-	w.metrics.groupSize.Observe(float64(len(calls)))
-	elapsed := time.Since(start)
-	w.metrics.groupSeconds.Observe(elapsed.Seconds())
-	if err != nil && ctx.Err() != nil {
-		w.metrics.observeAttemptError(err)
-		return // The lane removes the expired member, and the others run again.
-	}
-	w.handleAttemptError(ctx, calls, err)
-	conflict, ok := errors.AsType[*kv.ConflictError](err)
-	if !ok {
-		return
-	}
-	isMemberConflict := laneID != hotkey.SharedLaneID && !slices.ContainsFunc(conflict.Keys, func(key []byte) bool { return bind.HashItemKey(key) == laneID })
-	for _, call := range calls {
-		if call.groupConflictCount++; isMemberConflict {
-			call.memberConflictCount++
+	isQueueKey := func(key []byte) bool { return bind.HashItemKey(key) == queueID }
+	isMemberConflict := queueID != hotkey.SharedQueueID && !slices.ContainsFunc(conflict.Keys, isQueueKey)
+	for i := range a.calls {
+		a.calls[i].groupConflictCount++
+		if isMemberConflict {
+			a.calls[i].memberConflictCount++
 		}
 	}
-	if !w.capabilities.Reservations && !calls[0].isDone && calls[0].failureCount >= kv.ReservationThreshold {
-		// One attempt may still lose to a group in flight, so the pause covers two.
-		w.pauseCompetingLanes(ctx, laneID, conflict.Keys, min(2*elapsed, maxLanePause))
-	}
+	w.policy.handleConflict(ctx, queueID, a.calls[0].call, conflict, duration)
 }
 
-// chooseGroupSize returns how many of a lane's first calls the next attempt takes.
-func (w *Writer) chooseGroupSize(calls []*writeCall) int {
-	if !w.capabilities.Reservations {
-		// The chance that some member's other item conflicts grows with the group.
-		return max(1, len(calls)>>max(0, calls[0].memberConflictCount-1))
-	}
-	// Lanes that share items commit in the order of their reservations, so a smaller
-	// group would wait as long and commit fewer calls. New members add keys that are
-	// not reserved yet, so a group that keeps conflicting takes none.
-	if calls[0].groupConflictCount >= maxOpenGroupConflicts {
-		if i := slices.IndexFunc(calls, func(call *writeCall) bool { return call.groupConflictCount == 0 }); i > 0 {
-			return i
+// finish returns the members that have left the phase Queued to their callers.
+func (g *group) finish() {
+	g.members = slices.DeleteFunc(g.members, func(m *member) bool {
+		if m.call.state.Phase != outcome.Queued {
+			close(m.done)
+			return true
 		}
-	}
-	return len(calls)
+		m.hasFailed = m.call.failureCount > m.initialFailureCount
+		if m.call.state.Doubt != outcome.OwnAttempt {
+			m.status.CompareAndSwap(memberExposed, memberWaiting)
+		}
+		return false
+	})
+	close(g.done)
 }
 
-// recoverGroup ends calls after a panic, which would otherwise leave their lane without a leader.
-func (w *Writer) recoverGroup(calls []*writeCall) {
+// recoverGroup ends the calls of g after a panic, which no caller's goroutine could recover.
+func (w *Writer) recoverGroup(g *group) {
 	if cause := recover(); cause != nil {
 		w.config.Logger.Error("a group of writes panicked", "panic", cause, "stack", string(debug.Stack()))
-		for _, call := range calls {
-			call.finish(kv.ErrUnknownOutcome)
+		for _, m := range g.members {
+			m.call.applyEvent(outcome.NoReply, nil)
+			m.call.applyEvent(outcome.Stop, kv.ErrUnknownOutcome)
 		}
 	}
-}
-
-// pauseCompetingLanes keeps a lane from starving on a store with no reservations,
-// where of two busy lanes that share an item, the faster would always commit first.
-func (w *Writer) pauseCompetingLanes(ctx context.Context, ownLaneID uint64, conflictKeys [][]byte, duration time.Duration) {
-	laneIDs := []uint64{hotkey.SharedLaneID}
-	for _, key := range conflictKeys[:min(len(conflictKeys), maxPausedLanes)] {
-		laneIDs = append(laneIDs, bind.HashItemKey(key))
-	}
-	var messages sync.WaitGroup
-	for _, laneID := range laneIDs {
-		if owner := w.config.Peers.FindOwner(laneID); owner != nil {
-			messages.Go(func() { w.forwardPause(ctx, laneID, duration, owner) })
-		} else if laneID != ownLaneID {
-			w.lanes.Pause(laneID, duration)
-		}
-	}
-	messages.Wait()
 }

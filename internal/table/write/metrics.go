@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -40,19 +41,19 @@ func newWriteMetrics(registerer prometheus.Registerer) *writeMetrics {
 	}
 }
 
-func (m *writeMetrics) observeCall(call *writeCall) {
-	if call.token.Source == token.SourceGenerated {
+func (m *writeMetrics) observeCall(c *call) {
+	if c.token.Source == token.SourceGenerated {
 		m.tokenless.Inc()
 	}
-	if call.err == nil && call.isReplay {
+	if c.cause == nil && c.isReplay {
 		m.replays.Inc()
 	}
-	if errors.Is(call.err, kv.ErrUnknownOutcome) {
+	if c.state.Phase == outcome.Unknown {
 		m.unknownOutcomes.Inc()
 	}
 }
 
-func (m *writeMetrics) observeAttemptError(err error) {
+func (m *writeMetrics) observeCommitError(err error) {
 	if errors.Is(err, kv.ErrConflict) {
 		m.conflicts.Inc()
 	} else if errors.Is(err, kv.ErrUnknownOutcome) {

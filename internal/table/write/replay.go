@@ -7,6 +7,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -19,12 +20,12 @@ const maxResultPartSize = kv.MaxValueSize - 1000
 // and returns the encoded result. A result that exceeds one value, such as a cancellation
 // with 100 old images, is cut into parts, and the stored record holds tagParts, their
 // count and the key that they follow.
-func (a *writeAttempt) appendRecordMutations(call *writeCall) (encodedResult []byte) {
+func (a *attempt) appendRecordMutations(c *attemptCall) (encodedResult []byte) {
 	var tableIDs [4]uint32
-	header := call.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime, TableIDs: call.appendTableIDs(tableIDs[:0])})
-	value := a.arena.Retain(call.result.appendEncoded(header))
+	header := c.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime, TableIDs: c.appendTableIDs(tableIDs[:0])})
+	value := a.arena.Retain(c.result.appendEncoded(header))
 	encodedResult = value[len(header):]
-	recordKeys := call.tokenKeys.GetRecordKeys()
+	recordKeys := c.tokenKeys.GetRecordKeys()
 	if len(encodedResult) > maxResultPartSize {
 		var partCount uint8
 		for part := range slices.Chunk(encodedResult, maxResultPartSize) {
@@ -40,13 +41,13 @@ func (a *writeAttempt) appendRecordMutations(call *writeCall) (encodedResult []b
 }
 
 // appendTableIDs appends token.Origin.TableIDs to an empty list.
-func (c *writeCall) appendTableIDs(tableIDs []uint32) []uint32 {
+func (c *call) appendTableIDs(tableIDs []uint32) []uint32 {
 	for i := range c.targets {
 		if tableID := c.targets[i].Table.ID; !slices.Contains(tableIDs, tableID) {
 			tableIDs = append(tableIDs, tableID)
 		}
 	}
-	if c.bindErr != nil {
+	if c.refusal != nil {
 		tableIDs = append(tableIDs, 0)
 	}
 	return tableIDs
@@ -57,8 +58,8 @@ func (c *writeCall) appendTableIDs(tableIDs []uint32) []uint32 {
 //
 // Invariant: no request with a ReservationID reads a result key, so a conflict on
 // one always means that a transaction with an equal token and result has committed.
-func (a *writeAttempt) addResultKey(callToken *token.Token, encodedResult []byte) {
-	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || len(a.calls) > 1 || callToken.Source == token.SourceGenerated {
+func (a *attempt) addResultKey(callToken *token.Token, encodedResult []byte) {
+	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || a.chain != nil || callToken.Source == token.SourceGenerated {
 		return
 	}
 	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint, encodedResult))
@@ -67,15 +68,44 @@ func (a *writeAttempt) addResultKey(callToken *token.Token, encodedResult []byte
 	}
 }
 
-// hasLostToDuplicate reports whether commitErr shows that another attempt has
+// hasLostToDuplicate reports whether conflict shows that another attempt has
 // committed the token record of this one.
-func (a *writeAttempt) hasLostToDuplicate(commitErr error) bool {
-	conflict, ok := errors.AsType[*kv.ConflictError](commitErr)
-	return ok && a.resultKey != nil && containsKey(conflict.Keys, a.resultKey) && a.calls[0].hasTokenConflict(conflict)
+func (a *attempt) hasLostToDuplicate(conflict *kv.ConflictError) bool {
+	return a.resultKey != nil && containsKey(conflict.Keys, a.resultKey) && a.calls[0].hasTokenConflict(conflict)
 }
 
-func (c *writeCall) hasTokenConflict(conflict *kv.ConflictError) bool {
+func (c *attemptCall) hasTokenConflict(conflict *kv.ConflictError) bool {
 	return slices.ContainsFunc(c.tokenKeys.Conflicts, func(key []byte) bool { return containsKey(conflict.Keys, key) })
+}
+
+// replayCalls takes each call's result from its token's record, if tokenValues hold one.
+// A record never changes, so finding one needs no validation.
+func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
+	for i := range a.calls {
+		c := &a.calls[i]
+		if !c.mayHaveRecord() {
+			continue
+		}
+		keyCount := len(c.tokenKeys.Lookup)
+		found, err := c.token.FindRecord(&c.tokenKeys, tokenValues[:keyCount])
+		tokenValues = tokenValues[keyCount:]
+		switch {
+		case errors.Is(err, token.ErrMismatch):
+			c.applyEvent(outcome.Answer, err)
+		case err != nil:
+			c.applyEvent(outcome.Stop, err)
+		case found != nil:
+			c.result, err = a.writer.loadResult(ctx, a.at.Version, found.Result)
+			if err != nil {
+				return err
+			}
+			c.isReplay, c.recordCopy = true, found.Copy
+			if found.Copy.Key == nil {
+				c.applyEvent(outcome.Answer, nil)
+			}
+		}
+	}
+	return nil
 }
 
 // loadResult decodes a token's recorded result and reads what it refers to.

@@ -8,19 +8,19 @@ import (
 
 // skipUnusedChunks skips the chunks that a single call neither reads nor changes.
 // A group loads them all, since its calls see each other's changes.
-func (a *writeAttempt) skipUnusedChunks() {
-	if len(a.calls) > 1 {
+func (a *attempt) skipUnusedChunks() {
+	if a.chain != nil {
 		return
 	}
-	call := a.calls[0]
-	for i, state := range call.states {
-		if !a.needsChunks(call.request, &call.request.Actions[i], state) {
+	c := &a.calls[0]
+	for i, state := range c.states {
+		if !a.needsChunks(c.request, &c.request.Actions[i], state) {
 			state.current.SkipChunks()
 		}
 	}
 }
 
-func (a *writeAttempt) needsChunks(request *Request, action *Action, state *itemState) bool {
+func (a *attempt) needsChunks(request *Request, action *Action, state *itemState) bool {
 	image, chunkSize := &state.current.Image, a.writer.config.ChunkSize
 	switch {
 	case action.Kind == ActionPut, // It reuses unchanged chunks, and may change nothing.

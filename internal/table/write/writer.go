@@ -34,14 +34,15 @@ type Config struct {
 	DecodeWrite func(operation Operation, body []byte) (*Request, error)
 }
 
-// Writer executes item writes. It is safe for concurrent use, and starts no goroutine.
+// Writer executes item writes. It is safe for concurrent use. Its goroutines end with its last call.
 type Writer struct {
 	config       Config
 	store        kv.Store
 	metrics      *writeMetrics
-	lanes        *hotkey.Lanes[*writeCall]
+	queues       queueSet
+	policy       fairnessPolicy
 	capabilities kv.Capabilities
-	// reservationSalt makes the reservation ids of this node's lanes its own.
+	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
 }
 
@@ -49,7 +50,11 @@ type Writer struct {
 func NewWriter(config Config) *Writer {
 	w := &Writer{config: config, store: config.Store, metrics: newWriteMetrics(config.Registerer), reservationSalt: rand.Uint64()}
 	w.capabilities = config.Store.GetCapabilities()
-	w.lanes = hotkey.NewLanes(w.runGroup)
+	w.queues.writer, w.queues.queues = w, map[uint64]*queue{}
+	w.policy = pausePolicy{w}
+	if w.capabilities.Reservations {
+		w.policy = reservationPolicy{}
+	}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_write_queued_calls", Help: "Writes in this node's queues for contended items.",
 	}, func() float64 { return float64(w.CountQueuedCalls()) })
@@ -57,4 +62,4 @@ func NewWriter(config Config) *Writer {
 }
 
 // CountQueuedCalls returns the number of writes in this node's queues.
-func (w *Writer) CountQueuedCalls() int { return w.lanes.CountCalls() }
+func (w *Writer) CountQueuedCalls() int { return w.queues.countCalls() }

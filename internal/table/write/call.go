@@ -1,0 +1,242 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/consumed"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+// call is one write across its attempts. One goroutine uses it at a time.
+type call struct {
+	request *Request
+	token   token.Token
+	binding
+
+	// state changes only in applyEvent.
+	state outcome.State
+	// cause is the error of the last step that had one. In the phase Answered, it is
+	// the answer unless it is nil.
+	cause error
+	// result is tentative until the phase Answered.
+	result   writeResult
+	isReplay bool
+	// usage is the capacity to charge against the tables' limits, if they have any.
+	usage []consumed.Capacity
+
+	contention
+}
+
+// contention is what a call has learned of other writes. It affects only speed.
+type contention struct {
+	failureCount int
+	// conflictHashes holds the KeyHash of each target that caused an abort.
+	conflictHashes []uint64
+	// refusedAddHashes holds that of each target whose stored item ruled out a commit-time add.
+	refusedAddHashes []uint64
+	route            hotkey.Route
+	// reservationID is not 0 once the call's own attempts reserve their keys.
+	reservationID uint64
+	// wasQueued is true if the call found its queue busy.
+	wasQueued bool
+	// wasUngrouped is true once a queue has told the call to run by itself.
+	wasUngrouped bool
+	// groupConflictCount counts its groups that conflicted, and memberConflictCount
+	// those of them that a key other than the queue's aborted.
+	groupConflictCount, memberConflictCount int
+}
+
+func (c *call) applyEvent(event outcome.Event, cause error) {
+	if c.state.IsFinal() {
+		return
+	}
+	c.state = outcome.Next(c.state, event)
+	if cause != nil || event == outcome.Answer {
+		c.cause = cause
+	}
+}
+
+// applyAttemptError applies the outcome of an attempt, or of a part of it. err may be nil.
+func (c *call) applyAttemptError(err error) {
+	if err != nil {
+		c.failureCount++
+	}
+	c.applyEvent(outcome.Classify(err), err)
+}
+
+// needsFreshVersion is true after a failure that may have left the recent version stale.
+func (c *call) needsFreshVersion() bool {
+	return c.cause != nil && !errors.Is(c.cause, kv.ErrConflict)
+}
+
+// mayHaveRecord is false for a token that no commit can have contained yet.
+func (c *call) mayHaveRecord() bool {
+	return c.token.Source != token.SourceGenerated || c.state.Doubt != outcome.NoDoubt
+}
+
+func (c *call) buildResponse() (Response, error) {
+	if c.cause != nil {
+		return Response{}, apierror.Convert(c.state.ExplainError(c.cause))
+	}
+	return c.result.buildResponse(c.request, c.isReplay)
+}
+
+// Write executes a PutItem, UpdateItem, DeleteItem, BatchWriteItem or
+// TransactWriteItems, which must have at least one action. It retries conflicts
+// and settles unknown commits until ctx ends.
+func (w *Writer) Write(ctx context.Context, request *Request) (Response, error) {
+	fingerprint, err := fingerprintRequest(request)
+	if err != nil {
+		return Response{}, apierror.Convert(err)
+	}
+	c := &call{request: request, token: token.New(request.Identity, fingerprint), state: outcome.NewState(request.Identity.IsRetry)}
+	if err := admission.Prepay(ctx, admission.ItemWriteCost*len(request.Actions)); err != nil {
+		c.applyEvent(outcome.Stop, err)
+	}
+	w.executeCall(ctx, c)
+	w.recordContention(c)
+	w.metrics.observeCall(c)
+	c.chargeUsage(ctx)
+	return c.buildResponse()
+}
+
+// executeCall takes steps until c has ended.
+func (w *Writer) executeCall(ctx context.Context, c *call) {
+	for !c.state.IsFinal() {
+		switch phase := c.state.Phase; {
+		case ctx.Err() != nil:
+			c.applyEvent(outcome.Stop, ctx.Err())
+		case phase == outcome.Forwarding || phase == outcome.ForwardingAgain:
+			w.forwardCall(ctx, c)
+		case phase == outcome.Queued:
+			w.queues.executeCall(ctx, c)
+		default:
+			w.runAlone(ctx, c)
+		}
+	}
+}
+
+// runAlone makes one attempt with only c, unless c turns out to touch a contended item.
+func (w *Writer) runAlone(ctx context.Context, c *call) {
+	waitBeforeRetry(ctx, c.failureCount)
+	a := w.beginAttempt(ctx, []*call{c}, nil)
+	if len(a.calls) == 0 {
+		return
+	}
+	if c.state.Phase == outcome.Direct {
+		if err := c.declareUsage(ctx); err != nil {
+			c.applyEvent(outcome.Stop, err)
+			return
+		}
+		if w.routeCall(c) {
+			c.applyEvent(outcome.Contention, nil)
+			return
+		}
+		a.endsReservation = c.reservationID != 0
+		if c.failureCount >= kv.ReservationThreshold {
+			c.reservationID = cmp.Or(c.reservationID, rand.Uint64())
+		}
+		a.commit.ReservationID = c.reservationID
+	}
+	err := a.readInputs(ctx)
+	if err == nil {
+		err = a.evaluateCalls(ctx)
+	}
+	if err != nil {
+		a.failCalls(ctx, err)
+		return
+	}
+	_ = a.sendCommit(ctx) // The call has the outcome.
+}
+
+// maxRetryDelay bounds the random delay before an attempt that follows several failures.
+const maxRetryDelay = 20 * time.Millisecond
+
+// waitBeforeRetry does not delay the first retries, which lets a reservation take effect.
+func waitBeforeRetry(ctx context.Context, failureCount int) {
+	if excess := failureCount - 2*kv.ReservationThreshold; excess > 0 {
+		wait.Sleep(ctx, rand.N(min(time.Duration(excess)*time.Millisecond, maxRetryDelay)))
+	}
+}
+
+// routeCall sets c.route, if c touches a contended item.
+func (w *Writer) routeCall(c *call) (isContended bool) {
+	if c.refusal != nil {
+		return false
+	}
+	keyHashes := make([]uint64, len(c.targets))
+	for i := range c.targets {
+		keyHashes[i] = c.targets[i].KeyHash
+	}
+	c.route, isContended = w.config.Router.ChooseRoute(keyHashes, c.conflictHashes)
+	if !isContended {
+		return false
+	}
+	// Later calls must learn of these conflicts now, not after this call's group.
+	for _, keyHash := range c.conflictHashes {
+		w.config.Router.RecordWrite(keyHash, true)
+	}
+	c.conflictHashes = nil
+	return true
+}
+
+// recordContention tells the router which of a finished call's items met another write:
+// by a conflict, or in the queue that they selected.
+func (w *Writer) recordContention(c *call) {
+	for i := range c.targets {
+		keyHash := c.targets[i].KeyHash
+		metInQueue := c.wasQueued && slices.Contains(c.route.KeyHashes, keyHash)
+		w.config.Router.RecordWrite(keyHash, metInQueue || slices.Contains(c.conflictHashes, keyHash))
+	}
+}
+
+// recordConflict notes which of the call's items aborted an attempt.
+func (c *call) recordConflict(conflict *kv.ConflictError) {
+	for i := range c.targets {
+		target := &c.targets[i]
+		if containsKey(conflict.Keys, target.Key) && !slices.Contains(c.conflictHashes, target.KeyHash) {
+			c.conflictHashes = append(c.conflictHashes, target.KeyHash)
+		}
+	}
+}
+
+// DeleteExpiredItems deletes those of up to 100 distinct items of table that are
+// still expired when the deletion commits.
+func (w *Writer) DeleteExpiredItems(ctx context.Context, table *catalog.Table, itemKeys [][]byte) error {
+	actions := make([]Action, len(itemKeys))
+	for i, itemKey := range itemKeys {
+		key, err := record.DecodeKey(nil, table, itemKey)
+		if err != nil {
+			return err
+		}
+		actions[i] = Action{Kind: actionExpire, TableName: table.Name, Item: key}
+	}
+	for len(actions) > 0 {
+		c := &call{request: &Request{Operation: BatchWriteItem, Actions: actions}, token: token.New(token.Identity{}, 0)}
+		w.executeCall(ctx, c)
+		w.recordContention(c)
+		switch {
+		case c.cause != nil:
+			return c.cause
+		case c.result.refusal == apierror.ErrTableNotFound:
+			return catalog.ErrTableNotFound
+		case c.result.refusal != nil:
+			return c.result.refusal
+		}
+		actions = actions[len(actions)-c.result.unprocessedCount:]
+	}
+	return nil
+}

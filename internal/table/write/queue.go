@@ -1,0 +1,198 @@
+package write
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
+)
+
+// This file is the callers' side of the queues. group.go is the other side.
+
+const (
+	// maxGroupWeight bounds the serial work, and so the duration, of one group. A call's
+	// weight is its number of actions.
+	maxGroupWeight = 4096
+	// maxQueueWeight bounds a call's wait to a few groups.
+	maxQueueWeight = 3 * maxGroupWeight
+)
+
+var errQueueFull = fmt.Errorf("%w: the write queue of a contended item is full", kv.ErrOverloaded)
+
+// queueSet holds a node's queues. A queue exists, with one goroutine that starts its
+// groups, while any call is in it.
+type queueSet struct {
+	writer *Writer
+	// mutex guards queues, and the fields of each queue that say so.
+	mutex  sync.Mutex
+	queues map[uint64]*queue
+}
+
+// queue holds the calls of one contended item, or of hotkey.SharedQueueID.
+type queue struct {
+	id uint64
+	// ctx ends when the last call has left. Groups run under it, not under the deadline of
+	// a member: after an outage, the oldest member has almost no time left.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// wakeup receives a value when a call arrives or a group ends.
+	wakeup chan struct{}
+
+	// queueSet.mutex guards these. weight and memberCount include the running calls.
+	arrivals            []*member
+	weight, memberCount int
+	arrivalCount        uint64
+	pausedUntil         time.Time
+}
+
+// member is a call's stay in a queue. The queue works on its own copy of the call, so
+// that the caller can leave at its deadline, whatever the call's group is waiting for.
+type member struct {
+	call    call
+	request Request
+	// ordinal is the order of arrival.
+	ordinal uint64
+	// skipCount is the number of groups that could not take the call.
+	skipCount int
+	// hasFailed is true once call.failureCount has risen above initialFailureCount.
+	hasFailed           bool
+	initialFailureCount int
+	status              atomic.Uint32
+	// done is closed when the queue no longer uses call.
+	done chan struct{}
+}
+
+// The values of member.status.
+const (
+	// memberWaiting means that the queue has committed nothing for the call.
+	memberWaiting = iota
+	// memberExposed means that it may have, or may be about to.
+	memberExposed
+	// memberGone means that the caller has left.
+	memberGone
+)
+
+func newMember(c *call) *member {
+	m := &member{call: *c, request: *c.request, initialFailureCount: c.failureCount, done: make(chan struct{})}
+	m.call.request = &m.request
+	m.call.conflictHashes = slices.Clone(c.conflictHashes)
+	m.call.refusedAddHashes = slices.Clone(c.refusedAddHashes)
+	// Body and the table names refer to the caller's buffer.
+	m.request.Body = nil
+	m.request.Actions = slices.Clone(m.request.Actions)
+	for i := range m.request.Actions {
+		m.request.Actions[i].TableName = strings.Clone(m.request.Actions[i].TableName)
+	}
+	return m
+}
+
+// expose must precede any commit for m. It returns false if the caller has left.
+func (m *member) expose() bool {
+	m.status.CompareAndSwap(memberWaiting, memberExposed)
+	return m.status.Load() == memberExposed
+}
+
+// executeCall keeps c in the queue of its route until it leaves the phase Queued.
+func (s *queueSet) executeCall(ctx context.Context, c *call) {
+	m := newMember(c)
+	q := s.addMember(c.route.QueueID, m)
+	if q == nil {
+		c.wasQueued = true
+		c.applyEvent(outcome.Stop, errQueueFull)
+		return
+	}
+	defer s.removeMember(q, m)
+	select {
+	case <-m.done:
+		m.call.request = c.request
+		*c = m.call
+	case <-ctx.Done():
+		if m.status.Swap(memberGone) == memberExposed {
+			c.applyEvent(outcome.NoReply, nil)
+		}
+		c.wasQueued = true
+		c.applyEvent(outcome.Stop, ctx.Err())
+	}
+}
+
+// addMember returns the queue that m has joined, or nil if it is full.
+func (s *queueSet) addMember(queueID uint64, m *member) *queue {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q := s.queues[queueID]
+	if q == nil {
+		q = &queue{id: queueID, wakeup: make(chan struct{}, 1)}
+		q.ctx, q.cancel = context.WithCancel(context.Background())
+		s.queues[queueID] = q
+		go (&dispatcher{writer: s.writer, queue: q}).run()
+	}
+	if q.weight >= maxQueueWeight {
+		return nil
+	}
+	m.call.wasQueued = q.memberCount > 0
+	m.ordinal = q.arrivalCount
+	q.arrivalCount++
+	q.arrivals = append(q.arrivals, m)
+	q.weight += len(m.request.Actions)
+	q.memberCount++
+	q.wake()
+	return q
+}
+
+func (s *queueSet) removeMember(q *queue, m *member) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.weight -= len(m.request.Actions)
+	q.memberCount--
+	if q.memberCount == 0 {
+		delete(s.queues, q.id)
+		q.cancel()
+	}
+}
+
+func (q *queue) wake() {
+	select {
+	case q.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// appendArrivals moves the new members of q to waiting.
+func (s *queueSet) appendArrivals(waiting []*member, q *queue) []*member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiting = append(waiting, q.arrivals...)
+	clear(q.arrivals)
+	q.arrivals = q.arrivals[:0]
+	return waiting
+}
+
+// pauseQueue asks a busy queue to start no group for duration.
+func (s *queueSet) pauseQueue(queueID uint64, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if q := s.queues[queueID]; q != nil {
+		q.pausedUntil = time.Now().Add(duration)
+	}
+}
+
+func (s *queueSet) getPauseEnd(q *queue) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return q.pausedUntil
+}
+
+func (s *queueSet) countCalls() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, q := range s.queues {
+		count += q.memberCount
+	}
+	return count
+}

@@ -1,0 +1,65 @@
+package write
+
+import (
+	"context"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/table/bind"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
+)
+
+// This file reports a call to admission control, on the node that received it.
+
+// declareUsage attributes a bound call to its tables, and refuses it above their limits.
+func (c *call) declareUsage(ctx context.Context) error {
+	for i := range c.targets {
+		table := c.targets[i].Table
+		isWrite := c.request.Actions[i].Kind != ActionConditionCheck
+		if err := admission.UseTable(ctx, bind.DescribeUse(table, nil, isWrite)); err != nil {
+			return err
+		}
+		for _, descriptor := range table.Indexes {
+			if !isWrite || !hasWriteLimit(descriptor) {
+				continue
+			}
+			if err := admission.UseTable(ctx, bind.DescribeUse(table, descriptor, true)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func hasWriteLimit(descriptor *catalog.Index) bool { return descriptor.Capacity.OnDemand.Write > 0 }
+
+func hasAnyWriteLimit(table *catalog.Table) bool {
+	return table.Capacity.OnDemand.Write > 0 || slices.ContainsFunc(table.Indexes, hasWriteLimit)
+}
+
+// chargeUsage counts an answered call against the limits of its tables. A call that was
+// declined, or that another node executed, is charged by the items in its request.
+func (c *call) chargeUsage(ctx context.Context) {
+	if c.state.Phase != outcome.Answered || c.isReplay {
+		return
+	}
+	usage := c.usage
+	for i := range c.targets {
+		if table := c.targets[i].Table; c.usage == nil && hasAnyWriteLimit(table) {
+			addWriteCapacity(&usage, table, nil, c.request.Actions[i].Item, c.request.Operation == TransactWriteItems)
+		}
+	}
+	for _, capacity := range usage {
+		i := slices.IndexFunc(c.targets, func(target bind.Target) bool { return target.Table.Name == capacity.TableName })
+		table, tableUnits := c.targets[i].Table, capacity.TableUnits
+		for _, part := range capacity.Indexes {
+			if part.IsLocal {
+				tableUnits += part.Units
+			} else {
+				admission.ChargeUnits(ctx, bind.DescribeUse(table, table.FindIndex(part.IndexName), true), part.Units)
+			}
+		}
+		admission.ChargeUnits(ctx, bind.DescribeUse(table, nil, true), tableUnits)
+	}
+}
