@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	pollInterval = time.Second
+	pollInterval      = time.Second
+	phasePollInterval = 150 * time.Millisecond
 	// A poll reads the first maxListedJobs rows, so those are done first.
 	maxListedJobs = 1024
 	// A job that has failed is available again after retryDelay.
@@ -29,6 +30,8 @@ type Config[State any] struct {
 	Prefix []byte
 	// Concurrency bounds the jobs that this node runs at one time.
 	Concurrency int
+	// HasPhases means that jobs queue further jobs, so the node polls more often while there are any.
+	HasPhases bool
 	// Logger reports failures. It should name the kind of job.
 	Logger *slog.Logger
 	// Work runs a job. Unless it calls Claim.Finish, some node runs the job again.
@@ -41,6 +44,8 @@ type Pool[State any] struct {
 	config       Config[State]
 	pollRequests chan struct{}
 	runningCount atomic.Int32
+	// hasSeenJobs means that the last poll found a job. It belongs to Run.
+	hasSeenJobs bool
 }
 
 // NewPool returns a Pool. It starts no goroutine.
@@ -64,10 +69,14 @@ func (p *Pool[State]) Run(ctx context.Context) {
 		p.reportFailure(ctx, p.claimJobs(ctx, func(claim *Claim[State]) {
 			running.Go(func() { p.runJob(ctx, claim) })
 		}))
+		interval := pollInterval
+		if p.config.HasPhases && p.hasSeenJobs {
+			interval = phasePollInterval
+		}
 		select {
 		case <-ctx.Done():
 		case <-p.pollRequests:
-		case <-time.After(pollInterval/2 + rand.N(pollInterval)):
+		case <-time.After(interval/2 + rand.N(interval)):
 		}
 	}
 }
@@ -94,7 +103,7 @@ func (p *Pool[State]) claimJobs(ctx context.Context, start func(*Claim[State])) 
 		listed, err = transaction.GetRange(ctx, kv.RangeRead{Range: kv.PrefixRange(p.config.Prefix), RowLimit: maxListedJobs})
 		return err
 	})
-	if err != nil {
+	if p.hasSeenJobs = len(listed.Rows) > 0; err != nil {
 		return err
 	}
 	for _, i := range rand.Perm(len(listed.Rows)) {

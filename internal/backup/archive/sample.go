@@ -6,48 +6,66 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 const (
-	maxSampledFileCount = 512
+	// maxSampledFileCount applies to the base and to the logs each.
+	maxSampledFileCount = 256
 	sampleConcurrency   = 16
 )
 
-// GetSize returns the size of v's files.
-func (v *View) GetSize() (byteCount int64) {
-	for _, file := range slices.Concat(v.Base, v.Logs) {
-		byteCount += file.Size
-	}
-	return byteCount
+// Sample estimates where the compressed bytes of a key range are.
+type Sample struct {
+	// blocks are in the order of their last keys. A size includes the blocks that were not sampled.
+	blocks    []blockHandle
+	ByteCount int64
 }
 
-// SampleBoundaries returns fewer than partCount ascending keys that divide the bytes of
-// v's files about evenly. It reads the indexes of a sample of the files.
-func (v *View) SampleBoundaries(ctx context.Context, partCount int) ([][]byte, error) {
-	all := slices.Concat(v.Base, v.Logs)
-	sampled := make([]*openFile, min(len(all), maxSampledFileCount))
+// ReadSample reads the indexes of some of the files that can hold keyRange.
+func (v *View) ReadSample(ctx context.Context, keyRange kv.Range) (Sample, error) {
+	base := slices.DeleteFunc(slices.Clone(v.Base), func(file File) bool { return file.Keys.Intersect(keyRange).IsEmpty() })
+	var sample Sample
+	for _, files := range [][]File{base, v.Logs} {
+		sampled, err := v.readIndexes(ctx, files)
+		if err != nil {
+			return sample, err
+		}
+		for _, file := range sampled {
+			for _, block := range file.blocks {
+				if keyRange.Contains(block.lastKey) {
+					block.size = block.size * int64(len(files)) / int64(len(sampled))
+					sample.blocks, sample.ByteCount = append(sample.blocks, block), sample.ByteCount+block.size
+				}
+			}
+		}
+	}
+	slices.SortFunc(sample.blocks, func(a, b blockHandle) int { return bytes.Compare(a.lastKey, b.lastKey) })
+	return sample, nil
+}
+
+func (v *View) readIndexes(ctx context.Context, files []File) ([]*openFile, error) {
+	sampled := make([]*openFile, min(len(files), maxSampledFileCount))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(sampleConcurrency)
 	for i := range sampled {
 		reads.Go(func() (err error) {
-			sampled[i], err = readIndex(ctx, v.Location, all[i*len(all)/len(sampled)])
+			sampled[i], err = readIndex(ctx, v.Location, files[i*len(files)/len(sampled)])
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	var blocks []blockHandle
-	var totalSize, precedingSize int64
-	for _, file := range sampled {
-		blocks, totalSize = append(blocks, file.blocks...), totalSize+file.Size
-	}
-	slices.SortFunc(blocks, func(a, b blockHandle) int { return bytes.Compare(a.lastKey, b.lastKey) })
-	var boundaries [][]byte
-	for _, block := range blocks {
-		if precedingSize += block.size; precedingSize*int64(partCount) >= totalSize*int64(len(boundaries)+1) {
+	return sampled, reads.Wait()
+}
+
+// ListBoundaries returns fewer than partCount ascending keys that divide the bytes about evenly.
+func (s Sample) ListBoundaries(partCount int) (boundaries [][]byte) {
+	var precedingBytes int64
+	for _, block := range s.blocks {
+		precedingBytes += block.size
+		if len(boundaries)+1 < partCount && precedingBytes*int64(partCount) >= s.ByteCount*int64(len(boundaries)+1) {
 			boundaries = append(boundaries, bytes.Clone(block.lastKey))
 		}
 	}
-	return slices.CompactFunc(boundaries, bytes.Equal), nil
+	return slices.CompactFunc(boundaries, bytes.Equal)
 }

@@ -113,8 +113,8 @@ func NewPlan(ctx context.Context, config Config, point archive.Point) (*Plan, er
 		return nil, err
 	}
 	view.Scratch = config.Scratch
-	boundaries, err := view.SampleBoundaries(ctx, int(min(1+view.GetSize()/bytesPerPart, maxPartCount)))
-	return &Plan{point, config, view, boundaries}, err
+	sample, err := view.ReadSample(ctx, kv.Range{End: kv.MaxKey})
+	return &Plan{point, config, view, sample.ListBoundaries(int(min(1+sample.ByteCount/bytesPerPart, maxPartCount)))}, err
 }
 
 func (p *Plan) divideRange(keyRange kv.Range) []kv.Range {
@@ -132,7 +132,7 @@ func (p *Plan) Restore(ctx context.Context, cluster Cluster, report func(*Progre
 	defer running.Wait()
 	defer stop(nil)
 	pool := jobs.NewPool(jobs.Config[part]{
-		Store: cluster, Prefix: keys.RestoreJobPrefix(), Concurrency: p.config.Concurrency, Logger: p.config.Logger,
+		Store: cluster, Prefix: keys.RestoreJobPrefix(), Concurrency: p.config.Concurrency, Logger: p.config.Logger, HasPhases: true,
 		Work: func(ctx context.Context, claim *jobs.Claim[part]) error {
 			err := p.restorePart(ctx, cluster, claim)
 			if errors.Is(err, archive.ErrDamaged) {

@@ -57,9 +57,9 @@ type Operation struct {
 	// Export is set for a KindExport.
 	Export *ExportTarget `json:",omitempty"`
 
-	Phase        Phase
-	JobCount     int `json:",omitempty"` // of Phase, unfinished
-	SegmentCount int `json:",omitempty"`
+	Phase                               Phase
+	JobCount                            int `json:",omitempty"` // of Phase, unfinished
+	ChunkSegmentCount, ItemSegmentCount int `json:",omitempty"`
 	catalog.Usage
 	// Failure is not empty if the operation has failed, or is removing its output after that.
 	Failure string `json:",omitempty"`
@@ -109,12 +109,22 @@ func (o *Operation) write(transaction *kv.Transaction) error {
 	return catalog.WriteValue(transaction, o.buildKey(), o)
 }
 
+// countSegments returns the number of jobs of the current phase.
+func (o *Operation) countSegments() int {
+	switch o.Phase {
+	case phaseChunks:
+		return o.ChunkSegmentCount
+	case phaseItems:
+		return o.ItemSegmentCount
+	default:
+		return 1
+	}
+}
+
 // startPhase replaces the jobs of o by those of phase, and stores o.
 func (o *Operation) startPhase(transaction *kv.Transaction, phase Phase) error {
-	o.Phase, o.JobCount = phase, 1
-	if phase == phaseChunks || phase == phaseItems {
-		o.JobCount = o.SegmentCount
-	}
+	o.Phase = phase
+	o.JobCount = o.countSegments()
 	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.BackupOperationJobPrefix(o.ID))))
 	for segment := range o.JobCount {
 		key := keys.AppendOrdinals(keys.BackupOperationJobPrefix(o.ID), int(phase), segment)

@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// A table has one segment for each bytesPerSegment of files that may hold it. Each
+	// A table has one segment for each bytesPerSegment of it in the files. Each
 	// segment reads its part of every log file, so more segments mean more requests.
-	bytesPerSegment = 2 << 20
-	maxSegmentCount = 128
+	bytesPerSegment         = 4 << 20
+	maxSegmentCount         = 128
+	typicalCompressionRatio = 3
 
 	statusPollInterval = 100 * time.Millisecond
 )
@@ -89,15 +90,13 @@ func (j *job) prepareOperation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	itemKeys, byteCount := kv.PrefixRange(keys.ItemPrefix(j.operation.Source.ID)), int64(0)
-	chunkKeys := kv.PrefixRange(keys.ChunkPrefix(j.operation.Source.ID))
-	for _, file := range view.Base {
-		if !file.Keys.Intersect(itemKeys).IsEmpty() || !file.Keys.Intersect(chunkKeys).IsEmpty() {
-			byteCount += file.Size
-		}
+	items, err := view.ReadSample(ctx, kv.PrefixRange(keys.ItemPrefix(j.operation.Source.ID)))
+	if err != nil {
+		return err
 	}
-	for _, file := range view.Logs {
-		byteCount += file.Size
+	chunks, err := view.ReadSample(ctx, kv.PrefixRange(keys.ChunkPrefix(j.operation.Source.ID)))
+	if err != nil {
+		return err
 	}
 	nextPhase := phaseChunks
 	if j.operation.BackupID != "" {
@@ -108,21 +107,16 @@ func (j *job) prepareOperation(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		load.SplitTable(ctx, j.config.Store, target, byteCount)
+		load.SplitTable(ctx, j.config.Store, target, typicalCompressionRatio*items.ByteCount)
 	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
-		operation.SegmentCount = roundSegmentCount(byteCount / bytesPerSegment)
+		operation.ItemSegmentCount, operation.ChunkSegmentCount = countSegments(items), countSegments(chunks)
 		return operation.startPhase(transaction, nextPhase)
 	})
 }
 
-// roundSegmentCount returns a power of two, so that the boundaries coincide with those of other splits.
-func roundSegmentCount(estimate int64) int {
-	count := 1
-	for int64(count) < min(estimate, maxSegmentCount) {
-		count *= 2
-	}
-	return count
+func countSegments(sample archive.Sample) int {
+	return int(min(1+sample.ByteCount/bytesPerSegment, maxSegmentCount))
 }
 
 // waitForPoint fixes the state of an on-demand backup: the first that the continuous

@@ -80,7 +80,7 @@ func NewRunner(config Config) *Runner {
 		ListPeers: config.ListPeers, CallPeer: config.CallPeer, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	r.tasks = jobs.NewPool(jobs.Config[task]{
-		Store: config.Store, Prefix: keys.BackupOperationJobPrefix(""), Concurrency: jobsPerNode,
+		Store: config.Store, Prefix: keys.BackupOperationJobPrefix(""), Concurrency: jobsPerNode, HasPhases: true,
 		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask,
 	})
 	return r

@@ -44,7 +44,7 @@ func (j *job) copySegment(ctx context.Context, prefix []byte, destination sink) 
 		progress.FileCount++
 		return func(transaction *kv.Transaction) error { return catalog.WriteValue(transaction, key, file) }, err
 	}
-	remaining := keys.SegmentRange(prefix, progress.Segment, j.operation.SegmentCount).Intersect(kv.Range{Begin: progress.Cursor, End: kv.MaxKey})
+	remaining := keys.SegmentRange(prefix, progress.Segment, j.operation.countSegments()).Intersect(kv.Range{Begin: progress.Cursor, End: kv.MaxKey})
 	err = view.Scan(ctx, remaining, func(key, value []byte) error {
 		itemSize, err := destination.addRow(ctx, key, value)
 		if itemSize > 0 {
