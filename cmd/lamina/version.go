@@ -30,7 +30,7 @@ var formats = []format{
 	{"Table data", 2, "table/catalog/format.go"},
 	{"Catalog and job values", 1, "table/catalog/codec.go"},
 	{"Item head and chunks", 1, "table/record/record.go"},
-	{"Index entry", 1, "table/index/entry.go"},
+	{"Index entry", 2, "table/index/entry.go"},
 	{"Stream record", 1, "table/stream/write.go"},
 	{"Shard iterator", 2, "table/stream/iterator.go"},
 	{"PartiQL NextToken", 1, "partiql/cursor.go"},

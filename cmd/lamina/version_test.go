@@ -14,7 +14,7 @@ import (
 )
 
 // versionDeclaration matches a format's version. An index entry's is the high nibble of a byte.
-var versionDeclaration = regexp.MustCompile(`(?:[fF]ormat|heartbeat|forward|Protocol)Version += (\d+)|formatInline += 0x(\d)0`)
+var versionDeclaration = regexp.MustCompile(`(?:[fF]ormat|heartbeat|forward|Protocol)Version += (\d+)|formatTrailer += 0x(\d)0`)
 
 func TestFormatVersionsMatchSourceAndChangelog(t *testing.T) {
 	output := runCommand(t, 0, "version", "--json")

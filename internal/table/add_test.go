@@ -18,7 +18,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 // countingAdder counts the outcomes of commits on the built-in store.
@@ -44,6 +46,8 @@ const addCallCount = 300
 type addScenario struct {
 	makeRequest func(i int) *WriteRequest
 	index       *catalog.Index
+	// paddingSize is the size of an attribute that no call changes.
+	paddingSize int
 	// injectFault runs after a third of the calls.
 	injectFault func(cluster *storetest.Cluster, leader *storetest.Machine)
 	// minAddCommitCount is addCallCount if no call may conflict with another.
@@ -70,14 +74,14 @@ func (s addScenario) runScenario(t *testing.T) {
 	backend, leader := &countingAdder{Connection: cluster.Admin}, cluster.FindLeader()
 	service := NewService(Config{Store: backend})
 	if s.index == nil {
-		s.index = &catalog.Index{KeySchema: makeKeySchema(1, "kind:S"), Projection: catalog.ProjectKeysOnly}
+		s.index = makeKindIndex(catalog.ProjectKeysOnly)
 	}
 	s.index.Name = "secondary"
 	run := &propertyRun{T: t, store: kvtest.NewFaultStore(backend), table: storeDescriptor(t, backend, "counters", makeKeySchema(1, "id:N"), s.index)}
 	run.nodes = append(run.nodes, service)
 	var versions [2][]item.Item
 	for id := range versions {
-		versions[id] = []item.Item{makeItem("id", id, "balance", 1000, "hits", 0, "writer", -1, "kind", "account", "note", "")}
+		versions[id] = []item.Item{makeItem("id", id, "balance", 1000, "hits", 0, "writer", -1, "kind", "account", "note", "", "padding", strings.Repeat("p", s.paddingSize))}
 		mustWrite(t, service, makeSingleWrite(Action{TableName: "counters", Item: versions[id][0]}))
 	}
 	iterator := run.openStream(catalog.ViewNewAndOldImages)
@@ -101,25 +105,33 @@ func (s addScenario) runScenario(t *testing.T) {
 	if addCommitCount < s.minAddCommitCount || (s.minAddCommitCount == addCallCount && conflictCount > addCallCount/10) {
 		t.Errorf("%d commits had adds and %d conflicted, expected at least %d with adds", addCommitCount, conflictCount, s.minAddCommitCount)
 	}
-	checkSerialExecution(t, service, iterator, outcomes, versions)
+	checkSerialExecution(t, service, run.table, iterator, outcomes, versions)
 }
 
 // checkSerialExecution executes the calls in the order of their stream records,
 // and compares every image and answer. versions starts with each item's first value.
-func checkSerialExecution(t *testing.T, service *Service, iterator string, outcomes []writeOutcome, versions [2][]item.Item) {
+func checkSerialExecution(t *testing.T, service *Service, table *catalog.Table, iterator string, outcomes []writeOutcome, versions [2][]item.Item) {
 	getNumber := func(it item.Item, name string) int64 {
 		number, _ := it[it.Index(name)].Value.Int64()
 		return number
 	}
 	changeCounts := make([]int, len(outcomes))
-	for _, change := range must(service.GetRecords(t.Context(), parseRequest[schema.GetRecordsRequest](`{"ShardIterator": %q}`, iterator))).Records {
+	var changes []stream.Record
+	for hasMore := true; hasMore; {
+		page := must(service.GetRecords(t.Context(), parseRequest[schema.GetRecordsRequest](`{"ShardIterator": %q}`, iterator)))
+		changes, iterator, hasMore = append(changes, page.Records...), page.NextShardIterator, len(page.Records) > 0
+	}
+	for _, change := range changes {
 		id, writer := getNumber(change.Keys, "id"), getNumber(change.NewImage, "writer")
 		outcome, old := outcomes[writer], versions[id][len(versions[id])-1]
 		action := outcome.request.Actions[slices.IndexFunc(outcome.request.Actions, func(action Action) bool { return action.Item.Equal(change.Keys) })]
 		expected := must(action.Update.Apply(old))
 		if !action.Condition.Matches(old) || !change.OldImage.Equal(old) || !change.NewImage.Equal(expected) ||
-			(outcome.request.ReturnValues == ReturnAllNew && !outcome.response.Attributes.Equal(expected)) {
+			!outcome.response.Attributes.Equal(selectAttributes(outcome.request, old, expected)) {
 			t.Fatalf("the condition, images or response of call %d differ from a serial execution", writer)
+		}
+		if outcome.request.ReturnCapacity != CapacityNone {
+			checkCapacity(t, table, &outcome, old, expected)
 		}
 		versions[id] = append(versions[id], expected)
 		changeCounts[writer]++
@@ -131,6 +143,9 @@ func checkSerialExecution(t *testing.T, service *Service, iterator string, outco
 			_, err := first.Update.Apply(old)
 			return err != nil || (!first.Condition.Matches(old) && (!first.ReturnOldOnFailure || failure.Reasons[0].Item.Equal(old)))
 		}
+		if replay, err := service.Write(t.Context(), outcome.request); !hasFailed && (err != nil || !replay.Attributes.Equal(outcome.response.Attributes)) {
+			t.Errorf("call %d returned %v, but its replay returned %v and %v", i, outcome.response.Attributes, replay.Attributes, err)
+		}
 		if (!hasFailed && changeCounts[i] != len(outcome.request.Actions)) ||
 			(hasFailed && (changeCounts[i] != 0 || !slices.ContainsFunc(versions[getNumber(first.Item, "id")], causesFailure))) {
 			t.Errorf("call %d has %d stream records and the error %v", i, changeCounts[i], outcome.err)
@@ -141,9 +156,47 @@ func checkSerialExecution(t *testing.T, service *Service, iterator string, outco
 			t.Errorf("item %d differs from its last stream record", id)
 		}
 	}
+	var expectedEntries []item.Item
+	for _, values := range versions {
+		if entry := index.Project(table, table.Indexes[0], values[len(values)-1]); entry != nil {
+			expectedEntries = append(expectedEntries, entry)
+		}
+	}
+	entries := must(service.Scan(t.Context(), &PageRequest{TableName: "counters", IndexName: "secondary"})).Items
+	if len(entries) != len(expectedEntries) || slices.ContainsFunc(entries, func(entry item.Item) bool { return !slices.ContainsFunc(expectedEntries, entry.Equal) }) {
+		t.Errorf("the index holds %v, expected %v", entries, expectedEntries)
+	}
 	if report := must(service.Verify(t.Context(), nil))[0]; report.ProblemCount > 0 {
 		t.Errorf("Verify found %v", report.Problems)
 	}
+}
+
+func selectAttributes(request *WriteRequest, old, updated item.Item) item.Item {
+	update := request.Actions[0].Update
+	return []item.Item{nil, old, update.ProjectTargets(old), updated, update.ProjectTargets(updated)}[request.ReturnValues]
+}
+
+// checkCapacity checks the units of an UpdateItem on a table with one index, whose key it keeps.
+func checkCapacity(t *testing.T, table *catalog.Table, outcome *writeOutcome, old, updated item.Item) {
+	countUnits := func(a, b item.Item) float64 { return float64((max(a.Size(), b.Size()) + 1023) / 1024) }
+	expected := countUnits(old, updated)
+	if oldEntry, newEntry := index.Project(table, table.Indexes[0], old), index.Project(table, table.Indexes[0], updated); !oldEntry.Equal(newEntry) {
+		expected += countUnits(oldEntry, newEntry)
+	}
+	if actual := outcome.response.Capacity[0].GetTotalUnits(); actual != expected {
+		t.Errorf("the change from %d to %d bytes consumed %v units, expected %v", old.Size(), updated.Size(), actual, expected)
+	}
+}
+
+func makeKindIndex(projection catalog.ProjectionType, nonKeyAttributes ...string) *catalog.Index {
+	return &catalog.Index{KeySchema: makeKeySchema(1, "kind:S"), Projection: projection, NonKeyAttributes: nonKeyAttributes}
+}
+
+// returnEverything makes an UpdateItem return its capacity, and attributes that depend on i.
+func returnEverything(i int, action Action) *WriteRequest {
+	request := makeSingleWrite(action)
+	request.ReturnValues, request.ReturnCapacity = ReturnValues(i%5), CapacityIndexes
+	return request
 }
 
 func TestAddsEqualSerialExecution(t *testing.T) {
@@ -166,12 +219,20 @@ func TestAddsEqualSerialExecution(t *testing.T) {
 			request.Actions[0].ReturnOldOnFailure = true
 			return request
 		}},
-		"returned values": {minAddCommitCount: 50, makeRequest: func(i int) *WriteRequest {
-			request := makeCounterCredit(i)
-			if i%100 == 99 {
-				request.ReturnValues = ReturnAllNew
-			}
-			return request
+		"returned values and capacity": {minAddCommitCount: addCallCount, index: makeKindIndex(catalog.ProjectAll), makeRequest: func(i int) *WriteRequest {
+			return returnEverything(i, makeCounterUpdate(0, i, " ADD balance :1, hits :2", drawAmount(i), 1))
+		}},
+		"constants cross a capacity unit": {minAddCommitCount: 10, paddingSize: 850, index: makeKindIndex(catalog.ProjectAll), makeRequest: func(i int) *WriteRequest {
+			return returnEverything(i, makeCounterUpdate(0, i, ", note = :1 ADD balance :2", strings.Repeat("x", i/20%2*200), 1))
+		}},
+		"counter crosses a capacity unit": {paddingSize: 968, makeRequest: func(i int) *WriteRequest {
+			return returnEverything(i, makeCounterUpdate(0, i, " ADD balance :1", (1-i%2*2)*123456789012))
+		}},
+		"capacity of a projected constant": {index: makeKindIndex(catalog.ProjectInclude, "note"), makeRequest: func(i int) *WriteRequest {
+			return returnEverything(i, makeCounterUpdate(0, i, ", note = :1 ADD balance :2", strings.Repeat("x", i/3%2), 1))
+		}},
+		"attribute is absent at first": {minAddCommitCount: addCallCount - 1, makeRequest: func(i int) *WriteRequest {
+			return returnEverything(i, makeCounterUpdate(0, i, ", changed_at = :1 ADD absent :2", i, 1))
 		}},
 		"adds resume after an unrelated update": {minAddCommitCount: 60, makeRequest: func(i int) *WriteRequest {
 			if i == 10 {
@@ -191,14 +252,23 @@ func TestAddsEqualSerialExecution(t *testing.T) {
 			return request
 		}},
 		"counter is an index key": {makeRequest: makeCounterCredit, index: &catalog.Index{KeySchema: makeKeySchema(1, "balance:N"), Projection: catalog.ProjectKeysOnly}},
-		"counter is projected":    {makeRequest: makeCounterCredit, index: &catalog.Index{KeySchema: makeKeySchema(1, "kind:S"), Projection: catalog.ProjectAll}},
-		"constant is projected": {makeRequest: makeCounterCredit, index: &catalog.Index{
-			KeySchema: makeKeySchema(1, "kind:S"), Projection: catalog.ProjectInclude, NonKeyAttributes: []string{"writer"},
+		"counter is projected":    {minAddCommitCount: addCallCount, makeRequest: makeCounterCredit, index: makeKindIndex(catalog.ProjectAll)},
+		"one counter is projected": {minAddCommitCount: addCallCount, index: makeKindIndex(catalog.ProjectInclude, "hits"), makeRequest: func(i int) *WriteRequest {
+			return makeCounterTransfer(i, 2+i%3)
 		}},
-		"connections reset": {minAddCommitCount: 80, makeRequest: makeCounterCredit, injectFault: func(cluster *storetest.Cluster, _ *storetest.Machine) {
+		"constant is projected": {minAddCommitCount: addCallCount, index: makeKindIndex(catalog.ProjectInclude, "note"), makeRequest: func(i int) *WriteRequest {
+			return makeSingleWrite(makeCounterUpdate(0, i, ", note = :1 ADD balance :2", strings.Repeat("x", 1-i/(addCallCount-1)), 1))
+		}},
+		"entry alternates with a pointer": {minAddCommitCount: 10, paddingSize: 1900, index: makeKindIndex(catalog.ProjectAll), makeRequest: func(i int) *WriteRequest {
+			return makeSingleWrite(makeCounterUpdate(0, i, ", note = :1 ADD balance :2", strings.Repeat("x", i/40%2*200), 1))
+		}},
+		"index omits the item": {minAddCommitCount: addCallCount, makeRequest: makeCounterCredit, index: &catalog.Index{
+			KeySchema: makeKeySchema(1, "absent:S"), Projection: catalog.ProjectAll,
+		}},
+		"connections reset": {minAddCommitCount: 80, makeRequest: func(i int) *WriteRequest { return returnEverything(i, makeCounterCredit(i).Actions[0]) }, injectFault: func(cluster *storetest.Cluster, _ *storetest.Machine) {
 			cluster.Network.ResetConnections("admin")
 		}},
-		"leader crashes": {minAddCommitCount: 80, makeRequest: makeCounterCredit, injectFault: func(_ *storetest.Cluster, leader *storetest.Machine) { leader.Crash() }},
+		"leader crashes": {minAddCommitCount: 80, makeRequest: func(i int) *WriteRequest { return returnEverything(i, makeCounterCredit(i).Actions[0]) }, injectFault: func(_ *storetest.Cluster, leader *storetest.Machine) { leader.Crash() }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -19,10 +19,10 @@ import (
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
-// makeOrdinaryUpdate returns an update of the account "hot" that can never be a commit-time add.
-func makeOrdinaryUpdate(i int) *WriteRequest {
+// makeOrdinaryUpdate returns a credit of 1 that can never be a commit-time add.
+func makeOrdinaryUpdate(account string, i int) *WriteRequest {
 	update := compileUpdate("SET previous = if_not_exists(latest, :0), latest = :1 ADD balance :2", -1, i, 1)
-	return makeSingleWrite(Action{Kind: ActionUpdate, TableName: "accounts", Item: makeItem("account_id", "hot"), Update: update})
+	return makeSingleWrite(Action{Kind: ActionUpdate, TableName: "accounts", Item: makeItem("account_id", account), Update: update})
 }
 
 func TestHotItemTakesWritesWithinASecondOfTheStoresRecovery(t *testing.T) {
@@ -41,7 +41,7 @@ func TestHotItemTakesWritesWithinASecondOfTheStoresRecovery(t *testing.T) {
 		for i := 0; time.Since(start) < runEnd; i++ {
 			calls.Go(func() {
 				sendTime := time.Since(start)
-				err := cluster.tryWrite(t, cluster.nodes[i%len(cluster.nodes)], makeOrdinaryUpdate(i))
+				err := cluster.tryWrite(t, cluster.nodes[i%len(cluster.nodes)], makeOrdinaryUpdate("hot", i))
 				if latency := time.Since(start) - sendTime; sendTime >= outageEnd && (err != nil || latency > time.Second) && !t.Failed() {
 					t.Errorf("a write sent %v after the recovery returned %v after %v", sendTime-outageEnd, err, latency)
 				}
@@ -168,7 +168,7 @@ func TestGroupsInFlightEqualSerialExecution(t *testing.T) {
 				balances, latencies := make([]int64, callCount), make([]time.Duration, callCount)
 				var calls sync.WaitGroup
 				for i := range callCount {
-					node, request := owner, makeOrdinaryUpdate(i)
+					node, request := owner, makeOrdinaryUpdate("hot", i)
 					request.ReturnValues = ReturnAllNew
 					if testCase.hasOutsideWriter && i%20 == 0 {
 						node = f.otherNode

@@ -47,7 +47,9 @@ func drawMixedWrite(random *rand.Rand, balances map[string]int) *WriteRequest {
 	}
 	request := &WriteRequest{Operation: TransactWriteItems}
 	if random.IntN(4) == 0 {
-		request, accounts = &WriteRequest{Operation: UpdateItem, ReturnValues: ReturnAllNew}, accounts[random.IntN(2):][:1]
+		account := accounts[random.IntN(2)]
+		balances[account]++
+		return makeOrdinaryUpdate(account, 0)
 	}
 	for _, account := range accounts {
 		request.Actions = append(request.Actions, makeCredit(account, 1))

@@ -3,7 +3,8 @@
 //
 // An entry's key holds the index key and the table key. Its value is empty if
 // nothing else is projected, formatInline and the other projected attributes,
-// or formatPointer if those are large and must be read from the item.
+// or formatPointer if those are large and must be read from the item. A commit-time
+// add writes formatTrailer in place of formatInline, and ends the value with a named trailer.
 //
 // Entries are a blind difference of the old and new item and are in no conflict
 // set, so items that share an index value cannot conflict.
@@ -24,6 +25,7 @@ import (
 const (
 	formatInline  = 0x10
 	formatPointer = 0x11
+	formatTrailer = 0x20
 )
 
 // ErrCorrupt means that a stored entry is malformed or has an unknown version.
@@ -60,6 +62,13 @@ func IsProjected(table *catalog.Table, index *catalog.Index, name string) bool {
 	return index.Projection == catalog.ProjectAll || slices.Contains(index.NonKeyAttributes, name) || isKey(table, index, name)
 }
 
+// ProjectsAny reports whether the entries of index hold one of names, none of which is a key attribute.
+func ProjectsAny(index *catalog.Index, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		return index.Projection == catalog.ProjectAll || slices.Contains(index.NonKeyAttributes, name)
+	})
+}
+
 func isKey(table *catalog.Table, index *catalog.Index, name string) bool {
 	return index.KeySchema.Contains(name) || table.KeySchema.Contains(name)
 }
@@ -94,6 +103,35 @@ func appendEntryValue(dst []byte, nonKey item.Item, chunkSize record.ChunkSize) 
 	default:
 		return item.Append(append(dst, formatInline), nonKey)
 	}
+}
+
+// decodeEntryValue returns the projected attributes that the entry's key lacks.
+func decodeEntryValue(value []byte) (nonKey item.Item, isPointer bool, err error) {
+	switch {
+	case len(value) == 0:
+		return nil, false, nil
+	case value[0] == formatPointer:
+		return nil, true, nil
+	case value[0] == formatInline:
+		nonKey, err = item.Decode(value[1:])
+		return nonKey, false, err
+	case value[0] == formatTrailer:
+		nonKey, trailer, err := item.DecodePrefix(value[1:])
+		if err != nil {
+			return nil, false, err
+		}
+		return nonKey, false, record.ApplyNamedTrailer(trailer, nonKey, false)
+	default:
+		return nil, false, ErrCorrupt
+	}
+}
+
+// HoldsProjection reports whether value, that of an entry of index, gives the projection of
+// it. After a commit-time add, a right value can differ from the one of BuildEntry.
+func HoldsProjection(table *catalog.Table, index *catalog.Index, it item.Item, value []byte) bool {
+	expected := appendNonKey(nil, table, index, it)
+	actual, isPointer, err := decodeEntryValue(value)
+	return err == nil && len(expected) > 0 && (isPointer || actual.Equal(expected))
 }
 
 // Decoder parses the entries of one index.
@@ -146,15 +184,6 @@ func (d *Decoder) DecodeEntry(entry Entry) (attributes item.Item, isPointer bool
 	for rank, i := range d.nameOrder[:d.keyCount] {
 		keyBuffer[rank] = item.Attribute{Name: d.keyNames[i], Value: values[i]}
 	}
-	var nonKey item.Item
-	switch {
-	case len(entry.Value) == 0:
-	case entry.Value[0] == formatPointer:
-		isPointer = true
-	case entry.Value[0] == formatInline:
-		nonKey, err = item.Decode(entry.Value[1:])
-	default:
-		err = ErrCorrupt
-	}
+	nonKey, isPointer, err := decodeEntryValue(entry.Value)
 	return record.Merge(keyBuffer[:d.keyCount], nonKey), isPointer, err
 }

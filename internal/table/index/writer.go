@@ -16,6 +16,8 @@ type Writer struct {
 	ChunkSize record.ChunkSize
 	// Monitor receives a sample of the entry writes.
 	Monitor *Monitor
+	// Add is the zero Add unless the change is a commit-time add, which changes no index key.
+	Add record.Add
 }
 
 // AppendMutations appends the writes that take every index of table from before
@@ -35,18 +37,24 @@ func (w Writer) AppendMutations(mutations []kv.Mutation, table *catalog.Table, b
 			continue
 		}
 		// A backfill skips items that change, so their entry is set even if it is the same.
+		// So is one that an add projects into, which may not hold what was read.
+		isCorrected := ProjectsAny(index, w.Add.Names)
 		var previous item.Item
-		if hasSameKey && index.State == catalog.IndexActive {
+		if hasSameKey && index.State == catalog.IndexActive && !isCorrected {
 			previous = before.Item
 		}
-		if value, hasChanged := w.buildValue(table, index, previous, after.Item); hasChanged {
+		if value, hasChanged := w.buildValue(table, index, previous, after.Item, isCorrected); hasChanged {
 			key, valueHash := newKey.appendEntryKey(w.Arena.Reserve(0), table, index, after.Item, bucket)
 			if !hasSameKey {
 				bucketOffset := keys.GetIndexBucketOffset(index.ID)
 				bucket = chooseBucket(key[bucketOffset+1:], index.GetBucketCount(valueHash))
 				key[bucketOffset] = bucket
 			}
-			mutations = append(mutations, kv.Set(w.Arena.Retain(key), value).WithoutConflict())
+			mutation := kv.Set(w.Arena.Retain(key), value).WithoutConflict()
+			if isCorrected && value[0] == formatTrailer {
+				mutation.AddNumber = w.Add.Number
+			}
+			mutations = append(mutations, mutation)
 			w.Monitor.sampleWrite(table, index, valueHash, &newKey)
 		}
 		if bucket != 0 {
@@ -66,7 +74,7 @@ func chooseBucket(keySuffix []byte, bucketCount int) uint8 {
 
 // buildValue returns the entry value of current, unless previous, which may be
 // nil, has the same.
-func (w Writer) buildValue(table *catalog.Table, index *catalog.Index, previous, current item.Item) (value []byte, hasChanged bool) {
+func (w Writer) buildValue(table *catalog.Table, index *catalog.Index, previous, current item.Item, isCorrected bool) (value []byte, hasChanged bool) {
 	if index.Projection == catalog.ProjectKeysOnly {
 		return []byte{}, previous == nil
 	}
@@ -76,5 +84,10 @@ func (w Writer) buildValue(table *catalog.Table, index *catalog.Index, previous,
 		return nil, false
 	}
 	sizeHint := 1 + min(nonKey.EncodedSize(), w.ChunkSize.GetMaxProjectionSize())
-	return w.Arena.Retain(appendEntryValue(w.Arena.Reserve(sizeHint), nonKey, w.ChunkSize)), true
+	value = appendEntryValue(w.Arena.Reserve(sizeHint), nonKey, w.ChunkSize)
+	if isCorrected && value[0] == formatInline {
+		value[0] = formatTrailer
+		value = w.Add.AppendNamedTrailer(value)
+	}
+	return w.Arena.Retain(value), true
 }

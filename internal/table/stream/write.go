@@ -50,8 +50,8 @@ type Change struct {
 	Time time.Time
 	// IsExpiry marks a deletion by time to live.
 	IsExpiry bool
-	// Trailer comes from record.AppendTrailer for a commit-time add, and is otherwise empty.
-	Trailer []byte
+	// Add is the zero Add unless the change is a commit-time add.
+	Add record.Add
 }
 
 // GetChangeTime returns the time for a change that is evaluated now, at a
@@ -74,9 +74,11 @@ func AppendMutations(mutations []kv.Mutation, arena *keys.Arena, table *catalog.
 
 	const maxHeaderSize = keys.StreamLogKeySize + 16
 	row := keys.AppendStreamLogKey(arena.Reserve(maxHeaderSize+change.New.Inline.EncodedSize()), stream.ID, shardStart, position)
-	stored := arena.Retain(append(appendRecord(row, table, change), change.Trailer...))
+	stored := arena.Retain(change.Add.AppendTrailer(appendRecord(row, table, change)))
 	key, value := stored[:keys.StreamLogKeySize:keys.StreamLogKeySize], stored[keys.StreamLogKeySize:]
-	mutations = append(mutations, setStampedKey(key, value))
+	mutation := setStampedKey(key, value)
+	mutation.AddNumber = change.Add.Number
+	mutations = append(mutations, mutation)
 
 	if xxh3.Hash(stored)%recordsPerSample == 0 {
 		sample := loadSample{streamID: stream.ID, partitionHash: change.PartitionHash}

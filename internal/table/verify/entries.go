@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -22,13 +23,14 @@ func (v *verifier) checkItems(ctx context.Context, batch *walk.Batch) error {
 	type expectedEntry struct {
 		target         *walk.Index
 		itemKey, value []byte
+		item           item.Item
 	}
 	var expected []expectedEntry
 	var entryKeys [][]byte
 	for _, target := range walk.ListIndexes(batch.Table) {
 		for i, row := range batch.Rows {
 			if entry, ok := target.BuildEntry(row.Key, &items[i].Record, v.chunkSize); ok {
-				expected, entryKeys = append(expected, expectedEntry{&target, row.Key, entry.Value}), append(entryKeys, entry.Key)
+				expected, entryKeys = append(expected, expectedEntry{&target, row.Key, entry.Value, items[i].Item}), append(entryKeys, entry.Key)
 			}
 		}
 	}
@@ -50,7 +52,11 @@ func (v *verifier) checkItems(ctx context.Context, batch *walk.Batch) error {
 	for i, entry := range expected {
 		if values[i] == nil && *entry.target.State == catalog.IndexActive {
 			v.addProblem(MissingEntry, entry.target.Name, entry.itemKey)
-		} else if values[i] != nil && !bytes.Equal(values[i], entry.value) {
+		}
+		if values[i] == nil || bytes.Equal(values[i], entry.value) {
+			continue
+		}
+		if secondary := entry.target.Secondary; secondary == nil || !index.HoldsProjection(batch.Table, secondary, entry.item, values[i]) {
 			v.addProblem(WrongProjection, entry.target.Name, entry.itemKey)
 		}
 	}

@@ -12,36 +12,32 @@ import (
 
 // This file submits additive updates as kv.Adds, which do not conflict with each other.
 //
-// Invariant: results, images and errors equal those of serial execution. An add
-// may commit on an item that differs from the one it read in its counters, within
-// their bounds, and in its constants. So nothing that the call returns or writes
-// may depend on those, except the head and the stream record, whose trailers the
-// store corrects. Every other update takes the ordinary path.
+// Invariant: results, images and errors equal those of serial execution. An add may
+// commit on an item that differs from the one it read in its counters, within their
+// bounds, and in its constants. So whatever the call returns or writes must either not
+// depend on those, or carry a trailer through which the store corrects it. The head, the
+// stream record, index entries and returned attributes have trailers. Consumed capacity
+// is made independent (capacity.go). Every other update takes the ordinary path.
 
 // maxAddConstantsSize bounds what one add puts in an order record.
 const maxAddConstantsSize = 256
 
 // allowsAdd reports whether the request and the descriptor allow an action to be an add.
 func (c *call) allowsAdd(actionIndex int) bool {
-	request, table := c.request, c.targets[actionIndex].Table
-	update := request.Actions[actionIndex].Update
-	if request.ReturnValues != ReturnNone || request.ReturnCapacity != consumed.DetailNone || !update.IsAdditive() {
+	table, update := c.targets[actionIndex].Table, c.request.Actions[actionIndex].Update
+	if !update.IsAdditive() {
 		return false
 	}
 	for _, name := range update.AttributeNames() {
-		if table.TimeToLive != nil && table.TimeToLive.AttributeName == name {
+		isIndexKey := slices.ContainsFunc(table.Indexes, func(descriptor *catalog.Index) bool { return descriptor.KeySchema.Contains(name) })
+		if isIndexKey || (table.TimeToLive != nil && table.TimeToLive.AttributeName == name) {
 			return false
-		}
-		for _, index := range table.Indexes {
-			if index.Projection == catalog.ProjectAll || index.KeySchema.Contains(name) || slices.Contains(index.NonKeyAttributes, name) {
-				return false
-			}
 		}
 	}
 	return true
 }
 
-// planAdds follows evaluateActions. A group submits no adds, since its calls read
+// planAdds follows evaluateActions. A group submits no such adds, since its calls read
 // each other's writes, but still learns which calls could not be adds.
 func (a *attempt) planAdds(c *attemptCall, hasFailed bool) {
 	if !a.writer.capabilities.Adds {
@@ -51,38 +47,47 @@ func (a *attempt) planAdds(c *attemptCall, hasFailed bool) {
 		if !c.allowsAdd(i) {
 			continue
 		}
-		if add, ok := a.buildAdd(state, &c.request.Actions[i], hasFailed); !ok {
-			// A missing item says nothing about later calls.
-			if state.current.Exists() && !slices.Contains(c.refusedAddHashes, state.KeyHash) {
-				c.refusedAddHashes = append(c.refusedAddHashes, state.KeyHash)
-			}
-		} else if a.chain == nil {
+		action := &c.request.Actions[i]
+		if slices.ContainsFunc(action.Update.AttributeNames(), func(name string) bool { return state.current.Item.Index(name) < 0 }) && !state.current.HasChunks() {
+			state.awaitsAttribute = true
+			continue
+		}
+		add, shape, ok := a.buildAdd(state, action, hasFailed, c.request.ReturnCapacity != consumed.DetailNone)
+		switch {
+		case !ok && !slices.Contains(c.refusedAddHashes, state.KeyHash):
+			c.refusedAddHashes = append(c.refusedAddHashes, state.KeyHash)
+		case ok && a.chain == nil:
 			a.writer.metrics.adds.Inc()
 			a.commit.Adds = append(slices.Grow(a.commit.Adds, len(c.states)-i), add)
-			state.addNumber, state.trailer = uint8(len(a.commit.Adds)), a.arena.Retain(record.AppendTrailer(a.arena.Reserve(0), add.Shape))
+			state.add = record.Add{Number: uint8(len(a.commit.Adds)), Shape: shape, Names: action.Update.AttributeNames()}
 		}
 	}
 }
 
-// buildAdd returns false if the stored item rules out an add. The add of a failed
-// call has no deltas, and only shows that this action's outcome still holds.
-func (a *attempt) buildAdd(state *itemState, action *Action, hasFailed bool) (add kv.Add, ok bool) {
+// buildAdd returns false if the stored item, which has every attribute of the update,
+// rules out an add. The add of a failed call has no deltas, and only shows that this
+// action's outcome still holds.
+func (a *attempt) buildAdd(state *itemState, action *Action, hasFailed, returnsCapacity bool) (add kv.Add, shape []byte, ok bool) {
 	old, updated := state.current.Item, state.next.Item
 	if hasFailed {
 		var err error
-		if updated, err = action.Update.Apply(old); err != nil || (action.ReturnOldOnFailure && !action.Condition.Matches(old)) {
-			return add, false
+		updated, err = action.Update.Apply(old)
+		if err != nil || (action.ReturnOldOnFailure && !action.Condition.Matches(old)) {
+			return add, nil, false
 		}
 	}
-	// With no new attribute, every add of one shape means the same attributes by an index.
-	if len(updated) != len(old) || len(old) > record.MaxShapeAttributes || state.current.HasChunks() || !a.writer.config.ChunkSize.FitsInHead(updated) {
-		return add, false
+	if len(old) > record.MaxShapeAttributes || state.current.HasChunks() || !a.writer.config.ChunkSize.FitsInHead(updated) {
+		return add, nil, false
 	}
-	var shapeBuffer [8]byte
-	shape, constants := shapeBuffer[:0], a.arena.Reserve(0)
-	for i, name := range action.Update.AttributeNames() {
+	// An add creates and removes no attribute, so an attribute has the same index in the
+	// item for as long as only adds write it.
+	names := action.Update.AttributeNames()
+	shape = make([]byte, 0, len(names)+1+len(state.Table.Indexes))
+	constants := a.arena.Reserve(0)
+	for i, name := range names {
 		index, isCounter := old.Index(name), action.Update.IsCounter(i)
-		if shape = record.AppendShapeEntry(shape, index, isCounter); isCounter {
+		shape = record.AppendShapeEntry(shape, index, isCounter)
+		if isCounter {
 			var counter kv.Counter
 			counter, ok = buildCounter(action, old[index], updated[index].Value, hasFailed)
 			add.Counters = append(add.Counters, counter)
@@ -91,13 +96,14 @@ func (a *attempt) buildAdd(state *itemState, action *Action, hasFailed bool) (ad
 			ok = len(constants) <= maxAddConstantsSize && !slices.Contains(action.Condition.AttributeNames(), name)
 		}
 		if !ok {
-			return add, false
+			return add, nil, false
 		}
 	}
 	add.ReadIndex, add.Constants = state.readIndex, a.arena.Retain(constants)
-	add.Shape = a.arena.Retain(append(a.arena.Reserve(len(shape)), shape...))
+	var isCapacityCertain bool
+	add.Shape, isCapacityCertain = appendSizeClasses(shape, state.Table, action.Update, old, updated)
 	// With no delta, whether the update changes the item would depend on the constants.
-	return add, hasFailed || add.IsWrite()
+	return add, shape, hasFailed || (add.IsWrite() && (isCapacityCertain || !returnsCapacity))
 }
 
 func buildCounter(action *Action, old item.Attribute, updated item.Value, hasFailed bool) (counter kv.Counter, ok bool) {
@@ -112,4 +118,15 @@ func buildCounter(action *Action, old item.Attribute, updated item.Value, hasFai
 	counter.Value, counter.Delta = oldValue, newValue-oldValue
 	counter.Min, counter.Max, ok = action.Condition.FindBounds(old.Name, oldValue)
 	return counter, ok && counter.Min < counter.Max
+}
+
+// correctResult applies a committed add's correction to the attributes that c returns,
+// as a replay does when it decodes the token's record.
+func (a *attempt) correctResult(c *attemptCall) error {
+	if c.result.trailer == nil || a.commit.Adds[0].Correction == nil {
+		return nil
+	}
+	var err error
+	c.result, err = decodeWriteResult(append(c.result.appendEncoded(nil), a.commit.Adds[0].Correction...))
+	return err
 }

@@ -78,10 +78,10 @@ type itemState struct {
 	// useCount is the number of the attempt's calls that touch the item.
 	useCount  int
 	isDecoded bool
-	// addNumber is the kv.Mutation.AddNumber of the item's change. If it is not 0, trailer
-	// lets the store correct the head and the stream record.
-	addNumber uint8
-	trailer   []byte
+	// add is not the zero Add if the item's change is a commit-time add.
+	add record.Add
+	// awaitsAttribute is true if the change would be an add, but creates an attribute or the item.
+	awaitsAttribute bool
 }
 
 // beginAttempt takes a read version and binds calls at it. It ends those that have
@@ -155,6 +155,10 @@ func (a *attempt) sendCommit(ctx context.Context) error {
 		if !c.isInCommit {
 			continue
 		}
+		if err == nil {
+			c.applyEvent(outcome.Answer, a.correctResult(c))
+			continue
+		}
 		c.applyAttemptError(err)
 		// The loss to a duplicate says nothing about contention.
 		if isConflict && !c.hasTokenConflict(conflict) {
@@ -162,6 +166,17 @@ func (a *attempt) sendCommit(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// recordConflict notes which of the call's items aborted the attempt. The loss of the race
+// to create an attribute does not count, since the next attempt will be an add.
+func (c *attemptCall) recordConflict(conflict *kv.ConflictError) {
+	for _, state := range c.states {
+		isExcused := state.awaitsAttribute && c.failureCount == 1
+		if !isExcused && containsKey(conflict.Keys, state.Key) && !slices.Contains(c.conflictHashes, state.KeyHash) {
+			c.conflictHashes = append(c.conflictHashes, state.KeyHash)
+		}
+	}
 }
 
 // assignStates gives each distinct item one state, which its calls share.

@@ -203,16 +203,6 @@ func (w *Writer) recordContention(c *call) {
 	}
 }
 
-// recordConflict notes which of the call's items aborted an attempt.
-func (c *call) recordConflict(conflict *kv.ConflictError) {
-	for i := range c.targets {
-		target := &c.targets[i]
-		if containsKey(conflict.Keys, target.Key) && !slices.Contains(c.conflictHashes, target.KeyHash) {
-			c.conflictHashes = append(c.conflictHashes, target.KeyHash)
-		}
-	}
-}
-
 // DeleteExpiredItems deletes those of up to 100 distinct items of table that are
 // still expired when the deletion commits.
 func (w *Writer) DeleteExpiredItems(ctx context.Context, table *catalog.Table, itemKeys [][]byte) error {

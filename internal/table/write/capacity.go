@@ -3,6 +3,7 @@ package write
 import (
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/consumed"
@@ -48,4 +49,58 @@ func (r *writeResult) addCollectionMetrics(table *catalog.Table, key item.Item) 
 	if !slices.Contains(r.collectionMetrics, metrics) {
 		r.collectionMetrics = append(r.collectionMetrics, metrics)
 	}
+}
+
+// The sizes that a number can have: any, and a counter of an add.
+const (
+	minNumberSize  = 1
+	maxNumberSize  = 22
+	maxCounterSize = 12
+)
+
+// appendSizeClasses appends to an add's shape the write units of the updated item, and of
+// each index entry that the add rewrites. An add commits only after adds of its own shape,
+// so whichever of their items it replaces has those units too. isCertain means that the
+// capacity computed from old and updated is therefore that of a serial execution.
+func appendSizeClasses(shape []byte, table *catalog.Table, update *expr.Update, old, updated item.Item) (_ []byte, isCertain bool) {
+	class, isCertain := classifySize(update, old, updated)
+	shape = append(shape, class)
+	for _, descriptor := range table.Indexes {
+		if !index.ProjectsAny(descriptor, update.AttributeNames()) {
+			continue
+		}
+		if newEntry := index.Project(table, descriptor, updated); newEntry != nil {
+			class, isEntryCertain := classifySize(update, index.Project(table, descriptor, old), newEntry)
+			shape = append(shape, class)
+			isCertain = isCertain && isEntryCertain
+		}
+	}
+	return shape, isCertain
+}
+
+// classifySize returns the write units of updated, an item or an entry, or 0 if they depend
+// on the numbers that update sets. isCertain is also false if it is possible that the
+// write changes nothing, since only a counter's change does not depend on the last write.
+func classifySize(update *expr.Update, old, updated item.Item) (class byte, isCertain bool) {
+	minSize, slack := updated.Size(), 0
+	changesCounter := false
+	for i, name := range update.AttributeNames() {
+		value, _ := updated.Get(name)
+		if value.Type() != item.TypeNumber {
+			continue
+		}
+		minSize -= value.Size() - minNumberSize
+		if update.IsCounter(i) {
+			oldValue, _ := old.Get(name)
+			changesCounter = changesCounter || oldValue != value
+			slack += maxCounterSize - minNumberSize
+		} else {
+			slack += maxNumberSize - minNumberSize
+		}
+	}
+	units := consumed.CountUnits(minSize, consumed.WriteUnitSize)
+	if units != consumed.CountUnits(minSize+slack, consumed.WriteUnitSize) {
+		return 0, false
+	}
+	return byte(units), changesCounter && consumed.CountUnits(old.Size(), consumed.WriteUnitSize) <= units
 }

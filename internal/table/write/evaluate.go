@@ -75,7 +75,7 @@ func (a *attempt) addEffects(c *attemptCall, failures []actionFailure) bool {
 		encodedResult := a.appendRecordMutations(c)
 		size := a.measureCommit()
 		if size <= kv.MaxTransactionSize {
-			a.addResultKey(&c.token, encodedResult)
+			a.addResultKey(c, encodedResult)
 			break
 		}
 		a.commit.Mutations = a.commit.Mutations[:firstMutation]
@@ -136,21 +136,17 @@ func (a *attempt) deriveMutations(state *itemState, isExpiry bool) {
 		after.Image, mutations = chunkSize.BuildImage(mutations, table, state.Key, &before.Image, newItem)
 	}
 	mutations = record.AppendDroppedChunks(mutations, table.ID, &before.Image, &after.Image, a.at.StoreTime, a.changeCount)
-	mutations = index.Writer{Arena: &a.arena, ChunkSize: chunkSize, Monitor: a.writer.config.IndexMonitor}.AppendMutations(mutations, table, before, after)
+	mutations = index.Writer{Arena: &a.arena, ChunkSize: chunkSize, Monitor: a.writer.config.IndexMonitor, Add: state.add}.AppendMutations(mutations, table, before, after)
 	mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.Key, before.Item, newItem)
-	recordIndex := len(mutations)
 	mutations = stream.AppendMutations(mutations, &a.arena, table, &stream.Change{
-		Old: &before.Image, New: &after.Image, Trailer: state.trailer,
+		Old: &before.Image, New: &after.Image, Add: state.add,
 		PartitionHash: uint16(state.PartitionHash >> 48), Ordinal: a.changeCount, Time: a.changeTime, IsExpiry: isExpiry,
 	})
 	head := kv.Clear(state.Key)
 	if newItem != nil {
-		head = kv.Set(state.Key, a.arena.Retain(append(after.AppendHead(a.arena.Reserve(after.Inline.EncodedSize()), table), state.trailer...)))
+		head = kv.Set(state.Key, a.arena.Retain(state.add.AppendTrailer(after.AppendHead(a.arena.Reserve(after.Inline.EncodedSize()), table))))
 	}
-	head.AddNumber = state.addNumber
-	if table.Stream != nil {
-		mutations[recordIndex].AddNumber = state.addNumber
-	}
+	head.AddNumber = state.add.Number
 	state.nextHeadIndex = len(mutations)
 	a.commit.Mutations = append(mutations, head)
 	a.changeCount++
@@ -171,6 +167,9 @@ func (c *attemptCall) describeSuccess(appliedCount int) {
 		if !result.attributes.HasChunks() || updated.EncodedSize() <= result.attributes.Inline.EncodedSize() {
 			result.attributes = record.NewInlineImage(updated)
 		}
+	}
+	if add := &c.states[0].add; add.Number != 0 && request.ReturnValues != ReturnNone {
+		result.trailer = add.AppendNamedTrailer([]byte{encodeBool(request.ReturnValues == ReturnAllOld || request.ReturnValues == ReturnUpdatedOld)})
 	}
 	isTransaction := request.Operation == TransactWriteItems
 	for i, state := range c.states[:appliedCount] {

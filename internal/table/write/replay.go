@@ -35,7 +35,11 @@ func (a *attempt) appendRecordMutations(c *attemptCall) (encodedResult []byte) {
 		value = slices.Concat(header, []byte{tagParts, partCount}, recordKeys[0])
 	}
 	for _, key := range recordKeys {
-		a.commit.Mutations = append(a.commit.Mutations, kv.Set(key, value).WithoutConflict())
+		mutation := kv.Set(key, value).WithoutConflict()
+		if c.result.trailer != nil {
+			mutation.AddNumber = c.states[0].add.Number
+		}
+		a.commit.Mutations = append(a.commit.Mutations, mutation)
 	}
 	return encodedResult
 }
@@ -58,7 +62,11 @@ func (c *call) appendTableIDs(tableIDs []uint32) []uint32 {
 //
 // Invariant: no request with a ReservationID reads a result key, so a conflict on
 // one always means that a transaction with an equal token and result has committed.
-func (a *attempt) addResultKey(callToken *token.Token, encodedResult []byte) {
+func (a *attempt) addResultKey(c *attemptCall, encodedResult []byte) {
+	callToken := &c.token
+	if c.result.trailer != nil {
+		return // The winner's correction would be unknown.
+	}
 	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || a.chain != nil || callToken.Source == token.SourceGenerated {
 		return
 	}

@@ -26,7 +26,10 @@ type writeResult struct {
 	refusal *apierror.Error
 	// attributes is the item for ReturnValues. With chunks it is the whole item,
 	// which is stored already; otherwise UPDATED_* has been applied.
-	attributes        record.Image
+	attributes record.Image
+	// trailer, if the write is an add that returns attributes, lets the store correct them
+	// in the token's record. It is a byte that is 1 for old attributes, and a named trailer.
+	trailer           []byte
 	unprocessedCount  int
 	capacity          []consumed.Capacity
 	replayCapacity    []consumed.Capacity // For a transaction only.
@@ -138,6 +141,8 @@ const (
 	// tagParts replaces all other fields; see appendRecordMutations.
 	tagParts   = 10
 	tagRefusal = 11
+	// tagTrailer is the last field, and extends to the end.
+	tagTrailer = 12
 )
 
 func appendNumberField(dst []byte, tag byte, number int) []byte {
@@ -175,6 +180,9 @@ func (r *writeResult) appendEncoded(dst []byte) []byte {
 		dst = item.AppendName(item.AppendName(append(dst, tagCollectionMetrics), metrics.TableName), metrics.PartitionKey.Name)
 		dst = item.AppendValue(dst, metrics.PartitionKey.Value)
 	}
+	if r.trailer != nil {
+		dst = append(append(dst, tagTrailer), r.trailer...)
+	}
 	return dst
 }
 
@@ -207,6 +215,8 @@ func decodeWriteResult(encoded []byte) (writeResult, error) {
 			metrics := CollectionMetrics{TableName: reader.readString(), PartitionKey: item.Attribute{Name: reader.readString()}}
 			metrics.PartitionKey.Value, reader.rest, reader.err = item.DecodeValue(reader.rest)
 			result.collectionMetrics = append(result.collectionMetrics, metrics)
+		case tag == tagTrailer && len(reader.rest) > 0:
+			return result, record.ApplyNamedTrailer(reader.rest[1:], result.attributes.Item, reader.rest[0] == 1)
 		default:
 			reader.err = token.ErrCorrupt
 		}
