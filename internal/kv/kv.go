@@ -37,6 +37,9 @@ type ReadVersion struct {
 	MetadataVersion Version
 	// WallTime is the calendar time near Version. It may jump in either direction.
 	WallTime time.Time
+	// WallTimeLag is 0 unless the Store has too few clocks to outvote a wrong one. WallTime
+	// is then the earliest of them, and WallTime plus WallTimeLag the latest.
+	WallTimeLag time.Duration
 	// StoreTime is a persistent elapsed time. It never decreases as Version
 	// increases, and may stall. Between any two versions it gains at most one
 	// second on real time.

@@ -51,7 +51,7 @@ func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 			return kv.ReadVersion{}, err
 		}
 	}
-	result.WallTime = view.getWallTime(result.StoreTime)
+	result.WallTime, result.WallTimeLag = view.getWallTime(result.StoreTime), view.lag
 	return result, nil
 }
 

@@ -60,6 +60,7 @@ type clockEstimate struct {
 type wallTimeView struct {
 	loadTime    time.Time
 	wallTime    time.Time
+	lag         time.Duration
 	storeTime   time.Duration
 	estimates   map[string]clockEstimate // by key
 	expiredKeys [][]byte
@@ -72,8 +73,9 @@ func (v *wallTimeView) getWallTime(storeTime time.Duration) time.Time {
 }
 
 // selectWallTime returns the lower median of the live clocks. If they are too few,
-// it returns the earliest of all clocks, since a late expiry loses no data.
-func selectWallTime(estimates map[string]clockEstimate, storeTime time.Duration) time.Time {
+// it returns the earliest of all clocks, since a late expiry loses no data, and how far
+// that lags behind the latest live one.
+func selectWallTime(estimates map[string]clockEstimate, storeTime time.Duration) (wallTime time.Time, lag time.Duration) {
 	var allTimes, liveTimes []time.Time
 	for _, estimate := range estimates {
 		allTimes = append(allTimes, estimate.lowerBound)
@@ -82,10 +84,11 @@ func selectWallTime(estimates map[string]clockEstimate, storeTime time.Duration)
 		}
 	}
 	if len(liveTimes) < minMedianClockCount {
-		return slices.MinFunc(allTimes, time.Time.Compare)
+		earliest := slices.MinFunc(allTimes, time.Time.Compare)
+		return earliest, slices.MaxFunc(liveTimes, time.Time.Compare).Sub(earliest) // The local clock is live.
 	}
 	slices.SortFunc(liveTimes, time.Time.Compare)
-	return liveTimes[(len(liveTimes)-1)/2]
+	return liveTimes[(len(liveTimes)-1)/2], 0
 }
 
 func (s *Store) getSampleKey() string { return sampleKeyPrefix + s.wallClock.MachineName }
@@ -118,7 +121,7 @@ func (s *Store) loadWallTime(ctx context.Context, at kv.ReadVersion) (*wallTimeV
 		view.estimates[key] = clockEstimate{sample, lowerBound}
 	}
 	view.estimates[s.getSampleKey()] = clockEstimate{localSample, localSample.wallTime}
-	view.wallTime = selectWallTime(view.estimates, at.StoreTime)
+	view.wallTime, view.lag = selectWallTime(view.estimates, at.StoreTime)
 	s.wallTime.CompareAndSwap(previous, view)
 	return view, nil
 }

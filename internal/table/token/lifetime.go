@@ -65,9 +65,11 @@ func (e *StaleError) Is(target error) bool { return target == kv.ErrUnavailable 
 // that deadline.
 func (t *Token) Admit(at kv.ReadVersion) error {
 	if t.deadline == 0 {
-		if !t.requestTime.IsZero() && at.WallTime.Sub(t.requestTime).Abs() > maxRequestAge {
+		// The earliest clock may be that of a machine that has stopped, or was frozen.
+		now := at.WallTime.Add(at.WallTimeLag)
+		if !t.requestTime.IsZero() && now.Sub(t.requestTime).Abs() > maxRequestAge {
 			return &StaleError{fmt.Sprintf("The request's X-Amz-Date, %s, is more than %.0f minutes from the store's clock, %s. The request was delayed, or a clock is wrong.",
-				t.requestTime.UTC().Format(time.RFC3339), MaxClockSkew.Minutes(), at.WallTime.UTC().Format(time.RFC3339))}
+				t.requestTime.UTC().Format(time.RFC3339), MaxClockSkew.Minutes(), now.UTC().Format(time.RFC3339))}
 		}
 		t.deadline = at.StoreTime + maxExecutionTime
 	}
