@@ -34,10 +34,13 @@ func getPreviousRelease(t *testing.T) string {
 	if executable := os.Getenv("LAMINA_TEST_OLD_BINARY"); executable != "" {
 		return executable
 	}
+	if err := exec.Command("git", "cat-file", "-e", previousReleaseCommit).Run(); err != nil {
+		t.Skipf("this test needs commit %s in the git history, or LAMINA_TEST_OLD_BINARY: %v", previousReleaseCommit, err)
+	}
 	directory := t.TempDir()
 	build := exec.Command("bash", "-o", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -o lamina ./cmd/lamina`, "bash", previousReleaseCommit, directory)
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building commit %s: %v; without the git history, set LAMINA_TEST_OLD_BINARY\n%s", previousReleaseCommit, err, output)
+		t.Fatalf("building commit %s: %v\n%s", previousReleaseCommit, err, output)
 	}
 	return filepath.Join(directory, "lamina")
 }

@@ -3,12 +3,8 @@ package simulation
 import (
 	"context"
 	"errors"
-	"flag"
-	"fmt"
 	"math/rand/v2"
 	"sync"
-	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,20 +25,10 @@ const (
 	maxCheckedSamples = 8
 )
 
-var backupSeedCount = flag.Uint64("backup-seed-count", 2, "the count of seeds that TestBackupUnderRandomFaults runs")
-
-// TestBackupUnderRandomFaults adds a backup, on a location that fails too, to the runs of TestRandomFaults.
-func TestBackupUnderRandomFaults(t *testing.T) {
-	for offset := range *backupSeedCount {
-		seed := *firstSeed + 1 + offset
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				files := blob.NewDirectory(vfs.NewMem(), "/backup")
-				runSeedWithBackup(t, seed, &backupCheck{files: files, location: &unreliableLocation{Location: files, random: rand.New(rand.NewPCG(seed, 3))}})
-			})
-		})
-	}
+// newBackupCheck returns a backup on a location that fails too.
+func newBackupCheck(seed uint64) *backupCheck {
+	files := blob.NewDirectory(vfs.NewMem(), "/backup")
+	return &backupCheck{files: files, location: &unreliableLocation{Location: files, random: rand.New(rand.NewPCG(seed, 3))}}
 }
 
 // unreliableLocation fails some writes, before or after their effect, and delays some beyond their callers' leases.

@@ -56,10 +56,7 @@ type diskImage struct {
 	time time.Time
 }
 
-func runSeed(t *testing.T, seed uint64) { runSeedWithBackup(t, seed, nil) }
-
-// runSeedWithBackup also runs and checks backups, unless backups is nil.
-func runSeedWithBackup(t *testing.T, seed uint64, backups *backupCheck) {
+func runSeed(t *testing.T, seed uint64) {
 	r := &randomRun{random: rand.New(rand.NewPCG(seed, 2)), diskImages: map[*storetest.Machine][]diskImage{}}
 	options := storetest.Options{
 		NodeCount: []int{1, 3, 6, 3, 6, 12, 3, 6, 5, 7}[seed%10], Seed: seed,
@@ -83,15 +80,16 @@ func runSeedWithBackup(t *testing.T, seed uint64, backups *backupCheck) {
 	if longDuration < shortStreamRetention/6 {
 		config.StreamRetention = shortStreamRetention
 	}
-	if r.backups = backups; backups != nil {
-		config.Backup.Location = backups.location
+	if seed%3 == 1 {
+		r.backups = newBackupCheck(seed)
+		config.Backup.Location = r.backups.location
 	}
 	r.system = startSystem(t, options, 2+r.random.IntN(2), config)
 	t.Cleanup(r.operations.Wait)
 	r.logEvent("%+v, shard age %v, chunk size %d", options, config.ShardMaxAge, config.ChunkSize)
 	r.startWorkload(seed, config.StreamRetention)
-	if backups != nil {
-		defer backups.start(r.system)()
+	if r.backups != nil {
+		defer r.backups.start(r.system)()
 	}
 	shortDuration := time.Duration(r.random.Int64N(int64(loadDuration)))
 	if r.drawChance(40) {
@@ -104,8 +102,8 @@ func runSeedWithBackup(t *testing.T, seed uint64, backups *backupCheck) {
 	r.runRound(func() { r.injectLongFaults(longDuration) })
 	r.runShortRounds(loadDuration - shortDuration)
 	r.checkResults()
-	if backups != nil {
-		backups.checkResults(r)
+	if r.backups != nil {
+		r.backups.checkResults(r)
 	}
 }
 
