@@ -34,12 +34,12 @@ func TestStoppedMachinesOnlyDelayWallTime(t *testing.T) {
 	const storeTime = time.Minute
 	for _, test := range []struct {
 		liveSeconds, stoppedSeconds []int64
-		expected                    int64
+		expected, expectedLag       int64
 	}{
-		{[]int64{900}, []int64{100}, 100},
-		{[]int64{100, 900}, []int64{900, 900}, 100},
-		{[]int64{100, 101, 900}, []int64{900, 900}, 101},
-		{[]int64{100, 101, 102}, []int64{1, 1, 1}, 101},
+		{[]int64{900}, []int64{100}, 100, 800},
+		{[]int64{100, 900}, []int64{900, 900}, 100, 800},
+		{[]int64{100, 101, 900}, []int64{900, 900}, 101, 0},
+		{[]int64{100, 101, 102}, []int64{1, 1, 1}, 101, 0},
 	} {
 		estimates := map[string]clockEstimate{}
 		for sampleStoreTime, seconds := range map[time.Duration][]int64{storeTime: test.liveSeconds, 0: test.stoppedSeconds} {
@@ -47,8 +47,8 @@ func TestStoppedMachinesOnlyDelayWallTime(t *testing.T) {
 				estimates[strconv.Itoa(len(estimates))] = clockEstimate{clockSample{storeTime: sampleStoreTime}, time.Unix(second, 0)}
 			}
 		}
-		if actual := selectWallTime(estimates, storeTime).Unix(); actual != test.expected {
-			t.Errorf("selectWallTime returned %d for %+v", actual, test)
+		if actual, lag := selectWallTime(estimates, storeTime); actual.Unix() != test.expected || int64(lag.Seconds()) != test.expectedLag {
+			t.Errorf("selectWallTime returned %v and %v for %+v", actual, lag, test)
 		}
 	}
 }
