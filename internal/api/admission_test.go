@@ -9,8 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 )
 
 func TestStalledTransfersDelayNoSmallCallAndYieldTheirMemory(t *testing.T) {
@@ -82,4 +86,43 @@ func TestDeflateRequest(t *testing.T) {
 	server := startServer(t, Config{Handler: echoHandler})
 	server.sendCall(compressed.String(), "Content-Encoding", "deflate").requireContent(t, 200, `{"a":1}`)
 	server.sendCall("{}", "Content-Encoding", "deflate").requireContent(t, 400, "zlib")
+}
+
+func TestOnDemandMaximumsThrottleOnlyTheirKindOfCall(t *testing.T) {
+	server, config := startNode(t, kvtest.NewModel())
+	config.RetryMaxAttempts = 1
+	client := dynamodb.NewFromConfig(config)
+	createAccountsTable(t, client)
+	read := func() error {
+		_, err := client.Scan(t.Context(), &dynamodb.ScanInput{TableName: accountsTable})
+		return err
+	}
+	write := func() error {
+		_, err := incrementBalance(t, client)
+		return err
+	}
+	for _, test := range []struct {
+		maxReadUnits, maxWriteUnits int64
+		limited, unlimited          func() error
+		expected                    string
+	}{{1, -1, read, write, "maximum of 1 read request units"}, {-1, 1, write, read, "maximum of 1 write request units"}} {
+		_, err := client.UpdateTable(t.Context(), &dynamodb.UpdateTableInput{
+			TableName: accountsTable, OnDemandThroughput: &types.OnDemandThroughput{MaxReadRequestUnits: &test.maxReadUnits, MaxWriteRequestUnits: &test.maxWriteUnits},
+		})
+		requireSuccess(t, err)
+		waitUntil(t, "a call is refused", func() bool {
+			err = test.limited()
+			return err != nil
+		})
+		requireErrorCode(t, err, "ThrottlingException")
+		if !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("error is %v, expected %q", err, test.expected)
+		}
+		for range 5 {
+			requireSuccess(t, test.unlimited())
+		}
+	}
+	if count := server.sumMetric("lamina_api_table_calls_total", "accounts", "throttled"); count != 2 {
+		t.Errorf("the table has %v throttled calls, expected 2", count)
+	}
 }

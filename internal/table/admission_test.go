@@ -1,0 +1,98 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+)
+
+func TestCostlyCallsAreRefusedBeforeSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
+		node.createTable()
+		node.putOrders(1000, "note", strings.Repeat("x", 100))
+		node.putOrder("large", "note", strings.Repeat("x", 300_000))
+		// An unsent response holds all the memory of bulk calls.
+		gate := admission.NewGate(admission.Config{MaxBulkBytes: 1 << 20})
+		gate.NewTicket(admission.Caller{}).Finish(admission.KindOther, admission.OutcomeSuccess, 1<<20, time.Now())
+
+		read := func(operation ReadOperation, ids ...string) func(context.Context) error {
+			request := &ReadRequest{Operation: operation}
+			for _, id := range ids {
+				request.Gets = append(request.Gets, Get{TableName: "orders", Key: makeItem("id", id)})
+			}
+			return func(ctx context.Context) error { _, err := node.Read(ctx, request); return err }
+		}
+		scan := func(request PageRequest) func(context.Context) error {
+			request.TableName = "orders"
+			return func(ctx context.Context) error { _, err := node.Scan(ctx, &request); return err }
+		}
+		check := func(ids ...string) func(context.Context) error {
+			request := &WriteRequest{Operation: TransactWriteItems}
+			for _, id := range ids {
+				request.Actions = append(request.Actions, Action{
+					Kind: ActionConditionCheck, TableName: "orders", Item: makeItem("id", id), Condition: compileCondition("attribute_exists(note)"),
+				})
+			}
+			return func(ctx context.Context) error { _, err := node.Write(ctx, request); return err }
+		}
+		var ids []string
+		for i := range 100 {
+			ids = append(ids, formatID("order", i))
+		}
+		for name, test := range map[string]struct {
+			call   func(context.Context) error
+			isBulk bool
+		}{
+			"small GetItem":          {read(GetItem, ids[0]), false},
+			"large GetItem":          {read(GetItem, "large"), true},
+			"10 keys":                {read(BatchGetItem, ids[:10]...), false},
+			"100 keys":               {read(BatchGetItem, ids...), true},
+			"short first page":       {scan(PageRequest{Limit: 1}), false},
+			"short later page":       {scan(PageRequest{Limit: 1, ExclusiveStartKey: makeItem("id", ids[0])}), true},
+			"full page":              {scan(PageRequest{}), true},
+			"3 actions":              {check(ids[:3]...), false},
+			"100 actions":            {check(ids...), true},
+			"action on a large item": {check("large"), true},
+		} {
+			ticket := gate.NewTicket(admission.Caller{})
+			must(0, ticket.Start(t.Context(), time.Now()))
+			err := test.call(ticket)
+			ticket.Release()
+			if isRefused := err != nil && strings.Contains(err.Error(), string(CodeThrottling)); isRefused != test.isBulk || (err != nil && !isRefused) {
+				t.Errorf("%s: error is %v, expected a refusal: %t", name, err, test.isBulk)
+			}
+		}
+	})
+}
+
+func TestSmallBackfillDoesNotWaitForManyEmptyTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tableCount = 200
+		model := kvtest.NewModel()
+		creator := newOrdersNode(t, Config{Store: model})
+		for i := range tableCount {
+			name := fmt.Sprint("empty-", i)
+			creator.createTable(fmt.Sprintf(`"TableName": %q`, name))
+			specification := &schema.TimeToLiveSpecification{Enabled: new(true), AttributeName: new("expires")}
+			must(creator.UpdateTimeToLive(t.Context(), creator.caller, &schema.UpdateTimeToLiveRequest{TableName: &name, TimeToLiveSpecification: specification}))
+		}
+		creator.createTable()
+		creator.putOrders(10, "color", "red")
+		creator.updateTable(colorIndexMember)
+
+		newOrdersNode(t, Config{Store: newSlowStore(model, 10*time.Millisecond)}).start()
+		creator.waitUntilIndexActive(time.Second)
+		requireEqual(t, "entry count", creator.countItems("by_color"), 10)
+		time.Sleep(tableCount * 100 * time.Millisecond)
+		requireEqual(t, "count of jobs, the coordinator included", countRows(model, keys.JobPrefix()), 1)
+	})
+}
