@@ -60,3 +60,14 @@ Generator 0 also fetched 1,500 shard iterators and 29 results one by one; these 
 | Read p99, ms | 20.0, 11.5, 13.3 | 10.5, 14.1, 16.9 |
 
 The three changes were measured together. No latency gain shows: the VM's cores waited 24 to 165 s for the host in these runs. System calls are 37% of the remaining CPU time, signing 10% and the consumers 5%.
+
+## Libraries in place of the generator's own code
+
+Three alternating runs of the microbenchmarks in `internal/bench/wire`, on a busy machine:
+
+| Piece | Own code | Library | Decision |
+|---|---|---|---|
+| Decoding a payment of 14 attributes | 0.52 to 0.75 µs | `jx`: 1.68 to 1.71 µs | `jx`. A call decodes about two items, so this adds about 2 µs to it, and the library validates what the own parser skipped |
+| Signing and writing a request | 0.77 to 0.95 µs | The SDK's signer and `net/http`: 24.8 to 27.8 µs | Own signer, which a test compares with the SDK's |
+
+`fasthttp.HostClient` was not tried. It does not say whether a failed request was sent, which separates a refusal from an unknown outcome.
