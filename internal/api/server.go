@@ -42,8 +42,7 @@ const (
 
 	// idleTimeout exceeds the idle timeouts of the SDKs and of common load
 	// balancers, so that the client closes first and no request races the close.
-	// With a lazyDeadline it is at least 11 minutes.
-	idleTimeout = 13 * time.Minute
+	idleTimeout = 11 * time.Minute
 )
 
 // These errors mean that a Server was given a listener that other machines can

@@ -55,7 +55,7 @@ func (s *transferSet) abortStalled(ctx context.Context, gate *admission.Gate) {
 			if !active.ticket.HoldsMemory() {
 				active.checkedByteCount = -1 // It is we who make it wait.
 			} else if isStalled && isShortOfMemory {
-				_ = c.Conn.SetDeadline(time.Now()) // It fails only if the connection has closed.
+				_ = c.SetDeadline(time.Now()) // It fails only if the connection has closed.
 			}
 		}
 		s.mutex.Unlock()
