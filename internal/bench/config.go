@@ -28,12 +28,19 @@ const (
 	Uniform           Workload = "uniform"
 	TokenOnly         Workload = "token-only"
 	HotAccount        Workload = "hot-account"
+	HotProjected      Workload = "hot-projected"
+	HotOrdinary       Workload = "hot-ordinary"
 	LargeItems        Workload = "large-items"
 	HighVarietyStatus Workload = "high-variety-status"
 )
 
 // Workloads lists every payment workload.
-var Workloads = []Workload{Peak, Uniform, TokenOnly, HotAccount, LargeItems, HighVarietyStatus}
+var Workloads = []Workload{Peak, Uniform, TokenOnly, HotAccount, HotProjected, HotOrdinary, LargeItems, HighVarietyStatus}
+
+// hasHotAccount reports whether every payment credits or debits one account.
+func (w Workload) hasHotAccount() bool {
+	return w == HotAccount || w == HotProjected || w == HotOrdinary
+}
 
 // Step is a period of constant offered load.
 type Step struct {

@@ -131,7 +131,7 @@ func (d *dataset) samplePayment(random *rand.Rand, number int64, createdAt time.
 		amount:    int64(100 * math.Pow(200, random.Float64())),
 		createdAt: createdAt,
 	}
-	if d.workload == HotAccount {
+	if d.workload.hasHotAccount() {
 		result.merchant = d.hotMerchant
 		if random.Float64() < hotDebitFraction {
 			result.payer = d.hotMerchant

@@ -58,7 +58,7 @@ func newLedger(data *dataset, generatorCount int) *ledger {
 
 // getBounds returns nil if the account is not tracked or its balance moves both ways.
 func (l *ledger) getBounds(account int64) *accountBounds {
-	if account >= int64(len(l.accounts)) || l.data.workload == HotAccount && account == l.data.hotMerchant {
+	if account >= int64(len(l.accounts)) || l.data.workload.hasHotAccount() && account == l.data.hotMerchant {
 		return nil
 	}
 	return &l.accounts[account]

@@ -110,6 +110,13 @@ func (g *generator) createTables(ctx context.Context) error {
 	if !g.config.ReuseAccounts {
 		accounts := wire.NewTableDefinition(g.tableNames[accountsTable], "account_id")
 		accounts["WarmThroughput"] = newWarmThroughput(8, 12)
+		if g.config.Workload == HotProjected {
+			accounts["AttributeDefinitions"] = wire.DefineStringAttributes("account_id", "email")
+			accounts["GlobalSecondaryIndexes"] = []wire.Object{{
+				"IndexName": "by_email", "KeySchema": wire.NewKeySchema("email"),
+				"Projection": wire.Object{"ProjectionType": "ALL"}, "WarmThroughput": newWarmThroughput(0, 6),
+			}}
+		}
 		if err := g.client.RecreateTable(ctx, accounts); err != nil {
 			return err
 		}

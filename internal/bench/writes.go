@@ -40,8 +40,12 @@ func (g *generator) appendPaymentKey(body []byte, p *payment) []byte {
 
 func (g *generator) appendBalanceUpdate(body []byte, p *payment, account int64, operator, condition string) []byte {
 	body = g.appendAccountKey(append(body, `,{"Update":{`...), account)
-	body = wire.Append(body, condition, `,"UpdateExpression":"SET balance = balance `, operator,
-		` :amount, updated_at = :now","ExpressionAttributeValues":{":amount":{"N":"`)
+	extraAction := ""
+	if g.config.Workload == HotOrdinary {
+		extraAction = ", currency = if_not_exists(currency, :now)" // It changes nothing, but rules out a commit-time add.
+	}
+	body = wire.Append(body, condition, `,"UpdateExpression":"SET balance = balance `, operator, ` :amount, updated_at = :now`, extraAction,
+		`","ExpressionAttributeValues":{":amount":{"N":"`)
 	body = append(strconv.AppendInt(body, p.amount, 10), `"},":now":{"S":"`...)
 	return append(g.data.appendTimestamp(body, p.createdAt), `"}}}}`...)
 }

@@ -33,9 +33,14 @@ func listCases(client *wire.Client, config *Config) []benchmarkCase {
 		client: client, name: config.TablePrefix + "-large-items", label: "350 kB", payloadSize: 350_000, corpus: corpus,
 		itemCount: itemCount / largeItemRatio, partitionSize: largePartitionSize, batchSize: 10, multiItemSizes: []int{10},
 	}
+	hot := &table{
+		client: client, name: config.TablePrefix + "-hot-items", label: "hot item", payloadSize: 210, corpus: corpus,
+		itemCount: smallPartitionSize, partitionSize: smallPartitionSize,
+	}
 	return slices.Concat(
 		small.listWriteCases(), small.listReadCases(), small.listMetadataCases(), small.listRemovalCases(),
 		large.listWriteCases(), large.listReadCases(), large.listRemovalCases(),
+		hot.listHotCases(),
 	)
 }
 

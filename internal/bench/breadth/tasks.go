@@ -9,22 +9,39 @@ import (
 
 const backfilledIndexName = "by_category"
 
-func (t *table) createTable(ctx context.Context, _ *wire.Caller) (transfer, error) {
+func (t *table) defineTable() wire.Object {
 	definition := wire.NewTableDefinition(t.name, "pk", "sk")
 	definition["StreamSpecification"] = wire.Object{"StreamEnabled": true, "StreamViewType": "NEW_AND_OLD_IMAGES"}
+	return definition
+}
+
+func defineCategoryIndex() wire.Object {
+	return wire.Object{"IndexName": backfilledIndexName, "KeySchema": wire.NewKeySchema("category"), "Projection": wire.Object{"ProjectionType": "ALL"}}
+}
+
+func (t *table) createTable(ctx context.Context, _ *wire.Caller) (transfer, error) {
+	return transfer{}, t.recreateTable(ctx, t.defineTable())
+}
+
+func (t *table) recreateTable(ctx context.Context, definition wire.Object) error {
 	err := t.client.RecreateTable(ctx, definition)
 	if err == nil {
 		t.description, err = t.client.DescribeTable(ctx, t.name)
 	}
-	return transfer{}, err
+	return err
 }
 
 func (t *table) deleteTable(ctx context.Context, _ *wire.Caller) (transfer, error) {
 	return transfer{}, t.client.DropTable(ctx, t.name)
 }
 
-// readStream reads the INSERT record of every item, one shard after another.
-func (t *table) readStream(ctx context.Context, caller *wire.Caller) (moved transfer, err error) {
+// readStream reads the INSERT record of every item.
+func (t *table) readStream(ctx context.Context, caller *wire.Caller) (transfer, error) {
+	return t.readRecords(ctx, caller, t.itemCount)
+}
+
+// readRecords reads the whole stream, one shard after another.
+func (t *table) readRecords(ctx context.Context, caller *wire.Caller, expectedCount int) (moved transfer, err error) {
 	if t.shards, err = t.client.ListShards(ctx, t.description.LatestStreamArn, ""); err != nil {
 		return moved, err
 	}
@@ -41,8 +58,8 @@ func (t *table) readStream(ctx context.Context, caller *wire.Caller) (moved tran
 			return moved, err
 		}
 	}
-	if moved.itemCount != t.itemCount {
-		return moved, fmt.Errorf("the stream has %d records, expected %d", moved.itemCount, t.itemCount)
+	if moved.itemCount != expectedCount {
+		return moved, fmt.Errorf("the stream has %d records, expected %d", moved.itemCount, expectedCount)
 	}
 	return moved, nil
 }
@@ -64,11 +81,10 @@ func (t *table) pollIdleShard(ctx context.Context, caller *wire.Caller, _ int) (
 }
 
 func (t *table) backfillIndex(ctx context.Context, _ *wire.Caller) (transfer, error) {
-	index := wire.Object{"IndexName": backfilledIndexName, "KeySchema": wire.NewKeySchema("category"), "Projection": wire.Object{"ProjectionType": "ALL"}}
 	err := t.client.CallJSON(ctx, wire.UpdateTable, wire.Object{
 		"TableName":                   t.name,
 		"AttributeDefinitions":        wire.DefineStringAttributes("category"),
-		"GlobalSecondaryIndexUpdates": []wire.Object{{"Create": index}},
+		"GlobalSecondaryIndexUpdates": []wire.Object{{"Create": defineCategoryIndex()}},
 	}, nil)
 	if err != nil {
 		return transfer{}, err
