@@ -194,21 +194,36 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 	defer caller.Release()
 	consumer := &shardConsumer{generator: g, shard: shard}
 	policy := wire.NewPersistentPolicy(g.config.AttemptTimeout)
+	// A large page is checked while the next is fetched, as a consumer with a backlog would do.
+	var pendingCheck errgroup.Group
+	defer func() { _ = pendingCheck.Wait() }() // Only another error leaves it running.
+	var largeBody []byte
 	for iterator, previousStart := shard.Iterator, g.getRunTime(); ; {
 		// A read sees every acknowledged record, so an empty page after the last write is the end.
 		writesFinished, startedAt := g.writesFinished.Load(), g.getRunTime()
-		page, err := caller.GetRecords(ctx, iterator, policy, consumer.checkRecord)
-		if err != nil || page.NextIterator == "" || writesFinished && page.RecordCount == 0 {
+		body, nextIterator, err := caller.FetchRecords(ctx, iterator, policy)
+		if err := errors.Join(err, pendingCheck.Wait()); err != nil {
+			return nil, err
+		}
+		interval := startedAt - previousStart
+		iterator, previousStart = nextIterator, startedAt
+		if len(body) >= backlogResponseSize && nextIterator != "" {
+			g.recorder.getPeriod(startedAt).LargePages.Record(g.getRunTime() - startedAt)
+			largeBody = append(largeBody[:0], body...)
+			pendingCheck.Go(func() error {
+				_, err := wire.DecodeRecords(largeBody, consumer.checkRecord)
+				return err
+			})
+			continue
+		}
+		page, err := wire.DecodeRecords(body, consumer.checkRecord)
+		if err != nil || nextIterator == "" || writesFinished && page.RecordCount == 0 {
 			return &consumer.changes, err
 		}
-		iterator = page.NextIterator
-		if page.Size >= backlogResponseSize {
-			g.recorder.getPeriod(startedAt).LargePages.Record(g.getRunTime() - startedAt)
-		} else if !writesFinished {
-			delay := choosePollDelay(page.Size, startedAt-previousStart, g.getRunTime()-startedAt)
+		if !writesFinished {
+			delay := choosePollDelay(page.Size, interval, g.getRunTime()-startedAt)
 			time.Sleep(delay*3/4 + rand.N(delay/2+1))
 		}
-		previousStart = startedAt
 	}
 }
 

@@ -78,6 +78,7 @@ type Service struct {
 
 	config       Config
 	catalog      *catalog.Cache
+	streams      *stream.Reader
 	tokens       token.Layout
 	indexMonitor index.Monitor
 	peers        *hotkey.Peers
@@ -99,6 +100,7 @@ func NewService(config Config) *Service {
 		config.router = new(hotkey.Tracker)
 	}
 	s := &Service{config: config, catalog: catalog.NewCache(config.Store), peers: hotkey.NewPeers(config.Store, config.PeerAddress)}
+	s.streams = stream.NewReader(config.Store, config.Registerer)
 	s.Reader = read.NewReader(config.Store, s.catalog, config.ChunkSize)
 	s.Writer = write.NewWriter(write.Config{
 		Store:        config.Store,
@@ -129,7 +131,7 @@ func NewService(config Config) *Service {
 		Store:     config.Store,
 		Catalog:   s.catalog,
 		Tokens:    &s.tokens,
-		Streams:   stream.NewReader(config.Store, config.Registerer),
+		Streams:   s.streams,
 		ChunkSize: config.ChunkSize,
 		Logger:    config.Logger,
 	})
@@ -165,6 +167,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.maintenance.Run(ctx) })
 	tasks.Go(func() { s.growBuckets(ctx) })
+	tasks.Go(func() { s.streams.Run(ctx) })
 	tasks.Go(func() {
 		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -330,4 +331,49 @@ func TestOnlyFullPagesOfABacklogAreReadAtAStaleVersion(t *testing.T) {
 			requireEqual(t, "fresh versions, for pages 1, 4 and 5", store.freshVersionCount, 3)
 		})
 	})
+}
+
+// slowRangeStore takes rangeReadDelay for each range read.
+type slowRangeStore struct {
+	kv.Store
+	readCount atomic.Int32
+}
+
+const rangeReadDelay = 9 * time.Millisecond
+
+func (s *slowRangeStore) GetRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
+	s.readCount.Add(1)
+	time.Sleep(rangeReadDelay)
+	return s.Store.GetRanges(ctx, version, reads)
+}
+
+func TestBacklogIsReadAheadForAConsumerThatStaysOnOneNode(t *testing.T) {
+	const pageCount, pageSize, consumerDelay = 20, 10, 10 * time.Millisecond
+	for _, nodeCount := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &slowRangeStore{Store: teststore.NewModel(t)}
+			writer := newOrdersNode(t, Config{Store: store.Store})
+			iterator := writer.openFirstShard(writer.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
+			writer.putOrders((pageCount + 3) * pageSize)
+			expected, _ := writer.drainShard(iterator)
+			var readers []*stream.Reader
+			for range nodeCount {
+				readers = append(readers, stream.NewReader(store, nil))
+				go readers[len(readers)-1].Run(t.Context())
+			}
+			var records []stream.Record
+			start := time.Now()
+			for i := range pageCount {
+				page := must(readers[i%nodeCount].GetRecords(t.Context(), iterator, pageSize))
+				records, iterator = append(records, page.Records...), page.NextShardIterator
+				time.Sleep(consumerDelay)
+			}
+			requireEqual(t, "records", joinRecordIDs(records, ""), joinRecordIDs(expected[:pageCount*pageSize], ""))
+			if nodeCount == 1 {
+				requireEqual(t, "duration", time.Since(start), pageCount*consumerDelay+2*rangeReadDelay)
+			} else {
+				requireEqual(t, "range read count", store.readCount.Load(), pageCount)
+			}
+		})
+	}
 }

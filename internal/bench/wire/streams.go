@@ -1,6 +1,9 @@
 package wire
 
-import "context"
+import (
+	"bytes"
+	"context"
+)
 
 // Shard is one entry of a DescribeStream response.
 type Shard struct {
@@ -48,13 +51,32 @@ type RecordPage struct {
 
 // GetRecords fetches one page and calls decodeRecord, which must consume one value, for each record.
 func (c *Caller) GetRecords(ctx context.Context, iterator string, policy *RetryPolicy, decodeRecord func(*Decoder)) (RecordPage, error) {
-	c.requestBody = Append(c.requestBody[:0], `{"ShardIterator":"`, iterator, `"}`)
-	response, err := c.Call(ctx, Request{Operation: GetRecords, Body: c.requestBody, Policy: policy, KeepsConnection: true, AcceptsGzip: c.client.options.GzipRecords})
+	body, _, err := c.FetchRecords(ctx, iterator, policy)
 	if err != nil {
 		return RecordPage{}, err
 	}
-	page := RecordPage{Size: len(response.Body)}
-	decoder := NewDecoder(response.Body)
+	return DecodeRecords(body, decodeRecord)
+}
+
+// FetchRecords returns the body of one page, which is valid until the next call. It finds
+// the next iterator without parsing the records.
+func (c *Caller) FetchRecords(ctx context.Context, iterator string, policy *RetryPolicy) (body []byte, nextIterator string, err error) {
+	c.requestBody = Append(c.requestBody[:0], `{"ShardIterator":"`, iterator, `"}`)
+	response, err := c.Call(ctx, Request{Operation: GetRecords, Body: c.requestBody, Policy: policy, KeepsConnection: true, AcceptsGzip: c.client.options.GzipRecords})
+	if err != nil {
+		return nil, "", err
+	}
+	const member = `"NextShardIterator":`
+	if offset := bytes.LastIndex(response.Body, []byte(member)); offset >= 0 {
+		nextIterator = string(NewDecoder(response.Body[offset+len(member):]).ReadString())
+	}
+	return response.Body, nextIterator, nil
+}
+
+// DecodeRecords is the part of GetRecords that follows FetchRecords.
+func DecodeRecords(body []byte, decodeRecord func(*Decoder)) (RecordPage, error) {
+	page := RecordPage{Size: len(body)}
+	decoder := NewDecoder(body)
 	for member := range decoder.Members() {
 		switch string(member) {
 		case "Records":

@@ -27,6 +27,7 @@ type Reader struct {
 	lagSeconds  *prometheus.HistogramVec
 	recordCount *prometheus.CounterVec
 	decoders    sync.Pool // of *pageDecoder
+	readAhead   readAhead
 
 	mutex sync.RWMutex
 	// descriptors is keyed by stream id, and used only for the fields that never change.
@@ -40,6 +41,7 @@ func NewReader(store kv.Store, registerer prometheus.Registerer) *Reader {
 		store:       store,
 		decoders:    sync.Pool{New: func() any { return new(pageDecoder) }},
 		descriptors: map[uint32]*Descriptor{},
+		readAhead:   readAhead{tasks: make(chan func(context.Context)), pages: map[pageID]*expectedPage{}},
 		lagSeconds: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "lamina_stream_consumer_lag_seconds",
 			Help:    "Age of the first record of each GetRecords page; 0 for an empty page.",
@@ -61,28 +63,35 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 	if err != nil {
 		return nil, err
 	}
-	readPage := func(transaction *kv.Transaction) error {
+	var descriptor *Descriptor
+	// rows is nil unless they were read ahead.
+	readPage := func(transaction *kv.Transaction, rows []kv.Row) (err error) {
 		if transaction.At.StoreTime-position.IssuedAt > IteratorLifetime {
 			return ErrExpiredIterator
 		}
-		descriptor, err := r.findDescriptor(ctx, transaction, tableName, &position)
+		descriptor, err = r.findDescriptor(ctx, transaction, tableName, &position)
 		if err == nil {
 			err = admitPage(ctx, descriptor, &position, transaction.At.Version)
 		}
+		if err == nil && rows == nil {
+			rows, err = descriptor.readPageRows(ctx, transaction, position, limit)
+		}
 		if err == nil {
-			page, err = descriptor.readPage(ctx, transaction, position, limit, &r.decoders)
+			page, err = descriptor.buildPage(ctx, transaction, position, limit, rows, &r.decoders)
 		}
 		return err
 	}
 	// A log only grows at its end, so a full page is the same at every version and needs
 	// no round trip for a fresh one. Any other result is discarded.
-	hasFullPage := false
+	var hasFullPage, wasExpected bool
 	if position.HasBacklog {
+		var rows []kv.Row
+		rows, wasExpected = r.readAhead.takeRows(ctx, position.getPageID(limit))
 		at, err := r.store.GetRecentReadVersion(ctx)
-		hasFullPage = err == nil && readPage(kv.NewTransaction(r.store, at)) == nil && page.isFull
+		hasFullPage = err == nil && readPage(kv.NewTransaction(r.store, at), rows) == nil && page.isFull
 	}
 	if !hasFullPage {
-		err = kv.RunTransaction(ctx, r.store, kv.PriorityDefault, readPage)
+		err = kv.RunTransaction(ctx, r.store, kv.PriorityDefault, func(transaction *kv.Transaction) error { return readPage(transaction, nil) })
 	}
 	if errors.Is(err, ErrStreamNotFound) || errors.Is(err, ErrShardNotFound) {
 		err = ErrTrimmed // Both existed when the iterator was issued.
@@ -90,9 +99,28 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 	if err != nil {
 		return nil, err
 	}
+	if page.next.HasBacklog && page.NextShardIterator != "" {
+		r.expectPage(descriptor, page.next, limit, wasExpected)
+	}
 	r.lagSeconds.WithLabelValues(page.TableName).Observe(page.Lag.Seconds())
 	r.recordCount.WithLabelValues(page.TableName).Add(float64(len(page.Records)))
 	return page, nil
+}
+
+// expectPage reads ahead only for a consumer that has come back to this node. Behind a
+// load balancer that picks a node for each request, the rows would be wasted.
+func (r *Reader) expectPage(descriptor *Descriptor, position cursor, limit int, hasReturned bool) {
+	if !hasReturned {
+		r.readAhead.expectPage(position.getPageID(limit), nil)
+		return
+	}
+	r.readAhead.expectPage(position.getPageID(limit), func(ctx context.Context) ([]kv.Row, error) {
+		at, err := r.store.GetRecentReadVersion(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return descriptor.readPageRows(ctx, kv.NewTransaction(r.store, at), position, limit)
+	})
 }
 
 func (r *Reader) findDescriptor(ctx context.Context, transaction *kv.Transaction, tableName string, position *cursor) (*Descriptor, error) {
@@ -118,12 +146,8 @@ func (r *Reader) findDescriptor(ctx context.Context, transaction *kv.Transaction
 	return descriptor, nil
 }
 
-func (d *Descriptor) readPage(ctx context.Context, transaction *kv.Transaction, position cursor, limit int, decoders *sync.Pool) (*Page, error) {
+func (d *Descriptor) buildPage(ctx context.Context, transaction *kv.Transaction, position cursor, limit int, rows []kv.Row, decoders *sync.Pool) (*Page, error) {
 	at := transaction.At
-	rows, err := d.readPageRows(ctx, transaction, position, limit)
-	if err != nil {
-		return nil, err
-	}
 	if err := spendOnRows(ctx, rows); err != nil {
 		return nil, err
 	}
