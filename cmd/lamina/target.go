@@ -17,6 +17,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -42,6 +43,11 @@ func (o *targetOptions) addFlags(command *cobra.Command) {
 func (o *targetOptions) runWithStore(command *cobra.Command, body func(context.Context, kv.Store) error) error {
 	return o.openTarget(command, func(ctx context.Context, target kv.Store) error {
 		if _, err := callWithTimeout(ctx, o.timeout, target.GetReadVersion); err != nil {
+			// err is only a timeout. A call to the leader has the cause, such as another protocol version.
+			if connection, isBuiltIn := target.(*store.Connection); isBuiltIn {
+				_, cause := callWithTimeout(ctx, locator.RetryInterval, connection.GetStatus)
+				err = cmp.Or(cause, err)
+			}
 			return describeUnavailability(err)
 		}
 		// body reports any other error in its own terms.

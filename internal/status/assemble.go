@@ -24,10 +24,11 @@ const (
 	// consumerWindow covers the nodes that serve one consumer's shards at the same time.
 	consumerWindow = windowSampleCount * sampleInterval
 
-	stateUp       = "up"
-	stateDown     = "down"
-	stateSilent   = "no answer"
-	stateMismatch = "other protocol"
+	stateUp          = "up"
+	stateDown        = "down"
+	stateSilent      = "no answer"
+	stateUnreachable = "unreachable"
+	stateMismatch    = "other protocol"
 )
 
 // The next step for each kind of problem. docs/operate/operations.md has the details.
@@ -39,6 +40,7 @@ const (
 	actionReadFails = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
 	actionUpgrade   = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
 	actionStartAPI  = "Restart or replace it; it has no state. A node that was removed leaves this list after some minutes."
+	actionOpenPort  = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
 	actionRefused   = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
 	actionFailed    = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."
 	actionStopped   = "Restart the consumer before the stream's retention passes, or disable the stream if nothing needs it."
@@ -60,6 +62,7 @@ func assembleReport(seen *observation) *Report {
 	} else if seen.storeError != nil || seen.readError != nil {
 		report.FailureTolerance = -1
 	}
+	report.addMismatches(seen)
 	report.addStoreNodes(seen)
 	report.addStoreFailure(seen)
 	activities := report.addAPINodes(seen)
@@ -93,6 +96,25 @@ func isMismatch(err error) bool {
 	return found
 }
 
+// addMismatches adds one problem for each other protocol version.
+func (r *Report) addMismatches(seen *observation) {
+	namesByError := map[string][]string{}
+	addNode := func(name, address string) {
+		if mismatch, found := errors.AsType[*rpc.ProtocolError](seen.answers[address].err); found {
+			namesByError[mismatch.Error()] = append(namesByError[mismatch.Error()], name)
+		}
+	}
+	for _, node := range seen.directory.StoreNodes {
+		addNode("store node "+node.Name, node.Address)
+	}
+	for _, address := range seen.directory.APIAddresses {
+		addNode("API node "+address, address)
+	}
+	for _, message := range slices.Sorted(maps.Keys(namesByError)) {
+		r.addProblem(actionUpgrade, "%s: %s", joinNames(namesByError[message]), message)
+	}
+}
+
 func (r *Report) addStoreNodes(seen *observation) {
 	for index, node := range seen.directory.StoreNodes {
 		answered := seen.answers[node.Address]
@@ -105,7 +127,6 @@ func (r *Report) addStoreNodes(seen *observation) {
 		}
 		if isMismatch(answered.err) {
 			described.State = stateMismatch
-			r.addProblem(actionUpgrade, "store node %s: %v", node.Name, answered.err)
 		}
 		r.Nodes = append(r.Nodes, described)
 	}
@@ -188,18 +209,23 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 	r.addErrorRate(actionRefused, "are throttled", maxThrottledShare, func(traffic *Traffic) float64 { return traffic.Refused })
 	r.addErrorRate(actionFailed, "fail", maxErrorShare, func(traffic *Traffic) float64 { return traffic.Failed })
 
+	var unreachable []string
 	for _, address := range seen.directory.APIAddresses {
 		switch err := seen.answers[address].err; {
 		case isMismatch(err):
 			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateMismatch})
-			r.addProblem(actionUpgrade, "API node %s: %v", address, err)
+		case err != nil && seen.heartbeats[address]:
+			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateUnreachable})
+			unreachable = append(unreachable, address)
 		case err != nil:
 			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateSilent})
 			r.addWarning(actionStartAPI, "API node %s does not answer", address)
 		}
 	}
-	if len(activities) == 0 && len(r.APINodes) > 0 {
-		r.addProblem("Start an API node. If they run, check that this machine can reach their --peer-listen ports.", "no API node answers")
+	if len(unreachable) > 0 {
+		r.addWarning(actionOpenPort, "the calls of %d API nodes are missing here, since they cannot be reached: %s", len(unreachable), joinNames(unreachable))
+	} else if len(activities) == 0 && len(r.APINodes) > 0 {
+		r.addProblem("Start an API node.", "no API node answers")
 	}
 	return activities
 }

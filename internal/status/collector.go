@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,8 @@ type observation struct {
 	// schema is nil if the catalog cannot be read. lastSchema may then be older, and still names ranges, since ids are never reused.
 	schema, lastSchema *schema
 	readError          error
-	// heartbeatError is the failure to list the API nodes.
+	// heartbeats says which API nodes still write to the store, unless there is a heartbeatError.
+	heartbeats     map[string]bool
 	heartbeatError error
 	findings       []health.Findings
 	directory      directory
@@ -88,22 +90,22 @@ func (c *Collector) Collect(ctx context.Context) *Report {
 func (c *Collector) Run(ctx context.Context) {
 	for delay := sampleInterval; wait.Sleep(ctx, delay); delay = min(2*delay, directoryInterval) {
 		readContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
-		_, _ = c.readAPIAddresses(readContext) // After a failure the last list stays.
+		_, _ = c.readHeartbeats(readContext) // After a failure the last list stays.
 		cancel()
 	}
 }
 
-func (c *Collector) readAPIAddresses(ctx context.Context) ([]string, error) {
-	addresses, err := hotkey.ListAddresses(ctx, c.Store)
+func (c *Collector) readHeartbeats(ctx context.Context) (map[string]bool, error) {
+	heartbeats, err := hotkey.ReadHeartbeats(ctx, c.Store)
 	if err == nil && c.Local != nil {
 		c.Local.updateDirectory(func(known *directory) {
-			known.APIAddresses = addresses
+			known.APIAddresses = slices.Sorted(maps.Keys(heartbeats))
 			if builtIn, isBuiltIn := c.Store.(BuiltInStore); isBuiltIn {
 				known.StoreNodes = builtIn.ListNodes()
 			}
 		})
 	}
-	return addresses, err
+	return heartbeats, err
 }
 
 func (c *Collector) observeStore(ctx context.Context, seen *observation) {
@@ -125,7 +127,8 @@ func (c *Collector) observeStore(ctx context.Context, seen *observation) {
 		})
 	}
 	running.Go(func() {
-		seen.directory.APIAddresses, seen.heartbeatError = c.readAPIAddresses(ctx)
+		seen.heartbeats, seen.heartbeatError = c.readHeartbeats(ctx)
+		seen.directory.APIAddresses = slices.Sorted(maps.Keys(seen.heartbeats))
 	})
 	running.Go(func() {
 		seen.schema, seen.readError = c.getSchema(ctx)

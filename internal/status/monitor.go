@@ -30,7 +30,7 @@ type callKind string
 const (
 	readCall  callKind = "read"
 	writeCall callKind = "write"
-	// otherCall covers the schema and stream operations.
+	// otherCall covers the schema and stream operations, and PartiQL, whose operations can read or write.
 	otherCall callKind = "other"
 )
 

@@ -216,7 +216,16 @@ func TestDeadNodesAreListedWithoutFigures(t *testing.T) {
 			"node store-2 is down Start it.", "store-2 zone-2 sequencer log storage down - 1 - - - - - -")
 
 		c.Network.SetIsolated("api-0", true)
+		time.Sleep(5 * time.Second)
 		requireText(c.t, c.collect(), "no API node answers")
+	})
+}
+
+func TestFirewallBeforeTheAPINodesIsOnlyAWarning(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.Network.Block("operator", "api-0")
+		c.Network.Block("operator", "api-1")
+		requireText(c.t, c.collect(), "HEALTHY. Further node failures tolerated: 1 - warning: the calls of 2 API nodes are missing here", "api-1:7100 unreachable")
 	})
 }
 

@@ -82,7 +82,7 @@ func measureOutage(recorded *history.History) time.Duration {
 // TestUpgradeUnderLoad does not run in parallel with other tests, since it measures time.
 func TestUpgradeUnderLoad(t *testing.T) {
 	requireFullSet(t)
-	c := startCluster(t, clusterOptions{executable: getPreviousRelease(t), workload: history.Config{ClientCount: 24}})
+	c := startCluster(t, clusterOptions{executable: getPreviousRelease(t), workload: history.Config{ClientCount: 24, OmitsPartiQL: true}})
 	c.runLoadFor(trimDelay)
 	c.options.executable = ""
 	start := c.run.GetElapsedTime()
@@ -118,12 +118,12 @@ func (c *cluster) waitForLog(n *node, text string) {
 	laminatest.WaitForLog(c.t, c.getLogPath(n), "("+regexp.QuoteMeta(text)+")")
 }
 
-// requireStatusFailure runs this build's `lamina status`.
-func (c *cluster) requireStatusFailure(expected ...string) {
-	output, err := laminatest.NewCommand(c.t, laminatest.BuildLamina(c.t), "status", "--join", c.getSeeds(), "--certs-dir", c.getCertificateDirectory()).CombinedOutput()
+// requireCommandFailure runs a command of this build.
+func (c *cluster) requireCommandFailure(name string, expected ...string) {
+	output, err := laminatest.NewCommand(c.t, laminatest.BuildLamina(c.t), name, "--join", c.getSeeds(), "--certs-dir", c.getCertificateDirectory()).CombinedOutput()
 	for _, part := range expected {
 		if err == nil || !strings.Contains(string(output), part) {
-			c.t.Errorf("lamina status returned %v, expected a failure with %q:\n%s", err, part, output)
+			c.t.Errorf("lamina %s returned %v, expected a failure with %q:\n%s", name, err, part, output)
 		}
 	}
 }
@@ -132,11 +132,12 @@ func TestMixedReleasesAreNamedAndChangeNothing(t *testing.T) {
 	requireFullSet(t)
 	t.Parallel()
 	previousRelease := getPreviousRelease(t)
-	c := startCluster(t, clusterOptions{executable: previousRelease})
+	c := startCluster(t, clusterOptions{executable: previousRelease, workload: history.Config{OmitsPartiQL: true}})
 	n := c.storeNodes[0]
 	mismatchLog := fmt.Sprintf("peer_protocol=%d protocol=%d", previousProtocol, rpc.ProtocolVersion)
-	mismatchError := []string{fmt.Sprint("protocol version ", previousProtocol), fmt.Sprint("this program speaks version ", rpc.ProtocolVersion), "upgrades.md"}
-	c.requireStatusFailure(mismatchError...)
+	mismatchError := []string{fmt.Sprint("protocol version ", previousProtocol), fmt.Sprint("this program speaks version ", rpc.ProtocolVersion)}
+	c.requireCommandFailure("status", mismatchError...)
+	c.requireCommandFailure("verify", mismatchError...)
 
 	// An operator starts a rolling upgrade by mistake, and goes back.
 	c.terminateNode(n)
@@ -165,7 +166,7 @@ func TestMixedReleasesAreNamedAndChangeNothing(t *testing.T) {
 	<-n.exited
 	laminatest.RequireEqual(t, "files after a start of the previous release", digestDirectory(t, n.dataDirectory), before)
 	c.waitForLog(c.storeNodes[1], mismatchLog)
-	c.requireStatusFailure(append(mismatchError, "API node "+apiNode.peerAddress)...)
+	c.requireCommandFailure("status", append(mismatchError, "upgrades.md", "API node "+apiNode.peerAddress)...)
 
 	c.options.executable = ""
 	c.killNodes(apiNode)

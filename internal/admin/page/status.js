@@ -6,7 +6,7 @@ import { Plot } from "./plot.js";
  * @typedef {{message: string, action: string, warning?: boolean}} Problem
  * @typedef {{name: string, value: string}} Fact
  * @typedef {{title: string, headings: string[], text_column_count: number, rows: {cells: string[], has_problem: boolean}[]}} Section
- * @typedef {"reads" | "writes" | "refused" | "failed" | `${"read" | "write"}_p${50 | 99}_seconds`} TrafficField
+ * @typedef {"reads" | "writes" | "other_calls" | "refused" | "failed" | `${"read" | "write"}_p${50 | 99}_seconds`} TrafficField
  * @typedef {Record<TrafficField, number | null>} Traffic
  * @typedef {{node?: string, healthy: boolean, headline: string, problems: Problem[], facts?: Fact[] | null,
  *   sections?: Section[], traffic?: Traffic | null}} Snapshot
@@ -21,7 +21,11 @@ const getElement = (/** @type {string} */ id) => /** @type {HTMLElement} */ (doc
 
 /** @type {{id: string, scale: number, series: {field: TrafficField, label: string, className: string}[]}[]} */
 const PLOT_DEFINITIONS = [
-  { id: "calls", scale: 1, series: [{ field: "reads", label: "reads", className: "reads" }, { field: "writes", label: "writes", className: "writes" }] },
+  { id: "calls", scale: 1, series: [
+    { field: "reads", label: "reads", className: "reads" },
+    { field: "writes", label: "writes", className: "writes" },
+    { field: "other_calls", label: "other", className: "other" },
+  ] },
   { id: "errors", scale: 1, series: [{ field: "refused", label: "throttled", className: "warning" }, { field: "failed", label: "failed", className: "unhealthy" }] },
   { id: "latency", scale: 1000, series: [
     { field: "read_p99_seconds", label: "read p99", className: "reads" },

@@ -69,10 +69,11 @@ func (p *Peers) Refresh(ctx context.Context) error {
 		var others []*Peer
 		for _, row := range results[0].Rows {
 			address := string(row.Key[len(prefix):])
-			if address == p.address || len(row.Value) != heartbeatSize || row.Value[0] != heartbeatVersion {
+			age, ok := getHeartbeatAge(row.Value, now)
+			if address == p.address || !ok {
 				continue
 			}
-			if age := now - time.Duration(binary.BigEndian.Uint64(row.Value[1:])); age < heartbeatTimeout {
+			if age < heartbeatTimeout {
 				others = append(others, p.getOrCreatePeer(address))
 			} else if age > heartbeatRetention {
 				transaction.Write(kv.Clear(row.Key).WithoutConflict())
@@ -106,16 +107,26 @@ func (p *Peers) ClearHeartbeat(ctx context.Context) error {
 	})
 }
 
-// ListAddresses returns the peer address of each API node that runs, or that died within heartbeatRetention.
-func ListAddresses(ctx context.Context, store kv.Store) (addresses []string, err error) {
+// getHeartbeatAge returns false for a value of another format.
+func getHeartbeatAge(value []byte, now time.Duration) (age time.Duration, ok bool) {
+	if len(value) != heartbeatSize || value[0] != heartbeatVersion {
+		return 0, false
+	}
+	return now - time.Duration(binary.BigEndian.Uint64(value[1:])), true
+}
+
+// ReadHeartbeats returns, by peer address, whether each API node still sends heartbeats.
+// A node that has died is included for heartbeatRetention.
+func ReadHeartbeats(ctx context.Context, store kv.Store) (isLive map[string]bool, err error) {
 	prefix := keys.Heartbeat("")
 	err = kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		result, err := transaction.GetRange(ctx, kv.RangeRead{Range: kv.PrefixRange(prefix)})
-		addresses = nil
+		isLive = map[string]bool{}
 		for _, row := range result.Rows {
-			addresses = append(addresses, string(row.Key[len(prefix):]))
+			age, ok := getHeartbeatAge(row.Value, transaction.At.StoreTime)
+			isLive[string(row.Key[len(prefix):])] = ok && age < heartbeatTimeout
 		}
 		return err
 	})
-	return addresses, err
+	return isLive, err
 }
