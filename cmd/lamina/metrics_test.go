@@ -37,7 +37,7 @@ func registerAllMetrics(t *testing.T, registry *prometheus.Registry) {
 	}))
 }
 
-func TestAlertRulesDashboardAndRunbookNameRegisteredMetrics(t *testing.T) {
+func TestAlertRulesDashboardAndManualNameRegisteredMetrics(t *testing.T) {
 	t.Parallel()
 	registry := prometheus.NewRegistry()
 	registerAllMetrics(t, registry)
@@ -46,7 +46,7 @@ func TestAlertRulesDashboardAndRunbookNameRegisteredMetrics(t *testing.T) {
 	createAccount(t, endpoint)
 	requireBalance(t, endpoint)
 	scraped, _ := sendRequest(t, http.MethodGet, laminatest.WaitForLog(t, server.logPath, ` url=(\S+)`)+"/metrics", "", http.Header{})
-	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana-dashboard.json", "../../docs/operate/operations.md"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana-dashboard.json", "../../docs/operate/monitoring.md"} {
 		matches := regexp.MustCompile(`(lamina_\w+?)(?:_bucket|_count)?\b`).FindAllStringSubmatch(laminatest.ReadFile(t, path), -1)
 		if len(matches) == 0 {
 			t.Errorf("%s names no metric", path)
