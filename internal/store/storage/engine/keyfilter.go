@@ -4,27 +4,35 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/greatroar/blobloom"
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
-	// A filter gets 1 / filterDivisor of the block cache's size.
-	filterDivisor  = 32
 	maxFilterCount = 4
-	// A full filter passes about 1% of the absent keys.
-	minBitsPerKey   = 10
-	filterHashCount = 6
+	// A new filter gets 1 / classToFilterRatio of its class's table files, which leaves room for growth.
+	classToFilterRatio = 8
+	minFilterBytes     = 1 << 20
+	// A filter is full at bitsPerKey, where it passes about 1% of the absent keys. One that
+	// cannot be larger is kept down to minBitsPerKey, where it still stops five in six.
+	bitsPerKey      = 10
+	minBitsPerKey   = 4
+	filterHashCount = 4
 	// A read of an absent key costs about as much as scanning scanBytesPerAbsentRead
 	// of table files. A filter is built once such reads have cost more than its scan.
 	scanBytesPerAbsentRead = 4 << 10
 	minAbsentReadCount     = 256
 	// A class with over maxBytesPerKey of table files for each key that fits is not scanned.
-	maxBytesPerKey = 128
+	maxBytesPerKey = 512
+	// After each keysPerScanStep, a scan pauses for scanPauseRatio times the step's duration.
+	keysPerScanStep = 16 << 10
+	scanPauseRatio  = 2
 )
 
 // keyFilter is a Bloom filter of all keys of one class in Pebble. A class is a first
@@ -33,6 +41,7 @@ const (
 type keyFilter struct {
 	class  byte
 	hashes *blobloom.SyncFilter
+	size   int64
 	// remainingCount is the number of further keys that fit. It is negative if the filter must be dropped.
 	remainingCount atomic.Int64
 	// isComplete means that the keys from before the filter's creation are all added.
@@ -70,9 +79,16 @@ func (f *keyFilter) addSnapshot(ctx context.Context, base *Snapshot) (hasSucceed
 	if err != nil {
 		return false
 	}
-	hasKey := iterator.First()
-	for ; hasKey && ctx.Err() == nil && f.remainingCount.Load() >= 0; hasKey = iterator.Next() {
+	hasKey, stepStart := iterator.First(), time.Now()
+	for count := 1; hasKey && f.remainingCount.Load() >= 0; count++ {
 		f.addKey(iterator.Key())
+		if count%keysPerScanStep == 0 {
+			if !wait.Sleep(ctx, scanPauseRatio*time.Since(stepStart)) {
+				break
+			}
+			stepStart = time.Now()
+		}
+		hasKey = iterator.Next()
 	}
 	return iterator.Close() == nil && !hasKey // Pebble reports corruption to its event listener
 }
@@ -97,6 +113,8 @@ type keyFilters struct {
 	maintained filterList
 	// absentReadCounts counts by class the reads that found nothing and had no filter.
 	absentReadCounts [256]atomic.Int64
+	// overflowBytes is the size at which a scan has found that a class has too many keys, or 0.
+	overflowBytes [256]atomic.Int64
 }
 
 // listComplete drops the full filters, and returns those that hold every stored key of their class.
@@ -113,27 +131,49 @@ func (k *keyFilters) listComplete() (complete filterList) {
 
 // updateFilters ends a change, and starts to build the filters that have become worth their scan.
 func (db *DB) updateFilters() {
-	k, bitCount := &db.filters, 8*db.config.Sizes.CacheBytes/filterDivisor
+	k := &db.filters
 	for class := range kv.MaxKey[0] {
 		readCount := k.absentReadCounts[class].Load()
 		if readCount < minAbsentReadCount || len(k.maintained) == maxFilterCount || k.maintained.findFilter([]byte{class}) != nil {
 			continue
 		}
-		size, err := db.tree.EstimateDiskUsage([]byte{class}, []byte{class + 1})
-		if err != nil || int64(size) > min(readCount*scanBytesPerAbsentRead, bitCount/minBitsPerKey*maxBytesPerKey) {
+		estimate, err := db.tree.EstimateDiskUsage([]byte{class}, []byte{class + 1})
+		classBytes, overflowBytes := int64(estimate), k.overflowBytes[class].Load()
+		if err != nil || classBytes > readCount*scanBytesPerAbsentRead || (overflowBytes > 0 && classBytes > overflowBytes*3/4) {
 			continue
 		}
-		f := &keyFilter{class: class, hashes: blobloom.NewSync(uint64(bitCount), filterHashCount)}
-		f.remainingCount.Store(bitCount / minBitsPerKey)
+		filterBytes, keyCount := k.chooseFilterSize(classBytes, db.config.Sizes.FilterBytes)
+		if keyCount <= 0 || classBytes > keyCount*maxBytesPerKey {
+			continue
+		}
+		f := &keyFilter{class: class, hashes: blobloom.NewSync(uint64(8*filterBytes), filterHashCount), size: filterBytes}
+		f.remainingCount.Store(keyCount)
 		k.maintained = append(k.maintained, f)
 		base := db.AcquireSnapshot()
 		db.workers.Go(func() {
 			defer base.Release()
 			if f.addSnapshot(db.background, base) {
 				f.isComplete.Store(true)
-			} else {
-				f.remainingCount.Store(-1)
+				return
 			}
+			if f.remainingCount.Load() < 0 {
+				k.overflowBytes[class].Store(classBytes)
+			}
+			f.remainingCount.Store(-1)
 		})
 	}
+}
+
+// chooseFilterSize returns the size and capacity of a new filter. It gets at most half of budgetBytes.
+func (k *keyFilters) chooseFilterSize(classBytes, budgetBytes int64) (filterBytes, keyCount int64) {
+	freeBytes := budgetBytes
+	for _, f := range k.maintained {
+		freeBytes -= f.size
+	}
+	maxBytes := min(budgetBytes/2, freeBytes)
+	filterBytes = max(classBytes/classToFilterRatio, minFilterBytes)
+	if filterBytes < maxBytes {
+		return filterBytes, 8 * filterBytes / bitsPerKey
+	}
+	return maxBytes, 8 * maxBytes / minBitsPerKey
 }

@@ -14,7 +14,9 @@ import (
 func TestKeyFilterHidesNoRowWhileItIsBuiltAndRebuilt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const keysPerRound, liveRoundCount = 500, 3
-		db, err := tryOpenTestDB(t, vfs.NewMem(), NewSizes(512<<10, 0))
+		sizes := NewSizes(512<<10, 0)
+		sizes.FilterBytes = 6 << 10
+		db, err := tryOpenTestDB(t, vfs.NewMem(), sizes)
 		requireNoError(t, err)
 		expectRound := func(base *Snapshot, round int, expected bool) {
 			for index := 0; round >= 0 && index < keysPerRound; index++ {
@@ -48,6 +50,28 @@ func TestKeyFilterHidesNoRowWhileItIsBuiltAndRebuilt(t *testing.T) {
 		}
 		if len(usedFilters) < 3 {
 			t.Errorf("reads used %d filters, expected at least 3", len(usedFilters))
+		}
+	})
+}
+
+func TestClassWithTooManyKeysIsScannedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sizes := newTestSizes()
+		sizes.FilterBytes = 256
+		db, err := tryOpenTestDB(t, vfs.NewMem(), sizes)
+		requireNoError(t, err)
+		db.flushMutations(newSets('t', 0, 0, 600)...)
+		scanCount := 0
+		for range 5 {
+			for index := range minAbsentReadCount {
+				db.hasKey(getKey('t', 1, index))
+			}
+			db.flushMutations()
+			scanCount += len(db.filters.maintained)
+			synctest.Wait()
+		}
+		if scanCount != 1 {
+			t.Errorf("%d scans, expected 1", scanCount)
 		}
 	})
 }

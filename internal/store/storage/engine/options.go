@@ -22,7 +22,8 @@ const (
 	// maxFileBytes keeps a table's filter, which is read whole, and the span of its damage small.
 	maxFileBytes = 32 << 20
 	// Each level is levelRatio times the one above it.
-	levelRatio = 5
+	levelRatio    = 5
+	filterDivisor = 6
 	// maxRunsPerFlush bounds the run files of a full buffer, each of which costs a sync.
 	maxRunsPerFlush = 1024
 	// Files shrink to 1 / diskToFileRatio of a small disk, so that a compaction fits in its reserve.
@@ -36,6 +37,8 @@ type Sizes struct {
 	// BufferBytes is the size at which the caller should flush a write buffer.
 	BufferBytes int
 	CacheBytes  int64
+	// FilterBytes bounds the key filters together. It is in addition to the memory budget.
+	FilterBytes int64
 	// BaseLevelBytes is the target size of the level that level 0 is compacted into.
 	BaseLevelBytes int64
 	// FileBytes is the target size of a flushed table. It doubles with each level, up to MaxFileBytes.
@@ -54,6 +57,7 @@ func NewSizes(memoryBytes int64, phase int) Sizes {
 	return Sizes{
 		BufferBytes:    int(bufferBytes),
 		CacheBytes:     max(memoryBytes-2*bufferBytes, memoryBytes/2),
+		FilterBytes:    memoryBytes / filterDivisor,
 		BaseLevelBytes: bufferBytes * 3 / 2,
 		FileBytes:      max(bufferBytes/bufferToFileRatio, minFlushedFileBytes),
 		MaxFileBytes:   maxFileBytes,
