@@ -50,8 +50,8 @@ func discardRanges(ctx context.Context, command *cobra.Command, connection *stor
 	if len(ranges) == 0 {
 		return fmt.Errorf("no lost range has all its replicas on %s; `lamina status` lists the ranges with no current replica", strings.Join(request.NodeNames, ", "))
 	}
-	for _, lost := range ranges {
-		command.Printf("Range from key prefix %s, on %s\n", cmp.Or(lost.BeginPrefix, "(first)"), strings.Join(lost.Replicas, " "))
+	for _, lost := range newCollector(connection, nil, nil).NameRanges(ctx, ranges) {
+		command.Printf("Range from key prefix %s, on %s: %s\n", cmp.Or(lost.BeginPrefix, "(first)"), strings.Join(lost.Replicas, " "), lost.Content)
 	}
 	if !request.IsConfirmed {
 		return errors.New("nothing was discarded; add --yes to give up the data of these ranges for good")

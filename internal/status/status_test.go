@@ -21,6 +21,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/laminatest"
@@ -298,6 +299,9 @@ func TestTablesConsumersAndHotRangesHaveNames(t *testing.T) {
 		}
 		putItems(100)
 		requireText(c.t, c.collect(), "payments - none seen", "table payments, index by-state of payments, stream of payments and 2 more store-")
+
+		named := c.apiNodes[0].collector.NameRanges(c.t.Context(), []wire.RangeStatus{{BeginPrefix: "10", EndPrefix: "11"}})
+		laminatest.RequireEqual(c.t, "content of the items' range", named[0].Content, "table payments")
 
 		time.Sleep(90 * time.Second)
 		arn := created["TableDescription"].(map[string]any)["LatestStreamArn"]

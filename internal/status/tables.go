@@ -87,6 +87,14 @@ func listNamedSpans(descriptors []*catalog.Table) []namedSpan {
 	return append(append(primary, tokens), secondary...)
 }
 
+// NameRanges says what each of ranges holds. If the catalog cannot be read, it gives their key prefixes.
+func (c *Collector) NameRanges(ctx context.Context, ranges []wire.RangeStatus) []NamedRange {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	current, _ := c.getSchema(ctx) // The catalog may be among ranges.
+	return nameRanges(current, ranges)
+}
+
 // nameRanges falls back on the key prefixes if current is nil.
 func nameRanges(current *schema, ranges []wire.RangeStatus) (named []NamedRange) {
 	for _, keyRange := range ranges {

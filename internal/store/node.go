@@ -23,7 +23,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/store/storage"
-	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -77,13 +76,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
-	if err := engine.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleStorage))); err != nil {
-		return nil, errors.Join(err, lock.Close(), config.Listener.Close())
-	}
-	if err := claimAddress(&config); err != nil {
-		return nil, errors.Join(err, config.Listener.Close(), lock.Close())
-	}
-	if err := raiseDirectoryVersion(config.FS, config.Directory); err != nil {
+	if err := prepareDirectory(&config); err != nil {
 		return nil, errors.Join(err, config.Listener.Close(), lock.Close())
 	}
 	n := &Node{config: config, lock: lock, server: rpc.NewServer(config.Listener), client: rpc.NewClient(config.Dial), stopped: make(chan struct{})}

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/commitlog"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -54,6 +56,22 @@ func hasOlderNode(ctx context.Context, client *rpc.Client, addresses []string) b
 	}
 	calls.Wait()
 	return isFound.Load()
+}
+
+// prepareDirectory makes every check that can refuse a locked directory before it changes
+// anything. The sequencer's log is checked by claimAddress, or else when it is opened.
+func prepareDirectory(config *Config) error {
+	err := errors.Join(
+		engine.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleStorage))),
+		commitlog.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleLog))),
+	)
+	if err != nil {
+		return err
+	}
+	if err := claimAddress(config); err != nil {
+		return err
+	}
+	return raiseDirectoryVersion(config.FS, config.Directory)
 }
 
 // raiseDirectoryVersion must precede every write in a current format to a locked

@@ -5,15 +5,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/durable"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
@@ -94,19 +98,60 @@ func digestFiles(t *testing.T, disk vfs.FS, directory string) map[string]string 
 	return digests
 }
 
-func TestNodeRefusesNewerDirectoryAndChangesNothing(t *testing.T) {
-	runForEachRelease(t, "cluster", func(t *testing.T, directory string, _ transcript) {
-		disk := extractCluster(t, directory)[0]
-		clusterID := readIdentity(t, disk).ClusterID
-		// A later release may have dropped a subdirectory.
-		laminatest.RequireNoError(t, disk.RemoveAll(dataDirectory+"/log"))
-		identity := fmt.Appendf(nil, `{"format_version":99,"cluster_id":%q,"name":"store-0"}`, clusterID)
+// editFirstFile rewrites the first file in a role's directory.
+func editFirstFile(t *testing.T, disk vfs.FS, role wire.Role, edit func(content []byte)) {
+	names, err := disk.List(storetest.GetRoleDirectory(role))
+	laminatest.RequireNoError(t, err)
+	name := path.Join(storetest.GetRoleDirectory(role), slices.Min(names))
+	content := readDiskFile(t, disk, name)
+	edit(content)
+	laminatest.RequireNoError(t, durable.WriteFile(disk, name, content))
+}
+
+// newerFormats give one part of a data directory the version 99, with valid checksums.
+var newerFormats = map[string]func(t *testing.T, disk vfs.FS){
+	"directory": func(t *testing.T, disk vfs.FS) {
+		identity := fmt.Appendf(nil, `{"format_version":99,"cluster_id":%q,"name":"store-0"}`, readIdentity(t, disk).ClusterID)
 		laminatest.RequireNoError(t, durable.WriteFile(disk, dataDirectory+"/node.json", identity))
-		before := digestFiles(t, disk, dataDirectory)
-		if _, err := openNode(disk, simnet.New(1), clusterID, 0); err == nil || !strings.Contains(err.Error(), "format version 99") {
-			t.Fatalf("opening a directory of version 99 returned %v", err)
+		// A later release may have dropped a subdirectory.
+		laminatest.RequireNoError(t, disk.RemoveAll(storetest.GetRoleDirectory(wire.RoleLog)))
+	},
+	"commit log": func(t *testing.T, disk vfs.FS) {
+		editFirstFile(t, disk, wire.RoleLog, func(segment []byte) {
+			segment[4] = 99
+			binary.LittleEndian.PutUint32(segment[16:], crc32.ChecksumIEEE(segment[:16]))
+		})
+	},
+	"sequencer log": func(t *testing.T, disk vfs.FS) {
+		editFirstFile(t, disk, wire.RoleSequencer, func(segment []byte) {
+			segment[16] = 99
+			frameEnd := 33 + binary.LittleEndian.Uint32(segment[12:])
+			binary.LittleEndian.PutUint64(segment[4:], xxh3.Hash(segment[12:frameEnd]))
+		})
+	},
+	"storage": func(t *testing.T, disk vfs.FS) {
+		laminatest.RequireNoError(t, durable.WriteFile(disk, storetest.GetRoleDirectory(wire.RoleStorage)+"/marker.format-version.000099.099", nil))
+	},
+}
+
+func TestNodeRefusesNewerFormatsAndChangesNothing(t *testing.T) {
+	runForEachRelease(t, "cluster", func(t *testing.T, directory string, _ transcript) {
+		for name, raiseVersion := range newerFormats {
+			disk := extractCluster(t, directory)[0]
+			clusterID := readIdentity(t, disk).ClusterID
+			raiseVersion(t, disk)
+			before := digestFiles(t, disk, dataDirectory)
+			node, err := openNode(disk, simnet.New(1), clusterID, 0)
+			if err == nil {
+				err = node.Close()
+			}
+			if err == nil || !strings.Contains(err.Error(), "99") || !strings.Contains(err.Error(), "run a newer release") {
+				t.Errorf("opening a %s of version 99 returned %v", name, err)
+			}
+			if after := digestFiles(t, disk, dataDirectory); !maps.Equal(after, before) {
+				t.Errorf("refusing a %s of version 99 changed the files from %v to %v", name, before, after)
+			}
 		}
-		laminatest.RequireEqual(t, "files", digestFiles(t, disk, dataDirectory), before)
 	})
 }
 

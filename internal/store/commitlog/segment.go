@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
 
@@ -68,11 +67,12 @@ func (s *segment) scanRecords(visit func(*wire.Batch, location)) (damageOffset i
 	if err != nil {
 		return -1, err
 	}
+	hasHeader, err := checkHeader(content)
+	if err != nil {
+		return -1, err
+	}
 	intactEnd := 0
-	if len(content) >= segmentHeaderSize && binary.LittleEndian.Uint32(content[16:]) == crc32.ChecksumIEEE(content[:16]) {
-		if version := binary.LittleEndian.Uint32(content[4:]); version != formatVersion {
-			return -1, fmt.Errorf("format version %d is not the supported version %d; run a newer release", version, formatVersion)
-		}
+	if hasHeader {
 		intactEnd = segmentHeaderSize
 	}
 	damageOffset = -1
