@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"unsafe"
+
+	"github.com/beacon-ledger/lamina/internal/corruption"
 )
 
 // The binary format is canonical: equal items have equal bytes, and the
@@ -77,7 +79,7 @@ func countUvarintBytes(number uint64) int { return (bits.Len64(number|1) + 6) / 
 func Decode(data []byte) (Item, error) {
 	it, rest, err := DecodePrefix(data)
 	if len(rest) > 0 {
-		return nil, ErrCorrupt
+		return nil, corruption.ErrCorrupt
 	}
 	return it, err
 }
@@ -95,7 +97,7 @@ func DecodePrefixWith(arena *Arena, data []byte, extra Item) (it Item, rest []by
 	input := reader{rest: viewString(data)}
 	count := input.readUvarint()
 	if input.failed || count > uint64(len(input.rest)/minAttributeSize) {
-		return nil, nil, ErrCorrupt
+		return nil, nil, corruption.ErrCorrupt
 	}
 	it = arena.allocateItem(int(count) + len(extra))
 	for range count {
@@ -104,7 +106,7 @@ func DecodePrefixWith(arena *Arena, data []byte, extra Item) (it Item, rest []by
 			it, extra = append(it, extra[0]), extra[1:]
 		}
 		if input.failed || !value.isCanonical(MaxDepth) || (len(it) > 0 && it[len(it)-1].Name >= name) {
-			return nil, nil, ErrCorrupt
+			return nil, nil, corruption.ErrCorrupt
 		}
 		it = append(it, Attribute{name, value})
 	}
@@ -117,7 +119,7 @@ func DecodeValue(data []byte) (v Value, rest []byte, err error) {
 	input := reader{rest: viewString(data)}
 	v = input.readValue()
 	if input.failed || !v.isCanonical(MaxDepth) {
-		return Value{}, nil, ErrCorrupt
+		return Value{}, nil, corruption.ErrCorrupt
 	}
 	return v, data[len(data)-len(input.rest):], nil
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/corruption"
 )
 
 // The bytes are stored, so a change here is a change of the disk format.
@@ -27,7 +29,7 @@ func TestCodecRoundTrip(t *testing.T) {
 		if err != nil || actual == nil || !actual.Equal(expected) || string(rest) != "suffix" {
 			t.Fatalf("%s: decoded %v, rest %q, error %v", AppendJSON(nil, expected), actual, rest, err)
 		}
-		if _, err := Decode(encoded[:random.IntN(len(encoded))]); !errors.Is(err, ErrCorrupt) {
+		if _, err := Decode(encoded[:random.IntN(len(encoded))]); !errors.Is(err, corruption.ErrCorrupt) {
 			t.Fatalf("truncation of %x: error %v", encoded, err)
 		}
 		if value, rest, err := DecodeValue(AppendValue(nil, Map(expected))); err != nil || len(rest) > 0 || value != Map(expected) {
@@ -52,7 +54,7 @@ func TestDecodeRejectsNonCanonicalInput(t *testing.T) {
 		"wrong set member type":  "\x01\x01a\x67\x00",
 		"truncated list element": "\x01\x01a\x5b\x04",
 	} {
-		if _, err := Decode([]byte(encoded)); !errors.Is(err, ErrCorrupt) {
+		if _, err := Decode([]byte(encoded)); !errors.Is(err, corruption.ErrCorrupt) {
 			t.Errorf("%s: error %v", name, err)
 		}
 	}

@@ -1,6 +1,10 @@
 package item
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/beacon-ledger/lamina/internal/corruption"
+)
 
 // A difference is a list of edits in name order, ended by a zero byte. An edit
 // is uvarint(skipCount<<2 | operation): copy skipCount attributes of the base,
@@ -48,7 +52,7 @@ func ApplyDifference(arena *Arena, base Item, data []byte) (target Item, rest []
 	for edit := input.readUvarint(); edit != editEnd; edit = input.readUvarint() {
 		skipCount, operation := edit>>2, edit&3
 		if skipCount > uint64(len(base)) {
-			return nil, nil, ErrCorrupt
+			return nil, nil, corruption.ErrCorrupt
 		}
 		target, base = append(target, base[:skipCount]...), base[skipCount:]
 		var name string
@@ -56,23 +60,23 @@ func ApplyDifference(arena *Arena, base Item, data []byte) (target Item, rest []
 		case operation == editInsert:
 			name = input.readName()
 			if (len(target) > 0 && name <= target[len(target)-1].Name) || (len(base) > 0 && name >= base[0].Name) {
-				return nil, nil, ErrCorrupt
+				return nil, nil, corruption.ErrCorrupt
 			}
 		case operation == editEnd || len(base) == 0:
-			return nil, nil, ErrCorrupt
+			return nil, nil, corruption.ErrCorrupt
 		default:
 			name, base = base[0].Name, base[1:]
 		}
 		if operation != editRemove {
 			value := input.readValue()
 			if !value.isCanonical(MaxDepth) {
-				return nil, nil, ErrCorrupt
+				return nil, nil, corruption.ErrCorrupt
 			}
 			target = append(target, Attribute{name, value})
 		}
 	}
 	if input.failed {
-		return nil, nil, ErrCorrupt
+		return nil, nil, corruption.ErrCorrupt
 	}
 	return append(target, base...), data[len(data)-len(input.rest):], nil
 }

@@ -3,6 +3,8 @@ package item
 import (
 	"errors"
 	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/corruption"
 )
 
 func TestDifferenceRoundTrip(t *testing.T) {
@@ -19,7 +21,7 @@ func TestDifferenceRoundTrip(t *testing.T) {
 		if err != nil || !actual.Equal(expected) || string(rest) != "suffix" {
 			t.Fatalf("%s to %s: result %v, rest %q, error %v", AppendJSON(nil, base), AppendJSON(nil, expected), actual, rest, err)
 		}
-		if _, _, err := ApplyDifference(nil, base, encoded[:random.IntN(len(encoded))]); !errors.Is(err, ErrCorrupt) {
+		if _, _, err := ApplyDifference(nil, base, encoded[:random.IntN(len(encoded))]); !errors.Is(err, corruption.ErrCorrupt) {
 			t.Fatalf("truncation of %x: error %v", encoded, err)
 		}
 	}

@@ -1,12 +1,8 @@
 package item
 
 import (
-	"errors"
 	"fmt"
 )
-
-// ErrCorrupt means that stored bytes are not a canonical encoding.
-var ErrCorrupt = errors.New("item: corrupt encoding")
 
 // InvalidParameterPrefix starts many of DynamoDB's validation messages.
 const InvalidParameterPrefix = "One or more parameter values were invalid: "

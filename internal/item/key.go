@@ -1,6 +1,10 @@
 package item
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/beacon-ledger/lamina/internal/corruption"
+)
 
 // In a key, S and B write 0x00 as 0x01 0x01 and 0x01 as 0x01 0x02, and end with
 // 0x00. N is its payload. No encoding is a prefix of another, so any bytes may
@@ -39,13 +43,13 @@ func DecodeKey(data []byte, keyType Type) (v Value, rest []byte, err error) {
 	if keyType == TypeNumber {
 		length := measureNumber(viewString(data))
 		if length == 0 {
-			return Value{}, nil, ErrCorrupt
+			return Value{}, nil, corruption.ErrCorrupt
 		}
 		return Value{viewString(data[:length]), keyType}, data[length:], nil
 	}
 	end := bytes.IndexByte(data, keyTerminator)
 	if end < 0 {
-		return Value{}, nil, ErrCorrupt
+		return Value{}, nil, corruption.ErrCorrupt
 	}
 	content, err := unescapeKey(data[:end])
 	if err != nil {
@@ -63,7 +67,7 @@ func unescapeKey(escaped []byte) ([]byte, error) {
 		character := escaped[i]
 		if character == keyEscape {
 			if i++; i == len(escaped) || escaped[i]-1 > keyEscape {
-				return nil, ErrCorrupt
+				return nil, corruption.ErrCorrupt
 			}
 			character = escaped[i] - 1
 		}

@@ -1,6 +1,9 @@
 package keys
 
-import "github.com/beacon-ledger/lamina/internal/item"
+import (
+	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/item"
+)
 
 // IndexPrefix returns the prefix of an index's entry keys.
 func IndexPrefix(indexID uint32) []byte { return appendPrefix(nil, classIndexEntry, indexID) }
@@ -50,7 +53,7 @@ func DecodeIndexEntry(dst []item.Value, key []byte, partitionCount int, sortType
 		dst = append(dst, value)
 	}
 	if err != nil {
-		return nil, ErrCorrupt
+		return nil, corruption.ErrCorrupt
 	}
 	return dst, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -52,7 +53,7 @@ func DecodeItem(key []byte, sortType item.Type) (partition, sort item.Value, err
 		sort, rest, err = item.DecodeKey(rest, sortType)
 	}
 	if err != nil || len(rest) > 0 {
-		return item.Value{}, item.Value{}, ErrCorrupt
+		return item.Value{}, item.Value{}, corruption.ErrCorrupt
 	}
 	return partition, sort, nil
 }

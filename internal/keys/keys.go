@@ -7,7 +7,8 @@ package keys
 
 import (
 	"encoding/binary"
-	"errors"
+
+	"github.com/beacon-ledger/lamina/internal/corruption"
 )
 
 // Stored format: these, and every other constant and hash function in this package.
@@ -22,9 +23,6 @@ const (
 	classTokenResult    = 0x17
 	classSchemaConflict = 0x18
 )
-
-// ErrCorrupt means that a stored key does not have the layout of its class.
-var ErrCorrupt = errors.New("keys: corrupt key")
 
 // hashSize is the length of the hash that precedes partition values.
 const hashSize = 4
@@ -41,5 +39,5 @@ func skipPrefix(key []byte, fixedSize int) ([]byte, error) {
 			return key[1+idSize+fixedSize:], nil
 		}
 	}
-	return nil, ErrCorrupt
+	return nil, corruption.ErrCorrupt
 }

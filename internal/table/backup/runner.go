@@ -14,7 +14,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
-	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -109,7 +109,7 @@ var (
 
 // isPermanent reports whether err fails an operation. Any other error is retried, on any node.
 func isPermanent(err error) bool {
-	for _, permanent := range []error{archive.ErrDamaged, record.ErrCorrupt, record.ErrMissingChunk, item.ErrCorrupt, keys.ErrCorrupt, catalog.ErrTableNotFound, errClusterRestored} {
+	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errClusterRestored} {
 		if errors.Is(err, permanent) {
 			return true
 		}

@@ -133,7 +133,7 @@ func (c *Cache) resolveTable(ctx context.Context, at kv.ReadVersion, tableName s
 			return newest.table, nil
 		}
 	}
-	table, err := decodeTable(encoded)
+	table, err := decodeTable(tableName, encoded)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -17,11 +19,14 @@ var ErrValueTooLarge = errors.New("catalog: value too large")
 // DecodeValue parses a value that WriteValue stored.
 func DecodeValue[T any](encoded []byte) (*T, error) {
 	value := new(T)
-	if len(encoded) == 0 || encoded[0] != formatVersion {
-		return nil, fmt.Errorf("catalog: stored %T does not have format version %d", value, formatVersion)
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("empty %T: %w", value, corruption.ErrCorrupt)
+	}
+	if encoded[0] != formatVersion {
+		return nil, fmt.Errorf("%T: %w", value, corruption.NewVersionError(int(encoded[0])))
 	}
 	if err := json.Unmarshal(encoded[1:], value); err != nil {
-		return nil, fmt.Errorf("catalog: decode %T: %w", value, err)
+		return nil, fmt.Errorf("%T: %w: %w", value, corruption.ErrCorrupt, err)
 	}
 	return value, nil
 }
@@ -44,7 +49,8 @@ func ReadValue[T any](ctx context.Context, transaction *kv.Transaction, key []by
 	if err != nil || values[0] == nil {
 		return nil, err
 	}
-	return DecodeValue[T](values[0])
+	value, err := DecodeValue[T](values[0])
+	return value, keys.LocateError(err, key)
 }
 
 // ReadValues scans a range and decodes its values.
@@ -55,8 +61,9 @@ func ReadValues[T any](ctx context.Context, transaction *kv.Transaction, read kv
 	}
 	values := make([]*T, len(result.Rows))
 	for i, row := range result.Rows {
-		if values[i], err = DecodeValue[T](row.Value); err != nil {
-			return nil, err
+		values[i], err = DecodeValue[T](row.Value)
+		if err != nil {
+			return nil, keys.LocateError(err, row.Key)
 		}
 	}
 	return values, nil

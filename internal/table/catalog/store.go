@@ -11,13 +11,13 @@ import (
 // ErrTableNotFound means that no table has the name at the version read.
 var ErrTableNotFound = errors.New("catalog: table not found")
 
-func decodeTable(encoded []byte) (*Table, error) {
+func decodeTable(tableName string, encoded []byte) (*Table, error) {
 	if encoded == nil {
 		return nil, ErrTableNotFound
 	}
 	table, err := DecodeValue[Table](encoded)
 	if err != nil {
-		return nil, err
+		return nil, keys.LocateError(err, keys.TableDescriptor(tableName))
 	}
 	table.ConflictKey = keys.SchemaConflict(table.ID)
 	return table, nil
@@ -29,7 +29,7 @@ func Read(ctx context.Context, transaction *kv.Transaction, tableName string) (*
 	if err != nil {
 		return nil, err
 	}
-	return decodeTable(values[0])
+	return decodeTable(tableName, values[0])
 }
 
 // List returns up to limit descriptors (all, if limit is 0) in name order,

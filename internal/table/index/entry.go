@@ -11,9 +11,9 @@
 package index
 
 import (
-	"errors"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -27,9 +27,6 @@ const (
 	formatPointer = 0x11
 	formatTrailer = 0x20
 )
-
-// ErrCorrupt means that a stored entry is malformed or has an unknown version.
-var ErrCorrupt = errors.New("index: corrupt entry")
 
 // Entry is the stored form of one item in one index.
 type Entry = kv.Row
@@ -122,7 +119,7 @@ func decodeEntryValue(value []byte) (nonKey item.Item, isPointer bool, err error
 		}
 		return nonKey, false, record.ApplyNamedTrailer(trailer, nonKey, false)
 	default:
-		return nil, false, ErrCorrupt
+		return nil, false, corruption.NewVersionError(int(value[0] >> 4))
 	}
 }
 
@@ -178,12 +175,15 @@ func (d *Decoder) DecodeEntry(entry Entry) (attributes item.Item, isPointer bool
 	var valueBuffer [maxEntryKeyAttributes]item.Value
 	values, err := keys.DecodeIndexEntry(valueBuffer[:0], entry.Key, d.partitionCount, d.sortTypes[:d.sortCount])
 	if err != nil || len(values) != d.keyCount {
-		return nil, false, ErrCorrupt
+		return nil, false, keys.LocateError(corruption.ErrCorrupt, entry.Key)
 	}
 	var keyBuffer [maxEntryKeyAttributes]item.Attribute
 	for rank, i := range d.nameOrder[:d.keyCount] {
 		keyBuffer[rank] = item.Attribute{Name: d.keyNames[i], Value: values[i]}
 	}
 	nonKey, isPointer, err := decodeEntryValue(entry.Value)
-	return record.Merge(keyBuffer[:d.keyCount], nonKey), isPointer, err
+	if err != nil {
+		return nil, false, keys.LocateError(err, entry.Key)
+	}
+	return record.Merge(keyBuffer[:d.keyCount], nonKey), isPointer, nil
 }

@@ -132,7 +132,7 @@ func clearDroppedChunks(transaction *kv.Transaction, entries []kv.Row) error {
 	for _, entry := range entries {
 		dropped, err := record.DecodeDroppedChunks(entry.Value)
 		if err != nil {
-			return err
+			return keys.LocateError(err, entry.Key)
 		}
 		for _, key := range append(dropped.ChunkKeys, entry.Key) {
 			transaction.Write(kv.Clear(key).WithoutConflict())

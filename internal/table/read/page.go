@@ -2,10 +2,12 @@ package read
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -269,8 +271,9 @@ func (p *pageReader) decodeRows(ctx context.Context, rows []kv.Row) ([]record.Im
 		if images[i].Exists() {
 			continue
 		}
-		if images[i], fetched = fetched[0], fetched[1:]; !images[i].Exists() {
-			return nil, index.ErrCorrupt
+		images[i], fetched = fetched[0], fetched[1:]
+		if !images[i].Exists() {
+			return nil, keys.LocateError(fmt.Errorf("%w: its item is missing", corruption.ErrCorrupt), rows[i].Key)
 		}
 	}
 	return images, nil

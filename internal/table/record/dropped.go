@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -39,12 +40,15 @@ func AppendDroppedChunks(mutations []kv.Mutation, tableID uint32, before, after 
 // DecodeDroppedChunks parses the value of a queue entry.
 func DecodeDroppedChunks(value []byte) (DroppedChunks, error) {
 	const headerSize = 9
-	if len(value) < headerSize || value[0] != formatVersion {
-		return DroppedChunks{}, ErrCorrupt
+	if len(value) < headerSize {
+		return DroppedChunks{}, corruption.ErrCorrupt
+	}
+	if value[0] != formatVersion {
+		return DroppedChunks{}, corruption.NewVersionError(int(value[0]))
 	}
 	dropped, rest, err := decodeChunkList(nil, value[headerSize:])
 	if err != nil || len(rest) > 0 {
-		return DroppedChunks{}, ErrCorrupt
+		return DroppedChunks{}, corruption.ErrCorrupt
 	}
 	return DroppedChunks{time.Duration(binary.BigEndian.Uint64(value[1:])), dropped.AppendChunkKeys(nil)}, nil
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 )
@@ -118,18 +119,18 @@ func (m *Image) appendChunkList(dst []byte) []byte {
 func decodeChunkList(inline item.Item, data []byte) (image Image, rest []byte, err error) {
 	count, size := binary.Uvarint(data)
 	if size <= 0 {
-		return Image{}, nil, ErrCorrupt
+		return Image{}, nil, corruption.ErrCorrupt
 	}
 	if data = data[size:]; count == 0 {
 		return NewInlineImage(inline), data, nil
 	}
 	if len(data) < chunkSummarySize {
-		return Image{}, nil, ErrCorrupt
+		return Image{}, nil, corruption.ErrCorrupt
 	}
 	chunks := &chunkList{size: int(binary.BigEndian.Uint32(data)), names: nameFilter(binary.BigEndian.Uint64(data[4:]))}
 	data = data[chunkSummarySize:]
 	if chunks.size > item.MaxSize || count > uint64(len(data)) || 1+int(data[0])+int(count)*chunkIDSize > len(data) {
-		return Image{}, nil, ErrCorrupt
+		return Image{}, nil, corruption.ErrCorrupt
 	}
 	prefixEnd := 1 + int(data[0])
 	chunks.keyPrefix, chunks.ids = data[1:prefixEnd], make([]uint64, count)

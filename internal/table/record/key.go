@@ -45,7 +45,7 @@ func DecodeKey(dst item.Item, table *catalog.Table, key []byte) (item.Item, erro
 	partition.Value, sort.Value, err = keys.DecodeItem(key, sortType)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, keys.LocateError(err, key)
 	case sortType == item.TypeMissing:
 		return append(dst, partition), nil
 	case partition.Name < sort.Name:

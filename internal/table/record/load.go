@@ -3,19 +3,20 @@ package record
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 // ErrMissingChunk means that an image refers to a chunk that is not stored.
-var ErrMissingChunk = errors.New("record: missing chunk")
+var ErrMissingChunk = fmt.Errorf("%w: a chunk is missing", corruption.ErrCorrupt)
 
 // Load sets Item in each of images that lacks it, with at most one store read.
 func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Image) error {
@@ -51,11 +52,11 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 		return err
 	}
 	if i := slices.IndexFunc(values, func(value []byte) bool { return value == nil }); i >= 0 {
-		return fmt.Errorf("%w: key %x", ErrMissingChunk, chunkKeys[i])
+		return keys.LocateError(ErrMissingChunk, chunkKeys[i])
 	}
 	for _, list := range lists {
 		if err := list.decodeValues(values[:len(list.ids)]); err != nil {
-			return err
+			return keys.LocateError(err, list.keyPrefix)
 		}
 		values = values[len(list.ids):]
 	}
@@ -73,7 +74,7 @@ func (l *chunkList) decodeValues(values [][]byte) (err error) {
 	for _, value := range values {
 		size, err := s2.DecodedLen(value)
 		if err != nil || size > kv.MaxValueSize {
-			return ErrCorrupt
+			return corruption.ErrCorrupt
 		}
 		totalSize += size
 	}
@@ -81,7 +82,7 @@ func (l *chunkList) decodeValues(values [][]byte) (err error) {
 	l.contents = make([][]byte, len(values))
 	for i, offset := 0, 0; i < len(values); i++ {
 		if l.contents[i], err = s2.Decode(encoded[offset:], values[i]); err != nil {
-			return ErrCorrupt
+			return corruption.ErrCorrupt
 		}
 		offset += len(l.contents[i])
 	}

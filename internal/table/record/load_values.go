@@ -1,8 +1,9 @@
 package record
 
 import (
-	"fmt"
 	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
 )
 
 // LoadFrom is Load for one image whose chunks are not in a store. getValues is like kv.Store.Get.
@@ -13,10 +14,10 @@ func LoadFrom(getValues func(chunkKeys [][]byte) ([][]byte, error), image *Image
 		return err
 	}
 	if i := slices.IndexFunc(values, func(value []byte) bool { return value == nil }); i >= 0 {
-		return fmt.Errorf("%w: key %x", ErrMissingChunk, chunkKeys[i])
+		return keys.LocateError(ErrMissingChunk, chunkKeys[i])
 	}
 	if err := image.chunks.decodeValues(values); err != nil {
-		return err
+		return keys.LocateError(err, image.chunks.keyPrefix)
 	}
 	image.Item = Merge(image.Inline, image.chunks.attributes)
 	return nil

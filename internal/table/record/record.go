@@ -13,10 +13,10 @@ package record
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -24,9 +24,6 @@ const (
 	formatVersion     = 1
 	formatVersionBits = 3
 )
-
-// ErrCorrupt means that stored bytes are malformed or have an unknown version.
-var ErrCorrupt = errors.New("record: corrupt value")
 
 // IndexBucket is the bucket that holds an item's entry in one index.
 type IndexBucket struct {
@@ -70,36 +67,47 @@ func (r *Record) AppendHead(dst []byte, table *catalog.Table) []byte {
 // Decode parses the head stored under key; a nil head gives the zero Record.
 // If the item has chunks, Item is nil until Load.
 func Decode(table *catalog.Table, key, head []byte) (Record, error) {
-	var decoded Record
 	if head == nil {
-		return decoded, nil
-	}
-	header, size := binary.Uvarint(head)
-	if size <= 0 || header&(1<<formatVersionBits-1) != formatVersion {
-		return decoded, fmt.Errorf("%w: head does not have format version %d", ErrCorrupt, formatVersion)
-	}
-	head = head[size:]
-	for range header >> formatVersionBits {
-		indexID, size := binary.Uvarint(head)
-		if size <= 0 || size == len(head) {
-			return Record{}, ErrCorrupt
-		}
-		decoded.Buckets = append(decoded.Buckets, IndexBucket{uint32(indexID), head[size]})
-		head = head[size+1:]
+		return Record{}, nil
 	}
 	var buffer [2]item.Attribute
 	keyAttributes, err := DecodeKey(buffer[:0], table, key)
 	if err != nil {
 		return Record{}, err
 	}
+	decoded, err := decodeHead(head, keyAttributes)
+	if err != nil {
+		return Record{}, keys.LocateError(err, key)
+	}
+	return decoded, nil
+}
+
+func decodeHead(head []byte, keyAttributes item.Item) (decoded Record, err error) {
+	header, size := binary.Uvarint(head)
+	if size <= 0 {
+		return Record{}, corruption.ErrCorrupt
+	}
+	if version := int(header & (1<<formatVersionBits - 1)); version != formatVersion {
+		return Record{}, corruption.NewVersionError(version)
+	}
+	head = head[size:]
+	for range header >> formatVersionBits {
+		indexID, size := binary.Uvarint(head)
+		if size <= 0 || size == len(head) {
+			return Record{}, corruption.ErrCorrupt
+		}
+		decoded.Buckets = append(decoded.Buckets, IndexBucket{uint32(indexID), head[size]})
+		head = head[size+1:]
+	}
 	inline, rest, err := item.DecodePrefixWith(nil, head, keyAttributes)
 	if err != nil {
 		return Record{}, err
 	}
-	if decoded.Image, rest, err = decodeChunkList(inline, rest); err != nil || ApplyTrailer(rest, decoded.Item, nil) != nil {
-		return Record{}, ErrCorrupt
+	decoded.Image, rest, err = decodeChunkList(inline, rest)
+	if err != nil {
+		return Record{}, err
 	}
-	return decoded, nil
+	return decoded, ApplyTrailer(rest, decoded.Item, nil)
 }
 
 // Merge returns a new item with the attributes of a and b, whose names differ.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -65,7 +66,7 @@ func ApplyTrailer(trailer []byte, newItem, oldItem item.Item) error {
 	}
 	shapeEnd := 1 + int(trailer[0])
 	if len(trailer) < shapeEnd {
-		return ErrCorrupt
+		return corruption.ErrCorrupt
 	}
 	shape := trailer[1:shapeEnd]
 	return applyCorrection(shape, trailer[shapeEnd:], newItem, oldItem, func(i int) int { return int(shape[i] >> 1) })
@@ -75,18 +76,18 @@ func ApplyTrailer(trailer []byte, newItem, oldItem item.Item) error {
 // add or, if isOld, before it.
 func ApplyNamedTrailer(trailer []byte, attributes item.Item, isOld bool) error {
 	if len(trailer) == 0 {
-		return ErrCorrupt
+		return corruption.ErrCorrupt
 	}
 	var shape []byte
 	var indexes []int
 	rest := trailer[1:]
 	for range trailer[0] {
 		if len(rest) == 0 {
-			return ErrCorrupt
+			return corruption.ErrCorrupt
 		}
 		nameSize, size := binary.Uvarint(rest[1:])
 		if size <= 0 || nameSize > uint64(len(rest)-1-size) {
-			return ErrCorrupt
+			return corruption.ErrCorrupt
 		}
 		name := rest[1+size:][:nameSize]
 		shape = append(shape, rest[0])
@@ -127,7 +128,7 @@ func applyCorrection(shape, correction []byte, newItem, oldItem item.Item, getIn
 		}
 	}
 	if !ok {
-		return ErrCorrupt
+		return corruption.ErrCorrupt
 	}
 	return nil
 }

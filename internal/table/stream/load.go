@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -60,7 +61,7 @@ func ReadLoadSamples(ctx context.Context, store kv.Store, after, through kv.Vers
 	hashes := map[uint32][]uint16{}
 	for _, row := range results[0].Rows {
 		if len(row.Value) != loadSampleSize || row.Value[0] != formatVersion {
-			return nil, fmt.Errorf("%w: load sample %x", errCorruptRow, row.Key)
+			return nil, fmt.Errorf("%w: load sample %x", corruption.ErrCorrupt, row.Key)
 		}
 		streamID := binary.BigEndian.Uint32(row.Value[1:])
 		hashes[streamID] = append(hashes[streamID], binary.BigEndian.Uint16(row.Value[5:]))

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -159,7 +160,7 @@ func (d *Descriptor) buildPage(ctx context.Context, transaction *kv.Transaction,
 			break
 		}
 		if err := decoder.decodeRow(row); err != nil {
-			return nil, err
+			return nil, keys.LocateError(err, row.Key)
 		}
 	}
 	if err := decoder.loadChunks(ctx, transaction.Store, at.Version); err != nil {

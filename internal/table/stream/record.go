@@ -4,18 +4,16 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
-
-var errCorruptRow = errors.New("stream: corrupt row or unknown format version")
 
 // Record is one change as a consumer sees it.
 type Record struct {
@@ -80,8 +78,11 @@ type recordHeader struct {
 }
 
 func decodeHeader(value []byte) (header recordHeader, rest []byte, err error) {
+	if len(value) > 0 && value[0]>>4 != formatVersion {
+		return header, nil, corruption.NewVersionError(int(value[0] >> 4))
+	}
 	if len(value) < 3 || rowKind(value[0]) < rowInsert || rowKind(value[0]) > rowExpire {
-		return header, nil, errCorruptRow
+		return header, nil, corruption.ErrCorrupt
 	}
 	unixMillis, rest, err := decodeUvarint(value[2:])
 	return recordHeader{rowKind(value[0]), value[1], int64(unixMillis)}, rest, err
@@ -90,7 +91,7 @@ func decodeHeader(value []byte) (header recordHeader, rest []byte, err error) {
 func decodeUvarint(data []byte) (number uint64, rest []byte, err error) {
 	number, size := binary.Uvarint(data)
 	if size <= 0 {
-		return 0, nil, errCorruptRow
+		return 0, nil, corruption.ErrCorrupt
 	}
 	return number, data[size:], nil
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -140,7 +141,7 @@ func (d *Descriptor) ListShards(ctx context.Context, transaction *kv.Transaction
 			shard := shards[len(shards)-1]
 			shard.Children, shard.Last = event.Children, getKeyPosition(row.Key)
 		default:
-			return nil, fmt.Errorf("%w: shard event %x has no opening", errCorruptRow, row.Key)
+			return nil, fmt.Errorf("%w: shard event %x has no opening", corruption.ErrCorrupt, row.Key)
 		}
 	}
 	return shards, nil

@@ -2,9 +2,10 @@ package token
 
 import (
 	"encoding/binary"
-	"errors"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -19,9 +20,6 @@ const (
 	formatVersion1  = 1
 	fingerprintSize = 8
 )
-
-// ErrCorrupt means that a record is malformed or has an unknown version.
-var ErrCorrupt = errors.New("token: corrupt record")
 
 // Origin says when and where the write behind a record happened. Only an explicit
 // token's record of version 2 has one.
@@ -51,6 +49,8 @@ func (t *Token) AppendHeader(dst []byte, origin Origin) []byte {
 // Record is a token's stored result.
 type Record struct {
 	Origin
+	// Key is where the record was found.
+	Key    []byte
 	Result []byte
 	// Copy, unless its Key is nil, stores the record under the token's other digest,
 	// which has none. A replay must commit it before it answers, or a retry that
@@ -69,8 +69,11 @@ func (t *Token) FindRecord(tokenKeys *Keys, values [][]byte) (*Record, error) {
 			continue
 		}
 		record, err := t.decodeRecord(value)
+		if record != nil {
+			record.Key = tokenKeys.Lookup[i]
+		}
 		if err != nil {
-			return record, err
+			return record, keys.LocateError(err, tokenKeys.Lookup[i])
 		}
 		recordedDigests |= 1 << (i % t.digestCount)
 		if found == nil {
@@ -85,18 +88,21 @@ func (t *Token) FindRecord(tokenKeys *Keys, values [][]byte) (*Record, error) {
 }
 
 func (t *Token) decodeRecord(value []byte) (*Record, error) {
-	if len(value) == 0 || (value[0] != formatVersion && value[0] != formatVersion1) {
-		return nil, ErrCorrupt
+	if len(value) == 0 {
+		return nil, corruption.ErrCorrupt
+	}
+	if value[0] != formatVersion && value[0] != formatVersion1 {
+		return nil, corruption.NewVersionError(int(value[0]))
 	}
 	if t.Source != SourceExplicit {
 		return &Record{Result: value[1:]}, nil
 	}
 	if len(value) < 1+fingerprintSize {
-		return nil, ErrCorrupt
+		return nil, corruption.ErrCorrupt
 	}
 	record := &Record{Result: value[1+fingerprintSize:]}
 	if value[0] == formatVersion && !record.consumeOrigin() {
-		return nil, ErrCorrupt
+		return nil, corruption.ErrCorrupt
 	}
 	if binary.BigEndian.Uint64(value[1:]) != t.Fingerprint {
 		return record, ErrMismatch

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
-	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/index"
@@ -157,19 +157,15 @@ func (b *Batch) loadItems(ctx context.Context, itemRows []kv.Row, canSkipChunks 
 	b.loadedBytes += len(chunkKeys) * int(record.DefaultChunkSize)
 
 	store, version := b.Transaction.Store, b.Transaction.At.Version
-	if err := record.Load(ctx, store, version, images...); !isDamage(err) {
+	if err := record.Load(ctx, store, version, images...); !corruption.IsUndecodable(err) {
 		return items, err
 	}
 	for i, image := range images {
-		if err := record.Load(ctx, store, version, image); isDamage(err) {
+		if err := record.Load(ctx, store, version, image); corruption.IsUndecodable(err) {
 			items[i].Err = err
 		} else if err != nil {
 			return nil, err
 		}
 	}
 	return items, nil
-}
-
-func isDamage(err error) bool {
-	return errors.Is(err, record.ErrMissingChunk) || errors.Is(err, record.ErrCorrupt) || errors.Is(err, item.ErrCorrupt)
 }

@@ -66,7 +66,7 @@ func (w *Writer) LookupToken(ctx context.Context, clientToken string) (TokenResu
 			report = TokenResult{Status: TokenNotFound}
 			return err
 		}
-		result, err := w.loadResult(ctx, transaction.At.Version, record.Result)
+		result, err := w.loadResult(ctx, transaction.At.Version, record)
 		if err != nil {
 			return err
 		}

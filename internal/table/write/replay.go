@@ -3,8 +3,10 @@ package write
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
@@ -103,7 +105,11 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 		case err != nil:
 			c.applyEvent(outcome.Stop, err)
 		case found != nil:
-			c.result, err = a.writer.loadResult(ctx, a.at.Version, found.Result)
+			c.result, err = a.writer.loadResult(ctx, a.at.Version, found)
+			if corruption.IsUndecodable(err) { // It must not fail the other calls of a group.
+				c.applyEvent(outcome.Stop, err)
+				continue
+			}
 			if err != nil {
 				return err
 			}
@@ -117,7 +123,8 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 }
 
 // loadResult decodes a token's recorded result and reads what it refers to.
-func (w *Writer) loadResult(ctx context.Context, version kv.Version, encoded []byte) (writeResult, error) {
+func (w *Writer) loadResult(ctx context.Context, version kv.Version, found *token.Record) (writeResult, error) {
+	encoded := found.Result
 	if len(encoded) > 2 && encoded[0] == tagParts {
 		partKeys := make([][]byte, encoded[1])
 		for i := range partKeys {
@@ -128,13 +135,14 @@ func (w *Writer) loadResult(ctx context.Context, version kv.Version, encoded []b
 			return writeResult{}, err
 		}
 		if slices.ContainsFunc(parts, func(part []byte) bool { return part == nil }) {
-			return writeResult{}, token.ErrCorrupt
+			return writeResult{}, keys.LocateError(fmt.Errorf("%w: a part is missing", corruption.ErrCorrupt), found.Key)
 		}
 		encoded = slices.Concat(parts...)
 	}
 	result, err := decodeWriteResult(encoded)
-	if err == nil {
-		err = record.Load(ctx, w.store, version, result.appendUnloadedImages(nil)...)
+	if err != nil {
+		return writeResult{}, keys.LocateError(err, found.Key)
 	}
+	err = record.Load(ctx, w.store, version, result.appendUnloadedImages(nil)...)
 	return result, err
 }

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/consumed"
 	"github.com/beacon-ledger/lamina/internal/table/record"
-	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 const conditionFailedMessage = "The conditional request failed"
@@ -218,7 +218,7 @@ func decodeWriteResult(encoded []byte) (writeResult, error) {
 		case tag == tagTrailer && len(reader.rest) > 0:
 			return result, record.ApplyNamedTrailer(reader.rest[1:], result.attributes.Item, reader.rest[0] == 1)
 		default:
-			reader.err = token.ErrCorrupt
+			reader.err = corruption.ErrCorrupt
 		}
 	}
 	return result, reader.err
@@ -233,7 +233,7 @@ type fieldReader struct {
 func (r *fieldReader) readNumber() int {
 	number, size := binary.Uvarint(r.rest)
 	if size <= 0 || size > binary.MaxVarintLen32 {
-		*r = fieldReader{err: token.ErrCorrupt}
+		*r = fieldReader{err: corruption.ErrCorrupt}
 		return 0
 	}
 	r.rest = r.rest[size:]
@@ -243,7 +243,7 @@ func (r *fieldReader) readNumber() int {
 func (r *fieldReader) readString() string {
 	length := r.readNumber()
 	if length > len(r.rest) {
-		*r = fieldReader{err: token.ErrCorrupt}
+		*r = fieldReader{err: corruption.ErrCorrupt}
 		return ""
 	}
 	text := string(r.rest[:length])
