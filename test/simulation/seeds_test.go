@@ -63,7 +63,7 @@ func TestSeedRange(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
 			command := exec.CommandContext(t.Context(), executable, fmt.Sprintf("-test.run=^TestRandomFaults$/^seed=%d$", seed),
-				fmt.Sprintf("-first-seed=%d", seed), "-test.timeout="+seedTimeout.String(), "-output-directory="+*outputDirectory)
+				fmt.Sprintf("-first-seed=%d", seed), "-events", "-test.timeout="+seedTimeout.String(), "-output-directory="+*outputDirectory)
 			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200")
 			output, err := command.CombinedOutput()
 			if err == nil {

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -29,7 +31,7 @@ const (
 	pollInterval    = 100 * time.Millisecond
 )
 
-var printsEvents = flag.Bool("events", false, "print the event log of passing runs too")
+var printsEvents = flag.Bool("events", false, "print each event at once, so that a passing or panicking run has a log too")
 
 // system is a store with API nodes. One goroutine controls it.
 type system struct {
@@ -47,13 +49,17 @@ type system struct {
 // startSystem must be called in a bubble. The system stops when the test ends.
 func startSystem(t *testing.T, options storetest.Options, apiNodeCount int, config table.Config) *system {
 	var events bytes.Buffer
+	var output io.Writer = &events
+	if *printsEvents {
+		output = os.Stderr
+	}
 	t.Cleanup(func() {
 		time.Sleep(time.Minute) // lets the calls of killed processes time out
-		if t.Failed() || *printsEvents {
+		if t.Failed() && !*printsEvents {
 			t.Logf("event log:\n%s", &events)
 		}
 	})
-	options.Logger = slog.New(slog.NewTextHandler(&events, &slog.HandlerOptions{ReplaceAttr: shortenTime}))
+	options.Logger = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{ReplaceAttr: shortenTime}))
 	s := &system{Cluster: storetest.Start(t, options), t: t, options: options}
 	s.members = slices.Clone(s.Machines)
 	for index := range apiNodeCount {
