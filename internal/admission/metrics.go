@@ -33,7 +33,7 @@ func (g *Gate) registerMetrics(registerer prometheus.Registerer) {
 	}, readLocked(func() float64 { return g.rate }))
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "lamina_api_bulk_refusals_total", Help: "Bulk calls that were refused for lack of memory or of a turn.",
-	}, readLocked(func() float64 { return float64(g.refusalCount) }))
+	}, func() float64 { return float64(g.refusalCount.Load()) })
 	registerer.MustRegister(
 		newUsageCollector(&g.usage.tables, "table", "lamina_api_table_calls_total", "lamina_api_table_cost_bytes_total"),
 		newUsageCollector(&g.usage.accessKeys, "access_key", "lamina_api_access_key_calls_total", "lamina_api_access_key_cost_bytes_total"))

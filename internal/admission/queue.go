@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,7 +33,7 @@ type bulkQueue struct {
 	timer           *time.Timer
 	isShortOfMemory bool
 	use             bulkUse
-	refusalCount    int
+	refusalCount    atomic.Int64
 }
 
 // classQueue is a token bucket with a first-in, first-out queue. A call starts when balance
@@ -60,7 +61,7 @@ type bulkUse struct {
 
 // admitBulk waits until ticket, whose mutex the caller holds, may run with a total cost.
 // Meanwhile it holds usedBytes.
-func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout time.Duration) error {
+func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout time.Duration) (hasStarted bool) {
 	ticket.class = chooseClass(ticket.caller.Priority, total)
 	waiters, waiterBytes := &q.classes[ticket.class].waiters, usedBytes+waiterOverhead
 	queued := &waiter{ticket, total, make(chan struct{})}
@@ -80,12 +81,11 @@ func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout ti
 	}
 	defer q.mutex.Unlock()
 	if ticket.isBulk {
-		return nil
+		return true
 	}
 	waiters.Remove(element)
-	q.refusalCount++
 	q.dispatch()
-	return ErrRefused
+	return false
 }
 
 // dispatch starts the waiting calls that may run. The caller holds q.mutex.
@@ -178,14 +178,18 @@ func (q *bulkQueue) chargeRate(ticket *Ticket, total int64) {
 	}
 }
 
-func (q *bulkQueue) growReservation(ticket *Ticket, total int64) error {
+func (q *bulkQueue) growReservation(ticket *Ticket, total int64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !q.tryReserve(ticket, total, q.maxBytes) {
-		q.refusalCount++
-		return ErrRefused
+	return q.tryReserve(ticket, total, q.maxBytes)
+}
+
+func (q *bulkQueue) refuseUnless(isAdmitted bool) error {
+	if isAdmitted {
+		return nil
 	}
-	return nil
+	q.refusalCount.Add(1)
+	return ErrRefused
 }
 
 // settleReservation ends ticket's execution, and leaves it retainedBytes, even above the limit.

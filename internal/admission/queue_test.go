@@ -101,3 +101,18 @@ func TestCallThatGrowsLargeDelaysNoModerateOne(t *testing.T) {
 		laminatest.RequireEqual(t, "wait of the moderate call", time.Since(start), time.Second*2*SmallCallCost/initialRate)
 	})
 }
+
+func TestCallWithALimitedDelayRunsWhilePacingAllowsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{})
+		gate.setRate(0)
+		work := func(ctx context.Context) error {
+			LimitDelay(ctx, 5*time.Millisecond)
+			return Prepay(ctx, mebibyte)
+		}
+		start := time.Now()
+		laminatest.RequireNoError(t, runCall(gate, Caller{}, work))
+		laminatest.RequireEqual(t, "wait", time.Since(start), 5*time.Millisecond)
+		laminatest.RequireEqual(t, "error with low priority", runCall(gate, Caller{Priority: PriorityLow}, work), ErrRefused)
+	})
+}

@@ -54,6 +54,8 @@ type Ticket struct {
 	isBulk, holdsSmallSlot     bool
 	// isFinished makes later costs free: work that outlives a call has its own bounds.
 	isFinished bool
+	// maxDelay, unless it is 0, is the wait after which the call gets high priority.
+	maxDelay time.Duration
 	// isRateLimited is true if a rate limit refused the call.
 	isRateLimited bool
 	tables        []TableUse
@@ -159,6 +161,16 @@ func SkipPacing(ctx context.Context) {
 	}
 }
 
+// LimitDelay makes the call of ctx skip pacing once it has waited for maxDelay. It is for work
+// that must keep up with the small calls in the long run.
+func LimitDelay(ctx context.Context, maxDelay time.Duration) {
+	if ticket := findTicket(ctx); ticket != nil {
+		ticket.mutex.Lock()
+		defer ticket.mutex.Unlock()
+		ticket.maxDelay = maxDelay
+	}
+}
+
 // reserve covers a total cost. A step waits only if it moves the call to a costlier class,
 // and the call then gives up its reservation. Any other step that finds no memory is
 // refused, because calls that wait while they hold memory could wait for each other.
@@ -170,7 +182,7 @@ func (t *Ticket) reserve(total, usedBytes int64) error {
 		t.gate.settleReservation(t, 0)
 		t.reserved = 0
 	case t.isBulk:
-		return t.gate.growReservation(t, total)
+		return t.gate.refuseUnless(t.gate.growReservation(t, total))
 	case total <= SmallCallCost && t.caller.Priority != PriorityLow:
 		return nil
 	}
@@ -181,7 +193,13 @@ func (t *Ticket) reserve(total, usedBytes int64) error {
 	}
 	// Without the jitter, calls that arrived together would be refused and retried together for good.
 	timeout -= time.Duration(rand.Float64() * float64(timeout) / 3)
-	return t.gate.admitBulk(t, total, usedBytes, timeout)
+	if t.maxDelay > 0 && t.maxDelay < timeout && t.caller.Priority == PriorityNormal {
+		if t.gate.admitBulk(t, total, usedBytes, t.maxDelay) {
+			return nil
+		}
+		t.caller.Priority, timeout = PriorityHigh, timeout-t.maxDelay
+	}
+	return t.gate.refuseUnless(t.gate.admitBulk(t, total, usedBytes, timeout))
 }
 
 func (t *Ticket) releaseSmallSlot() {

@@ -58,9 +58,10 @@ type cursor struct {
 	// FollowsTrimHorizon is true until a TRIM_HORIZON iterator returns a record.
 	// Trimming then moves the cursor instead of invalidating it.
 	FollowsTrimHorizon bool
-	// HasBacklog predicts that the next page is full. It changes speed, never results.
-	HasBacklog bool
-	IssuedAt   time.Duration
+	// Backlog is 0 unless the next page is predicted to be full. It is then 1 plus the bit length of
+	// the milliseconds in which the last page was written. It changes speed, never results.
+	Backlog  uint8
+	IssuedAt time.Duration
 }
 
 func (c *cursor) formatIterator(tableName string) string {

@@ -85,7 +85,7 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 	// A log only grows at its end, so a full page is the same at every version and needs
 	// no round trip for a fresh one. Any other result is discarded.
 	var hasFullPage, wasExpected bool
-	if position.HasBacklog {
+	if position.Backlog > 0 {
 		var rows []kv.Row
 		rows, wasExpected = r.readAhead.takeRows(ctx, position.getPageID(limit))
 		at, err := r.store.GetRecentReadVersion(ctx)
@@ -100,7 +100,7 @@ func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (pa
 	if err != nil {
 		return nil, err
 	}
-	if page.next.HasBacklog && page.NextShardIterator != "" {
+	if page.next.Backlog > 0 && page.NextShardIterator != "" {
 		r.expectPage(descriptor, page.next, limit, wasExpected)
 	}
 	r.lagSeconds.WithLabelValues(page.TableName).Observe(page.Lag.Seconds())
@@ -167,7 +167,7 @@ func (d *Descriptor) buildPage(ctx context.Context, transaction *kv.Transaction,
 		return nil, err
 	}
 	page := &Page{StreamID: d.ID, TableName: d.TableName, View: d.View, Records: decoder.records, decoder: decoder, pool: decoders}
-	position.HasBacklog = false
+	position.Backlog = 0
 	if count := len(page.Records); count > 0 {
 		header, _, _ := decodeHeader(rows[0].Value) // decodeRow accepted it.
 		page.Lag = max(0, at.WallTime.Sub(time.UnixMilli(header.unixMillis)))
@@ -175,7 +175,10 @@ func (d *Descriptor) buildPage(ctx context.Context, transaction *kv.Transaction,
 		first, last := page.Records[0].Position, page.Records[count-1].Position
 		position.Next, position.FollowsTrimHorizon = last.getSuccessor(), false
 		// At a steady rate, the next page spans about as many versions as this one.
-		position.HasBacklog = page.isFull && at.Version-last.getVersion() > last.getVersion()-first.getVersion()
+		span := last.getVersion() - first.getVersion()
+		if page.isFull && at.Version-last.getVersion() > span {
+			position.Backlog = encodeBacklog(span)
+		}
 	}
 	position.IssuedAt = at.StoreTime
 	page.next = position
