@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -16,8 +17,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// corruptOffset is in the middle of the loaded rows, and beyond the end of every other table.
-const corruptOffset = 1 << 20
+// corruptOffset is in the middle of the loaded rows, counted over all tables in order.
+const corruptOffset = 1100 << 10
 
 // runWithCorruptBlock runs scenario with two replicas, of which first has one corrupt block.
 func runWithCorruptBlock(t *testing.T, scenario func(h *harness, first, second *testNode)) {
@@ -26,12 +27,15 @@ func runWithCorruptBlock(t *testing.T, scenario func(h *harness, first, second *
 		h.changeTopology(newAssignChange("", []wire.NodeID{1, 2}))
 		h.runIdleTicks(time.Second) // a later copy would read the rows into the cache
 		h.loadRows()
-		for _, path := range listFiles(h.t, first.config.FS, ".sst") {
+		offset := int64(corruptOffset)
+		for _, path := range slices.Sorted(slices.Values(listFiles(h.t, first.config.FS, ".sst"))) {
 			file, err := first.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 			requireNoError(h.t, err)
-			if info, _ := file.Stat(); info.Size() > corruptOffset {
-				_, err = file.WriteAt([]byte("corrupt"), corruptOffset)
+			info, _ := file.Stat()
+			if offset >= 0 && offset < info.Size() {
+				_, err = file.WriteAt([]byte("corrupt"), offset)
 			}
+			offset -= info.Size()
 			requireNoError(h.t, errors.Join(err, file.Sync(), file.Close()))
 		}
 		scenario(h, first, second)
