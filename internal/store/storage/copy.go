@@ -15,17 +15,20 @@ import (
 )
 
 const (
-	// A page takes 1 / pageDivisor of the memory budget, and becomes one table file.
+	// A page takes 1 / pageDivisor of the memory budget, and becomes one table file. The
+	// maxPagesPerSource of one connection fit in its send queue.
 	pageDivisor  = 128
 	minPageBytes = 64 << 10
-	maxPageBytes = 16 << 20
+	maxPageBytes = 8 << 20
 	// Each page in flight is of another range.
-	maxPagesInFlight  = 8
+	maxPagesInFlight  = 12
 	maxPagesPerSource = 4
 	pageRetryInterval = 25 * time.Millisecond
 
-	// A node ingests at most maxCopyBytesPerSecond. After each page it leaves the disk
-	// idle for 1 / diskPauseDivisor of the time that the page took to write.
+	// A node ingests at most maxCopyBytesPerSecond, in ingestSlotCount pages at once, so that
+	// one is written while the other waits for syncs. After each page, its slot stays idle
+	// for 1 / diskPauseDivisor of the time that the page took, which suits a slower disk.
+	ingestSlotCount       = 2
 	maxCopyBytesPerSecond = 256 << 20
 	diskPauseDivisor      = 3
 	// moveBytesPerSecond limits each range that has all its replicas. A single balancing
@@ -83,7 +86,7 @@ type page struct {
 }
 
 func newCopier() copier {
-	return copier{finished: make(chan *page, maxPagesInFlight), ingestSlot: make(chan struct{}, 1)}
+	return copier{finished: make(chan *page, maxPagesInFlight), ingestSlot: make(chan struct{}, ingestSlotCount)}
 }
 
 // skipMissing returns the mutations of the keys that the node has, and saves the others for the pages in flight.
@@ -235,7 +238,7 @@ func (a *applier) copyPage(ctx context.Context, p *page, request copyRequest) {
 	p.copied = kv.Range{Begin: request.Span.Begin, End: end}
 	p.ingestError = a.database.IngestCopy(p.copied, payload)
 	duration := time.Since(ingestTime)
-	wait.Sleep(ctx, max(duration/diskPauseDivisor, getTransferTime(len(payload), maxCopyBytesPerSecond)-duration))
+	wait.Sleep(ctx, max(duration/diskPauseDivisor, getTransferTime(len(payload), maxCopyBytesPerSecond/ingestSlotCount)-duration))
 	<-a.copier.ingestSlot
 	if !p.isUrgent {
 		wait.Sleep(ctx, getTransferTime(len(payload), moveBytesPerSecond)-time.Since(startTime))

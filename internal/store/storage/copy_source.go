@@ -22,7 +22,7 @@ const (
 	methodCopy rpc.Method = 98
 
 	endLengthSize = 2
-	copyTimeout   = 20 * time.Second
+	copyTimeout   = time.Minute
 	// A source builds pages on 1 / copyThreadDivisor of its threads, whatever the count of learners.
 	copyThreadDivisor = 4
 	maxQueuedCopies   = 2 * maxPagesPerSource

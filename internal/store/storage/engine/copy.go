@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// spanCopy is the payload of a copy: finished files, which the receiver stores as they are.
+// spanCopy holds the finished files of a copy, which the receiver stores as they are.
 type spanCopy struct {
 	Span kv.Range
 	// Table holds the rows that are in no run. It is empty if there are none.
@@ -32,7 +31,8 @@ type copyWriter struct {
 	result spanCopy
 	// table is nil until it has a row.
 	table              *sstable.Writer
-	tableFile, runFile *objstorage.MemObj
+	tableFile, runFile *memoryFile
+	byteLimit          int
 	runs               runWriter
 	finishedRunBytes   int
 }
@@ -40,14 +40,12 @@ type copyWriter struct {
 // EncodeCopy returns the payload for IngestCopy of the rows from span.Begin up to end.
 // That is span.End, or the key after the row with which the payload reaches about byteLimit.
 func (r *Rows) EncodeCopy(span kv.Range, byteLimit int) (payload, end []byte, err error) {
-	w := &copyWriter{db: r.Base.db, result: spanCopy{Span: span}}
+	w := &copyWriter{db: r.Base.db, result: spanCopy{Span: span}, byteLimit: byteLimit}
 	w.runs = runWriter{db: w.db, sink: w}
 	if err := errors.Join(w.addRows(r, byteLimit), w.runs.endRun(), w.finishTable()); err != nil {
 		return nil, nil, err
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, len(w.result.Table)+w.finishedRunBytes+4<<10))
-	err = gob.NewEncoder(buffer).Encode(&w.result)
-	return buffer.Bytes(), w.result.Span.End, err
+	return w.result.encode(), w.result.Span.End, nil
 }
 
 func (w *copyWriter) addRows(rows *Rows, byteLimit int) error {
@@ -96,19 +94,19 @@ func (w *copyWriter) estimateSize() int {
 
 func (w *copyWriter) addTreeRow(key, value []byte) error {
 	if w.table == nil {
-		w.tableFile = &objstorage.MemObj{}
+		w.tableFile = &memoryFile{expectedBytes: w.byteLimit - w.finishedRunBytes}
 		w.table = sstable.NewWriter(w.tableFile, w.db.tableOptions)
 	}
 	return w.table.Set(key, value)
 }
 
 func (w *copyWriter) createRun() (objstorage.Writable, error) {
-	w.runFile = &objstorage.MemObj{}
+	w.runFile = &memoryFile{expectedBytes: w.byteLimit - w.finishedRunBytes}
 	return w.runFile, nil
 }
 
 func (w *copyWriter) finishRun(keys kv.Range, size int64) {
-	w.result.Runs = append(w.result.Runs, copiedRun{keys, w.runFile.Data()})
+	w.result.Runs = append(w.result.Runs, copiedRun{keys, w.runFile.content})
 	w.finishedRunBytes += int(size)
 }
 
@@ -117,7 +115,7 @@ func (w *copyWriter) finishTable() error {
 		return nil
 	}
 	err := w.table.Close()
-	w.result.Table = w.tableFile.Data()
+	w.result.Table = w.tableFile.content
 	return err
 }
 
@@ -125,8 +123,8 @@ func (w *copyWriter) finishTable() error {
 // EncodeCopy has returned for exactly that span. The table lands in the bottom level.
 // The conditions of DropSpan apply. After any error the database must be closed.
 func (db *DB) IngestCopy(span kv.Range, payload []byte) error {
-	var copied spanCopy
-	if err := gob.NewDecoder(bytes.NewReader(payload)).Decode(&copied); err != nil {
+	copied, err := decodeCopy(payload)
+	if err != nil {
 		return fmt.Errorf("decoding a copy: %w", err)
 	}
 	if !bytes.Equal(copied.Span.Begin, span.Begin) || !bytes.Equal(copied.Span.End, span.End) {
