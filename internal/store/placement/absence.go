@@ -22,6 +22,10 @@ const (
 	maxFlushAge = 5 * wire.FlushInterval / 2
 	// minProgress is the decrease of a node's absence that shows that it is catching up.
 	minProgress = time.Second
+	// A rebuild starts early if a node's handoff log is this many times as large as its data.
+	handoffToRebuildRatio = 4
+	// resetTimeout is how long a live node takes to start empty once it is a member of no range.
+	resetTimeout = 3 * time.Second
 )
 
 // rebuildUrgency says how much a node's replicas need replacements.
@@ -48,6 +52,8 @@ type absence struct {
 	progressTime time.Time
 	// followingTime is the last time at which the node was not following the order.
 	followingTime time.Time
+	// lostTime is when the node was first seen live but unable to catch up. It is zero while the node follows.
+	lostTime time.Time
 }
 
 func (c *cluster) observeProgress(node *nodeState, storage *wire.StorageReport) {
@@ -92,6 +98,11 @@ func (c *cluster) isAbsent(node *nodeState) bool {
 func (p *planner) planAbsences() {
 	for _, node := range p.nodes {
 		node.urgency = p.getUrgency(node)
+		if node.urgency == rebuildLost && p.isLive(node) && node.absence.lostTime.IsZero() {
+			node.absence.lostTime = p.now
+		} else if p.isFollowing(node) {
+			node.absence.lostTime = time.Time{}
+		}
 	}
 	p.targets = selectMatches(p.targets, func(node *nodeState) bool { return node.urgency == rebuildNotNeeded })
 }
@@ -113,11 +124,18 @@ func (p *planner) getUrgency(node *nodeState) rebuildUrgency {
 	}
 }
 
-// isRebuildCheap reports whether a rebuild moves little more than a replay of what the node has missed.
+// isRebuildCheap reports whether the node has so little data that waiting for it saves nothing.
+// A rebuild moves that data twice if the node does return, and a replay moves its handoff log once.
 func (p *planner) isRebuildCheap(node *nodeState) bool {
 	var storedBytes int64
 	for _, r := range node.memberOf {
 		storedBytes += r.load.Bytes
 	}
-	return p.areSizesKnown() && storedBytes <= p.getHandoffBytes(node)+p.policy.MaxRangeBytes/2
+	return p.areSizesKnown() && storedBytes <= max(p.getHandoffBytes(node)/handoffToRebuildRatio, p.policy.MaxRangeBytes/smallRangeDivisor)
+}
+
+// isAboutToRestartEmpty reports whether the node is erasing its data. It is then the best
+// target for its former ranges, which would otherwise move elsewhere and later back.
+func (c *cluster) isAboutToRestartEmpty(node *nodeState) bool {
+	return c.now.Sub(node.absence.lostTime) < resetTimeout && node.HasRole(wire.RoleStorage) && !c.needsEvacuation(node)
 }

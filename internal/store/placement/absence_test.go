@@ -62,7 +62,7 @@ func TestReturnedNodeKeepsItsReplicasAndEndsItsHandoff(t *testing.T) {
 
 func TestRebuildStartsEarlyIfWaitingIsCostlyOrUnsafe(t *testing.T) {
 	for name, prepare := range map[string]func(*model){
-		"the handoff log outgrows the data": func(m *model) { m.missedBytesPerSecond = 100 << 20 },
+		"the handoff log outgrows the data": func(m *model) { m.missedBytesPerSecond = 200 << 20 },
 		"one current replica is left":       func(m *model) { m.silent[2] = true },
 		"the keeper fails":                  func(m *model) { m.editReportsOf(func(report *wire.Report) { report.Storage.Handoffs = nil }, 4) },
 		"the operator drains the node":      func(m *model) { m.drainNode("node-1") },
@@ -74,6 +74,21 @@ func TestRebuildStartsEarlyIfWaitingIsCostlyOrUnsafe(t *testing.T) {
 			t.Errorf("%s: replicas %v, expected node 4 among them", name, m.ranges[0].Replicas)
 		}
 		m.expectRecentTrim()
+	}
+}
+
+func TestErasedNodeGetsItsRangesBack(t *testing.T) {
+	m := newLargeModel(t, 6)
+	m.cells[0].Bytes = 0
+	m.splitEvenly(30)
+	m.runFor(time.Minute)
+	replicaCount, moveCount := m.describeNodes()[0].ReplicaCount, m.moveCount
+	m.editReportsOf(reportNeedsReset, 1)
+	m.runFor(time.Second)
+	m.editReportsOf(nil)
+	m.runFor(time.Minute)
+	if m.expectSettled(); m.moveCount-moveCount > replicaCount+2 || m.describeNodes()[0].ReplicaCount < replicaCount-2 {
+		t.Errorf("%d moves gave node 1 %d of its %d replicas", m.moveCount-moveCount, m.describeNodes()[0].ReplicaCount, replicaCount)
 	}
 }
 

@@ -108,13 +108,14 @@ func (p *planner) planRebuilds() {
 			rangesByCopyCount[copyCount] = append(rangesByCopyCount[copyCount], r)
 		}
 	})
+	awaitsReset := slices.ContainsFunc(p.nodes, p.isAboutToRestartEmpty)
 	for copyCount, ranges := range rangesByCopyCount {
 		for _, r := range ranges {
 			switch {
 			case len(p.changes) >= maxChangesPerPlan:
 			case len(r.Replicas)+len(r.Learners) == 0:
 				p.planDiscardedRange(r)
-			case copyCount > 0:
+			case copyCount > 0 && (copyCount < factor-1 || !awaitsReset):
 				p.planRebuild(r)
 			}
 		}

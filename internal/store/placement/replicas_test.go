@@ -113,6 +113,8 @@ func TestReplicaBehindTheTrimVersionIsRebuilt(t *testing.T) {
 	m.runFor(wire.FlushInterval)
 	m.editReportsOf(func(report *wire.Report) { report.Storage.AppliedVersion = 0 }, 1)
 	m.runFor(time.Second)
+	m.expectReplicas(2, 3)
+	m.runFor(resetTimeout)
 	m.expectReplicas(2, 3, 4)
 }
 

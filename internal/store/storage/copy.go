@@ -40,8 +40,8 @@ const (
 	// These delays let the ranges that finish close together share a flush.
 	cheapFlushDelay  = time.Second
 	costlyFlushDelay = 5 * time.Second
-	// minScatteredRangeCount copies between two flushes are those of a new table, whose
-	// load stays on a few nodes until they are flushed.
+	// minScatteredRangeCount copies between two flushes are those of a new table or a new
+	// node. The load stays where it was, and no further range follows, until they are flushed.
 	minScatteredRangeCount = 8
 )
 
@@ -280,12 +280,13 @@ func (a *applier) finishPage(p *page) error {
 // A flush of any size adds a level-0 sublevel, and a few of those make Pebble rewrite its whole base level.
 func (a *applier) requestFlushOfCopy(isUrgent bool) {
 	isCostly, isLast := a.database.GetStats().HasCostlyCompactions, len(a.missing) == 0
+	isAmongMany := a.copier.unflushedRangeCount >= minScatteredRangeCount
 	switch {
-	case isLast && (!isCostly || isUrgent || a.copier.unflushedRangeCount >= minScatteredRangeCount):
+	case isLast && (!isCostly || isUrgent || isAmongMany):
 		a.flusher.requestFlush(0)
 	case !isCostly:
 		a.flusher.requestFlush(cheapFlushDelay)
-	case isUrgent:
+	case isUrgent || isAmongMany:
 		a.flusher.requestFlush(costlyFlushDelay)
 	}
 }
