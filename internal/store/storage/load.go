@@ -128,9 +128,12 @@ func (t *loadTracker) addSample(key []byte, load wire.Load) {
 }
 
 func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine.DB) {
+	var previous engine.Stats
 	for wait.Sleep(ctx, measurementPeriod) {
 		s.unsentLoad.Store(t.measureRanges(ctx, database))
-		s.metrics.observeStats(database.RefreshStats())
+		stats := database.RefreshStats()
+		s.metrics.observeStats(previous, stats)
+		previous = stats
 	}
 }
 

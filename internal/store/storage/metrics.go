@@ -11,6 +11,7 @@ type metrics struct {
 	appliedKeys, appliedBytes, pulledSlices, sourceSwitches    prometheus.Counter
 	reads, refusedReads, skippedEntries                        prometheus.Counter
 	copiedBytes, replayedBytes, stallSeconds, resets           prometheus.Counter
+	flushedBytes, compactedBytes                               prometheus.Counter
 	scrubbedBytes, damagedSpans                                prometheus.Counter
 	diskBytes, runBytes, readAmplification, writeAmplification prometheus.Gauge
 	stepDuration, readDuration, versionWait                    prometheus.Histogram
@@ -44,6 +45,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		damagedSpans:       newCounter("damaged_spans", "Spans of keys found in corrupt blocks, which are copied again from other replicas."),
 		stallSeconds:       newCounter("write_stall_seconds", "Time that writes waited for flushes or compactions."),
 		resets:             newCounter("resets", "Restarts from an empty database because the node could not catch up."),
+		flushedBytes:       newCounter("flushed_bytes", "Bytes written to files by flushes, and to tables by range copies."),
+		compactedBytes:     newCounter("compacted_bytes", "Bytes written to files by compactions."),
 		diskBytes:          newGauge("disk_bytes", "Size of the database files."),
 		runBytes:           newGauge("run_file_bytes", "Part of disk_bytes that holds stream records, which is never compacted."),
 		readAmplification:  newGauge("read_amplification", "Sorted runs that a read may consult."),
@@ -51,7 +54,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) observeStats(stats engine.Stats) {
+// observeStats takes two successive results of one open database.
+func (m *metrics) observeStats(previous, stats engine.Stats) {
+	m.flushedBytes.Add(float64(max(stats.IngestedBytes-previous.IngestedBytes, 0)))
+	m.compactedBytes.Add(float64(max(stats.CompactedBytes-previous.CompactedBytes, 0)))
 	m.diskBytes.Set(float64(stats.DiskBytes))
 	m.runBytes.Set(float64(stats.RunBytes))
 	m.readAmplification.Set(float64(stats.ReadAmplification))

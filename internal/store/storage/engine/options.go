@@ -18,7 +18,7 @@ const (
 	// A full buffer, of which about a sixth reaches the LSM tree, is flushed to about 20 tables.
 	// With fewer, each overlaps too much of the base level.
 	bufferToFileRatio   = 128
-	minFlushedFileBytes = 2 << 20
+	minFlushedFileBytes = 512 << 10
 	// maxFileBytes keeps a table's filter, which is read whole, and the span of its damage small.
 	maxFileBytes = 32 << 20
 	// Each level is levelRatio times the one above it.
