@@ -32,3 +32,18 @@ That is 12%. A first series on a host that withheld 5 to 12 cores gave 578, 590 
 ## Cost
 
 The monitor takes a processor away from a thread that blocks, and now does so up to 2 ms later. With `GOMAXPROCS=1`, write p50 rose from 17 and 19 ms to 27 and 28. With 2, two pairs of runs were too noisy to tell: 12 and 22 ms against 20 and 23. So were two pairs with data larger than memory, at 20,000 calls a second: read p50 26 and 7.3 ms against 36 and 7.6, with 13 to 17% less CPU.
+
+That cost was larger than these runs showed: it also limited a node to about one disk read per core. [Cold reads](cold-reads.md) has the remedy.
+
+## The switch, and the C heap
+
+The monitor thread exists before any flag is parsed, and its slack cannot be changed later without a privilege. So the wrapper reads an environment variable, and `--runtime-tuning=false` sets that and executes the program again.
+
+Prefaulting the C heap, with huge pages, had never been measured. 159d9d1 against fac8d38, which deletes it, alternately on a quiet machine, with 2 million accounts at 39,000 calls a second for 18 s:
+
+| | Payments per CPU-second | Write p99 (ms) | Read p99 (ms) |
+|---|---|---|---|
+| With | 573, 593, 562 | 27, 16, 18 | 6.7, 6.5, 6.7 |
+| Without | 603, 599, 578 | 16, 27, 26 | 6.5, 6.9, 8.4 |
+
+It gained nothing, so it is gone. The single arena stays.
