@@ -31,7 +31,7 @@
 // # Reliance on Pebble's internals
 //
 // These behaviours are not part of Pebble's documented contract. After an upgrade
-// of Pebble, the named tests in pebble_test.go show whether they still hold.
+// of Pebble, the named tests show whether they still hold.
 //
 //   - Compactions create their files with the write category "pebble-compaction", by
 //     which they are denied the last free space (TestCompactionsUseTheirWriteCategory).
@@ -42,6 +42,8 @@
 //     the directory (TestAnyFailedOperationLosesNoFlush).
 //   - After Open, a table whose statistics are unreadable is retried in a busy loop, which
 //     is delayed from within Pebble's error callback (TestUnreadableTableCausesNoBusyLoop).
+//   - Open writes and syncs a new manifest, so a change whose sync has failed is durable
+//     once it is visible again (TestOpenMakesTheStateThatItReturnsDurable).
 //   - Logger.Fatalf may return. The operation then fails or changes only memory,
 //     because the directory is abandoned (TestFlushFailsIfTheManifestIsNotSynced).
 //   - The entries of an ingestion share one sequence number, so its range tombstones

@@ -59,7 +59,7 @@ type DB struct {
 	// changeError is the failure of a change, after which the extents on disk are unknown.
 	changeError    error
 	extents        *extentEditor
-	fileBoundaries [][]byte
+	fileBoundaries [len(flushParts)][][]byte
 
 	filters   keyFilters
 	absences  absenceTracker

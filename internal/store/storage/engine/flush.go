@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,17 +16,38 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/storage/writebuffer"
 )
 
+// flushParts divides the keys so that a flush takes about as long for each. The append sequences are all in the first.
+var flushParts = [2]kv.Range{{End: []byte{kv.AppendClass + 1}}, {Begin: []byte{kv.AppendClass + 1}, End: kv.MaxKey}}
+
 // Flush makes source and state durable. After an error a restart finds both or
 // neither, and every later change fails.
+//
+// A flush takes one core, so that it delays little else. Once the context of Open has
+// ended it takes two, because a node that stops is unavailable until its last flush ends.
 func (db *DB) Flush(source Layer, state []byte) error {
 	return db.runChange(func() error {
-		w := &layerWriter{db: db, source: source, base: db.AcquireSnapshot(), tables: newTableWriter(db, source.Cleared)}
-		defer w.base.Release()
-		w.runs = runWriter{db: db, sink: w}
-		if err := errors.Join(w.writeRows(), w.runs.endRun(), w.tables.finish()); err != nil {
+		base := db.AcquireSnapshot()
+		defer base.Release()
+		for _, span := range source.Cleared {
+			db.extents.clearSpan(span)
+		}
+		first, second := newLayerWriter(base, source, 0), newLayerWriter(base, source, 1)
+		var firstErr error
+		firstDone := make(chan struct{})
+		go func() {
+			defer close(firstDone)
+			firstErr = first.writePart()
+		}()
+		select {
+		case <-firstDone:
+		case <-db.disk.ctx.Done():
+		}
+		secondErr := second.writePart()
+		<-firstDone
+		if err := errors.Join(firstErr, secondErr); err != nil {
 			return err
 		}
-		return db.ingestTables(w.tables.paths, w.hasRuns, state, kv.Range{})
+		return db.ingestTables(slices.Concat(first.tables.paths, second.tables.paths), first.hasRuns, state, kv.Range{})
 	})
 }
 
@@ -98,10 +120,11 @@ func (db *DB) writeOwnKeys(path string, state []byte) error {
 	)
 }
 
-// layerWriter divides the writes of a layer between tables and run files.
+// layerWriter divides the writes of a layer to keys between tables and run files.
 type layerWriter struct {
 	db     *DB
 	source Layer
+	keys   kv.Range
 	// base is the state before the flush.
 	base   *Snapshot
 	tables *tableWriter
@@ -112,11 +135,20 @@ type layerWriter struct {
 	hasRuns        bool
 }
 
+func newLayerWriter(base *Snapshot, source Layer, partIndex int) *layerWriter {
+	db := base.db
+	w := &layerWriter{db: db, source: source, base: base, keys: flushParts[partIndex]}
+	w.tables = newTableWriter(db, w.keys, source.Cleared, &db.fileBoundaries[partIndex])
+	w.runs = runWriter{db: db, sink: w}
+	return w
+}
+
+func (w *layerWriter) writePart() error {
+	return errors.Join(w.writeRows(), w.runs.endRun(), w.tables.finish())
+}
+
 func (w *layerWriter) writeRows() error {
-	for _, span := range w.source.Cleared {
-		w.db.extents.clearSpan(span)
-	}
-	for cursor := w.source.NewCursor(kv.Range{End: kv.MaxKey}, false); cursor.IsValid; cursor.Advance() {
+	for cursor := w.source.NewCursor(w.keys, false); cursor.IsValid; cursor.Advance() {
 		if err := w.writeRow(cursor.Write); err != nil {
 			return err
 		}

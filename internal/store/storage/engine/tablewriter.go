@@ -14,10 +14,12 @@ import (
 // tableWriter writes the rows and range clears of a flush to tables with disjoint key ranges.
 type tableWriter struct {
 	db      *DB
+	endKey  []byte
 	cleared spanset.Set
 	paths   []string
 	// boundaries holds the remaining keys at which the last flush has asked to end files.
 	boundaries, nextBoundaries [][]byte
+	savedBoundaries            *[][]byte
 
 	// file receives the keys from beginKey on. It is nil until it has an entry.
 	file     *sstable.Writer
@@ -28,8 +30,9 @@ type tableWriter struct {
 	middleKey []byte
 }
 
-func newTableWriter(db *DB, cleared spanset.Set) *tableWriter {
-	return &tableWriter{db: db, cleared: cleared, boundaries: db.fileBoundaries, beginKey: getLowerBound(nil)}
+// newTableWriter returns a writer of keys. It aligns its files with boundaries, which it updates for the next flush.
+func newTableWriter(db *DB, keys kv.Range, cleared spanset.Set, boundaries *[][]byte) *tableWriter {
+	return &tableWriter{db: db, beginKey: getLowerBound(keys.Begin), endKey: keys.End, cleared: cleared, boundaries: *boundaries, savedBoundaries: boundaries}
 }
 
 // addWrite takes writes in key order.
@@ -109,7 +112,7 @@ func (w *tableWriter) endFile(endKey []byte) (err error) {
 // finish writes the remaining range clears. It also releases the file after an error.
 func (w *tableWriter) finish() error {
 	if len(w.nextBoundaries) > 0 {
-		w.db.fileBoundaries = w.nextBoundaries
+		*w.savedBoundaries = w.nextBoundaries
 	}
-	return w.endFile(kv.MaxKey)
+	return w.endFile(w.endKey)
 }
