@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -121,7 +122,7 @@ func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if category == compactionCategory && fs.hasFailedCompactionWithin(compactionRetryDelay) && !wait.Sleep(fs.ctx, compactionRetryDelay) {
 		fs.endUsable(errNoCompactionSpace)
 	}
-	file := &retryingFile{fs: fs}
+	file := &retryingFile{fs: fs, isManifest: isManifest(fs.PathBase(name))}
 	err := fs.retryOperation(func() error {
 		created, err := fs.FS.Create(name, category)
 		if err == nil {
@@ -129,7 +130,7 @@ func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		}
 		return err
 	})
-	if err != nil {
+	if file.filterError(err) != nil {
 		// Pebble repeats a compaction at once, also on a read-only file system.
 		if !wait.Sleep(fs.ctx, diskFullRetryInterval) && category == compactionCategory {
 			time.Sleep(closingRetryInterval)
@@ -202,11 +203,27 @@ func (d *guardedDirectory) Sync() error {
 // retryingFile does not retry Sync: a failed sync may have dropped the dirty pages.
 type retryingFile struct {
 	vfs.File
-	fs *retryingFS
+	fs         *retryingFS
+	isManifest bool
 }
 
-func (f *retryingFile) Sync() error     { return f.fs.filterOpeningError(f.File.Sync()) }
-func (f *retryingFile) SyncData() error { return f.fs.filterOpeningError(f.File.SyncData()) }
+// isManifest includes the marker files, which name the current manifest.
+func isManifest(name string) bool {
+	return strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker.")
+}
+
+// filterError hides the errors of a manifest, after which Pebble's state in memory would be
+// half changed. Pebble then continues in memory only, until the database is closed.
+func (f *retryingFile) filterError(err error) error {
+	if err == nil || !f.isManifest {
+		return f.fs.filterOpeningError(err)
+	}
+	f.fs.abandonDirectory(err)
+	return nil
+}
+
+func (f *retryingFile) Sync() error     { return f.filterError(f.File.Sync()) }
+func (f *retryingFile) SyncData() error { return f.filterError(f.File.SyncData()) }
 
 func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
 	err = f.fs.retryOperation(func() error {
@@ -214,7 +231,7 @@ func (f *retryingFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += byteCount
 		return err
 	})
-	if err == nil {
+	if f.filterError(err) == nil {
 		return len(data), nil
 	}
 	return writtenCount, err

@@ -44,8 +44,8 @@
 //     is delayed from within Pebble's error callback (TestUnreadableTableCausesNoBusyLoop).
 //   - Open writes and syncs a new manifest, so a change whose sync has failed is durable
 //     once it is visible again (TestOpenMakesTheStateThatItReturnsDurable).
-//   - Logger.Fatalf may return. The operation then fails or changes only memory,
-//     because the directory is abandoned (TestFlushFailsIfTheManifestIsNotSynced).
+//   - A failed write of the manifest leaves Pebble's memory inconsistent, so it is hidden in the
+//     same way. Any other Logger.Fatalf returns (TestFailedManifestWriteFailsTheFlushButNotPebble).
 //   - The entries of an ingestion share one sequence number, so its range tombstones
 //     hide only older rows (TestRangeClearHidesNoRowOfItsOwnFlush).
 //   - An empty key is taken for nil, as a tombstone's start and as a bound

@@ -98,16 +98,21 @@ func runFailingDisk(t *testing.T, failingIndex int32, failure error) (hasFailed 
 	return operationCount.Load() >= failingIndex
 }
 
-func TestFlushFailsIfTheManifestIsNotSynced(t *testing.T) {
-	var isFailing atomic.Bool
-	db := openTestDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "MANIFEST") {
-			return syscall.EIO
+func TestFailedManifestWriteFailsTheFlushButNotPebble(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSync} {
+		var isFailing atomic.Bool
+		db := openTestDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == kind && strings.Contains(operation.Path, "MANIFEST") {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		if isFailing.Store(true); db.Flush(Layer{}, []byte("state")) == nil {
+			t.Error("the flush succeeded, so its version would be reported as durable")
 		}
-		return nil
-	})))
-	if isFailing.Store(true); db.Flush(Layer{}, []byte("state")) == nil {
-		t.Error("the flush succeeded, so its version would be reported as durable")
+		if state, err := db.ReadState(); err != nil || string(state) != "state" {
+			t.Errorf("state %q and error %v, expected that Pebble has finished the change in memory", state, err)
+		}
 	}
 }
 
