@@ -44,15 +44,6 @@ func (c *cluster) fillDisks(nodes ...*node) (releaseSpace func()) {
 	}
 }
 
-func (n *node) hasExited() bool {
-	select {
-	case <-n.exited:
-		return true
-	default:
-		return false
-	}
-}
-
 // restartExitedNodes acts as a process supervisor. A node may stop on a disk error.
 func (c *cluster) restartExitedNodes() {
 	for _, n := range c.storeNodes {

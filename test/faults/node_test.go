@@ -28,6 +28,15 @@ type node struct {
 
 func (n *node) String() string { return n.name }
 
+func (n *node) hasExited() bool {
+	select {
+	case <-n.exited:
+		return true
+	default:
+		return false
+	}
+}
+
 func (n *node) checkReady() error {
 	client := http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := client.Get("http://" + n.clientAddress + "/ready")
