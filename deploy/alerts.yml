@@ -44,6 +44,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+      - alert: LaminaCorruptBlocks
+        expr: increase(lamina_storage_damaged_spans_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found a corrupt block, and copies it from other replicas; replace its disk if this repeats."
       - alert: LaminaFrequentElections
         expr: sum(increase(lamina_sequencer_elections_total[15m])) > 5
         labels: {severity: warning}
