@@ -16,8 +16,8 @@ var sixStorageNodes = storetest.Options{NodeCount: 9, StorageNodeCount: 6, Polic
 
 const (
 	// longOutage exceeds the time for which the commit log is kept for a node.
-	longOutage = 3*wire.FlushInterval + time.Minute
-	maxTrimAge = 2 * wire.FlushInterval
+	longOutage = wire.FlushInterval + time.Minute
+	maxTrimAge = wire.FlushInterval + 5*time.Second
 )
 
 func findReplicaMachines(cluster *storetest.Cluster, key string) (machines []*storetest.Machine, names []string) {

@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxFlushAge is older than the flushed version of any healthy node.
-	maxFlushAge = 5 * wire.FlushInterval / 2
+	maxFlushAge = wire.FlushInterval + 20*time.Second
 	// minProgress is the decrease of a node's absence that shows that it is catching up.
 	minProgress = time.Second
 	// A rebuild starts early if a node's handoff log is this many times as large as its data.
@@ -47,6 +47,8 @@ type absence struct {
 	// version is the last one that the node is known to have reached, if isKnown.
 	version kv.Version
 	isKnown bool
+	// firstSeenTime is when this leader first saw the node in the topology.
+	firstSeenTime time.Time
 	// peak is the largest absence since progressTime, when it last decreased.
 	peak         time.Duration
 	progressTime time.Time
@@ -82,7 +84,7 @@ func (c *cluster) getAbsence(node *nodeState) time.Duration {
 		return 0 // it may be about to report to this leader
 	}
 	// The commit log, or the first handoff log, starts at the last flush of the member that is furthest behind.
-	return c.getAge(c.getReplayableVersion(node) + wire.VersionsIn(maxFlushAge))
+	return max(c.getAge(c.getReplayableVersion(node)+wire.VersionsIn(maxFlushAge)), c.now.Sub(node.absence.firstSeenTime))
 }
 
 func (c *cluster) isCatchingUp(node *nodeState) bool {

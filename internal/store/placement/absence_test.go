@@ -77,6 +77,15 @@ func TestRebuildStartsEarlyIfWaitingIsCostlyOrUnsafe(t *testing.T) {
 	}
 }
 
+func TestNewLeaderRebuildsANodeThatNeverReportsAfterTheDelay(t *testing.T) {
+	m := newModel(t, 6)
+	m.policy = Policy{RebuildDelay: 3 * time.Second}
+	m.changeLeader()
+	m.silent[1] = true
+	m.runFor(4 * time.Second)
+	m.expectReplicas(2, 3, 4)
+}
+
 func TestErasedNodeGetsItsRangesBack(t *testing.T) {
 	m := newLargeModel(t, 6)
 	m.cells[0].Bytes = 0
@@ -123,6 +132,16 @@ func TestLostRangeKeepsTheCommitLogIfTooFewKeepersAreLeft(t *testing.T) {
 	trimVersion := m.TrimVersion
 	if m.runFor(time.Hour); m.TrimVersion != trimVersion {
 		t.Errorf("trim version %d with two copies of later writes, expected %d", m.TrimVersion, trimVersion)
+	}
+	for _, retainedBytes := range []int64{maxRetainedBytes - 1, maxRetainedBytes} {
+		m.state.RetainedBytes = retainedBytes
+		if m.runFor(time.Second); (m.admission.ShedPercent == 100) != (retainedBytes == maxRetainedBytes) {
+			t.Errorf("%+v with %d bytes of order records", m.admission.Admission, retainedBytes)
+		}
+	}
+	m.silent[1] = false
+	if m.runFor(time.Minute); m.admission.ShedPercent > 0 {
+		t.Errorf("%+v after a replica has returned", m.admission.Admission)
 	}
 }
 

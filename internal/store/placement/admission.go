@@ -17,6 +17,13 @@ const (
 	targetLogQueueBytes  = 16 << 20
 )
 
+// All commits are refused once the voters retain maxRetainedBytes of order records
+// for an absent node, and handoff logs have had until maxTrimAge to release them.
+const (
+	maxRetainedBytes = 2 << 30
+	maxTrimAge       = 10 * time.Minute
+)
+
 const (
 	// Background and bulk commits are shed from backgroundPressure. The others follow
 	// only after bulkRoundCount rounds of that, in which the bulk commits in flight arrive.
@@ -64,7 +71,7 @@ type admissionState struct {
 // updateAdmission adjusts the admitted share by the level and the slope of the
 // worst pressure. The slope damps it, since a queue shows a change only later.
 func (c *cluster) updateAdmission() wire.Admission {
-	worst, a := slices.MaxFunc([]signal{c.getStorageSignal(), c.getLogSignal()}, compareSignals), &c.admission
+	worst, a := slices.MaxFunc([]signal{c.getStorageSignal(), c.getLogSignal(), c.getRetentionSignal()}, compareSignals), &c.admission
 	switch {
 	case worst.pressure < idlePressure:
 		a.admittedShare += recoveryStep
@@ -155,4 +162,17 @@ func (c *cluster) getLogSignal() signal {
 	}
 	slices.SortFunc(signals, compareSignals)
 	return signals[min(max(c.Topology.GetMinBatchCopies(), len(signals)/2), len(signals))-1]
+}
+
+// getRetentionSignal protects the voters' memory when too few nodes are left to keep handoff logs.
+func (c *cluster) getRetentionSignal() signal {
+	if c.RetainedBytes < maxRetainedBytes || c.getAge(c.TrimVersion) < maxTrimAge {
+		return signal{}
+	}
+	for _, node := range c.nodes {
+		if len(node.memberOf) > 0 && c.getAge(c.getTrimLimit(node)) >= maxTrimAge {
+			return signal{math.Inf(1), node, "has been absent for too long, and too few nodes are left to keep its writes"}
+		}
+	}
+	return signal{}
 }

@@ -126,7 +126,7 @@ func (c *cluster) updateNodes() {
 	for i := range c.Topology.Nodes {
 		node := c.findNode(c.Topology.Nodes[i].ID)
 		if node == nil {
-			node = &nodeState{contactTime: c.now}
+			node = &nodeState{contactTime: c.now, absence: absence{firstSeenTime: c.now}}
 		}
 		if node.Node = &c.Topology.Nodes[i]; node.IsDraining && node.drainVersion == 0 {
 			node.drainVersion = c.Version

@@ -15,6 +15,9 @@ const (
 	// verdictRetention is the least age of a dropped order record.
 	verdictRetention   = 40 * time.Second
 	checkpointInterval = 10 * time.Second
+	// These estimate the memory of a record's Raft entry, and of a batch's index entry.
+	recordOverheadBytes = 200
+	batchOverheadBytes  = 50
 )
 
 // history indexes the applied order records that are still in the log.
@@ -24,6 +27,8 @@ type history struct {
 	records     []storedRecord
 	// periods partitions the records. The last one is open and has no checkpoint.
 	periods []period
+	// retainedBytes estimates the memory of all records.
+	retainedBytes int64
 }
 
 type storedRecord struct {
@@ -37,6 +42,7 @@ type period struct {
 	batchVersions map[wire.BatchID]kv.Version
 	startVersion  kv.Version
 	checkpoint    state // at the end of the period
+	byteCount     int64
 }
 
 func newHistory(baseVersion kv.Version) history {
@@ -53,6 +59,9 @@ func (h *history) startPeriod(version kv.Version) {
 func (h *history) addRecord(applied command, current *state) {
 	record, open := applied.record, &h.periods[len(h.periods)-1]
 	h.records = append(h.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord})
+	byteCount := int64(len(applied.encodedRecord) + recordOverheadBytes + len(record.Batches)*batchOverheadBytes)
+	open.byteCount += byteCount
+	h.retainedBytes += byteCount
 	for i := range record.Batches {
 		open.batchVersions[record.Batches[i].ID] = record.Batches[i].Version
 	}
@@ -85,6 +94,7 @@ func (h *history) compact(current *state, trimVersion kv.Version) *state {
 	var base *state
 	for len(h.periods) > 1 && h.periods[0].checkpoint.Version <= limit {
 		base = new(h.periods[0].checkpoint)
+		h.retainedBytes -= h.periods[0].byteCount
 		h.periods = slices.Delete(h.periods, 0, 1)
 	}
 	if base != nil {

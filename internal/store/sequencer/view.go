@@ -18,6 +18,7 @@ type view struct {
 	recentChanges    [][]wire.Change
 	voterSets        [][]wire.Voter
 	activeVoterCount int
+	retainedBytes    int64
 	clock            clockSample
 	prefixes         *prefixTable // not nil if isLeader
 	// changed is closed when the role, the voters or the topology change.
@@ -38,7 +39,7 @@ type role struct {
 }
 
 func (r *replica) buildView() *view {
-	v := &view{state: r.state, recentChanges: r.recentChanges, voterSets: r.voterSets}
+	v := &view{state: r.state, recentChanges: r.recentChanges, voterSets: r.voterSets, retainedBytes: r.history.retainedBytes}
 	v.term, v.leaderAddress, v.hasState = r.hardState.Term, r.addresses[r.leaderID], r.state.GroupID != 0 || r.isCorrupt
 	if r.canCampaign() {
 		v.voterID = r.self.RaftID

@@ -58,6 +58,8 @@ type SequencerState struct {
 	OrderPosition
 	TrimVersion kv.Version
 	Voters      []Voter
+	// RetainedBytes estimates the memory of the order records that are not trimmed yet.
+	RetainedBytes int64
 	// VoterNames holds the node names of the voters. An address may have passed to another node.
 	VoterNames []string
 	// ActiveVoterCount is the count of voters in contact with the leader.
