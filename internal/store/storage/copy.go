@@ -40,9 +40,11 @@ const (
 	// These delays let the ranges that finish close together share a flush.
 	cheapFlushDelay  = time.Second
 	costlyFlushDelay = 5 * time.Second
-	// minScatteredRangeCount copies between two flushes are those of a new table or a new
+	// A hot range loads its old replicas until its move ends, so no copy waits for wire.FlushInterval.
+	maxCopyFlushDelay = 8 * time.Second
+	// minScatteredRangeCount copies between two flushes are those of a new table, index bucket or
 	// node. The load stays where it was, and no further range follows, until they are flushed.
-	minScatteredRangeCount = 8
+	minScatteredRangeCount = 3
 )
 
 // copier fills the missing spans from other replicas, in pages. A page is a table file that a
@@ -271,23 +273,25 @@ func (a *applier) finishPage(p *page) error {
 	a.missing = a.missing.SubtractSpans(copied)
 	if bytes.Equal(p.copied.End, p.requested.End) {
 		c.unflushedRangeCount++
-		a.requestFlushOfCopy(p.isUrgent)
+		isCostly := a.database.GetStats().HasCostlyCompactions
+		a.flusher.requestFlush(chooseCopyFlushDelay(isCostly, len(a.missing) == 0, p.isUrgent, c.unflushedRangeCount))
 	}
 	return nil
 }
 
-// requestFlushOfCopy decides whether a copied range waits for the periodic flush.
-// A flush of any size adds a level-0 sublevel, and a few of those make Pebble rewrite its whole base level.
-func (a *applier) requestFlushOfCopy(isUrgent bool) {
-	isCostly, isLast := a.database.GetStats().HasCostlyCompactions, len(a.missing) == 0
-	isAmongMany := a.copier.unflushedRangeCount >= minScatteredRangeCount
+// chooseCopyFlushDelay returns how long a copied range waits for its flush. A flush of any size
+// adds a level-0 sublevel, and a few of those make Pebble rewrite its whole base level.
+func chooseCopyFlushDelay(isCostly, isLast, isUrgent bool, unflushedRangeCount int) time.Duration {
+	isAmongMany := unflushedRangeCount >= minScatteredRangeCount
 	switch {
 	case isLast && (!isCostly || isUrgent || isAmongMany):
-		a.flusher.requestFlush(0)
+		return 0
 	case !isCostly:
-		a.flusher.requestFlush(cheapFlushDelay)
+		return cheapFlushDelay
 	case isUrgent || isAmongMany:
-		a.flusher.requestFlush(costlyFlushDelay)
+		return costlyFlushDelay
+	default:
+		return maxCopyFlushDelay
 	}
 }
 
