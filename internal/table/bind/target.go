@@ -21,7 +21,7 @@ type Target struct {
 	PartitionHash uint64
 }
 
-// HashItemKey returns the hash that identifies an item, and its lane, on every node.
+// HashItemKey returns the hash that identifies an item, and its write queue, on every node.
 func HashItemKey(key []byte) uint64 { return xxh3.Hash(key) }
 
 // AppendTarget appends the target of the valid key attributes in it, and refuses

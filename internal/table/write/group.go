@@ -19,6 +19,9 @@ const (
 	maxGroupsInFlight = 4
 	// maxSkipCount is how many groups may pass a call before the queue waits for it.
 	maxSkipCount = 2 * maxGroupsInFlight
+	// serialGroupsPerFailure is how many groups run one at a time after a failure. The next is
+	// likely to fail too, as when two queues share an item, and would abort those behind it.
+	serialGroupsPerFailure = 4
 )
 
 // dispatcher starts the groups of one queue. It reads and evaluates one group at a time,
@@ -30,6 +33,8 @@ type dispatcher struct {
 	waiting []*member
 	// inFlight holds, oldest first, the groups that have not been collected.
 	inFlight []*group
+	// serialGroupCount is how many more groups must succeed before groups overlap again.
+	serialGroupCount int
 	ungrouper
 }
 
@@ -38,8 +43,7 @@ type group struct {
 	members   []*member
 	chain     *chain
 	startTime time.Time
-	// isRetry is true if a member has failed in an earlier group. Such a group runs with
-	// no other in flight, since it is likely to fail again and abort them too.
+	// isRetry is true if a member has failed in an earlier group.
 	isRetry bool
 	// done is closed when members holds only those that need another group.
 	done chan struct{}
@@ -74,7 +78,12 @@ func (d *dispatcher) run() {
 // order, so that a chain never shows an older write of an item in place of a newer one.
 func (d *dispatcher) collectGroups() {
 	for len(d.inFlight) > 0 && d.inFlight[0].isDone() {
-		if returned := d.inFlight[0].members; len(returned) > 0 {
+		returned := d.inFlight[0].members
+		d.serialGroupCount = max(0, d.serialGroupCount-1)
+		if slices.ContainsFunc(returned, (*member).hasFailed) {
+			d.serialGroupCount = serialGroupsPerFailure
+		}
+		if len(returned) > 0 {
 			d.waiting = append(d.waiting, returned...)
 			slices.SortFunc(d.waiting, func(a, b *member) int { return cmp.Compare(a.ordinal, b.ordinal) })
 		}
@@ -86,23 +95,23 @@ func (d *dispatcher) canStartGroup() bool {
 	if len(d.inFlight) == 0 {
 		return true
 	}
-	needsEmptyPipeline := func(m *member) bool { return m.hasFailed || m.skipCount > maxSkipCount }
-	mayFail := func(g *group) bool { return g.isRetry || (g.isDone() && len(g.members) > 0) }
-	return d.writer.capabilities.Adds && len(d.inFlight) < maxGroupsInFlight &&
-		!slices.ContainsFunc(d.inFlight, mayFail) && !slices.ContainsFunc(d.waiting, needsEmptyPipeline)
+	isStarving := func(m *member) bool { return m.skipCount > maxSkipCount }
+	hasReturnedMembers := func(g *group) bool { return g.isDone() && len(g.members) > 0 }
+	return d.writer.capabilities.Adds && d.serialGroupCount == 0 && len(d.inFlight) < maxGroupsInFlight &&
+		!slices.ContainsFunc(d.inFlight, hasReturnedMembers) && !slices.ContainsFunc(d.waiting, isStarving)
 }
 
 // startGroup makes an attempt for the first waiting members. It returns false if all of
 // them must wait for a group in flight.
 func (d *dispatcher) startGroup() (isStarted bool) {
 	w, first := d.writer, &d.waiting[0].call
-	if d.waiting[0].hasFailed {
+	if d.waiting[0].hasFailed() {
 		waitBeforeRetry(d.queue.ctx, first.failureCount)
 	}
 	w.policy.waitForTurn(d.queue, first)
 
 	g := &group{members: d.takeCandidates(), startTime: time.Now(), done: make(chan struct{})}
-	g.isRetry = slices.ContainsFunc(g.members, func(m *member) bool { return m.hasFailed })
+	g.isRetry = slices.ContainsFunc(g.members, (*member).hasFailed)
 	earlier := make([]*chain, len(d.inFlight))
 	for i := range earlier {
 		earlier[i] = d.inFlight[i].chain
@@ -230,7 +239,6 @@ func (g *group) finish() {
 			close(m.done)
 			return true
 		}
-		m.hasFailed = m.call.failureCount > m.initialFailureCount
 		if m.call.state.Doubt != outcome.OwnAttempt {
 			m.status.CompareAndSwap(memberExposed, memberWaiting)
 		}

@@ -60,8 +60,7 @@ type member struct {
 	ordinal uint64
 	// skipCount is the number of groups that could not take the call.
 	skipCount int
-	// hasFailed is true once call.failureCount has risen above initialFailureCount.
-	hasFailed           bool
+	// initialFailureCount is call.failureCount on arrival.
 	initialFailureCount int
 	status              atomic.Uint32
 	// done is closed when the queue no longer uses call.
@@ -91,6 +90,8 @@ func newMember(c *call) *member {
 	}
 	return m
 }
+
+func (m *member) hasFailed() bool { return m.call.failureCount > m.initialFailureCount }
 
 // expose must precede any commit for m. It returns false if the caller has left.
 func (m *member) expose() bool {
