@@ -27,9 +27,13 @@ type workload struct {
 }
 
 func runCluster(t *testing.T, scenario func(*workload)) {
+	runClusterWithDelay(t, 5*time.Second, scenario)
+}
+
+func runClusterWithDelay(t *testing.T, rebuildDelay time.Duration, scenario func(*workload)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		policy := placement.Policy{MaxRangeBytes: 128 << 10, RebuildDelay: 5 * time.Second}
+		policy := placement.Policy{MaxRangeBytes: 128 << 10, RebuildDelay: rebuildDelay}
 		w := &workload{storetest.Start(t, storetest.Options{NodeCount: 6, Seed: 1, Policy: policy}), t, rand.NewChaCha8([32]byte{}), map[string]string{}}
 		w.rewriteRows(2 * rowCount)
 		w.runUntil("the ranges are split by size", func(status wire.ClusterStatus) bool { return status.RangeCount >= 14 && isSettled(status) })
@@ -132,5 +136,33 @@ func TestClusterRebuildsTwoWipedNodesUnderWrites(t *testing.T) {
 		}
 		w.runUntil("the loss is detected", func(status wire.ClusterStatus) bool { return status.UnderReplicatedRangeCount > 0 })
 		w.runUntil("the replicas are rebuilt", isSettled)
+	})
+}
+
+func TestClusterReplaysALongAbsenceInsteadOfRebuilding(t *testing.T) {
+	runClusterWithDelay(t, 0, func(w *workload) {
+		machine := w.Machines[2]
+		machine.Crash()
+		time.Sleep(10 * time.Second) // ends the balancing moves in progress
+		replicaCount := w.GetStatus().Nodes[2].ReplicaCount
+		for range 22 {
+			w.rewriteRows(10)
+			time.Sleep(10 * time.Second)
+		}
+		status := w.GetStatus()
+		if age := time.Duration(status.Version-status.TrimVersion) * time.Microsecond; age > wire.FlushInterval || status.Nodes[2].HandoffBytes == 0 {
+			w.t.Fatalf("the trim version is %v old, with %d bytes in a handoff log", age, status.Nodes[2].HandoffBytes)
+		}
+		machine.Start()
+		w.runUntil("the node has caught up", func(status wire.ClusterStatus) bool {
+			if status.UnderReplicatedRangeCount == 0 && status.Nodes[2].ReplicaCount > replicaCount/2 {
+				return true
+			}
+			if actual := status.Nodes[2].ReplicaCount; actual < replicaCount {
+				w.t.Fatalf("the node has %d of its %d replicas before it has caught up", actual, replicaCount)
+			}
+			return false
+		})
+		w.runUntil("the cluster is healthy", isSettled)
 	})
 }
