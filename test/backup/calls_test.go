@@ -209,6 +209,10 @@ func TestTableIsKeptUntilItsBackupHasAState(t *testing.T) {
 		s.requireRefusal("BackupInUseException", "RestoreTableFromBackup", restoreBackup, arn, "copy")
 		s.location.isDown.Store(false)
 		s.waitForValue("BackupDescription.BackupDetails.BackupStatus", "AVAILABLE", "DescribeBackup", `{"BackupArn":%q}`, arn)
+
+		s.location.isDown.Store(true)
+		arn = s.call("CreateBackup", `{"TableName":"accounts","BackupName":"cancelled"}`).get("BackupDetails.BackupArn")
+		s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
 		s.call("DeleteTable", `{"TableName":"accounts"}`)
 	})
 }
@@ -280,6 +284,24 @@ func TestExportsAtOneTimeAreConsistent(t *testing.T) {
 		s.requireRefusal("Invalid S3Prefix", "ExportTableToPointInTime", `{"TableArn":"payers","S3Bucket":"exports","S3Prefix":"../outside"}`)
 		s.requireRefusal("InvalidExportTimeException", "ExportTableToPointInTime", `{"TableArn":"payers","S3Bucket":"exports","ExportTime":5}`)
 		s.requireRefusal("ExportNotFoundException", "DescribeExport", `{"ExportArn":%q}`, tableARNPrefix+"payers/export/1")
+	})
+}
+
+func TestExportFailsOnlyAfterALongOutageOfItsBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.createTable("accounts")
+		s.setRecovery("accounts", true)
+		for _, outage := range []struct {
+			duration       time.Duration
+			expectedStatus string
+		}{{time.Minute, "COMPLETED"}, {6 * time.Minute, "FAILED"}} {
+			s.exports.isDown.Store(true)
+			arn := s.call("ExportTableToPointInTime", `{"TableArn":"accounts","S3Bucket":"exports"}`).get("ExportDescription.ExportArn")
+			time.Sleep(outage.duration)
+			s.exports.isDown.Store(false)
+			s.waitForValue("ExportDescription.ExportStatus", outage.expectedStatus, "DescribeExport", `{"ExportArn":%q}`, arn)
+		}
 	})
 }
 

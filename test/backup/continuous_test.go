@@ -115,6 +115,39 @@ func TestNodeWithAnotherLocationIsReportedAndDoesNoHarm(t *testing.T) {
 	})
 }
 
+func TestRolledBackClusterStartsItsOwnBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.createTable("accounts")
+		s.putItems("accounts", 5, "a")
+		s.waitForHealth(noProblems)
+		machine := s.Machines[0]
+		copied := machine.Disk.CloneAfterPowerLoss(nil)
+		time.Sleep(20 * time.Second)
+		s.putItems("accounts", 10, "b")
+		second := sleepToNextSecond()
+		time.Sleep(3 * time.Second)
+		s.killAPINode()
+		machine.Crash()
+		machine.Disk = copied
+		machine.Start()
+		s.Admin = s.Connect("second-admin", "")
+		s.startAPINode()
+		time.Sleep(40 * time.Second)
+
+		if reports := s.verifyBackup(restore.Selection{Time: second}); reports[0].ItemCount != 10 {
+			t.Errorf("the backup of a second that the rollback has undone has %+v, expected 10 items", reports)
+		}
+		windows := s.listWindows()
+		if _, err := restore.ChoosePoint(windows, restore.Selection{}); err == nil || !strings.Contains(err.Error(), "--source") {
+			t.Errorf("choosing the latest of %v returned %v, expected a request for --source", windows, err)
+		}
+		if reports := s.verifyBackup(restore.Selection{Source: windows[len(windows)-1].Source}); reports[0].ItemCount != 5 {
+			t.Errorf("the new backup has %+v, expected 5 items", reports)
+		}
+	})
+}
+
 func TestRetentionDeletesOnlyWhatNoTimeNeeds(t *testing.T) {
 	const retention = 2 * time.Minute
 	synctest.Test(t, func(t *testing.T) {

@@ -64,7 +64,7 @@ type system struct {
 	*storetest.Cluster
 	t           *testing.T
 	location    *faultyLocation
-	exports     blob.Location
+	exports     *faultyLocation
 	options     backup.Options
 	rights      *auth.Rights
 	peerAddress string

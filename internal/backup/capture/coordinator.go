@@ -25,8 +25,12 @@ const (
 	maxFailureLength  = 500
 )
 
-// errChainMissing means that the location was emptied or replaced.
-var errChainMissing = errors.New("the location no longer holds the earlier files")
+var (
+	// errChainMissing means that the location was emptied or replaced.
+	errChainMissing = errors.New("the location no longer holds the earlier files")
+	// errChainDiverged follows a forced recovery, or a start from a copy of the data directories.
+	errChainDiverged = errors.New("the backup has commits that this cluster lacks")
+)
 
 // coordinator is the state of one claim of the coordinator's job.
 type coordinator struct {
@@ -86,7 +90,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 		if versionError != nil || convertVersions(at.Version-c.claim.State.Cursor) < missingChainDelay {
 			return err
 		}
-	case !errors.Is(err, kv.ErrHistoryLost) && !errors.Is(err, errClockStepped):
+	case !errors.Is(err, kv.ErrHistoryLost) && !errors.Is(err, errClockStepped) && !errors.Is(err, errChainDiverged):
 		return err
 	}
 	return c.startChain(ctx, err)
@@ -125,6 +129,9 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	now := archive.GetSecond(at.WallTime)
 	// The version in the id orders a cluster's chains.
 	chain := archive.Chain{ID: fmt.Sprintf("%016x-%s", at.Version, generateID()), Source: c.claim.State.Source, LatestTime: now, Version: at.Version}
+	if errors.Is(gapCause, errChainDiverged) {
+		chain.Source = generateID() // the other history may go on, so `lamina restore` must not choose between them
+	}
 	if err := c.writeCheckpoint(ctx, chain); err != nil {
 		return err
 	}
@@ -141,7 +148,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		if err := closeChain(transaction, state); err != nil {
 			return err
 		}
-		state.Location, state.Chain, state.Failure = c.config.Location.String(), new(chain), ""
+		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
 		state.Cursor, state.CursorTime = at.Version, at.WallTime
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
@@ -180,7 +187,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkChainExists(ctx, next.Chain.ID); err != nil {
+	if err := c.checkCheckpoint(ctx, &next); err != nil {
 		return err
 	}
 	saved, err := c.dispatcher.saveSteps(ctx, *next.Chain, next.Cursor, steps)
@@ -233,18 +240,29 @@ func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transacti
 	return policy, err
 }
 
-// checkChainExists keeps a backup whose files were deleted from looking healthy.
-func (c *coordinator) checkChainExists(ctx context.Context, chainID string) error {
+// checkCheckpoint keeps a backup whose files were deleted from looking healthy, and a
+// cluster from adding its commits to a chain that has gone on without it.
+func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	switch _, err := archive.ReadCheckpoint(ctx, c.config.Location, chainID); {
+	checkpoint, err := archive.ReadCheckpoint(ctx, c.config.Location, state.Chain.ID)
+	switch {
 	case errors.Is(err, blob.ErrNotFound):
 		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
 	case errors.Is(err, archive.ErrDamaged):
 		return nil // this round rewrites it
-	default:
+	case err != nil || checkpoint.Version <= state.Cursor:
 		return err
 	}
+	// A round that ended before it saved its state leaves a checkpoint at a step of this cluster's order.
+	at, err := c.config.Store.GetReadVersion(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err = c.config.Feed.ListSteps(ctx, checkpoint.Version); checkpoint.Version > at.Version || errors.Is(err, kv.ErrHistoryLost) {
+		return errChainDiverged
+	}
+	return err
 }
 
 func (c *coordinator) writeCheckpoint(ctx context.Context, chain archive.Chain) error {

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -46,7 +47,7 @@ func (r *Runner) deleteExpiredFiles(ctx context.Context) error {
 		switch {
 		case chain.FirstTime != 0 && isInGap:
 		case hasExpired(chain.LatestTime, chain.Version):
-			err = r.deleteChain(ctx, chain.ID)
+			err = r.deleteChain(ctx, chain.ID, status.Horizon)
 		default:
 			err = r.deleteExpiredSnapshots(ctx, chain.ID, hasExpired)
 		}
@@ -60,7 +61,13 @@ func (r *Runner) deleteExpiredFiles(ctx context.Context) error {
 	return r.deleteExpiredSnapshots(ctx, status.Chain.ID, hasExpired)
 }
 
-func (r *Runner) deleteChain(ctx context.Context, chainID string) error {
+// deleteChain spares a chain that another cluster, of which this one is a copy, has extended past horizon.
+func (r *Runner) deleteChain(ctx context.Context, chainID string, horizon archive.Second) error {
+	if checkpoint, err := archive.ReadCheckpoint(ctx, r.config.Location, chainID); err != nil && !errors.Is(err, archive.ErrDamaged) {
+		return err
+	} else if checkpoint.LatestTime >= horizon {
+		return nil
+	}
 	if err := archive.DeleteChain(ctx, r.config.Location, chainID); err != nil {
 		return err
 	}

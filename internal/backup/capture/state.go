@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -95,6 +96,11 @@ func GetStatus(ctx context.Context, store kv.Store) (status *Status, err error) 
 
 func listClosedChains(ctx context.Context, transaction *kv.Transaction) ([]*archive.Chain, error) {
 	return catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
+}
+
+// HasChain reports whether chainID is one of this cluster's restorable chains.
+func (s *Status) HasChain(chainID string) bool {
+	return slices.ContainsFunc(s.Chains, func(chain archive.Chain) bool { return chain.ID == chainID })
 }
 
 // IsRunning reports whether the backup is growing, or trying to.

@@ -59,7 +59,14 @@ func (j *job) newExportWriter() (*exportWriter, error) {
 	location, err := j.config.Buckets.Resolve(j.operation.Export.Bucket)
 	w := &exportWriter{location: location, namePrefix: fmt.Sprintf("%sdata/%04d-", j.operation.getExportPrefix(), j.claim.State.Segment)}
 	w.compressor = gzip.NewWriter(&w.content)
-	return w, err
+	return w, markBucketError(err)
+}
+
+func markBucketError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errBucket, err)
 }
 
 func (w *exportWriter) addItem(it item.Item) error {
@@ -82,18 +89,22 @@ func (w *exportWriter) flush(ctx context.Context, fileIndex int) (any, error) {
 	err := w.location.Write(ctx, file.Name, w.content.Bytes())
 	w.content, w.itemCount = bytes.Buffer{}, 0
 	w.compressor.Reset(&w.content)
-	return file, err
+	return file, markBucketError(err)
 }
 
 // finishExport writes the manifests, the summary last, or removes the files of a failed export.
 func (j *job) finishExport(ctx context.Context, isKept bool) error {
 	operation, prefix := j.operation, j.operation.getExportPrefix()
 	location, err := j.config.Buckets.Resolve(operation.Export.Bucket)
-	if err != nil {
-		return err
-	}
 	if !isKept {
-		return blob.DeleteAll(ctx, location, prefix)
+		// The bucket may be the cause of the failure. Files without a manifest are not an export.
+		if err == nil {
+			_ = blob.DeleteAll(ctx, location, prefix)
+		}
+		return nil
+	}
+	if err != nil {
+		return markBucketError(err)
 	}
 	files, err := jobs.ListResults[exportedFile](ctx, j.config.Store, j.getFileListPrefix(phaseItems))
 	if err == nil {
@@ -117,9 +128,9 @@ func (j *job) finishExport(ctx context.Context, isKept bool) error {
 		"outputFormat": "DYNAMODB_JSON",
 	})
 	if err := writeManifestFile(ctx, location, prefix+"manifest-files", fileList); err != nil {
-		return err
+		return markBucketError(err)
 	}
-	return writeManifestFile(ctx, location, prefix+"manifest-summary", summary)
+	return markBucketError(writeManifestFile(ctx, location, prefix+"manifest-summary", summary))
 }
 
 func writeManifestFile(ctx context.Context, location blob.Location, stem string, content []byte) error {

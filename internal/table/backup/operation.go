@@ -87,6 +87,7 @@ func (o *Operation) Start(transaction *kv.Transaction) error {
 // StartDeletion hides a finished backup, and queues the removal of its files.
 func (o *Operation) StartDeletion(transaction *kv.Transaction) error {
 	o.IsDeleted = true
+	transaction.Write(kv.Clear(keys.BackupPin(o.ID)))
 	return o.startPhase(transaction, phaseFinish)
 }
 

@@ -28,6 +28,7 @@ const DefaultRetention = 7 * 24 * time.Hour
 const (
 	jobsPerNode      = 4
 	maxFailureLength = 1000
+	maxBucketOutage  = 5 * time.Minute
 )
 
 // Options is the operator's configuration of backups.
@@ -69,6 +70,8 @@ type task struct {
 	Cursor    []byte `json:",omitempty"`
 	FileCount int    `json:",omitempty"`
 	catalog.Usage
+	// OutageStart is the time of the first errBucket since the last progress.
+	OutageStart time.Time `json:",omitzero"`
 }
 
 // NewRunner returns a Runner. It starts no goroutine.
@@ -103,13 +106,15 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 func (r *Runner) RequestPoll() { r.tasks.RequestPoll() }
 
 var (
-	errClusterRestored = errors.New("the cluster was restored from a backup while the operation was in progress")
-	errTargetDeleted   = errors.New("the table was deleted before the restore had finished")
+	errChainGone = errors.New("the backup's location was emptied, or the cluster was restored, while the operation was in progress")
+	// errBucket marks a failure of an export's bucket, which is retried for maxBucketOutage.
+	errBucket        = errors.New("writing to the bucket failed")
+	errTargetDeleted = errors.New("the table was deleted before the restore had finished")
 )
 
 // isPermanent reports whether err fails an operation. Any other error is retried, on any node.
 func isPermanent(err error) bool {
-	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errClusterRestored} {
+	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errChainGone} {
 		if errors.Is(err, permanent) {
 			return true
 		}
@@ -136,7 +141,13 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 	if err != nil {
 		return err
 	}
-	if err = j.runPhase(ctx, status); !isPermanent(err) {
+	err = j.runPhase(ctx, status)
+	switch state := claim.State; {
+	case errors.Is(err, errBucket) && state.OutageStart.IsZero():
+		state.OutageStart = status.Now
+		return errors.Join(err, claim.Save(ctx, state, nil))
+	case errors.Is(err, errBucket) && status.Now.Sub(state.OutageStart) >= maxBucketOutage:
+	case !isPermanent(err):
 		return err
 	}
 	if errors.Is(err, catalog.ErrTableNotFound) {
@@ -153,8 +164,8 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 
 func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 	if point := j.operation.Point; point != nil && j.operation.Failure == "" && !j.operation.IsDeleted {
-		if status.Source != "" && point.Chain.Source != status.Source {
-			return errClusterRestored
+		if !status.HasChain(point.Chain.ID) {
+			return errChainGone
 		}
 		// Missing files are damage only if this node's location is the one that the backup is written to.
 		if status.Chain != nil {

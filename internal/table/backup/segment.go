@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -34,6 +35,7 @@ func (j *job) copySegment(ctx context.Context, prefix []byte, destination sink) 
 		return err
 	}
 	progress, unflushedBytes, unpacedBytes := j.claim.State, 0, 0
+	progress.OutageStart = time.Time{}
 	// flush returns the write that lists the flushed file.
 	flush := func() (func(*kv.Transaction) error, error) {
 		file, err := destination.flush(ctx, progress.FileCount)
