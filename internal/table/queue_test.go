@@ -195,3 +195,17 @@ func TestGroupsInFlightEqualSerialExecution(t *testing.T) {
 		})
 	}
 }
+
+func TestForwardingStopsOnceAnItemTakesAddsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startBuiltInCluster(t)
+		cluster.senderCount = len(cluster.nodes)
+		cluster.sendWrites(t, 300, 1000, func(i int) *WriteRequest { return makeOrdinaryUpdate("hot", i) })
+		cluster.forwardCount.Store(0)
+		cluster.sendWrites(t, 60, 20, func(int) *WriteRequest { return makeSingleWrite(makeCredit("hot", 1)) })
+		if count := cluster.forwardCount.Load(); count > 5*int64(len(cluster.nodes)) {
+			t.Errorf("%d adds were forwarded, expected at most five from each node", count)
+		}
+		checkBalance(t, cluster.nodes[0], "hot", 360)
+	})
+}

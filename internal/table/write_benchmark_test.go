@@ -25,7 +25,7 @@ func (s *frozenStore) GetReadVersion(context.Context) (kv.ReadVersion, error) { 
 
 func (s *frozenStore) GetRecentReadVersion(context.Context) (kv.ReadVersion, error) { return s.at, nil }
 
-func (s *frozenStore) GetCapabilities() kv.Capabilities { return kv.Capabilities{} }
+func (s *frozenStore) GetCapabilities() kv.Capabilities { return kv.Capabilities{Adds: true, Reservations: true, ExactConflictKeys: true} }
 
 func (s *frozenStore) Get(_ context.Context, _ kv.Version, keys [][]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))
@@ -72,7 +72,9 @@ func newFrozenService(b *testing.B) (*Service, *frozenStore) {
 		store.values[string(row.Key)] = row.Value
 	}
 	b.ReportAllocs()
-	return NewService(Config{Store: store}), store
+	service := NewService(Config{Store: store})
+	must(0, service.tokens.Probe(b.Context(), model))
+	return service, store
 }
 
 func BenchmarkWrite(b *testing.B) {

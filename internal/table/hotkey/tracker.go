@@ -31,6 +31,7 @@ const (
 type Router interface {
 	ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool)
 	RecordWrite(keyHash uint64, wasContended bool)
+	RecordUngroupedAdd(keyHash uint64)
 }
 
 // Tracker holds the contention scores of the most written items, by key hash, in
@@ -99,6 +100,16 @@ func (t *Tracker) RecordWrite(keyHash uint64, wasContended bool) {
 	}
 	statistics.writeCount = max(statistics.writeCount, statistics.writeCount+1) // Saturating.
 	slot.Store(statistics.pack())
+}
+
+// RecordUngroupedAdd records a write that was routed needlessly, and cancels one that met
+// another. A score falls only as this node writes the item, so by RecordWrite alone it would
+// outlast its cause by minutes on an item with few writes.
+func (t *Tracker) RecordUngroupedAdd(keyHash uint64) {
+	if slot, statistics := t.findSlot(keyHash); slot != nil {
+		statistics.score -= min(statistics.score, contentionScore)
+		slot.Store(statistics.pack())
+	}
 }
 
 // Route says where a call on contended items runs.

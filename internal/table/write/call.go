@@ -54,6 +54,8 @@ type contention struct {
 	wasQueued bool
 	// wasUngrouped is true once a queue has told the call to run by itself.
 	wasUngrouped bool
+	// isAddAgain is true if it then committed as adds, so its items need no queue.
+	isAddAgain bool
 	// groupConflictCount counts its groups that conflicted, and memberConflictCount
 	// those of them that a key other than the queue's aborted.
 	groupConflictCount, memberConflictCount int
@@ -159,7 +161,8 @@ func (w *Writer) runAlone(ctx context.Context, c *call) {
 		a.failCalls(ctx, err)
 		return
 	}
-	_ = a.sendCommit(ctx) // The call has the outcome.
+	err = a.sendCommit(ctx)
+	c.isAddAgain = err == nil && c.wasUngrouped && len(a.commit.Adds) > 0
 }
 
 // maxRetryDelay bounds the random delay before an attempt that follows several failures.
@@ -196,6 +199,12 @@ func (w *Writer) routeCall(c *call) (isContended bool) {
 // recordContention tells the router which of a finished call's items met another write:
 // by a conflict, or in the queue that they selected.
 func (w *Writer) recordContention(c *call) {
+	if c.isAddAgain {
+		for _, keyHash := range c.route.KeyHashes {
+			w.config.Router.RecordUngroupedAdd(keyHash)
+		}
+		return
+	}
 	for i := range c.targets {
 		keyHash := c.targets[i].KeyHash
 		metInQueue := c.wasQueued && slices.Contains(c.route.KeyHashes, keyHash)
