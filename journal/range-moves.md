@@ -1,5 +1,7 @@
 # Moving ranges, balancing and admission
 
+The copy that the first section describes was replaced by [table files](range-copies.md), and eviction by [handoff logs](absent-nodes.md).
+
 ## Copying a range under live writes
 
 The plan was one snapshot of the source, ingested as table files, followed by a catch-up. It was not built, for three reasons. Pebble's ingest and excise survive a crash that loses the applied version, and excise empties open snapshots, so it needs flushed markers and a cleanup at restart. The writes during a 16 s copy must be buffered or replayed. And any failure of the source restarts the copy.
