@@ -31,7 +31,7 @@ A file is opened for each scan and bypasses the block cache. A consumer that kee
 
 ## Result
 
-Stream records cost 450 bytes per payment and replica in the model, written once. Real runs stored about the same: 0.22 GB for 60 s of retention, plus the trim's delay, at 5,540 payments a second.
+Stream records cost 610 bytes per payment and replica in a real run, written once. The model has 450, because its shorter delay puts a payment and its settlement in one block.
 
 ## What the tests found
 

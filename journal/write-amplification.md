@@ -14,7 +14,7 @@ go test ./internal/store/storage -run '^$' -bench ScaleModel -benchtime 1x -v -m
 
 ## Each change
 
-kB written per payment and replica, between 210 and 280 million payments unless stated. The rows marked * are from the model's prototype, which omits tokens and stream files; add about 0.6 kB to compare them.
+kB written per payment and replica, between 210 and 280 million payments unless stated. The rows marked * are from the model's prototype, which omits tokens and stream files; add about 0.4 kB to compare them.
 
 | Change, on top of the row above | kB |
 |---|---|
