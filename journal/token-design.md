@@ -21,7 +21,7 @@ The Java SDK's invocation id has at most 48 random bits, which is about 14 colli
 - **Results of any size.** A cancellation can return 100 old images. Large ones refer to chunks, but 100 heads of 8 KiB still exceed one value, so such a result is cut into parts.
 
 ## Retries read at a fresh version
-A write reads its token at a possibly stale version, and the commit validates that read. If the commit is refused, nothing has validated it, and "throttled" could hide an earlier attempt that committed. An SDK retry therefore first reads its token at a fresh version, and gets `OutcomeUnknown` if it cannot. First attempts do not pay for this.
+Replaced; see [Late attempts](#late-attempts). A write reads its token at a possibly stale version, and the commit validates that read. If the commit is refused, nothing has validated it, and "throttled" could hide an earlier attempt that committed. An SDK retry therefore first reads its token at a fresh version, and gets `OutcomeUnknown` if it cannot. First attempts do not pay for this.
 
 Not measured here: the effect of expiry on write latency with 90 million live tokens.
 
