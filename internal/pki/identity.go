@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/beacon-ledger/lamina/internal/rawconn"
+
 	"github.com/beacon-ledger/lamina/internal/health"
 )
 
@@ -88,7 +90,7 @@ func (i *Identity) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(listener, &tls.Config{
+	return tls.NewListener(rawconn.Listener{Listener: listener}, &tls.Config{
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return i.loadConfig() },
 	}), nil
 }
@@ -99,7 +101,16 @@ func (i *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&tls.Dialer{NetDialer: &net.Dialer{Control: i.ConfigureSocket}, Config: config}).DialContext(ctx, "tcp", address)
+	socket, err := (&net.Dialer{Control: i.ConfigureSocket}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	encrypted := tls.Client(rawconn.Wrap(socket), config)
+	if err := encrypted.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return encrypted, nil
 }
 
 func (i *Identity) loadConfig() (*tls.Config, error) {

@@ -1,11 +1,11 @@
 package client
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -47,6 +47,7 @@ type replication struct {
 	client  *Client
 	encoded []byte
 	// isBulk means that the batch is one large transaction, whose transfer time says nothing about a node.
+	method   rpc.Method
 	isBulk   bool
 	attempts []appendAttempt
 	results  chan appendResult
@@ -56,19 +57,20 @@ type replication struct {
 // replicateBatch appends a batch to as many log nodes as the replication factor,
 // in at least two zones if the cluster has them. Any nodes will do, so it adds
 // another instead of waiting for a slow one.
-func (c *Client) replicateBatch(ctx context.Context, encoded []byte, isBulk bool) ([]wire.NodeID, wire.Routing, error) {
+func (c *Client) replicateBatch(b *batch, method rpc.Method) ([]wire.NodeID, wire.Routing, error) {
 	defer c.startStepTimer("append").ObserveDuration()
-	topology, err := c.getTopology(ctx)
+	encoded := b.content.Append(nil)
+	topology, err := c.getTopology(b.ctx)
 	if err != nil {
 		return nil, wire.Routing{}, err
 	}
-	r := replication{client: c, encoded: encoded, isBulk: isBulk, results: make(chan appendResult, maxAppendAttempts)}
+	r := replication{client: c, encoded: encoded, isBulk: b.isBulk, method: method, results: make(chan appendResult, maxAppendAttempts)}
 	maxDelay := peerhealth.MaxHedgeDelay
 	if topology.GetMinBatchCopies() < topology.ReplicationFactor {
 		maxDelay = fixedHedgeDelay // a slow node cannot be avoided, so it raises the mean latency
 	}
 	hedgeDelay := min(c.commits.peers.GetHedgeDelay(), maxDelay) + time.Duration(len(encoded))*transferTimePerByte
-	if isBulk {
+	if b.isBulk {
 		hedgeDelay = max(hedgeDelay, fixedHedgeDelay)
 	}
 	hedge := time.NewTimer(hedgeDelay)
@@ -83,25 +85,13 @@ func (c *Client) replicateBatch(ctx context.Context, encoded []byte, isBulk bool
 			topology = c.locator.GetTopology()
 			hedgeDelay = max(hedgeDelay, min(2*hedgeDelay, fixedHedgeDelay))
 			hedge.Reset(hedgeDelay)
-		case <-ctx.Done():
-			return nil, wire.Routing{}, wrapUnavailable(ctx.Err())
+		case <-b.ctx.Done():
+			return nil, wire.Routing{}, wrapUnavailable(b.ctx.Err())
 		}
 		if holders := r.getFinalHolders(topology); holders != nil {
 			return holders, r.routing, nil
 		}
 	}
-}
-
-// isSafePlacement reports whether holders are at least copyCount nodes, and
-// survive the loss of any one zone if the cluster has log nodes in two.
-func isSafePlacement(topology *wire.Topology, holders []*wire.Node, copyCount int) bool {
-	if len(holders) < copyCount {
-		return false
-	}
-	zone := holders[0].Zone
-	return copyCount == 1 ||
-		slices.ContainsFunc(holders, func(holder *wire.Node) bool { return holder.Zone != zone }) ||
-		!slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.AcceptsBatches() && node.Zone != zone })
 }
 
 // getFinalHolders returns nil until the batch may be submitted. If no holder
@@ -111,7 +101,7 @@ func (r *replication) getFinalHolders(topology *wire.Topology) []wire.NodeID {
 	if len(holders) < copyCount && len(r.selectNodes(appendPending)) == 0 {
 		copyCount = topology.GetMinBatchCopies()
 	}
-	if !isSafePlacement(topology, holders, copyCount) {
+	if !topology.IsSafePlacement(holders, copyCount) {
 		return nil
 	}
 	ids := make([]wire.NodeID, len(holders))
@@ -138,7 +128,7 @@ func (r *replication) findAttempt(id wire.NodeID) int {
 // startAppends adds log nodes until those expected to answer are a safe placement.
 func (r *replication) startAppends(topology *wire.Topology) {
 	expected, previousCount := r.selectNodes(appendPending, appendDurable), len(r.attempts)
-	for !isSafePlacement(topology, expected, topology.ReplicationFactor) && len(r.attempts) < maxAppendAttempts {
+	for !topology.IsSafePlacement(expected, topology.ReplicationFactor) && len(r.attempts) < maxAppendAttempts {
 		attempt := r.chooseLogNode(topology, expected)
 		if attempt.node == nil {
 			break
@@ -178,7 +168,7 @@ func (r *replication) sendAppend(node *wire.Node, pushTargets wire.Bitmap) {
 		timer, transport = r.client.commits.peers.StartTimer(node.Address), r.client.transport
 	}
 	results := r.results
-	transport.Start(node.Address, wire.MethodAppend, wire.AppendPushTargets(r.encoded, pushTargets), func(payload []byte, err error) {
+	transport.Start(node.Address, r.method, wire.AppendPushTargets(r.encoded, pushTargets), func(payload []byte, err error) {
 		timer.Stop(err)
 		results <- appendResult{node.ID, payload, err}
 	})

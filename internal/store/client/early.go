@@ -1,0 +1,55 @@
+package client
+
+import (
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/knob"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// This file submits a batch while it is still being appended. The holders tell the
+// leader when it is durable, which saves the trip back through this client.
+//
+// The price is that a transaction can no longer be withdrawn during the append, so a
+// timeout there is an unknown outcome. A client therefore submits early only while
+// its batches succeed.
+
+// minSuccessfulBatches is the count of consecutive verdicts from which batches are submitted early.
+const minSuccessfulBatches = 8
+
+// minEarlyVerdictTimeout exceeds the longest interval between order records.
+const minEarlyVerdictTimeout = wire.IdleTickInterval
+
+func (c *Client) shouldSubmitEarly(b *batch) bool {
+	return !b.isBulk && c.commits.successCount.Load() >= minSuccessfulBatches && c.versions.getRecentState() != nil && knob.On("notify")
+}
+
+// commitBatchEarly falls back to submitBatch, with the holders that answered this
+// client, if the leader gives no verdict in time. The leader orders a batch only once.
+func (c *Client) commitBatchEarly(b *batch, request *wire.SubmitRequest) error {
+	verdicts := make(chan sequencerReply, 1)
+	c.transport.Start(c.locator.GetProxy(c.id), wire.MethodSubmitEarly, b.encodeSubmission(request), func(payload []byte, err error) {
+		verdicts <- sequencerReply{true, payload, err}
+	})
+	var err error
+	request.Holders, request.Routing, err = c.replicateBatch(b, wire.MethodAppendAndNotify)
+	if err != nil {
+		c.commits.successCount.Store(0)
+		return kv.ErrUnknownOutcome // a holder may have notified the leader and not this client
+	}
+	// The leader waits for the full count of copies. Only a client can accept fewer.
+	if len(request.Holders) >= c.locator.GetTopology().ReplicationFactor {
+		stepTimer := c.startStepTimer("submit")
+		select {
+		case verdict := <-verdicts:
+			if verdict.err == nil && c.acceptVerdicts(b, verdict.payload) == nil {
+				stepTimer.ObserveDuration()
+				return nil
+			}
+		case <-time.After(max(2*c.commits.peers.GetHedgeDelay(), minEarlyVerdictTimeout)):
+		}
+	}
+	c.commits.successCount.Store(0)
+	return c.submitBatch(b, request)
+}

@@ -1,0 +1,36 @@
+package wire
+
+import "slices"
+
+// IsSafePlacement reports whether holders are at least copyCount nodes, and
+// survive the loss of any one zone if the cluster has log nodes in two.
+func (t *Topology) IsSafePlacement(holders []*Node, copyCount int) bool {
+	if len(holders) < copyCount {
+		return false
+	}
+	zone := holders[0].Zone
+	return copyCount == 1 ||
+		slices.ContainsFunc(holders, func(holder *Node) bool { return holder.Zone != zone }) ||
+		!slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.AcceptsBatches() && node.Zone != zone })
+}
+
+// DurableNotice tells the leader that a holder has synced the batch with ID.
+type DurableNotice struct {
+	ID BatchID
+	AppendResponse
+}
+
+// Append adds n to an encoded list of notices.
+func (n *DurableNotice) Append(buffer []byte) []byte {
+	return appendRouting(appendUint(appendBatchID(buffer, n.ID), n.Holder), n.Routing)
+}
+
+// DecodeDurableNotices decodes a list built with DurableNotice.Append.
+func DecodeDurableNotices(input []byte) ([]DurableNotice, error) {
+	d := decoder{input: input}
+	var notices []DurableNotice
+	for d.hasMore() {
+		notices = append(notices, DurableNotice{d.readBatchID(), AppendResponse{NodeID(d.readUint()), d.readRouting()}})
+	}
+	return notices, d.finish()
+}
