@@ -16,7 +16,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rawconn"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/status"
 	"github.com/beacon-ledger/lamina/internal/table"
@@ -113,7 +112,7 @@ func (o *serveOptions) serveAPI(ctx context.Context, process *processOptions, ba
 	config.Admission.HasTable = service.HasTable
 	config.Handler, config.Logger, config.Registerer = gate, logger, process.apiMetrics
 	config.CheckReady = gate.checkReady
-	server, err := api.NewServer(rawconn.Listener{Listener: listener, IsHTTP: true}, config)
+	server, err := api.NewServer(listener, config)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

@@ -14,8 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/beacon-ledger/lamina/internal/rawconn"
-
 	"github.com/beacon-ledger/lamina/internal/health"
 )
 
@@ -90,7 +88,7 @@ func (i *Identity) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(rawconn.Listener{Listener: listener}, &tls.Config{
+	return tls.NewListener(listener, &tls.Config{
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return i.loadConfig() },
 	}), nil
 }
@@ -101,16 +99,7 @@ func (i *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := (&net.Dialer{Control: i.ConfigureSocket}).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	encrypted := tls.Client(rawconn.Wrap(socket), config)
-	if err := encrypted.HandshakeContext(ctx); err != nil {
-		_ = socket.Close()
-		return nil, err
-	}
-	return encrypted, nil
+	return (&tls.Dialer{NetDialer: &net.Dialer{Control: i.ConfigureSocket}, Config: config}).DialContext(ctx, "tcp", address)
 }
 
 func (i *Identity) loadConfig() (*tls.Config, error) {

@@ -13,8 +13,9 @@ func TestChooseTick(t *testing.T) {
 	}{
 		"few calls":                   {4, 60, 4 * ms, 0},
 		"moderate load":               {10, 60, 4 * ms, 2 * ms},
-		"busy":                        {100, 12, 4 * ms, 4 * ms},
-		"large cluster":               {100, 60, 5 * ms, 8 * ms},
+		"moderate load, one node":     {10, 1, 4 * ms, 0},
+		"busy":                        {100, 12, 5 * ms, 3 * ms},
+		"large cluster":               {100, 100, 8 * ms, 13 * ms},
 		"large cluster, fast network": {100, 60, ms / 2, 2 * ms},
 		"congestion":                  {100, 60, 100 * ms, 15 * ms},
 	} {

@@ -84,7 +84,8 @@ func (c *Client) dispatchReads(operations []*readOperation) {
 		case operation.IsBulk:
 			target.bulkMessage = append(target.bulkMessage, operation)
 		default:
-			if target.message = append(target.message, operation); len(target.message) == maxOperationsPerMessage {
+			target.message = append(target.message, operation)
+			if len(target.message) == maxOperationsPerMessage {
 				c.sendSharedMessage(target)
 			}
 		}
@@ -140,12 +141,12 @@ func (c *Client) retryRead(operation *readOperation, tried wire.NodeID, refusal 
 	}
 	operation.attempts.tried = append(operation.attempts.tried, tried)
 	operation.attempts.refusals = append(operation.attempts.refusals, refusal...)
-	c.queueRead(operation)
+	c.queueReads(operation)
 }
 
-func (c *Client) queueRead(operation *readOperation) {
+func (c *Client) queueReads(operations ...*readOperation) {
 	c.reads.mu.Lock()
-	c.reads.pending = append(c.reads.pending, operation)
+	c.reads.pending = append(c.reads.pending, operations...)
 	c.reads.mu.Unlock()
 	c.requestFlush()
 }
@@ -167,6 +168,6 @@ func (c *Client) endRound(operation *readOperation) {
 		operation.finish(wire.ReadResult{Status: wire.ReadBusy})
 	default:
 		operation.attempts = &readAttempts{roundDelay: min(2*attempts.roundDelay, maxRoundDelay)}
-		time.AfterFunc(attempts.roundDelay, func() { c.queueRead(operation) })
+		time.AfterFunc(attempts.roundDelay, func() { c.queueReads(operation) })
 	}
 }

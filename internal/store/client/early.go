@@ -3,7 +3,6 @@ package client
 import (
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/knob"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -18,18 +17,23 @@ import (
 // minSuccessfulBatches is the count of consecutive verdicts from which batches are submitted early.
 const minSuccessfulBatches = 8
 
+// In a larger cluster than maxEarlyNodeCount, the leader's packets are a bottleneck,
+// and the notices cost more than they save (journal/commit-latency.md).
+const maxEarlyNodeCount = 30
+
 // minEarlyVerdictTimeout exceeds the longest interval between order records.
 const minEarlyVerdictTimeout = wire.IdleTickInterval
 
 func (c *Client) shouldSubmitEarly(b *batch) bool {
-	return !b.isBulk && c.commits.successCount.Load() >= minSuccessfulBatches && c.versions.getRecentState() != nil && knob.On("notify")
+	isHealthy := c.commits.successCount.Load() >= minSuccessfulBatches && c.versions.getRecentState() != nil
+	return isHealthy && !b.isBulk && len(c.locator.GetTopology().Nodes) <= maxEarlyNodeCount
 }
 
 // commitBatchEarly falls back to submitBatch, with the holders that answered this
 // client, if the leader gives no verdict in time. The leader orders a batch only once.
 func (c *Client) commitBatchEarly(b *batch, request *wire.SubmitRequest) error {
 	verdicts := make(chan sequencerReply, 1)
-	c.transport.Start(c.locator.GetProxy(c.id), wire.MethodSubmitEarly, b.encodeSubmission(request), func(payload []byte, err error) {
+	c.transport.Start(c.locator.GetLeader(), wire.MethodSubmitEarly, b.encodeSubmission(request), func(payload []byte, err error) {
 		verdicts <- sequencerReply{true, payload, err}
 	})
 	var err error

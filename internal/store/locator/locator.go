@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/knob"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -74,20 +73,6 @@ func (l *Locator) GetVoters() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.voters
-}
-
-// GetProxy returns the follower that relays the submissions of the client with id, or the leader.
-func (l *Locator) GetProxy(id uint64) string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.voters) < 2 || !knob.On("proxy") {
-		return l.leader
-	}
-	index := int(id>>8) % (len(l.voters) - 1)
-	if l.voters[index] == l.leader {
-		index = len(l.voters) - 1
-	}
-	return l.voters[index]
 }
 
 // GetSeeds returns the addresses given to New. The slice is read-only.

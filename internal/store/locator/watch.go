@@ -14,24 +14,35 @@ const (
 	replyTimeout = 500 * time.Millisecond
 	// hintSourceCount bounds the members, beside the seeds, that are asked for voters.
 	hintSourceCount = 3
+	// Polling prolongs an outage by at most 1 / backoffDivisor of its duration, and maxPollInterval.
+	backoffDivisor  = 40
+	maxPollInterval = 500 * time.Millisecond
 )
 
-// watchTopology follows one sequencer until it fails, then tries the others.
+// watchTopology follows one sequencer until it fails, then tries the others. It polls
+// less often as an outage lasts, so that the nodes do not burden the voters' cold start.
 func (l *Locator) watchTopology(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, RetryInterval) {
-		l.followEach(ctx, l.GetVoters())
-		l.followEach(ctx, l.discoverSequencers(ctx))
+	lastContactTime := time.Now()
+	for ctx.Err() == nil {
+		hasContact := l.followEach(ctx, l.GetVoters())
+		if l.followEach(ctx, l.discoverSequencers(ctx)) || hasContact {
+			lastContactTime = time.Now()
+		}
+		wait.Sleep(ctx, min(max(RetryInterval, time.Since(lastContactTime)/backoffDivisor), maxPollInterval))
 	}
 }
 
-func (l *Locator) followEach(ctx context.Context, addresses []string) {
+// followEach reports whether any of addresses answered.
+func (l *Locator) followEach(ctx context.Context, addresses []string) (hasContact bool) {
 	for _, index := range rand.Perm(len(addresses)) {
-		var err error
+		err := l.fetchTopology(ctx, addresses[index])
 		for err == nil {
+			hasContact = true
 			err = l.fetchTopology(ctx, addresses[index])
 		}
 		l.recordError(err)
 	}
+	return hasContact
 }
 
 func (l *Locator) recordError(err error) {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/knob"
 	"github.com/beacon-ledger/lamina/internal/store/ranking"
 )
 
@@ -53,7 +52,7 @@ func (t *Tracker) GetMeanLatency() time.Duration { return time.Duration(t.meanLa
 
 // GetHedgeDelay returns the time after which a call should be repeated on another peer.
 func (t *Tracker) GetHedgeDelay() time.Duration {
-	return min(max(time.Duration(knob.Get("hedge", 200))*t.GetMeanLatency()/100, minHedgeDelay), MaxHedgeDelay)
+	return min(max(hedgeFactor*t.GetMeanLatency(), minHedgeDelay), MaxHedgeDelay)
 }
 
 func (t *Tracker) getPeerLocked(address string) *peer {
@@ -139,7 +138,7 @@ func (c CallTimer) Stop(callErr error) {
 	c.peer.pendingCount--
 	c.peer.lastProgress = now
 	if latency > hedgeDelay {
-		c.peer.slowUntil = now.Add(min(time.Duration(knob.Get("avoid", 4))*(latency-hedgeDelay), maxAvoidance))
+		c.peer.slowUntil = now.Add(min(avoidanceFactor*(latency-hedgeDelay), maxAvoidance))
 	}
 	if callErr == nil {
 		// The cap keeps one stalled peer from raising the hedge delay for all.

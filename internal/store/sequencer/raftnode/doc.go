@@ -34,5 +34,8 @@
 //     library refuses it otherwise, and a snapshot is older than the entry that adds
 //     a new learner. A learner does not vote.
 //
+// The sequencer also drops two kinds of redundant message (transport.go), which Raft
+// must tolerate like any lost message.
+//
 // A Node is not safe for concurrent use.
 package raftnode
