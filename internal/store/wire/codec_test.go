@@ -93,6 +93,7 @@ func listCodecCases() map[string]codecCase {
 		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, func(b *Batch) []byte { return b.Append(nil) }, DecodeBatch),
 		"HandoffChunk": newCodecCase(&HandoffChunk{Spans: []kv.Range{{Begin: low, End: high}}, Steps: []HandoffStep{{7, encodeMutation(&stamped), []Change{{Split: low}}}}},
 			func(c **HandoffChunk) []byte { return (*c).Encode() }, DecodeHandoffChunk),
+		"DurableNotices": newCodecCase([]DurableNotice{{BatchID{1, 2}, AppendResponse{7, routing}}}, newListEncoder((*DurableNotice).Append), DecodeDurableNotices),
 		"AppendResponse": newCodecCase(AppendResponse{Holder: 7, Routing: routing}, (*AppendResponse).Encode, DecodeAppendResponse),
 		"Slices":         newCodecCase(slices, encodeSlices, DecodeSlices),
 		"PullRequest": newCodecCase(PullRequest{IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
