@@ -209,3 +209,24 @@ func TestForwardingStopsOnceAnItemTakesAddsAgain(t *testing.T) {
 		checkBalance(t, cluster.nodes[0], "hot", 360)
 	})
 }
+
+func TestManyDuplicatesInAQueueShareOneRead(t *testing.T) {
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const readDelay = 3 * time.Millisecond
+			f, _ := newModelPaymentFixture(t)
+			service := NewService(Config{Store: delayingStore{f.faults, readDelay}, router: groupingRouter})
+			mustWrite(t, service, makePayment("first", "payer", "shop", 1))
+			start := time.Now()
+			var calls sync.WaitGroup
+			for range 200 {
+				calls.Go(func() { must(service.Write(t.Context(), makePayment("second", "payer", "shop", 1))) })
+			}
+			calls.Wait()
+			if elapsed := time.Since(start); elapsed > 3*readDelay {
+				t.Errorf("the calls took %v of simulated time", elapsed)
+			}
+			checkBalance(t, f.service, "payer", 98)
+		})
+	})
+}

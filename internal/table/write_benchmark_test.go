@@ -25,7 +25,9 @@ func (s *frozenStore) GetReadVersion(context.Context) (kv.ReadVersion, error) { 
 
 func (s *frozenStore) GetRecentReadVersion(context.Context) (kv.ReadVersion, error) { return s.at, nil }
 
-func (s *frozenStore) GetCapabilities() kv.Capabilities { return kv.Capabilities{Adds: true, Reservations: true, ExactConflictKeys: true} }
+func (s *frozenStore) GetCapabilities() kv.Capabilities {
+	return kv.Capabilities{Adds: true, Reservations: true, ExactConflictKeys: true}
+}
 
 func (s *frozenStore) Get(_ context.Context, _ kv.Version, keys [][]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))

@@ -121,7 +121,8 @@ func decodeChunkList(inline item.Item, data []byte) (image Image, rest []byte, e
 	if size <= 0 {
 		return Image{}, nil, corruption.ErrCorrupt
 	}
-	if data = data[size:]; count == 0 {
+	data = data[size:]
+	if count == 0 {
 		return NewInlineImage(inline), data, nil
 	}
 	if len(data) < chunkSummarySize {

@@ -156,7 +156,8 @@ func (d *Descriptor) buildPage(ctx context.Context, transaction *kv.Transaction,
 	decoder.keySchema = d.KeySchema
 	isShardEnd := false
 	for _, row := range rows {
-		if isShardEnd = getRowKind(row) == rowEndMarker; isShardEnd || decoder.sizeBytes >= maxPageBytes {
+		isShardEnd = getRowKind(row) == rowEndMarker
+		if isShardEnd || decoder.sizeBytes >= maxPageBytes {
 			break
 		}
 		if err := decoder.decodeRow(row); err != nil {

@@ -127,7 +127,8 @@ func extractItemKeys(batch *walk.Batch, target walk.Index) (itemKeys [][]byte, i
 		} else if attributes, _, err := decoder.DecodeEntry(row); err == nil {
 			itemKeys[i], _ = record.AppendKey(nil, batch.Table, attributes)
 		}
-		if isCorrupt[i] = !bytes.HasPrefix(itemKeys[i], itemPrefix); isCorrupt[i] {
+		isCorrupt[i] = !bytes.HasPrefix(itemKeys[i], itemPrefix)
+		if isCorrupt[i] {
 			itemKeys[i] = itemPrefix
 		}
 	}

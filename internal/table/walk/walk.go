@@ -147,7 +147,8 @@ func (b *Batch) loadItems(ctx context.Context, itemRows []kv.Row, canSkipChunks 
 	var chunkKeys [][]byte
 	for i := 0; i < len(items) && len(chunkKeys) < maxBatchChunks; i++ {
 		items[i].Record, items[i].Err = record.Decode(b.Table, itemRows[i].Key, itemRows[i].Value)
-		if images = append(images, &items[i].Image); canSkipChunks(images[i]) {
+		images = append(images, &items[i].Image)
+		if canSkipChunks(images[i]) {
 			images[i].SkipChunks()
 		} else {
 			chunkKeys = images[i].AppendChunkKeys(chunkKeys)

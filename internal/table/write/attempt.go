@@ -20,8 +20,8 @@ import (
 // maxGroupCommitSize is the size from which an attempt takes no further call.
 const maxGroupCommitSize = 4 << 20
 
-// attempt is one store transaction for one call or a group of calls, no two of which
-// share a token. Its steps are beginAttempt, readInputs, evaluateCalls and sendCommit.
+// attempt is one store transaction for one call or a group of calls.
+// Its steps are beginAttempt, readInputs, evaluateCalls and sendCommit.
 type attempt struct {
 	writer *Writer
 	at     kv.ReadVersion
@@ -59,7 +59,7 @@ type attemptCall struct {
 	tokenKeys token.Keys
 	// recordCopy, unless its Key is nil, is all that a replay has yet to commit.
 	recordCopy kv.Mutation
-	// isInCommit is false for a call that has ended, or that did not fit.
+	// isInCommit is false for a call that has ended, did not fit, or shares a token.
 	isInCommit bool
 }
 
@@ -298,6 +298,9 @@ func (a *attempt) evaluateCalls(ctx context.Context) error {
 	for i := 0; i < len(a.calls) && a.measuredSize < maxGroupCommitSize; i++ {
 		c := &a.calls[i]
 		if c.state.IsFinal() {
+			continue
+		}
+		if isClaimed := a.chain.claimToken(c.call); !isClaimed {
 			continue
 		}
 		if err := a.addCall(ctx, c); err != nil {

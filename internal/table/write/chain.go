@@ -27,7 +27,7 @@ type chain struct {
 	// this group took its read version.
 	earlier []*chain
 	link    int64
-	// digests holds the tokens of the group's calls.
+	// digests holds the tokens of the calls that the group has evaluated.
 	digests map[keys.TokenDigest]struct{}
 	// writes holds, by KeyHash, the items that the group writes. It is read-only once
 	// the group is evaluated.
@@ -74,13 +74,10 @@ func (h *chain) findLinkedWrite(state *itemState) chainedWrite {
 }
 
 // tryAddCall adds c to the group, unless it would abort the group: it shares a token
-// with this or an earlier group, or needs a write that cannot be followed.
+// with an earlier group, or needs a write that cannot be followed.
 func (h *chain) tryAddCall(c *call) bool {
-	for _, digest := range c.token.GetDigests() {
-		hasDigest := func(group *chain) bool { _, isFound := group.digests[digest]; return isFound }
-		if hasDigest(h) || slices.ContainsFunc(h.earlier, hasDigest) {
-			return false
-		}
+	if slices.ContainsFunc(h.earlier, func(group *chain) bool { return group.hasToken(c) }) {
+		return false
 	}
 	needed := make([]uint64, 0, 8)
 	for i := range c.targets {
@@ -97,6 +94,25 @@ func (h *chain) tryAddCall(c *call) bool {
 	}
 	for _, keyHash := range needed {
 		h.dependencies[keyHash] = struct{}{}
+	}
+	return true
+}
+
+func (h *chain) hasToken(c *call) bool {
+	return slices.ContainsFunc(c.token.GetDigests(), func(digest keys.TokenDigest) bool {
+		_, isFound := h.digests[digest]
+		return isFound
+	})
+}
+
+// claimToken must precede the evaluation of c. It returns false if another call of the group
+// has the token; c then waits for a later group, which finds that call's record. h may be nil.
+func (h *chain) claimToken(c *call) bool {
+	if h == nil {
+		return true
+	}
+	if h.hasToken(c) {
+		return false
 	}
 	for _, digest := range c.token.GetDigests() {
 		h.digests[digest] = struct{}{}
