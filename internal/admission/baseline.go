@@ -69,7 +69,7 @@ func (b *baseline) endPause() {
 func (b *baseline) updateThreshold() {
 	if b.latencies.countFrom(0) >= minBaselineCount {
 		// The p90 bounds the effect of one stall. The constant is scheduling noise.
-		b.threshold = min(b.latencies.getQuantile(0.99)*3/2, 8*b.latencies.getQuantile(0.9)) + 250*time.Microsecond
+		b.threshold = min(b.latencies.getQuantile(0.99)*7/4, 8*b.latencies.getQuantile(0.9)) + 250*time.Microsecond
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	targetSlowShare = 0.008
 	// The debt of slow calls takes at most maxDebtIntervals to repay, and a credit lasts maxCreditIntervals.
 	maxDebtIntervals   = 100
-	maxCreditIntervals = 20
+	maxCreditIntervals = 50
 	// While in debt, the rate stays below ceilingShare of that at which calls last became slow.
 	ceilingShare = 0.75
 	// An interval in which slowShareToHalve of the calls are slow halves the rate.

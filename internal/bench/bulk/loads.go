@@ -26,7 +26,7 @@ var loads = []load{
 	{"scans", 400, &smallItems, func(ctx context.Context, c *client) error { return c.scanRepeatedly(ctx, "") }},
 	{"short-scans", 400, &smallItems, func(ctx context.Context, c *client) error { return c.scanRepeatedly(ctx, `"Limit":50,`) }},
 	{"legacy-filters", 8, &smallItems, func(ctx context.Context, c *client) error {
-		values := formatList(20_000, func(index int) string { return fmt.Sprintf(`{"S":"value-%d"}`, index) })
+		values := formatList(9000, func(index int) string { return fmt.Sprintf(`{"S":"value-%d"}`, index) })
 		return c.scanRepeatedly(ctx, `"ScanFilter":{"payload":{"ComparisonOperator":"IN","AttributeValueList":`+values+`}},`)
 	}},
 	{"batch-gets", 200, &smallItems, repeatCall(wire.BatchGetItem, func(c *client) string { return c.formatBatchGet(100) })},
