@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
@@ -94,5 +96,21 @@ func TestSmallBackfillDoesNotWaitForManyEmptyTables(t *testing.T) {
 		requireEqual(t, "entry count", creator.countItems("by_color"), 10)
 		time.Sleep(tableCount * 100 * time.Millisecond)
 		requireEqual(t, "count of jobs, the coordinator included", countRows(model, keys.JobPrefix()), 1)
+	})
+}
+
+func TestMetricsOfATableEndWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		metrics := prometheus.NewRegistry()
+		node := newOrdersNode(t, Config{Store: kvtest.NewModel(), Registerer: metrics})
+		node.start()
+		arn := node.createTable(bothImagesMember).LatestStreamArn
+		node.putOrders(3)
+		node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+		time.Sleep(2 * tableMetricsInterval)
+		requireEqual(t, "record count", sumMetric(metrics, "lamina_stream_records_read_total"), 3)
+		must(0, node.deleteTable())
+		time.Sleep(2 * tableMetricsInterval)
+		requireEqual(t, "record count after the deletion", sumMetric(metrics, "lamina_stream_records_read_total"), 0)
 	})
 }

@@ -169,6 +169,9 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.growBuckets(ctx) })
 	tasks.Go(func() { s.streams.Run(ctx) })
 	tasks.Go(func() {
+		s.repeatTask(ctx, "remove metrics of deleted tables", tableMetricsInterval, s.removeDeletedTableMetrics)
+	})
+	tasks.Go(func() {
 		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
 	})
 	if len(s.config.Buckets) > 0 {

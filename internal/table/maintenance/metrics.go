@@ -33,3 +33,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}, []string{"table"}),
 	}
 }
+
+// ListTableMetrics returns the metrics whose one label is a table's name.
+func (r *Runner) ListTableMetrics() []*prometheus.MetricVec {
+	return []*prometheus.MetricVec{r.metrics.expiredCount.MetricVec}
+}

@@ -57,6 +57,11 @@ func NewReader(store kv.Store, registerer prometheus.Registerer) *Reader {
 	}
 }
 
+// ListTableMetrics returns the metrics whose one label is a table's name.
+func (r *Reader) ListTableMetrics() []*prometheus.MetricVec {
+	return []*prometheus.MetricVec{r.lagSeconds.MetricVec, r.recordCount.MetricVec}
+}
+
 // GetRecords returns up to limit records from iterator on. A page of an open
 // shard is empty only if the shard has no further acknowledged record.
 func (r *Reader) GetRecords(ctx context.Context, iterator string, limit int) (page *Page, err error) {

@@ -1,0 +1,47 @@
+# Admission control by cost
+
+## Problem
+
+0.1.0 counted calls and body bytes, and treated a 16 MB Scan like a payment. On 2 API and 3 store nodes with 6 cores, beside 300 payments a second, three runs of 12 s each gave:
+
+| Load beside the payments | Write p99 (ms), quiet to loaded | Refused or unknown attempts | Elections | API node's memory (GB) |
+|---|---|---|---|---|
+| 400 Scans | 9 to 57, then 5,600 to 11,000 | 6,700 to 30,600 | 2 in 3 runs | 2.9 to 3.8 |
+| 32 transactions of 4 MB | 9 to 57, then 1,800 to 4,300 | 5,100 to 8,200 | 0 | 2.8 to 3.0 |
+| 1,000 reads of 400 kB | 8 to 74, then 3,600 to 9,200 | 700 to 20,700 | 1 in 3 runs | 3.3 to 4.4 |
+
+The bulk loads suffered too. Every large read was repeated on the other replicas after 100 ms, and its reply shared a connection with small ones.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed share of threads or slots for bulk calls | Not built. It idles capacity when bulk work is alone, and does not see the store's disks or network |
+| A controller at each resource, on its own queueing delay | Not built. It needs one for the API node's CPU, the network, the logs, the applier and the disks, each with a threshold that suits some machines only |
+| One controller on the API node, driven by the latency of small calls | **Built.** That latency is the quantity promised, and it covers every resource |
+
+The controller sets a rate of cost, not a concurrency, because one 4 MB transaction at a time can already be too much. Memory is a separate, fixed budget. The store got only what the API node cannot do for it: separate connections, a window for each node, a hedge budget, and shedding by size.
+
+## What failed on the way
+
+Each of these first failed in the simulated-time test of `internal/admission`, or in a real run.
+
+1. **A baseline learned whenever this node has no bulk call.** Another node's bulk work gets into it. Quiet intervals now count only after 1.2 s in which no node has reported bulk work.
+2. **No baseline under constant bulk work.** Started under load, the test's p99 stayed at 111 to 427 ms against a quiet 6. Hence the minimum rate until a baseline exists, and the pause that all nodes take together. A pause that a backlog outlasted gave the same result, so a pause can at most double the threshold.
+3. **Pacing a node that has only bulk calls by the others' reports.** The reports are up to a second late, so each overshoot delayed a second of calls: p99 was 13 to 88 ms in most runs. Slower growth near the last limit fixed that, and left bulk calls 3 to 6% of the resource instead of 50%. Small reads of the node's own give it a local signal, and removed that special case.
+4. **A threshold of at most three times the baseline's p90.** On a busy machine the quiet p99 is above that, so bulk work never left its minimum rate. One short pause also understates the tail, so it now replaces the baseline only if that is plainly wrong.
+5. **A fixed wait before a refusal.** 400 Scans were refused and retried in waves, and each wave's first reads delayed payments. The wait now has jitter.
+6. **A call keeping its first queue.** Scans entered as moderate calls and then left that queue in debt. A call that grows large now queues again.
+7. **Pacing every stream backlog.** A busy shard's consumer got 14,000 records a second, less than a hot account writes, so it could never have caught up. A page now waits at most half of the time in which the last one was written.
+
+The store's changes and the controller went in one after the other, but were measured only together. The bulk loads alone are not paced, so their gain in [the figures](../docs/performance.md#payments-beside-bulk-traffic) comes from the store's changes and the memory budget.
+
+## What remains
+
+- With one thread per node, one page or large transaction occupies a node for several milliseconds. The rate then stays near its minimum, and the latency is held by having few such calls, not by overlapping them.
+- A cost is bytes. Lists of very many tiny elements take more CPU time per byte than the cost says, which the controller corrects only above its minimum rate.
+- Bulk reads that wait for a storage node's slots each hold one of its 1,024 read workers. At 12 per API node, that matters from about 80 API nodes.
+
+## Background jobs
+
+Enabling Time to Live on 1,000 empty tables made 16,000 jobs, each claimed after listing all of them. A backfill now starts as one job of its own kind, which finishes a small table or divides itself, and the newest is claimed first. The coordinator also scanned 16 ranges of every such table each second; it now checks 16 tables a second.
