@@ -185,10 +185,14 @@ func TestRecordCluster(t *testing.T) {
 	s.WallTime = time.Now().UTC()
 	time.Sleep(time.Second)
 
+	saveDirectory(t, "cluster.tar.gz", directory)
+	saveTranscript(t, "cluster.json", s.transcript)
+}
+
+func saveDirectory(t *testing.T, name, directory string) {
 	archive, err := exec.Command("tar", "--create", "--gzip", "--owner=0", "--group=0", "--numeric-owner", "--directory", directory, ".").Output()
 	laminatest.RequireNoError(t, err)
-	createRecording(t, "cluster.tar.gz", archive)
-	saveTranscript(t, "cluster.json", s.transcript)
+	createRecording(t, name, archive)
 }
 
 // newHTTPClient returns a client of a node that has no credentials file, and so checks no signature.

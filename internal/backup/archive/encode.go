@@ -21,15 +21,15 @@ const (
 	footerSize   = 4 + 8 + 1 + len(magic)
 )
 
-// entryKind values are stored.
 type entryKind uint8
 
+// Stored format: the values are in data files.
 const (
-	kindSet entryKind = iota
-	kindClear
+	kindSet   entryKind = 0
+	kindClear entryKind = 1
 	// kindSetThenRangeClear is a set that a later range clear in the same file covers.
-	kindSetThenRangeClear
-	entryKindCount
+	kindSetThenRangeClear entryKind = 2
+	entryKindCount        entryKind = 3
 )
 
 type entry struct {
