@@ -145,6 +145,16 @@ func TestLostRangeKeepsTheCommitLogIfTooFewKeepersAreLeft(t *testing.T) {
 	}
 }
 
+func TestNoReplicaIsEvictedInVainForAFillingLog(t *testing.T) {
+	m := newModel(t, 4)
+	m.commitChanges([]wire.Change{{Split: getCellKey(1)}, {Assign: &wire.KeyRange{Begin: getCellKey(1), Replicas: []wire.NodeID{1, 2, 4}}}})
+	m.silent[1], m.silent[2], m.silent[3] = true, true, true
+	m.editReport = func(report *wire.Report) { report.Log.RetainedBytes = 1 << 40 }
+	if m.runFor(time.Hour); len(m.ranges[1].Replicas) != 3 {
+		t.Errorf("replicas %v, although the first range keeps the commit log in any case", m.ranges[1].Replicas)
+	}
+}
+
 func TestFillingLogIsTrimmedBeforeTheRebuildDelay(t *testing.T) {
 	for _, canKeepHandoffs := range []bool{true, false} {
 		m := newModel(t, 6)

@@ -76,10 +76,14 @@ func (c *cluster) hasFailedHandoff(node *nodeState) bool {
 // for a member. They hold the only copies of the writes to a range with no current
 // replica, which then need as many copies as they had in the commit log.
 func (c *cluster) countRequiredKeepers(node *nodeState) int {
-	if slices.ContainsFunc(node.memberOf, func(r *rangeState) bool { return c.countCurrentCopies(r, r.Replicas) == 0 }) {
+	if c.hasUnavailableRange(node) {
 		return c.Topology.GetMinBatchCopies()
 	}
 	return 1
+}
+
+func (c *cluster) hasUnavailableRange(node *nodeState) bool {
+	return slices.ContainsFunc(node.memberOf, func(r *rangeState) bool { return c.countCurrentCopies(r, r.Replicas) == 0 })
 }
 
 // getTrimLimit returns the highest version up to which a member does not need the commit log.

@@ -36,8 +36,8 @@ func (p *planner) planEviction(r *rangeState) {
 // mustEvictIntactReplica reports whether an overdue replica that no other node can
 // replace is removed anyway, which ends its handoff and lets it start again empty.
 // The other replicas must have been current for the whole rebuild delay, so that
-// time in which they were down too does not count. Unless the commit log is about
-// to fill the disks, all of them must be.
+// time in which they were down too does not count. All of them must be, unless
+// the commit log is about to fill the disks and the removal lets it be trimmed.
 func (p *planner) mustEvictIntactReplica(r *rangeState, node *nodeState) bool {
 	if node.urgency < rebuildDue {
 		return false
@@ -46,7 +46,7 @@ func (p *planner) mustEvictIntactReplica(r *rangeState, node *nodeState) bool {
 		other := p.findNode(id)
 		return other != node && p.hasCurrentCopy(r, id) && p.now.Sub(other.absence.followingTime) >= p.policy.RebuildDelay
 	})
-	if node.urgency == rebuildBlocksTrimming && p.isOverBudget {
+	if node.urgency == rebuildBlocksTrimming && p.isOverBudget && !p.hasUnavailableRange(node) {
 		return stableCount > 0
 	}
 	hasSpareNode := slices.ContainsFunc(p.targets, func(target *nodeState) bool {
