@@ -140,12 +140,7 @@ func (r *randomRun) drawNodeSet() nodeSet {
 func (r *randomRun) stopAllStorage(duration time.Duration) {
 	var repairs []func()
 	faults := []machineFault{r.crashMachine, r.crashMachine, func(machine *storetest.Machine) func() { return r.pauseHost(machine.Host) }}
-	hasOtherRoles := slices.ContainsFunc(r.members, func(machine *storetest.Machine) bool {
-		return machine.HasRole(wire.RoleStorage) && len(machine.Roles) > 1
-	})
-	// While the log is whole, an empty node replays it, and its real disk is then a rolled-back one.
-	isLogTrimmed := r.GetStatus().TrimVersion > r.options.FirstVersion+wire.VersionsIn(time.Second)
-	if !hasOtherRoles && isLogTrimmed {
+	if r.canUnmountAllStorage() {
 		faults = append(faults, r.unmountDisk, r.unmountDisk)
 	}
 	fault := drawElement(r, faults)
@@ -160,6 +155,16 @@ func (r *randomRun) stopAllStorage(duration time.Duration) {
 		time.Sleep(r.drawDuration(100*time.Millisecond, 5*time.Second))
 		r.wipeDisk(r.drawMachine(0))()
 	}
+}
+
+// canUnmountAllStorage reports whether nothing would come to depend on the temporary
+// disks, whose removal would then exceed the tolerated faults. An empty node is of use if
+// it has another role, has no replica to wait for, or can replay the log from its start.
+func (r *randomRun) canUnmountAllStorage() bool {
+	status := r.GetStatus()
+	return status.TrimVersion > r.options.FirstVersion+wire.VersionsIn(time.Minute) && !slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool {
+		return node.HasRole(wire.RoleStorage) && (len(node.Roles) > 1 || node.ReplicaCount == 0)
+	})
 }
 
 // unmountDisk restarts a node on an empty directory. The repair restarts it on its real disk.
