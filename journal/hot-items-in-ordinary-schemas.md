@@ -24,6 +24,18 @@ In simulated time, on the cluster of `startBuiltInCluster` (2.4 ms round trip, n
 
 The last row has four queues that abort each other, and gains nothing. Merging them would roughly double it, but senders must agree on when to do that, and a wrong rule would send every lukewarm item to one node. It was not built.
 
+Against 0.1.0, by the same method, with this release's other changes to the store:
+
+| Load | 0.1.0 | `c8500d5` |
+|---|---|---|
+| Adds | 8,262, 8,313, 8,478 | 8,899, 8,947, 8,992 |
+| Adds with `ReturnValues` and capacity | 5,545, 5,548, 5,574 | 8,751, 8,825, 8,985 |
+| Other updates of one item | 5,545 three times | 9,013, 9,188, 9,285 |
+| Other updates of two of five | 5,437, 5,471, 5,545 | 8,941, 9,042, 9,159 |
+| Three items, a third of the calls on two | 4,446, 4,448, 4,463 | 3,993, 4,101, 4,345 |
+
+The last row lost 8%. It is the same with one group at a time (3,852 to 4,343 in six runs), so the overlap is not the cause, which was not found.
+
 ## Real processes
 `lamina bench --workload breadth --cases 'hot item' --duration 1500ms`, on 3 API and 3 store nodes on a 32-core machine with other tenants. "Off" is the same commit with these adds, the overlap and the read-ahead disabled. Thousands of calls a second, three alternating runs; the first pair had the most CPU steal.
 
