@@ -65,11 +65,13 @@ func (c *cluster) restartAllNodes() {
 	})
 }
 
-// measureOutage returns the time from the first retryable error to the last.
+// measureOutage returns the time from the load's first retryable error to its last. The
+// final scans start all at once, so a busy machine may throttle one.
 func measureOutage(recorded *history.History) time.Duration {
 	var times []time.Duration
 	for _, attempt := range recorded.Attempts {
-		if attempt.Status == 0 || attempt.Status >= http.StatusInternalServerError || attempt.ErrorCode == "ThrottlingException" {
+		isRetryable := attempt.Status == 0 || attempt.Status >= http.StatusInternalServerError || attempt.ErrorCode == "ThrottlingException"
+		if isRetryable && attempt.InvokeTime <= recorded.LoadEnd {
 			times = append(times, attempt.ReturnTime)
 		}
 	}
