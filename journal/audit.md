@@ -63,7 +63,7 @@ Two changed tests were checked by removing guards.
 
 The full set of fault tests ran once at 432bfe3 and once at 1c50185, and passed both times with no test skipped. A paused API node stalled commits for 78 ms in the first run and for 319 ms, above the 250 ms target, in the second, which shared a busy machine.
 
-The release archive of 1c50185 then ran on nine separate machines. [The guarantees](../docs/guide/guarantees.md#stalls) have the load, the faults and each stall.
+The release archive of 1c50185 then ran on nine separate machines. [The stall report](0.1.0/stalls.md) has the load, the faults and each stall.
 
 | Run | Attempts | Commits | Result |
 |---|---|---|---|

@@ -1,0 +1,104 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are from the commit of its time; [Performance](../docs/performance.md) has the current ones, and [0.1.0/](0.1.0/) that release's raw measurements.
+
+## Tables and keys
+
+| Entry | State |
+|---|---|
+| [Key layout](key-layout.md) | Current |
+| [Representation of values](value-representation.md) | Current |
+| [Large items](large-items.md) | Current |
+| [Index buckets](index-buckets.md) | Current |
+| [Background work](background-work.md) | Current |
+| [Import](import.md) | Current |
+| [PartiQL as a front end](partiql.md) | Current |
+| [How closely to follow DynamoDB](conformance.md) | Current |
+| [Expression cache](expression-cache.md) | Current |
+| [Bounding the cost of a small request](expression-cost.md) | Current |
+
+## Writes and tokens
+
+| Entry | State |
+|---|---|
+| [Token design](token-design.md) | Current |
+| [The write path's state machine, and the store's capabilities](write-path-states.md) | Current |
+| [Hot items: group commit](hot-item-group-commit.md) | Current, except that [groups now overlap](hot-items-in-ordinary-schemas.md) |
+| [Hot items: commit-time add beside group commit](hot-item-commit-time-add.md) | Current, and [extended](hot-items-in-ordinary-schemas.md) |
+| [Hot items: starvation among lanes that share items](hot-item-starvation.md) | Current |
+| [Hot items in ordinary schemas](hot-items-in-ordinary-schemas.md) | Current |
+
+## Streams
+
+| Entry | State |
+|---|---|
+| [Stream sequencing](stream-sequencing.md) | Current |
+| [Splitting stream shards](stream-shard-splits.md) | Current |
+| [Stream consumers at the peak](stream-consumers.md) | Current |
+| [Stream records in their own files](stream-files.md) | Current |
+
+## API nodes
+
+| Entry | State |
+|---|---|
+| [The HTTP server](http-server.md) | Current |
+| [JSON tokenizer](json-tokenizer.md) | Current |
+| [Round trips and CPU of the API node](api-cost.md) | Current, except that pooled attempts and lazy deadlines were removed |
+| [Overload of the API nodes' CPU](overload.md) | Current for small calls; [admission control](admission-control.md) covers the others |
+| [Admission control by cost](admission-control.md) | Current |
+| [The Go runtime's monitor thread](runtime-monitor.md) | Current |
+
+## Ordering commits
+
+| Entry | State |
+|---|---|
+| [The design of the built-in store](store-design.md) | Current |
+| [The conflict table](conflict-table.md) | Current |
+| [The sequencer's Raft loop](sequencer-loop.md) | Current |
+| [When a restarted sequencer may vote](sequencer-restart.md) | Current |
+| [A copy of a cluster](cluster-copies.md) | Current |
+
+## Storage and repair
+
+| Entry | State |
+|---|---|
+| [The CPU cost of storage](pebble-tuning.md) | Partly replaced by [ingestion](storage-cost.md) and [rarer flushes](write-amplification.md) |
+| [A write buffer before Pebble's memtable](write-buffer.md) | Replaced by [ingestion](storage-cost.md) |
+| [The cost and pauses of a storage node](storage-cost.md) | Partly replaced by [stream files](stream-files.md), [rarer flushes](write-amplification.md) and [cold reads](cold-reads.md) |
+| [Scans over the deleted head of a queue](queue-tombstones.md) | Current |
+| [Reads of data that is not in memory](cold-reads.md) | Current |
+| [Disk writes of a large node](write-amplification.md) | Current |
+| [Moving ranges, balancing and admission](range-moves.md) | Its copying is replaced by [table files](range-copies.md), and its rebuild delay by [handoff logs](absent-nodes.md) |
+| [Copying ranges as table files, and repairing damage](range-copies.md) | Current |
+| [Many ranges, and which commits to shed](range-count.md) | Current |
+| [Absent nodes: handoff logs, and when to rebuild](absent-nodes.md) | Current |
+
+## Operating it
+
+| Entry | State |
+|---|---|
+| [Operations](operations.md) | Current |
+| [Cluster status](cluster-status.md) | Current |
+| [Format stability and upgrades](format-stability.md) | Current |
+| [The FoundationDB adapter](foundationdb-adapter.md) | Current |
+
+## Speed
+
+| Entry | State |
+|---|---|
+| [The benchmark generator](benchmark-generator.md) | Current |
+| [Latency and CPU on one machine](one-machine-speed.md) | Of 0.1.0 |
+| [Timing every operation](operation-breadth.md) | Of 0.1.0 |
+| [Latency on a slow network](network-latency.md) | Of 0.1.0 |
+| [Reaching full size](many-machines.md) | Of 0.1.0 |
+| [What saturates a full cluster of 4-core machines](saturation-on-four-cores.md) | Of 0.1.0; its wait for spread ranges was removed |
+| [The built-in store against FoundationDB](foundationdb-comparison.md) | Current |
+
+## Checking it
+
+| Entry | State |
+|---|---|
+| [Checking histories](history-checker.md) | Current |
+| [Simulating the whole system](simulation.md) | Current |
+| [Invariants, their guards and their tests](invariant-guards.md) | Current |
+| [Audit of the finished code](audit.md) | Of 0.1.0 |
