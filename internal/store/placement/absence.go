@@ -117,6 +117,8 @@ func (p *planner) getUrgency(node *nodeState) rebuildUrgency {
 		return rebuildLost
 	case slices.Contains(p.withoutKeeper, node.ID) || (p.isOverBudget && p.hasFailedHandoff(node)):
 		return rebuildBlocksTrimming
+	case node.IsDraining && node.IsDown:
+		return rebuildDue
 	case !p.isAbsent(node):
 		return rebuildNotNeeded
 	case p.getAbsence(node) > p.policy.maxRebuildDelay || p.hasFailedHandoff(node) || p.isRebuildCheap(node):

@@ -86,6 +86,16 @@ func TestNewLeaderRebuildsANodeThatNeverReportsAfterTheDelay(t *testing.T) {
 	m.expectReplicas(2, 3, 4)
 }
 
+func TestDrainOfTwoDownReplicasOfOneRangeWaitsForNoDelay(t *testing.T) {
+	m := newLargeModel(t, 6)
+	m.silent[1], m.silent[2] = true, true
+	m.runFor(2 * downTimeout)
+	m.drainNode("node-1")
+	m.drainNode("node-2")
+	m.runFor(2 * time.Second)
+	m.expectReplicas(3, 4, 5)
+}
+
 func TestErasedNodeGetsItsRangesBack(t *testing.T) {
 	m := newLargeModel(t, 6)
 	m.cells[0].Bytes = 0
