@@ -1,10 +1,8 @@
 package jobs
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,9 +13,6 @@ const (
 	// A batch is small enough that applying it delays a storage node's next commit by about a millisecond.
 	bulkBatchBytes       = 256 << 10
 	maxConcurrentBatches = 4
-	// Writes are sorted in windows of windowBytes, so that a batch goes to few ranges, and
-	// to adjacent keys in them. An index's entries arrive in random order.
-	windowBytes = 16 << 20
 )
 
 // BulkWriter commits blind writes of distinct keys in concurrent transactions, at
@@ -29,8 +24,8 @@ type BulkWriter struct {
 	// the data. A delayed or repeated transaction then cannot overwrite a later value.
 	checkFence func(context.Context, *kv.Transaction) error
 
-	window        []kv.Mutation
-	byteCount     int // of window
+	batch         []kv.Mutation
+	batchBytes    int
 	commits       *errgroup.Group
 	commitContext context.Context
 }
@@ -48,37 +43,27 @@ func (w *BulkWriter) startGroup() {
 	w.commits.SetLimit(maxConcurrentBatches)
 }
 
-// Write queues mutations, which may commit in separate transactions. It keeps their keys and
-// values, but not the slice. It returns the error of an earlier transaction.
+// Write queues mutations for one transaction. It keeps their keys and values, but not the slice.
+// It returns the error of an earlier transaction.
 func (w *BulkWriter) Write(mutations ...kv.Mutation) error {
 	for _, mutation := range mutations {
 		mutation = mutation.WithoutConflict()
-		w.window, w.byteCount = append(w.window, mutation), w.byteCount+mutation.Size()
+		w.batch, w.batchBytes = append(w.batch, mutation), w.batchBytes+mutation.Size()
 	}
-	if w.byteCount < windowBytes {
+	if w.batchBytes < bulkBatchBytes {
 		return nil
 	}
-	w.startWindow()
+	w.startBatch()
 	return context.Cause(w.commitContext)
 }
 
-// startWindow returns when the last batch of the window has started.
-func (w *BulkWriter) startWindow() {
-	remaining := w.window
-	w.window, w.byteCount = make([]kv.Mutation, 0, len(remaining)), 0
-	slices.SortFunc(remaining, func(a, b kv.Mutation) int { return bytes.Compare(a.Key, b.Key) })
-	for len(remaining) > 0 {
-		count := 0
-		for byteCount := 0; count < len(remaining) && byteCount < bulkBatchBytes; count++ {
-			byteCount += remaining[count].Size()
-		}
-		batch := remaining[:count:count]
-		remaining = remaining[count:]
-		w.StartTransaction(func(_ context.Context, transaction *kv.Transaction) error {
-			transaction.Request.Mutations = batch
-			return nil
-		})
-	}
+func (w *BulkWriter) startBatch() {
+	batch := w.batch
+	w.batch, w.batchBytes = make([]kv.Mutation, 0, len(batch)+len(batch)/8), 0
+	w.StartTransaction(func(_ context.Context, transaction *kv.Transaction) error {
+		transaction.Request.Mutations = batch
+		return nil
+	})
 }
 
 // StartTransaction runs body as one of the writer's transactions, for writes that depend
@@ -102,7 +87,9 @@ func (w *BulkWriter) StartTransaction(body func(context.Context, *kv.Transaction
 
 // Flush returns once every queued write has committed. After an error, every later Flush fails too.
 func (w *BulkWriter) Flush() error {
-	w.startWindow()
+	if len(w.batch) > 0 {
+		w.startBatch()
+	}
 	if err := w.commits.Wait(); err != nil {
 		return err
 	}
