@@ -1,7 +1,10 @@
 package faults
 
 import (
+	"bytes"
 	"os"
+	"os/exec"
+	"strconv"
 	"testing"
 	"time"
 
@@ -37,21 +40,31 @@ func runLongScenario(t *testing.T, options clusterOptions, injectFault func(*clu
 	})
 }
 
+// pauseUntilRepair fails the test if a node runs before the repair. The kernel resumes
+// stopped processes when the shell that started their process group exits.
+func (c *cluster) pauseUntilRepair(nodes []*node) (repair func()) {
+	c.pauseNodes(nodes...)
+	return func() {
+		for _, n := range nodes {
+			state, err := exec.Command("ps", "-o", "stat=", "-p", strconv.Itoa(n.command.Process.Pid)).Output()
+			if !bytes.HasPrefix(state, []byte("T")) {
+				c.t.Errorf("%v has the state %q, error %v; expected it to be stopped. Start a background run with setsid", n, state, err)
+			}
+		}
+		c.resumeNodes(nodes...)
+	}
+}
+
 // The requests and forwarded writes in the nodes' socket buffers run when they resume.
 func TestLongPauseOfAPINodesAndLeader(t *testing.T) {
 	runLongScenario(t, clusterOptions{}, func(c *cluster) func() {
-		nodes := append(excludeNodes(c.apiNodes, c.chooseAPINode()), c.findLeader())
-		c.pauseNodes(nodes...)
-		return func() { c.resumeNodes(nodes...) }
+		return c.pauseUntilRepair(append(excludeNodes(c.apiNodes, c.chooseAPINode()), c.findLeader()))
 	})
 }
 
 // Store time stands still meanwhile, and the clocks do not.
 func TestLongPauseOfAllNodes(t *testing.T) {
-	runLongScenario(t, clusterOptions{}, func(c *cluster) func() {
-		c.pauseNodes(c.listNodes()...)
-		return func() { c.resumeNodes(c.listNodes()...) }
-	})
+	runLongScenario(t, clusterOptions{}, func(c *cluster) func() { return c.pauseUntilRepair(c.listNodes()) })
 }
 
 // The sequencers keep running, so store time advances. Every replica is intact
