@@ -56,7 +56,7 @@ Sorting probably helps, but its runs are inside the range of the unsorted ones, 
 
 ## Checks
 
-- `TestRestoreAfterBenchmarkUnderFaults` passed with two seeds against SeaweedFS 4.18. One restored 12,400 payments, of which 12,328 had been acknowledged before the chosen second.
+- `TestRestoreAfterBenchmarkUnderFaults` passed with three seeds against SeaweedFS 4.18. One restored 12,400 payments, of which 12,328 had been acknowledged before the chosen second.
 - The simulation found no wrong row in its first 80 seeds. Two of them had nothing to compare, because their faults began before the first snapshot; it now waits for that.
 - Terraform 1.15.5 with the AWS provider 6.46.0 enabled and disabled recovery, restored a table and exported one, with an empty plan after each step.
 - Nothing larger than 1.6 GiB was restored, and the backup has not run on separate machines.
