@@ -142,7 +142,7 @@ func TestEveryDamageIsDetected(t *testing.T) {
 			if content == nil {
 				requireNoError(t, h.location.Delete(ctx, file.Name))
 			} else {
-				requireNoError(t, h.location.Write(ctx, file.Name, content))
+				requireNoError(t, h.location.Write(ctx, file.Name, bytes.Clone(content))) // under -race, vfs.MemFS garbles its input
 			}
 			if _, err := h.readState(t, 8, allKeys); !errors.Is(err, archive.ErrDamaged) || (content != nil && !strings.Contains(err.Error(), file.Name)) {
 				t.Fatalf("damage %d of %s gave %v, expected ErrDamaged with the file's name", index, file.Name, err)
