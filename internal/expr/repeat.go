@@ -53,40 +53,60 @@ func (t *pathTree) findOverlap(p path) *pathTree {
 // after it: it requires a value of an attribute that update changes, or the absence of
 // one that update creates. key is the item's key.
 func (c *Condition) RejectsRepetitionOf(update *Update, key item.Item) bool {
-	return c != nil && update != nil && c.isFalsified(c.template.condition, update, key)
+	return c != nil && update != nil && c.isFalsified(c.template.condition, update, key, true)
 }
 
-func (c *Condition) isFalsified(n *node, update *Update, key item.Item) bool {
-	isOperandFalsified := func(operand *node) bool { return c.isFalsified(operand, update, key) }
+// isFalsified reports whether n fails after update. hasHeld is false if n is one of several
+// alternatives, which an accumulation can make true, as in "v = 1 OR v = 2".
+func (c *Condition) isFalsified(n *node, update *Update, key item.Item, hasHeld bool) bool {
+	isOperandFalsified := func(operand *node) bool { return c.isFalsified(operand, update, key, hasHeld) }
 	switch n.operator {
 	case opAnd:
 		return slices.ContainsFunc(n.operands, isOperandFalsified)
 	case opOr:
+		// In "attribute_not_exists(v) OR v = :expected", the client has read :expected, so v existed.
+		alternatives := slices.DeleteFunc(slices.Clone(n.operands), func(operand *node) bool { return operand.operator == opNotExists })
+		hasHeld = hasHeld && len(alternatives) <= 1
 		return !slices.ContainsFunc(n.operands, func(operand *node) bool { return !isOperandFalsified(operand) })
 	case opNotExists:
 		return update.createsPath(n.operands[0].path, key)
 	case Equal:
-		return c.isChangedFrom(n.operands[0], n.operands[1], update) || c.isChangedFrom(n.operands[1], n.operands[0], update)
+		return c.isChangedFrom(n.operands[0], n.operands[1], update, hasHeld) || c.isChangedFrom(n.operands[1], n.operands[0], update, hasHeld)
 	default:
 		return false
 	}
 }
 
-// createsPath reports whether the item has a value at p after the update.
-func (u *Update) createsPath(p path, key item.Item) bool {
-	if !p.getValue(key, nil).IsMissing() {
-		return u.CreatesItem()
+// findAction returns the action whose target is p, or nil. It also returns nil if the update
+// removes an element of a list on p, since p may then select another element.
+func (u *Update) findAction(p path) *node {
+	isElementRemoval := func(child *pathTree) bool {
+		return child.isIndex() && child.leaf != nil && child.leaf.operator == opRemove
 	}
-	target := u.template.targets.findOverlap(p)
-	if target == nil || target.leaf == nil || len(target.leaf.path) != len(p) {
-		return false
+	tree := &u.template.targets
+	for _, next := range p {
+		index, isFound := tree.findChild(next)
+		if !isFound || slices.ContainsFunc(tree.children, isElementRemoval) {
+			return nil
+		}
+		tree = tree.children[index]
 	}
-	return target.leaf.operator == opSet || target.leaf.operator == opAdd
+	return tree.leaf
 }
 
-// isChangedFrom reports whether update changes subject, a path or its size, from the
-// constant expected.
-func (c *Condition) isChangedFrom(subject, expected *node, update *Update) bool {
+// createsPath reports whether the item has a value at p after the update.
+func (u *Update) createsPath(p path, key item.Item) bool {
+	if len(p) == 1 && key.Index(p[0].name) >= 0 {
+		return u.CreatesItem()
+	}
+	// An index past the end of a list appends, so the element may get a lower index.
+	action := u.findAction(p)
+	return action != nil && !p[len(p)-1].isIndex() && (action.operator == opSet || action.operator == opAdd)
+}
+
+// isChangedFrom reports whether subject, a path or its size, differs from the constant
+// expected after update. hasHeld means that they were equal before it.
+func (c *Condition) isChangedFrom(subject, expected *node, update *Update, hasHeld bool) bool {
 	isSize := subject.operator == opSize
 	if isSize {
 		subject = subject.operands[0]
@@ -94,16 +114,39 @@ func (c *Condition) isChangedFrom(subject, expected *node, update *Update) bool 
 	if subject.operator != opPath || expected.operator != opValue {
 		return false
 	}
-	target := update.template.targets.findOverlap(subject.path)
-	if target == nil || target.leaf == nil || len(target.leaf.path) != len(subject.path) {
+	switch action := update.findAction(subject.path); {
+	case action == nil:
 		return false
-	}
-	switch action := target.leaf; {
-	case action.operator == opRemove || update.isAccumulation(action):
+	case action.operator == opRemove:
 		return true
-	case action.operator == opSet && action.operands[0].operator == opValue && !isSize:
-		return update.values[action.operands[0].slot] != c.values[expected.slot]
+	case action.operator == opSet && action.operands[0].operator == opValue:
+		return !isSize && update.values[action.operands[0].slot] != c.values[expected.slot]
 	default:
-		return false
+		increment := update.findIncrement(action)
+		return hasHeld && (increment.Type() == item.TypeNumber || increment.Type() == item.TypeList) &&
+			increment != item.Int(0) && increment != item.List()
 	}
+}
+
+// findIncrement returns the constant that action adds to, subtracts from or concatenates
+// with its own target, or the zero Value.
+func (u *Update) findIncrement(action *node) item.Value {
+	result := action.operands[0]
+	if action.operator == opAdd {
+		return u.values[result.slot]
+	}
+	if result.operator != opPlus && result.operator != opMinus && result.operator != opListAppend {
+		return item.Value{}
+	}
+	base, increment := result.operands[0], result.operands[1]
+	if base.operator == opValue && result.operator != opMinus {
+		base, increment = increment, base
+	}
+	if base.operator == opIfNotExists {
+		base = base.operands[0]
+	}
+	if base.operator != opPath || !slices.Equal(base.path, action.path) || increment.operator != opValue {
+		return item.Value{}
+	}
+	return u.values[increment.slot]
 }

@@ -17,7 +17,7 @@ func formatUpdate(update, condition string) string {
 		members += `,"ConditionExpression":"` + condition + `"`
 	}
 	var values []string
-	for placeholder, value := range map[string]string{":1": `{"N":"1"}`, ":2": `{"N":"2"}`, ":list": `{"L":[{"N":"1"}]}`, ":set": `{"SS":["a"]}`} {
+	for placeholder, value := range map[string]string{":0": `{"N":"0"}`, ":empty": `{"L":[]}`, ":1": `{"N":"1"}`, ":2": `{"N":"2"}`, ":list": `{"L":[{"N":"1"}]}`, ":set": `{"SS":["a"]}`} {
 		if strings.Contains(update+condition, placeholder) {
 			values = append(values, fmt.Sprintf("%q:%s", placeholder, value))
 		}
@@ -49,6 +49,23 @@ func TestWriteThatIsUnsafeToRepeatNeedsAToken(t *testing.T) {
 		{"ADD n :1 SET v = :2", "NOT v = :1", true},
 		{"ADD n :1 SET v = if_not_exists(v, :2)", "v = :1", true},
 		{"ADD n :1", "attribute_not_exists(v)", true},
+		{"ADD n :1, v :0", "v = :1", true},
+		{"ADD n :1 SET v = v - :0", "v = :1", true},
+		{"ADD n :1 SET v = :2 - v", "v = :1", true},
+		{"ADD n :1 SET v = n + :1", "v = :1", true},
+		{"ADD n :1 SET l = list_append(l, :empty)", "size(l) = :1", true},
+		{"ADD n :1, v :1", "v = :1 OR v = :2", true},
+		{"ADD n :1 REMOVE l[0]", "l[0] = :1", true},
+		{"ADD n :1 SET l[1].v = :2 REMOVE l[0]", "l[1].v = :1", true},
+		{"ADD n :1 SET l[5] = :1", "attribute_not_exists(l[5])", true},
+		{"ADD n :1", "attribute_not_exists(m.k)", true},
+		{"ADD n :1 SET m.k = :1", "attribute_not_exists(m.k)", false},
+		{"ADD n :1 SET l[0] = :2", "l[0] = :1", false},
+		{"ADD n :1 REMOVE l[0].v", "l[0].v = :1", false},
+		{"ADD n :1 SET v = if_not_exists(v, :0) + :1", "attribute_not_exists(v) OR v = :2", false},
+		{"ADD n :1 SET v = :1 + v", "v = :1", false},
+		{"SET n = n - :1", "n = :1", false},
+		{"SET l = list_append(:list, l)", "size(l) = :1", false},
 		{"SET n = :1", "", false},
 		{"SET n = v + :1", "", false},
 		{"ADD tags :set", "", false},
