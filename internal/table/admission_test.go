@@ -12,7 +12,9 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 )
 
@@ -113,4 +115,22 @@ func TestMetricsOfATableEndWithIt(t *testing.T) {
 		time.Sleep(2 * tableMetricsInterval)
 		requireEqual(t, "record count after the deletion", sumMetric(metrics, "lamina_stream_records_read_total"), 0)
 	})
+}
+
+func TestTokenMismatchIsNotChargedToADeletedTable(t *testing.T) {
+	f, _ := newModelPaymentFixture(t)
+	must(0, updateDescriptor(t.Context(), f.faults, "payments", func(table *catalog.Table) bool {
+		table.Capacity.OnDemand.Write = 1000
+		return true
+	}))
+	f.faults.SetCommitHook(func(ctx context.Context, _ *kv.CommitRequest) kvtest.Fault {
+		mustWrite(t, f.otherNode, makePayment("payment", "payer", "merchant", 2))
+		must(0, kv.RunTransaction(ctx, f.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			catalog.Delete(transaction, must(catalog.Read(ctx, transaction, "payments")))
+			return nil
+		}))
+		return kvtest.NoFault
+	})
+	_, err := f.service.Write(t.Context(), makePayment("payment", "payer", "merchant", 1))
+	_ = requireErrorCode(t, err, CodeTokenMismatch)
 }

@@ -41,7 +41,8 @@ func hasAnyWriteLimit(table *catalog.Table) bool {
 // chargeUsage counts an answered call against the limits of its tables. A call that was
 // declined, or that another node executed, is charged by the items in its request.
 func (c *call) chargeUsage(ctx context.Context) {
-	if c.state.Phase != outcome.Answered || c.isReplay {
+	// After a token mismatch, c.usage may be that of an aborted attempt, on other tables.
+	if c.state.Phase != outcome.Answered || c.isReplay || c.cause != nil {
 		return
 	}
 	usage := c.usage
