@@ -83,6 +83,7 @@ func (o *apiOptions) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	o.serve.backup.clusterID = identity.ClusterID
 	identity.RegisterMetrics(prometheus.DefaultRegisterer)
 	o.reporter.AddCheck(identity.ListProblems)
 	listener, err := identity.Listen(o.peerAddress)

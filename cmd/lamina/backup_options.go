@@ -36,6 +36,8 @@ type backupOptions struct {
 	retention   time.Duration
 	isOnDemand  bool
 	buckets     []string
+	// clusterID is that of the certificates, and empty in `lamina dev`.
+	clusterID string
 }
 
 func (o *backupOptions) addFlags(flags *pflag.FlagSet) {
@@ -87,7 +89,7 @@ func (o *backupOptions) configureService(ctx context.Context, config *table.Conf
 	case o.retention < minBackupRetention:
 		return fmt.Errorf("--backup-retention must be at least %v, such as 168h", minBackupRetention)
 	}
-	config.Backup = backup.Options{Feed: connection.Feed, Retention: o.retention, IsOnDemand: o.isOnDemand}
+	config.Backup = backup.Options{Feed: connection.Feed, ClusterID: o.clusterID, Retention: o.retention, IsOnDemand: o.isOnDemand}
 	if config.Backup.Location, err = blob.Open(ctx, o.locationURL); err != nil {
 		return fmt.Errorf("--backup-url: %w", err)
 	}

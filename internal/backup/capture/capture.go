@@ -12,7 +12,10 @@ package capture
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +47,8 @@ type Config struct {
 	Store    kv.Store
 	Feed     kv.ChangeFeed
 	Location blob.Location
+	// ClusterID distinguishes a cluster from a copy of its data directories.
+	ClusterID string
 	// UpdatePolicy is called in the transactions that act on its result, and may write in them.
 	UpdatePolicy func(context.Context, *kv.Transaction) (Policy, error)
 	// ListPeers returns the addresses of the other live nodes.
@@ -76,13 +81,18 @@ func NewRunner(config Config) *Runner {
 	return r
 }
 
-// Run works until ctx ends.
-func (r *Runner) Run(ctx context.Context) {
+// InitializeState makes the stored State this cluster's own. It returns false if ctx ends first.
+func (r *Runner) InitializeState(ctx context.Context) bool {
 	for r.createCoordinatorJob(ctx) != nil {
 		if !wait.Sleep(ctx, retryDelay) {
-			return
+			return false
 		}
 	}
+	return true
+}
+
+// Run works until ctx ends. InitializeState must have succeeded.
+func (r *Runner) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { r.coordination.Run(ctx) })
 	running.Go(func() { r.snapshots.Run(ctx) })
@@ -90,11 +100,19 @@ func (r *Runner) Run(ctx context.Context) {
 	running.Wait()
 }
 
+// createCoordinatorJob replaces the state that a copy has inherited, so that it neither extends nor expires the original's chains.
 func (r *Runner) createCoordinatorJob(ctx context.Context) error {
+	clusterHash := fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(r.config.ClusterID)))
 	return jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
-		if state, _, err := jobs.Read[State](ctx, transaction, keys.BackupCoordinator()); state != nil || err != nil {
+		state, _, err := jobs.Read[State](ctx, transaction, keys.BackupCoordinator())
+		if err != nil || (state != nil && strings.HasPrefix(state.Source, clusterHash)) {
 			return err
 		}
-		return jobs.Add(transaction, keys.BackupCoordinator(), State{Source: generateID()})
+		if state != nil {
+			for _, prefix := range [][]byte{keys.ClosedBackupChain(""), keys.SnapshotJobPrefix(), keys.SnapshotFilePrefix()} {
+				transaction.Write(kv.ClearRange(kv.PrefixRange(prefix)))
+			}
+		}
+		return jobs.Add(transaction, keys.BackupCoordinator(), State{Source: clusterHash + generateID()})
 	})
 }

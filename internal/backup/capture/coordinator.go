@@ -130,7 +130,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	// The version in the id orders a cluster's chains.
 	chain := archive.Chain{ID: fmt.Sprintf("%016x-%s", at.Version, generateID()), Source: c.claim.State.Source, LatestTime: now, Version: at.Version}
 	if errors.Is(gapCause, errChainDiverged) {
-		chain.Source = generateID() // the other history may go on, so `lamina restore` must not choose between them
+		chain.Source = getOwnerID(chain.Source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	if err := c.writeCheckpoint(ctx, chain); err != nil {
 		return err

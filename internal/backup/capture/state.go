@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -16,6 +17,7 @@ import (
 
 // State is the coordinator's stored progress.
 type State struct {
+	// Source is the owner id: a hash of Config.ClusterID and a random id. After errChainDiverged, "-" and another random id follow.
 	Source   string
 	Location string `json:",omitempty"`
 	// Chain is nil while nothing requires a backup.
@@ -53,6 +55,11 @@ type copyProgress struct {
 }
 
 func generateID() string { return fmt.Sprintf("%08x", rand.Uint32()) }
+
+func getOwnerID(source string) string {
+	ownerID, _, _ := strings.Cut(source, "-")
+	return ownerID
+}
 
 // abandonmentDelay without a coordinator means that no API node has a backup location any more.
 const abandonmentDelay = time.Minute
@@ -101,6 +108,11 @@ func listClosedChains(ctx context.Context, transaction *kv.Transaction) ([]*arch
 // HasChain reports whether chainID is one of this cluster's restorable chains.
 func (s *Status) HasChain(chainID string) bool {
 	return slices.ContainsFunc(s.Chains, func(chain archive.Chain) bool { return chain.ID == chainID })
+}
+
+// IsOwnChain reports whether this cluster wrote chain, which may have expired since.
+func (s *Status) IsOwnChain(chain archive.Chain) bool {
+	return getOwnerID(chain.Source) == getOwnerID(s.Source)
 }
 
 // IsRunning reports whether the backup is growing, or trying to.

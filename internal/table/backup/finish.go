@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -16,9 +17,14 @@ import (
 )
 
 // finishOperation publishes the result of an operation, or removes it if the operation has failed or was deleted.
-func (j *job) finishOperation(ctx context.Context) (err error) {
+//
+// A restored or copied cluster has the operations of its source, whose locations it may share. It
+// leaves their files alone. An operation without a Point has written no file.
+func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err error) {
 	location, isKept := j.config.Location, j.operation.Failure == "" && !j.operation.IsDeleted
+	ownsFiles := j.operation.Point != nil && status.IsOwnChain(j.operation.Point.Chain)
 	switch {
+	case !ownsFiles:
 	case j.operation.Kind == KindExport:
 		err = j.finishExport(ctx, isKept)
 	case j.operation.Kind == KindBackup && isKept:
@@ -28,7 +34,7 @@ func (j *job) finishOperation(ctx context.Context) (err error) {
 			err = blob.DeleteAll(ctx, location, j.operation.getFilePrefix())
 		}
 	}
-	if err == nil {
+	if err == nil && ownsFiles {
 		err = blob.DeleteAll(ctx, location, j.operation.getScratchPrefix())
 	}
 	if err != nil {

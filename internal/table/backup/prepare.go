@@ -131,6 +131,14 @@ func (j *job) waitForPoint(ctx context.Context) error {
 			if chain.LatestTime < requestedTime {
 				continue
 			}
+			// This cluster writes no file before it has a Point, so any file is that of the cluster that started the operation.
+			for _, prefix := range []string{j.operation.getFilePrefix(), manifestPrefix + j.operation.ID} {
+				if files, err := j.config.Location.List(ctx, prefix); err != nil {
+					return err
+				} else if len(files) > 0 {
+					return errChainGone
+				}
+			}
 			return j.claim.Save(ctx, j.claim.State, func(transaction *kv.Transaction) error {
 				j.operation.Point = &archive.Point{Chain: chain, Time: max(requestedTime, status.GetEarliestTime(chain))}
 				if err := j.operation.writePin(transaction); err != nil {

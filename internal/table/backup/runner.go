@@ -35,6 +35,8 @@ const (
 type Options struct {
 	Location blob.Location
 	Feed     kv.ChangeFeed
+	// ClusterID is the one in the certificates. A copy of a cluster differs from the original only in it.
+	ClusterID string
 	// Retention is the least time for which the store stays restorable. A table's recovery period can extend it.
 	Retention time.Duration
 	// IsOnDemand runs the continuous backup only while a table or an on-demand backup needs it.
@@ -79,7 +81,7 @@ func NewRunner(config Config) *Runner {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	r := &Runner{config: config}
 	r.capture = capture.NewRunner(capture.Config{
-		Store: config.Store, Feed: config.Feed, Location: config.Location, UpdatePolicy: r.updatePolicy,
+		ClusterID: config.ClusterID, Store: config.Store, Feed: config.Feed, Location: config.Location, UpdatePolicy: r.updatePolicy,
 		ListPeers: config.ListPeers, CallPeer: config.CallPeer, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	r.tasks = jobs.NewPool(jobs.Config[task]{
@@ -91,6 +93,9 @@ func NewRunner(config Config) *Runner {
 
 // Run works until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
+	if !r.capture.InitializeState(ctx) {
+		return
+	}
 	var running sync.WaitGroup
 	running.Go(func() { r.capture.Run(ctx) })
 	r.tasks.Run(ctx)
@@ -106,7 +111,7 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 func (r *Runner) RequestPoll() { r.tasks.RequestPoll() }
 
 var (
-	errChainGone = errors.New("the backup's location was emptied, or the cluster was restored, while the operation was in progress")
+	errChainGone = errors.New("the backup's location was emptied, or the cluster was restored or copied, while the operation was in progress")
 	// errBucket marks a failure of an export's bucket, which is retried for maxBucketOutage.
 	errBucket        = errors.New("writing to the bucket failed")
 	errTargetDeleted = errors.New("the table was deleted before the restore had finished")
@@ -182,7 +187,7 @@ func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 	case phaseItems:
 		return j.copyItems(ctx)
 	default:
-		return j.finishOperation(ctx)
+		return j.finishOperation(ctx, status)
 	}
 }
 

@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
+)
+
+func (s *system) createBackup() (arn document) {
+	return s.call("CreateBackup", `{"TableName":"accounts","BackupName":"backup"}`).get("BackupDetails.BackupArn")
+}
+
+func (s *system) waitForBackup(arn document) {
+	s.waitForValue("BackupDescription.BackupDetails.BackupStatus", "AVAILABLE", "DescribeBackup", `{"BackupArn":%q}`, arn)
+}
+
+// recordFiles returns a function that requires the present files of location to be unchanged.
+func recordFiles(t *testing.T, location blob.Location) (requireUnchanged func()) {
+	files, err := location.List(t.Context(), "")
+	requireNoError(t, err)
+	contents := map[string][]byte{}
+	for _, file := range files {
+		contents[file.Name], err = blob.Read(t.Context(), location, file.Name, 0, 0)
+		requireNoError(t, err)
+	}
+	return func() {
+		t.Helper()
+		for name, expected := range contents {
+			if actual, err := blob.Read(t.Context(), location, name, 0, 0); err != nil || !bytes.Equal(actual, expected) {
+				t.Errorf("another cluster has deleted or changed %s (read error %v)", name, err)
+			}
+		}
+	}
+}
+
+// startRestoredSystem stops the API node of s, and returns a restore of second that shares its locations.
+func (s *system) startRestoredSystem(second archive.Second) *system {
+	s.killAPINode()
+	plan := s.planRestore(restore.Selection{Time: second})
+	target := startStore(s.t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+	_, err := plan.Restore(s.t.Context(), target.Admin, ignoreProgress)
+	requireNoError(s.t, err)
+	target.location, target.exports = s.location, s.exports
+	target.startAPINode()
+	return target
+}
+
+// requireOwnBackupDeletable checks that DeleteBackup still removes the files that s has written.
+func (s *system) requireOwnBackupDeletable() {
+	arn := s.createBackup()
+	s.waitForBackup(arn)
+	_, id, _ := strings.Cut(arn.String(), "/backup/")
+	if len(s.listFiles("tables/"+id)) == 0 {
+		s.t.Fatalf("backup %s has no files", id)
+	}
+	s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+	s.waitUntil("the files are deleted", func() bool { return len(s.listFiles("tables/"+id))+len(s.listFiles("manifests/"+id)) == 0 })
+}
+
+func TestRestoredClusterKeepsTheBackupFilesOfItsSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startSystem(t, backup.Options{})
+		source.createTable("accounts")
+		source.putItems("accounts", 10, "a")
+		arn := source.createBackup()
+		source.waitForBackup(arn)
+		time.Sleep(3 * time.Second)
+		source.killAPINode()
+		requireUnchanged := recordFiles(t, source.location)
+
+		target := source.startRestoredSystem(0)
+		target.call("RestoreTableFromBackup", restoreBackup, arn, "copy")
+		target.requireItems("copy", target.scanItems("accounts", ""))
+		target.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+		target.requireRefusal("BackupNotFoundException", "DescribeBackup", `{"BackupArn":%q}`, arn)
+		target.requireOwnBackupDeletable()
+		time.Sleep(15 * time.Second)
+		requireUnchanged()
+	})
+}
+
+func TestRestoredClusterKeepsTheOutputOfInheritedOperations(t *testing.T) {
+	// At the first second the backup has no Point yet. At the later one it has.
+	for name, offset := range map[string]archive.Second{"waiting": 0, "copying": 3} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := startSystem(t, backup.Options{})
+				source.createTable("accounts")
+				source.putItems("accounts", 10, "a")
+				source.setRecovery("accounts", true)
+				source.location.readDelay.Store(int64(time.Second / 2))
+				exportARN := source.call("ExportTableToPointInTime", `{"TableArn":"accounts","S3Bucket":"exports"}`).get("ExportDescription.ExportArn")
+				second := sleepToNextSecond() + 1 + offset
+				arn := source.createBackup()
+				source.waitForBackup(arn)
+				source.waitForValue("ExportDescription.ExportStatus", "COMPLETED", "DescribeExport", `{"ExportArn":%q}`, exportARN)
+				source.location.readDelay.Store(0)
+				time.Sleep(5 * time.Second)
+				source.killAPINode()
+				requireBackupUnchanged, requireExportUnchanged := recordFiles(t, source.location), recordFiles(t, source.exports)
+
+				target := source.startRestoredSystem(second)
+				time.Sleep(30 * time.Second)
+				target.requireRefusal("has failed", "DescribeBackup", `{"BackupArn":%q}`, arn)
+				target.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+				time.Sleep(5 * time.Second)
+				requireBackupUnchanged()
+				requireExportUnchanged()
+			})
+		})
+	}
+}
+
+// A relocated copy has every row of the original, and differs only in its cluster id.
+func TestRelocatedCopyKeepsTheBackupFilesOfTheOriginal(t *testing.T) {
+	for name, isOnDemand := range map[string]bool{"running chain": false, "closed chain": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startSystem(t, backup.Options{ClusterID: "original", IsOnDemand: isOnDemand})
+				s.createTable("accounts")
+				s.putItems("accounts", 10, "a")
+				arn := s.createBackup()
+				s.waitForBackup(arn)
+				time.Sleep(3 * time.Second)
+				s.killAPINode()
+				requireUnchanged := recordFiles(t, s.location)
+
+				s.options.ClusterID, s.options.Retention = "copy", time.Minute
+				s.startAPINode()
+				s.putItems("accounts", 5, "b")
+				s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+				s.requireOwnBackupDeletable()
+				time.Sleep(3 * time.Minute)
+				requireUnchanged()
+			})
+		})
+	}
+}
