@@ -86,6 +86,27 @@ func TestEmptiedLocationStartsANewBackup(t *testing.T) {
 	})
 }
 
+func TestEmptiedLocationDiscardsTheTimesBeforeAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.createTable("accounts")
+		s.putItems("accounts", 10, "a")
+		s.setRecovery("accounts", true)
+		s.location.isDown.Store(true)
+		s.putItems("accounts", 10, "b")
+		time.Sleep(wire.MaxHoldAge + time.Minute)
+		s.location.isDown.Store(false)
+		s.waitForHealth("Last backup gap")
+		s.waitForHealth(noProblems)
+		requireNoError(t, blob.DeleteAll(t.Context(), s.location, ""))
+		s.waitForHealth("no longer holds")
+		s.waitForHealth(noProblems)
+
+		description := s.call("DescribeContinuousBackups", `{"TableName":"accounts"}`).get("ContinuousBackupsDescription.PointInTimeRecoveryDescription")
+		s.requireEqual(description.get("EarliestRestorableDateTime"), fmt.Sprint(int64(s.listWindows()[0].EarliestTime)))
+	})
+}
+
 func TestNodeWithAnotherLocationIsReportedAndDoesNoHarm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := startStore(t, 1, 0, backup.Options{})

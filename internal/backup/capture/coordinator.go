@@ -132,6 +132,11 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if errors.Is(gapCause, errChainDiverged) {
 		chain.Source = getOwnerID(chain.Source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
+	if errors.Is(gapCause, errChainMissing) {
+		if err := c.markMissingChains(ctx); err != nil {
+			return err
+		}
+	}
 	if err := c.writeCheckpoint(ctx, chain); err != nil {
 		return err
 	}
@@ -164,6 +169,32 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		c.config.Logger.Error("the backup has a gap, which a new snapshot will close", "cause", gapCause)
 	}
 	c.config.Logger.Info("started a continuous backup", "location", c.config.Location.String(), "chain", chain.ID)
+	return nil
+}
+
+// markMissingChains makes each closed chain that the location has no checkpoint of unrestorable.
+func (c *coordinator) markMissingChains(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	status, err := GetStatus(ctx, c.config.Store)
+	if err != nil {
+		return err
+	}
+	for _, chain := range status.Chains {
+		if chain.ID == c.claim.State.Chain.ID {
+			continue
+		}
+		_, err := archive.ReadCheckpoint(ctx, c.config.Location, chain.ID)
+		if errors.Is(err, blob.ErrNotFound) {
+			chain.FirstTime = 0
+			err = c.claim.Change(ctx, func(transaction *kv.Transaction, _ *State) error {
+				return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), chain)
+			})
+		}
+		if err != nil && !errors.Is(err, archive.ErrDamaged) {
+			return err
+		}
+	}
 	return nil
 }
 
