@@ -25,10 +25,8 @@ const (
 	maxPagesPerSource = 4
 	pageRetryInterval = 25 * time.Millisecond
 
-	// A node ingests at most maxCopyBytesPerSecond, in ingestSlotCount pages at once, so that
-	// one is written while the other waits for syncs. After each page, its slot stays idle
-	// for 1 / diskPauseDivisor of the time that the page took, which suits a slower disk.
-	ingestSlotCount       = 2
+	// A node ingests one page at a time, at most maxCopyBytesPerSecond. After each it leaves the disk
+	// idle for 1 / diskPauseDivisor of the time that the page took, since commit logs may share that disk.
 	maxCopyBytesPerSecond = 256 << 20
 	diskPauseDivisor      = 3
 	// moveBytesPerSecond limits each range that has all its replicas. A single balancing
@@ -88,7 +86,7 @@ type page struct {
 }
 
 func newCopier() copier {
-	return copier{finished: make(chan *page, maxPagesInFlight), ingestSlot: make(chan struct{}, ingestSlotCount)}
+	return copier{finished: make(chan *page, maxPagesInFlight), ingestSlot: make(chan struct{}, 1)}
 }
 
 // skipMissing returns the mutations of the keys that the node has, and saves the others for the pages in flight.
@@ -240,7 +238,7 @@ func (a *applier) copyPage(ctx context.Context, p *page, request copyRequest) {
 	p.copied = kv.Range{Begin: request.Span.Begin, End: end}
 	p.ingestError = a.database.IngestCopy(p.copied, payload)
 	duration := time.Since(ingestTime)
-	wait.Sleep(ctx, max(duration/diskPauseDivisor, getTransferTime(len(payload), maxCopyBytesPerSecond/ingestSlotCount)-duration))
+	wait.Sleep(ctx, max(duration/diskPauseDivisor, getTransferTime(len(payload), maxCopyBytesPerSecond)-duration))
 	<-a.copier.ingestSlot
 	if !p.isUrgent {
 		wait.Sleep(ctx, getTransferTime(len(payload), moveBytesPerSecond)-time.Since(startTime))
