@@ -30,7 +30,7 @@ The pinned rows were flaky at first, in about one run of ten: whether a write ha
 | Option | Outcome |
 |---|---|
 | Speak both protocols for one release | Rejected. Every message would need two codecs and mixed-version fault tests, to save about a second |
-| Restart all nodes together, as FoundationDB does | Chosen. No write committed for 745 ms in the first run |
+| Restart all nodes together, as FoundationDB does | Chosen. No write committed for 745 ms in the first run. After the last format change, three runs gave 620, 648 and 652 ms, with errors for 100, 56 and 90 ms |
 
 Stopping API nodes gracefully would add their drain delay, 8 s in the documented deployment, so the procedure kills them.
 
@@ -41,5 +41,7 @@ A 0.1.0 server closes without an answer. A server now sends its own preface, and
 0.1.0 erases its storage on any error from Pebble that it does not know, so it must never get that far. The directory's version is raised before any other write, and 0.1.0 checks that first.
 
 That made a mistaken rolling upgrade irreversible: the first node converted its directory, could not join, and could not go back. A node with an old directory now waits, changing nothing, while a seed speaks the old protocol. It also orders a restart of all nodes without a coordinator.
+
+A test of each kind of newer file showed that a commit log was refused too late: that role opens after the node has joined, when the sequencer has already written. Its headers are now checked at the start.
 
 API nodes have no directory, and on FoundationDB no protocol either, so one row holds the version of all table data. Checking it before listening would keep a node from answering 503 during an outage. Calls wait at a gate instead.

@@ -50,6 +50,9 @@ func startCluster(t *testing.T, tokenFile string) map[string]localcluster.Node {
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	laminatest.StartCommand(t, command)
 	laminatest.WaitForLog(t, logFile.Name(), "(cluster is running)")
+	for _, name := range []string{"api-0", "api-1"} { // They start last.
+		laminatest.WaitForEndpoint(t, filepath.Join(directory, name+".log"))
+	}
 	var nodes []localcluster.Node
 	laminatest.RequireNoError(t, json.Unmarshal([]byte(laminatest.ReadFile(t, filepath.Join(directory, "nodes.json"))), &nodes))
 	nodesByName := map[string]localcluster.Node{}
