@@ -35,12 +35,23 @@ Store nodes with 4 cores and every role, 1.5 GB each, under `peak`. One node's s
 | | 8 MiB pages built in place, two threads a source | 1 | 77 | 36 to 50 | 50 to 143 |
 | | The same with 2 MiB pages | 1 | 79 | 45 | 51 to 176 |
 | 6 nodes, 2,230 payments/s | b1748c2 | 3 | 76 to 86 | 39 to 45 | 53 to 121 |
-| | Built in place | 3 | 76 to 97 | 51 to 59 | 49 to 72, once 172 |
-| | **... and two ingestions at once** (af4e4b3) | 3 | 76 to 93; 110 once under way | 46 to 50 | 48 to 74 |
+| | **Built in place** | 3 | 76 to 97 | 51 to 59 | 49 to 72, once 172 |
+| | ... and two ingestions at once (af4e4b3) | 3 | 76 to 93; 110 once under way | 46 to 50 | 48 to 74 |
 
 - The small cluster ran at about 90% of its network's limit. A full tunnel raised the round trip between those machines from 2 to 40 ms, which probably explains its tail. Steps of over 100 ms also occurred without a refill.
 - In the large one, the other node of the zone copied at 115 MB/s at the same time, so the four sources were the limit, at 55 MB/s each. It did so because it was given the ranges in the two seconds before the erased node started empty. Placement now waits for that node (53594e5), which was not measured on these machines.
 - The later refills of each series were balancing moves of small ranges. Placement starts five of those a second, which explains their slow first seconds.
+
+## One machine
+
+Three store nodes with 0.8 GB each share 32 cores and one disk, under 1,500 payments a second (`HISTORY=1500000 RATE=11000 REFILL_LIMIT_SECONDS=7 REFILL_STEP_SECONDS=4 test/measure/repair`). Three runs of each, alternately.
+
+| Build | MB/s in the first 7 s | Write p99 before | From 4 to 8 s after the kill |
+|---|---|---|---|
+| Row by row (3640ffc) | 11.8, 12.5, 13.4 | 524, 45, 287 | 13, 16, 18 |
+| Table files (3074b12) | 73, 104, 85 | 44, 17, 13 | 270, 209, 168 |
+
+The target was 150 MB/s with at most twice the p99, and this misses both. The data is a handful of large ranges, each of which is copied in sequence by one thread of a source, so the end of a refill is slow. Dividing a range among several pages in flight is the next step. A timeline of one further run put the stall half a second after the node's restart, two seconds before its first page, and no write took over 70 ms during the copy. Its cause is not known. The large values before the kill are stalls after the load.
 
 ## What did not help
 
@@ -48,4 +59,5 @@ Store nodes with 4 cores and every role, 1.5 GB each, under `peak`. One node's s
 |---|---|
 | Sending pages without the connection's compression | It saves 13% of a source's CPU by the profile, but the rate did not change. Dropped |
 | Two threads of four on each source | No gain behind the slow network; a peak of 150 instead of 130 MB/s on the other. Dropped, since a rebuild keeps every source busy |
+| Two ingestions at once | Within the noise of one, and the disk is almost never idle. Removed in 9195382 |
 | 16 MiB pages | Four of them overflow a connection's send queue on a slow network, which closes it. Found by reading |
