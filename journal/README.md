@@ -68,6 +68,7 @@ Each entry records one design decision: the problem, the options with their numb
 | [Scans over the deleted head of a queue](queue-tombstones.md) | Current |
 | [Reads of data that is not in memory](cold-reads.md) | Current |
 | [Disk writes of a large node](write-amplification.md) | Current |
+| [Runs with large data](data-size.md) | Current |
 | [Moving ranges, balancing and admission](range-moves.md) | Its copying is replaced by [table files](range-copies.md), and its rebuild delay by [handoff logs](absent-nodes.md) |
 | [Copying ranges as table files, and repairing damage](range-copies.md) | Current |
 | [Many ranges, and which commits to shed](range-count.md) | Current |
