@@ -58,11 +58,16 @@ func (f *csvFormat) readRecord() (record, error) {
 	}
 	for {
 		next, err := f.readRow()
-		// Concatenated files repeat their header.
-		if err != nil || !slices.Equal(next.fields, f.header) {
+		if err != nil || !f.isRepeatedHeader(next.fields) {
 			return next, err
 		}
 	}
+}
+
+// isRepeatedHeader reports whether fields, which is not empty, is the header of a
+// concatenated file. That file may start with its own byte order mark.
+func (f *csvFormat) isRepeatedHeader(fields []string) bool {
+	return strings.TrimPrefix(fields[0], "\uFEFF") == f.header[0] && slices.Equal(fields[1:], f.header[1:])
 }
 
 // readRow returns the next row that is not blank.
@@ -74,6 +79,8 @@ func (f *csvFormat) readRow() (record, error) {
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
 			return record{}, newRecordError(f.fileName, malformed.StartLine,
 				fmt.Errorf(`%w. A field with a quote must be enclosed in quotes, with its own doubled: "a ""b"""`, malformed.Err))
+		} else if errors.Is(err, io.EOF) && f.limited.N == 0 { // This is the limit, not the end of the file.
+			return record{}, Errorf("%s has more than %d bytes of consecutive blank lines. Remove them", f.fileName, maxRecordBytes)
 		} else if err != nil {
 			return record{}, err
 		}

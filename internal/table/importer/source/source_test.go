@@ -143,6 +143,22 @@ func TestFilesAsUsersSaveThem(t *testing.T) {
 	}
 }
 
+// Each of the concatenated files starts with a byte order mark, as Excel saves it.
+func TestRepeatedHeaderWithByteOrderMarkIsNoItem(t *testing.T) {
+	content := "\uFEFFid,note\r\na,1\r\n" + "\uFEFFid,note\r\nb,2\r\n"
+	const expected = `{"id":{"S":"a"},"note":{"S":"1"}}` + "\n" + `{"id":{"S":"b"},"note":{"S":"2"}}` + "\n"
+	if actual, err := readItems(t.Context(), newLocation(t, map[string]string{"file": content}), "", csvOptions); err != nil || actual != expected {
+		t.Errorf("error %v, items:\n%s", err, actual)
+	}
+}
+
+// The compressed file has been read to its end when the row limit is reached, so its size matches.
+func TestRowLimitIsNotTheEndOfTheFile(t *testing.T) {
+	content := compressGzip(cleanCSV + strings.Repeat("\n", maxRecordBytes+bufferBytes) + "c,1,,\n")
+	_, err := readItems(t.Context(), newLocation(t, map[string]string{"file": content}), "", Options{Format: FormatCSV, Compression: CompressionGzip})
+	checkFailure(t, "blank lines", err, "consecutive blank lines")
+}
+
 func TestBadRecordsAreLocated(t *testing.T) {
 	for _, testCase := range []struct {
 		content  string
