@@ -9,8 +9,8 @@ import (
 // This file decides, from a request alone, whether applying it twice differs from
 // applying it once.
 
-// Accumulates reports whether the update adds to a number or appends to a list, so
-// that each repetition changes the item again.
+// Accumulates reports whether the update adds to a number, appends to a list or removes a
+// list element, so that each repetition changes the item again.
 func (u *Update) Accumulates() bool {
 	if u == nil {
 		return false
@@ -20,6 +20,8 @@ func (u *Update) Accumulates() bool {
 
 func (u *Update) isAccumulation(action *node) bool {
 	switch action.operator {
+	case opRemove:
+		return action.path[len(action.path)-1].isIndex()
 	case opAdd:
 		return !u.values[action.operands[0].slot].Type().IsSet()
 	case opSet:
@@ -32,6 +34,19 @@ func (u *Update) isAccumulation(action *node) bool {
 	default:
 		return false
 	}
+}
+
+// WritesPastListEnd reports whether the update, whose result is updated, wrote to a list index
+// that updated still lacks. The element was appended at a lower index, so a repetition appends again.
+func (u *Update) WritesPastListEnd(updated item.Item) bool {
+	if u == nil {
+		return false
+	}
+	var lookup item.Lookup
+	return slices.ContainsFunc(u.template.targets.appendLeaves(nil), func(action *node) bool {
+		isElementWrite := (action.operator == opSet || action.operator == opAdd) && action.path[len(action.path)-1].isIndex()
+		return isElementWrite && action.path.getValue(updated, &lookup).IsMissing()
+	})
 }
 
 // findOverlap returns the subtree of the paths that contain p or lie within it, or nil.
@@ -77,9 +92,9 @@ func (c *Condition) isFalsified(n *node, update *Update, key item.Item, hasHeld 
 	}
 }
 
-// findAction returns the action whose target is p, or nil. It also returns nil if the update
-// removes an element of a list on p, since p may then select another element.
-func (u *Update) findAction(p path) *node {
+// findTargets returns the subtree of the targets at p, or an empty tree. It is also empty if the
+// update removes an element of a list on p, since p may then select another element.
+func (u *Update) findTargets(p path) *pathTree {
 	isElementRemoval := func(child *pathTree) bool {
 		return child.isIndex() && child.leaf != nil && child.leaf.operator == opRemove
 	}
@@ -87,11 +102,28 @@ func (u *Update) findAction(p path) *node {
 	for _, next := range p {
 		index, isFound := tree.findChild(next)
 		if !isFound || slices.ContainsFunc(tree.children, isElementRemoval) {
-			return nil
+			return &pathTree{}
 		}
 		tree = tree.children[index]
 	}
-	return tree.leaf
+	return tree
+}
+
+// changesLength reports whether the actions on the elements of the list at t change its length from oldLength.
+func (t *pathTree) changesLength(oldLength int64) bool {
+	lengthChange := 0
+	for _, child := range t.children {
+		switch isPresent := int64(child.index) < oldLength; {
+		case !child.isIndex() || child.leaf == nil:
+		case child.leaf.operator == opDelete:
+			return false // It removes the element only if that becomes an empty set.
+		case child.leaf.operator == opRemove && isPresent:
+			lengthChange--
+		case child.leaf.operator != opRemove && !isPresent:
+			lengthChange++
+		}
+	}
+	return lengthChange != 0
 }
 
 // createsPath reports whether the item has a value at p after the update.
@@ -100,7 +132,7 @@ func (u *Update) createsPath(p path, key item.Item) bool {
 		return u.CreatesItem()
 	}
 	// An index past the end of a list appends, so the element may get a lower index.
-	action := u.findAction(p)
+	action := u.findTargets(p).leaf
 	return action != nil && !p[len(p)-1].isIndex() && (action.operator == opSet || action.operator == opAdd)
 }
 
@@ -114,9 +146,15 @@ func (c *Condition) isChangedFrom(subject, expected *node, update *Update, hasHe
 	if subject.operator != opPath || expected.operator != opValue {
 		return false
 	}
-	switch action := update.findAction(subject.path); {
+	targets := update.findTargets(subject.path)
+	switch action := targets.leaf; {
 	case action == nil:
-		return false
+		size := c.values[expected.slot]
+		if !isSize || !hasHeld || size.Type() != item.TypeNumber {
+			return false
+		}
+		oldLength, isInteger := size.Int64()
+		return isInteger && targets.changesLength(oldLength)
 	case action.operator == opRemove:
 		return true
 	case action.operator == opSet && action.operands[0].operator == opValue:

@@ -22,6 +22,9 @@ func formatUpdate(update, condition string) string {
 			values = append(values, fmt.Sprintf("%q:%s", placeholder, value))
 		}
 	}
+	if len(values) == 0 {
+		return members
+	}
 	return members + `,"ExpressionAttributeValues":{` + strings.Join(values, ",") + `}`
 }
 
@@ -59,6 +62,15 @@ func TestWriteThatIsUnsafeToRepeatNeedsAToken(t *testing.T) {
 		{"ADD n :1 SET l[1].v = :2 REMOVE l[0]", "l[1].v = :1", true},
 		{"ADD n :1 SET l[5] = :1", "attribute_not_exists(l[5])", true},
 		{"ADD n :1", "attribute_not_exists(m.k)", true},
+		{"REMOVE l[0]", "", true},
+		{"REMOVE m.l[1]", "attribute_exists(m.l[1])", true},
+		{"REMOVE l[0]", "l[0] = :1", true},
+		{"REMOVE l[0] SET l[9] = :1", "size(l) = :2", true},
+		{"ADD n :1 REMOVE l[2]", "size(l) = :2", true},
+		{"REMOVE l[0]", "size(l) = :1 OR size(l) = :2", true},
+		{"REMOVE l[1]", "size(l) = :2", false},
+		{"REMOVE l[0] ADD v :1", "v = :1", false},
+		{"REMOVE l[0].v, m.k", "", false},
 		{"ADD n :1 SET m.k = :1", "attribute_not_exists(m.k)", false},
 		{"ADD n :1 SET l[0] = :2", "l[0] = :1", false},
 		{"ADD n :1 REMOVE l[0].v", "l[0].v = :1", false},
@@ -89,6 +101,29 @@ func TestWriteThatIsUnsafeToRepeatNeedsAToken(t *testing.T) {
 	f.requireSuccess("UpdateItem", increment)
 	f.requireSuccess("UntagResource", `{"ResourceArn":"`+accountsARN+`","TagKeys":["lamina:require-token"]}`)
 	checkRefusal("UpdateItem", increment, true)
+}
+
+func TestSetPastTheEndOfAListNeedsAToken(t *testing.T) {
+	f := newFixture(t, teststore.Open(t))
+	const original = `{"id":{"S":"alice"},"l":{"L":[{"N":"0"}]}}`
+	const put = `{"TableName":"accounts","Item":` + original + `}`
+	for _, update := range []string{"SET l[999] = :1", "SET l[2] = :1", "SET l[1] = :1, l[3] = :2", "ADD l[2] :set"} {
+		f.requireSuccess("PutItem", put)
+		f.checkError("UpdateItem", `{`+formatUpdate(update, "")+`}`, "ValidationException", "lamina:require-token=false")
+		f.checkResult("GetItem", `{`+aliceTarget+`}`, `{"Item":`+original+`}`)
+		f.requireSuccess("UpdateItem", `{`+formatUpdate(update, "size(l) = :1")+`}`)
+	}
+	// A repetition of these overwrites the same elements.
+	for _, update := range []string{"SET l[0] = :1", "SET l[1] = :1", "SET l[1] = :1, l[2] = :2"} {
+		f.requireSuccess("PutItem", put)
+		f.requireSuccess("UpdateItem", `{`+formatUpdate(update, "")+`}`)
+	}
+	appendElement := `{` + formatUpdate("SET l[999] = :1", "") + `}`
+	f.caller.InvocationID = "append"
+	f.requireSuccess("UpdateItem", appendElement)
+	f.caller.InvocationID = ""
+	f.requireSuccess("TagResource", `{"ResourceArn":"`+accountsARN+`","Tags":[{"Key":"lamina:require-token","Value":"false"}]}`)
+	f.requireSuccess("UpdateItem", appendElement)
 }
 
 func TestUnknownReservedTagIsAnError(t *testing.T) {

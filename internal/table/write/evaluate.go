@@ -114,6 +114,9 @@ func (a *attempt) evaluateActions(ctx context.Context, c *attemptCall) (failures
 			continue
 		}
 		state.next.Item, err = applyAction(state.Table, action, state.current.Item, a.at.WallTime)
+		if err == nil {
+			err = c.checkListAppend(state.Table, action, state.next.Item)
+		}
 		if err != nil {
 			failures = append(failures, actionFailure{actionIndex: i, validationMessage: err.Error()})
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 const tokenSources = "a ClientRequestToken, an Idempotency-Key header or an amz-sdk-invocation-id header"
@@ -20,7 +21,21 @@ func checkTokenPolicy(table *catalog.Table, request *Request, action *Action) er
 	case !action.Update.Accumulates() || slices.ContainsFunc(request.Actions, rejectsRepetition):
 		return nil
 	}
-	return item.ValidationErrorf("This write adds to a number or appends to a list in table %s and has no idempotency token, so a retry would apply it twice. "+
+	return newRepetitionError(table)
+}
+
+// checkListAppend is the part of the token policy that depends on the stored item.
+// updated is the result of action.
+func (c *call) checkListAppend(table *catalog.Table, action *Action, updated item.Item) error {
+	if c.token.Source != token.SourceGenerated || table.Settings.TokenPolicy == catalog.TokenOptional ||
+		!action.Update.WritesPastListEnd(updated) || slices.ContainsFunc(c.request.Actions, rejectsRepetition) {
+		return nil
+	}
+	return newRepetitionError(table)
+}
+
+func newRepetitionError(table *catalog.Table) error {
+	return item.ValidationErrorf("This write adds to a number, appends to a list or removes a list element in table %s and has no idempotency token, so a retry would apply it twice. "+
 		"Send %s (current AWS SDKs send the last), or add an equality condition on an attribute that the write changes, such as a version. "+
 		"To accept such writes, tag the table with %s=false", table.Name, tokenSources, catalog.RequireTokenTag)
 }
