@@ -84,3 +84,11 @@ func TestBucketsResolveOnlyConfiguredNames(t *testing.T) {
 		t.Error("OpenBuckets accepted a definition without a name")
 	}
 }
+
+func TestBucketErrorsOmitCredentials(t *testing.T) {
+	for _, definition := range []string{"s3://key:secret@bucket", "s3://key:secret@bucket?region=local", "exports=s3://key:secret@bucket"} {
+		if _, err := blob.OpenBuckets(t.Context(), []string{definition}); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("OpenBuckets(%q) returned %v, expected an error without the secret", definition, err)
+		}
+	}
+}

@@ -13,10 +13,11 @@ type Buckets map[string]Location
 // OpenBuckets opens the Location of each NAME=URL in definitions.
 func OpenBuckets(ctx context.Context, definitions []string) (Buckets, error) {
 	buckets := Buckets{}
-	for _, definition := range definitions {
+	for index, definition := range definitions {
 		name, locationURL, hasURL := strings.Cut(definition, "=")
 		if !hasURL || name == "" || strings.Contains(name, "/") {
-			return nil, fmt.Errorf("expected NAME=URL, such as exports=/var/lib/exports, not %q", name)
+			// The error omits definition, which may be a URL with credentials.
+			return nil, fmt.Errorf("definition %d is not NAME=URL, such as exports=/var/lib/exports, with no slash in NAME", index+1)
 		}
 		if buckets[name] != nil {
 			return nil, fmt.Errorf("bucket %q is defined twice", name)
