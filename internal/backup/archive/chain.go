@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
@@ -114,7 +116,38 @@ func ListSnapshots(ctx context.Context, location blob.Location, chainID string) 
 	return snapshots, err
 }
 
+// FindEarliestSnapshot returns the first of snapshots, a non-empty result of ListSnapshots,
+// or the second if DeleteSnapshot has removed a part of the first.
+func FindEarliestSnapshot(ctx context.Context, location blob.Location, chainID string, snapshots []Snapshot) (Snapshot, error) {
+	oldest := snapshots[0]
+	if len(snapshots) == 1 {
+		return oldest, nil
+	}
+	files, err := ReadDocument[[]File](ctx, location, oldest.formatName(chainID))
+	switch {
+	case errors.Is(err, blob.ErrNotFound):
+		return snapshots[1], nil
+	case errors.Is(err, ErrDamaged):
+		return oldest, nil // Restoring it reports the damage.
+	case err != nil:
+		return Snapshot{}, err
+	}
+	listed, err := location.List(ctx, GetRangePrefix(chainID, oldest.Begin))
+	if err != nil {
+		return Snapshot{}, err
+	}
+	isPresent := map[string]bool{}
+	for _, file := range listed {
+		isPresent[file.Name] = true
+	}
+	if slices.ContainsFunc(files, func(file File) bool { return !isPresent[file.Name] }) {
+		return snapshots[1], nil
+	}
+	return oldest, nil
+}
+
 // DeleteSnapshot removes a snapshot, and the log that its successor does not need.
+// Its range files go first, by which FindEarliestSnapshot detects an interrupted call.
 // The document goes last, so that a later call finishes an interrupted one.
 func DeleteSnapshot(ctx context.Context, location blob.Location, chainID string, snapshot, successor Snapshot) error {
 	if snapshot.Begin != successor.Begin { // a repeated publication shares the files

@@ -40,7 +40,11 @@ func ListWindows(ctx context.Context, location blob.Location) ([]Window, error) 
 			// It stays listed, so that restoring it reports the damage instead of choosing an older chain.
 			windows = append(windows, Window{chain, chain.FirstTime})
 		default:
-			windows = append(windows, Window{chain, snapshots[0].Time})
+			earliest, err := archive.FindEarliestSnapshot(ctx, location, chain.ID, snapshots)
+			if err != nil {
+				return nil, err
+			}
+			windows = append(windows, Window{chain, earliest.Time})
 		}
 	}
 	return windows, nil
