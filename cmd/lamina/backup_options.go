@@ -36,7 +36,7 @@ type backupOptions struct {
 	retention   time.Duration
 	isOnDemand  bool
 	buckets     []string
-	// clusterID is that of the certificates, and empty in `lamina dev`.
+	// clusterID is that of the certificates. In `lamina dev` it is the data directory's path, or empty without --backup-url.
 	clusterID string
 }
 

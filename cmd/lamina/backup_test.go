@@ -2,12 +2,18 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -41,6 +47,32 @@ func TestDevIsRestoredFromItsDefaultBackup(t *testing.T) {
 	laminatest.RequireNoError(t, err)
 	laminatest.RequireNoError(t, os.Truncate(snapshotFiles[0], 20))
 	requireContains(t, runCommand(t, 1, "backup", "verify", location), "damaged", filepath.Base(snapshotFiles[0]), "truncated")
+}
+
+func TestCopyOfDevDirectoryHasItsOwnBackup(t *testing.T) {
+	t.Parallel()
+	original, copied, backupDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	location := blob.NewDirectory(vfs.Default, backupDirectory)
+	runUntilSourceCount := func(directory string, expected int) {
+		server := startServer(t, "dev", "--data-dir", directory, "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--backup-url", backupDirectory)
+		laminatest.WaitUntil(t, "the expected number of backup sources", func() error {
+			chains, err := archive.ListChains(t.Context(), location)
+			sources := map[string]bool{}
+			for _, chain := range chains {
+				if chain.FirstTime != 0 {
+					sources[chain.Source] = true
+				}
+			}
+			if err == nil && len(sources) != expected {
+				err = fmt.Errorf("the sources are %v, expected %d", sources, expected)
+			}
+			return err
+		})
+		laminatest.RequireNoError(t, server.stopWithSignal(syscall.SIGTERM))
+	}
+	runUntilSourceCount(original, 1)
+	laminatest.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-a", original+"/.", copied).Run())
+	runUntilSourceCount(copied, 2)
 }
 
 func TestHalfRestoredClusterServesNothing(t *testing.T) {

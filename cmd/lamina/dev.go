@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -35,10 +36,21 @@ func (o *devOptions) run(ctx context.Context) error {
 	if err := o.serve.validate(&o.process); err != nil {
 		return err
 	}
+	hasBackupURL := o.serve.backup.locationURL != ""
 	o.serve.backup.setLocalDefault(o.dataDirectory)
 	logger := o.process.startProcess(devNodeName, devNodeName)
 	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, reporter: o.process.reporter}
 	return local.run(ctx, func(ctx context.Context, backend kv.Store) error {
+		// A copy of the directory differs only in its path. It shares the backup location unless that is the default one.
+		if hasBackupURL {
+			directory, err := filepath.Abs(o.dataDirectory)
+			if err != nil {
+				return err
+			}
+			if o.serve.backup.clusterID, err = filepath.EvalSymlinks(directory); err != nil {
+				return err
+			}
+		}
 		return o.serve.serveAPI(ctx, &o.process, backend, nil, logger)
 	})
 }
