@@ -249,3 +249,33 @@ func TestDiscardNeedsEveryReplicaNamedAndNoneCurrent(t *testing.T) {
 	m.runFor(time.Second)
 	m.expectReplicas(4, 5, 6)
 }
+
+func TestDownKeeperOfAnUnavailableRangeStaysUntilAReplicaIsCurrent(t *testing.T) {
+	m := newLargeModel(t, 15)
+	m.silent[1], m.silent[2], m.silent[3] = true, true, true
+	m.runFor(5 * time.Minute)
+	handoffs := m.Topology.GetHandoffs(1)
+	if len(handoffs) == 0 || m.TrimVersion <= handoffs[0].Since {
+		t.Fatalf("handoffs %+v at trim version %d, expected that they replace the commit log", handoffs, m.TrimVersion)
+	}
+	for _, handoff := range handoffs {
+		m.drainNode(m.Topology.FindNode(handoff.Keeper).Name)
+	}
+	m.runFor(time.Minute)
+	for _, handoff := range handoffs {
+		m.silent[handoff.Keeper] = true
+	}
+	m.runFor(time.Minute)
+	for _, handoff := range handoffs {
+		if !slices.Contains(m.Topology.Handoffs, handoff) {
+			t.Errorf("handoff %+v has ended, although no replica has its writes", handoff)
+		}
+	}
+	m.silent[2] = false
+	m.runFor(time.Minute)
+	for _, handoff := range handoffs {
+		if m.Topology.FindNode(handoff.Keeper) != nil {
+			t.Errorf("drained keeper %d remains, although a replica is current", handoff.Keeper)
+		}
+	}
+}

@@ -108,7 +108,12 @@ func (p *planner) isDrained(node *nodeState) bool {
 	if !node.IsDraining || len(node.memberOf) > 0 || p.isVoter(node) {
 		return false
 	}
-	if !node.IsDown && slices.ContainsFunc(p.Topology.Handoffs, func(handoff wire.Handoff) bool { return handoff.Keeper == node.ID }) {
+	// The removal of a keeper ends its handoff logs. Those of an unavailable range are the
+	// only copies of its writes, so a keeper that is down stays for them.
+	needsKeeper := func(handoff wire.Handoff) bool {
+		return handoff.Keeper == node.ID && (!node.IsDown || p.hasUnavailableRange(p.findNode(handoff.Node)))
+	}
+	if slices.ContainsFunc(p.Topology.Handoffs, needsKeeper) {
 		return false
 	}
 	lastBatchVersion := node.drainVersion + wire.VersionsIn(kv.TransactionLifetime)
