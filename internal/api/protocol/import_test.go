@@ -281,6 +281,7 @@ func TestImportReachesOnlyWhatTheCallerMay(t *testing.T) {
 		failed := f.startImport(formatImport("ledger", "export/data/1"))
 		f.requireFailed(failed, "AccessDenied", "export of table accounts")
 		f.caller.Rights.Read = []string{"acc*"}
+		time.Sleep(time.Millisecond) // imports of one millisecond are listed in random order
 		completed := f.startImport(formatImport("ledger", "export/"))
 		f.requireCompleted(completed, 1, 1)
 
