@@ -28,9 +28,15 @@ lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --allow-serial-runners --build-tags sdk,browser,deploy ./...
 	CGO_ENABLED=0 GOOS=darwin $(GOLANGCI_LINT) run --allow-serial-runners --disable unused --build-tags sdk,browser,deploy ./...
 
-# The simulation's seeds run in separate processes, because one process uses two cores.
+# In Go 1.26, the timers of a synctest bubble share one race detector context, and the detector
+# crashes if two threads run them at once. So those packages get one thread. Races are found
+# from the order of synchronization, which needs no parallelism.
+SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
+
+# The simulation's seeds run in separate processes, each with one thread.
 race:
-	go test -race -timeout 40m -skip '^TestRandomFaults$$' ./...
+	go test -race -timeout 40m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
+	go test -race -exec 'env GOMAXPROCS=1' -timeout 50m -skip '^TestRandomFaults$$' $(SYNCTEST_PACKAGES)
 	go test -race -count 1 -timeout 0 ./test/simulation -run SeedRange -seed-count 10 -seed-timeout 30m
 
 # Without cgo, Pebble and the storage cache use other allocators, so they are tested too.

@@ -34,7 +34,9 @@ Each of these first failed in the simulated-time test of `internal/admission`, o
 6. **A call keeping its first queue.** Scans entered as moderate calls and then left that queue in debt. A call that grows large now queues again.
 7. **Pacing every stream backlog.** A busy shard's consumer got 14,000 records a second, less than a hot account writes, so it could never have caught up. A page now waits at most half of the time in which the last one was written.
 
-The store's changes and the controller went in one after the other, but were measured only together. The bulk loads alone are not paced, so their gain in [the figures](../docs/performance.md#payments-beside-bulk-traffic) comes from the store's changes and the memory budget.
+A threshold of 1.5 times the baseline's p99 (ed14c19), on a quiet host, kept write p99 within 1.9 times its quiet value in 32 of 33 runs; `list-conditions` once reached 2.7. But Scans, batch reads and large transactions stayed at their minimum rate, such as 4 to 5 pages a second. With 1.75 times and a longer credit (e7edab6), on a noisy host, Scans got 35 to 251, and write p99 was within twice its quiet value in 36 of 39 runs. The hosts differ, so this does not isolate the change. Alone and with 400 clients, ed14c19 scanned 576 to 801 pages a second and 0.1.0 16 to 129.
+
+The store's changes and the controller went in one after the other, but were measured only together. The bulk loads alone are not paced, so their gain at high concurrency in [the figures](../docs/performance.md#payments-beside-bulk-traffic) comes from the store's changes and the memory budget.
 
 ## What remains
 
@@ -45,3 +47,7 @@ The store's changes and the controller went in one after the other, but were mea
 ## Background jobs
 
 Enabling Time to Live on 1,000 empty tables made 16,000 jobs, each claimed after listing all of them. A backfill now starts as one job of its own kind, which finishes a small table or divides itself, and the newest is claimed first. The coordinator also scanned 16 ranges of every such table each second; it now checks 16 tables a second.
+
+## Lazy deadlines
+
+The API node's connections no longer postpone their deadline changes. That removal has no measurement of its own; it is part of the comparison of `peak` with 0.1.0.
