@@ -91,6 +91,7 @@ Each entry records one design decision: the problem, the options with their numb
 | [Latency and CPU on one machine](one-machine-speed.md) | Of 0.1.0 |
 | [Timing every operation](operation-breadth.md) | Of 0.1.0 |
 | [Latency on a slow network](network-latency.md) | Of 0.1.0 |
+| [The latency of a commit on separate machines](commit-latency.md) | Current |
 | [Reaching full size](many-machines.md) | Of 0.1.0 |
 | [What saturates a full cluster of 4-core machines](saturation-on-four-cores.md) | Of 0.1.0; its wait for spread ranges was removed |
 | [The built-in store against FoundationDB](foundationdb-comparison.md) | Current |
