@@ -13,8 +13,8 @@ import (
 
 const (
 	reportFormatVersion = 1
-	// Tokens are deleted between 10 and a little over 20 minutes after they are written.
-	steadyStateDuration = 25 * time.Minute
+	// Tokens are deleted between 44 and 88 minutes after they are written.
+	steadyStateDuration = 90 * time.Minute
 
 	violationsGate            = "violations"
 	streamLagGateMilliseconds = 500
