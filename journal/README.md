@@ -57,6 +57,7 @@ Each entry records one design decision: the problem, the options with their numb
 | [The sequencer's Raft loop](sequencer-loop.md) | Current |
 | [When a restarted sequencer may vote](sequencer-restart.md) | Current |
 | [A copy of a cluster](cluster-copies.md) | Current |
+| [The latency of a commit on separate machines](commit-latency.md) | Current |
 
 ## Storage and repair
 
@@ -68,11 +69,11 @@ Each entry records one design decision: the problem, the options with their numb
 | [Scans over the deleted head of a queue](queue-tombstones.md) | Current |
 | [Reads of data that is not in memory](cold-reads.md) | Current |
 | [Disk writes of a large node](write-amplification.md) | Current |
-| [Runs with large data](data-size.md) | Current |
 | [Moving ranges, balancing and admission](range-moves.md) | Its copying is replaced by [table files](range-copies.md), and its rebuild delay by [handoff logs](absent-nodes.md) |
 | [Copying ranges as table files, and repairing damage](range-copies.md) | Current |
 | [Many ranges, and which commits to shed](range-count.md) | Current |
 | [Absent nodes: handoff logs, and when to rebuild](absent-nodes.md) | Current |
+| [Runs with large data](data-size.md) | Current |
 
 ## Operating it
 
@@ -82,6 +83,7 @@ Each entry records one design decision: the problem, the options with their numb
 | [Cluster status](cluster-status.md) | Current |
 | [Format stability and upgrades](format-stability.md) | Current |
 | [The FoundationDB adapter](foundationdb-adapter.md) | Current |
+| [Continuous backup and restore](backup.md) | Current |
 
 ## Speed
 
@@ -91,7 +93,6 @@ Each entry records one design decision: the problem, the options with their numb
 | [Latency and CPU on one machine](one-machine-speed.md) | Of 0.1.0 |
 | [Timing every operation](operation-breadth.md) | Of 0.1.0 |
 | [Latency on a slow network](network-latency.md) | Of 0.1.0 |
-| [The latency of a commit on separate machines](commit-latency.md) | Current |
 | [Reaching full size](many-machines.md) | Of 0.1.0 |
 | [What saturates a full cluster of 4-core machines](saturation-on-four-cores.md) | Of 0.1.0; its wait for spread ranges was removed |
 | [The built-in store against FoundationDB](foundationdb-comparison.md) | Current |
@@ -104,3 +105,4 @@ Each entry records one design decision: the problem, the options with their numb
 | [Simulating the whole system](simulation.md) | Current |
 | [Invariants, their guards and their tests](invariant-guards.md) | Current |
 | [Audit of the finished code](audit.md) | Of 0.1.0 |
+| [Audit of 0.2.0](audit-0.2.0.md) | Current |
