@@ -180,8 +180,11 @@ func (r *randomRun) injectShortFaults() {
 func (r *randomRun) injectToleratedFaults() {
 	first, second := r.drawMachine(40), r.drawMachine(0)
 	targets := []*storetest.Machine{first}
-	if r.drawChance(30) {
-		targets = slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool { return machine.Zone != first.Zone })
+	zone := slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool { return machine.Zone != first.Zone })
+	// Rejoins can make the zones so uneven that too few log nodes remain for three copies.
+	isZoneTolerated := len(r.members) < 5 || len(r.members)-len(zone) >= 3
+	if r.drawChance(30) && isZoneTolerated {
+		targets = zone
 	} else if r.options.NodeCount >= 5 && second != first {
 		targets = append(targets, second)
 	}
