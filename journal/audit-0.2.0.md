@@ -46,7 +46,18 @@ None of these gave a wrong answer.
 
 ## Results
 
-The results on the final code follow.
+| Check | Commit | Result |
+|---|---|---|
+| Simulation, seeds 0 to 10,049 | 734a4df | No wrong answer, lost write or difference between replicas. **Three seeds failed.** In 3621 and 5251 the lost zone held three of five log nodes, which is not tolerated and is no longer drawn. Seed 2206 is the open defect below |
+| Separate machines: 3 API and 7 store nodes with two cores each, TLS, two recorded histories beside `peak`, `hot-account` and `large-items`. An upgrade from 0.1.0; power loss of the leader, of a zone and of two nodes with their disks, and of all nodes; a paused leader; partitions; a drain and a rejoin; a slow disk; a wrong clock; packet loss | 734a4df | Every promise held in 267,000 attempts. The benchmarks' checks and `lamina verify` passed |
+| Two seconds of that run, restored from an S3 server | 734a4df | Each had the state of its second, and 500 retries replayed |
+| Real processes, 36 minutes: two API nodes and the leader paused; all nodes paused; all storage down | f4e22ef | Passed. That outlasts the token window and the limit on a request's age, but not a token's record |
+| Real processes: all storage down for 50 and 92 minutes | Earlier commits | Passed |
+| The full fault set | 734a4df | Passed |
+| FoundationDB 7.3.77, built from source: `make fdb` | 5e662b9 | Passed |
+| FoundationDB, five processes: the history check with killed and paused servers and API nodes, and a restart of all | 734a4df | Every promise held in 87,000 attempts |
+
+**Open defect.** In seed 2206 a node restarted on a rolled-back disk during a cold start. The leader removed its replicas and at once made it a learner of two ranges. The node reported no lag, but was not promoted in the two minutes until the test ended, so both ranges stayed at two replicas and the status said so. Twelve repetitions of the seed passed, and the cause is not known.
 
 ## Existing tests that changed
 
@@ -65,4 +76,5 @@ Every test function of 0.1.0 was compared with its present form. None that check
 
 - No history has a clock that stops or runs at another rate, or a wrong clock on an API node.
 - CI does not compile the FoundationDB adapter: Debian and conda-forge have no package of it, and PyPI's has no header.
+- The figures in the manual were not measured again for this audit.
 - A seed does not fix goroutine scheduling, so a rare failure need not repeat.
