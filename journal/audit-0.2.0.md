@@ -53,7 +53,7 @@ None of these gave a wrong answer.
 | Two seconds of that run, restored from an S3 server | 734a4df | Each had the state of its second, and 500 retries replayed |
 | Real processes, 36 minutes: two API nodes and the leader paused; all nodes paused; all storage down | f4e22ef | Passed. That outlasts the token window and the limit on a request's age, but not a token's record |
 | Real processes: all storage down for 50 and 92 minutes | Earlier commits | Passed |
-| The full fault set | 734a4df | Passed |
+| The full fault set, and the race detector on all packages | 734a4df | Passed |
 | FoundationDB 7.3.77, built from source: `make fdb` | 5e662b9 | Passed |
 | FoundationDB, five processes: the history check with killed and paused servers and API nodes, and a restart of all | 734a4df | Every promise held in 87,000 attempts |
 
