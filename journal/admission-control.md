@@ -40,6 +40,7 @@ The store's changes and the controller went in one after the other, but were mea
 
 ## What remains
 
+- **`unread-responses` overloaded a fifth of the full cluster** (4648397, one run, 20 s for each load): write p99 was 4.6 s, and 27,849 calls failed. The cause was not found. A guess: its 34 reads of 16 MB start within milliseconds, on the three replicas of one small table, before the pacer has a measurement, and each node admits its first large call at once. The figures of that run's quiet step and of `scans` and `large-gets` were lost.
 - With one thread per node, one page or large transaction occupies a node for several milliseconds. The rate then stays near its minimum, and the latency is held by having few such calls, not by overlapping them.
 - A cost is bytes. Lists of very many tiny elements take more CPU time per byte than the cost says, which the controller corrects only above its minimum rate.
 - Bulk reads that wait for a storage node's slots each hold one of its 1,024 read workers. At 12 per API node, that matters from about 80 API nodes.
