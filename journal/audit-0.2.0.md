@@ -78,3 +78,5 @@ Every test function of 0.1.0 was compared with its present form. None that check
 - CI does not compile the FoundationDB adapter: Debian and conda-forge have no package of it, and PyPI's has no header.
 - The figures in the manual were not measured again for this audit.
 - A seed does not fix goroutine scheduling, so a rare failure need not repeat.
+
+A second review of the changed tests found that seeds 1, 4 and 7 had lost their clock faults to the backup check. They have them again, and the default run now includes seeds 10 and 13, which have a backup. Two smaller weakenings remain. The 1.5 s between clock shifts hides the leader's stale clock samples, and `TestUpgradeUnderLoad` ignores every error after its load, where only throttling needs that.

@@ -80,7 +80,7 @@ func runSeed(t *testing.T, seed uint64) {
 	if longDuration < shortStreamRetention/6 {
 		config.StreamRetention = shortStreamRetention
 	}
-	if seed%3 == 1 {
+	if seed >= firstBackupSeed && seed%3 == 1 {
 		r.backups = newBackupCheck(seed)
 		config.Backup.Location = r.backups.location
 	}

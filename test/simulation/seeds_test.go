@@ -19,7 +19,11 @@ import (
 	"github.com/beacon-ledger/lamina/test/history"
 )
 
-const fixedSeedCount = 10
+// A run with a backup draws no clock fault. The seeds below firstBackupSeed have none, so they all keep theirs.
+const (
+	fixedSeedCount  = 14
+	firstBackupSeed = 10
+)
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "the first seed")
