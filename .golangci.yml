@@ -1,7 +1,7 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nolintlint, unconvert, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, unconvert, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
   settings:
@@ -35,5 +35,12 @@ linters:
             - pkg: github.com/beacon-ledger/lamina/internal/expr
             - pkg: github.com/beacon-ledger/lamina/internal/item
             - pkg: github.com/beacon-ledger/lamina/internal/keys
+    gocritic:
+      disable-all: true
+      enabled-checks: [initClause, ruleguard]
+      settings:
+        ruleguard:
+          rules: ${base-path}/test/lint/rules.go
+          failOn: all
 formatters:
   enable: [gofmt]

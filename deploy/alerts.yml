@@ -49,6 +49,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found a corrupt block, and copies it from other replicas; replace its disk if this repeats."
+      - alert: LaminaOutvotedReplica
+        expr: increase(lamina_storage_outvoted_spans_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} had other rows than the other replicas, and may have answered reads wrongly; run `lamina verify` and check its hardware."
       - alert: LaminaFrequentElections
         expr: sum(increase(lamina_sequencer_elections_total[15m])) > 5
         labels: {severity: warning}
@@ -66,6 +71,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 latency of transactions is {{ $value | humanizeDuration }}."
+      - alert: LaminaCallsQueue
+        expr: rate(lamina_api_congested_seconds_total[5m]) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Calls on {{ $labels.instance }} wait for its CPU or for the store {{ $value | humanizePercentage }} of the time."
+      - alert: LaminaConnectionsShed
+        expr: rate(lamina_api_shed_connections_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps closing client connections ({{ $labels.cause }}); check the clients' pools."
+      - alert: LaminaLogEntriesLost
+        expr: increase(lamina_log_dropped_entries_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The standard error of {{ $labels.instance }} is blocked, and log and audit entries were lost."
       - alert: LaminaUnknownOutcomes
         expr: sum(increase(lamina_write_unknown_outcomes_total[5m])) > 0
         labels: {severity: warning}

@@ -11,7 +11,8 @@ Each entry records one design decision: the problem, the options with their numb
 | [Large items](large-items.md) | Current |
 | [Index buckets](index-buckets.md) | Current |
 | [Background work](background-work.md) | Current |
-| [Import](import.md) | Current |
+| [Import](import.md) | Its writes are replaced by [sorted loads](bulk-loading.md) |
+| [Sorting a load, so that it can be ingested](bulk-loading.md) | Current |
 | [PartiQL as a front end](partiql.md) | Current |
 | [How closely to follow DynamoDB](conformance.md) | Current |
 | [Expression cache](expression-cache.md) | Current |
@@ -23,6 +24,7 @@ Each entry records one design decision: the problem, the options with their numb
 |---|---|
 | [Token design](token-design.md) | Current |
 | [The write path's state machine, and the store's capabilities](write-path-states.md) | Current |
+| [One exit for errors, and the tokens of PartiQL](error-exit.md) | Current |
 | [Hot items: group commit](hot-item-group-commit.md) | Current, except that [groups now overlap](hot-items-in-ordinary-schemas.md) |
 | [Hot items: commit-time add beside group commit](hot-item-commit-time-add.md) | Current, and [extended](hot-items-in-ordinary-schemas.md) |
 | [Hot items: starvation among lanes that share items](hot-item-starvation.md) | Current |
@@ -42,6 +44,7 @@ Each entry records one design decision: the problem, the options with their numb
 | Entry | State |
 |---|---|
 | [The HTTP server](http-server.md) | Current |
+| [The event loop](event-loop.md) | Current |
 | [JSON tokenizer](json-tokenizer.md) | Current |
 | [Round trips and CPU of the API node](api-cost.md) | Current, except that pooled attempts and lazy deadlines were removed |
 | [Overload of the API nodes' CPU](overload.md) | Current for small calls; [admission control](admission-control.md) covers the others |
@@ -54,9 +57,11 @@ Each entry records one design decision: the problem, the options with their numb
 |---|---|
 | [The design of the built-in store](store-design.md) | Current |
 | [The conflict table](conflict-table.md) | Current |
-| [The sequencer's Raft loop](sequencer-loop.md) | Current |
+| [The sequencer's Raft loop](sequencer-loop.md) | It now runs on the [event loop](store-loop.md) |
 | [When a restarted sequencer may vote](sequencer-restart.md) | Current |
 | [A copy of a cluster](cluster-copies.md) | Current |
+| [Identifying disks and processes](node-identity.md) | Current |
+| [The store node on the event loop](store-loop.md) | Current |
 | [The latency of a commit on separate machines](commit-latency.md) | Current |
 
 ## Storage and repair
@@ -70,10 +75,13 @@ Each entry records one design decision: the problem, the options with their numb
 | [Reads of data that is not in memory](cold-reads.md) | Current |
 | [Disk writes of a large node](write-amplification.md) | Current |
 | [Moving ranges, balancing and admission](range-moves.md) | Its copying is replaced by [table files](range-copies.md), and its rebuild delay by [handoff logs](absent-nodes.md) |
-| [Copying ranges as table files, and repairing damage](range-copies.md) | Current |
+| [Copying ranges as table files, and repairing damage](range-copies.md) | Its repair is [replaced](damage-repair.md) |
 | [Many ranges, and which commits to shed](range-count.md) | Current |
-| [Absent nodes: handoff logs, and when to rebuild](absent-nodes.md) | Current |
+| [Absent nodes: handoff logs, and when to rebuild](absent-nodes.md) | Handoff logs are replaced by [catch-up](catch-up.md) |
 | [Runs with large data](data-size.md) | Current |
+| [Catch-up without a collapse](catch-up.md) | Current |
+| [Failed reads, repair, and the comparison of replicas](damage-repair.md) | Current |
+| [Ingesting files through the commit log](ingestion.md) | Current |
 
 ## Operating it
 
@@ -84,6 +92,8 @@ Each entry records one design decision: the problem, the options with their numb
 | [Format stability and upgrades](format-stability.md) | Current |
 | [The FoundationDB adapter](foundationdb-adapter.md) | Current |
 | [Continuous backup and restore](backup.md) | Current |
+| [What a backup can restore](backup-audit.md) | Current |
+| [Merging the backup's log](backup-log-merges.md) | Current |
 
 ## Speed
 
@@ -95,6 +105,8 @@ Each entry records one design decision: the problem, the options with their numb
 | [Latency on a slow network](network-latency.md) | Of 0.1.0 |
 | [Reaching full size](many-machines.md) | Of 0.1.0 |
 | [What saturates a full cluster of 4-core machines](saturation-on-four-cores.md) | Of 0.1.0; its wait for spread ranges was removed |
+| [The cost of 0.3.0](cost-0.3.0.md) | Current |
+| [Two overloads of new tables at full size](full-size-0.3.0.md) | Current |
 | [The built-in store against FoundationDB](foundationdb-comparison.md) | Current |
 
 ## Checking it
@@ -105,4 +117,5 @@ Each entry records one design decision: the problem, the options with their numb
 | [Simulating the whole system](simulation.md) | Current |
 | [Invariants, their guards and their tests](invariant-guards.md) | Current |
 | [Audit of the finished code](audit.md) | Of 0.1.0 |
-| [Audit of 0.2.0](audit-0.2.0.md) | Current |
+| [Audit of 0.2.0](audit-0.2.0.md) | Of 0.2.0 |
+| [Audit of 0.3.0](audit-0.3.0.md) | Current |

@@ -1,5 +1,7 @@
 # Absent nodes: handoff logs, and when to rebuild
 
+Handoff logs were replaced by [catch-up from the other replicas](catch-up.md).
+
 ## The problem
 
 0.1.0 trimmed the commit log only past the flush of every replica. Its one way to trim past an absent node was to evict it, after 2 minutes. Three faults shared that root:

@@ -36,7 +36,7 @@ Each of these first failed in the simulated-time test of `internal/admission`, o
 
 A threshold of 1.5 times the baseline's p99 (ed14c19), on a quiet host, kept write p99 within 1.9 times its quiet value in 32 of 33 runs; `list-conditions` once reached 2.7. But Scans, batch reads and large transactions stayed at their minimum rate, such as 4 to 5 pages a second. With 1.75 times and a longer credit (e7edab6), on a noisy host, Scans got 35 to 251, and write p99 was within twice its quiet value in 36 of 39 runs. The hosts differ, so this does not isolate the change. Alone and with 400 clients, ed14c19 scanned 576 to 801 pages a second and 0.1.0 16 to 129.
 
-The store's changes and the controller went in one after the other, but were measured only together. The bulk loads alone are not paced, so their gain at high concurrency in [the figures](../docs/performance.md#payments-beside-bulk-traffic) comes from the store's changes and the memory budget.
+The store's changes and the controller went in one after the other, but were measured only together. The bulk loads alone are not paced, so their gain at high concurrency in the manual of 0.2.0 comes from the store's changes and the memory budget.
 
 ## What remains
 
@@ -52,3 +52,37 @@ Enabling Time to Live on 1,000 empty tables made 16,000 jobs, each claimed after
 ## Lazy deadlines
 
 The API node's connections no longer postpone their deadline changes. That removal has no measurement of its own; it is part of the comparison of `peak` with 0.1.0.
+
+## 0.3.0: a simpler pacer
+
+The controller above stayed at its floor under any load: a backfill did 72,000 items a second when idle and 1,600 at 15% load. Its debt also made an idle node throttle. The histograms, the common pause and the probe reads are gone. The signal is now the mean latency, the baseline rises only while no node could lower its bulk rate, and jobs have a fixed rate that only congestion lowers. With the slot queue and the connection budget added, the package went from 1,596 to 1,521 lines.
+
+| Tried | Result |
+|---|---|
+| A baseline that rises whenever this node has no bulk work | In simulated time, a dedicated bulk endpoint raised the others' p99 from 6 to 111 ms |
+| Slower growth for a node that follows reports | 7 to 42 ms, depending on the reports' timing. A cap of 128 MiB a second keeps it under 10 |
+| Jobs at 96 MiB a second | 500,000 items took 4.9 s idle and 19.1 s at half load, with write p99 at 15 ms |
+| **Jobs at 160 MiB** | 6.8 s and 15.5 s, with write p99 at 35 ms. One run each, on one-core nodes |
+
+Beside 2,200 calls a second on four cores, none of the 13 bulk loads caused a refused attempt. Write p99 went from 3 to 6 ms to 5 to 13, except beside `condition-checks` (56) and `large-transactions` (1,081), where one generator core also built the bulk requests. With two, `large-transactions` gave 360 ms, and 303 on 0.2.0. The mean protects the tail less than the old histogram did: p99 rises up to four times instead of twice. `unread-responses` gave 6 ms; it was not repeated on separate machines.
+
+## The end of pacing
+
+A node's activity took 0.3 s to decay, and its report stayed valid for up to 2.5 s, so an idle cluster paced bulk calls. A node now checks every 20 ms whether its small calls have stopped, and reports each change at once. A gap does not count while calls are running, as in a stall, or if such gaps are usual. [Breadth](cost-0.3.0.md#later-changes) has the gain.
+
+At first only `scans` was repeated beside payments, once, for 6 s, with everything on four busy cores. No attempt was refused. Write p99 went from 12.3 to 14.6 ms with the change, and from 9.5 to 11.3 without it; read p99 from 4.6 to 5.9, and from 3.0 to 4.6. The rate of Time to Live under load is not measured.
+
+## Partial latency samples
+
+A node with few small calls needs about 400 ms for a sample of 40. Four such nodes raised their bulk rates in phase, and passed saturation before any had a sample. A slow partial sample now suspends the growth, and lowers the rate once it would make a full sample slow. In simulated time, p99 exceeded its limit of 12 ms in 37 of 384 runs before, and in none of 656 after. Its own gain is not measured on real processes.
+
+All 13 loads then ran three times on ae7ccaf, four clusters at a time on a quiet 32-core machine. No attempt was refused, and there was no election or violation. Five loads often doubled a p99:
+
+| Load | Write p99 (ms), from 6 to 9 | Read p99 (ms), from 2 to 4 |
+|---|---|---|
+| `condition-checks` | 41, 16, 15 | 20, 7, 7 |
+| `long-numbers` | 22, 18, 21 | 13, 12, 15 |
+| `large-transactions` | 22, 23, 19 | 7, 7, 6 |
+| `list-conditions` | 20, 20, 20 | 6, 6, 6 |
+| `expiring-tables` | 12, 12, 12 | 10, 9, 9 |
+| The other eight | 9 to 12 | 4 to 5 |

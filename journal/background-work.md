@@ -8,7 +8,11 @@ API nodes are stateless and can die at any time, and there may be 1 or 400 of th
 
 A permanent lease per table and task would cost renewals in proportion to the table count. A single leader would bound expiry by one node. So there is one permanent lease, for a coordinator, and it or a schema call creates short-lived jobs only when there is work. An idle node makes one range read a second. `TestIdleNodesCommitOnlyForTheCoordinator` holds 400 idle nodes to 35 commits a minute in total.
 
-The cursor is saved with each lease renewal, not with each batch. Batches are idempotent, so a crash repeats about 2 s of work, and batches never conflict with renewals.
+The cursor is saved once a second, not with each batch. Batches are idempotent, so a crash repeats about that much work, and batches never conflict with renewals.
+
+Backups and imports first got a second runner with the same leases. The two are now one pool. Giving maintenance that pool's 4 s leases doubled an idle cluster's commits, to 63 a minute, so the duration stayed a parameter.
+
+A job whose input exhausted a node's memory was taken over by each other node in turn. Counting claims would also fail a job after rolling restarts, and counting expired leases would after an outage of the store. So a living node releases even a lease that it has lost, and only claims that are never released count as crashes.
 
 ## Backfill and hot items
 

@@ -33,3 +33,16 @@ The page took every failed poll for a dead node. It now names a 401, and polls g
 ## Problem or warning
 
 Scripts wait for exit code 0 between restarts, so only what makes a restart unwise is a problem. A dead API node, a missing backup and a risky zone layout are warnings. Throttling is a problem only above 10% of a node's calls, because below that it is usually one client meeting its own limit.
+
+## Attributing load
+
+With all load on one table, the hottest range was named after the idle tables that shared it, in catalog order. The fix could add no work to each call.
+
+| Source | Used for | Why not for more |
+|---|---|---|
+| Admission control's calls by table | The order of tables | It knows no index, item or range |
+| The index monitor's sample of one entry write in eight | The order of indexes | It sees no reads |
+| The 64 keys that storage samples for each range, cut to six bytes | Shares of a hot range; items with many reads or adds | It sees a group of writes as one: with this source alone, an item with 300 writes a second in bursts was not listed |
+| A count for each committed group | Contended items | Reads and adds pass through no queue |
+
+An item is named by its Scan segment, which the key's hash gives. Anyone with the right to read the table can then find it, and the admin token reveals no key. Simultaneous reads of one key on an API node reach the store as one, so 300 reads a second in bursts were not listed; nor do they load the store.

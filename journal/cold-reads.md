@@ -22,3 +22,15 @@ Nearly all earlier figures had the data in the cache. The first run at ten times
 ## What remains
 
 A cold read costs about 50 µs for each block: half in the kernel, and the rest in allocation and decompression. A short scan reads a block of every sorted run, up to 12 on a small machine, where level 0 alone exceeds the cache. Filters cannot help a scan unless Pebble knows a key's partition prefix, which is a change of format.
+
+## Attempts in 0.3.0
+
+With [11 GB on a node with 1 GiB](data-size.md#030-against-020), point reads take 38% of a store node's CPU, scans 21% and compaction 14%. Loading blocks is a quarter of the total. The machine's speed varied by more than these effects, so each row compares nodes of one cluster over the same 60 s, in a single run. Their shares of the reads differ somewhat.
+
+| Variant | Cores without | Cores with | Decision |
+|---|---|---|---|
+| A Bloom filter of 8-byte key prefixes, as a property of each flushed table (d3a43a5) | 1.76, 1.67 | 1.69 | Removed. It halved the bytes that scans of two indexes touch, but level 0 is cached, so their cache misses stayed the same |
+| Blocks of 8 KiB; of 4 KiB | 1.61 | 1.63; 1.63 | No. Loading blocks cost a fifth less, but compaction and index blocks cost more |
+| Every read on a worker, none on the event loop | 1.32, 1.35 | 2.01 | No |
+
+**A read that missed the page cache counted as an absent key.** The accounts table then switched to the iterator, which reads a block of every level that has the key. In one run that applied to half of a node's account reads, and in another to 4%. It is fixed, with no gain above the noise in that second run.

@@ -93,7 +93,7 @@ A follower now asks whether the leader's machine refuses connections, which prov
 
 ## The total against 0.1.0
 
-[The manual](../docs/performance.md#many-machines) has the table. The gains that the switches showed inside one run did not appear between the releases: 3 + 6 nodes were equal within a noise of 50%, a fifth was up to 10% slower, and full size 20 to 30% slower for writes and for read p99. An API process used 1.52 cores against 1.45, on machines that had none to spare. That is the likely cause, but the changes of this entry were not excluded: 18% of the read messages waited for their version, 5.6 ms on average, and the dropped commit-only appends and the late repeats both add to a read's tail. `baseline` was not rerun.
+The manual of 0.2.0 has the table. The gains that the switches showed inside one run did not appear between the releases: 3 + 6 nodes were equal within a noise of 50%, a fifth was up to 10% slower, and full size 20 to 30% slower for writes and for read p99. An API process used 1.52 cores against 1.45, on machines that had none to spare. That is the likely cause, but the changes of this entry were not excluded: 18% of the read messages waited for their version, 5.6 ms on average, and the dropped commit-only appends and the late repeats both add to a read's tail. `baseline` was not rerun.
 
 | One machine, 60,000 calls/s, in order | Payments per CPU-second | API cores | Store cores | Write | Read | Steal time (s) |
 |---|---|---|---|---|---|---|

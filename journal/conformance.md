@@ -27,3 +27,15 @@ The rest was wording and the order in which faults are reported. DynamoDB has tw
 | Any update of an item with an old, wrong-typed index key is refused | 1 | Adding an index should not make unrelated updates fail |
 
 With the smaller differences in docs/guide/compatibility.md, that leaves 1,763 (97.5%).
+
+## Refusing only on evidence
+
+0.2.0 added about twenty refusals from memory of DynamoDB's messages. One was wrong: DynamoDB accepts `BillingMode=PAY_PER_REQUEST` beside a new index. A wrong refusal breaks a working program, and a wrong acceptance breaks none, so each was checked again.
+
+| Refusal | Evidence | Decision |
+|---|---|---|
+| A throughput change beside an index's creation or deletion; `OnDemandThroughput` with no maximum; a tag with no `Value` | The SDK's reference | Kept |
+| A view type on a disabled stream; an index update with no setting | The suite | Kept |
+| A key attribute with a new type; two changes of one index; a maximum of 0, or on a provisioned table; an encryption key with encryption off | None found, but the request has no single meaning | Kept |
+| Tag characters; unchanged throughput; an empty or lower `WarmThroughput` | Only our memory of DynamoDB's documented errors | Kept, unconfirmed |
+| A billing change beside a new index; a stream change beside an index or a throughput change; an empty list of tags | None | Accepted again |

@@ -1,6 +1,6 @@
 # Runs with large data
 
-The changes are in [stream files](stream-files.md), [disk writes](write-amplification.md) and [cold reads](cold-reads.md). Every figure here is one run, with 60 s of stream retention.
+The changes are in [stream files](stream-files.md), [disk writes](write-amplification.md) and [cold reads](cold-reads.md). Unless it says otherwise, a figure here is one run, with 60 s of stream retention.
 
 ## Ten times the memory
 
@@ -53,3 +53,66 @@ The second run reused the data, through a generator changed to scan the payments
 **Its answers are unchecked.** 39 generators finished their final scans within 192 s. The last had not after 6 minutes, when the machines had to be returned; it probably had the hottest merchant, whose 17 million index entries are one Scan segment. The check should divide such a partition by time, as it does for the status index. A rehearsal at a tenth of the machines, with 8 million payments, had no violation.
 
 At this loading rate, 4 TB takes over two hours and about 1,600 core-hours before the run and its check, and about 280 such disks.
+
+## 4 TB
+
+The build was 3aedd9e. 228 storage machines had 2 cores, a 1,400 MiB cgroup and about 14 GB of files each. There were 36 log nodes with 4 cores, and 5 sequencers, 21 API nodes and 14 generators with 8. Clients used HTTPS. [Performance](../docs/performance.md#data-size) has the results.
+
+- **The rehearsal** at a twentieth (12 storage nodes, f41bf6c) showed that the log nodes limit a load, at about 180 MB/s each. So the real run had 36 instead of 15. It also showed an erased node refilling at 7 MB/s, because balancing moves used all of the sources' budget. Balancing now yields to rebuilds.
+- **The load** took 510 s, with a loader on each storage machine. The last minute waited for three slow machines.
+- **Three store nodes died at their start.** The one that we examined had touched 1.4 GB in 4 s: the runtime cleared the whole 2 GiB range that we allocate to request huge pages, because it began in used memory. The range is now allocated in pieces. 0.2.0 has the same fault.
+- **One slow storage node ran out of its 1,400 MiB** while it lagged behind the load, and was restarted by hand. Pulls in flight were not counted against their limit, by up to 4 MiB for each log node. That is fixed, but we did not reproduce the kill.
+- **The cost** at 550,000 calls a second was 179 cores, or 415 payments per CPU-second: 0.54 cores for each storage node, 2.0 for an API node, 0.34 for a log node. The 100-node cluster on small data used 81 to 89. This does not measure the effect of the data, because each API node has six times as many storage peers, and so smaller messages.
+- **The rebuild did not finish.** The erased node received 50 MB/s for a minute and then 3.5 MB/s. After seven minutes, 27 ranges still had two replicas, so the comparison covered only two copies of those. See [range copies](range-copies.md).
+
+Two long runs were started, at 13,750 calls a second on one API and three store nodes, with a backup. The first, on 413dfde, ended after 31 minutes, when the stream consumers fell behind their 60 s retention; the node had made 94,000 TLS handshakes, a [fault that is fixed](overload.md). The second, on 3aedd9e, was still running after 27 minutes, when we needed its cluster for another run. Neither has a final check.
+
+## Two hours
+
+1f17cbf took 13,750 calls a second over HTTPS, which is one API node's share of the peak, with a backup, 750,000 accounts and 15 minutes of stream retention. One API node, three store nodes with 2 GiB of cache each, and the generator shared four cores of a busy machine. A storage node thus had a third of its share of the peak's writes.
+
+| Minutes | Calls a second | Payments per CPU-second | Write p50 / p99 (ms) | MB of the API node | Mean MB of a store node |
+|---|---|---|---|---|---|
+| 0 to 10 | 13746 | 806 | 18 / 287 | 850 | 1787 |
+| 10 to 20 | 13730 | 727 | 63 / 2097 | 1130 | 2217 |
+| 20 to 30 | 13674 | 733 | 57 / 2425 | 1131 | 2250 |
+| 30 to 40 | 13483 | 658 | 193 / 2490 | 1179 | 2377 |
+| 40 to 50 | 13414 | 649 | 160 / 2621 | 1191 | 2389 |
+| 50 to 60 | 13597 | 675 | 54 / 2425 | 1187 | 2391 |
+| 60 to 70 | 13646 | 659 | 176 / 2490 | 1191 | 2394 |
+| 70 to 80 | 13630 | 716 | 49 / 2425 | 1191 | 2436 |
+| 80 to 90 | 13732 | 704 | 49 / 2294 | 1191 | 2493 |
+| 90 to 100 | 13542 | 663 | 369 / 2490 | 1217 | 2499 |
+| 100 to 110 | 13252 | 630 | 934 / 2621 | 1318 | 2506 |
+| 110 to 120 | 13472 | 661 | 70 / 2490 | 1274 | 2548 |
+
+The final check of 13.3 million payments found no violation, and the replicas agreed on 103 million rows. **Latency was not level.** The servers and the generator needed about 3.5 of the four cores, so a backlog formed whenever the machine slowed, and the generator dropped calls. That probable cause needs a run with spare cores to confirm it.
+
+## 0.3.0 against 0.2.0
+
+`test/measure/large-data` ran 1574be4 and 8422389 alternately on a quiet 32-core machine. Each node had four cores, and each store node a 1 GiB cgroup. The flags were `--accounts 1000000` and 22,000 calls a second, for 40 s on small data and 60 s on large data. 0.2.0 had loaded `--history 22000000` through commits, which is 11 GB a node, and every large run started from a copy of those files. No run had a violation or a failed call.
+
+| Data | Release | Payments per CPU-second | Write p99 (ms) | Read p99 (ms) |
+|---|---|---|---|---|
+| Small | 0.2.0 | 651, 640, 588 | 16, 17, 17 | 8, 8, 9 |
+| Small | 0.3.0 | 787, 802, 734 | 24, 29, 24 | 13, 20, 14 |
+| Large | 0.2.0 | 400, 367, 379 | 102, 131, 92 | 78, 106, 68 |
+| Large | 0.3.0 | 473, 474, 461 | 86, 94, 92 | 51, 61, 55 |
+
+**Both goals are missed:** large data gets 60% of the small-data figure instead of 75%, and 1.25 times 0.2.0's instead of 1.6. On small data, p99 is worse than in 0.2.0. The API node uses 1.4 cores either way, and a store node 1.6 instead of 0.8. [Cold reads](cold-reads.md#attempts-in-030) take most of that difference, and compaction most of the rest. Such a node has only 128 MiB of block cache, so a larger one may do better at the same ratio; that is not measured.
+
+## A store node with 1 GiB
+
+The final scans of one such run killed the leader, whose zone had the only API node. That repeated with `--history 3000000` when the nodes could use all 32 cores. About 270 MB of heap were live. The ballast adds 100 MB to the garbage, huge pages kept 150 to 200 MB resident that the runtime counted as released, and the block cache of 128 MiB took 210 MB of C heap.
+
+| Variant | Peak resident MiB of that node, in each run |
+|---|---|
+| Unchanged | Killed, killed |
+| A soft heap limit of half the memory | 952, 966 |
+| The limit, and 4 concurrent bulk reads instead of 31 | 953, 923 |
+| 4 bulk reads alone | 1,023 |
+| **The limit, and no huge pages below 1.5 GiB** | 743 |
+
+With 2 GiB, the limit lowered the peak from 1,626 to 1,543 MiB.
+
+**It costs a node with 1 GiB about 6%.** On small data, 078e2e7 did 853, 821 and 911 payments per CPU-second, and ae7ccaf 790, 798 and 855, alternately. With 2 GiB they did 954, 1,009 and 1,059, and 1,033, 951 and 963.

@@ -33,3 +33,29 @@ We assumed that a bound on body bytes bounds memory. A 16 MB string set of five 
 ## Later changes
 
 A server of our own saved another 10% of an API node's CPU, and was removed. Every response is now sent from a pooled buffer. See [the API node's cost](api-cost.md#cpu).
+
+## 0.3.0: on the event loop
+
+Each connection is now a task of an [event loop](event-loop.md). Plain requests are parsed in their input buffer, and fasthttp gets the connection for any other. Both feed one call path. The comparison with fasthttp found one difference, a Content-Length with leading zeros, which is no longer plain.
+
+One API node on two cores of a busy machine, at 11,000 calls a second over HTTP:
+
+| Variant | Cores |
+|---|---|
+| 0.2.0 | 1.02 |
+| One loop | 0.67, 0.67 |
+| Two loops that share a store client | 0.81, 0.77 |
+| The same, with the second following the first one's ticks (99591e0) | 0.83, 0.80 |
+
+So a node uses as few loops as it can, and moves connections when that count changes. Following the ticks saved 30% of the sleeps and no CPU time. Choosing the count by busy time alone started three loops on a node that was waiting for cores, so the process's CPU time caps it.
+
+Over HTTPS, the kernel's send takes 20% of the node's profile, TLS about 8%, JSON decoding 6% and the signature 4.5%. These were measured as shares of the profile, in two runs each, and not kept:
+
+| Change | Gain |
+|---|---|
+| A second, one-pass decoder for compact JSON (175 lines) | 2.7%, which is about 1.5% of a payment |
+| Encoding strings a word at a time | 0.5% |
+| A faster parser for X-Amz-Date | 0.2% |
+| A short path for stored string attributes | None |
+
+Leaving the loop costs two thread wake-ups. That halved the rate of DescribeLimits, which now stays on it. ListTables and ListStreams decode up to 100 descriptors, so they still leave, and are 30% slower than in 0.2.0. Pages of 1 MiB with small items were 12 to 17% slower in three alternating runs, also when only counted; the cause was not found.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A migration loads terabytes. The load has to resume after a crash, work through `kv` on both stores, and never leave a table that looks complete but is not. We also aimed at three times the rate of BatchWriteItem, and missed that.
+A migration loads terabytes. The load has to resume after a crash, work through `kv` on both stores, and never leave a table that looks complete but is not. We also aimed at three times the rate of BatchWriteItem, and missed that. This entry describes 0.2.0, except for its last section; [a sort](bulk-loading.md) has since replaced the blind writes.
 
 ## Duplicate keys
 
@@ -44,3 +44,16 @@ None was kept. Five more runs, two of them with other changes, took 13 to 36 s w
 The unchanged run used 149 CPU-seconds, or 30 µs for each item, and 105 of them in the store nodes. BatchWriteItem already shares a transaction and a token among 25 items, so an import saves little else than HTTP and one read. Three times 421,000 items a second would need 38 cores at that cost. Half of the machine was idle, and we did not find what it waited for.
 
 A large gain needs the storage nodes to ingest sorted table files, past the commit log and the write buffer. That needs an external sort, has no equivalent on FoundationDB, and hides the items from the continuous backup, which reads the log.
+
+## Files with two readings
+
+Trials with files as ledger teams produce them found silent misreads in 0.2.0.
+
+| Input | Was | Options | Chosen |
+|---|---|---|---|
+| A quoted CR LF | LF: `encoding/csv` removes the CR | Our own CSV parser; or double that CR beforehand | Doubling, in the one pass that converts line endings |
+| `1;12,50` with `HeaderList` | `1;12` and `50` | Always require `Delimiter`, which breaks DynamoDB's default; prefer the semicolon; refuse if two delimiters fit most rows | Refuse. Colon and space do not compete, or timestamps would be ambiguous |
+| A title with a cell `ID`; a header beside `HeaderList` | Items | Skip such rows, which loses an item when the guess is wrong; refuse | Skip only a repetition of the header, and refuse the rest |
+| `_committed_1` | Refused | Skip every name with an underscore, as Hadoop does; skip known markers | Known markers, so that `_accounts.csv` is not lost |
+
+A row of 36 MiB of commas allocated 5.6 GB, at 40 bytes a field and in growing slices. Rows are now limited to 1 MiB. Blank lines were free of charge and of cancellation, since both applied only to records; they now apply to the decompressed text.

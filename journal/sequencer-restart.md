@@ -108,12 +108,26 @@ own disk has lost this.
 |---|---|
 | Trust a clean shutdown marker | Unsafe: a disk snapshot taken after a shutdown has the marker too. |
 | Trust the running node if it was the leader | Unsafe: it cannot tell a restart from a partition in which the others moved on. |
-| Remove the failed voter while there is still a quorum | Chosen. It needs no new rule in the cold start, and the quorum size is unchanged. |
+| Remove the failed voter while there is still a quorum | Released in 0.2.0 (ecdcccc), then deleted. |
+| Wait for the third voter, or replace it from a spare node | Chosen. |
 
-The cost: when a partitioned voter returns, it cannot vote for about a second, and a
-failure in that second stops the cluster until it ends. So a silent voter is removed
-only after 30 s. One that refuses connections has lost its Raft id anyway, and is
-removed after 5 s.
+The removal kept the quorum size, and we took that for the whole cost. But two of two
+voters cannot start cold with one erased disk. A node that was stopped for 8 s and one
+lost disk left three running nodes without a leader for good, where three voters recover
+unattended (`TestLostDiskAfterAVoterRemovalNeedsNoForcedRecovery`). A stall that ends when
+a node returns is better than one that needs a forced recovery.
+
+## Wrong clocks, one after another
+
+The wall time was the median of each voter's last sample. A voter whose clock was an hour
+ahead lost power, the leader's clock then jumped too, and the wall time stayed an hour
+ahead for the 40 s of the test.
+
+| Option | Result |
+|---|---|
+| Expire samples | Not enough: a corrected clock's sample was under a second old, and gave a wrong time for 750 ms. |
+| Take the median of one round of probes | A round's samples are still a round trip apart. |
+| Also confirm a step of over 2 s in a second round | Chosen. A new leader no longer waits 50 ms for a third sample, since the last order record is its reference. |
 
 ## Two defects of the log
 

@@ -34,6 +34,23 @@ Each role had its own fault tests, against stubs of the others. Tests on real pr
 | 3,000 from 100000 | ea7bb80 | 100613, above |
 | 10,020 from 200000 | aad5b15 | 202806 and 207848 reached the 3-minute timeout, before their history check |
 | 300 from 300000 | With the fix below | None |
+| 8,800 of the first 10,000, and part of the others | cbfc0a6 | 2151 elected no leader, probably from a split vote in every term; the election timer now has jitter. In 4416 a sequencer could not start on a full disk; opening its log no longer extends it |
+| 1008, 2170, 2206, 3003, 3094, 3961, 4212 and 4267, 84 to 88 times each | cbfc0a6 | None |
+| 0 to 4200 | 1f17cbf up to seed 949, then 7e69796 | None |
+| Those eight, 20 more times each; 2151 and 4416, 100 times each | The same two | One run of 4416, below |
+| 4416, 100 times | 259abfa | None |
+| 4000 to 9999 | e0b96fc to 03e879a, with each fix from when it was made | 6347, 8047 and 9343, [below](#faults-in-repair-and-membership) |
+| Those three, 100 times each | 1fb785f | None |
+| 9343, 100 times | 947a34f | One, also below |
+| 9343, 100 times | 03e879a | None |
+
+A seed takes 19 CPU-seconds, and its profile is flat. Profile-guided optimization, huge pages and fewer collections together saved under 10%.
+
+### Many damaged files
+
+In one run of 4416 the final comparison of the replicas timed out, after a round had corrupted one node's storage files. No answer was wrong. Each read stopped at the first damaged file and each repair took a flush, so the node found and repaired about three spans a second. Between two of them the status was healthy.
+
+New damage now starts a scrub of all files, and four or more damaged spans of a range share one rebuild. The failure occurred once in 100 runs, so 100 passes are weak evidence for the fix.
 
 ### Two timeouts were a second leader
 
@@ -49,6 +66,45 @@ A bootstrap starts the log with a snapshot whose only voter is the node that ran
 Before the fix, 202806 failed 6 of 6 repetitions and 207848 failed 1 of 6, with a 30 s timeout. After it, each passed 20 of 20.
 
 One case remains. A disk that is rolled back to just after its own forced recovery elects itself again, since it cannot be told from a new recovery.
+
+## Faults in repair and membership
+
+0.2.0 passed its seeds and still lost rows, because damage was drawn only on stopped nodes, and each round waited for a healthy cluster. The rounds for damage, identity and tolerance were added. Each row below was diagnosed from its log.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 22 | The leader called a new node back on an open connection, which led to the address's former owner. | [A new connection](node-identity.md#wrong-guesses). |
+| 150, 169, 200 | The test write that ends a log failure did not advance the segment's size, so later batches were indexed 20 bytes early and could not be pulled. It was never released. | The event loop's log writer takes offsets from the file. |
+| 179, 1169 | A database that had failed kept its last report for 5 s, so the status was healthy. | It reports that it is opening (`TestReplicaWhoseDatabaseHasFailedIsNotCurrent`). |
+| 2253, 3003 | A restarted voter had registered, and its former process still counted as active. The status tolerated a failure that cost the quorum. We had seen this window, and dismissed it as the time to detect a failure. | Probes name the process (`TestRestartedVoterIsNotActiveBeforeItVotes`). |
+| 250, 1084, 1414 | The files after one failed write of a long backup round were listed as a loss. No data was lost. | Short rounds (`TestInterruptedCatchUpIsNoLoss`). |
+| 6347 | A flipped byte in Pebble's OPTIONS file, which has no checksum, kept a database from opening until the rebuild delay ended. | The file is deleted before each open (`TestCorruptMetadataFileOpensOrIsDamage`). |
+| 8047 | The leader's disk was full for half a second, while it prepared its next log segment. It returned that error when it needed the segment 37 s later, and stepped down in a healthy cluster. | The segment is created again (`TestWriteSucceedsOnceTheDiskHasFreeSpaceAgain`). |
+| 9343 | A bad sector in the manifest kept a database of 63 MB from opening. Placement gave it the 15 minutes of a machine that may return. | A running node with no open database gets 2 minutes (`TestDatabaseThatDoesNotOpenIsReplacedAfterTheShortDelay`). |
+| 9343, in one repeat | A bit flipped in the block next to a repaired span. Forward scans of the table's remainder read that block and failed, but reverse scans did not, so the damage was never located and the status stayed healthy. | A failure in either direction is damage (`TestExciseRemovesDamageBesideAnEarlierExcise`). |
+
+Three of the following causes were in the simulation itself.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 34, 152 | A bad sector kept a database from opening. By design its rebuild starts after the rebuild delay, which was as long as the new round's timeout. | The time for which such a node is behind is not counted, up to that delay. |
+| 3003, again | A voter crashed before its first report. The status said that it was not reporting, but counted it as active for another 500 ms. This was the only failure in 105 repeats each of seeds 22, 34, 81, 150, 152, 169, 179, 200, 250, 1084, 1169, 1414, 2206, 2253 and 3003, at a52f02a. | The tolerance counts only voters that report. |
+| 3961 | After a power loss, a node and its clone both took one Raft id. Raft panicked, since only one of them had the acknowledged entries. | A cold start [claims the name](node-identity.md#a-clone-in-a-cold-start). |
+| 4212 | A compaction slept after a failed read, while it was opening the table. An ingestion waited for that table under Pebble's mutex, which stalls a real node for 1 s and stops the simulated clock. | The next compaction sleeps instead, before it opens a table. |
+| 81 | A node that had exited kept its connections. | They close. |
+| 1246, 1341, 1416 | Long rounds exceeded three minutes of real time while their clocks advanced. | The timeout applies to each simulated minute. |
+
+## Two seeds of the run at cbfc0a6
+
+We suspected the new claims to a voter's name. Neither failure involved them.
+
+**Seed 2151 had no leader 30 s after the repairs.** A voter's campaign delay depends on its rank by name, which omits the previous leader. So that leader and the voter after it have the same rank. The third voter had lost its disk, so an election needed both. If their ticks are in phase they split the vote, wait equally long, and split it again, since the timer had no randomness.
+
+The seed passed 65 repeats without the fix, and its log shows no campaigns, so this cause is inferred. Repeats that logged each campaign gave both voters rank 1, and fixed offsets from each start to the ticks. With those offsets, the ticks of the failed run coincide within about 0.1 ms. `TestVotersOfEqualRankResolveASplitVote` failed 20 of 20 runs, with ten terms in 20 s and no leader.
+
+The delay after a vote now has a jitter of less than one rank. The first campaign after a leader fails is unchanged. Making the ranks distinct would not suffice, since voters with different configurations can also compute equal ranks.
+
+**In seed 4416 a sequencer could not start on a full disk.** A segment's last frame extends its file. The disk took the frame, but not the padding of its last page. `Open` wrote the frame again with that padding, which needed space. It now writes only the bytes that it has read (`TestOpenNeedsNoFreeSpaceAfterAShortWrite`). A copy-on-write file system can still refuse that write when it is full.
 
 ## The full disk
 

@@ -50,3 +50,31 @@ The guess was that GetRecords is a large part of an API node's CPU time. In one 
 The protocol fixes the bytes: 1.2 kB for an account record and 1.5 kB for a payment record. gzip cuts a page of 40 from 47 to 6.4 kB and from 60 to 10.6 kB. In one profile it took 4.9% of the API node's CPU time and raised the consumers from 5% to 10% of the generator's. That is about 10 ns a byte, as much as a user-space tunnel costs, so `--gzip-records` is off, as in the AWS SDKs.
 
 Each generator also listed all shards four times a second: over ten calls of DescribeStream, each of which decodes the list of open shards. It now lists only the shards after the last known one, in one call.
+
+## One item at 75,000 records a second
+
+A page of 1,000 records must then take 13 ms. Encoding it takes 1.1 ms and gzip 0.5 ms (`BenchmarkGetRecords`), so the guess was that the store's read is the limit: it waited for a tick, and covered one page. It now leaves at once and covers up to four.
+
+That was not enough. At full size on four-core machines, `hot-account` held 75,600 payments a second, but its consumer read 36,000 to 50,000 records a second, with a median page of 27 ms, and ended 26 s behind (one run). About 8 ms of a page were the HTTP round trip. Up to 4 ms more were pacing, because a stall in the ramp had put the consumer over 10 s behind, which makes it bulk work.
+
+| Option | Verdict |
+|---|---|
+| No pacing of a page that was written in under 32 ms | Chosen |
+| Encode and compress the next page in advance; send the iterator first | Not built. The round trip and the transfer alone are near 13 ms there |
+| The consumer fetches six segments of the shard at once, and checks them in order | Chosen for the benchmark, and described in the guide. It needs no change of the protocol, but no stock consumer does it |
+
+In simulated time, with a shard 2.7 times as fast as one iterator for 2 s, the largest lag fell from 1.6 s to 0.5 s in seven runs, and to 1.1 s in the eighth.
+
+## Extended pages
+
+Segments help no stock consumer, so a call with no `Limit` now gets a larger page from a hot shard.
+
+One API node, three store nodes and a Python client shared four cores of a busy machine. In their network namespace, a TUN device with an MTU of 60,000 delayed every TCP packet, for a round trip of 15 ms. One iterator read a stored backlog of 287,655 records of about 1.1 kB, and counted them without parsing. Nothing was written meanwhile. The client and the delay program are not committed. Two runs of each row alternated.
+
+| Records a second | Median page | gzip | Uncompressed |
+|---|---|---|---|
+| Before | 1,000 | 39,197, 39,041, 40,465 | 23,703, 23,875, 23,771 |
+| A page of 1 MiB of stored rows | 2,753 | 72,640, 72,014, 70,490 | 56,784, 57,389, 71,300 |
+| **2 MiB, and a response buffer that grows once** | 5,506 | 98,357, 96,905, 105,811 | 72,298, 69,436, 91,958 |
+
+The guess that one store read per page would reach 75,000 was wrong. An uncompressed page of 2 MiB also took 20 to 28 ms after its first byte. The benchmark keeps its segments, because neither mechanism has run at full size.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"strings"
@@ -20,10 +21,14 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
 
+// listReadLimit bounds the bytes that `lamina backup list` reads without --read-all.
+const listReadLimit = 1 << 30
+
 // backupReadOptions select a state in a backup, for the commands that need no running cluster.
 type backupReadOptions struct {
 	locationURL, time, source, scratchDirectory string
 	concurrency                                 int
+	readsAllFiles                               bool
 }
 
 func (o *backupReadOptions) addLocationFlag(command *cobra.Command) {
@@ -31,61 +36,76 @@ func (o *backupReadOptions) addLocationFlag(command *cobra.Command) {
 	requireFlags(command, "backup-url")
 }
 
+func (o *backupReadOptions) addTimeFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.time, "time", "latest", "the second to restore, such as 2027-01-08T14:30:00Z, or latest")
+	command.Flags().StringVar(&o.scratchDirectory, "scratch-dir", os.TempDir(), "directory for temporary files")
+}
+
 func (o *backupReadOptions) addFlags(command *cobra.Command) {
 	o.addLocationFlag(command)
+	o.addTimeFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&o.time, "time", "latest", "the second to restore, such as 2027-01-08T14:30:00Z, or latest")
-	flags.StringVar(&o.source, "source", "", "the source that `lamina backup list` shows, if several clusters share the location")
-	flags.StringVar(&o.scratchDirectory, "scratch-dir", os.TempDir(), "directory for temporary files")
-	flags.IntVar(&o.concurrency, "concurrency", min(runtime.GOMAXPROCS(0), 16), "number of key ranges to read at one time; each takes up to 200 MB of memory")
+	flags.StringVar(&o.source, "source", "", `the source that "lamina backup list" shows, if several clusters share the location`)
+	flags.IntVar(&o.concurrency, "concurrency", min(runtime.GOMAXPROCS(0), 16), "number of key ranges to read at one time; each takes up to 300 MB of memory")
 }
 
-func (o *backupReadOptions) listWindows(ctx context.Context) (blob.Location, []restore.Window, error) {
+func (o *backupReadOptions) openLocation(ctx context.Context) (blob.Location, error) {
 	location, err := blob.Open(ctx, o.locationURL)
 	if err != nil {
-		return nil, nil, fmt.Errorf("--backup-url: %w", err)
+		return nil, fmt.Errorf("--backup-url: %w", err)
 	}
-	windows, err := restore.ListWindows(ctx, location)
-	return location, windows, err
+	return location, nil
 }
 
-func (o *backupReadOptions) getSelection() (restore.Selection, error) {
-	selection := restore.Selection{Source: o.source}
-	if o.concurrency < 1 {
-		return selection, errors.New("--concurrency must be at least 1")
-	}
+// parseTime returns 0 for the latest.
+func (o *backupReadOptions) parseTime() (archive.Second, error) {
 	if strings.EqualFold(o.time, "latest") {
-		return selection, nil
+		return 0, nil
 	}
 	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(strings.Replace(strings.TrimSpace(o.time), " ", "T", 1)))
 	if err != nil || parsed.Unix() <= 0 {
-		return selection, fmt.Errorf("--time expects latest, or a time with its zone such as 2027-01-08T14:30:00Z, not %q", o.time)
+		return 0, fmt.Errorf("--time expects latest, or a time with its zone such as 2027-01-08T14:30:00Z, not %q", o.time)
 	}
-	selection.Time = archive.GetSecond(parsed)
-	return selection, nil
+	return archive.GetSecond(parsed), nil
 }
 
-// usePlan calls use with the plan of the selected state, and then removes its temporary files.
-func (o *backupReadOptions) usePlan(ctx context.Context, selection restore.Selection, use func(*restore.Plan) error) error {
-	location, windows, err := o.listWindows(ctx)
+func (o *backupReadOptions) getSelection() (restore.Selection, error) {
+	if o.concurrency < 1 {
+		return restore.Selection{}, errors.New("--concurrency must be at least 1")
+	}
+	second, err := o.parseTime()
+	return restore.Selection{Time: second, Source: o.source}, err
+}
+
+// useLocations calls use with the backup and a directory for temporary files, which it then removes.
+func (o *backupReadOptions) useLocations(ctx context.Context, use func(location, scratch blob.Location) error) error {
+	location, err := o.openLocation(ctx)
 	if err != nil {
 		return err
-	}
-	point, err := restore.ChoosePoint(windows, selection)
-	if err != nil {
-		return fmt.Errorf("%s: %w", location, err)
 	}
 	scratchDirectory, err := os.MkdirTemp(o.scratchDirectory, "lamina-restore-")
 	if err != nil {
 		return fmt.Errorf("--scratch-dir: %w", err)
 	}
 	defer os.RemoveAll(scratchDirectory)
-	config := restore.Config{Location: location, Scratch: blob.NewDirectory(vfs.Default, scratchDirectory), Concurrency: o.concurrency, Logger: newWarningLogger()}
-	plan, err := restore.NewPlan(ctx, config, point)
-	if err != nil {
-		return err
+	return use(location, blob.NewDirectory(vfs.Default, scratchDirectory))
+}
+
+// usePlan calls use with the plan of the selected state.
+func (o *backupReadOptions) usePlan(ctx context.Context, selection restore.Selection, use func(*restore.Plan) error) error {
+	return o.useLocations(ctx, func(location, scratch blob.Location) error {
+		plan, err := restore.NewPlan(ctx, restore.Config{Location: location, Scratch: scratch, Concurrency: o.concurrency, Logger: newWarningLogger()}, selection)
+		if err != nil {
+			return fmt.Errorf("%s: %w", location, err)
+		}
+		return use(plan)
+	})
+}
+
+func printWarnings(command *cobra.Command, warnings []string) {
+	for _, warning := range warnings {
+		command.PrintErrf("Warning: %s\n", warning)
 	}
-	return use(plan)
 }
 
 func newWarningLogger() *slog.Logger {
@@ -96,11 +116,12 @@ func newBackupCommand() *cobra.Command {
 	var options backupReadOptions
 	list := &cobra.Command{
 		Use:   "list",
-		Short: "Show the times that a backup can restore, and its on-demand backups",
+		Short: "Show the times that a backup can restore, those that it has lost, and its on-demand backups",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return options.listBackups(command) },
 	}
 	options.addLocationFlag(list)
+	list.Flags().BoolVar(&options.readsAllFiles, "read-all", false, "verify the checksums of every file, instead of the newest 1 GiB")
 	verify := &cobra.Command{
 		Use:   "verify",
 		Short: "Read all that a restore would, and check its items and indexes and the on-demand backups",
@@ -108,34 +129,57 @@ func newBackupCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return options.verifyBackup(command) },
 	}
 	options.addFlags(verify)
-	command := &cobra.Command{Use: "backup", Short: "Inspect a backup, without a cluster"}
-	command.AddCommand(list, verify)
+	command := &cobra.Command{Use: "backup", Short: "Inspect a backup, start a snapshot, or restore one table"}
+	command.AddCommand(list, verify, newSnapshotCommand(), newRestoreTableCommand())
 	return command
 }
 
 func (o *backupReadOptions) listBackups(command *cobra.Command) error {
-	location, windows, err := o.listWindows(command.Context())
+	location, err := o.openLocation(command.Context())
 	if err != nil {
 		return err
 	}
-	if len(windows) == 0 {
-		command.Printf("%s holds no continuous backup with a complete snapshot.\n", location)
+	readLimit := int64(listReadLimit)
+	if o.readsAllFiles {
+		readLimit = math.MaxInt64
 	}
-	for _, window := range windows {
-		command.Printf("Restorable: %v\n", window)
+	listing, err := restore.ListBackups(command.Context(), location, readLimit)
+	if err != nil {
+		return err
 	}
-	return printTableBackups(command, location, "On-demand backup", backup.ReadManifest)
+	if len(listing.Windows) == 0 {
+		command.Printf("%s holds no continuous backup that can be restored.\n", location)
+	}
+	for _, window := range listing.Windows {
+		command.Printf("Restorable: %s\n", restore.DescribeWindow(window))
+	}
+	for _, saved := range listing.TableBackups {
+		printTableBackup(command, "On-demand backup", saved)
+	}
+	for _, problem := range listing.Problems {
+		command.Printf("Problem: %s\n", problem)
+	}
+	if listing.UnreadFileCount > 0 {
+		command.Printf("%s files exist but were not read; --read-all verifies their checksums too.\n", humanize.Comma(int64(listing.UnreadFileCount)))
+	}
+	return nil
 }
 
-func printTableBackups(command *cobra.Command, location blob.Location, label string, read func(context.Context, blob.Location, string) (backup.Manifest, error)) error {
+func printTableBackup(command *cobra.Command, label string, saved restore.TableBackup) {
+	command.Printf("%s %s (%s): table %s at %v, %s items\n", label, saved.BackupName, saved.ID, saved.Table.Name, saved.Time, humanize.Comma(saved.ItemCount))
+}
+
+// verifyTableBackups reports whether the newest one is from a cluster that keeps a chain only at times.
+func verifyTableBackups(command *cobra.Command, location blob.Location) (mayLackChain bool, err error) {
 	ids, err := backup.ListBackupIDs(command.Context(), location)
 	for _, id := range ids {
-		manifest, readError := read(command.Context(), location, id)
-		if err = errors.Join(err, readError); readError == nil {
-			command.Printf("%s %s (%s): table %s at %v, %s items\n", label, manifest.BackupName, id, manifest.Table.Name, manifest.Time, humanize.Comma(manifest.ItemCount))
+		manifest, verifyError := restore.VerifyTableBackup(command.Context(), location, id)
+		err, mayLackChain = errors.Join(err, verifyError), !manifest.IsContinuous
+		if verifyError == nil {
+			printTableBackup(command, "Verified on-demand backup", restore.TableBackup{ID: id, Manifest: manifest})
 		}
 	}
-	return err
+	return mayLackChain, err
 }
 
 func (o *backupReadOptions) verifyBackup(command *cobra.Command) error {
@@ -144,16 +188,14 @@ func (o *backupReadOptions) verifyBackup(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	location, windows, err := o.listWindows(ctx)
+	location, err := o.openLocation(ctx)
 	if err != nil {
 		return err
 	}
-	tableBackupError := printTableBackups(command, location, "Verified on-demand backup", restore.VerifyTableBackup)
-	if ids, _ := backup.ListBackupIDs(ctx, location); len(windows) == 0 && len(ids) > 0 && selection == (restore.Selection{}) {
-		return tableBackupError // the on-demand backups have outlived the continuous one
-	}
-	return errors.Join(tableBackupError, o.usePlan(ctx, selection, func(plan *restore.Plan) error {
+	mayLackChain, tableBackupError := verifyTableBackups(command, location)
+	err = o.usePlan(ctx, selection, func(plan *restore.Plan) error {
 		reports, err := plan.Verify(ctx)
+		printWarnings(command, plan.ListWarnings())
 		if err != nil {
 			return err
 		}
@@ -161,6 +203,15 @@ func (o *backupReadOptions) verifyBackup(command *cobra.Command) error {
 			command.Printf("Table %s: %s items, %s index entries\n", report.Name, humanize.Comma(report.ItemCount), humanize.Comma(report.EntryCount))
 		}
 		command.Printf("The backup restores to %v.\n", plan.Point.Time)
-		return nil
-	}))
+		listing, err := restore.ListBackups(ctx, location, 0)
+		if err == nil {
+			printWarnings(command, listing.Problems)
+		}
+		return err
+	})
+	if errors.Is(err, restore.ErrNoChain) && mayLackChain && selection == (restore.Selection{}) {
+		command.Printf("%s holds only on-demand backups.\n", location)
+		return tableBackupError
+	}
+	return errors.Join(tableBackupError, err)
 }

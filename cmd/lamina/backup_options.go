@@ -77,7 +77,8 @@ func checkBackups(ctx context.Context, backend kv.Store) (health.Findings, error
 
 // configureService opens the locations, without contacting them. peers may be nil.
 func (o *backupOptions) configureService(ctx context.Context, config *table.Config, backend kv.Store, peers *peerEndpoint) (err error) {
-	if config.Buckets, err = blob.OpenBuckets(ctx, o.buckets); err != nil {
+	config.Buckets, err = blob.OpenBuckets(ctx, o.buckets)
+	if err != nil {
 		return fmt.Errorf("--bucket: %w", err)
 	}
 	connection, isBuiltIn := backend.(*store.Connection)
@@ -90,8 +91,12 @@ func (o *backupOptions) configureService(ctx context.Context, config *table.Conf
 		return fmt.Errorf("--backup-retention must be at least %v, such as 168h", minBackupRetention)
 	}
 	config.Backup = backup.Options{Feed: connection.Feed, ClusterID: o.clusterID, Retention: o.retention, IsOnDemand: o.isOnDemand}
-	if config.Backup.Location, err = blob.Open(ctx, o.locationURL); err != nil {
+	config.Backup.Location, err = blob.Open(ctx, o.locationURL)
+	if err != nil {
 		return fmt.Errorf("--backup-url: %w", err)
+	}
+	if err := config.Buckets.CheckDisjoint(config.Backup.Location); err != nil {
+		return fmt.Errorf("--bucket and the backup's location: %w", err)
 	}
 	if peers != nil {
 		config.Backup.CallPeer = func(ctx context.Context, address string, message []byte) ([]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 
@@ -49,6 +50,49 @@ func TestDevIsRestoredFromItsDefaultBackup(t *testing.T) {
 	requireContains(t, runCommand(t, 1, "backup", "verify", location), "damaged", filepath.Base(snapshotFiles[0]), "truncated")
 }
 
+func TestOperatorRestoresATableWithoutRecovery(t *testing.T) {
+	t.Parallel()
+	directory, backupDirectory := t.TempDir(), t.TempDir()
+	target, location := "--data-dir="+directory, "--backup-url="+backupDirectory
+	server, endpoint := startDev(t, directory, location)
+	createAccount(t, endpoint)
+	creditAccount(t, endpoint)
+	callAPI(t, endpoint, "CreateBackup", "backup", `{"TableName":"accounts","BackupName":"saved"}`)
+	var manifests []string
+	laminatest.WaitUntil(t, "the on-demand backup", func() error { return findFiles(&manifests, 1, backupDirectory, "manifests", "*[0-9a-f]") })
+	second := regexp.MustCompile(`table accounts at (\S+),`).FindStringSubmatch(runCommand(t, 0, "backup", "list", location))[1]
+	callAPI(t, endpoint, "DeleteTable", "delete", `{"TableName":"accounts"}`)
+
+	requireContains(t, runCommand(t, 1, "backup", "restore-table", target, "--table=absent", "--target-table=copy"), `no table named "absent"`)
+	requireContains(t, runCommand(t, 1, "backup", "restore-table", target, "--table=accounts", "--time", second, "--target-table=?"), "targetTableName")
+	requireContains(t, runCommand(t, 0, "backup", "restore-table", target, "--table=accounts", "--time", second, "--target-table=accounts"), "is active")
+	requireBalance(t, endpoint)
+	requireContains(t, runCommand(t, 0, "backup", "restore-table", target, "--backup-id", filepath.Base(manifests[0]), "--target-table=copy"), "is active")
+	requireContains(t, runCommand(t, 0, "backup", "snapshot", target), "Requested")
+	laminatest.WaitUntil(t, "the second snapshot", func() error { return findFiles(new([]string), 2, backupDirectory, "snapshots", "*", "*") })
+	laminatest.RequireNoError(t, server.stopWithSignal(syscall.SIGTERM))
+
+	laminatest.RequireNoError(t, os.RemoveAll(filepath.Join(backupDirectory, "checkpoints")))
+	requireContains(t, runCommand(t, 1, "backup", "verify", location), "checkpoints/", "does not exist")
+	requireContains(t, runCommand(t, 0, "backup", "list", location), "Restorable: 20", "Problem: ")
+	output, err := newProcess(t.Context(), "restore", location, "--data-dir", t.TempDir()).CombinedOutput()
+	laminatest.RequireNoError(t, err)
+	requireContains(t, string(output), "may have been longer", "Restored")
+	for _, name := range []string{"snapshots", "ranges", "logs"} {
+		laminatest.RequireNoError(t, os.RemoveAll(filepath.Join(backupDirectory, name)))
+	}
+	requireContains(t, runCommand(t, 1, "backup", "verify", location), "holds no backup of a cluster")
+}
+
+// findFiles fails unless the pattern that elements form has minCount matches.
+func findFiles(matches *[]string, minCount int, elements ...string) (err error) {
+	*matches, err = filepath.Glob(filepath.Join(elements...))
+	if err == nil && len(*matches) < minCount {
+		err = fmt.Errorf("the files are %v, expected %d", *matches, minCount)
+	}
+	return err
+}
+
 func TestCopyOfDevDirectoryHasItsOwnBackup(t *testing.T) {
 	t.Parallel()
 	original, copied, backupDirectory := t.TempDir(), t.TempDir(), t.TempDir()
@@ -56,7 +100,7 @@ func TestCopyOfDevDirectoryHasItsOwnBackup(t *testing.T) {
 	runUntilSourceCount := func(directory string, expected int) {
 		server := startServer(t, "dev", "--data-dir", directory, "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--backup-url", backupDirectory)
 		laminatest.WaitUntil(t, "the expected number of backup sources", func() error {
-			chains, err := archive.ListChains(t.Context(), location)
+			chains, err := archive.FindChains(t.Context(), location)
 			sources := map[string]bool{}
 			for _, chain := range chains {
 				if chain.FirstTime != 0 {

@@ -27,6 +27,7 @@ type benchOptions struct {
 	client       wire.Options
 	config       bench.Config
 	breadth      breadth.Config
+	target       targetOptions
 	schedule     []string
 	bulkLoad     string
 	caFile       string
@@ -50,7 +51,7 @@ func newBenchCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringSliceVar(&options.client.Endpoints, "endpoints", []string{"127.0.0.1:8000"}, "API nodes, as HOST:PORT,...")
 	flags.DurationVar(&options.startTimeout, "wait", 30*time.Second, "time to wait for a cluster that is still starting")
-	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), fmt.Sprintf("one of %v; %s to time every operation; or %s for --bulk alone", bench.Workloads, breadthWorkload, bulkWorkload))
+	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), fmt.Sprintf("one of %v; %s to time every operation; %s for --bulk alone; or %s to only ingest --history", bench.Workloads, breadthWorkload, bulkWorkload, historyWorkload))
 	flags.StringVar(&options.bulkLoad, "bulk", "", fmt.Sprintf("repeat the last step beside a costly load, as NAME or NAME:CLIENTS; one of %v", bulk.ListLoads()))
 	flags.Int64Var(&config.AccountCount, "accounts", config.AccountCount, "number of accounts")
 	flags.Int64Var(&config.HistoryCount, "history", 0, "number of settled payments to load before the run; reads and checks cover them")
@@ -65,6 +66,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&config.Gates, "gates", config.Gates, "latency limits: one-machine or many-machines")
 	flags.StringVar(&config.TablePrefix, "table-prefix", config.TablePrefix, "prefix of the table names")
 	flags.BoolVar(&config.ReuseAccounts, "reuse-accounts", false, "scan the accounts table of an earlier run instead of loading a new one")
+	flags.BoolVar(&config.ReuseHistory, "reuse-history", false, "keep the payments table, which has the history; check the run's own payments and a sample")
 	flags.IntVar(&config.GeneratorCount, "generator-count", config.GeneratorCount, "number of generator processes that share the run")
 	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "index of this generator, from 0; generator 0 prints the report")
 	flags.StringVar(&config.RunID, "run-id", "", "name of a shared run: the same for all generators, new for each run")
@@ -78,6 +80,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.client.AccessKey, "access-key", "bench", "access key id for SigV4")
 	flags.StringVar(&options.client.SecretKey, "secret-key", "bench", "secret key for SigV4; LAMINA_SECRET_KEY keeps it out of the process list")
 	flags.StringVar(&options.caFile, "tls-ca", "", "connect with TLS and trust the certificate authorities in this PEM file")
+	options.target.addFlags(command)
+	options.target.backend.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("schedule", "rate")
 	command.MarkFlagsMutuallyExclusive("schedule", "duration")
 	return command
@@ -105,6 +109,8 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 	switch o.config.Workload {
 	case breadthWorkload:
 		return o.runBreadth(command, client)
+	case historyWorkload:
+		return o.ingestHistory(command, client)
 	case bulkWorkload:
 		return o.runBulkAlone(command)
 	}
@@ -132,7 +138,8 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 		config.Steps = make([]bench.Step, len(o.schedule))
 	}
 	for index, text := range o.schedule {
-		if config.Steps[index], err = bench.ParseStep(text); err != nil {
+		config.Steps[index], err = bench.ParseStep(text)
+		if err != nil {
 			return err
 		}
 	}
@@ -145,8 +152,10 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 		addBulkStep(&config, runner, command.OutOrStdout())
 	}
 	var timeline *os.File
-	if config.Timeline = o.timelineFile != ""; config.Timeline && config.GeneratorIndex == 0 {
-		if timeline, err = os.Create(o.timelineFile); err != nil {
+	config.Timeline = o.timelineFile != ""
+	if config.Timeline && config.GeneratorIndex == 0 {
+		timeline, err = os.Create(o.timelineFile)
+		if err != nil {
 			return fmt.Errorf("create --timeline: %w", err)
 		}
 		defer func() { err = errors.Join(err, timeline.Close()) }()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
@@ -48,7 +49,9 @@ func startBenchTarget(t *testing.T, emptiedOperation string) string {
 		t.Fatal(err)
 	}
 	service := table.NewService(table.Config{Store: teststore.Open(t)})
-	server, err := api.NewServer(listener, api.Config{Handler: emptyingHandler{protocol.NewHandler(service), emptiedOperation}, CredentialsFile: credentialsFile})
+	loop := eventloop.NewPortable()
+	t.Cleanup(loop.Close)
+	server, err := api.NewServer(listener, api.Config{Loops: []*eventloop.Loop{loop}, Handler: emptyingHandler{protocol.NewHandler(service), emptiedOperation}, CredentialsFile: credentialsFile})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,10 +18,12 @@ func newClusterCommand() *cobra.Command {
 		Short: "Run a replicated cluster on this machine, with a process per node",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Executable, err = os.Executable(); err != nil {
+			options.Executable, err = os.Executable()
+			if err != nil {
 				return err
 			}
-			if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+			options.Directory, err = filepath.Abs(options.Directory)
+			if err != nil {
 				return err
 			}
 			if err := addSharedCacheSize(&options); err != nil {

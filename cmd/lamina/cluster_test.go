@@ -39,6 +39,7 @@ func TestClusterGrowsDrainsAndRecovers(t *testing.T) {
 	requireContains(t, runCommand(t, 0, "status", target, "--wait=1m"), "HEALTHY. Further node failures tolerated: 1", "up, leader", "zone-c")
 	requireContains(t, runCommand(t, 1, "drain", "store-0", target), "add a node first")
 	requireContains(t, runCommand(t, 1, "discard-ranges", "store-0", "store-1", "store-2", "--yes", target), "no lost range")
+	requireContains(t, runCommand(t, 1, "accept-outdated", "store-9", "--yes", target), "no store node is named")
 	requireContains(t, runCommand(t, 1, "drain", "store-9", target), `no store node is named "store-9"`)
 	requireContains(t, runCommand(t, 1, "verify", target+"/store-0"), "holds only node")
 	requireContains(t, runCommand(t, 1, "recover", target+"/store-0", "--accept-data-loss"), "another process")

@@ -39,6 +39,11 @@ func (o *devOptions) run(ctx context.Context) error {
 	hasBackupURL := o.serve.backup.locationURL != ""
 	o.serve.backup.setLocalDefault(o.dataDirectory)
 	logger := o.process.startProcess(devNodeName, devNodeName)
+	defer o.process.stopProcess()
+	defer o.serve.closeLoops()
+	if err := o.serve.startLoops(); err != nil {
+		return err
+	}
 	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, reporter: o.process.reporter}
 	return local.run(ctx, func(ctx context.Context, backend kv.Store) error {
 		// A copy of the directory differs only in its path. It shares the backup location unless that is the default one.
@@ -47,7 +52,8 @@ func (o *devOptions) run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if o.serve.backup.clusterID, err = filepath.EvalSymlinks(directory); err != nil {
+			o.serve.backup.clusterID, err = filepath.EvalSymlinks(directory)
+			if err != nil {
 				return err
 			}
 		}

@@ -16,9 +16,9 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-func startDev(t *testing.T, directory string) (server serverProcess, endpoint string) {
+func startDev(t *testing.T, directory string, arguments ...string) (server serverProcess, endpoint string) {
 	t.Helper()
-	server = startServer(t, "dev", "--data-dir", directory, "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--log-level=debug", "--request-timeout=30s")
+	server = startServer(t, append([]string{"dev", "--data-dir", directory, "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--log-level=debug", "--request-timeout=30s"}, arguments...)...)
 	return server, laminatest.WaitForEndpoint(t, server.logPath)
 }
 

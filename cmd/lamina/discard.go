@@ -26,7 +26,8 @@ func newDiscardCommand() *cobra.Command {
 make those ranges empty and available again. A range that still has a current replica is
 never discarded. Without --yes, the command only lists the ranges.
 
-Use it only if those nodes' disks are gone for good and no backup can be restored.`,
+Use it only if those nodes' disks are gone for good and no backup can be restored.
+If one of them still has its disk, "lamina accept-outdated" loses less.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
 			return target.runWithCluster(command, func(ctx context.Context, connection *store.Connection) error {
@@ -50,9 +51,7 @@ func discardRanges(ctx context.Context, command *cobra.Command, connection *stor
 	if len(ranges) == 0 {
 		return fmt.Errorf("no lost range has all its replicas on %s; `lamina status` lists the ranges with no current replica", strings.Join(request.NodeNames, ", "))
 	}
-	for _, lost := range newCollector(connection, nil, nil).NameRanges(ctx, ranges) {
-		command.Printf("Range from key prefix %s, on %s: %s\n", cmp.Or(lost.BeginPrefix, "(first)"), strings.Join(lost.Replicas, " "), lost.Content)
-	}
+	printRanges(ctx, command, connection, ranges)
 	if !request.IsConfirmed {
 		return errors.New("nothing was discarded; add --yes to give up the data of these ranges for good")
 	}
@@ -68,4 +67,10 @@ func discardRanges(ctx context.Context, command *cobra.Command, connection *stor
 		}
 	}
 	return ctx.Err()
+}
+
+func printRanges(ctx context.Context, command *cobra.Command, connection *store.Connection, ranges []wire.RangeStatus) {
+	for _, lost := range newCollector(connection, nil, nil).NameRanges(ctx, ranges) {
+		command.Printf("Range from key prefix %s, on %s: %s\n", cmp.Or(lost.BeginPrefix, "(first)"), strings.Join(lost.Replicas, " "), lost.Content)
+	}
 }

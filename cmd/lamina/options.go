@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,7 +16,10 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/admin"
 	"github.com/beacon-ledger/lamina/internal/congestion"
+	"github.com/beacon-ledger/lamina/internal/eventloop"
+	"github.com/beacon-ledger/lamina/internal/health"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
+	"github.com/beacon-ledger/lamina/internal/logbuffer"
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/status"
 	"github.com/beacon-ledger/lamina/internal/store"
@@ -63,6 +67,8 @@ type clusterOptions struct {
 	seeds                []string
 	certificateDirectory string
 	congestionControl    string
+	// loop runs the connection to the store. Without one, the connection has its own.
+	loop *eventloop.Loop
 }
 
 func (o *clusterOptions) addFlags(command *cobra.Command) {
@@ -103,6 +109,9 @@ func (o *clusterOptions) connect(zone string) (*store.Connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.loop != nil {
+		return store.ConnectOnLoop(o.loop, identity.Dial, o.seeds, zone), nil
+	}
 	return store.Connect(identity.Dial, o.seeds, zone), nil
 }
 
@@ -112,6 +121,7 @@ type processOptions struct {
 	admin    admin.Access
 	logLevel slog.Level
 	logsJSON bool
+	log      *logbuffer.Writer
 	reporter *status.Reporter
 	// apiMetrics holds the API's and the table layer's metrics apart, because the status samples them every second.
 	apiMetrics *prometheus.Registry
@@ -128,6 +138,7 @@ func (o *processOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 // startProcess waits for the start gate, if there is one, and returns the node's logger.
+// The caller calls stopProcess after its last use of that.
 func (o *processOptions) startProcess(name, zone string) *slog.Logger {
 	if os.Getenv(localcluster.StartGateVariable) != "" {
 		_, _ = io.Copy(io.Discard, os.Stdin) // an error also ends the wait
@@ -135,12 +146,33 @@ func (o *processOptions) startProcess(name, zone string) *slog.Logger {
 	o.nodeName = name
 	o.reporter = status.NewReporter(name, zone, describeBuild().Version)
 	o.apiMetrics = prometheus.NewRegistry()
+	o.log = logbuffer.NewWriter(os.Stderr)
+	o.reporter.AddCheck(o.listLogProblems)
+	o.apiMetrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lamina_log_dropped_entries_total", Help: "Log entries, audit entries included, that were lost because the standard error was blocked or failed.",
+	}, func() float64 {
+		count, _ := o.log.GetDrops()
+		return float64(count)
+	}))
 	options := &slog.HandlerOptions{Level: o.logLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	var handler slog.Handler = slog.NewTextHandler(o.log, options)
 	if o.logsJSON {
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		handler = slog.NewJSONHandler(o.log, options)
 	}
 	return slog.New(handler).With("node", name)
+}
+
+func (o *processOptions) stopProcess() { o.log.Close() }
+
+func (o *processOptions) listLogProblems() []health.Problem {
+	count, lastTime := o.log.GetDrops()
+	if time.Since(lastTime) > 10*time.Minute {
+		return nil
+	}
+	return []health.Problem{{
+		Message: fmt.Sprintf("%d log entries were lost, because the standard error was blocked or failed", count),
+		Action:  "Repair the program or the disk that takes this node's log. Audit entries may be missing.",
+	}}
 }
 
 // runWithAdmin serves the admin endpoints while run executes. The caller sets config's callbacks.

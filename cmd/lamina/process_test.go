@@ -98,7 +98,8 @@ func findFreePorts(minPort, count int) int {
 			continue
 		}
 		listener.Close()
-		if freeCount++; freeCount == count {
+		freeCount++
+		if freeCount == count {
 			return port + 1 - count
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,18 +53,30 @@ func (o *restoreOptions) run(command *cobra.Command) error {
 		return errors.New("give either --join with the new store nodes, or --data-dir for a new `lamina dev`")
 	}
 	// The files are found first, so that a wrong URL or time leaves the nodes empty.
-	var firstVersion kv.Version
-	err = o.usePlan(command.Context(), selection, func(plan *restore.Plan) error {
-		firstVersion = restore.ChooseFirstVersion(plan.Point, time.Now())
-		return nil
+	return o.usePlan(command.Context(), selection, func(plan *restore.Plan) error {
+		return o.useCluster(command, restore.ChooseFirstVersion(plan.Point, time.Now()), func(ctx context.Context, cluster restore.Cluster) error {
+			switch started, err := restore.ReadProgress(ctx, cluster); {
+			case err != nil:
+				return err
+			case started != nil && started.IsComplete:
+				return fmt.Errorf("the cluster already holds a complete restore to %v; another restore needs empty data directories", started.Point.Time)
+			case started != nil && selection.Time == 0:
+				// The source may still be running, so "latest" is fixed by the process that came first.
+				resumed := restore.Selection{Time: started.Point.Time, Source: cmp.Or(selection.Source, started.Point.Chain.Source)}
+				return o.usePlan(ctx, resumed, func(plan *restore.Plan) error { return runRestore(ctx, command, cluster, plan) })
+			default:
+				return runRestore(ctx, command, cluster, plan)
+			}
+		})
 	})
-	if err != nil {
-		return err
-	}
+}
+
+// useCluster creates the cluster above firstVersion, unless it exists.
+func (o *restoreOptions) useCluster(command *cobra.Command, firstVersion kv.Version, use func(context.Context, restore.Cluster) error) error {
 	if o.dataDirectory != "" {
 		local := devStore{directory: o.dataDirectory, logger: newWarningLogger(), firstVersion: firstVersion}
 		return local.run(command.Context(), func(ctx context.Context, backend kv.Store) error {
-			return o.restoreInto(ctx, command, backend.(*store.Connection), selection)
+			return use(ctx, backend.(*store.Connection))
 		})
 	}
 	connection, err := o.cluster.connect("")
@@ -76,30 +89,21 @@ func (o *restoreOptions) run(command *cobra.Command) error {
 	if err := connection.InitializeAndWait(ctx, o.cluster.seeds, firstVersion); err != nil {
 		return err
 	}
-	return o.restoreInto(command.Context(), command, connection, selection)
+	return use(command.Context(), connection)
 }
 
-func (o *restoreOptions) restoreInto(ctx context.Context, command *cobra.Command, cluster restore.Cluster, selection restore.Selection) error {
-	// The source may still be running, so "latest" is fixed by the process that came first.
-	if started, err := restore.ReadProgress(ctx, cluster); err != nil {
-		return err
-	} else if started != nil && started.IsComplete {
-		return fmt.Errorf("the cluster already holds a complete restore to %v; another restore needs empty data directories", started.Point.Time)
-	} else if started != nil && selection.Time == 0 {
-		selection = restore.Selection{Time: started.Point.Time, Source: started.Point.Chain.Source}
-	}
-	return o.usePlan(ctx, selection, func(plan *restore.Plan) error {
-		printing := rate.Sometimes{Interval: restoreProgressInterval}
-		progress, err := plan.Restore(ctx, cluster, func(progress *restore.Progress) {
-			printing.Do(func() {
-				command.PrintErrf("Restoring to %v: %d of %d parts\n", plan.Point.Time, progress.FinishedPartCount, progress.PartCount)
-			})
+func runRestore(ctx context.Context, command *cobra.Command, cluster restore.Cluster, plan *restore.Plan) error {
+	printing := rate.Sometimes{Interval: restoreProgressInterval}
+	progress, err := plan.Restore(ctx, cluster, func(progress *restore.Progress) {
+		printing.Do(func() {
+			command.PrintErrf("Restoring to %v: %d of %d parts\n", plan.Point.Time, progress.FinishedPartCount, progress.PartCount)
 		})
-		if err != nil {
-			return err
-		}
-		command.Printf("Restored %s rows (%s) as of %v.\n", humanize.Comma(progress.RowCount), humanize.IBytes(uint64(progress.ByteCount)), plan.Point.Time)
-		command.Printf("Retries with the source's tokens are recognized until at least %s.\n", progress.TokenDeadline.Format(time.RFC3339))
-		return nil
 	})
+	printWarnings(command, plan.ListWarnings())
+	if err != nil {
+		return err
+	}
+	command.Printf("Restored %s rows (%s) as of %v.\n", humanize.Comma(progress.RowCount), humanize.IBytes(uint64(progress.ByteCount)), plan.Point.Time)
+	command.Printf("Retries with the source's tokens are recognized until at least %s.\n", progress.TokenDeadline.Format(time.RFC3339))
+	return nil
 }

@@ -23,25 +23,34 @@ type verification struct {
 	IsComplete          bool            `json:"complete"`
 	Tables              []verify.Report `json:"tables"`
 	HasComparedReplicas bool            `json:"replicas_compared"`
-	ReplicaMismatches   []string        `json:"replica_mismatches"`
+	// ComparedRowCount and ComparedBytes count each key and value of the store once.
+	ComparedRowCount  int64    `json:"compared_rows"`
+	ComparedBytes     int64    `json:"compared_bytes"`
+	ReplicaMismatches []string `json:"replica_mismatches"`
 }
 
 func newVerifyCommand() *cobra.Command {
 	target := targetOptions{opensStoppedStore: true}
 	var output outputOptions
+	var skipsTables bool
 	command := &cobra.Command{
 		Use:   "verify [TABLE...]",
 		Short: "Check indexes, chunks and replicas; the exit code is 1 on a problem",
 		Long: "Check the items of the named tables, or of all tables, against their index entries and chunks.\n" +
-			"Without table names, also compare the replicas of the built-in store. It is safe under live\n" +
-			"traffic. The exit code is 1 if it finds a problem or cannot finish.",
+			"Without table names, also compare the replicas of the built-in store. A replica that the others\n" +
+			"outvote copies the affected keys again. It is safe under live traffic.\n" +
+			"The exit code is 1 if it finds a problem or cannot finish.",
 		RunE: func(command *cobra.Command, tableNames []string) error {
 			return target.runWithStore(command, func(ctx context.Context, backend kv.Store) error {
-				result, err := verifyStore(ctx, backend, tableNames, target.timeout)
+				if _, isBuiltIn := backend.(*store.Connection); skipsTables && (!isBuiltIn || len(tableNames) > 0) {
+					return errors.New("--replicas-only needs the built-in store, and takes no table names")
+				}
+				result, err := verifyStore(ctx, backend, tableNames, skipsTables, target.timeout)
 				return errors.Join(err, output.printResult(command, result, result.formatText()))
 			})
 		},
 	}
+	command.Flags().BoolVar(&skipsTables, "replicas-only", false, "only compare the replicas, which each storage node does on its own data")
 	target.addFlags(command)
 	target.backend.addFlags(command)
 	output.addFlags(command)
@@ -49,24 +58,30 @@ func newVerifyCommand() *cobra.Command {
 }
 
 // verifyStore returns what it has found, and an error unless every check has passed.
-func verifyStore(ctx context.Context, backend kv.Store, tableNames []string, timeout time.Duration) (*verification, error) {
-	reports, err := table.NewService(table.Config{Store: backend}).Verify(ctx, tableNames)
+func verifyStore(ctx context.Context, backend kv.Store, tableNames []string, skipsTables bool, timeout time.Duration) (*verification, error) {
+	var reports []verify.Report
+	var err error
+	if !skipsTables {
+		reports, err = table.NewService(table.Config{Store: backend}).Verify(ctx, tableNames)
+	}
 	result := &verification{Tables: append([]verify.Report{}, reports...), ReplicaMismatches: []string{}}
 	for _, report := range reports {
 		result.ProblemCount += report.ProblemCount
 	}
 	if connection, isBuiltIn := backend.(*store.Connection); isBuiltIn && len(tableNames) == 0 {
-		mismatches, comparisonErr := storage.CompareReplicas(ctx, connection.Transport, connection.Locator, func(ctx context.Context) (kv.Version, error) {
+		compared, comparisonErr := storage.CompareReplicas(ctx, connection.Transport, connection.Locator, func(ctx context.Context) (kv.Version, error) {
 			at, err := callWithTimeout(ctx, timeout, connection.GetReadVersion)
 			return at.Version, err
 		})
-		for _, mismatch := range mismatches {
+		for _, mismatch := range compared.Mismatches {
 			result.ReplicaMismatches = append(result.ReplicaMismatches, mismatch.String())
 		}
-		result.ProblemCount += len(mismatches)
+		result.ProblemCount += len(compared.Mismatches)
+		result.ComparedRowCount, result.ComparedBytes = compared.RowCount, compared.ByteCount
 		result.HasComparedReplicas, err = comparisonErr == nil, errors.Join(err, comparisonErr)
 	}
-	if result.IsComplete = err == nil; !result.IsComplete {
+	result.IsComplete = err == nil
+	if !result.IsComplete {
 		return result, fmt.Errorf("the verification is incomplete: %w", err)
 	}
 	if result.ProblemCount > 0 {
@@ -85,7 +100,7 @@ func (v *verification) formatText() string {
 		}
 	}
 	if v.HasComparedReplicas || len(v.ReplicaMismatches) > 0 {
-		fmt.Fprintf(&text, "Replicas: %d mismatches\n", len(v.ReplicaMismatches))
+		fmt.Fprintf(&text, "Replicas: %d mismatches in %d rows\n", len(v.ReplicaMismatches), v.ComparedRowCount)
 	}
 	for _, mismatch := range v.ReplicaMismatches {
 		fmt.Fprintf(&text, "  - %s\n", mismatch)

@@ -80,7 +80,8 @@ func (c *consumer) listShards(ctx context.Context) (shards []types.Shard, err er
 			return nil, err
 		}
 		shards = append(shards, output.StreamDescription.Shards...)
-		if input.ExclusiveStartShardId = output.StreamDescription.LastEvaluatedShardId; input.ExclusiveStartShardId == nil {
+		input.ExclusiveStartShardId = output.StreamDescription.LastEvaluatedShardId
+		if input.ExclusiveStartShardId == nil {
 			return shards, nil
 		}
 	}
@@ -159,7 +160,8 @@ func (c *consumer) consumeShard(ctx context.Context, input dynamodbstreams.GetSh
 			}
 			position = *record.Dynamodb.SequenceNumber
 		}
-		if iterator = page.NextShardIterator; iterator != nil && len(page.Records) == 0 {
+		iterator = page.NextShardIterator
+		if iterator != nil && len(page.Records) == 0 {
 			sleepFor(ctx, pollInterval)
 		}
 	}

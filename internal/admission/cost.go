@@ -28,6 +28,9 @@ const (
 	PriorityHigh
 	// PriorityLow calls are all bulk calls, whatever their cost, and wait behind all others.
 	PriorityLow
+	// priorityJob is that of Pace, and priorityLoad that of PaceLoad.
+	priorityJob
+	priorityLoad
 )
 
 // class is a queue of bulk calls. Memory goes to the classes in this order. Each is
@@ -39,6 +42,8 @@ const (
 	classModerate
 	classLarge
 	classLow
+	classJob
+	classLoad
 	classCount
 )
 
@@ -50,6 +55,10 @@ func chooseClass(priority Priority, cost int64) class {
 		return classHigh
 	case priority == PriorityLow:
 		return classLow
+	case priority == priorityJob:
+		return classJob
+	case priority == priorityLoad:
+		return classLoad
 	case cost <= maxModerateCost:
 		return classModerate
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -18,6 +17,9 @@ const (
 	reportFormatVersion = 1
 
 	reportInterval = 500 * time.Millisecond
+	// When a node's small calls stop, those of its peers probably do too. While only theirs pace
+	// its bulk calls, its interval therefore doubles from minReportInterval.
+	minReportInterval = 10 * time.Millisecond
 	// A report counts for reportLifetime, and is deleted after reportRetention.
 	reportLifetime  = 4 * reportInterval
 	reportRetention = time.Minute
@@ -26,13 +28,21 @@ const (
 )
 
 // load is the state of the calls on one node, or on any of several.
-type load struct{ HasSmallCalls, RunsBulk, IsHeavy bool }
+type load struct {
+	HasSmallCalls, IsSlow, IsCongested bool
+	// RunsBulk means that there is bulk work. CanYield means that a lower rate would lessen it.
+	RunsBulk, CanYield bool
+}
 
 func (l *load) add(other load) {
 	l.HasSmallCalls = l.HasSmallCalls || other.HasSmallCalls
+	l.IsSlow = l.IsSlow || other.IsSlow
+	l.IsCongested = l.IsCongested || other.IsCongested
 	l.RunsBulk = l.RunsBulk || other.RunsBulk
-	l.IsHeavy = l.IsHeavy || other.IsHeavy
+	l.CanYield = l.CanYield || other.CanYield
 }
+
+func (l *load) hasOnlyBulk() bool { return l.RunsBulk && !l.HasSmallCalls }
 
 // report is what a node that has calls writes to the store each reportInterval.
 type report struct {
@@ -45,14 +55,27 @@ type report struct {
 // exchange publishes this node's load and combines that of the others. An idle node does neither.
 type exchange struct {
 	mutex sync.Mutex
-	// own combines the control intervals since the last report.
-	own, peers load
+	// own combines the control intervals since the last report, but has the HasSmallCalls of the latest.
+	own, peers    load
+	isOwnReported bool
+	// changed starts an exchange at once: small calls have started or stopped, or bulk work has started without them.
+	changed chan struct{}
 }
 
 func (e *exchange) addOwnLoad(interval load) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if interval.HasSmallCalls != e.own.HasSmallCalls || (interval.hasOnlyBulk() && !e.own.RunsBulk) {
+		select {
+		case e.changed <- struct{}{}:
+		default:
+		}
+	}
+	if e.isOwnReported {
+		e.own, e.isOwnReported = load{}, false
+	}
 	e.own.add(interval)
+	e.own.HasSmallCalls = interval.HasSmallCalls
 }
 
 func (e *exchange) getPeerLoad() load {
@@ -62,17 +85,26 @@ func (e *exchange) getPeerLoad() load {
 }
 
 func (e *exchange) run(ctx context.Context, store kv.Store, limits *limitSet) {
-	ownKey := keys.LoadReport(rand.Uint64())
-	// An idle node checks often, so that it learns of the others soon after its first call.
-	for previous, interval := time.Now(), controlInterval; wait.Sleep(ctx, interval); {
-		elapsed := time.Since(previous)
-		previous = previous.Add(elapsed)
-		own := report{Version: reportFormatVersion, Load: e.takeOwnLoad(), Demands: limits.takeDemands(elapsed)}
-		own.Demands = own.Demands[:min(len(own.Demands), maxReportedDemands)]
+	ownKey, own := keys.LoadReport(rand.Uint64()), report{Version: reportFormatVersion}
+	for demandTime, interval := time.Now(), controlInterval; ; {
+		select {
+		case <-time.After(interval):
+			interval = min(2*interval, reportInterval)
+		case <-e.changed:
+			interval = minReportInterval
+		case <-ctx.Done():
+			return
+		}
+		hadSmallCalls := own.Load.HasSmallCalls
+		own.Load = e.takeOwnLoad()
+		// A demand is a rate, which a short interval would not measure.
+		if elapsed := time.Since(demandTime); elapsed >= reportInterval || (elapsed >= controlInterval && len(own.Demands) == 0) {
+			demandTime, own.Demands = demandTime.Add(elapsed), limits.takeDemands(elapsed)
+			own.Demands = own.Demands[:min(len(own.Demands), maxReportedDemands)]
+		}
 		var peers report
-		interval = controlInterval
-		if own.Load != (load{}) || len(own.Demands) > 0 {
-			interval = reportInterval
+		isIdle := own.Load == load{} && len(own.Demands) == 0
+		if !isIdle || hadSmallCalls {
 			// After a failure the node acts on what it did read, at worst as if it were alone.
 			peers, _ = exchangeReports(ctx, store, ownKey, &own)
 		}
@@ -80,15 +112,19 @@ func (e *exchange) run(ctx context.Context, store kv.Store, limits *limitSet) {
 		e.mutex.Lock()
 		e.peers = peers.Load
 		e.mutex.Unlock()
+		if isIdle { // It checks often, so that it learns of the others soon after its first call.
+			interval = controlInterval
+		} else if !own.Load.hasOnlyBulk() || !peers.Load.HasSmallCalls {
+			interval = reportInterval
+		}
 	}
 }
 
 func (e *exchange) takeOwnLoad() load {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	own := e.own
-	e.own = load{}
-	return own
+	e.isOwnReported = true
+	return e.own
 }
 
 // exchangeReports writes own, and returns the sum of the other current reports.

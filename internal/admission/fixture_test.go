@@ -22,9 +22,13 @@ func startGate(t *testing.T, config Config) *Gate {
 func runCall(gate *Gate, caller Caller, work func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	ticket := gate.NewTicket(caller)
+	ticket := new(Ticket)
+	ticket.Open(gate, caller, nil)
 	defer ticket.Release()
-	err := ticket.Start(ctx, time.Now())
+	err := ticket.Start(ctx, time.Now(), false)
+	if err == nil {
+		err = ticket.CheckCallRate()
+	}
 	if err == nil {
 		err = work(ticket)
 	}
@@ -32,7 +36,7 @@ func runCall(gate *Gate, caller Caller, work func(context.Context) error) error 
 	if err != nil {
 		outcome = OutcomeThrottled
 	}
-	ticket.Finish(KindRead, outcome, 0, time.Now())
+	ticket.Finish(true, outcome, 0, time.Now())
 	return err
 }
 

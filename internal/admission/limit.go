@@ -136,8 +136,20 @@ func (t *Ticket) checkLimit(subject limitSubject, limit int64) error {
 	if t.gate.limits.tryAdmit(subject, limit) {
 		return nil
 	}
-	t.isRateLimited = true
 	return &LimitError{subject, limit}
+}
+
+// CheckCallRate counts an authenticated call against the limit of its access key, and returns a *LimitError above it.
+func (t *Ticket) CheckCallRate() error {
+	if t.caller.MaxCallsPerSecond == 0 {
+		return nil
+	}
+	subject := limitSubject{Kind: limitKeyCalls, Name: t.caller.AccessKeyID}
+	if err := t.checkLimit(subject, int64(t.caller.MaxCallsPerSecond)); err != nil {
+		return err
+	}
+	t.gate.limits.charge(subject, 1)
+	return nil
 }
 
 // TableUse is a call's use of a table, or of one of its global indexes.

@@ -75,7 +75,9 @@ func TestIdleNodeWritesNoReportAndOldReportsAreDeleted(t *testing.T) {
 		for index, gate := range []*Gate{first, second} {
 			time.Sleep(2 * reportRetention)
 			laminatest.RequireEqual(t, "report count", len(store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))), index)
-			laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(mebibyte, 0)))
+			for range 5 {
+				laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(1, 0)))
+			}
 		}
 		time.Sleep(reportLifetime)
 		rows := store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))

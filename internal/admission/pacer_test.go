@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // sharedResource stands for whatever all nodes' calls queue at. It serves them in order.
@@ -29,18 +29,6 @@ func (r *sharedResource) use(duration time.Duration) {
 	time.Sleep(delay)
 }
 
-// queuedStore makes point reads wait at the resource.
-type queuedStore struct {
-	kv.Store
-	resource *sharedResource
-}
-
-func (s *queuedStore) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
-	s.resource.use(100 * time.Microsecond)
-	time.Sleep(3 * time.Millisecond)
-	return s.Store.Get(ctx, version, keys)
-}
-
 // simulatedCluster has API nodes that share one resource, in simulated time.
 type simulatedCluster struct {
 	gates    []*Gate
@@ -52,7 +40,7 @@ type simulatedCluster struct {
 
 func startCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	cluster := &simulatedCluster{}
-	store := &queuedStore{kvtest.NewModel(), &cluster.resource}
+	store := kvtest.NewModel()
 	for range nodeCount {
 		cluster.gates = append(cluster.gates, startGate(t, Config{Store: store}))
 	}
@@ -142,19 +130,61 @@ func TestBulkCallsAloneAreNotPaced(t *testing.T) {
 	})
 }
 
+func isPaced(gate *Gate) bool {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	return gate.rates != newUnlimitedRates()
+}
+
+func TestPacingEndsSoonAfterTheLastSmallCall(t *testing.T) {
+	for smallNodeCount, maxDelay := range map[int]time.Duration{3: 140 * time.Millisecond, 1: reportInterval + 2*controlInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, 3)
+			cluster.measureSmallCalls(t, cluster.gates[:smallNodeCount], time.Second)
+			cluster.startBulkCalls(cluster.gates[1:], 12*time.Second)
+			cluster.measureSmallCalls(t, cluster.gates[:smallNodeCount], 10*time.Second)
+			laminatest.RequireEqual(t, "pacing beside small calls", isPaced(cluster.gates[2]), true)
+			time.Sleep(maxDelay)
+			if slices.ContainsFunc(cluster.gates[1:], isPaced) {
+				t.Errorf("a node is paced %v after the last small call of %d nodes", maxDelay, smallNodeCount)
+			}
+			cluster.running.Wait()
+		})
+	}
+}
+
+func TestPacingContinuesThroughStallsAndRegularGaps(t *testing.T) {
+	for _, test := range []struct{ callDuration, gap time.Duration }{{150 * time.Millisecond, 0}, {time.Millisecond, 150 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := startGate(t, Config{})
+			for burstIndex := range 20 {
+				var running sync.WaitGroup
+				for range 10 {
+					running.Go(func() { _ = runCall(gate, Caller{}, spendFor(1, test.callDuration)) })
+				}
+				running.Wait()
+				time.Sleep(test.gap)
+				if burstIndex > 0 && !isPaced(gate) {
+					t.Fatalf("%+v: pacing ended after burst %d", test, burstIndex)
+				}
+			}
+		})
+	}
+}
+
 func TestBackgroundWorkIsPacedButNeverStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{})
-		gate.setRate(minRate)
+		gate.setRates(newRates(congestedRate, congestedRate))
 		go func() { // as Run does
 			for range 200 {
 				time.Sleep(controlInterval)
-				gate.setRate(minRate)
+				gate.setRates(newRates(congestedRate, congestedRate))
 			}
 		}()
 		start := time.Now()
 		for range 3 {
-			if err := Pace(WithGate(t.Context(), gate), 5*minRate); err != nil {
+			if err := Pace(WithGate(t.Context(), gate), 5*congestedRate); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -163,4 +193,92 @@ func TestBackgroundWorkIsPacedButNeverStops(t *testing.T) {
 		}
 		time.Sleep(200 * controlInterval)
 	})
+}
+
+func TestSequentialClientIsNeverRefusedAndSoonUnpaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := startGate(t, Config{})
+		for range 200 {
+			laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(1, 5*time.Millisecond)))
+		}
+		start := time.Now()
+		for range 10 {
+			laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(100*mebibyte, 0)))
+		}
+		if elapsed := time.Since(start); elapsed > 5*controlInterval {
+			t.Errorf("the bulk calls waited %v on a node with no other call", elapsed)
+		}
+	})
+}
+
+func TestOnlyCongestionSlowsJobs(t *testing.T) {
+	pacer := newPacer(2)
+	for _, step := range []struct {
+		latency                           time.Duration
+		isCongested                       bool
+		expectedCallRate, expectedJobRate float64
+	}{
+		{time.Millisecond, false, initialCallRate, jobRate},
+		{20 * time.Millisecond, false, minCallRate, jobRate},
+		{20 * time.Millisecond, true, congestedRate, congestedRate},
+	} {
+		var actual rates
+		for range 10 {
+			actual, _ = pacer.update(observation{latencySample: latencySample{100, 100 * step.latency}, isCongested: step.isCongested})
+		}
+		laminatest.RequireEqual(t, fmt.Sprintf("rates for %+v", step), actual, newRates(step.expectedCallRate, step.expectedJobRate))
+	}
+}
+
+func TestLoadYieldsToSlowSmallCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, workTime = 10 * time.Second, 10 * time.Millisecond
+		cluster := startCluster(t, 1)
+		cluster.measureSmallCalls(t, cluster.gates, time.Second)
+		repeatUntil(&cluster.running, time.Now().Add(duration), 4, func() {
+			_ = PaceLoad(WithGate(t.Context(), cluster.gates[0]), mebibyte)
+			cluster.resource.use(workTime)
+			cluster.bulkTime.Add(int64(workTime))
+		})
+		cluster.measureSmallCalls(t, cluster.gates, duration)
+		cluster.running.Wait()
+		if usedTime := time.Duration(cluster.bulkTime.Load()); usedTime < duration/20 || usedTime > duration/3 {
+			t.Errorf("the load used the resource for %v of %v, expected a twentieth to a third", usedTime, duration)
+		}
+	})
+}
+
+func TestPartialSampleLowersTheRateOnceItsDelayMakesAFullSampleSlow(t *testing.T) {
+	const baseline, callCount = 5 * time.Millisecond, minSampleCount / 4
+	// The threshold is 6.5 ms, which a full sample exceeds if a quarter of its calls take over 11 ms.
+	for latency, isExpectedSlow := range map[time.Duration]bool{10 * time.Millisecond: false, 12 * time.Millisecond: true} {
+		pacer := newPacer(2)
+		pacer.update(observation{latencySample: latencySample{minSampleCount, minSampleCount * baseline}})
+		actual, _ := pacer.update(observation{latencySample: latencySample{callCount, callCount * latency}})
+		laminatest.RequireEqual(t, fmt.Sprintf("rate reduction at %v", latency), actual[classLarge] < initialCallRate, isExpectedSlow)
+	}
+}
+
+func TestRateDoesNotGrowWhileAPartialSampleExceedsTheThreshold(t *testing.T) {
+	const baseline, callCount = 5 * time.Millisecond, minSampleCount / 4
+	for latency, expectedRate := range map[time.Duration]float64{6 * time.Millisecond: initialCallRate * rateGrowth, 7 * time.Millisecond: initialCallRate} {
+		pacer := newPacer(2)
+		pacer.update(observation{latencySample: latencySample{minSampleCount, minSampleCount * baseline}})
+		actual, _ := pacer.update(observation{latencySample: latencySample{callCount, callCount * latency}, bulkUse: bulkUse{wasUsed: true, wasPaced: true}})
+		laminatest.RequireEqual(t, fmt.Sprintf("rate at %v", latency), actual[classLarge], expectedRate)
+	}
+}
+
+func TestPartialSampleOfStoppedSmallCallsDoesNotSuspendGrowth(t *testing.T) {
+	const baseline = 5 * time.Millisecond
+	pacer := newPacer(2)
+	pacer.update(observation{latencySample: latencySample{minSampleCount, minSampleCount * baseline}})
+	pacer.update(observation{latencySample: latencySample{1, 2 * baseline}})
+	var actual rates
+	for i := range 200 {
+		actual, _ = pacer.update(observation{
+			hasStopped: true, bulkUse: bulkUse{wasUsed: true, wasPaced: true}, peers: load{HasSmallCalls: true, IsSlow: i < 10},
+		})
+	}
+	laminatest.RequireEqual(t, "rate after the peers' latency has recovered", actual[classLarge], maxReportedCallRate)
 }

@@ -5,13 +5,10 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -23,6 +20,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func formatKey(accessKeyID, rights string) string {
@@ -94,6 +93,24 @@ func TestRemovedKeyStopsWorkingDespiteAnInvalidFile(t *testing.T) {
 	waitUntil(t, "the failure has ended", func() bool { return server.GetReloadFailure() == nil })
 }
 
+func TestKeysExpireWhileTheCredentialsFileIsUnreadable(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "credentials.toml")
+	writeFile(t, path, formatKey("KEY", ""))
+	server := startServer(t, Config{Handler: echoHandler, CredentialsFile: path})
+	config := server.getSDKConfig("KEY", testSecret)
+	requireSuccess(t, os.Remove(path))
+	waitUntil(t, "the failure is reported", func() bool { return server.GetReloadFailure() != nil })
+	server.credentials.readTime.Store(new(time.Now().Add(-maxCredentialsAge)))
+	time.Sleep(2 * reloadInterval)
+	requireErrorCode(t, listTablesOnce(config), "ServiceUnavailable")
+	if server.CheckReady(t.Context()) == nil {
+		t.Error("a node with expired credentials is ready")
+	}
+	writeFile(t, path, formatKey("KEY", ""))
+	waitUntil(t, "the key works again", func() bool { return listTablesOnce(config) == nil })
+}
+
 func TestPlainHTTPIsServedOnlyOnLoopbackByDefault(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "credentials.toml")
 	writeFile(t, path, formatKey("KEY", ""))
@@ -113,18 +130,9 @@ func TestPlainHTTPIsServedOnlyOnLoopbackByDefault(t *testing.T) {
 
 // writeCertificate writes a self-signed certificate, and returns a client that trusts only it.
 func writeCertificate(t *testing.T, config Config) *http.Client {
-	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
+	_, privateKey, err := ed25519.GenerateKey(rand.Reader)
 	requireSuccess(t, err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	requireSuccess(t, err)
-	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	requireSuccess(t, err)
-	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-	writeFile(t, config.TLSCertificateFile, string(certificatePEM))
-	writeFile(t, config.TLSKeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificatePEM)
+	roots := laminatest.WriteCertificate(t, privateKey, config.TLSCertificateFile, config.TLSKeyFile)
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
 }
 
@@ -139,4 +147,17 @@ func TestCertificateIsServedAndReloaded(t *testing.T) {
 	requireSuccess(t, listTablesOnce(sdkConfig))
 	sdkConfig.HTTPClient = writeCertificate(t, config)
 	waitUntil(t, "the new certificate is served", func() bool { return listTablesOnce(sdkConfig) == nil })
+}
+
+func TestSessionsResume(t *testing.T) {
+	directory := t.TempDir()
+	config := Config{Handler: echoHandler, TLSCertificateFile: filepath.Join(directory, "api.crt"), TLSKeyFile: filepath.Join(directory, "api.key")}
+	client := writeCertificate(t, config)
+	client.Transport.(*http.Transport).TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	server := startServer(t, config)
+	for range 3 {
+		response, err := client.Get("https://" + server.address)
+		readResponse(t, response, err).requireContent(t, 200, "healthy")
+	}
+	laminatest.RequireEqual(t, "resumed handshakes", server.sumMetric("lamina_api_tls_handshakes_total", "true"), 2)
 }

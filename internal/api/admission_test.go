@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
@@ -70,12 +71,13 @@ func TestAccessKeyHasARateLimitAndItsOwnMetrics(t *testing.T) {
 }
 
 func TestRequestMayOnlyLowerItsPriority(t *testing.T) {
-	server := startServer(t, Config{Handler: handlerFunc(func(ctx context.Context, _ *protocol.Request) []byte {
-		return fmt.Append(nil, "is bulk: ", ctx.(*admission.Ticket).HoldsMemory())
-	})})
-	server.sendCall("{}").requireContent(t, 200, "is bulk: false")
-	server.sendCall("{}", "Lamina-Priority", "Low").requireContent(t, 200, "is bulk: true")
-	server.sendCall("{}", "Lamina-Priority", "high").requireContent(t, 400, "Lamina-Priority")
+	var server atomic.Pointer[testServer]
+	server.Store(startServer(t, Config{Handler: handlerFunc(func(context.Context, *protocol.Request) []byte {
+		return fmt.Append(nil, "is bulk: ", server.Load().sumMetric("lamina_api_in_flight_bytes") > 0)
+	})}))
+	server.Load().sendCall("{}").requireContent(t, 200, "is bulk: false")
+	server.Load().sendCall("{}", "Lamina-Priority", "Low").requireContent(t, 200, "is bulk: true")
+	server.Load().sendCall("{}", "Lamina-Priority", "high").requireContent(t, 400, "Lamina-Priority")
 }
 
 func TestDeflateRequest(t *testing.T) {

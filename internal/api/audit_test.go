@@ -73,3 +73,16 @@ func TestAuditLogHasSchemaCallsDenialsAndTaggedWrites(t *testing.T) {
 		t.Errorf("the log has item data: %s", log)
 	}
 }
+
+func TestKeyWithoutRightsCannotFloodTheAuditLog(t *testing.T) {
+	server, config := startNode(t, kvtest.NewModel())
+	server.audit.denials.SetLimit(0)
+	client := dynamodb.NewFromConfig(config)
+	for range maxDenialsPerSecond + 10 {
+		_, err := client.UntagResource(t.Context(), &dynamodb.UntagResourceInput{ResourceArn: aws.String("invalid"), TagKeys: []string{"a"}})
+		requireErrorCode(t, err, "ValidationException")
+	}
+	laminatest.RequireEqual(t, "omitted entries", server.audit.omittedDenialCount.Load(), 10)
+	createAccountsTable(t, client)
+	laminatest.RequireEqual(t, "omitted entries after an authorized call was logged", server.audit.omittedDenialCount.Load(), 0)
+}

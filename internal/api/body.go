@@ -2,13 +2,13 @@ package api
 
 import (
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"io"
 	"net"
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zlib"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
@@ -50,9 +50,12 @@ func acquirePooledBuffer(pool *sync.Pool) *buffer {
 	return b
 }
 
-// release returns b to the pool for its size. Otherwise every small buffer would
+// release returns b, which may be nil, to the pool for its size. Otherwise every small buffer would
 // in time grow to the size of a large body, and be held by a small call.
 func (b *buffer) release() {
+	if b == nil {
+		return
+	}
 	if cap(b.data) > admission.SmallCallCost {
 		b.pool = &largeBuffers
 	}
@@ -98,6 +101,8 @@ func (b *buffer) decompressBody(ticket *admission.Ticket, encoding, compressed [
 	return b.readBody(ticket, source)
 }
 
+// gzipWriters are the standard library's. The faster one of klauspost/compress stores text
+// without repeats, such as UUIDs, at its full size.
 var gzipWriters = sync.Pool{New: func() any {
 	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
 	return writer

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 )
 
 const (
@@ -75,8 +76,19 @@ func startServer(t testing.TB, config Config) *testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
+	return startServerOn(t, listener, config)
+}
+
+func startServerOn(t testing.TB, listener net.Listener, config Config) *testServer {
+	t.Helper()
 	if config.Registerer == nil {
 		config.Registerer = prometheus.NewRegistry()
+	}
+	for range 2 {
+		loop, err := eventloop.New()
+		requireSuccess(t, err)
+		t.Cleanup(loop.Close)
+		config.Loops = append(config.Loops, loop)
 	}
 	server, err := NewServer(listener, config)
 	requireSuccess(t, err)

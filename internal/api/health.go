@@ -1,10 +1,25 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/health"
 )
+
+// CheckReady returns an error unless the node should receive calls.
+func (s *Server) CheckReady(ctx context.Context) error {
+	switch {
+	case s.isDraining.Load():
+		return errors.New("draining")
+	case s.hasExpiredCredentials(time.Now()):
+		return errors.New("the credentials file is unreadable")
+	case s.config.CheckReady != nil && s.config.CheckReady(ctx) != nil:
+		return errors.New("the store is unreachable")
+	}
+	return nil
+}
 
 // getCertificateExpiry returns the zero time without TLS.
 func (s *Server) getCertificateExpiry() time.Time {

@@ -10,9 +10,17 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
 )
 
-const reloadInterval = 500 * time.Millisecond
+const (
+	reloadInterval = 500 * time.Millisecond
+	// maxCredentialsAge bounds how long an unreadable file hides a revocation. It leaves time to act on the alert.
+	maxCredentialsAge = 15 * time.Minute
+)
+
+var errCredentialsExpired = apierror.Errorf(apierror.CodeUnavailable, "The node has not been able to read its credentials file for %v", maxCredentialsAge)
 
 // parseFunc derives a value from the contents of files. previous is nil at the first
 // call. With an error, it returns the value that is to be used despite that error.
@@ -23,8 +31,9 @@ type reloader[T any] struct {
 	paths    []string
 	parse    parseFunc[T]
 	current  atomic.Pointer[T]
-	failure  atomic.Pointer[error] // The result of the last reload, or nil before the first.
-	examined [][]byte              // The contents last given to parse.
+	failure  atomic.Pointer[error]     // The result of the last reload, or nil before the first.
+	readTime atomic.Pointer[time.Time] // When current last matched the files.
+	examined [][]byte                  // The contents last given to parse.
 }
 
 func newReloader[T any](parse parseFunc[T], paths ...string) (*reloader[T], error) {
@@ -39,7 +48,8 @@ func newReloader[T any](parse parseFunc[T], paths ...string) (*reloader[T], erro
 func (r *reloader[T]) readFiles() (contents [][]byte, err error) {
 	contents = make([][]byte, len(r.paths))
 	for index, path := range r.paths {
-		if contents[index], err = os.ReadFile(path); err != nil {
+		contents[index], err = os.ReadFile(path)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -50,6 +60,7 @@ func (r *reloader[T]) applyContents(contents [][]byte) error {
 	r.examined = contents
 	value, err := r.parse(r.current.Load(), contents)
 	r.current.Store(value)
+	r.readTime.Store(new(time.Now()))
 	if err != nil {
 		return fmt.Errorf("%s: %w", strings.Join(r.paths, ", "), err)
 	}
@@ -77,7 +88,11 @@ func (r *reloader[T]) watchFiles(ctx context.Context, logger *slog.Logger) {
 		contents, err := r.readFiles()
 		isStable := slices.EqualFunc(contents, previous, bytes.Equal)
 		previous = contents
-		if !isStable || slices.EqualFunc(contents, r.examined, bytes.Equal) {
+		isUnchanged := slices.EqualFunc(contents, r.examined, bytes.Equal)
+		if isUnchanged && err == nil {
+			r.readTime.Store(new(time.Now()))
+		}
+		if !isStable || isUnchanged {
 			continue
 		}
 		r.examined = contents
@@ -91,4 +106,9 @@ func (r *reloader[T]) watchFiles(ctx context.Context, logger *slog.Logger) {
 			logger.Info("reloaded", "files", r.paths)
 		}
 	}
+}
+
+// hasExpiredCredentials reports whether the keys in use may have been revoked over maxCredentialsAge before now.
+func (s *Server) hasExpiredCredentials(now time.Time) bool {
+	return s.credentials != nil && now.Sub(*s.credentials.readTime.Load()) > maxCredentialsAge
 }

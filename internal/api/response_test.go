@@ -5,7 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,14 +12,11 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/beacon-ledger/lamina/internal/api/protocol"
 )
 
 // The HTTP library's own gzip functions drop their input beyond 2,048 waiting calls per core.
 func TestConcurrentCompressedResponsesAreComplete(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	server := startServer(t, Config{Handler: echoHandler})
 	body := make([]byte, minCompressedBytes)
 	for i, random := 0, rand.New(rand.NewPCG(1, 1)); i < len(body); i++ {
 		body[i] = byte('a' + random.IntN(8))
@@ -29,20 +25,18 @@ func TestConcurrentCompressedResponsesAreComplete(t *testing.T) {
 	var calls sync.WaitGroup
 	start := make(chan struct{})
 	for range 8192 {
-		exchange := &fasthttp.RequestCtx{}
-		exchange.Init2(&connection{}, nil, false)
-		exchange.Request.Header.Set("Accept-Encoding", "gzip")
-		response := protocol.Response{Status: http.StatusOK, Body: bytes.Clone(body)}
 		calls.Go(func() {
 			<-start
-			server.writeResponse(exchange, &protocol.Request{}, response, acquireBuffer())
-			if actual, err := exchange.Response.BodyGunzip(); err != nil || !bytes.Equal(actual, body) {
+			compressed := acquireBuffer()
+			compressed.compressBody(body)
+			if actual, err := fasthttp.AppendGunzipBytes(nil, compressed.data); err != nil || !bytes.Equal(actual, body) {
 				incompleteCount.Add(1)
 			}
 		})
 	}
 	close(start)
-	if calls.Wait(); incompleteCount.Load() > 0 {
+	calls.Wait()
+	if incompleteCount.Load() > 0 {
 		t.Fatalf("%d responses lack their body", incompleteCount.Load())
 	}
 }
@@ -57,7 +51,7 @@ func TestUnusedConnectionIsClosedWithoutAResponse(t *testing.T) {
 	}
 }
 
-func TestIncompleteRequestTimesOutWithAResponse(t *testing.T) {
+func TestIncompleteRequestTimesOutWithoutAResponse(t *testing.T) {
 	server := startServer(t, Config{Handler: echoHandler, TransferTimeout: time.Second})
 	for _, prefix := range []string{"POST / HTTP/1.1\r\nHost: local", "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n"} {
 		connection, err := net.Dial("tcp", server.address)
@@ -65,8 +59,8 @@ func TestIncompleteRequestTimesOutWithAResponse(t *testing.T) {
 		defer connection.Close()
 		_, err = io.WriteString(connection, prefix)
 		requireSuccess(t, err)
-		if received, _ := io.ReadAll(connection); !bytes.HasPrefix(received, []byte("HTTP/1.1 408")) {
-			t.Errorf("received %q after %q, expected status 408", received, prefix)
+		if received, _ := io.ReadAll(connection); len(received) > 0 {
+			t.Errorf("received %q after %q, expected only the end of the stream", received, prefix)
 		}
 	}
 }

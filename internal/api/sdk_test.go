@@ -105,7 +105,8 @@ func TestSDKReadsItemsErrorsAndRecords(t *testing.T) {
 		page, err := streams.GetRecords(ctx, &dynamodbstreams.GetRecordsInput{ShardIterator: iterator.ShardIterator})
 		requireSuccess(t, err)
 		for _, record := range page.Records {
-			if recordCount++; record.EventName != "INSERT" || *record.AwsRegion != config.Region || len(record.Dynamodb.NewImage) != len(expected) {
+			recordCount++
+			if record.EventName != "INSERT" || *record.AwsRegion != config.Region || len(record.Dynamodb.NewImage) != len(expected) {
 				t.Errorf("unexpected record %+v", record)
 			}
 		}

@@ -190,6 +190,7 @@ func startBlockedCall(t *testing.T, config Config, padding string) (*testServer,
 		}
 		return request.Body
 	})
+	config.HandlerBlocks = true
 	server := startServer(t, config)
 	go func() { result <- server.sendCall("block" + padding) }()
 	<-started
@@ -222,6 +223,12 @@ func TestExcessLoadIsShed(t *testing.T) {
 			server.sendCall(body).requireContent(t, 200, "{}")
 		})
 	}
+}
+
+func TestConsumerPassesTheQueueForSlots(t *testing.T) {
+	server, completeCall := startBlockedCall(t, Config{Admission: admission.Config{MaxSmallCalls: 1}}, "")
+	server.sendCall("{}", "X-Amz-Target", "DynamoDBStreams_20120810.GetRecords").requireContent(t, 200, "{}")
+	completeCall().requireContent(t, 200, "block")
 }
 
 func TestRequestTimeoutEndsTheContext(t *testing.T) {

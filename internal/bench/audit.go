@@ -26,6 +26,8 @@ type tableSummary struct {
 	Declined        digest.Digest // payments with an amount that no balance covers
 	ExpectedEntries [indexCount]digest.Digest
 	Entries         [indexCount]digest.Digest
+	// SampledCount counts the payments that were looked up in every index.
+	SampledCount int64
 }
 
 func (s *tableSummary) addItem(data *dataset, table tableID, item *image) {
@@ -50,6 +52,7 @@ func (s *tableSummary) merge(other *tableSummary) {
 		s.Items[table].Merge(&other.Items[table])
 	}
 	s.ItemBytes += other.ItemBytes
+	s.SampledCount += other.SampledCount
 	s.Balances.Merge(&other.Balances)
 	s.Declined.Merge(&other.Declined)
 	for index := range s.Entries {
@@ -75,36 +78,60 @@ func listScanSources() []scanSource {
 	return append(sources, scanSource{paymentsTable, noIndex}, scanSource{accountsTable, noIndex})
 }
 
-// scanSources summarizes this generator's segments of each source.
-func (g *generator) scanSources(ctx context.Context, sources ...scanSource) (*tableSummary, error) {
-	var (
-		mutex sync.Mutex // guards total
-		total tableSummary
-	)
+// summaryGroup merges the summaries of concurrent reads.
+type summaryGroup struct {
+	*errgroup.Group
+	mutex sync.Mutex // guards total
+	total tableSummary
+}
+
+func newSummaryGroup(ctx context.Context) (*summaryGroup, context.Context) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(scanConcurrency)
-	startPart := func(table tableID, read func() (*tableSummary, error)) {
-		group.Go(func() error {
-			summary, err := read()
-			if err != nil {
-				return fmt.Errorf("scan %s: %w", g.tableNames[table], err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			total.merge(summary)
-			return nil
-		})
+	return &summaryGroup{Group: group}, ctx
+}
+
+func (s *summaryGroup) startPart(tableName string, read func() (*tableSummary, error)) {
+	s.Go(func() error {
+		summary, err := read()
+		if err != nil {
+			return fmt.Errorf("scan %s: %w", tableName, err)
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.total.merge(summary)
+		return nil
+	})
+}
+
+// summarizeTables returns this generator's part of auditInput.After.
+func (g *generator) summarizeTables(ctx context.Context) (*tableSummary, error) {
+	if !g.config.ReuseHistory {
+		return g.scanSources(ctx, listScanSources()...)
 	}
+	accounts, err := g.scanSources(ctx, scanSource{accountsTable, noIndex})
+	if err != nil {
+		return nil, err
+	}
+	payments, err := g.readOwnPayments(ctx)
+	payments.merge(accounts)
+	return payments, err
+}
+
+// scanSources summarizes this generator's segments of each source.
+func (g *generator) scanSources(ctx context.Context, sources ...scanSource) (*tableSummary, error) {
+	group, ctx := newSummaryGroup(ctx)
 	bounds := g.listWindowBounds()
 	for _, source := range sources {
+		tableName := g.tableNames[source.table]
 		for segment := g.config.GeneratorIndex; segment < segmentsPerGenerator*g.config.GeneratorCount; segment += g.config.GeneratorCount {
-			startPart(source.table, func() (*tableSummary, error) { return g.scanSegment(ctx, source, segment) })
+			group.startPart(tableName, func() (*tableSummary, error) { return g.scanSegment(ctx, source, segment) })
 		}
 		for window := g.config.GeneratorIndex; source.index == statusIndex && window+1 < len(bounds); window += g.config.GeneratorCount {
-			startPart(source.table, func() (*tableSummary, error) { return g.querySettledWindow(ctx, bounds[window], bounds[window+1]) })
+			group.startPart(tableName, func() (*tableSummary, error) { return g.querySettledWindow(ctx, bounds[window], bounds[window+1]) })
 		}
 	}
-	return &total, group.Wait()
+	return &group.total, group.Wait()
 }
 
 func (g *generator) scanSegment(ctx context.Context, source scanSource, segment int) (*tableSummary, error) {
@@ -176,6 +203,9 @@ func (g *generator) auditTables(input *auditInput) {
 	g.compareDigests(CheckAppliedOnce, "payment items, against the acknowledged writes", paymentsTable, &expectedPayments, &after.Items[paymentsTable])
 	g.compareDigests(CheckDeclined, "items of declined payments", paymentsTable, &digest.Digest{}, &after.Declined)
 	for index, definition := range paymentIndexes {
+		if g.config.ReuseHistory && index != statusIndex {
+			continue // It was checked by sample.
+		}
 		g.compareDigests(CheckIndex, "entries of "+definition.name+", against the table", paymentsTable, &after.ExpectedEntries[index], &after.Entries[index])
 	}
 	// In an unbroken chain each old image cancels the previous new image, which leaves the final item.

@@ -1,6 +1,6 @@
 // Package bench runs the payment workloads against a cluster and checks every answer.
 //
-// It uses only the DynamoDB and DynamoDB Streams protocols. A run creates and
+// Apart from IngestHistory, it uses only the DynamoDB and DynamoDB Streams protocols. A run creates and
 // loads the tables (tables.go), sends calls in an open loop (driver.go, writes.go,
 // reads.go) while it consumes both streams (consumer.go, chain.go), then scans the
 // tables and indexes and compares them with what was acknowledged (audit.go).
@@ -32,15 +32,20 @@ const (
 	HotOrdinary       Workload = "hot-ordinary"
 	LargeItems        Workload = "large-items"
 	HighVarietyStatus Workload = "high-variety-status"
+	Writes            Workload = "writes"
+	PartiQLWrites     Workload = "partiql-writes"
 )
 
 // Workloads lists every payment workload.
-var Workloads = []Workload{Peak, Uniform, TokenOnly, HotAccount, HotProjected, HotOrdinary, LargeItems, HighVarietyStatus}
+var Workloads = []Workload{Peak, Uniform, TokenOnly, HotAccount, HotProjected, HotOrdinary, LargeItems, HighVarietyStatus, Writes, PartiQLWrites}
 
 // hasHotAccount reports whether every payment credits or debits one account.
 func (w Workload) hasHotAccount() bool {
 	return w == HotAccount || w == HotProjected || w == HotOrdinary
 }
+
+// hasReads reports whether the GetItem and Query calls of arrivalMix are sent.
+func (w Workload) hasReads() bool { return w != Writes && w != PartiQLWrites }
 
 // Step is a period of constant offered load.
 type Step struct {
@@ -61,15 +66,17 @@ func ParseStep(text string) (Step, error) {
 
 // Plan is the part of the configuration on which all generators of a run must agree.
 type Plan struct {
-	Workload       Workload
-	AccountCount   int64
-	HistoryCount   int64 // settled payments that are loaded first
-	Steps          []Step
-	Warmup         time.Duration // precedes Steps; checked but not measured
-	SettleDelay    time.Duration
-	Seed           uint64 // 0 selects a random seed
-	TablePrefix    string
-	ReuseAccounts  bool
+	Workload      Workload
+	AccountCount  int64
+	HistoryCount  int64 // settled payments that are loaded first
+	Steps         []Step
+	Warmup        time.Duration // precedes Steps; checked but not measured
+	SettleDelay   time.Duration
+	Seed          uint64 // 0 selects a random seed
+	TablePrefix   string
+	ReuseAccounts bool
+	// ReuseHistory keeps the payments table. The final checks then read only the run's own payments and a sample.
+	ReuseHistory   bool
 	Timeline       bool
 	GeneratorCount int
 }
@@ -126,6 +133,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("%.0f calls would exhaust the balances of %d accounts; raise --accounts", c.countOfferedCalls(), c.AccountCount)
 	case c.HistoryCount < 0 || c.HistoryCount > maxHistoryCount:
 		return fmt.Errorf("--history must be between 0 and %d, got %d", maxHistoryCount, c.HistoryCount)
+	case c.ReuseHistory && (c.HistoryCount == 0 || c.Workload == LargeItems || c.Workload == HighVarietyStatus):
+		return fmt.Errorf("a history that is ingested or reused needs --history, and a workload other than %s and %s", LargeItems, HighVarietyStatus)
 	case c.Warmup < 0 || c.SettleDelay < 0:
 		return errors.New("--warmup and --settle-delay must not be negative")
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:
@@ -138,6 +147,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--gates must be one-machine or many-machines, got %q", c.Gates)
 	}
 	return nil
+}
+
+func (p *Plan) listTableNames() [tableCount]string {
+	return [tableCount]string{p.TablePrefix + "-accounts", p.TablePrefix + "-payments"}
 }
 
 // listPeriods returns the warm-up, which is period 0, followed by the steps.

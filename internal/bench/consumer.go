@@ -174,16 +174,20 @@ func (s *shardState) prepareToConsume(table tableID, generatorIndex int) bool {
 // shardConsumer checks the records of one shard.
 type shardConsumer struct {
 	*generator
+	streamARN          string
 	shard              *shardState
 	record             streamRecord
 	lastSequenceNumber []byte
-	changes            digest.Digest
+	// overlapEnd, unless it is nil, is the last record that the start of a segment may repeat.
+	overlapEnd []byte
+	changes    digest.Digest
 }
 
 func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *shardState) (*digest.Digest, error) {
 	if shard.Iterator == "" {
 		var err error
-		if shard.Iterator, err = g.client.GetShardIterator(ctx, streamARN, shard.ID, "TRIM_HORIZON"); err != nil {
+		shard.Iterator, err = g.client.GetShardIterator(ctx, streamARN, shard.ID, "TRIM_HORIZON")
+		if err != nil {
 			return nil, err
 		}
 	} else {
@@ -192,12 +196,13 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 	}
 	caller := g.client.AcquireCaller()
 	defer caller.Release()
-	consumer := &shardConsumer{generator: g, shard: shard}
+	consumer := &shardConsumer{generator: g, streamARN: streamARN, shard: shard}
 	policy := wire.NewPersistentPolicy(g.config.AttemptTimeout)
 	// A large page is checked while the next is fetched, as a consumer with a backlog would do.
 	var pendingCheck errgroup.Group
 	defer func() { _ = pendingCheck.Wait() }() // Only another error leaves it running.
 	var largeBody []byte
+	largePageCount := 0
 	for iterator, previousStart := shard.Iterator, g.getRunTime(); ; {
 		// A read sees every acknowledged record, so an empty page after the last write is the end.
 		writesFinished, startedAt := g.writesFinished.Load(), g.getRunTime()
@@ -207,15 +212,27 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 		}
 		interval := startedAt - previousStart
 		iterator, previousStart = nextIterator, startedAt
-		if len(body) >= backlogResponseSize && nextIterator != "" {
-			g.recorder.getPeriod(startedAt).LargePages.Record(g.getRunTime() - startedAt)
+		if consumer.recordIfLarge(body, nextIterator, startedAt) {
+			largePageCount++
+			previousVersion, version := findLastVersion(largeBody), findLastVersion(body)
 			largeBody = append(largeBody[:0], body...)
 			pendingCheck.Go(func() error {
 				_, err := wire.DecodeRecords(largeBody, consumer.checkRecord)
 				return err
 			})
+			if largePageCount >= minLargePageCount && version > previousVersion {
+				largePageCount = 0
+				if err := pendingCheck.Wait(); err != nil {
+					return nil, err
+				}
+				iterator, err = consumer.consumeSegments(ctx, iterator, version, version-previousVersion)
+			}
+			if err != nil || iterator == "" {
+				return &consumer.changes, err
+			}
 			continue
 		}
+		largePageCount = 0
 		page, err := wire.DecodeRecords(body, consumer.checkRecord)
 		if err != nil || nextIterator == "" || writesFinished && page.RecordCount == 0 {
 			return &consumer.changes, err
@@ -225,6 +242,15 @@ func (g *generator) consumeShard(ctx context.Context, streamARN string, shard *s
 			time.Sleep(delay*3/4 + rand.N(delay/2+1))
 		}
 	}
+}
+
+// recordIfLarge reports whether a page is probably followed by more records, and then records its latency.
+func (c *shardConsumer) recordIfLarge(body []byte, nextIterator string, startedAt time.Duration) (isLarge bool) {
+	isLarge = len(body) >= backlogResponseSize && nextIterator != ""
+	if isLarge {
+		c.recorder.getPeriod(startedAt).LargePages.Record(c.getRunTime() - startedAt)
+	}
+	return isLarge
 }
 
 // choosePollDelay returns the pause after a call that took callDuration and
@@ -237,6 +263,10 @@ func choosePollDelay(responseSize int, interval, callDuration time.Duration) tim
 func (c *shardConsumer) checkRecord(decoder *wire.Decoder) {
 	record, table := &c.record, c.shard.checker.table
 	record.decode(decoder)
+	if c.overlapEnd != nil && compareSequenceNumbers(record.sequenceNumber, c.overlapEnd) <= 0 {
+		return
+	}
+	c.overlapEnd = nil
 	element := c.data.newElement(table, &record.newImage)
 	c.changes.Add(element, 1)
 	if record.oldImage.exists() {

@@ -38,6 +38,9 @@ func (r *Report) WriteFigures(output io.Writer) error {
 func (r *Report) WriteVerdict(output io.Writer) error {
 	writer := bufio.NewWriter(output)
 	fmt.Fprintf(writer, "Checked: %d accounts, %d payments, %.1f MB of items\n", r.Accounts, r.PaymentItems, float64(r.ItemBytes)/1e6)
+	if r.SampledPayments > 0 {
+		fmt.Fprintf(writer, "Those are the run's own payments. The history, and the indexes other than by_status, were checked for a sample of %d payments\n", r.SampledPayments)
+	}
 	writeViolations(writer, r.ViolationsByCheck)
 	fmt.Fprintf(writer, "Result: %.0f payments/s, %d violations, gates %s\n", r.PaymentsPerSecond, r.Violations, formatVerdict(r.GatesPassed))
 	return writer.Flush()

@@ -17,7 +17,8 @@ func (w *worker) sendRead(ctx context.Context, call *scheduledCall) {
 	var target committedPayment
 	if call.kind != callGetAccount {
 		var found bool
-		if target, found = w.ledger.sampleRecent(w.random); !found && call.kind != callOldestPending {
+		target, found = w.ledger.sampleRecent(w.random)
+		if !found && call.kind != callOldestPending {
 			call.kind = callGetAccount // There is no payment to read yet.
 		}
 	}
@@ -121,7 +122,8 @@ func (w *worker) fetchPage(ctx context.Context, call *scheduledCall, query index
 		`"},"ExpressionAttributeValues":{":key":{"S":"`)
 	body = wire.Append(append(body, key...), `"}},"ScanIndexForward":`, strconv.FormatBool(query.ascending), `,"Limit":`)
 	w.body = append(strconv.AppendInt(body, int64(query.limit), 10), '}')
-	if body, ok = w.fetchResponse(ctx, call, wire.Query); !ok {
+	body, ok = w.fetchResponse(ctx, call, wire.Query)
+	if !ok {
 		return false, false
 	}
 

@@ -96,7 +96,10 @@ func (m *measurements) iterateCommitStalls(start, end time.Duration) iter.Seq2[t
 		for millisecond := start.Milliseconds(); millisecond < end.Milliseconds(); millisecond++ {
 			if m.CommitBitmap[millisecond/64]>>(millisecond%64)&1 == 1 {
 				stall = 0
-			} else if stall += time.Millisecond; !yield(time.Duration(millisecond)*time.Millisecond, stall) {
+				continue
+			}
+			stall += time.Millisecond
+			if !yield(time.Duration(millisecond)*time.Millisecond, stall) {
 				return
 			}
 		}

@@ -45,7 +45,9 @@ type Report struct {
 	Accounts      int64     `json:"accounts"`
 	PaymentItems  int64     `json:"payment_items"`
 	ItemBytes     int64     `json:"item_bytes"` // without indexes, streams and replicas
-	GateProfile   string    `json:"gate_profile"`
+	// SampledPayments is set if the history was reused. PaymentItems and ItemBytes then omit it.
+	SampledPayments int64  `json:"sampled_payments,omitempty"`
+	GateProfile     string `json:"gate_profile"`
 	Figures
 	Steps             []Figures            `json:"steps"`
 	Violations        int64                `json:"violations"`
@@ -118,6 +120,7 @@ func (g *generator) buildReport(result *loadResult, violationsByCheck map[Check]
 		Accounts:          config.AccountCount,
 		PaymentItems:      after.Items[paymentsTable].Count(),
 		ItemBytes:         after.ItemBytes,
+		SampledPayments:   after.SampledCount,
 		GateProfile:       config.Gates,
 		ViolationsByCheck: violationsByCheck,
 		Timeline:          buildTimeline(&result.Measurements),

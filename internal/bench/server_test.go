@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
@@ -43,14 +44,18 @@ func (c *interceptedCall) forward() (status int, body string) {
 }
 
 // testServer is the real table service on an empty model store.
-type testServer struct{ handler *protocol.Handler }
+type testServer struct {
+	handler *protocol.Handler
+	store   kv.Store
+}
 
 // runWithServer runs test with a fake clock, so that the speed of the machine does not change the run.
 func runWithServer(t *testing.T, test func(*testing.T, *testServer)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		service := table.NewService(table.Config{Store: kvtest.NewModel().NewClients(1)[0]})
-		test(t, &testServer{protocol.NewHandler(service)})
+		store := kvtest.NewModel().NewClients(1)[0]
+		service := table.NewService(table.Config{Store: store})
+		test(t, &testServer{protocol.NewHandler(service), store})
 	})
 }
 

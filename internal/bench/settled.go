@@ -21,9 +21,13 @@ func (g *generator) listWindowBounds() (bounds []string) {
 	addBound := func(runTime time.Duration) {
 		bounds = append(bounds, strings.TrimSuffix(string(g.data.appendTimestamp(nil, runTime)), "Z"))
 	}
-	historyStep := 1 + g.config.HistoryCount/int64(historyWindowCount*g.config.GeneratorCount)
-	for number := -g.config.HistoryCount; number < 0; number += historyStep {
-		addBound(g.data.getHistoryTime(number))
+	if g.config.ReuseHistory {
+		addBound(0)
+	} else {
+		historyStep := 1 + g.config.HistoryCount/int64(historyWindowCount*g.config.GeneratorCount)
+		for number := -g.config.HistoryCount; number < 0; number += historyStep {
+			addBound(g.data.getHistoryTime(number))
+		}
 	}
 	for start, end := settledWindow, slices.Max(g.config.listPeriodEnds()); start <= end+settledWindow; start += settledWindow {
 		addBound(start)
@@ -55,12 +59,16 @@ func (g *generator) scanStatusSegment(ctx context.Context, prefix string) (*tabl
 // lastWindowEnd sorts after every timestamp.
 const lastWindowEnd = "~"
 
-func (g *generator) querySettledWindow(ctx context.Context, begin, end string) (*tableSummary, error) {
-	prefix := fmt.Sprintf(`{"TableName":%q,"IndexName":%q,"KeyConditionExpression":"#s = :s AND created_at BETWEEN :begin AND :end",`+
+// formatWindowQuery returns the body of a Query of the status index, without its final brace.
+func (g *generator) formatWindowQuery(status, begin, end string) string {
+	return fmt.Sprintf(`{"TableName":%q,"IndexName":%q,"KeyConditionExpression":"#s = :s AND created_at BETWEEN :begin AND :end",`+
 		`"ExpressionAttributeNames":{"#s":"status"},"ExpressionAttributeValues":{":s":{"S":%q},":begin":{"S":%q},":end":{"S":%q}}`,
-		g.tableNames[paymentsTable], paymentIndexes[statusIndex].name, statusSettled, begin, end)
+		g.tableNames[paymentsTable], paymentIndexes[statusIndex].name, status, begin, end)
+}
+
+func (g *generator) querySettledWindow(ctx context.Context, begin, end string) (*tableSummary, error) {
 	var summary tableSummary
-	return &summary, g.readPages(ctx, wire.Query, prefix, func(item *image) {
+	return &summary, g.readPages(ctx, wire.Query, g.formatWindowQuery(statusSettled, begin, end), func(item *image) {
 		summary.Entries[statusIndex].Add(g.data.newElement(paymentsTable, item), 1)
 	}, nil)
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -99,29 +100,39 @@ func (g *generator) createTables(ctx context.Context) error {
 			return err
 		}
 	}
-	peakRate := g.config.findPeakRate()
-	// The arguments are capacity units per callsPerMix calls; a transactional write costs two.
-	newWarmThroughput := func(readUnits, writeUnits float64) wire.Object {
-		return wire.Object{
-			"ReadUnitsPerSecond":  max(int64(peakRate*readUnits/callsPerMix), 12_000),
-			"WriteUnitsPerSecond": max(int64(peakRate*writeUnits/callsPerMix), 4_000),
+	if g.config.ReuseHistory {
+		if isComplete, err := g.hasHistory(ctx); !isComplete {
+			return cmp.Or(err, fmt.Errorf("--reuse-history: table %s has no complete history of %d payments for %d accounts; load it with --workload history",
+				g.tableNames[paymentsTable], g.config.HistoryCount, g.config.AccountCount))
 		}
+	} else if err := g.createPaymentsTable(ctx); err != nil {
+		return err
 	}
-	if !g.config.ReuseAccounts {
-		accounts := wire.NewTableDefinition(g.tableNames[accountsTable], "account_id")
-		accounts["WarmThroughput"] = newWarmThroughput(8, 12)
-		if g.config.Workload == HotProjected {
-			accounts["AttributeDefinitions"] = wire.DefineStringAttributes("account_id", "email")
-			accounts["GlobalSecondaryIndexes"] = []wire.Object{{
-				"IndexName": "by_email", "KeySchema": wire.NewKeySchema("email"),
-				"Projection": wire.Object{"ProjectionType": "ALL"}, "WarmThroughput": newWarmThroughput(0, 6),
-			}}
-		}
-		if err := g.client.RecreateTable(ctx, accounts); err != nil {
-			return err
-		}
+	if g.config.ReuseAccounts {
+		return nil
 	}
+	accounts := wire.NewTableDefinition(g.tableNames[accountsTable], "account_id")
+	accounts["WarmThroughput"] = g.newWarmThroughput(8, 12)
+	if g.config.Workload == HotProjected {
+		accounts["AttributeDefinitions"] = wire.DefineStringAttributes("account_id", "email")
+		accounts["GlobalSecondaryIndexes"] = []wire.Object{{
+			"IndexName": "by_email", "KeySchema": wire.NewKeySchema("email"),
+			"Projection": wire.Object{"ProjectionType": "ALL"}, "WarmThroughput": g.newWarmThroughput(0, 6),
+		}}
+	}
+	return g.client.RecreateTable(ctx, accounts)
+}
 
+// newWarmThroughput takes capacity units per callsPerMix calls; a transactional write costs two.
+func (g *generator) newWarmThroughput(readUnits, writeUnits float64) wire.Object {
+	peakRate := g.config.findPeakRate()
+	return wire.Object{
+		"ReadUnitsPerSecond":  max(int64(peakRate*readUnits/callsPerMix), 12_000),
+		"WriteUnitsPerSecond": max(int64(peakRate*writeUnits/callsPerMix), 4_000),
+	}
+}
+
+func (g *generator) createPaymentsTable(ctx context.Context) error {
 	var localIndexes, globalIndexes []wire.Object
 	for _, index := range paymentIndexes {
 		projection := wire.Object{"ProjectionType": "KEYS_ONLY"}
@@ -134,7 +145,7 @@ func (g *generator) createTables(ctx context.Context) error {
 		if index.local {
 			localIndexes = append(localIndexes, definition)
 		} else {
-			definition["WarmThroughput"] = newWarmThroughput(1, 6)
+			definition["WarmThroughput"] = g.newWarmThroughput(1, 6)
 			globalIndexes = append(globalIndexes, definition)
 		}
 	}
@@ -145,7 +156,7 @@ func (g *generator) createTables(ctx context.Context) error {
 	if g.config.HistoryCount == 0 {
 		payments["StreamSpecification"] = newStreamSpecification()
 	}
-	payments["WarmThroughput"] = newWarmThroughput(6, 12)
+	payments["WarmThroughput"] = g.newWarmThroughput(6, 12)
 	return g.client.RecreateTable(ctx, payments)
 }
 
@@ -156,8 +167,7 @@ func (g *generator) loadAccounts(ctx context.Context) (*tableSummary, error) {
 
 // loadItems writes this generator's share of the items with the indexes below count, and returns their summary.
 func (g *generator) loadItems(ctx context.Context, table tableID, count int64, appendItem func(buffer []byte, index int64) []byte) (*tableSummary, error) {
-	first := count * int64(g.config.GeneratorIndex) / int64(g.config.GeneratorCount)
-	end := count * int64(g.config.GeneratorIndex+1) / int64(g.config.GeneratorCount)
+	first, end := divideEvenly(count, g.config.GeneratorIndex, g.config.GeneratorCount)
 	bar := g.newProgressBar("Loading "+g.tableNames[table], end-first)
 
 	var (

@@ -50,8 +50,17 @@ func (g *generator) appendBalanceUpdate(body []byte, p *payment, account int64, 
 	return append(g.data.appendTimestamp(body, p.createdAt), `"}}}}`...)
 }
 
+func (w *worker) setPaymentHashes(p *payment, pendingItem []byte) {
+	w.item.decode(wire.NewDecoder(pendingItem))
+	p.pendingHash = w.item.hash
+	p.settledHash = w.data.computeSettledHash(p)
+}
+
 // buildPayRequest also sets the hashes of p.
 func (w *worker) buildPayRequest(p *payment) wire.Request {
+	if w.config.Workload == PartiQLWrites {
+		return w.buildPartiQLPayRequest(p)
+	}
 	putCondition, debitCondition := `,"ConditionExpression":"attribute_not_exists(payment_id)"`, `,"ConditionExpression":"balance >= :amount"`
 	if w.config.Workload == TokenOnly {
 		putCondition, debitCondition = "", ""
@@ -60,9 +69,7 @@ func (w *worker) buildPayRequest(p *payment) wire.Request {
 	body = wire.Append(body, `","TransactItems":[{"Put":{"TableName":"`, w.tableNames[paymentsTable], `"`, putCondition, `,"Item":`)
 	itemOffset := len(body)
 	body = w.data.appendPaymentItem(body, p)
-	w.item.decode(wire.NewDecoder(body[itemOffset:]))
-	p.pendingHash = w.item.hash
-	p.settledHash = w.data.computeSettledHash(p)
+	w.setPaymentHashes(p, body[itemOffset:])
 	body = w.appendBalanceUpdate(append(body, "}}"...), p, p.payer, "-", debitCondition)
 	body = w.appendBalanceUpdate(body, p, p.merchant, "+", "")
 	w.body = append(body, "]}"...)

@@ -42,6 +42,9 @@ type Location interface {
 	Write(ctx context.Context, name string, content []byte) error
 	// List returns the files whose names start with prefix, sorted by name.
 	List(ctx context.Context, prefix string) ([]File, error)
+	// ListRange is List for the names between after and before, both exclusive. An empty one is no bound.
+	// Some S3 servers list a/b before a-b, so it suits only trees in which no directory's name starts a sibling's.
+	ListRange(ctx context.Context, prefix, after, before string) ([]File, error)
 	// Delete removes a file, if it exists.
 	Delete(ctx context.Context, name string) error
 	// String returns the URL, which holds no secret.
@@ -63,7 +66,7 @@ func Open(ctx context.Context, locationURL string) (Location, error) {
 		case parsed.User != nil:
 			return nil, errors.New("the URL must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 		case parsed.Scheme == "s3":
-			return openS3(ctx, parsed)
+			return openS3(ctx, parsed, stallTimeout)
 		case parsed.Scheme != "file" || parsed.Host != "" || parsed.RawQuery != "":
 			return nil, fmt.Errorf("%q is not a directory, a file:///DIRECTORY URL or an s3://BUCKET/PREFIX URL", locationURL)
 		}
@@ -136,3 +139,5 @@ func describeError(location Location, name string, err error) error {
 func sortFiles(files []File) {
 	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Name, b.Name) })
 }
+
+func isBelowBound(name, before string) bool { return before == "" || name < before }

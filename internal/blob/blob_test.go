@@ -3,6 +3,7 @@ package blob_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,16 +12,21 @@ import (
 	"github.com/beacon-ledger/lamina/internal/blob/blobtest"
 )
 
-func TestDirectory(t *testing.T) { checkLocation(t, "file://"+t.TempDir()+"/new") }
+func TestDirectory(t *testing.T) { checkLocation(t, openLocation(t, "file://"+t.TempDir()+"/new")) }
 
-func TestS3(t *testing.T) { checkLocation(t, blobtest.StartS3(t)) }
+func TestS3(t *testing.T) { checkLocation(t, openLocation(t, blobtest.StartS3(t))) }
 
-func checkLocation(t *testing.T, locationURL string) {
-	ctx := t.Context()
-	location, err := blob.Open(ctx, locationURL)
+func openLocation(t *testing.T, locationURL string) blob.Location {
+	t.Helper()
+	location, err := blob.Open(t.Context(), locationURL)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return location
+}
+
+func checkLocation(t *testing.T, location blob.Location) {
+	ctx := t.Context()
 	checkList := func(prefix string, expected ...blob.File) {
 		t.Helper()
 		if actual, err := location.List(ctx, prefix); err != nil || !slices.Equal(actual, expected) {
@@ -34,6 +40,11 @@ func checkLocation(t *testing.T, locationURL string) {
 		}
 	}
 	checkList("a/b", blob.File{Name: "a/b-1", Size: 10}, blob.File{Name: "a/b/c", Size: 10})
+	for bounds, expected := range map[[2]string]string{{"a/a", ""}: "[{a/b-1 10} {a/b/c 10} {a/x 10}]", {"a/c", ""}: "[{a/x 10}]", {"", "a/b/c"}: "[{a/b-1 10}]", {"a/b/b", "a/x"}: "[{a/b/c 10}]"} {
+		if actual, err := location.ListRange(ctx, "a/", bounds[0], bounds[1]); err != nil || fmt.Sprint(actual) != expected {
+			t.Errorf("ListRange between %q returned %v, %v; expected %s", bounds, actual, err, expected)
+		}
+	}
 	for _, c := range []struct {
 		offset, length int64
 		expected       string
@@ -89,6 +100,58 @@ func TestBucketErrorsOmitCredentials(t *testing.T) {
 	for _, definition := range []string{"s3://key:secret@bucket", "s3://key:secret@bucket?region=local", "exports=s3://key:secret@bucket"} {
 		if _, err := blob.OpenBuckets(t.Context(), []string{definition}); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("OpenBuckets(%q) returned %v, expected an error without the secret", definition, err)
+		}
+	}
+}
+
+func openBucket(t *testing.T, locationURL string) blob.Buckets {
+	t.Helper()
+	buckets, err := blob.OpenBuckets(t.Context(), []string{"files=" + locationURL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return buckets
+}
+
+func TestDirectoryBucket(t *testing.T) {
+	checkLocation(t, openBucket(t, t.TempDir()+"/new/bucket")["files"])
+}
+
+func TestBucketFollowsNoLinkOutOfItsDirectory(t *testing.T) {
+	ctx, directory, outside := t.Context(), t.TempDir(), t.TempDir()
+	if err := errors.Join(os.WriteFile(outside+"/secret", []byte("secret"), 0o600), os.Symlink(outside, directory+"/linked"), os.Symlink(outside+"/secret", directory+"/file")); err != nil {
+		t.Fatal(err)
+	}
+	location := openBucket(t, directory)["files"]
+	for _, name := range []string{"file", "linked/secret"} {
+		content, readError := blob.Read(ctx, location, name, 0, 0)
+		if files, listError := location.List(ctx, name); readError == nil || listError == nil {
+			t.Errorf("%s has the content %q and the listing %v, expected two errors", name, content, files)
+		}
+	}
+	for _, err := range []error{location.Write(ctx, "linked/new", nil), location.Write(ctx, "linked/export/new", nil), location.Delete(ctx, "linked/secret")} {
+		if entries, _ := os.ReadDir(outside); err == nil || len(entries) != 1 {
+			t.Errorf("a change through the link returned %v and left %v", err, entries)
+		}
+	}
+}
+
+func TestBucketsMustNotOverlapAnotherLocation(t *testing.T) {
+	blobtest.SetEnvironment(t)
+	directory, link := t.TempDir(), t.TempDir()+"/link"
+	if err := os.Symlink(directory, link); err != nil {
+		t.Fatal(err)
+	}
+	const endpoint = "?endpoint=http://127.0.0.1:1" // It is never contacted.
+	for _, c := range []struct {
+		bucket, other string
+		overlaps      bool
+	}{
+		{directory, directory + "/backup", true}, {directory + "/backup/exports", link + "/backup", true}, {directory + "/a", directory + "/ab", false},
+		{"s3://b" + endpoint, "s3://b/backup" + endpoint, true}, {"s3://b/a" + endpoint, "s3://b/ab" + endpoint, false},
+	} {
+		if err := openBucket(t, c.bucket).CheckDisjoint(openLocation(t, c.other)); (err != nil) != c.overlaps {
+			t.Errorf("bucket %s beside %s: error %v", c.bucket, c.other, err)
 		}
 	}
 }

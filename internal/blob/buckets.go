@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 )
 
@@ -26,6 +27,9 @@ func OpenBuckets(ctx context.Context, definitions []string) (Buckets, error) {
 		if err != nil {
 			return nil, fmt.Errorf("bucket %q: %w", name, err)
 		}
+		if opened, isDirectory := location.(*directory); isDirectory {
+			opened.fs = confinedFS{opened.fs, opened.root}
+		}
 		buckets[name] = location
 	}
 	return buckets, nil
@@ -37,4 +41,33 @@ func (b Buckets) Resolve(name string) (Location, error) {
 		return nil, fmt.Errorf("S3Bucket %.255q is not configured; the operator defines it with --bucket NAME=URL on every API node", name)
 	}
 	return b[name], nil
+}
+
+// CheckDisjoint fails if a bucket contains other, or is inside it.
+func (b Buckets) CheckDisjoint(other Location) error {
+	otherPrefix := resolvePrefix(other)
+	for name, location := range b {
+		if prefix := resolvePrefix(location); strings.HasPrefix(prefix, otherPrefix) || strings.HasPrefix(otherPrefix, prefix) {
+			return fmt.Errorf("bucket %q at %s overlaps %s, which its callers could then read or damage; give them separate directories or prefixes", name, location, other)
+		}
+	}
+	return nil
+}
+
+// resolvePrefix returns the URL of location, with a final slash and without symbolic links.
+func resolvePrefix(location Location) string {
+	name := location.String()
+	if _, isDirectory := location.(*directory); isDirectory {
+		name = resolveLinks(name)
+	}
+	return strings.TrimSuffix(name, "/") + "/"
+}
+
+// resolveLinks is filepath.EvalSymlinks for an absolute path whose end need not exist yet.
+func resolveLinks(name string) string {
+	resolved, err := filepath.EvalSymlinks(name)
+	if parent := filepath.Dir(name); err != nil && parent != name {
+		return filepath.Join(resolveLinks(parent), filepath.Base(name))
+	}
+	return resolved
 }

@@ -88,17 +88,21 @@ func (d *directory) Delete(ctx context.Context, name string) error {
 }
 
 func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
+	return d.ListRange(ctx, prefix, "", "")
+}
+
+func (d *directory) ListRange(ctx context.Context, prefix, after, before string) ([]File, error) {
 	if err := CheckPrefix(prefix); err != nil {
 		return nil, err
 	}
 	parent, _ := path.Split(prefix)
-	files, err := d.appendFiles(ctx, nil, parent, prefix)
+	files, err := d.appendFiles(ctx, nil, parent, prefix, after, before)
 	sortFiles(files)
 	return files, describeError(d, prefix+"*", err)
 }
 
-// appendFiles appends the files with prefix under parent, which is empty or ends with a slash.
-func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix string) ([]File, error) {
+// appendFiles appends ListRange's files under parent, which is empty or ends with a slash.
+func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix, after, before string) ([]File, error) {
 	baseNames, err := d.fs.List(d.fs.PathJoin(d.root, parent))
 	if isAbsent(err) {
 		return files, nil
@@ -108,7 +112,8 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 	}
 	for _, baseName := range baseNames {
 		name := parent + baseName
-		if !strings.HasPrefix(name, prefix) || strings.HasSuffix(name, temporarySuffix) {
+		// As a directory, name has the files from name+"/" to name+"0".
+		if name+"0" <= after || !isBelowBound(name, before) || !strings.HasPrefix(name, prefix) || strings.HasSuffix(name, temporarySuffix) {
 			continue
 		}
 		information, err := d.fs.Stat(d.fs.PathJoin(d.root, name))
@@ -117,8 +122,8 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 			continue
 		case err != nil:
 		case information.IsDir():
-			files, err = d.appendFiles(ctx, files, name+"/", prefix)
-		default:
+			files, err = d.appendFiles(ctx, files, name+"/", prefix, after, before)
+		case name > after:
 			files = append(files, File{name, information.Size()})
 		}
 		if err != nil {

@@ -44,7 +44,8 @@ func replaceFile(fs vfs.FS, path, temporaryPath string, content []byte, prepare 
 	if err != nil {
 		return err
 	}
-	if err = prepare(temporaryPath); err == nil {
+	err = prepare(temporaryPath)
+	if err == nil {
 		_, err = file.Write(content)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

@@ -2,31 +2,18 @@ package expr
 
 import (
 	"strings"
-	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/parsecache"
 )
 
-const (
-	maxExpressionBytes = 4096
-
-	// maxCacheKeyBytes bounds the sum of the key lengths, and so the cache's
-	// memory: a template takes at most about 100 times the bytes of its text.
-	maxCacheKeyBytes = 512 << 10
-)
+const maxExpressionBytes = 4096
 
 // Cache holds parsed expressions. It is bounded and safe for concurrent use.
-//
-// An application has a small, fixed set of expressions, so the cache is emptied
-// when it is full, and a hit has no recency list to update.
-type Cache struct {
-	mutex     sync.RWMutex
-	templates map[string]*template
-	keyBytes  int // The sum of the key lengths in templates.
-}
+type Cache struct{ templates parsecache.Cache[template] }
 
 // NewCache returns an empty cache.
-func NewCache() *Cache { return &Cache{templates: map[string]*template{}} }
+func NewCache() *Cache { return new(Cache) }
 
 // OversizedMessage ends the error for an expression longer than maxExpressionBytes.
 const OversizedMessage = "Expression size has exceeded the maximum allowed size;"
@@ -37,9 +24,7 @@ func (c *Cache) getTemplate(parameter kind, text string, names item.Item, uses p
 		return nil, item.ValidationErrorf(OversizedMessage)
 	}
 	key := appendCacheKey(make([]byte, 0, 256), parameter, text, names, uses)
-	c.mutex.RLock()
-	parsed := c.templates[string(key)]
-	c.mutex.RUnlock()
+	parsed := c.templates.Get(key)
 	if parsed != nil {
 		return parsed, nil
 	}
@@ -50,24 +35,10 @@ func (c *Cache) getTemplate(parameter kind, text string, names item.Item, uses p
 		ownedNames[strings.Clone(name.Name)] = strings.Clone(name.Value.Text())
 	}
 	parsed, err := parseTemplate(parameter, strings.Clone(text), ownedNames)
-	if err == nil && len(key) <= maxCacheKeyBytes/32 {
-		c.putTemplate(string(key), parsed)
+	if err == nil {
+		c.templates.Put(key, parsed)
 	}
 	return parsed, err
-}
-
-func (c *Cache) putTemplate(key string, parsed *template) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.templates[key] != nil {
-		return
-	}
-	if c.keyBytes+len(key) > maxCacheKeyBytes {
-		clear(c.templates)
-		c.keyBytes = 0
-	}
-	c.templates[key] = parsed
-	c.keyBytes += len(key)
 }
 
 // appendCacheKey appends the text and the attribute names that its placeholders

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/parsecache"
 )
 
 func TestCacheSeparatesNamesAndValuesAndStaysBounded(t *testing.T) {
@@ -27,12 +28,9 @@ func TestCacheSeparatesNamesAndValuesAndStaysBounded(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	keyBytes := 0
-	for key := range cache.templates {
-		keyBytes += len(key)
-	}
-	if keyBytes == 0 || keyBytes > maxCacheKeyBytes {
-		t.Errorf("the cache holds %d key bytes, expected 1 to %d", keyBytes, maxCacheKeyBytes)
+	keyBytes := cache.templates.CountKeyBytes()
+	if keyBytes == 0 || keyBytes > parsecache.MaxBytes {
+		t.Errorf("the cache holds %d key bytes, expected 1 to %d", keyBytes, parsecache.MaxBytes)
 	}
 }
 

@@ -32,7 +32,8 @@ func (t KeyTerm) IsLastMatch(value item.Value, isDescending bool) bool {
 func appendKeyTerms(terms []KeyTerm, n *node, values []item.Value) (_ []KeyTerm, err error) {
 	if n.operator == opAnd {
 		for _, operand := range n.operands {
-			if terms, err = appendKeyTerms(terms, operand, values); err != nil {
+			terms, err = appendKeyTerms(terms, operand, values)
+			if err != nil {
 				return nil, err
 			}
 		}

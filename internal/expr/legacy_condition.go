@@ -55,7 +55,8 @@ func parseConditionalOperator(text string, conditionCount int) (Operator, error)
 func (b *treeBuilder) buildExpected(entries []ExpectedValue, connective Operator) (err error) {
 	conditions := make([]LegacyCondition, len(entries))
 	for i, entry := range entries {
-		if conditions[i], err = entry.toCondition(); err != nil {
+		conditions[i], err = entry.toCondition()
+		if err != nil {
 			return err
 		}
 	}

@@ -240,7 +240,8 @@ func (p *parser) parseName() string {
 	name := p.current.text
 	switch {
 	case p.current.kind == tokenName:
-		if name = p.names[name]; name == "" {
+		name = p.names[name]
+		if name == "" {
 			p.reportErrorf("An expression attribute name used in the document path is not defined; attribute name: %s", p.current.text)
 		}
 	case p.current.kind != tokenWord || isKeyword(name):

@@ -35,7 +35,8 @@ func (t *pathTree) projectAttributes(attributes item.Item) item.Item {
 	}
 	for _, child := range children {
 		value, _ := attributes.Get(child.name)
-		if value = child.projectValue(value); !value.IsMissing() {
+		value = child.projectValue(value)
+		if !value.IsMissing() {
 			projected = append(projected, item.Attribute{Name: child.name, Value: value})
 		}
 	}

@@ -36,19 +36,6 @@ func (u *Update) isAccumulation(action *node) bool {
 	}
 }
 
-// WritesPastListEnd reports whether the update, whose result is updated, wrote to a list index
-// that updated still lacks. The element was appended at a lower index, so a repetition appends again.
-func (u *Update) WritesPastListEnd(updated item.Item) bool {
-	if u == nil {
-		return false
-	}
-	var lookup item.Lookup
-	return slices.ContainsFunc(u.template.targets.appendLeaves(nil), func(action *node) bool {
-		isElementWrite := (action.operator == opSet || action.operator == opAdd) && action.path[len(action.path)-1].isIndex()
-		return isElementWrite && action.path.getValue(updated, &lookup).IsMissing()
-	})
-}
-
 // findOverlap returns the subtree of the paths that contain p or lie within it, or nil.
 func (t *pathTree) findOverlap(p path) *pathTree {
 	for _, next := range p {

@@ -1,7 +1,9 @@
 package expr
 
 import (
+	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 )
@@ -46,7 +48,7 @@ type Path []Step
 func (p Path) toSteps() path {
 	var steps path
 	for _, next := range p {
-		steps = append(steps, step{name: next.Name, index: next.Index})
+		steps = append(steps, step{name: strings.Clone(next.Name), index: next.Index}) // A template may outlive the request.
 	}
 	return steps
 }
@@ -82,10 +84,22 @@ func (t *Term) RefersTo(name string) bool {
 	return (t.Path != nil && t.Path[0].Name == name) || slices.ContainsFunc(t.Operands, func(operand *Term) bool { return operand.RefersTo(name) })
 }
 
+// CountTerms returns the number of terms in t, itself included.
+func (t *Term) CountTerms() int {
+	count := 1
+	for _, operand := range t.Operands {
+		count += operand.CountTerms()
+	}
+	return count
+}
+
 // ToKeyTerm returns t as a comparison of one top-level attribute with constants.
 func (t *Term) ToKeyTerm() (term KeyTerm, ok bool) {
 	if !t.Operator.isKeyOperator() {
 		return term, false
+	}
+	if len(t.Operands) == 2 && len(t.Operands[0].Path) == 1 && t.Operands[1].Operator == Constant {
+		return KeyTerm{Name: t.Operands[0].Path[0].Name, Operator: t.Operator, Value: t.Operands[1].Value}, true
 	}
 	var builder treeBuilder
 	root := builder.addTerm(t)
@@ -94,24 +108,57 @@ func (t *Term) ToKeyTerm() (term KeyTerm, ok bool) {
 }
 
 // CompileCondition returns the conjunction of terms, or nil if there is none.
-func CompileCondition(terms ...*Term) (*Condition, error) {
+func (c *Cache) CompileCondition(terms ...*Term) (*Condition, error) {
 	if len(terms) == 0 {
 		return nil, nil
 	}
-	var builder treeBuilder
-	builder.result.condition = builder.addTerm(NewTerm(And, terms...))
-	return &Condition{&builder.result, builder.values}, builder.finishTree()
+	compiled, values, err := c.compileTerms(And, terms)
+	return &Condition{compiled, values}, err
 }
 
 // CompileUpdate returns the update that consists of actions.
-func CompileUpdate(actions []*Term) (*Update, error) {
+func (c *Cache) CompileUpdate(actions []*Term) (*Update, error) {
+	compiled, values, err := c.compileTerms(Set, actions)
+	return &Update{compiled, values}, err
+}
+
+// termKeyPrefix starts the cache key of terms. No kind has this value.
+const termKeyPrefix = 0xff
+
+// compileTerms returns the template of conjuncts, if connective is And, or else of update actions.
+func (c *Cache) compileTerms(connective Operator, terms []*Term) (*template, []item.Value, error) {
+	key, values := appendShapes(append(make([]byte, 0, 512), termKeyPrefix, byte(connective)), nil, terms)
+	if cached := c.templates.Get(key); cached != nil {
+		return cached, values, cached.checkTerms(values)
+	}
 	var builder treeBuilder
-	for _, action := range actions {
-		if err := builder.result.targets.insertLeaf(builder.addTerm(action)); err != nil {
-			return nil, err
+	if connective == And {
+		builder.result.condition = builder.addTerm(NewTerm(And, terms...))
+	} else {
+		for _, action := range terms {
+			if err := builder.result.targets.insertLeaf(builder.addTerm(action)); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
-	return &Update{&builder.result, builder.values}, builder.finishTree()
+	err := builder.finishTree()
+	holdsValues := slices.ContainsFunc(builder.result.bindOrder, func(n *node) bool { return n.candidates != nil })
+	if err == nil && !holdsValues {
+		builder.values = nil // The template keeps builder alive.
+		c.templates.Put(key, &builder.result)
+	}
+	return &builder.result, values, err
+}
+
+// appendShapes appends terms to key, but their values to values, in the order of addTerm.
+func appendShapes(key []byte, values []item.Value, terms []*Term) ([]byte, []item.Value) {
+	for _, term := range terms {
+		if term.Operator == Constant {
+			values = append(values, term.Value)
+		}
+		key, values = appendShapes(term.appendNode(key), values, term.Operands)
+	}
+	return key, values
 }
 
 // CompileProjection returns the projection onto paths.
@@ -147,13 +194,40 @@ func (b *treeBuilder) addTerm(term *Term) *node {
 	return n
 }
 
-// finishTree checks the types of the operands of all added terms.
 func (b *treeBuilder) finishTree() error {
-	for _, n := range b.result.bindOrder {
-		if err := n.checkOperands(b.values); err != nil {
+	b.result.analyzeTree()
+	return b.result.checkTerms(b.values)
+}
+
+// checkTerms checks the types of the operands in a template that was built from terms.
+func (t *template) checkTerms(values []item.Value) error {
+	for _, n := range t.bindOrder {
+		if err := n.checkOperands(values); err != nil {
 			return err
 		}
 	}
-	b.result.analyzeTree()
 	return nil
+}
+
+// AppendCanonical appends bytes that identify t's meaning to dst.
+// Stored format: they are part of fingerprints.
+func (t *Term) AppendCanonical(dst []byte) []byte {
+	dst = t.appendNode(dst)
+	if t.Operator == Constant {
+		return item.AppendValue(dst, t.Value)
+	}
+	for _, operand := range t.Operands {
+		dst = operand.AppendCanonical(dst)
+	}
+	return dst
+}
+
+// appendNode appends t without its value and operands.
+func (t *Term) appendNode(dst []byte) []byte {
+	dst = item.AppendName(dst, t.Operator.String())
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(t.Operands))), uint64(len(t.Path)))
+	for _, next := range t.Path {
+		dst = binary.AppendUvarint(item.AppendName(dst, next.Name), uint64(next.Index))
+	}
+	return dst
 }

@@ -241,7 +241,8 @@ func (e *updateEvaluation) evaluateListAppend(n *node) (item.Value, error) {
 func (e *updateEvaluation) appendListOperands(lists []item.Value, n *node) (_ []item.Value, err error) {
 	switch {
 	case n.operator == opListAppend:
-		if lists, err = e.appendListOperands(lists, n.operands[0]); err != nil {
+		lists, err = e.appendListOperands(lists, n.operands[0])
+		if err != nil {
 			return nil, err
 		}
 		return e.appendListOperands(lists, n.operands[1])

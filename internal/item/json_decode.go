@@ -43,7 +43,8 @@ func (d *JSONDecoder) decodeObject(input *jx.Decoder, level int) (Item, error) {
 	}
 	d.resetState()
 	attributes, err := d.readAttributes(input, level)
-	if err = d.selectError(err); err != nil {
+	err = d.selectError(err)
+	if err != nil {
 		return nil, err
 	}
 	return append(make(Item, 0, len(attributes)), attributes...), nil
@@ -53,7 +54,8 @@ func (d *JSONDecoder) decodeObject(input *jx.Decoder, level int) (Item, error) {
 func (d *JSONDecoder) DecodeValue(input *jx.Decoder) (Value, error) {
 	d.resetState()
 	value, err := d.readValue(input, 1)
-	if err = d.selectError(err); err != nil {
+	err = d.selectError(err)
+	if err != nil {
 		return Value{}, err
 	}
 	return value, nil

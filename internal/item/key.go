@@ -66,7 +66,8 @@ func unescapeKey(escaped []byte) ([]byte, error) {
 	for i := 0; i < len(escaped); i++ {
 		character := escaped[i]
 		if character == keyEscape {
-			if i++; i == len(escaped) || escaped[i]-1 > keyEscape {
+			i++
+			if i == len(escaped) || escaped[i]-1 > keyEscape {
 				return nil, corruption.ErrCorrupt
 			}
 			character = escaped[i] - 1

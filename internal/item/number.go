@@ -158,7 +158,8 @@ func (d *decimal) setScaled(coefficient int64, exponent int) {
 		return
 	}
 	magnitude := uint64(coefficient)
-	if d.negative = coefficient < 0; d.negative {
+	d.negative = coefficient < 0
+	if d.negative {
 		magnitude = -magnitude
 	}
 	d.digitCount = len(strconv.AppendUint(d.digits[:0], magnitude, 10))

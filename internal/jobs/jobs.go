@@ -4,12 +4,17 @@
 // that claims it works from the stored state, and saves progress in transactions
 // that commit only while it is the owner. A former owner may still be running, so
 // every other effect of a job must be safe to repeat.
+//
+// A job that saves no progress is not retried for ever; see Config.Fail.
 package jobs
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -18,10 +23,9 @@ import (
 )
 
 const (
-	// leaseDuration is in store time, so it does not depend on the nodes' clocks.
-	leaseDuration   = 4 * time.Second
-	renewalInterval = time.Second
-	overloadDelay   = 100 * time.Millisecond
+	defaultLeaseDuration = 4 * time.Second
+	renewalsPerLease     = 4
+	overloadDelay        = 100 * time.Millisecond
 )
 
 // ErrLeaseLost means that another node has the job, or that it was deleted.
@@ -33,6 +37,25 @@ type row[State any] struct {
 	// Owner is a random id of the claim, which lasts until the store time LeaseEnd.
 	Owner    uint64        `json:",omitempty"`
 	LeaseEnd time.Duration `json:",omitempty"`
+	// UnreleasedOwners has the former owners, since the last progress, that have not released
+	// their claims. A node that lives releases even a lease that it has lost, so theirs crashed.
+	UnreleasedOwners []uint64 `json:",omitempty"`
+	// FailingSince is the store time of the first failure since the last progress, or 0.
+	FailingSince time.Duration `json:",omitempty"`
+}
+
+// plainRow is a row without its UnmarshalJSON.
+type plainRow[State any] row[State]
+
+// UnmarshalJSON also reads the maintenance jobs of releases 0.1.0 and 0.2.0, which have
+// the members of the state beside those of the lease.
+func (r *row[State]) UnmarshalJSON(encoded []byte) error {
+	var members struct{ State json.RawMessage }
+	err := errors.Join(json.Unmarshal(encoded, &members), json.Unmarshal(encoded, (*plainRow[State])(r)))
+	if err != nil || members.State != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, &r.State)
 }
 
 // Add queues a job under key, which must start with the prefix of a Pool[State].
@@ -50,6 +73,16 @@ func Read[State any](ctx context.Context, transaction *kv.Transaction, key []byt
 	return &stored.State, stored.LeaseEnd, nil
 }
 
+// List returns the states of the jobs whose keys start with prefix, in key order.
+func List[State any](ctx context.Context, transaction *kv.Transaction, prefix []byte) ([]State, error) {
+	rows, err := catalog.ReadValues[row[State]](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(prefix)})
+	states := make([]State, len(rows))
+	for i, stored := range rows {
+		states[i] = stored.State
+	}
+	return states, err
+}
+
 // IsAnyQueued reports whether a job has a key that starts with prefix.
 func IsAnyQueued(ctx context.Context, transaction *kv.Transaction, prefix []byte) (bool, error) {
 	result, err := transaction.GetRange(ctx, kv.RangeRead{Range: kv.PrefixRange(prefix), RowLimit: 1})
@@ -61,8 +94,11 @@ type Claim[State any] struct {
 	Key []byte
 	// State is the last one saved.
 	State State
-	store kv.Store
-	owner uint64
+	// IsFailing means that a run has failed since State was saved.
+	IsFailing     bool
+	store         kv.Store
+	owner         uint64
+	leaseDuration time.Duration
 }
 
 // update lets change modify the stored row, if c still owns it.
@@ -83,7 +119,8 @@ func (c *Claim[State]) update(ctx context.Context, change func(*kv.Transaction, 
 // several times. After an error the job must return, since the outcome may be unknown.
 func (c *Claim[State]) Save(ctx context.Context, state State, body func(*kv.Transaction) error) error {
 	return c.Change(ctx, func(transaction *kv.Transaction, stored *State) error {
-		if *stored = state; body == nil {
+		*stored = state
+		if body == nil {
 			return nil
 		}
 		return body(transaction)
@@ -97,11 +134,11 @@ func (c *Claim[State]) Change(ctx context.Context, body func(*kv.Transaction, *S
 		if err := body(transaction, &stored.State); err != nil {
 			return err
 		}
-		changed = stored.State
+		changed, stored.UnreleasedOwners, stored.FailingSince = stored.State, nil, 0
 		return catalog.WriteValue(transaction, c.Key, stored)
 	})
 	if err == nil {
-		c.State = changed
+		c.State, c.IsFailing = changed, false
 	}
 	return err
 }
@@ -116,9 +153,14 @@ func (c *Claim[State]) CheckExists(ctx context.Context, transaction *kv.Transact
 	return err
 }
 
+// Commit runs body, whose writes commit only if c still owns the job. It saves no progress.
+func (c *Claim[State]) Commit(ctx context.Context, body func(*kv.Transaction) error) error {
+	return c.update(ctx, func(transaction *kv.Transaction, _ *row[State]) error { return body(transaction) })
+}
+
 // Confirm fails unless c still owns the job. The rows that only an owner deletes were then intact until now.
 func (c *Claim[State]) Confirm(ctx context.Context) error {
-	return c.update(ctx, func(*kv.Transaction, *row[State]) error { return nil })
+	return c.Commit(ctx, func(*kv.Transaction) error { return nil })
 }
 
 // Finish deletes the job, atomically with the writes of body, which may run several times.
@@ -129,10 +171,44 @@ func (c *Claim[State]) Finish(ctx context.Context, body func(*kv.Transaction) er
 	})
 }
 
-// setLease ends the lease after duration.
-func (c *Claim[State]) setLease(ctx context.Context, duration time.Duration) error {
-	return c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
-		stored.LeaseEnd = transaction.At.StoreTime + duration
+// renewLease returns when ctx ends or the lease is lost. It retries other failures.
+func (c *Claim[State]) renewLease(ctx context.Context) {
+	for wait.Sleep(ctx, c.leaseDuration/renewalsPerLease) {
+		err := c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+			stored.LeaseEnd = transaction.At.StoreTime + c.leaseDuration
+			return catalog.WriteValue(transaction, c.Key, stored)
+		})
+		if errors.Is(err, ErrLeaseLost) {
+			return
+		}
+	}
+}
+
+// recordFailure returns the store time for which the job has failed without progress.
+func (c *Claim[State]) recordFailure(ctx context.Context) (duration time.Duration, err error) {
+	err = c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+		stored.FailingSince = cmp.Or(stored.FailingSince, transaction.At.StoreTime)
+		duration = transaction.At.StoreTime - stored.FailingSince
+		return catalog.WriteValue(transaction, c.Key, stored)
+	})
+	return duration, err
+}
+
+// release records that the node has outlived c. If c still owns the job, any node may claim it after delay.
+func (c *Claim[State]) release(ctx context.Context, delay time.Duration) error {
+	return RunTransaction(ctx, c.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		stored, err := catalog.ReadValue[row[State]](ctx, transaction, c.Key)
+		if stored == nil {
+			return err
+		}
+		switch index := slices.Index(stored.UnreleasedOwners, c.owner); {
+		case stored.Owner == c.owner:
+			stored.Owner, stored.LeaseEnd = 0, transaction.At.StoreTime+delay
+		case index >= 0:
+			stored.UnreleasedOwners = slices.Delete(stored.UnreleasedOwners, index, index+1)
+		default:
+			return nil
+		}
 		return catalog.WriteValue(transaction, c.Key, stored)
 	})
 }
@@ -142,6 +218,16 @@ func RunTransaction(ctx context.Context, store kv.Store, priority kv.Priority, b
 	for {
 		err := kv.RunTransaction(ctx, store, priority, body)
 		if !errors.Is(err, kv.ErrOverloaded) || !wait.Sleep(ctx, overloadDelay+rand.N(overloadDelay)) {
+			return err
+		}
+	}
+}
+
+// RunIdempotentTransaction is RunTransaction for a body that may also run again after an unknown outcome.
+func RunIdempotentTransaction(ctx context.Context, store kv.Store, priority kv.Priority, body func(*kv.Transaction) error) error {
+	for {
+		err := RunTransaction(ctx, store, priority, body)
+		if !errors.Is(err, kv.ErrUnknownOutcome) || ctx.Err() != nil {
 			return err
 		}
 	}

@@ -1,14 +1,18 @@
 package jobs
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -22,7 +26,14 @@ const (
 	// A job that has failed is available again after retryDelay.
 	retryDelay     = time.Second
 	releaseTimeout = 500 * time.Millisecond
+
+	// The limits of a job that saves no progress; see Config.Fail.
+	maxCrashCount      = 5
+	maxFailureDuration = 5 * time.Minute
 )
+
+// ErrTooManyCrashes is the cause of a job that may be what stops its nodes.
+var ErrTooManyCrashes = fmt.Errorf("%d nodes in a row stopped while they ran the same step", maxCrashCount)
 
 // Config describes the jobs of one kind.
 type Config[State any] struct {
@@ -37,20 +48,38 @@ type Config[State any] struct {
 	// Work runs a job. Unless it calls Claim.Finish, some node runs the job again.
 	// Its context ends when the lease is lost.
 	Work func(context.Context, *Claim[State]) error
+
+	// The remaining fields are optional.
+
+	// LeaseDuration is in store time, so it does not depend on the nodes' clocks.
+	LeaseDuration time.Duration
+	// Fail ends a job with Claim.Finish. It is called if, since the last progress, maxCrashCount
+	// owners have crashed, or Work has failed for maxFailureDuration with errors that are not
+	// the store's. Without it a job is retried for ever.
+	Fail func(ctx context.Context, claim *Claim[State], cause error) error
+	// GetClass divides the jobs into classes, each with its own Concurrency. A poll then reads all jobs.
+	GetClass func(State) int
+	// IsUrgent selects the jobs of which a poll tries the one with the highest key first.
+	IsUrgent func(State) bool
+	// PermanentKey is that of a job with the zero State, which is created whenever it is absent.
+	PermanentKey []byte
 }
 
 // Pool claims and runs jobs on one node.
 type Pool[State any] struct {
 	config       Config[State]
 	pollRequests chan struct{}
-	runningCount atomic.Int32
 	// hasSeenJobs means that the last poll found a job. It belongs to Run.
 	hasSeenJobs bool
+
+	mutex         sync.Mutex
+	runningCounts map[int]int // by class
 }
 
 // NewPool returns a Pool. It starts no goroutine.
 func NewPool[State any](config Config[State]) *Pool[State] {
-	return &Pool[State]{config: config, pollRequests: make(chan struct{}, 1)}
+	config.LeaseDuration = cmp.Or(config.LeaseDuration, defaultLeaseDuration)
+	return &Pool[State]{config: config, pollRequests: make(chan struct{}, 1), runningCounts: map[int]int{}}
 }
 
 // RequestPoll makes Run look for jobs now, as after this node has added one.
@@ -66,9 +95,7 @@ func (p *Pool[State]) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for ctx.Err() == nil {
-		p.reportFailure(ctx, p.claimJobs(ctx, func(claim *Claim[State]) {
-			running.Go(func() { p.runJob(ctx, claim) })
-		}))
+		p.reportFailure(ctx, p.claimJobs(ctx, &running))
 		interval := pollInterval
 		if p.config.HasPhases && p.hasSeenJobs {
 			interval = phasePollInterval
@@ -87,70 +114,129 @@ func (p *Pool[State]) reportFailure(ctx context.Context, err error) {
 	}
 }
 
-func (p *Pool[State]) hasRoom() bool { return int(p.runningCount.Load()) < p.config.Concurrency }
-
-// claimJobs takes as many unleased jobs as the node has room for, in random order.
-func (p *Pool[State]) claimJobs(ctx context.Context, start func(*Claim[State])) error {
-	if !p.hasRoom() {
-		return nil
+func (p *Pool[State]) getClass(state State) int {
+	if p.config.GetClass == nil {
+		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaseDuration)
-	defer cancel()
-	var listed kv.RangeResult
-	var now time.Duration
-	err := RunTransaction(ctx, p.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
-		now = transaction.At.StoreTime
-		listed, err = transaction.GetRange(ctx, kv.RangeRead{Range: kv.PrefixRange(p.config.Prefix), RowLimit: maxListedJobs})
-		return err
-	})
-	if p.hasSeenJobs = len(listed.Rows) > 0; err != nil {
-		return err
-	}
-	for _, i := range rand.Perm(len(listed.Rows)) {
-		lease, err := catalog.DecodeValue[struct{ LeaseEnd time.Duration }](listed.Rows[i].Value)
-		if err != nil || !p.hasRoom() {
-			return err
-		}
-		if lease.LeaseEnd > now {
-			continue
-		}
-		if claim, err := p.claimJob(ctx, listed.Rows[i].Key); err == nil {
-			p.runningCount.Add(1)
-			start(claim)
-		} else if !errors.Is(err, ErrLeaseLost) {
-			return err
-		}
-	}
-	return nil
+	return p.config.GetClass(state)
 }
 
-func (p *Pool[State]) claimJob(ctx context.Context, key []byte) (*Claim[State], error) {
-	claim := &Claim[State]{Key: key, store: p.config.Store, owner: rand.Uint64()}
-	return claim, RunTransaction(ctx, p.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+func (p *Pool[State]) hasRoom(class int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.runningCounts[class] < p.config.Concurrency
+}
+
+func (p *Pool[State]) addRunningCount(class, delta int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runningCounts[class] += delta
+}
+
+// availableJob is a job that had no lease when it was listed.
+type availableJob struct {
+	key   []byte
+	class int
+}
+
+// listAvailableJobs returns them in random order, so that nodes seldom claim the same one, but for Config.IsUrgent.
+func (p *Pool[State]) listAvailableJobs(ctx context.Context, transaction *kv.Transaction) ([]availableJob, error) {
+	read := kv.RangeRead{Range: kv.PrefixRange(p.config.Prefix)}
+	if p.config.GetClass == nil {
+		read.RowLimit = maxListedJobs
+	}
+	listed, err := transaction.GetRange(ctx, read)
+	if err != nil {
+		return nil, err
+	}
+	p.hasSeenJobs = len(listed.Rows) > 0
+	var urgent, others []availableJob
+	isPermanent := func(stored kv.Row) bool { return bytes.Equal(stored.Key, p.config.PermanentKey) }
+	if p.config.PermanentKey != nil && !slices.ContainsFunc(listed.Rows, isPermanent) {
+		others = append(others, availableJob{p.config.PermanentKey, p.getClass(*new(State))})
+	}
+	for _, encoded := range slices.Backward(listed.Rows) {
+		switch stored, err := catalog.DecodeValue[row[State]](encoded.Value); {
+		case err != nil:
+			return nil, keys.LocateError(err, encoded.Key)
+		case stored.LeaseEnd > transaction.At.StoreTime:
+		case urgent == nil && p.config.IsUrgent != nil && p.config.IsUrgent(stored.State):
+			urgent = append(urgent, availableJob{encoded.Key, p.getClass(stored.State)})
+		default:
+			others = append(others, availableJob{encoded.Key, p.getClass(stored.State)})
+		}
+	}
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return append(urgent, others...), nil
+}
+
+// claimJobs starts, in running, as many unleased jobs as the node has room for.
+func (p *Pool[State]) claimJobs(ctx context.Context, running *sync.WaitGroup) error {
+	if p.config.GetClass == nil && !p.hasRoom(0) {
+		return nil
+	}
+	pollContext, cancel := context.WithTimeout(ctx, p.config.LeaseDuration)
+	defer cancel()
+	var available []availableJob
+	err := RunTransaction(pollContext, p.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
+		available, err = p.listAvailableJobs(pollContext, transaction)
+		return err
+	})
+	for _, next := range available {
+		if !p.hasRoom(next.class) {
+			continue
+		}
+		switch claim, crashCount, err := p.claimJob(pollContext, next.key); {
+		case err == nil:
+			p.addRunningCount(next.class, 1)
+			running.Go(func() {
+				hasSucceeded := p.runJob(ctx, claim, crashCount)
+				p.addRunningCount(next.class, -1)
+				if hasSucceeded {
+					p.RequestPoll()
+				}
+			})
+		case errors.Is(err, kv.ErrUnknownOutcome):
+			releaseClaim(ctx, claim, 0)
+			return err
+		case !errors.Is(err, ErrLeaseLost):
+			return err
+		}
+	}
+	return err
+}
+
+func (p *Pool[State]) claimJob(ctx context.Context, key []byte) (claim *Claim[State], crashCount int, err error) {
+	claim = &Claim[State]{Key: key, store: p.config.Store, owner: rand.Uint64(), leaseDuration: p.config.LeaseDuration}
+	err = RunTransaction(ctx, p.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
 		stored, err := catalog.ReadValue[row[State]](ctx, transaction, key)
 		if err != nil {
 			return err
 		}
+		if stored == nil && bytes.Equal(key, p.config.PermanentKey) {
+			stored = new(row[State])
+		}
 		if stored == nil || stored.LeaseEnd > transaction.At.StoreTime {
 			return ErrLeaseLost
 		}
-		claim.State, stored.Owner, stored.LeaseEnd = stored.State, claim.owner, transaction.At.StoreTime+leaseDuration
+		if stored.Owner != 0 && p.config.Fail != nil {
+			stored.UnreleasedOwners = append(stored.UnreleasedOwners, stored.Owner)
+		}
+		claim.State, claim.IsFailing, crashCount = stored.State, stored.FailingSince != 0, len(stored.UnreleasedOwners)
+		stored.Owner, stored.LeaseEnd = claim.owner, transaction.At.StoreTime+p.config.LeaseDuration
 		return catalog.WriteValue(transaction, key, stored)
 	})
+	return claim, crashCount, err
 }
 
-func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State]) {
+func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State], crashCount int) (hasSucceeded bool) {
 	workContext, cancel := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		defer cancel()
-		for wait.Sleep(workContext, renewalInterval) {
-			if err := claim.setLease(workContext, leaseDuration); errors.Is(err, ErrLeaseLost) {
-				return
-			}
-		}
+		claim.renewLease(workContext)
 	})
-	err := p.config.Work(workContext, claim)
+	err := p.workWithinLimits(workContext, claim, crashCount)
 	p.reportFailure(workContext, err)
 	cancel()
 	renewal.Wait()
@@ -159,11 +245,40 @@ func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State]) {
 	if err == nil || ctx.Err() != nil {
 		delay = 0
 	}
-	releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-	defer cancel()
-	_ = claim.setLease(releaseContext, delay) // Otherwise the job is finished, or its lease expires.
-	p.runningCount.Add(-1)
-	if err == nil {
-		p.RequestPoll()
+	releaseClaim(ctx, claim, delay)
+	return err == nil
+}
+
+// workWithinLimits calls Config.Work, or Config.Fail once the job has reached a limit.
+func (p *Pool[State]) workWithinLimits(ctx context.Context, claim *Claim[State], crashCount int) error {
+	if crashCount >= maxCrashCount {
+		return p.config.Fail(ctx, claim, ErrTooManyCrashes)
 	}
+	cause := p.config.Work(ctx, claim)
+	if cause == nil || p.config.Fail == nil || ctx.Err() != nil || IsStoreFailure(cause) {
+		return cause
+	}
+	duration, err := claim.recordFailure(ctx)
+	if err != nil || duration < maxFailureDuration {
+		return errors.Join(cause, err)
+	}
+	return p.config.Fail(ctx, claim, cause)
+}
+
+// IsStoreFailure reports whether err ends when the store has recovered.
+func IsStoreFailure(err error) bool {
+	return kv.IsAborted(err) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnknownOutcome)
+}
+
+// releaseClaim retries until ctx ends, since an unreleased claim counts as a crash. It tries once even then.
+func releaseClaim[State any](ctx context.Context, claim *Claim[State], delay time.Duration) {
+	for ctx.Err() == nil {
+		if err := claim.release(ctx, delay); ctx.Err() == nil && !IsStoreFailure(err) {
+			return
+		}
+		wait.Sleep(ctx, overloadDelay)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	_ = claim.release(ctx, delay) // Otherwise the lease expires.
 }

@@ -66,3 +66,97 @@ func TestStepsCommitOnceWhileOwnersChange(t *testing.T) {
 		}
 	})
 }
+
+func TestFormerOwnerSavesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewModel()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		replaceJob := func() error {
+			return jobs.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error { return jobs.Add(transaction, []byte("j"), 0) })
+		}
+		err := replaceJob()
+		work := func(ctx context.Context, claim *jobs.Claim[int]) error {
+			defer cancel()
+			err = errors.Join(err, replaceJob(), claim.Save(ctx, 1, nil))
+			return nil
+		}
+		jobs.NewPool(jobs.Config[int]{Store: store, Prefix: []byte("j"), Concurrency: 1, Logger: slog.New(slog.DiscardHandler), Work: work}).Run(ctx)
+		if !errors.Is(err, jobs.ErrLeaseLost) {
+			t.Errorf("Save returned %v, expected ErrLeaseLost", err)
+		}
+	})
+}
+
+// limitFixture has one job, whose first cause of failure it keeps.
+type limitFixture struct {
+	model    *kvtest.Model
+	runCount int
+	cause    error
+}
+
+func newLimitFixture(t *testing.T) *limitFixture {
+	f := &limitFixture{model: kvtest.NewModel()}
+	err := jobs.RunTransaction(t.Context(), f.model, kv.PriorityDefault, func(transaction *kv.Transaction) error { return jobs.Add(transaction, []byte("j"), 0) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// runNode runs a node for duration. work may cut it off from the store.
+func (f *limitFixture) runNode(t *testing.T, duration time.Duration, work func(context.Context, *jobs.Claim[int], *kvtest.FaultStore) error) {
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	store := kvtest.NewFaultStore(f.model)
+	jobs.NewPool(jobs.Config[int]{
+		Store: store, Prefix: []byte("j"), Concurrency: 1, Logger: slog.New(slog.DiscardHandler),
+		Work: func(ctx context.Context, claim *jobs.Claim[int]) error {
+			f.runCount++
+			return work(ctx, claim, store)
+		},
+		Fail: func(ctx context.Context, claim *jobs.Claim[int], cause error) error {
+			f.cause = cause
+			return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
+		},
+	}).Run(ctx)
+}
+
+func TestJobFailsAfterFiveCrashesWithoutProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const progressCount = 7
+		f := newLimitFixture(t)
+		for range 20 {
+			f.runNode(t, 10*time.Second, func(ctx context.Context, claim *jobs.Claim[int], store *kvtest.FaultStore) error {
+				defer store.SetError(kv.ErrUnavailable)
+				if claim.State < progressCount {
+					return claim.Save(ctx, claim.State+1, nil)
+				}
+				return nil
+			})
+		}
+		if expected := progressCount + 4; f.runCount != expected || !errors.Is(f.cause, jobs.ErrTooManyCrashes) {
+			t.Errorf("the job ran %d times and failed with %v; expected %d runs and ErrTooManyCrashes", f.runCount, f.cause, expected)
+		}
+	})
+}
+
+func TestOnlyLongFailuresOutsideTheStoreFailAJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, denied := newLimitFixture(t), errors.New("access denied")
+		f.runNode(t, 10*time.Minute, func(_ context.Context, _ *jobs.Claim[int], store *kvtest.FaultStore) error {
+			store.SetError(kv.ErrUnavailable)
+			time.AfterFunc(10*time.Second, func() { store.SetError(nil) })
+			return kv.ErrUnavailable
+		})
+		deny := func(context.Context, *jobs.Claim[int], *kvtest.FaultStore) error { return denied }
+		f.runNode(t, 4*time.Minute, deny)
+		if f.cause != nil {
+			t.Fatalf("the job failed with %v after outages of the store and 4 minutes of other errors", f.cause)
+		}
+		f.runNode(t, 2*time.Minute, deny)
+		if !errors.Is(f.cause, denied) {
+			t.Errorf("after 6 minutes the cause is %v, expected %v", f.cause, denied)
+		}
+	})
+}

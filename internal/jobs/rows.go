@@ -9,31 +9,35 @@ import (
 
 const rowsPerPage = 2000
 
-// ListResults decodes every value under prefix, in key order. It takes several
-// transactions, so the jobs that wrote the values must have finished.
-func ListResults[T any](ctx context.Context, store kv.Store, prefix []byte) ([]T, error) {
-	var values []T
+// VisitRows calls visit with every row under prefix, in key order. It takes several
+// transactions, so the jobs that wrote the rows must have finished.
+func VisitRows(ctx context.Context, store kv.Store, prefix []byte, visit func(kv.Row) error) error {
 	for read := (kv.RangeRead{Range: kv.PrefixRange(prefix), RowLimit: rowsPerPage}); ; {
 		var page kv.RangeResult
 		err := RunTransaction(ctx, store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
 			page, err = transaction.GetRange(ctx, read)
 			return err
 		})
-		if err != nil {
-			return nil, err
+		for i := 0; i < len(page.Rows) && err == nil; i++ {
+			err = visit(page.Rows[i])
 		}
-		for _, stored := range page.Rows {
-			value, err := catalog.DecodeValue[T](stored.Value)
-			if err != nil {
-				return nil, err
-			}
-			values = append(values, *value)
-		}
-		if !page.More {
-			return values, nil
+		if err != nil || !page.More {
+			return err
 		}
 		read = read.ResumeAfter(page.Rows[len(page.Rows)-1].Key)
 	}
+}
+
+// ListResults decodes the values that VisitRows finds.
+func ListResults[T any](ctx context.Context, store kv.Store, prefix []byte) (values []T, err error) {
+	err = VisitRows(ctx, store, prefix, func(stored kv.Row) error {
+		value, err := catalog.DecodeValue[T](stored.Value)
+		if err == nil {
+			values = append(values, *value)
+		}
+		return err
+	})
+	return values, err
 }
 
 // DivideRange cuts keyRange into at most maxCount parts, at evenly chosen members

@@ -25,13 +25,18 @@ const (
 
 // The second byte of a classBackupProgress key.
 const (
-	backupCoordinator  = 'c'
-	backupClosedChain  = 'h'
-	backupSnapshotJob  = 's'
-	backupSnapshotFile = 'f'
-	restoreProgress    = 'r'
-	restoreCompletion  = 'd'
-	restoreJob         = 'j'
+	backupCoordinator     = 'c'
+	backupClosedChain     = 'h'
+	backupSnapshotJob     = 's'
+	backupSnapshotFile    = 'f'
+	backupSnapshotRequest = 'q'
+	backupMergeJob        = 'm'
+	backupFindings        = 'a'
+	backupLoss            = 'l'
+	backupNodeOptions     = 'n'
+	restoreProgress       = 'r'
+	restoreCompletion     = 'd'
+	restoreJob            = 'j'
 )
 
 // IsBackedUp reports whether a backup holds key. It omits the keys that describe one
@@ -39,7 +44,7 @@ const (
 // the checkpoints, that cluster keeps every stream record for a whole retention.
 func IsBackedUp(key []byte) bool {
 	switch key[0] {
-	case classBackupProgress, classHeartbeat:
+	case classBackupProgress, classHeartbeat, classLoad, classRunBlock:
 		return false
 	case classMaintenance:
 		return bytes.HasPrefix(key, DeferredClearPrefix()) || (bytes.HasPrefix(key, JobPrefix()) && !bytes.HasPrefix(key, IndexJobPrefix(0)))
@@ -98,10 +103,25 @@ func SnapshotJobPrefix() []byte { return []byte{classBackupProgress, backupSnaps
 // SnapshotFilePrefix returns the prefix of the rows that list the files of the snapshot in progress.
 func SnapshotFilePrefix() []byte { return []byte{classBackupProgress, backupSnapshotFile} }
 
+// SnapshotRequest returns the key whose presence asks the coordinator for a snapshot.
+func SnapshotRequest() []byte { return []byte{classBackupProgress, backupSnapshotRequest} }
+
+// LogMergeJobPrefix returns the prefix of the jobs that merge log files.
+func LogMergeJobPrefix() []byte { return []byte{classBackupProgress, backupMergeJob} }
+
+// BackupFindings returns the key of the damage that the audits of the backup's files have found.
+func BackupFindings() []byte { return []byte{classBackupProgress, backupFindings} }
+
+// BackupLossPrefix returns the prefix of the rows that list the times which that damage has made unrestorable.
+func BackupLossPrefix() []byte { return []byte{classBackupProgress, backupLoss} }
+
+// BackupNodeOptions returns the key of the backup options of the API nodes.
+func BackupNodeOptions() []byte { return []byte{classBackupProgress, backupNodeOptions} }
+
 // RestoreProgress returns the key that describes the restore which created this cluster.
 func RestoreProgress() []byte { return []byte{classBackupProgress, restoreProgress} }
 
-// RestoreCompletion returns the key that is written once, when that restore is complete.
+// RestoreCompletion returns the key that is written once, when the last part of that restore has finished.
 func RestoreCompletion() []byte { return []byte{classBackupProgress, restoreCompletion} }
 
 // RestoreJobPrefix returns the prefix of the jobs of that restore.

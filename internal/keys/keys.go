@@ -32,6 +32,18 @@ func appendPrefix(dst []byte, class byte, id uint32) []byte {
 	return binary.AppendUvarint(append(dst, class), uint64(id))
 }
 
+// GetOwnerPrefix returns the class of a stored key, with its table's or index's id if that is a
+// uvarint. Uvarints do not sort by value: the keys of id 129 lie between those of 256 and 257.
+func GetOwnerPrefix(key []byte) []byte {
+	switch key[0] {
+	case classItem, classIndexEntry, classChunk, classDroppedChunks, classRunBlock:
+		_, idSize := binary.Uvarint(key[1:])
+		return key[:1+max(idSize, 0)]
+	default:
+		return key[:1]
+	}
+}
+
 // skipPrefix returns the bytes of key after its class, its id and fixedSize more bytes.
 func skipPrefix(key []byte, fixedSize int) ([]byte, error) {
 	if len(key) > 0 {

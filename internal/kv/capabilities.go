@@ -21,6 +21,7 @@ type Capabilities struct {
 	FreshReader FreshReader
 	BulkReader  BulkReader
 	Splitter    Splitter
+	Ingester    Ingester
 }
 
 // FreshReader overlaps a read with the request for its version. Each method equals

@@ -16,12 +16,13 @@ const (
 	KindClear                MutationKind = 1
 	KindClearRange           MutationKind = 2
 	KindSetVersionstampedKey MutationKind = 3
+	KindIngest               MutationKind = 4
 )
 
 // Mutation is one write.
 type Mutation struct {
 	Key []byte
-	// Value is the new value, or the exclusive end key of KindClearRange.
+	// Value is the new value, the exclusive end key of KindClearRange, or as Ingest describes.
 	Value []byte
 	Kind  MutationKind
 	// SkipConflict keeps the write out of the write conflict set.
@@ -80,6 +81,8 @@ func (m Mutation) Size() int {
 		return size
 	case m.Kind == KindClearRange:
 		return 2 * size
+	case m.Kind == KindIngest:
+		return 2*size - len(m.GetFile())
 	default:
 		return size + ConflictKeySize(m.Key)
 	}
@@ -150,6 +153,9 @@ func (r *CommitRequest) Validate(offered Capabilities) error {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	for i := range r.Mutations {
+		if r.Mutations[i].Kind == KindIngest && offered.Ingester == nil {
+			return fmt.Errorf("%w: the store does not offer ingestion", ErrInvalidRequest)
+		}
 		if err := r.Mutations[i].validate(); err != nil {
 			return fmt.Errorf("%w: mutation %d: %w", ErrInvalidRequest, i, err)
 		}
@@ -162,16 +168,18 @@ func (r *CommitRequest) Validate(offered Capabilities) error {
 
 func (m Mutation) validate() error {
 	switch {
-	case len(m.Key) == 0 && m.Kind != KindClearRange:
+	case len(m.Key) == 0 && !m.IsRangeWrite():
 		return errors.New("the key is empty")
 	case len(m.Key) > MaxKeySize:
 		return fmt.Errorf("key size %d exceeds %d", len(m.Key), MaxKeySize)
-	case len(m.Value) > MaxValueSize:
+	case len(m.Value) > MaxValueSize && m.Kind != KindIngest:
 		return fmt.Errorf("value size %d exceeds %d", len(m.Value), MaxValueSize)
 	case bytes.Compare(m.Key, MaxKey) >= 0:
 		return fmt.Errorf("key %x is not below MaxKey", m.Key)
 	case m.Kind == KindClearRange && (bytes.Compare(m.Key, m.Value) > 0 || bytes.Compare(m.Value, MaxKey) > 0):
 		return fmt.Errorf("range [%x, %x) is inverted or ends above MaxKey", m.Key, m.Value)
+	case m.Kind == KindIngest && (m.GetSpan().IsEmpty() || bytes.Compare(m.GetSpan().End, MaxKey) > 0):
+		return fmt.Errorf("the ingested span [%x, %x) is empty or ends above MaxKey", m.Key, m.GetSpan().End)
 	case m.Kind == KindSetVersionstampedKey && int(m.StampOffset)+VersionstampSize > len(m.Key):
 		return fmt.Errorf("versionstamp offset %d is outside the %d-byte key", m.StampOffset, len(m.Key))
 	}

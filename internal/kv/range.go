@@ -38,6 +38,11 @@ func (r Range) IsEmpty() bool {
 	return bytes.Compare(r.Begin, r.End) >= 0
 }
 
+// Clone returns r with copies of its keys.
+func (r Range) Clone() Range {
+	return Range{Begin: bytes.Clone(r.Begin), End: bytes.Clone(r.End)}
+}
+
 // Contains reports whether key is in r.
 func (r Range) Contains(key []byte) bool {
 	return bytes.Compare(r.Begin, key) <= 0 && bytes.Compare(key, r.End) < 0

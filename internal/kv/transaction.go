@@ -12,6 +12,8 @@ type Transaction struct {
 	Store   Store
 	At      ReadVersion
 	Request CommitRequest
+	// snapshot serves the reads in ReadTransaction, and is otherwise nil.
+	snapshot *Snapshot
 }
 
 // NewTransaction starts a transaction that reads store at the given version.
@@ -21,13 +23,17 @@ func NewTransaction(store Store, at ReadVersion) *Transaction {
 
 // Get reads keys and adds them to the read set.
 func (t *Transaction) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	if t.snapshot != nil {
+		defer t.adoptSnapshotVersion()
+		return t.snapshot.Get(ctx, keys)
+	}
 	t.Request.ReadKeys = append(t.Request.ReadKeys, keys...)
 	return t.Store.Get(ctx, t.At.Version, keys)
 }
 
 // GetRange scans a range and adds the scanned part of it to the read set.
 func (t *Transaction) GetRange(ctx context.Context, read RangeRead) (RangeResult, error) {
-	results, err := t.Store.GetRanges(ctx, t.At.Version, []RangeRead{read})
+	results, err := t.getRanges(ctx, []RangeRead{read})
 	if err != nil {
 		return RangeResult{}, err
 	}
@@ -78,3 +84,21 @@ func RunTransaction(ctx context.Context, store Store, priority Priority, body fu
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 }
+
+// ReadTransaction is RunTransaction for a body that writes nothing, and saves the round trip for
+// the read version. As in a Snapshot, At may be stale until the first Get or GetRange.
+func ReadTransaction(ctx context.Context, store Store, body func(*Transaction) error) error {
+	return ReadSnapshot(ctx, store, func(snapshot *Snapshot) error {
+		return body(&Transaction{Store: store, At: snapshot.At, snapshot: snapshot})
+	})
+}
+
+func (t *Transaction) getRanges(ctx context.Context, reads []RangeRead) ([]RangeResult, error) {
+	if t.snapshot != nil {
+		defer t.adoptSnapshotVersion()
+		return t.snapshot.GetRanges(ctx, reads)
+	}
+	return t.Store.GetRanges(ctx, t.At.Version, reads)
+}
+
+func (t *Transaction) adoptSnapshotVersion() { t.At = t.snapshot.At }

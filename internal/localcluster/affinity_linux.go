@@ -12,8 +12,8 @@ import (
 // minCoresPerNode is the share below which a node must be free to use any core.
 const minCoresPerNode = 3
 
-// startOnCores starts a node on its share of the cores plus one. Its threads then
-// wake on cores that have their data cached.
+// startOnCores starts a node on its share of the cores. Its threads then wake on cores that have
+// their data cached, and its event loops never wait behind those of another node.
 func startOnCores(command *exec.Cmd, nodeIndex, nodeCount int) error {
 	if runtime.NumCPU() < minCoresPerNode*nodeCount || os.Getenv("GOMAXPROCS") != "" {
 		return command.Start()
@@ -30,7 +30,7 @@ func startOnCores(command *exec.Cmd, nodeIndex, nodeCount int) error {
 	return errors.Join(command.Start(), unix.SchedSetaffinity(0, &allowed))
 }
 
-// selectCores returns one of nodeCount evenly spaced, overlapping parts of allowed.
+// selectCores returns one of nodeCount disjoint parts of allowed.
 func selectCores(allowed *unix.CPUSet, nodeIndex, nodeCount int) *unix.CPUSet {
 	var cores []int
 	for core := 0; len(cores) < allowed.Count(); core++ {
@@ -38,9 +38,11 @@ func selectCores(allowed *unix.CPUSet, nodeIndex, nodeCount int) *unix.CPUSet {
 			cores = append(cores, core)
 		}
 	}
-	selected, width := &unix.CPUSet{}, min((len(cores)+nodeCount-1)/nodeCount+1, len(cores))
-	for _, core := range cores[nodeIndex*(len(cores)-width)/(nodeCount-1):][:width] {
-		selected.Set(core)
+	selected := &unix.CPUSet{}
+	for index, core := range cores {
+		if index*nodeCount/len(cores) == nodeIndex {
+			selected.Set(core)
+		}
 	}
 	return selected
 }

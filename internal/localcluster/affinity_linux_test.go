@@ -7,17 +7,20 @@ import (
 )
 
 func TestSelectedCoresCoverExactlyTheAllowedOnes(t *testing.T) {
-	const nodeCount, expectedCount = 9, 5
+	const nodeCount, minCount = 9, 3
 	var allowed, covered unix.CPUSet
 	for index := range 32 {
 		allowed.Set(3*index + 1)
 	}
 	for nodeIndex := range nodeCount {
 		selected := selectCores(&allowed, nodeIndex, nodeCount)
-		if selected.Count() != expectedCount {
-			t.Errorf("node %d has %d cores, expected %d", nodeIndex, selected.Count(), expectedCount)
+		if selected.Count() < minCount || selected.Count() > minCount+1 {
+			t.Errorf("node %d has %d cores, expected %d or one more", nodeIndex, selected.Count(), minCount)
 		}
 		for word := range selected {
+			if covered[word]&selected[word] != 0 {
+				t.Errorf("node %d shares a core with an earlier node", nodeIndex)
+			}
 			covered[word] |= selected[word]
 		}
 	}

@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/item"
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/consumed"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -28,7 +27,7 @@ type BatchMember struct {
 	// Item is the row of a SELECT or of RETURNING, or nil.
 	Item item.Item
 
-	position int // In the batch.
+	index    uint8 // In the batch.
 	table    *catalog.Table
 	capacity []table.ConsumedCapacity
 }
@@ -40,22 +39,22 @@ type BatchMember struct {
 // with the same token, so that the statements which have committed are replayed. An
 // error in one member would instead lead the application to resend it with a new token.
 func (e *Executor) ExecuteBatch(ctx context.Context, members []BatchMember, options Options) ([]table.ConsumedCapacity, error) {
-	runnable, err := e.bindBatch(ctx, members, options)
+	runnable, err := e.bindBatch(ctx, members)
 	if err != nil || len(runnable) == 0 {
 		return nil, err
 	}
 	if runnable[0].Statement.Kind == Select {
 		return e.readBatch(ctx, runnable, options)
 	}
-	return e.writeBatch(ctx, runnable, options)
+	return e.writeBatch(ctx, members, runnable, options)
 }
 
-// bindBatch returns the members whose tables exist.
-func (e *Executor) bindBatch(ctx context.Context, members []BatchMember, options Options) (runnable []*BatchMember, err error) {
+// bindBatch returns the members that are valid in themselves, and finds their tables.
+func (e *Executor) bindBatch(ctx context.Context, members []BatchMember) (runnable []*BatchMember, err error) {
 	var statements []*Statement
 	for i := range members {
 		member := &members[i]
-		member.position = i
+		member.index = uint8(i)
 		if member.Err == nil && member.Statement.Kind == Exists {
 			member.Err = errMisplacedExists
 		}
@@ -69,17 +68,14 @@ func (e *Executor) bindBatch(ctx context.Context, members []BatchMember, options
 	if slices.ContainsFunc(statements, func(other *Statement) bool { return other.Kind.ChangesItem() != statements[0].Kind.ChangesItem() }) {
 		return nil, item.ValidationErrorf("Read and write requests together in the same batch is not supported.")
 	}
-	tables, err := e.findTables(ctx, statements, options, true)
+	tables, err := e.findTables(ctx, statements, true)
 	if err != nil {
 		return nil, err
 	}
 	for i, member := range runnable {
 		member.table = tables[i]
-		if member.table == nil {
-			member.Err = catalog.ErrTableNotFound
-		}
 	}
-	return slices.DeleteFunc(runnable, hasFailed), nil
+	return runnable, nil
 }
 
 func hasFailed(member *BatchMember) bool { return member.Err != nil }
@@ -87,6 +83,10 @@ func hasFailed(member *BatchMember) bool { return member.Err != nil }
 func (e *Executor) readBatch(ctx context.Context, members []*BatchMember, options Options) ([]table.ConsumedCapacity, error) {
 	request := &table.ReadRequest{Operation: table.BatchGetItem, ReturnCapacity: options.ReturnCapacity}
 	for _, member := range members {
+		if member.table == nil {
+			member.Err = catalog.ErrTableNotFound
+			continue
+		}
 		get, err := e.bindGet(member.table, member.Statement, "BatchExecuteStatement")
 		if err == nil {
 			err = bind.ValidateKey(member.table, get.Key)
@@ -114,32 +114,70 @@ func (e *Executor) readBatch(ctx context.Context, members []*BatchMember, option
 	return response.Capacity, nil
 }
 
-func (e *Executor) writeBatch(ctx context.Context, members []*BatchMember, options Options) (capacity []table.ConsumedCapacity, err error) {
-	if err := checkDistinctItems(members); err != nil {
+// writeBatch runs the runnable ones of members.
+//
+// Invariant: under an explicit token, no other statement starts until the first has a
+// record with the fingerprint of the whole batch. So a different batch applies nothing.
+func (e *Executor) writeBatch(ctx context.Context, members []BatchMember, runnable []*BatchMember, options Options) (capacity []table.ConsumedCapacity, err error) {
+	if err := checkDistinctItems(runnable); err != nil {
 		return nil, err
 	}
-	var writes sync.WaitGroup
-	for _, member := range members {
-		writes.Go(func() { e.writeMember(ctx, member, options) })
+	statements := make([]*Statement, len(members))
+	for i := range members {
+		statements[i] = members[i].Statement
 	}
-	writes.Wait()
-	for _, member := range members {
-		switch refusal, isRefusal := errors.AsType[*table.Error](table.ConvertError(member.Err)); {
-		case member.Err == nil:
-			capacity = consumed.Merge(capacity, member.capacity)
-		case !isRefusal || (refusal.IsRetryable() && len(members) == 1):
-			return nil, member.Err
-		case refusal.IsRetryable(): // Other statements may have committed.
-			return nil, kv.ErrUnknownOutcome
+	options.Identity.IsInBatch = true
+	fingerprint, concurrent := fingerprintStatements(batchCall, statements, options), runnable
+	if options.Identity.IsExplicit() {
+		if err := e.claimToken(ctx, &members[0], fingerprint, options); err != nil {
+			return nil, err
+		}
+		if runnable[0].index == 0 {
+			concurrent = runnable[1:]
 		}
 	}
+	var writes sync.WaitGroup
+	for _, member := range concurrent {
+		writes.Go(func() { e.writeMember(ctx, member, fingerprint, options) })
+	}
+	writes.Wait()
+	for _, member := range runnable {
+		if failsBatch(member.Err) {
+			hasOtherWrites := len(runnable) > 1
+			return nil, outcome.Next(outcome.NewState(hasOtherWrites), outcome.Stop).ExplainError(member.Err)
+		}
+		capacity = consumed.Merge(capacity, member.capacity)
+	}
 	return capacity, nil
+}
+
+// failsBatch reports whether err, which may be nil, is not the final answer of one statement.
+func failsBatch(err error) bool {
+	refusal, isRefusal := errors.AsType[*table.Error](table.ConvertError(err))
+	return err != nil && (!isRefusal || refusal.IsRetryable() || refusal.Code == table.CodeTokenMismatch)
+}
+
+// claimToken runs the batch's first member, or records its error if it is invalid in itself.
+func (e *Executor) claimToken(ctx context.Context, first *BatchMember, fingerprint uint64, options Options) (err error) {
+	if first.Err == nil {
+		e.writeMember(ctx, first, fingerprint, options)
+		err = first.Err
+	} else {
+		_, err = e.service.Write(ctx, &table.WriteRequest{Actions: make([]table.Action, 1), Identity: options.Identity, StatementFingerprint: fingerprint, Refusal: first.Err})
+	}
+	if failsBatch(err) {
+		return err
+	}
+	return nil
 }
 
 // checkDistinctItems refuses two writes to one item, whose order would be arbitrary.
 func checkDistinctItems(members []*BatchMember) error {
 	isSeen := map[string]bool{}
 	for _, member := range members {
+		if member.table == nil {
+			continue
+		}
 		key, _ := bindStatement(member.table, member.Statement).splitKey()
 		identifier := string(item.Append(item.AppendName(nil, member.table.Name), key))
 		if key != nil && isSeen[identifier] {
@@ -150,29 +188,18 @@ func checkDistinctItems(members []*BatchMember) error {
 	return nil
 }
 
-func (e *Executor) writeMember(ctx context.Context, member *BatchMember, options Options) {
+func (e *Executor) writeMember(ctx context.Context, member *BatchMember, fingerprint uint64, options Options) {
 	defer func() { // The caller's recovery does not cover this goroutine.
 		if value := recover(); value != nil {
 			member.Err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
-	options.Identity = deriveIdentity(options.Identity, member.position)
+	options.Identity.BatchIndex = member.index
+	options.Identity.InvocationID = idempotency.FormatBatchName(options.Identity.InvocationID, member.index)
 	statement := bindStatement(member.table, member.Statement)
-	result, err := e.executeWrite(ctx, &write{statements: []boundStatement{statement}}, options)
-	_, isInvalid := errors.AsType[*item.ValidationError](err) // The service's refusals are a *table.Error.
-	member.Err, member.HasRun, member.capacity = err, !isInvalid, result.Capacity
+	result, err := e.executeWrite(ctx, &write{statements: []boundStatement{statement}, fingerprint: fingerprint}, options)
+	member.Err, member.HasRun, member.capacity = err, result.hasRun, result.Capacity
 	if len(result.Items) > 0 {
 		member.Item = result.Items[0]
 	}
-}
-
-// deriveIdentity gives each statement of a batch a token of its own. The first keeps
-// the call's, and the one at position n > 0 has the suffix "#n".
-func deriveIdentity(identity idempotency.Identity, position int) idempotency.Identity {
-	for _, field := range []*string{&identity.IdempotencyKey, &identity.InvocationID} {
-		if *field != "" && position > 0 {
-			*field += "#" + strconv.Itoa(position)
-		}
-	}
-	return identity
 }

@@ -14,9 +14,12 @@ import (
 // converter turns syntax into terms and values. It keeps the first error, after
 // which its results are incomplete and must not be compiled.
 type converter struct {
-	text       string
-	parameters []item.Value
-	err        error
+	expressions *expr.Cache
+	text        string
+	parameters  []item.Value
+	err         error
+	// isComparingConditions is true inside a condition that convertComparison repeats.
+	isComparingConditions bool
 }
 
 func (c *converter) reportError(err error) {
@@ -37,13 +40,13 @@ func (c *converter) reportErrorAt(culprit *syntax, format string, arguments ...a
 }
 
 func (c *converter) convertStatement(written *statementSyntax) *Statement {
-	s := &Statement{Kind: written.kind, text: c.text, parameters: c.parameters, returning: returnValuesByClause[written.returning]}
+	s := &Statement{Kind: written.kind, text: c.text, parameters: c.parameters, expressions: c.expressions, returning: returnValuesByClause[written.returning]}
 	c.convertSource(s, written)
 	if written.where != nil {
 		s.where = listOperands(c.convertCondition(written.where), expr.And)
 	}
 	if c.err == nil {
-		_, c.err = expr.CompileCondition(s.where...)
+		_, c.err = c.expressions.CompileCondition(s.where...)
 	}
 	switch s.Kind {
 	case Select, Exists:
@@ -102,7 +105,8 @@ func (c *converter) convertColumns(s *Statement, columns []*syntax) {
 		return
 	}
 	slices.Reverse(paths) // DynamoDB names the later of two overlapping paths first.
-	if _, c.err = expr.CompileProjection(paths); c.err == nil {
+	_, c.err = expr.CompileProjection(paths)
+	if c.err == nil {
 		// A projection would pack list elements, so whole attributes are read.
 		s.projection, c.err = expr.CompileProjection(topLevelPaths)
 	}

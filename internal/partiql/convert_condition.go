@@ -1,6 +1,8 @@
 package partiql
 
 import (
+	"slices"
+
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
 )
@@ -44,7 +46,7 @@ func (c *converter) convertCall(call *syntax, functions map[string]function, con
 }
 
 func convertOperands(operator expr.Operator, operands []*syntax, convertOperand func(*syntax) *expr.Term) *expr.Term {
-	term := expr.NewTerm(operator)
+	term := &expr.Term{Operator: operator, Operands: make([]*expr.Term, 0, len(operands))}
 	for _, operand := range operands {
 		term.Operands = append(term.Operands, convertOperand(operand))
 	}
@@ -59,6 +61,8 @@ func (c *converter) convertCondition(written *syntax) *expr.Term {
 		return c.convertCall(written, conditionFunctions, c.convertOperand)
 	case written.kind == syntaxTypeTest:
 		return c.convertTypeTest(written)
+	case written.kind == syntaxPath || c.isBoolConstant(written):
+		return expr.NewTerm(expr.Equal, c.convertOperand(written), expr.NewConstant(item.Bool(true)))
 	case written.kind != syntaxOperator:
 	case isConnective:
 		left, right := c.convertCondition(written.children[0]), c.convertCondition(written.children[1])
@@ -76,19 +80,61 @@ func (c *converter) convertCondition(written *syntax) *expr.Term {
 	return expr.NewTerm(expr.Not)
 }
 
+func (c *converter) isBoolConstant(written *syntax) bool {
+	return written.kind == syntaxBool || (written.kind == syntaxParameter && c.convertValue(written).Type() == item.TypeBool)
+}
+
+// isCondition reports whether s is true or false, and is not a path or a value.
+func (s *syntax) isCondition() bool {
+	switch s.kind {
+	case syntaxCall:
+		return conditionFunctions[s.text] != function{}
+	case syntaxOperator:
+		return isComparator(s.text) || slices.Contains([]string{"AND", "OR", "NOT", "BETWEEN", "IN"}, s.text)
+	}
+	return s.kind == syntaxTypeTest
+}
+
+// convertComparison also converts one with the result of a condition, as in "ok = (amount > 60)".
 func (c *converter) convertComparison(comparator expr.Operator, left, right *syntax) *expr.Term {
-	isTest := left.kind == syntaxCall && conditionFunctions[left.text] != function{}
-	if isTest && (comparator == expr.Equal || comparator == expr.NotEqual) {
-		test, expected := c.convertCondition(left), c.convertValue(right)
-		if expected.Type() != item.TypeBool {
-			c.reportErrorAt(right, "The result of %s can be compared only with true or false", left.text)
-		}
-		if expected.Bool() == (comparator == expr.Equal) {
+	if (comparator != expr.Equal && comparator != expr.NotEqual) || (!left.isCondition() && !right.isCondition()) {
+		return expr.NewTerm(comparator, c.convertOperand(left), c.convertOperand(right))
+	}
+	if !left.isCondition() {
+		left, right = right, left
+	}
+	if c.isBoolConstant(right) {
+		return negateUnless(c.convertValue(right).Bool() == (comparator == expr.Equal), c.convertCondition(left))
+	}
+	// The result has each side twice, so nesting would make its size exponential.
+	if c.isComparingConditions {
+		c.reportErrorAt(left, "A condition that is compared with a path or a condition cannot contain another such comparison")
+		return expr.NewTerm(expr.Not)
+	}
+	c.isComparingConditions = true
+	defer func() { c.isComparingConditions = false }()
+	alternatives, test := expr.NewTerm(expr.Or), c.convertCondition(left)
+	for _, result := range []bool{true, false} {
+		var comparison *expr.Term
+		switch {
+		case right.isCondition():
+			comparison = negateUnless(result == (comparator == expr.Equal), c.convertCondition(right))
+		case right.kind == syntaxPath:
+			comparison = expr.NewTerm(comparator, c.convertOperand(right), expr.NewConstant(item.Bool(result)))
+		default:
+			c.reportErrorAt(right, "The result of %s can be compared only with true, false, a path or a condition", left.describeKind())
 			return test
 		}
-		return expr.NewTerm(expr.Not, test)
+		alternatives.Operands = append(alternatives.Operands, expr.NewTerm(expr.And, negateUnless(result, test), comparison))
 	}
-	return expr.NewTerm(comparator, c.convertOperand(left), c.convertOperand(right))
+	return alternatives
+}
+
+func negateUnless(isKept bool, test *expr.Term) *expr.Term {
+	if isKept {
+		return test
+	}
+	return expr.NewTerm(expr.Not, test)
 }
 
 func (c *converter) convertTypeTest(test *syntax) *expr.Term {

@@ -23,7 +23,7 @@ func (c *converter) convertActions(written []actionSyntax) (update *expr.Update)
 		actions[i].Path = action.target.path
 	}
 	if c.err == nil {
-		update, c.err = expr.CompileUpdate(actions)
+		update, c.err = c.expressions.CompileUpdate(actions)
 	}
 	return update
 }

@@ -66,7 +66,7 @@ func (c *converter) convertLiteral(written *syntax, location string, level int) 
 }
 
 func (c *converter) convertEntries(tuple *syntax, location string, convertEntry func(name string, value *syntax) item.Value) item.Item {
-	var entries []item.Attribute
+	entries := make([]item.Attribute, 0, len(tuple.children)/2)
 	for i := 0; i < len(tuple.children); i += 2 {
 		key := tuple.children[i]
 		if key.kind != syntaxString {

@@ -3,13 +3,12 @@ package partiql
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/item"
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -20,10 +19,13 @@ const (
 )
 
 // Executor runs statements that the caller has authorized. It is safe for concurrent use.
-type Executor struct{ service *table.Service }
+type Executor struct {
+	Parser
+	service *table.Service
+}
 
 // NewExecutor returns an Executor that calls service.
-func NewExecutor(service *table.Service) *Executor { return &Executor{service} }
+func NewExecutor(service *table.Service) *Executor { return &Executor{service: service} }
 
 // Options holds the members of a call that are not those of one statement.
 type Options struct {
@@ -43,6 +45,9 @@ type Result struct {
 	JSONSize  int
 	NextToken string
 	Capacity  []table.ConsumedCapacity
+
+	// hasRun is true if a write's statements fitted their tables, now or in the attempt that is replayed.
+	hasRun bool
 }
 
 // NewStatementError names the statement of a transaction in which err was found.
@@ -55,9 +60,10 @@ func (e *Executor) Execute(ctx context.Context, statement *Statement, options Op
 	if statement.Kind == Exists {
 		return Result{}, errMisplacedExists
 	}
-	return e.runWithTables(ctx, []*Statement{statement}, options, func(tables []*catalog.Table) (Result, error) {
+	statements := []*Statement{statement}
+	return e.runWithTables(ctx, statements, options, func(tables []*catalog.Table) (Result, error) {
 		if statement.Kind != Select {
-			return e.executeWrite(ctx, &write{statements: []boundStatement{bindStatement(tables[0], statement)}}, options)
+			return e.executeWrite(ctx, newWrite(tables, statements, singleCall, options), options)
 		}
 		selection, err := e.bindSelect(tables[0], statement)
 		if err != nil {
@@ -87,11 +93,7 @@ func (e *Executor) ExecuteTransaction(ctx context.Context, statements []*Stateme
 		if isRead {
 			return e.readTransaction(ctx, tables, statements, options)
 		}
-		transaction := &write{isTransaction: true}
-		for i, statement := range statements {
-			transaction.statements = append(transaction.statements, bindStatement(tables[i], statement))
-		}
-		return e.executeWrite(ctx, transaction, options)
+		return e.executeWrite(ctx, newWrite(tables, statements, transactionCall, options), options)
 	})
 }
 
@@ -125,43 +127,51 @@ func (e *Executor) bindGet(descriptor *catalog.Table, statement *Statement, oper
 
 func (e *Executor) executeWrite(ctx context.Context, w *write, options Options) (Result, error) {
 	w.returnCapacity = options.ReturnCapacity
-	request, err := w.buildRequest()
-	if err != nil {
-		return Result{}, err
+	request := w.buildRequest()
+	request.Identity = options.Identity
+	switch {
+	case request.Refusal == nil:
+		request.Body = w.encode()
+	case !options.Identity.IsExplicit():
+		// The digest of an invocation id covers the actions, so an earlier attempt's record cannot be found.
+		return Result{}, outcome.Next(outcome.NewState(options.Identity.IsRetry), outcome.Stop).ExplainError(request.Refusal)
 	}
-	request.Identity, request.Body = options.Identity, w.encode()
 	response, err := e.service.Write(ctx, request)
-	result := Result{Capacity: response.Capacity}
+	refusal, isRefused := errors.AsType[*table.Error](err)
+	result := Result{Capacity: response.Capacity, hasRun: request.Refusal == nil || !isRefused || refusal.Code == table.CodeConditionFailed}
 	if len(response.Attributes) > 0 {
 		result.Items = []item.Item{response.Attributes}
 	}
 	return result, w.convertError(err)
 }
 
-// runWithTables calls run with the descriptor of each statement's table.
+// runWithTables calls run with the descriptor of each statement's table. That of a missing
+// table is nil for a write, whose token may still have a record.
 //
 // Recent descriptors need no round trip, but a table may have been replaced or changed
 // since. The service checks every key and index against the current descriptor, so a
 // stale one can only cause a refusal, which writes nothing. Before a refusal is
 // reported, the descriptors are confirmed, and run is repeated if any has changed.
+// A retry starts from the current ones, because its refusal would be recorded.
 func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, options Options, run func([]*catalog.Table) (Result, error)) (result Result, err error) {
-	recent, err := e.findTables(ctx, statements, options, false)
+	recent, err := e.findTables(ctx, statements, options.Identity.IsRetry)
 	if err != nil {
 		return result, err
 	}
-	if !slices.Contains(recent, nil) {
+	hasRun := !slices.Contains(recent, nil)
+	if hasRun {
 		result, err = run(recent)
 		if !isSchemaRefusal(err) {
 			return result, err
 		}
 	}
-	current, findErr := e.findTables(ctx, statements, options, true)
+	current, findErr := e.findTables(ctx, statements, true)
 	switch {
 	case findErr != nil:
 		return Result{}, findErr
-	case slices.Contains(current, nil):
+	case statements[0].Kind == Select && slices.Contains(current, nil):
 		return Result{}, catalog.ErrTableNotFound
-	case slices.Equal(current, recent):
+	case hasRun && slices.Equal(current, recent):
 		return Result{}, err
 	}
 	return run(current)
@@ -174,14 +184,10 @@ func isSchemaRefusal(err error) bool {
 }
 
 // findTables returns the descriptor of each statement's table, or nil if there is none.
-func (e *Executor) findTables(ctx context.Context, statements []*Statement, options Options, needsCurrent bool) ([]*catalog.Table, error) {
+func (e *Executor) findTables(ctx context.Context, statements []*Statement, needsCurrent bool) ([]*catalog.Table, error) {
 	names := make([]string, len(statements))
 	for i, statement := range statements {
 		names[i] = statement.TableName
 	}
-	tables, err := e.service.FindTables(ctx, names, needsCurrent)
-	if err != nil && options.Identity.IsRetry && statements[0].Kind != Select {
-		err = fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err) // An earlier attempt may have committed.
-	}
-	return tables, err
+	return e.service.FindTables(ctx, names, needsCurrent)
 }

@@ -20,7 +20,7 @@ const forwardMarker = 0
 func IsForwardedWrite(body []byte) bool { return len(body) > 0 && body[0] == forwardMarker }
 
 func (w *write) encode() []byte {
-	body := item.AppendValue([]byte{forwardMarker}, item.Bool(w.isTransaction))
+	body := item.AppendValue(append(make([]byte, 0, 512*len(w.statements)), forwardMarker), item.Bool(w.isTransaction))
 	body = item.AppendValue(body, item.Int(int64(w.returnCapacity)))
 	for _, statement := range w.statements {
 		var keyNames []item.Value
@@ -34,11 +34,11 @@ func (w *write) encode() []byte {
 }
 
 // DecodeForwardedWrite rebuilds the request, except its Identity, from its Body.
-func DecodeForwardedWrite(body []byte) (*table.WriteRequest, error) {
+func (p *Parser) DecodeForwardedWrite(body []byte) (*table.WriteRequest, error) {
 	input := valueReader{rest: slices.Clone(body[1:])}
 	w := write{isTransaction: input.readValue().Bool(), returnCapacity: table.CapacityDetail(input.readInteger())}
 	for len(input.rest) > 0 {
-		statement, err := input.readStatement()
+		statement, err := input.readStatement(p)
 		if err != nil {
 			return nil, err
 		}
@@ -47,11 +47,9 @@ func DecodeForwardedWrite(body []byte) (*table.WriteRequest, error) {
 	if w.statements == nil {
 		return nil, errMalformedForward
 	}
-	request, err := w.buildRequest()
-	if err == nil {
-		request.Body = body
-	}
-	return request, err
+	request := w.buildRequest()
+	request.Body = body
+	return request, request.Refusal
 }
 
 var errMalformedForward = item.SerializationErrorf("A forwarded PartiQL write is malformed")
@@ -69,7 +67,7 @@ func (r *valueReader) readInteger() int {
 	return int(number)
 }
 
-func (r *valueReader) readStatement() (bound boundStatement, err error) {
+func (r *valueReader) readStatement(parser *Parser) (bound boundStatement, err error) {
 	text := r.readValue().Text()
 	var parameters []item.Value
 	for count := r.readInteger(); len(parameters) < count && len(r.rest) > 0; {
@@ -82,7 +80,8 @@ func (r *valueReader) readStatement() (bound boundStatement, err error) {
 	if returnsOld.IsMissing() || bound.keyNames == nil {
 		return bound, errMalformedForward
 	}
-	if bound.Statement, err = Parse(text, parameters); err == nil {
+	bound.Statement, err = parser.Parse(text, parameters)
+	if err == nil {
 		bound.ReturnOldOnFailure = returnsOld.Bool()
 	}
 	return bound, err

@@ -23,6 +23,8 @@ import (
 
 // statementSyntax is a statement as it was written.
 type statementSyntax struct {
+	parameterCount int
+
 	kind      Kind
 	source    []string
 	hasAlias  bool

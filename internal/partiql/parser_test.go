@@ -50,7 +50,7 @@ func TestConditions(t *testing.T) {
 		t.Fatal(err)
 	}
 	for text, expected := range conditionResults {
-		condition, err := expr.CompileCondition(mustParse(t, selectPrefix+text).where...)
+		condition, err := expr.NewCache().CompileCondition(mustParse(t, selectPrefix+text).where...)
 		if err != nil || condition.Matches(stored) != expected {
 			t.Errorf("%s: error %v, expected the result %t", text, err, expected)
 		}
@@ -75,7 +75,9 @@ var invalidStatements = map[string]string{
 	selectPrefix + "a = ?":                           "Number of parameters",
 	selectPrefix + "a < true":                        "operator or function: <, operand type: BOOL",
 	selectPrefix + "a LIKE 'b'":                      "Unsupported operator in Condition Expression. Operator: LIKE",
-	selectPrefix + "a":                               "Unsupported operator in Condition Expression. Operator: Id",
+	selectPrefix + "1":                               "Unsupported operator in Condition Expression. Operator: INT",
+	selectPrefix + "a = (b = (c > 1))":               "cannot contain another such comparison",
+	selectPrefix + "1 = (c > 1)":                     "can be compared only with true, false",
 	selectPrefix + "a + 1 = 2":                       "Unsupported data type: +",
 	selectPrefix + "a IN []":                         "one or more values",
 	selectPrefix + "a[2147483648] = 1":               "list index",
@@ -102,19 +104,19 @@ var invalidStatements = map[string]string{
 
 func TestInvalidStatements(t *testing.T) {
 	for text, expected := range invalidStatements {
-		_, err := Parse(text, nil)
+		_, err := testParser.Parse(text, nil)
 		checkRefusal(t, text, err, expected)
 	}
 }
 
 // checkForwarding checks that another node rebuilds the request of w.
 func checkForwarding(t *testing.T, w *write) {
-	expected, err := w.buildRequest()
-	if err != nil {
+	expected := w.buildRequest()
+	if expected.Refusal != nil {
 		return
 	}
 	expected.Body = w.encode()
-	if actual, err := DecodeForwardedWrite(expected.Body); err != nil || !IsForwardedWrite(expected.Body) || !reflect.DeepEqual(actual, expected) {
+	if actual, err := testParser.DecodeForwardedWrite(expected.Body); err != nil || !IsForwardedWrite(expected.Body) || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, error %v, expected %+v", actual, err, expected)
 	}
 }
@@ -124,13 +126,13 @@ func TestForwardedWriteEqualsTheOriginal(t *testing.T) {
 	insert := boundStatement{mustParse(t, "INSERT INTO payments VALUE {'id': 1}"), []string{"id"}}
 	update.ReturnOldOnFailure = true
 	w := &write{statements: []boundStatement{update, insert}, isTransaction: true, returnCapacity: table.CapacityIndexes}
-	if _, err := w.buildRequest(); err != nil {
+	if err := w.buildRequest().Refusal; err != nil {
 		t.Fatal(err)
 	}
 	checkForwarding(t, w)
 	body := (&write{statements: w.statements[:1]}).encode()
 	for length := 1; length < len(body); length++ {
-		if _, err := DecodeForwardedWrite(body[:length]); err == nil {
+		if _, err := testParser.DecodeForwardedWrite(body[:length]); err == nil {
 			t.Errorf("the first %d of %d bytes were accepted", length, len(body))
 		}
 	}
@@ -156,7 +158,7 @@ func FuzzStatement(fuzzer *testing.F) {
 		for i := range parameters {
 			parameters[i] = item.String("a")
 		}
-		statement, err := Parse(text, parameters)
+		statement, err := testParser.Parse(text, parameters)
 		if err != nil {
 			checkRefusal(t, text, err, "")
 			return

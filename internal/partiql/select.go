@@ -1,9 +1,11 @@
 package partiql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
@@ -14,6 +16,9 @@ import (
 // maxRangesPerPage is the key limit of BatchGetItem.
 const maxRangesPerPage = 100
 
+// termCost is the admission cost of planning or compiling one term.
+const termCost = 64
+
 // selection is the execution of one page of a SELECT.
 type selection struct {
 	service   *table.Service
@@ -23,6 +28,9 @@ type selection struct {
 	index     *catalog.Index // nil for the table itself.
 	planner   planner
 	start     cursor
+	// filter is compiled from filterTerms, which the next range usually has too.
+	filter      *expr.Condition
+	filterTerms []*expr.Term
 }
 
 // bindSelect resolves the statement's index.
@@ -36,14 +44,20 @@ func (e *Executor) bindSelect(descriptor *catalog.Table, statement *Statement) (
 		}
 		keySchema = s.index.KeySchema
 	}
-	if s.planner, err = newPlanner(keySchema); err != nil {
+	s.planner, err = newPlanner(keySchema)
+	if err != nil {
 		return s, err
 	}
 	return s, statement.columnError
 }
 
 func (s *selection) readPage(ctx context.Context) (result Result, err error) {
-	if s.start, err = s.statement.parseCursor(s.options.NextToken); err != nil {
+	s.start, err = s.statement.parseCursor(s.options.NextToken)
+	if err != nil {
+		return result, err
+	}
+	termCount, _ := s.planner.measurePlan(s.statement.where)
+	if err := admission.Prepay(ctx, termCost*termCount); err != nil {
 		return result, err
 	}
 	ranges, isScan, err := s.planner.planRanges(s.statement.where)
@@ -123,10 +137,7 @@ func (s *selection) getItems(ctx context.Context, ranges []keyRange) (result Res
 		return result, next, err
 	}
 	for i, found := range response.Items {
-		filter, err := expr.CompileCondition(ranges[i].filter...)
-		if err == nil {
-			err = ctx.Err()
-		}
+		filter, err := s.compileFilter(ctx, ranges[i].filter)
 		if err != nil {
 			return result, next, err
 		}
@@ -136,6 +147,15 @@ func (s *selection) getItems(ctx context.Context, ranges []keyRange) (result Res
 	}
 	result.Capacity, result.JSONSize = response.Capacity, response.JSONSize
 	return result, cursor{rangeIndex: len(response.Items)}, nil
+}
+
+// compileFilter returns the filter of one range, and charges for one evaluation of it.
+func (s *selection) compileFilter(ctx context.Context, conjuncts []*expr.Term) (filter *expr.Condition, err error) {
+	if !slices.Equal(conjuncts, s.filterTerms) {
+		s.filterTerms = conjuncts
+		s.filter, err = s.statement.expressions.CompileCondition(conjuncts...)
+	}
+	return s.filter, cmp.Or(err, ctx.Err(), admission.Spend(ctx, s.filter.CountSteps()))
 }
 
 func (s *Statement) buildGet(key item.Item) table.Get {
@@ -158,7 +178,8 @@ func (s *selection) newPageRequest(filter *expr.Condition) table.PageRequest {
 func (s *selection) queryItems(ctx context.Context, ranges []keyRange, isDescending bool) (result Result, next cursor, err error) {
 	requests := make([]table.PageRequest, len(ranges))
 	for i, r := range ranges {
-		keyCondition, filter, err := s.planner.buildConditions(r)
+		keyCondition, conjuncts := s.planner.buildConditions(r)
+		filter, err := s.compileFilter(ctx, conjuncts)
 		if err != nil {
 			return result, next, err
 		}
@@ -171,7 +192,7 @@ func (s *selection) queryItems(ctx context.Context, ranges []keyRange, isDescend
 }
 
 func (s *selection) scanItems(ctx context.Context) (Result, error) {
-	filter, err := expr.CompileCondition(s.statement.where...)
+	filter, err := s.statement.expressions.CompileCondition(s.statement.where...)
 	if err != nil {
 		return Result{}, err
 	}

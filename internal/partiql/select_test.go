@@ -59,9 +59,12 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
+// testParser is shared, so that every test also meets the cached forms of the others.
+var testParser Parser
+
 func mustParse(t testing.TB, text string, parameters ...item.Value) *Statement {
 	t.Helper()
-	statement, err := Parse(text, parameters)
+	statement, err := testParser.Parse(text, parameters)
 	if err != nil {
 		t.Fatalf("%s: %v", text, err)
 	}
@@ -125,7 +128,7 @@ func TestSelectReturnsExactlyTheMatchingItems(t *testing.T) {
 			continue
 		}
 		answeredCount++
-		condition, _ := expr.CompileCondition(statement.where...)
+		condition, _ := expr.NewCache().CompileCondition(statement.where...)
 		var expected []string
 		for _, it := range f.items {
 			if condition.Matches(it) {

@@ -16,8 +16,11 @@
 package partiql
 
 import (
+	"strings"
+
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/parsecache"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
 
@@ -29,12 +32,13 @@ const MaxStatementLength = 8192
 type Kind uint8
 
 // The kinds of statements.
+// Stored format: the values are part of fingerprints.
 const (
-	Select Kind = iota
-	Exists
-	Insert
-	Update
-	Delete
+	Select Kind = 0
+	Exists Kind = 1
+	Insert Kind = 2
+	Update Kind = 3
+	Delete Kind = 4
 )
 
 // ChangesItem reports whether statements of this kind need the write right.
@@ -47,8 +51,9 @@ type Statement struct {
 	// ConsistentRead and ReturnOldOnFailure are request members, which the caller sets.
 	ConsistentRead, ReturnOldOnFailure bool
 
-	text       string
-	parameters []item.Value
+	text        string
+	parameters  []item.Value
+	expressions *expr.Cache
 
 	indexName string
 	// where is the conjuncts of the WHERE clause.
@@ -78,22 +83,42 @@ type ordering struct {
 	isDescending bool
 }
 
-// Parse parses and validates text, in which the nth "?" stands for parameters[n].
-// The result refers to text.
-func Parse(text string, parameters []item.Value) (*Statement, error) {
-	tokens, err := scanTokens(text)
+// Parser parses statements, and caches what does not depend on their parameters. Its zero
+// value is ready, and it is safe for concurrent use.
+type Parser struct {
+	syntaxTrees parsecache.Cache[statementSyntax]
+	expressions expr.Cache
+}
+
+func (p *Parser) getSyntax(text string) (*statementSyntax, error) {
+	if cached := p.syntaxTrees.Get([]byte(text)); cached != nil {
+		return cached, nil
+	}
+	tokens, err := scanTokens(strings.Clone(text)) // The tree outlives the request's buffer.
 	if err != nil {
 		return nil, err
 	}
-	p := parser{tokens: tokens}
-	syntax := p.parseStatement()
-	if p.err != nil {
-		return nil, p.err
+	grammar := parser{tokens: tokens}
+	syntax := grammar.parseStatement()
+	if grammar.err != nil {
+		return nil, grammar.err
 	}
-	if p.parameterCount != len(parameters) {
+	syntax.parameterCount = grammar.parameterCount
+	p.syntaxTrees.Put([]byte(text), syntax)
+	return syntax, nil
+}
+
+// Parse parses and validates text, in which the nth "?" stands for parameters[n].
+// The result refers to text.
+func (p *Parser) Parse(text string, parameters []item.Value) (*Statement, error) {
+	syntax, err := p.getSyntax(text)
+	if err != nil {
+		return nil, err
+	}
+	if syntax.parameterCount != len(parameters) {
 		return nil, item.ValidationErrorf("Number of parameters in request and statement don't match.")
 	}
-	c := converter{text: text, parameters: parameters}
+	c := converter{expressions: &p.expressions, text: text, parameters: parameters}
 	statement := c.convertStatement(syntax)
 	if c.err != nil {
 		return nil, c.err

@@ -16,11 +16,14 @@ import (
 // boundStatement is a statement with what it needs of its table's schema.
 type boundStatement struct {
 	*Statement
-	keyNames []string
+	keyNames []string // Nil if the table is missing.
 }
 
 func bindStatement(descriptor *catalog.Table, statement *Statement) boundStatement {
 	bound := boundStatement{Statement: statement}
+	if descriptor == nil {
+		return bound
+	}
 	for _, attribute := range descriptor.KeySchema.ListAttributes() {
 		bound.keyNames = append(bound.keyNames, attribute.Name)
 	}
@@ -49,9 +52,10 @@ func (s boundStatement) splitKey() (key item.Item, others []*expr.Term) {
 	return key, others
 }
 
-func (s boundStatement) buildAction() (action table.Action, err error) {
+// completeAction sets the fields of action that depend on the table's key.
+func (s boundStatement) completeAction(action *table.Action) (err error) {
 	key, conditions := s.splitKey()
-	action = table.Action{TableName: s.TableName, Item: key, Update: s.update, ReturnOldOnFailure: s.ReturnOldOnFailure}
+	action.Item = key
 	firstKey := expr.NewAttribute(s.keyNames[0])
 	switch {
 	case s.Kind == Insert:
@@ -62,9 +66,9 @@ func (s boundStatement) buildAction() (action table.Action, err error) {
 			conditions = append(conditions, expr.NewTerm(expr.NotExists, expr.NewAttribute(attribute.Name)))
 		}
 	case s.Kind == Exists && (key == nil || conditions == nil || s.indexName != ""):
-		return action, item.ValidationErrorf("EXISTS() must contain a single item read with additional condition")
+		return item.ValidationErrorf("EXISTS() must contain a single item read with additional condition")
 	case key == nil:
-		return action, item.ValidationErrorf("Where clause does not contain a mandatory equality on all key attributes")
+		return item.ValidationErrorf("Where clause does not contain a mandatory equality on all key attributes")
 	case s.Kind == Delete:
 		action.Kind = table.ActionDelete
 		if conditions != nil { // Deleting a missing item succeeds, whatever the conditions.
@@ -77,8 +81,8 @@ func (s boundStatement) buildAction() (action table.Action, err error) {
 		action.Kind = table.ActionConditionCheck
 		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
 	}
-	action.Condition, err = expr.CompileCondition(conditions...)
-	return action, err
+	action.Condition, err = s.expressions.CompileCondition(conditions...)
+	return err
 }
 
 // write is the statements of one store transaction.
@@ -86,26 +90,44 @@ type write struct {
 	statements     []boundStatement
 	isTransaction  bool
 	returnCapacity table.CapacityDetail
+	fingerprint    uint64
+}
+
+func newWrite(tables []*catalog.Table, statements []*Statement, kind callKind, options Options) *write {
+	w := &write{statements: make([]boundStatement, len(statements)), isTransaction: kind == transactionCall, fingerprint: fingerprintStatements(kind, statements, options)}
+	for i, statement := range statements {
+		w.statements[i] = bindStatement(tables[i], statement)
+	}
+	return w
 }
 
 var operationsByKind = map[Kind]table.WriteOperation{Insert: table.PutItem, Update: table.UpdateItem, Delete: table.DeleteItem}
 
-// buildRequest returns the request without its Identity and Body.
-func (w *write) buildRequest() (*table.WriteRequest, error) {
-	request := &table.WriteRequest{Operation: table.TransactWriteItems, ReturnCapacity: w.returnCapacity}
+// buildRequest returns the request without its Identity and Body. It has a Refusal if
+// a statement does not fit its table.
+func (w *write) buildRequest() *table.WriteRequest {
+	request := &table.WriteRequest{
+		Operation: table.TransactWriteItems, Actions: make([]table.Action, len(w.statements)),
+		ReturnCapacity: w.returnCapacity, StatementFingerprint: w.fingerprint,
+	}
 	if !w.isTransaction {
 		request.Operation, request.ReturnValues = operationsByKind[w.statements[0].Kind], w.statements[0].returning
 	}
-	for i, statement := range w.statements {
-		action, err := statement.buildAction()
-		if err != nil && w.isTransaction {
-			return nil, NewStatementError(i, err)
-		} else if err != nil {
-			return nil, err
-		}
-		request.Actions = append(request.Actions, action)
+	if slices.ContainsFunc(w.statements, func(statement boundStatement) bool { return statement.keyNames == nil }) {
+		request.Refusal = catalog.ErrTableNotFound
 	}
-	return request, nil
+	for i, statement := range w.statements {
+		action := &request.Actions[i]
+		*action = table.Action{TableName: statement.TableName, Update: statement.update, ReturnOldOnFailure: statement.ReturnOldOnFailure}
+		if request.Refusal != nil {
+			continue
+		}
+		request.Refusal = statement.completeAction(action)
+		if request.Refusal != nil && w.isTransaction {
+			request.Refusal = NewStatementError(i, request.Refusal)
+		}
+	}
+	return request
 }
 
 const duplicateItemMessage = "Duplicate primary key exists in table"

@@ -14,12 +14,12 @@ func AppendCompressed(buffer, input []byte) []byte {
 	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], input))]
 }
 
-// DecompressBlock reverses AppendCompressed for inputs of up to MaxPayloadSize.
-func DecompressBlock(block []byte) ([]byte, error) {
+// DecompressBlock reverses AppendCompressed for inputs of up to MaxPayloadSize. It reuses buffer if that is large enough.
+func DecompressBlock(buffer, block []byte) ([]byte, error) {
 	if size, _ := s2.DecodedLen(block); size > MaxPayloadSize { // Decode reports a malformed length
 		return nil, fmt.Errorf("rpc: decompressed size %d exceeds %d", size, MaxPayloadSize)
 	}
-	return s2.Decode(nil, block)
+	return s2.Decode(buffer, block)
 }
 
 func isLocalPeer(socket net.Conn) bool {

@@ -15,7 +15,8 @@ func (m JSONMethod[Request, Response]) Call(ctx context.Context, client *Client,
 	if err != nil {
 		return response, err
 	}
-	if payload, err = client.Call(ctx, address, Method(m), payload); err != nil {
+	payload, err = client.Call(ctx, address, Method(m), payload)
+	if err != nil {
 		return response, err
 	}
 	err = json.Unmarshal(payload, &response)

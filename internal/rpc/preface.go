@@ -13,7 +13,7 @@ import (
 
 // ProtocolVersion covers the framing and every message between nodes. Nodes with
 // different versions refuse each other. The preface itself must never change.
-const ProtocolVersion = 5
+const ProtocolVersion = 6
 
 const (
 	prefaceMagic = "LMNR"
@@ -59,10 +59,9 @@ func readPreface(reader io.Reader) error {
 	return nil
 }
 
-// readServerPreface is readPreface for a client, which takes a close for a refusal.
-func readServerPreface(reader io.Reader) error {
-	err := readPreface(reader)
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+// inferRefusal takes an error that preceded the server's preface. A close by the server is a refusal.
+func inferRefusal(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
 		return &ProtocolError{PeerVersion: silentProtocolVersion, isInferred: true}
 	}
 	return err
@@ -90,7 +89,12 @@ func (l *mismatchLog) LogMismatches(logger *slog.Logger) {
 // recordConnectionEnd takes the error that ended a connection with peer.
 func (l *mismatchLog) recordConnectionEnd(peer string, err error) {
 	mismatch, _ := errors.AsType[*ProtocolError](err)
-	if logger := l.countMismatch(peer, mismatch); logger != nil {
+	switch logger := l.countMismatch(peer, mismatch); {
+	case logger == nil:
+	case mismatch.isInferred:
+		logger.Warn("a peer closes connections without stating its protocol version; it may be stopping, be down behind a proxy, or run Lamina 0.1.0",
+			"peer", peer, "protocol", ProtocolVersion)
+	default:
 		logger.Error("a peer speaks another protocol version; run one release on every node, as in docs/operate/upgrades.md",
 			"peer", peer, "peer_protocol", mismatch.PeerVersion, "protocol", ProtocolVersion)
 	}

@@ -41,14 +41,18 @@ func TestClientNamesBothProtocolVersions(t *testing.T) {
 			client.LogMismatches(slog.New(slog.NewTextHandler(&log, nil)))
 			for range 10 {
 				_, err := client.Call(t.Context(), serverAddress, methodEcho, nil)
-				if _, isMismatch := errors.AsType[*ProtocolError](err); !isMismatch || !strings.Contains(err.Error(), "version "+peerVersion) || !strings.HasSuffix(err.Error(), "version 5") {
+				if _, isMismatch := errors.AsType[*ProtocolError](err); !isMismatch || !strings.Contains(err.Error(), "version "+peerVersion) || !strings.HasSuffix(err.Error(), "version 6") {
 					t.Errorf("call to a peer with version %s returned %v", peerVersion, err)
 				}
 				time.Sleep(time.Second)
 			}
 			client.Close()
-			if strings.Count(log.String(), "peer=server:1 peer_protocol="+peerVersion+" protocol=5\n") != 1 {
-				t.Errorf("log is %q, expected one line with both versions", &log)
+			expected := "peer=server:1 peer_protocol=" + peerVersion + " protocol=6\n"
+			if otherPreface == "" {
+				expected = "peer=server:1 protocol=6\n"
+			}
+			if strings.Count(log.String(), expected) != 1 {
+				t.Errorf("log is %q, expected one line that ends with %q", &log, expected)
 			}
 		})
 	}
@@ -71,7 +75,7 @@ func TestServerStatesItsVersionAndLogsTheClients(t *testing.T) {
 			_ = socket.Close()
 		}
 		server.Close()
-		if strings.Count(log.String(), "peer_protocol=4 protocol=5\n") != 1 {
+		if strings.Count(log.String(), "peer_protocol=4 protocol=6\n") != 1 {
 			t.Errorf("log is %q, expected one line with both versions", &log)
 		}
 	})

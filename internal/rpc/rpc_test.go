@@ -108,3 +108,20 @@ func TestSendQueueIsBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestBlockedHandlerStopsOnlyItsOwnConnection(t *testing.T) {
+	runWithServer(t, func(t *testing.T, network *simnet.Network, server *Server, client *Client) {
+		release := make(chan struct{})
+		defer close(release)
+		server.Handle(2, func([]byte, Reply) { <-release })
+		if err := client.Send(serverAddress, 2, nil); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Millisecond)
+		other := NewClient(network.NewHost("other").Dial)
+		defer other.Close()
+		if _, err := other.Call(t.Context(), serverAddress, methodEcho, nil); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,6 +1,6 @@
 package rpc
 
-// NewSibling returns a Client that dials as c does, but has its own connections.
-// Frames on one connection wait for each other, so large messages that must not
-// delay small ones travel through a sibling. The caller closes it.
-func (c *Client) NewSibling() *Client { return NewClient(c.dial) }
+// NewSibling returns a Client that shares the dialer and the loop of c, but has its own
+// connections. Frames on one connection wait for each other, so large messages that must
+// not delay small ones travel through a sibling. The caller closes it before c.
+func (c *Client) NewSibling() *Client { return NewClientOnLoop(c.loop, c.dial) }

@@ -2,4 +2,6 @@
 
 package runtimetune
 
+const hasCacheOutsideHeap = false
+
 func removeTimerSlack() error { return nil }

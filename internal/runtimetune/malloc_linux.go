@@ -16,3 +16,5 @@ __attribute__((constructor)) static void useOneHeap(void) {
 }
 */
 import "C"
+
+const hasCacheOutsideHeap = true

@@ -6,6 +6,7 @@ package runtimetune
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"testing"
@@ -14,8 +15,13 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// applyOnce tunes the test process.
-var applyOnce = sync.OnceValue(func() error { return Apply(true) })
+// applyOnce tunes the test process, whose heap then ends in used, free memory.
+var applyOnce = sync.OnceValue(func() error {
+	runtime.GC()
+	runtime.KeepAlive(make([]byte, 16<<20))
+	runtime.GC()
+	return Apply(true)
+})
 
 func requireNoError(t *testing.T, err error) {
 	if err != nil {
@@ -39,6 +45,9 @@ func TestBallastIsNotResident(t *testing.T) {
 
 func TestHeapGrowsIntoAdvisedRange(t *testing.T) {
 	requireNoError(t, applyOnce())
+	if memoryBytes, _ := GetAvailableMemory(); memoryBytes < minHugePageMemoryBytes {
+		t.Skipf("a process with %d bytes of memory uses no huge pages", memoryBytes)
+	}
 	allocation := make([]byte, 32<<20)
 	address := uintptr(unsafe.Pointer(&allocation[len(allocation)/2])) // it may start in a small free span below
 	if address < advisedAddress || address >= advisedAddress+hugePageHeapBytes {
@@ -54,5 +63,23 @@ func TestAvailableMemoryIsAtMostTheMachines(t *testing.T) {
 	requireNoError(t, err)
 	if actual, err := GetAvailableMemory(); err != nil || actual < 64<<20 || actual > *machine.MemTotalBytes {
 		t.Errorf("%d bytes and error %v on a machine with %d", actual, err, *machine.MemTotalBytes)
+	}
+}
+
+func TestHeapLimitLeavesHalfOfTheMemory(t *testing.T) {
+	requireNoError(t, applyOnce())
+	const memoryBytes = 1 << 30
+	initialLimit := debug.SetMemoryLimit(-1)
+	defer debug.SetMemoryLimit(initialLimit)
+	for _, setting := range []string{"off", ""} {
+		t.Setenv("GOMEMLIMIT", setting)
+		expected := initialLimit
+		if setting == "" && hasCacheOutsideHeap {
+			expected = memoryBytes/2 + ballastBytes
+		}
+		LimitHeapSize(memoryBytes)
+		if actual := debug.SetMemoryLimit(-1); actual != expected {
+			t.Errorf("the limit is %d bytes with GOMEMLIMIT=%q, expected %d", actual, setting, expected)
+		}
 	}
 }

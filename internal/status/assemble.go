@@ -34,7 +34,7 @@ const (
 // The next step for each kind of problem. docs/operate/operations.md has the details.
 const (
 	actionStartStore = "Start the store nodes that do not answer, on their existing directories; that loses nothing. " +
-		"Use `lamina recover` only if most voters' disks are gone for good."
+		"If their disks are gone, follow the runbook in docs/operate/operations.md."
 	actionNoLeader  = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`."
 	actionReachable = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
 	actionReadFails = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
@@ -68,6 +68,7 @@ func assembleReport(seen *observation) *Report {
 	activities := report.addAPINodes(seen)
 	report.addNodeProblems(seen)
 	report.addTables(seen.schema, activities)
+	report.HotItems = findHotItems(seen.lastSchema, report.ClusterStatus.HotRanges, activities)
 	report.HotRanges = nameRanges(seen.lastSchema, report.ClusterStatus.HotRanges)
 	report.UnavailableRanges = nameRanges(seen.lastSchema, report.ClusterStatus.UnavailableRanges)
 	for _, findings := range seen.findings {
@@ -107,8 +108,8 @@ func (r *Report) addMismatches(seen *observation) {
 	for _, node := range seen.directory.StoreNodes {
 		addNode("store node "+node.Name, node.Address)
 	}
-	for _, address := range seen.directory.APIAddresses {
-		addNode("API node "+address, address)
+	for _, address := range seen.directory.listAPIAddresses() {
+		addNode("API node "+cmp.Or(seen.directory.APINodes[address].Name, address), address)
 	}
 	for _, message := range slices.Sorted(maps.Keys(namesByError)) {
 		r.addProblem(actionUpgrade, "%s: %s", joinNames(namesByError[message]), message)
@@ -210,24 +211,57 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 	r.addErrorRate(actionFailed, "fail", maxErrorShare, func(traffic *Traffic) float64 { return traffic.Failed })
 
 	var unreachable []string
-	for _, address := range seen.directory.APIAddresses {
+	for _, address := range seen.directory.listAPIAddresses() {
+		identity := seen.directory.APINodes[address]
+		node := APINode{Name: identity.Name, Zone: identity.Zone, Address: address, State: stateSilent}
+		heartbeat, hasHeartbeat := seen.heartbeats[address]
 		switch err := seen.answers[address].err; {
+		case err == nil:
+			continue
 		case isMismatch(err):
-			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateMismatch})
-		case err != nil && seen.heartbeats[address]:
-			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateUnreachable})
-			unreachable = append(unreachable, address)
-		case err != nil:
-			r.APINodes = append(r.APINodes, APINode{Address: address, State: stateSilent})
-			r.addWarning(actionStartAPI, "API node %s does not answer", address)
+			node.State = stateMismatch
+		case hasHeartbeat && heartbeat.IsLive():
+			node.State = stateUnreachable
+			unreachable = append(unreachable, cmp.Or(node.Name, address))
+		}
+		r.APINodes = append(r.APINodes, node)
+	}
+	for _, node := range r.APINodes {
+		if node.State == stateSilent {
+			r.addWarning(actionStartAPI, "%s", describeSilentNode(node, r.APINodes))
 		}
 	}
 	if len(unreachable) > 0 {
 		r.addWarning(actionOpenPort, "the calls of %d API nodes are missing here, since they cannot be reached: %s", len(unreachable), joinNames(unreachable))
-	} else if len(activities) == 0 && len(r.APINodes) > 0 {
+	} else if len(activities) == 0 && (len(r.APINodes) > 0 || seen.needsAPINode()) {
 		r.addProblem("Start an API node.", "no API node answers")
 	}
 	return activities
+}
+
+// describeSilentNode names an API node that does not answer, and says what is left of all nodes.
+func describeSilentNode(silent APINode, nodes []APINode) string {
+	serving := slices.DeleteFunc(slices.Clone(nodes), func(node APINode) bool { return node.State == stateSilent })
+	text := "API node " + cmp.Or(silent.Name, silent.Address)
+	if silent.Zone != "" {
+		text += " in zone " + silent.Zone
+	}
+	text += fmt.Sprintf(" does not answer; API nodes that still serve: %d of %d", len(serving), len(nodes))
+	isInOtherZone := func(node APINode) bool { return node.Zone != serving[0].Zone }
+	switch {
+	case len(serving) == 1:
+		text += ", so one more failure stops every call"
+	case len(serving) > 1 && serving[0].Zone != "" && !slices.ContainsFunc(serving, isInOtherZone):
+		text += ", so the loss of zone " + serving[0].Zone + " stops every call"
+	}
+	return text
+}
+
+// needsAPINode reports whether an empty list of API nodes is a problem, since a node that stops
+// gracefully leaves the list. A new store has no tables yet, and on FoundationDB a node
+// without --certs-dir is never listed.
+func (o *observation) needsAPINode() bool {
+	return o.reachesPeers && o.schema != nil && len(o.schema.tables) > 0
 }
 
 // addErrorRate adds one problem for all the API nodes on which getRate is above maxErrorShare of the calls.
@@ -278,7 +312,7 @@ func (r *Report) addTables(current *schema, activities []*activity) {
 	if current == nil {
 		return
 	}
-	for _, table := range current.tables {
+	for _, table := range rankTables(current.tables, activities) {
 		if table.HasStream {
 			table.Consumer = describeConsumer(table.Name, activities)
 		}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,10 +61,12 @@ type observation struct {
 	schema, lastSchema *schema
 	readError          error
 	// heartbeats says which API nodes still write to the store, unless there is a heartbeatError.
-	heartbeats     map[string]bool
+	heartbeats     map[string]hotkey.Heartbeat
 	heartbeatError error
 	findings       []health.Findings
 	directory      directory
+	// reachesPeers means that the collector has a Transport.
+	reachesPeers bool
 	// answers is keyed by address, and local is this process's report.
 	answers map[string]answer
 	local   *nodeReport
@@ -79,7 +79,7 @@ type answer struct {
 
 // Collect returns the cluster's state. It reports a failure as a problem.
 func (c *Collector) Collect(ctx context.Context) *Report {
-	var seen observation
+	seen := observation{reachesPeers: c.Transport != nil}
 	c.observeStore(ctx, &seen)
 	seen.readError = cmp.Or(seen.readError, seen.heartbeatError)
 	c.observeNodes(ctx, &seen)
@@ -95,11 +95,11 @@ func (c *Collector) Run(ctx context.Context) {
 	}
 }
 
-func (c *Collector) readHeartbeats(ctx context.Context) (map[string]bool, error) {
+func (c *Collector) readHeartbeats(ctx context.Context) (map[string]hotkey.Heartbeat, error) {
 	heartbeats, err := hotkey.ReadHeartbeats(ctx, c.Store)
 	if err == nil && c.Local != nil {
 		c.Local.updateDirectory(func(known *directory) {
-			known.APIAddresses = slices.Sorted(maps.Keys(heartbeats))
+			known.setAPINodes(heartbeats)
 			if builtIn, isBuiltIn := c.Store.(BuiltInStore); isBuiltIn {
 				known.StoreNodes = builtIn.ListNodes()
 			}
@@ -128,7 +128,7 @@ func (c *Collector) observeStore(ctx context.Context, seen *observation) {
 	}
 	running.Go(func() {
 		seen.heartbeats, seen.heartbeatError = c.readHeartbeats(ctx)
-		seen.directory.APIAddresses = slices.Sorted(maps.Keys(seen.heartbeats))
+		seen.directory.setAPINodes(seen.heartbeats)
 	})
 	running.Go(func() {
 		seen.schema, seen.readError = c.getSchema(ctx)
@@ -174,13 +174,13 @@ func (c *Collector) observeNodes(ctx context.Context, seen *observation) {
 			seen.directory.StoreNodes = known.StoreNodes
 		}
 		if seen.heartbeatError != nil {
-			seen.directory.APIAddresses = known.APIAddresses
+			seen.directory.APINodes = known.APINodes
 		}
 	}
 	if c.Transport == nil {
 		return
 	}
-	addresses := slices.Clone(seen.directory.APIAddresses)
+	addresses := seen.directory.listAPIAddresses()
 	for _, node := range seen.directory.StoreNodes {
 		addresses = append(addresses, node.Address)
 	}

@@ -9,12 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
 	durationMetric = "lamina_api_request_duration_seconds"
 	errorMetric    = "lamina_api_errors_total"
+	tableMetric    = "lamina_api_table_calls_total"
 	lagMetric      = "lamina_stream_consumer_lag_seconds"
 
 	sampleInterval = time.Second
@@ -66,13 +68,32 @@ type consumerActivity struct {
 type activity struct {
 	Calls     map[callKind]calls          `json:"calls"`
 	Consumers map[string]consumerActivity `json:"consumers"`
+	// These are rates per second. TableCalls is keyed by name, and IndexWrites by id.
+	TableCalls    map[string]float64 `json:"table_calls"`
+	IndexWrites   map[uint32]float64 `json:"index_writes"`
+	GroupedWrites []partitionRate    `json:"grouped_writes"`
+}
+
+type partitionRate struct {
+	hotkey.Partition
+	Rate float64
+}
+
+// LoadSource has the figures of the table layer that are not metrics. *table.Service implements it.
+type LoadSource interface {
+	GetIndexWriteRates() map[uint32]float64
+	TakeGroupedWriteCounts() map[hotkey.Partition]int
 }
 
 // sample holds a node's counters at one time.
 type sample struct {
-	time        time.Time
-	calls       map[callKind]*calls
-	lagsByTable map[string]histogram
+	time         time.Time
+	calls        map[callKind]*calls
+	lagsByTable  map[string]histogram
+	callsByTable map[string]float64
+	// These cover only the time since the previous sample.
+	indexWriteRates    map[uint32]float64
+	groupedWriteCounts map[hotkey.Partition]int
 }
 
 type lastPage struct {
@@ -83,6 +104,7 @@ type lastPage struct {
 // Monitor derives an API node's recent activity from its metrics. It is safe for concurrent use.
 type Monitor struct {
 	gatherer prometheus.Gatherer
+	source   LoadSource
 
 	mutex     sync.Mutex
 	window    []sample
@@ -90,8 +112,8 @@ type Monitor struct {
 }
 
 // NewMonitor returns a Monitor of the API server's and the table layer's metrics in gatherer.
-func NewMonitor(gatherer prometheus.Gatherer) *Monitor {
-	monitor := &Monitor{gatherer: gatherer, lastPages: map[string]lastPage{}}
+func NewMonitor(gatherer prometheus.Gatherer, source LoadSource) *Monitor {
+	monitor := &Monitor{gatherer: gatherer, source: source, lastPages: map[string]lastPage{}}
 	monitor.window = []sample{monitor.takeSample()}
 	return monitor
 }
@@ -104,11 +126,17 @@ func (m *Monitor) Run(ctx context.Context) {
 }
 
 func (m *Monitor) takeSample() sample {
-	current := sample{time: time.Now(), calls: map[callKind]*calls{}, lagsByTable: map[string]histogram{}}
+	current := gatherSample(m.gatherer)
+	current.indexWriteRates, current.groupedWriteCounts = m.source.GetIndexWriteRates(), m.source.TakeGroupedWriteCounts()
+	return current
+}
+
+func gatherSample(gatherer prometheus.Gatherer) sample {
+	current := sample{time: time.Now(), calls: map[callKind]*calls{}, lagsByTable: map[string]histogram{}, callsByTable: map[string]float64{}}
 	for _, kind := range []callKind{readCall, writeCall, otherCall} {
 		current.calls[kind] = &calls{Durations: histogram{}}
 	}
-	families, _ := m.gatherer.Gather() // With an error it still returns the consistent families, and /metrics reports it.
+	families, _ := gatherer.Gather() // With an error it still returns the consistent families, and /metrics reports it.
 	for _, family := range families {
 		for _, series := range family.GetMetric() {
 			current.addSeries(family.GetName(), series)
@@ -129,6 +157,8 @@ func (s *sample) addSeries(name string, series *dto.Metric) {
 		case "ServiceUnavailable", "OutcomeUnknown", "InternalServerError":
 			counts.Failed += series.GetCounter().GetValue()
 		}
+	case tableMetric:
+		s.callsByTable[getLabel(series, "table")] += series.GetCounter().GetValue()
 	case lagMetric:
 		lags := histogram{}
 		lags.addSeries(series.GetHistogram())
@@ -176,5 +206,30 @@ func (m *Monitor) measureActivity() *activity {
 	for tableName, page := range m.lastPages {
 		result.Consumers[tableName] = consumerActivity{time.Since(page.time), page.lagSeconds}
 	}
+	result.addTableLoad(m.window, seconds)
 	return result
+}
+
+// addTableLoad sets the rates of tables, indexes and contended items in a window that lasts seconds.
+func (a *activity) addTableLoad(window []sample, seconds float64) {
+	a.TableCalls, a.IndexWrites = map[string]float64{}, map[uint32]float64{}
+	for tableName, count := range window[len(window)-1].callsByTable {
+		if increase := count - window[0].callsByTable[tableName]; increase > 0 {
+			a.TableCalls[tableName] = increase / seconds
+		}
+	}
+	groupedCounts := map[hotkey.Partition]int{}
+	for _, current := range window[1:] {
+		for indexID, rate := range current.indexWriteRates {
+			a.IndexWrites[indexID] += rate / float64(len(window)-1)
+		}
+		for partition, count := range current.groupedWriteCounts {
+			groupedCounts[partition] += count
+		}
+	}
+	for partition, count := range groupedCounts {
+		if rate := float64(count) / seconds; rate >= minHotItemRate {
+			a.GroupedWrites = append(a.GroupedWrites, partitionRate{partition, rate})
+		}
+	}
 }

@@ -20,6 +20,7 @@ type Report struct {
 	APINodes  []APINode    `json:"api_nodes"`
 	Nodes     []StoreNode  `json:"nodes"`
 	Tables    []Table      `json:"tables"`
+	HotItems  []HotItem    `json:"hot_items"`
 	HotRanges []NamedRange `json:"hot_ranges"`
 	// UnavailableRanges holds the first of the ranges that have no current replica.
 	UnavailableRanges []NamedRange `json:"unavailable_ranges,omitempty"`
@@ -67,7 +68,7 @@ func sumTraffic(activities ...*activity) *Traffic {
 	return &traffic
 }
 
-// APINode describes one API node. If it did not answer, only Address and State are set.
+// APINode describes one API node. If it did not answer, it has no Version or Traffic.
 type APINode struct {
 	Name    string   `json:"name"`
 	Zone    string   `json:"zone"`
@@ -88,11 +89,16 @@ type StoreNode struct {
 type Usage struct {
 	ItemCount int64 `json:"item_count"`
 	SizeBytes int64 `json:"size_bytes"`
+	// AgeSeconds is nil if the time of the measurement is unknown. It can be up to maxSchemaAge too low.
+	AgeSeconds *float64 `json:"age_seconds"`
 }
 
 // Table describes one table.
 type Table struct {
+	id   uint32
 	Name string `json:"name"`
+	// Calls is the calls per second that use the table, on the API nodes that answered.
+	Calls float64 `json:"calls"`
 	// Usage is nil until the table has been measured.
 	Usage     *Usage  `json:"usage"`
 	Indexes   []Index `json:"indexes"`
@@ -103,9 +109,24 @@ type Table struct {
 
 // Index describes one secondary index.
 type Index struct {
+	id            uint32
 	Name          string `json:"name"`
 	IsBackfilling bool   `json:"backfilling"`
 	Usage         *Usage `json:"usage"`
+	// EntryWrites is the entries per second that the calls set or clear.
+	EntryWrites float64 `json:"entry_writes"`
+}
+
+// HotItem is a partition key value with much load. A Scan of Table with Segment and
+// TotalSegments returns its items, and few others.
+type HotItem struct {
+	Table         string `json:"table"`
+	Segment       int    `json:"segment"`
+	TotalSegments int    `json:"total_segments"`
+	// GroupedWrites is the writes per second that commit through a write queue.
+	GroupedWrites float64 `json:"grouped_writes"`
+	// StoreOperations is the reads and writes per second on each replica. A group counts as one of each.
+	StoreOperations float64 `json:"store_operations"`
 }
 
 // Consumer describes all the readers of one stream, which a server cannot tell apart.
@@ -119,6 +140,7 @@ type Consumer struct {
 // NamedRange is a key range.
 type NamedRange struct {
 	wire.RangeStatus
-	// Content names the tables, indexes and streams in the range.
+	// Content names the tables, indexes and streams in the range. In a hot range, it names
+	// those that have load, with their shares.
 	Content string `json:"content"`
 }

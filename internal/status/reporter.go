@@ -2,12 +2,15 @@ package status
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/health"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 )
 
 // The methods that every node serves.
@@ -31,8 +34,18 @@ type nodeReport struct {
 // directory lists the nodes of a cluster. Nodes keep the last one that they read, so
 // that the silent nodes can be named while the store is unavailable.
 type directory struct {
-	StoreNodes   []wire.Node `json:"store_nodes"`
-	APIAddresses []string    `json:"api_addresses"`
+	StoreNodes []wire.Node `json:"store_nodes"`
+	// APINodes is keyed by peer address.
+	APINodes map[string]hotkey.Identity `json:"api_nodes"`
+}
+
+func (d *directory) listAPIAddresses() []string { return slices.Sorted(maps.Keys(d.APINodes)) }
+
+func (d *directory) setAPINodes(heartbeats map[string]hotkey.Heartbeat) {
+	d.APINodes = map[string]hotkey.Identity{}
+	for address, heartbeat := range heartbeats {
+		d.APINodes[address] = heartbeat.Identity
+	}
 }
 
 // Reporter answers Collectors for one process. It is safe for concurrent use.
@@ -48,6 +61,11 @@ type Reporter struct {
 // NewReporter returns the Reporter of a node that runs the release version.
 func NewReporter(name, zone, version string) *Reporter {
 	return &Reporter{identity: nodeReport{ProcessID: rand.Uint64(), Name: name, Zone: zone, Version: version}}
+}
+
+// GetIdentity returns the node's name and zone.
+func (r *Reporter) GetIdentity() hotkey.Identity {
+	return hotkey.Identity{Name: r.identity.Name, Zone: r.identity.Zone}
 }
 
 // AddCheck adds a source of this node's problems. check runs for each report, so it must not block.

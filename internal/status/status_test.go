@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -23,6 +24,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -34,15 +36,16 @@ type testCluster struct {
 	apiNodes []*testAPINode
 }
 
-// testAPINode has a real table layer, and the two metrics of the HTTP server.
+// testAPINode has a real table layer, and three metrics of the HTTP server.
 type testAPINode struct {
-	host      *simnet.Host
-	stop      func()
-	reporter  *Reporter
-	collector *Collector
-	handler   *protocol.Handler
-	durations *prometheus.HistogramVec
-	errors    *prometheus.CounterVec
+	host       *simnet.Host
+	stop       func()
+	reporter   *Reporter
+	collector  *Collector
+	handler    *protocol.Handler
+	durations  *prometheus.HistogramVec
+	errors     *prometheus.CounterVec
+	tableCalls *prometheus.CounterVec
 }
 
 func runCluster(t *testing.T, test func(*testCluster)) {
@@ -65,15 +68,16 @@ func runCluster(t *testing.T, test func(*testCluster)) {
 
 func (c *testCluster) startAPINode(name string) *testAPINode {
 	registry, connection, address := prometheus.NewRegistry(), c.Connect(name, "zone-0"), name+":7100"
-	service := table.NewService(table.Config{Store: connection, Registerer: registry, PeerAddress: address,
+	service := table.NewService(table.Config{Store: connection, Registerer: registry, PeerAddress: address, Identity: hotkey.Identity{Name: name, Zone: "zone-0"},
 		Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, io.EOF }})
 	node := &testAPINode{
 		host: c.Network.NewHost(name), reporter: NewReporter(name, "zone-0", "v1.2.4"), handler: protocol.NewHandler(service),
-		durations: promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{Name: durationMetric, NativeHistogramBucketFactor: 1.1}, []string{"operation"}),
-		errors:    promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: errorMetric}, []string{"operation", "code"}),
+		durations:  promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{Name: durationMetric, NativeHistogramBucketFactor: 1.1}, []string{"operation"}),
+		errors:     promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: errorMetric}, []string{"operation", "code"}),
+		tableCalls: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: tableMetric}, []string{"table"}),
 	}
 	node.collector = &Collector{Store: connection, Transport: connection.Transport, Seeds: c.Seeds, Local: node.reporter, Timeout: time.Second}
-	server, monitor := rpc.NewServer(node.host.Listen(address)), NewMonitor(registry)
+	server, monitor := rpc.NewServer(node.host.Listen(address)), NewMonitor(registry, service)
 	node.reporter.SetMonitor(monitor)
 	node.reporter.Serve(server)
 	ctx, cancel := context.WithCancel(c.t.Context())
@@ -199,7 +203,7 @@ func TestLatencyIsWithinFivePercent(t *testing.T) {
 			durations.Observe(latency.Seconds() / 100)
 		}
 		durations.Observe(latency.Seconds())
-		observed := NewMonitor(registry).takeSample().calls[otherCall].Durations
+		observed := gatherSample(registry).calls[otherCall].Durations
 		for quantile, expected := range map[float64]float64{0.5: latency.Seconds() / 100, 0.99: latency.Seconds()} {
 			if ratio := *observed.estimateQuantile(quantile) / expected; ratio < 0.95 || ratio > 1.05 {
 				t.Errorf("quantile %v is %.3f times the expected %v s", quantile, ratio, expected)
@@ -213,12 +217,26 @@ func TestDeadNodesAreListedWithoutFigures(t *testing.T) {
 		c.Network.SetIsolated("api-1", true)
 		c.Machines[2].Crash()
 		time.Sleep(90 * time.Second)
-		requireText(c.t, c.collect(), "NOT HEALTHY", "warning: API node api-1:7100 does not answer Restart", "- - api-1:7100 no answer - - - - - - -",
+		requireText(c.t, c.collect(), "NOT HEALTHY", "warning: API node api-1 in zone zone-0 does not answer; API nodes that still serve: 1 of 2, so one more failure stops every call Restart",
+			"api-1 zone-0 api-1:7100 no answer - - - - - - -",
 			"node store-2 is down Start it.", "store-2 zone-2 sequencer log storage down - 1 - - - - - -")
 
 		c.Network.SetIsolated("api-0", true)
 		time.Sleep(5 * time.Second)
 		requireText(c.t, c.collect(), "no API node answers")
+	})
+}
+
+func TestFailoverNeverReportsALostRange(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		leader := c.collect().Leader
+		c.Machines[slices.IndexFunc(c.Machines, func(machine *storetest.Machine) bool { return machine.Name == leader })].Crash()
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			if status := c.GetStatus(); status.UnavailableRangeCount > 0 {
+				c.t.Fatalf("%d ranges are unavailable, with the problems %q", status.UnavailableRangeCount, status.Problems)
+			}
+		}
+		requireText(c.t, c.collect(), "tolerated: 0 - node "+leader+" is down")
 	})
 }
 
@@ -239,6 +257,17 @@ func TestStoppedAPINodeIsNotListed(t *testing.T) {
 	})
 }
 
+func TestClusterWithTablesAndNoAPINodeIsNotHealthy(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.requireSuccess("CreateTable", `{"TableName":"payments","BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
+			"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`)
+		for _, node := range c.apiNodes {
+			node.stop()
+		}
+		requireText(c.t, c.collect(), "NOT HEALTHY", "no API node answers Start an API node.")
+	})
+}
+
 func TestOutageNamesTheSilentNodes(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		time.Sleep(directoryInterval)
@@ -247,8 +276,14 @@ func TestOutageNamesTheSilentNodes(t *testing.T) {
 		c.startRepeating(func() { c.apiNodes[1].countCalls("PutItem", "ServiceUnavailable", 1000, 5100*time.Millisecond) })
 		const outage = "UNAVAILABLE. - every call fails, because the store has no leader: 2 of 3 store nodes do not answer"
 		requireText(c.t, c.collect(), outage, "Start the store nodes")
+		if text := c.collect().BuildView().String(); strings.Contains(text, "lamina recover") {
+			c.t.Errorf("a command that can lose data is suggested for nodes that are only silent:\n%s", text)
+		}
 		requireText(c.t, c.apiNodes[0].collector.Collect(c.t.Context()), outage+" (store-1, store-2)",
 			"Answered: 0 reads/s, 0 writes/s", "1,000/s failed: 100% of all calls", "store-0 zone-0 sequencer log storage up v1.2.3 - -")
+
+		c.Network.SetIsolated("api-1", true)
+		requireText(c.t, c.apiNodes[0].collector.Collect(c.t.Context()), "API node api-1 in zone zone-0 does not answer")
 	})
 }
 
@@ -298,7 +333,7 @@ func TestTablesConsumersAndHotRangesHaveNames(t *testing.T) {
 			}
 		}
 		putItems(100)
-		requireText(c.t, c.collect(), "payments - none seen", "table payments, index by-state of payments, stream of payments and 2 more store-")
+		requireText(c.t, c.collect(), "payments - none seen", "%), ")
 
 		named := c.apiNodes[0].collector.NameRanges(c.t.Context(), []wire.RangeStatus{{BeginPrefix: "10", EndPrefix: "11"}})
 		laminatest.RequireEqual(c.t, "content of the items' range", named[0].Content, "table payments")
@@ -313,7 +348,10 @@ func TestTablesConsumersAndHotRangesHaveNames(t *testing.T) {
 		readPage()
 		time.Sleep(sampleInterval)
 		report := c.collect()
-		requireText(c.t, report, "warning: a consumer of payments is", " s behind 100 2.4 KiB", "payments by-state - 100 2.4 KiB")
+		requireText(c.t, report, "warning: a consumer of payments is", " s behind, last read ", " ago 0 - 100 2.4 KiB", "payments by-state - - 0 100 2.4 KiB")
+		if age := report.Tables[0].Usage.AgeSeconds; age == nil || *age <= 0 || *age > 90 {
+			c.t.Errorf("expected the age of a measurement after the last write in:\n%s", report.BuildView())
+		}
 		if lag := report.Tables[0].Consumer.LagSeconds; lag < 95 || lag > 115 {
 			c.t.Errorf("the lag is %v s, expected the age of the first record, just over 100 s", lag)
 		}
@@ -323,7 +361,9 @@ func TestTablesConsumersAndHotRangesHaveNames(t *testing.T) {
 		stop := c.startRepeating(readPage)
 		requireText(c.t, c.collect(), "payments - caught up")
 		stop()
-		time.Sleep(65 * time.Second)
+		time.Sleep(35 * time.Second)
+		requireText(c.t, c.collect(), "payments - caught up, last read 3")
+		time.Sleep(30 * time.Second)
 		requireText(c.t, c.collect(), "warning: no consumer has read the stream of payments for 6", "payments - stopped 6")
 	})
 }

@@ -48,21 +48,25 @@ func readSchema(ctx context.Context, transaction *kv.Transaction) (*schema, erro
 				return nil, fmt.Errorf("statistics of table %s: %w", descriptor.Name, err)
 			}
 		}
-		result.tables = append(result.tables, describeTable(descriptor, statistics))
+		result.tables = append(result.tables, describeTable(descriptor, statistics, transaction.At.StoreTime))
 	}
 	return result, nil
 }
 
-func describeTable(descriptor *catalog.Table, statistics *catalog.Statistics) Table {
+func describeTable(descriptor *catalog.Table, statistics *catalog.Statistics, storeTime time.Duration) Table {
+	var ageSeconds *float64
+	if statistics.MeasuredAt > 0 && statistics.MeasuredAt <= storeTime {
+		ageSeconds = new((storeTime - statistics.MeasuredAt).Seconds())
+	}
 	getUsage := func(id uint32) *Usage {
 		if usage, isMeasured := statistics.UsageByID[id]; isMeasured {
-			return &Usage{usage.ItemCount, usage.SizeBytes}
+			return &Usage{usage.ItemCount, usage.SizeBytes, ageSeconds}
 		}
 		return nil
 	}
-	table := Table{Name: descriptor.Name, Usage: getUsage(descriptor.ID), HasStream: descriptor.Stream != nil}
+	table := Table{id: descriptor.ID, Name: descriptor.Name, Usage: getUsage(descriptor.ID), HasStream: descriptor.Stream != nil}
 	for _, index := range descriptor.Indexes {
-		table.Indexes = append(table.Indexes, Index{index.Name, index.State == catalog.IndexBackfilling, getUsage(index.ID)})
+		table.Indexes = append(table.Indexes, Index{id: index.ID, Name: index.Name, IsBackfilling: index.State == catalog.IndexBackfilling, Usage: getUsage(index.ID)})
 	}
 	return table
 }
@@ -100,8 +104,9 @@ func nameRanges(current *schema, ranges []wire.RangeStatus) (named []NamedRange)
 	for _, keyRange := range ranges {
 		content := "keys from " + cmp.Or(keyRange.BeginPrefix, "the start")
 		if current != nil {
-			content = current.describeRange(keyRange.BeginPrefix, keyRange.EndPrefix)
+			content = cmp.Or(current.describeRangeLoad(keyRange.RatesByPrefix), current.describeRange(keyRange.BeginPrefix, keyRange.EndPrefix))
 		}
+		keyRange.RatesByPrefix = nil // content says the same in a user's terms.
 		named = append(named, NamedRange{keyRange, content})
 	}
 	return named

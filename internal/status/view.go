@@ -55,7 +55,7 @@ func (s *Section) addRow(hasProblem bool, cells ...string) {
 
 // BuildView formats r.
 func (r *Report) BuildView() View {
-	sections := []Section{r.formatUnavailableRanges(), r.formatAPINodes(), r.formatStoreNodes(), r.formatTables(), r.formatHotRanges()}
+	sections := []Section{r.formatUnavailableRanges(), r.formatAPINodes(), r.formatStoreNodes(), r.formatTables(), r.formatHotItems(), r.formatHotRanges()}
 	return View{
 		IsHealthy: r.IsHealthy, Headline: r.formatHeadline(), Problems: r.Details, Facts: append(r.listFacts(), r.Facts...),
 		Sections: slices.DeleteFunc(sections, func(section Section) bool { return len(section.Rows) == 0 }),
@@ -97,11 +97,9 @@ func (r *Report) listFacts() (facts []health.Fact) {
 	addFact("Throttling", "%s", cmp.Or(strings.Join(causes, "; "), "none"))
 	addFact("Sequencer", "leader %s, term %d, %d of %d voters active", r.Leader, r.Term, r.ActiveVoterCount, r.TargetVoterCount)
 	addFact("Ranges", "%d with %d replicas; %d moving, %d under-replicated, %d unavailable",
-		r.RangeCount, r.ReplicationFactor, r.MovingRangeCount, r.UnderReplicatedRangeCount, r.UnavailableRangeCount)
-	for _, node := range r.Nodes {
-		if node.HandoffBytes > 0 {
-			addFact("Kept for "+node.Name, "%s of writes that it has missed", formatBytes(node.HandoffBytes))
-		}
+		r.RangeCount, r.ReplicationFactor, r.MovingRangeCount, r.UnderReplicatedRangeCount-r.UnknownRangeCount, r.UnavailableRangeCount)
+	if r.UnknownRangeCount > 0 {
+		facts[len(facts)-1].Value += fmt.Sprintf(", %d not known yet", r.UnknownRangeCount)
 	}
 	return facts
 }
@@ -143,22 +141,34 @@ func (r *Report) formatStoreNodes() Section {
 }
 
 func (r *Report) formatTables() Section {
-	section := Section{Title: "Tables, with sizes from the last background measurement", TextColumnCount: 3, Headings: []string{"Table", "Index", "Stream consumers", "Items", "Size"}}
-	formatUsage := func(usage *Usage) []string {
+	section := Section{Title: "Tables and indexes, busiest first", TextColumnCount: 3, Headings: []string{
+		"Table", "Index", "Stream consumers", "Calls/s", "Entry writes/s", "Items", "Size", "Measured",
+	}}
+	formatLoad := func(rate float64) string {
+		if r.Traffic == nil {
+			return unknown
+		}
+		return formatRate(rate)
+	}
+	formatUsage := func(usage *Usage) (cells []string) {
 		if usage == nil {
 			return nil
 		}
-		return []string{humanize.Comma(usage.ItemCount), formatBytes(usage.SizeBytes)}
+		cells = []string{humanize.Comma(usage.ItemCount), formatBytes(usage.SizeBytes)}
+		if usage.AgeSeconds != nil {
+			cells = append(cells, formatAge(*usage.AgeSeconds))
+		}
+		return cells
 	}
 	for _, table := range r.Tables {
 		consumers, hasProblem := describeConsumers(&table)
-		section.addRow(hasProblem, append([]string{table.Name, "", consumers}, formatUsage(table.Usage)...)...)
+		section.addRow(hasProblem, append([]string{table.Name, "", consumers, formatLoad(table.Calls), ""}, formatUsage(table.Usage)...)...)
 		for _, index := range table.Indexes {
 			name := index.Name
 			if index.IsBackfilling {
 				name += " (backfilling)"
 			}
-			section.addRow(false, append([]string{table.Name, name, ""}, formatUsage(index.Usage)...)...)
+			section.addRow(false, append([]string{table.Name, name, "", "", formatLoad(index.EntryWrites)}, formatUsage(index.Usage)...)...)
 		}
 	}
 	return section
@@ -171,11 +181,11 @@ func describeConsumers(table *Table) (text string, hasProblem bool) {
 	case consumer == nil:
 		return "none seen", false
 	case consumer.isStopped():
-		return "stopped " + formatSeconds(consumer.IdleSeconds) + " ago", true
+		return "stopped " + formatAge(consumer.IdleSeconds), true
 	case consumer.LagSeconds == 0:
-		return "caught up", false
+		return "caught up, last read " + formatAge(consumer.IdleSeconds), false
 	default:
-		return formatSeconds(consumer.LagSeconds) + " behind", consumer.isLagging()
+		return formatSeconds(consumer.LagSeconds) + " behind, last read " + formatAge(consumer.IdleSeconds), consumer.isLagging()
 	}
 }
 
@@ -183,6 +193,23 @@ func (r *Report) formatUnavailableRanges() Section {
 	section := Section{Title: "Unavailable ranges", TextColumnCount: 2, Headings: []string{"Unavailable range", "Replicas"}}
 	for _, lost := range r.UnavailableRanges {
 		section.addRow(true, lost.Content, strings.Join(lost.Replicas, " "))
+	}
+	return section
+}
+
+func (r *Report) formatHotItems() Section {
+	section := Section{
+		Title: "Hot items, which a Scan of their segment returns", TextColumnCount: 1,
+		Headings: []string{"Hot item in", "Scan segment", "Total segments", "Grouped writes/s", "Operations/s per replica"},
+	}
+	formatSampledRate := func(rate float64) string {
+		if rate == 0 {
+			return unknown
+		}
+		return formatRate(rate)
+	}
+	for _, hot := range r.HotItems {
+		section.addRow(false, hot.Table, strconv.Itoa(hot.Segment), strconv.Itoa(hot.TotalSegments), formatSampledRate(hot.GroupedWrites), formatSampledRate(hot.StoreOperations))
 	}
 	return section
 }
@@ -253,6 +280,8 @@ func formatLatency(seconds *float64) string {
 	}
 	return formatSeconds(*seconds)
 }
+
+func formatAge(seconds float64) string { return formatSeconds(max(1, math.Round(seconds))) + " ago" }
 
 func formatSeconds(seconds float64) string {
 	switch {

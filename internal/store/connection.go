@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/client"
@@ -23,7 +24,15 @@ type Connection struct {
 
 // Connect returns a connection that prefers the replicas in zone. It does not wait for the store.
 func Connect(dial rpc.Dialer, seeds []string, zone string) *Connection {
-	transport := rpc.NewClient(dial)
+	return newConnection(rpc.NewClient(dial), dial, seeds, zone)
+}
+
+// ConnectOnLoop is Connect for callers that are tasks of loop, which must outlive the connection.
+func ConnectOnLoop(loop *eventloop.Loop, dial rpc.Dialer, seeds []string, zone string) *Connection {
+	return newConnection(rpc.NewClientOnLoop(loop, dial), dial, seeds, zone)
+}
+
+func newConnection(transport *rpc.Client, dial rpc.Dialer, seeds []string, zone string) *Connection {
 	cluster := locator.New(transport, seeds)
 	return &Connection{client.New(transport, cluster, zone), transport, cluster, feed.New(dial, cluster, zone), seeds}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,7 @@ import (
 const (
 	// formatVersion covers every file in a data directory: it rises with each release
 	// that writes one which the previous release cannot read. Every earlier version opens.
-	formatVersion = 2
+	formatVersion = 3
 	identityFile  = "node.json"
 )
 
@@ -25,7 +26,12 @@ type Identity struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	Name          string `json:"name"`
+	// DirectoryID is random, and tells apart the directories that one name has used. It is 0 before format version 3.
+	DirectoryID uint64 `json:"directory_id,omitempty"`
 }
+
+// generateID returns a random id that is not 0 and is exact as a JSON number.
+func generateID() uint64 { return 1 + rand.Uint64N(1<<53-1) }
 
 // ReadIdentity returns the owner of a data directory. The error matches
 // os.ErrNotExist if no node has used the directory.

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/commitlog"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -58,8 +61,7 @@ func hasOlderNode(ctx context.Context, client *rpc.Client, addresses []string) b
 	return isFound.Load()
 }
 
-// prepareDirectory makes every check that can refuse a locked directory before it changes
-// anything. The sequencer's log is checked by claimAddress, or else when it is opened.
+// prepareDirectory makes every check that can refuse a locked directory before it changes anything.
 func prepareDirectory(config *Config) error {
 	err := errors.Join(
 		engine.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleStorage))),
@@ -71,7 +73,12 @@ func prepareDirectory(config *Config) error {
 	if err := claimAddress(config); err != nil {
 		return err
 	}
-	return raiseDirectoryVersion(config.FS, config.Directory)
+	if err := raiseDirectoryVersion(config.FS, config.Directory); err != nil {
+		return err
+	}
+	owner, err := ReadIdentity(config.FS, config.Directory)
+	config.Self.DirectoryID = owner.DirectoryID
+	return err
 }
 
 // raiseDirectoryVersion must precede every write in a current format to a locked
@@ -82,6 +89,10 @@ func raiseDirectoryVersion(fs vfs.FS, directory string) error {
 	if err != nil || owner.FormatVersion == formatVersion {
 		return err
 	}
-	owner.FormatVersion = formatVersion
+	// Reading the sequencer's log checks its format.
+	if _, err := sequencer.ReadAddresses(fs, fs.PathJoin(directory, string(wire.RoleSequencer))); err != nil {
+		return fmt.Errorf("open sequencer: %w", err)
+	}
+	owner.FormatVersion, owner.DirectoryID = formatVersion, cmp.Or(owner.DirectoryID, generateID())
 	return writeJSON(fs, fs.PathJoin(directory, identityFile), owner)
 }

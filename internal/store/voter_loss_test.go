@@ -8,8 +8,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 )
 
-// The largest tolerated count of nodes is down, and no node can replace their votes.
-func TestRestartWhileAMinorityOfVotersIsDown(t *testing.T) {
+// The largest tolerated count of nodes is down, and no node can replace their votes. A node
+// that restarts then may have lost commits, so the cluster waits until the others return.
+func TestRestartWhileAMinorityOfVotersIsDownWaitsForTheirReturn(t *testing.T) {
 	for _, nodeCount := range []int{3, 5} {
 		for _, fault := range []string{"crash", "isolation"} {
 			t.Run(fmt.Sprintf("%d nodes/%s", nodeCount, fault), func(t *testing.T) {
@@ -24,14 +25,15 @@ func TestRestartWhileAMinorityOfVotersIsDown(t *testing.T) {
 						}
 						time.Sleep(35 * time.Second)
 					}
-					for _, machine := range running {
-						writeKey(t, cluster.Admin, machine.Name)
-						machine.Crash()
-						machine.Start()
-						expectKey(t, cluster.Admin, machine.Name, true)
+					writeKey(t, cluster.Admin, "second")
+					running[0].Crash()
+					running[0].Start()
+					if isFound, err := findKey(t, cluster.Admin, "second"); err == nil {
+						t.Fatalf("a read succeeded although a restarted voter completes the majority; the key exists: %t", isFound)
 					}
 					cluster.Network.Heal()
 					startMachines(down)
+					expectKey(t, cluster.Admin, "second", true)
 					time.Sleep(10 * time.Second)
 					if status := cluster.GetStatus(); status.ActiveVoterCount != nodeCount {
 						t.Errorf("%d voters are active after all nodes returned, expected %d", status.ActiveVoterCount, nodeCount)
@@ -42,17 +44,16 @@ func TestRestartWhileAMinorityOfVotersIsDown(t *testing.T) {
 	}
 }
 
-// The smaller voter set must not let a rolled-back disk and the returning node elect a leader.
-func TestRolledBackVoterAndRemovedVoterFormNoMajority(t *testing.T) {
+func TestRolledBackVoterAndReturningVoterFormNoMajority(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
-		current, rolledBack, removed := cluster.Machines[0], cluster.Machines[1], cluster.Machines[2]
+		current, rolledBack, returning := cluster.Machines[0], cluster.Machines[1], cluster.Machines[2]
 		oldDisk := rolledBack.Disk.CloneAfterPowerLoss(nil)
-		removed.Crash()
+		returning.Crash()
 		time.Sleep(8 * time.Second)
 		writeKey(t, cluster.Admin, "second")
 		crashMachines([]*storetest.Machine{current, rolledBack})
 		rolledBack.Disk = oldDisk
-		startMachines([]*storetest.Machine{rolledBack, removed})
+		startMachines([]*storetest.Machine{rolledBack, returning})
 		if isFound, err := findKey(t, cluster.Admin, "second"); err == nil {
 			t.Fatalf("a read succeeded without the only current disk; the key exists: %t", isFound)
 		}

@@ -96,7 +96,8 @@ func (s addScenario) runScenario(t *testing.T) {
 		if i%10 == 0 {
 			calls.Go(func() { _, _ = service.Write(t.Context(), outcome.request) }) // The stream would show a second execution.
 		}
-		if time.Sleep(600 * time.Microsecond); i == addCallCount/3 && s.injectFault != nil {
+		time.Sleep(600 * time.Microsecond)
+		if i == addCallCount/3 && s.injectFault != nil {
 			s.injectFault(cluster, leader)
 		}
 	}

@@ -26,7 +26,9 @@ func TestCostlyCallsAreRefusedBeforeSmallOnes(t *testing.T) {
 		node.putOrder("large", "note", strings.Repeat("x", 300_000))
 		// An unsent response holds all the memory of bulk calls.
 		gate := admission.NewGate(admission.Config{MaxBulkBytes: 1 << 20})
-		gate.NewTicket(admission.Caller{}).Finish(admission.KindOther, admission.OutcomeSuccess, 1<<20, time.Now())
+		unsent := new(admission.Ticket)
+		unsent.Open(gate, admission.Caller{}, nil)
+		unsent.Finish(false, admission.OutcomeSuccess, 1<<20, time.Now())
 
 		read := func(operation ReadOperation, ids ...string) func(context.Context) error {
 			request := &ReadRequest{Operation: operation}
@@ -67,8 +69,9 @@ func TestCostlyCallsAreRefusedBeforeSmallOnes(t *testing.T) {
 			"100 actions":            {check(ids...), true},
 			"action on a large item": {check("large"), true},
 		} {
-			ticket := gate.NewTicket(admission.Caller{})
-			must(0, ticket.Start(t.Context(), time.Now()))
+			ticket := new(admission.Ticket)
+			ticket.Open(gate, admission.Caller{}, nil)
+			must(0, ticket.Start(t.Context(), time.Now(), false))
 			err := test.call(ticket)
 			ticket.Release()
 			if isRefused := err != nil && strings.Contains(err.Error(), string(CodeThrottling)); isRefused != test.isBulk || (err != nil && !isRefused) {

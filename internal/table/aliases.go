@@ -40,6 +40,7 @@ const (
 	TokenNotFound        = write.TokenNotFound
 	TokenCommitted       = write.TokenCommitted
 	TokenRejected        = write.TokenRejected
+	TokenTableReplaced   = write.TokenTableReplaced
 )
 
 // The types of item reads.

@@ -91,7 +91,7 @@ func TestForwardThatWaitedInAPausedOwnerDoesNotRunAgain(t *testing.T) {
 				return nil, errors.New("no reply")
 			}})
 			for i := range 50 { // One of these almost surely owns the item.
-				must(0, hotkey.NewPeers(model, formatID("owner", i)).Refresh(t.Context()))
+				must(0, hotkey.NewPeers(model, formatID("owner", i), hotkey.Identity{}).Refresh(t.Context()))
 			}
 			must(0, sender.peers.Refresh(t.Context()))
 			mustWrite(t, sender, request)

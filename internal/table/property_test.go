@@ -47,7 +47,8 @@ func (n *naiveTable) applyActions(keySchema catalog.KeySchema, actions []Action)
 		} else if action.Kind == ActionUpdate && action.Update.CreatesItem() {
 			after = must(action.Update.Apply(action.Item))
 		}
-		if n.items[getID(action)], lastChange = after, [2]item.Item{before, after}; !before.Equal(after) {
+		n.items[getID(action)], lastChange = after, [2]item.Item{before, after}
+		if !before.Equal(after) {
 			n.changes = append(n.changes, lastChange)
 		}
 	}
@@ -197,7 +198,8 @@ func (r *propertyRun) readAllPages(request PageRequest, betweenPages func()) (it
 			read = pickOne(r.random, r.nodes...).Query
 		}
 		page := must(read(r.Context(), &request))
-		if items, request.ExclusiveStartKey = append(items, page.Items...), page.LastEvaluatedKey; page.LastEvaluatedKey == nil {
+		items, request.ExclusiveStartKey = append(items, page.Items...), page.LastEvaluatedKey
+		if page.LastEvaluatedKey == nil {
 			return items
 		}
 		betweenPages()

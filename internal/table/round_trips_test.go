@@ -89,7 +89,8 @@ type roundTripRun struct {
 
 func (r *roundTripRun) traceCall(callType string, call func(ctx context.Context)) {
 	trace, start := &callTrace{}, time.Now()
-	if call(context.WithValue(r.Context(), callTrace{}, trace)); time.Since(start) > trace.storeTime {
+	call(context.WithValue(r.Context(), callTrace{}, trace))
+	if time.Since(start) > trace.storeTime {
 		trace.roundTripCount++ // The call waited for a store call of another.
 	}
 	r.mutex.Lock()
@@ -113,7 +114,8 @@ func (r *roundTripRun) sendWrite(callType string, number int, request *WriteRequ
 	if number%40 == 0 {
 		r.calls.Go(func() { send(callType+" duplicate", nodeIndex+1) })
 	}
-	if send(callType, nodeIndex); number%40 == 1 {
+	send(callType, nodeIndex)
+	if number%40 == 1 {
 		send(callType+" duplicate", nodeIndex+1)
 	}
 }
@@ -126,7 +128,8 @@ func (r *roundTripRun) sendPayment(number int, payer, merchant string) {
 	request := makePayment(paymentID, payer, merchant, amount)
 	request.Actions[0].Item = request.Actions[0].Item.With("created_at", toValue(number))
 	request.Actions[1].ReturnOldOnFailure = false
-	if r.sendWrite("Pay", number, request, amount > 1); amount > 1 {
+	r.sendWrite("Pay", number, request, amount > 1)
+	if amount > 1 {
 		return
 	}
 	settle := makeSingleWrite(Action{
@@ -199,7 +202,8 @@ func TestPeakCallsTakeNoExtraRoundTrip(t *testing.T) {
 			if callType == "GetItem" || strings.HasPrefix(callType, "Query") {
 				limit = 1 // One store call gets the version and the data.
 			}
-			if t.Logf("%s: calls by round trip count: %v", callType, histogram); slices.Max(slices.Collect(maps.Keys(histogram))) > limit {
+			t.Logf("%s: calls by round trip count: %v", callType, histogram)
+			if slices.Max(slices.Collect(maps.Keys(histogram))) > limit {
 				t.Errorf("a call of type %s took more than %d round trips", callType, limit)
 			}
 		}

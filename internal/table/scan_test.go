@@ -5,6 +5,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
@@ -48,6 +49,38 @@ func TestScanSegmentsStayDisjointWhileEntriesChangeBuckets(t *testing.T) {
 			if entryCount != itemCount || len(scanned) != itemCount {
 				t.Errorf("%d segments have %d entries of %d items, expected %d", segmentCount, entryCount, len(scanned), itemCount)
 			}
+		}
+	})
+}
+
+func TestFilteredPageKeepsTheItemsOfEveryBatch(t *testing.T) {
+	const itemCount = 3000
+	node := newOrdersNode(t, Config{Store: teststore.NewModel(t)})
+	node.createTable()
+	node.putOrders(itemCount)
+	page := must(node.Scan(t.Context(), &PageRequest{TableName: "orders", Filter: compileCondition("attribute_exists(id)")}))
+	distinctItems := map[string]bool{}
+	for _, scanned := range page.Items {
+		distinctItems[encodeItem(scanned)] = true
+	}
+	requireEqual(t, "distinct item count", len(distinctItems), itemCount)
+}
+
+func TestCatalogScanContinuesAfterItsFirstRead(t *testing.T) {
+	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
+		const tableCount = 400
+		store := teststore.NewModel(t)
+		for i := range tableCount {
+			storeDescriptor(t, store, formatID("table", i), makeKeySchema(1, "id:N"))
+		}
+		for limit, expectedCount := range map[int]int{0: tableCount, 5: 5, tableCount - 1: tableCount - 1} {
+			var tables []*catalog.Table
+			err := kv.ReadTransaction(t.Context(), store, func(transaction *kv.Transaction) (err error) {
+				tables, err = catalog.List(t.Context(), transaction, "", limit)
+				return err
+			})
+			requireEqual(t, "table count", len(must(tables, err)), expectedCount)
+			requireEqual(t, "last table", tables[expectedCount-1].Name, formatID("table", expectedCount-1))
 		}
 	})
 }

@@ -132,7 +132,8 @@ func (n *ordersNode) listShards(arn, parentID string) (shards []schema.ShardDesc
 	}
 	for {
 		page := must(n.DescribeStream(n.t.Context(), n.caller, request)).StreamDescription
-		if shards, request.ExclusiveStartShardID = append(shards, page.Shards...), page.LastEvaluatedShardID; page.LastEvaluatedShardID == "" {
+		shards, request.ExclusiveStartShardID = append(shards, page.Shards...), page.LastEvaluatedShardID
+		if page.LastEvaluatedShardID == "" {
 			return shards
 		}
 	}
@@ -157,7 +158,8 @@ func (n *ordersNode) openFirstShard(arn, iteratorType string, members ...string)
 func (n *ordersNode) drainShard(iterator string) (records []stream.Record, nextIterator string) {
 	for {
 		page := must(n.GetRecords(n.t.Context(), &schema.GetRecordsRequest{ShardIterator: iterator, Limit: new(int64(50))}))
-		if records, iterator = append(records, page.Records...), page.NextShardIterator; iterator == "" || len(page.Records) == 0 {
+		records, iterator = append(records, page.Records...), page.NextShardIterator
+		if iterator == "" || len(page.Records) == 0 {
 			return records, iterator
 		}
 	}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -55,6 +56,8 @@ type Config struct {
 	// PeerAddress is where other API nodes reach this one's HandleForward. If it
 	// is empty, writes to contended items are grouped on this node only.
 	PeerAddress string
+	// Identity names the node in the cluster's status after it has died.
+	Identity hotkey.Identity
 	// Forward passes message to HandleForward on the node at address.
 	Forward func(ctx context.Context, address string, message []byte) (reply []byte, err error)
 	// DecodeWrite parses the WriteRequest.Body of a forwarded call.
@@ -84,6 +87,7 @@ type Service struct {
 	peers        *hotkey.Peers
 	maintenance  *maintenance.Runner
 	imports      *importer.Runner
+	merger       *bulk.Merger
 	// Backups is nil unless Config.Backup has a Location.
 	Backups *backup.Runner
 }
@@ -99,7 +103,7 @@ func NewService(config Config) *Service {
 	if config.router == nil {
 		config.router = new(hotkey.Tracker)
 	}
-	s := &Service{config: config, catalog: catalog.NewCache(config.Store), peers: hotkey.NewPeers(config.Store, config.PeerAddress)}
+	s := &Service{config: config, catalog: catalog.NewCache(config.Store), peers: hotkey.NewPeers(config.Store, config.PeerAddress, config.Identity)}
 	s.streams = stream.NewReader(config.Store, config.Registerer)
 	s.Reader = read.NewReader(config.Store, s.catalog, config.ChunkSize)
 	s.Writer = write.NewWriter(write.Config{
@@ -115,15 +119,16 @@ func NewService(config Config) *Service {
 		Forward:      config.Forward,
 		DecodeWrite:  config.DecodeWrite,
 	})
+	s.merger = bulk.NewMerger(config.Store, config.Logger)
 	if config.Backup.Location == nil {
 		capture.RegisterDisabledMetrics(config.Registerer)
 	} else {
 		s.Backups = backup.NewRunner(backup.Config{
-			Options: config.Backup, Store: config.Store, Buckets: config.Buckets, ChunkSize: config.ChunkSize,
+			Options: config.Backup, Store: config.Store, Merger: s.merger, Buckets: config.Buckets, ChunkSize: config.ChunkSize,
 			ListPeers: s.peers.ListAddresses, Logger: config.Logger, Registerer: config.Registerer,
 		})
 	}
-	s.imports = importer.NewRunner(importer.Config{Store: config.Store, Buckets: config.Buckets, ChunkSize: config.ChunkSize, Logger: config.Logger})
+	s.imports = importer.NewRunner(importer.Config{Store: config.Store, Merger: s.merger, Buckets: config.Buckets, ChunkSize: config.ChunkSize, Logger: config.Logger})
 	s.Controller = control.NewController(control.Config{
 		Imports:   s.imports,
 		Backups:   s.Backups,
@@ -174,6 +179,9 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() {
 		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
 	})
+	if len(s.config.Buckets) > 0 || s.Backups != nil {
+		tasks.Go(func() { s.merger.Run(ctx) })
+	}
 	if len(s.config.Buckets) > 0 {
 		tasks.Go(func() { s.imports.Run(ctx) })
 	}
@@ -185,6 +193,9 @@ func (s *Service) Run(ctx context.Context) {
 		tasks.Go(func() { s.peers.ProbePeers(ctx, s.config.Logger, s.SendProbe) })
 	}
 }
+
+// GetIndexWriteRates returns the entries per second that this node has recently set or cleared, by index id.
+func (s *Service) GetIndexWriteRates() map[uint32]float64 { return s.indexMonitor.GetWriteRates() }
 
 func (s *Service) growBuckets(ctx context.Context) {
 	previous := time.Now().Add(-bucketGrowthInterval)

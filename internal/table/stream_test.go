@@ -191,7 +191,8 @@ func (c *lineageConsumer) pollShards() {
 			c.latestImages[id] = record.NewImage
 		}
 		c.recordCount += len(records)
-		if c.iterators[shardID] = nextIterator; nextIterator != "" {
+		c.iterators[shardID] = nextIterator
+		if nextIterator != "" {
 			continue
 		}
 		delete(c.iterators, shardID)
@@ -316,7 +317,8 @@ func TestOnlyFullPagesOfABacklogAreReadAtAStaleVersion(t *testing.T) {
 			writer := newOrdersNode(t, Config{Store: store.Store})
 			iterator := writer.openFirstShard(writer.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
 			for i := range recordCount {
-				if time.Sleep(time.Millisecond); i == staleRecordCount {
+				time.Sleep(time.Millisecond)
+				if i == staleRecordCount {
 					store.recent = must(store.Store.GetReadVersion(t.Context()))
 				}
 				writer.putOrder(formatID("order", i))
@@ -376,4 +378,93 @@ func TestBacklogIsReadAheadForAConsumerThatStaysOnOneNode(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyAHotShardExtendsThePagesOfCallsWithNoLimit(t *testing.T) {
+	for _, test := range []struct {
+		limit    *int64
+		expected string
+	}{
+		{nil, "[1000 6000 1500]"},
+		{new(int64(1000)), "[1000 1000 1000 1000 1000 1000 1000 1000 500]"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := newOrdersNode(t, Config{Store: teststore.NewModel(t)})
+			iterator := node.openFirstShard(node.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
+			for revision := range 85 {
+				request := &WriteRequest{Operation: TransactWriteItems}
+				for i := range 100 {
+					request.Actions = append(request.Actions, Action{Kind: ActionPut, TableName: "orders", Item: makeItem("id", formatID("order", i), "revision", revision)})
+				}
+				mustWrite(t, node.Service, request)
+			}
+			time.Sleep(time.Second)
+			var pageSizes []int
+			for recordCount := 0; recordCount < 8500 && len(pageSizes) < 10; {
+				page := must(node.GetRecords(t.Context(), &schema.GetRecordsRequest{ShardIterator: iterator, Limit: test.limit}))
+				for _, record := range page.Records {
+					revision, _ := record.NewImage.Get("revision")
+					requireEqual(t, "revision", revision, toValue(recordCount/100))
+					recordCount++
+				}
+				pageSizes, iterator = append(pageSizes, len(page.Records)), page.NextShardIterator
+			}
+			requireEqual(t, "page sizes", fmt.Sprint(pageSizes), test.expected)
+		})
+	}
+}
+
+func TestReadAheadServesAConsumerThatIsFasterThanAStoreRead(t *testing.T) {
+	const pageCount, pageSize, consumerDelay = 60, 10, rangeReadDelay / 3
+	synctest.Test(t, func(t *testing.T) {
+		store := &slowRangeStore{Store: teststore.NewModel(t)}
+		writer := newOrdersNode(t, Config{Store: store.Store})
+		iterator := writer.openFirstShard(writer.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
+		writer.putOrders(pageCount*pageSize - 3)
+		expected, _ := writer.drainShard(iterator)
+		reader := stream.NewReader(store, nil)
+		go reader.Run(t.Context())
+		var records []stream.Record
+		start := time.Now()
+		for range pageCount {
+			page := must(reader.GetRecords(t.Context(), iterator, pageSize))
+			records, iterator = append(records, page.Records...), page.NextShardIterator
+			time.Sleep(consumerDelay)
+		}
+		requireEqual(t, "records", joinRecordIDs(records, ""), joinRecordIDs(expected, ""))
+		// The first three pages and the last two wait for the store.
+		if duration, limit := time.Since(start), pageCount*consumerDelay+5*rangeReadDelay; duration > limit {
+			t.Errorf("%d pages took %v, expected at most %v", pageCount, duration, limit)
+		}
+	})
+}
+
+func TestRowsThatWereReadAheadForAPartialPageAreNotRepeated(t *testing.T) {
+	const pageCount, pageSize, initialRecordCount = 8, 10, 35
+	synctest.Test(t, func(t *testing.T) {
+		store := teststore.NewModel(t)
+		writer := newOrdersNode(t, Config{Store: store})
+		firstIterator := writer.openFirstShard(writer.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
+		writer.putOrders(initialRecordCount)
+		for range 2 * pageSize { // Later versions make the last full page part of a backlog.
+			must(0, kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+				transaction.Write(kv.Clear(keys.TableDescriptor("absent")))
+				return nil
+			}))
+		}
+		reader, iterator := stream.NewReader(store, nil), firstIterator
+		go reader.Run(t.Context())
+		var records []stream.Record
+		for pageIndex := range pageCount {
+			time.Sleep(10 * time.Millisecond)
+			if pageIndex == initialRecordCount/pageSize {
+				for i := range pageCount*pageSize - initialRecordCount {
+					writer.putOrder(formatID("later", i))
+				}
+			}
+			page := must(reader.GetRecords(t.Context(), iterator, pageSize))
+			records, iterator = append(records, page.Records...), page.NextShardIterator
+		}
+		requireEqual(t, "records", joinRecordIDs(records, ""), joinRecordIDs(writer.drainShard(firstIterator)))
+	})
 }

@@ -105,7 +105,8 @@ func TestVerifyReportsNoFalseProblemUnderLiveTraffic(t *testing.T) {
 			writer.updateTable(colorIndexMember)
 			newOrdersNode(t, Config{Store: model, StreamRetention: time.Second}).start()
 			defer repeatUntilStopped(func(i int) {
-				if writer.changeRandomOrder(random); i%150 == 0 {
+				writer.changeRandomOrder(random)
+				if i%150 == 0 {
 					model.AdvanceStoreTime(time.Hour) // Ends the verifier's snapshots, and makes chunks collectable.
 				}
 			})()

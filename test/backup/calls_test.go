@@ -73,7 +73,8 @@ func TestRestoreTableToEachSecond(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		fileCount := len(s.listFiles(""))
 		s.putItems("accounts", 1, "e")
-		if time.Sleep(5 * time.Second); len(s.listFiles("")) != fileCount {
+		time.Sleep(5 * time.Second)
+		if len(s.listFiles("")) != fileCount {
 			t.Error("the backup continues although no table needs it")
 		}
 	})

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -27,13 +28,18 @@ func (s *system) waitForHealth(expected string) {
 	s.waitUntil("the status has "+expected, func() bool { return strings.Contains(s.describeHealth(), expected) })
 }
 
-const noProblems = "Problems:[]"
+const (
+	noProblems   = "Problems:[]"
+	onlyPastLoss = "Problems:[{Message:the backup has lost"
+)
 
-func (s *system) listWindows() []restore.Window {
-	windows, err := restore.ListWindows(s.t.Context(), s.location)
+func (s *system) listBackups() *restore.Listing {
+	listing, err := restore.ListBackups(s.t.Context(), s.location, math.MaxInt64)
 	requireNoError(s.t, err)
-	return windows
+	return listing
 }
+
+func (s *system) listWindows() []archive.Window { return s.listBackups().Windows }
 
 func TestShortOutageLeavesNoGapAndLongOneIsClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -79,7 +85,7 @@ func TestEmptiedLocationStartsANewBackup(t *testing.T) {
 		time.Sleep(2500 * time.Millisecond)
 		requireNoError(t, blob.DeleteAll(t.Context(), s.location, ""))
 		s.waitForHealth("no longer holds")
-		s.waitForHealth(noProblems)
+		s.waitForHealth(onlyPastLoss)
 		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
 		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "copy")
 		s.requireItems("copy", s.scanItems("accounts", ""))
@@ -100,7 +106,7 @@ func TestEmptiedLocationDiscardsTheTimesBeforeAGap(t *testing.T) {
 		s.waitForHealth(noProblems)
 		requireNoError(t, blob.DeleteAll(t.Context(), s.location, ""))
 		s.waitForHealth("no longer holds")
-		s.waitForHealth(noProblems)
+		s.waitForHealth(onlyPastLoss)
 
 		description := s.call("DescribeContinuousBackups", `{"TableName":"accounts"}`).get("ContinuousBackupsDescription.PointInTimeRecoveryDescription")
 		s.requireEqual(description.get("EarliestRestorableDateTime"), fmt.Sprint(int64(s.listWindows()[0].EarliestTime)))
@@ -160,10 +166,10 @@ func TestRolledBackClusterStartsItsOwnBackup(t *testing.T) {
 			t.Errorf("the backup of a second that the rollback has undone has %+v, expected 10 items", reports)
 		}
 		windows := s.listWindows()
-		if _, err := restore.ChoosePoint(windows, restore.Selection{}); err == nil || !strings.Contains(err.Error(), "--source") {
+		if _, err := s.tryPlan(restore.Selection{}); err == nil || !strings.Contains(err.Error(), "--source") {
 			t.Errorf("choosing the latest of %v returned %v, expected a request for --source", windows, err)
 		}
-		if reports := s.verifyBackup(restore.Selection{Source: windows[len(windows)-1].Source}); reports[0].ItemCount != 5 {
+		if reports := s.verifyBackup(restore.Selection{Source: windows[len(windows)-1].Chain.Source}); reports[0].ItemCount != 5 {
 			t.Errorf("the new backup has %+v, expected 5 items", reports)
 		}
 	})
@@ -182,9 +188,10 @@ func TestRetentionDeletesOnlyWhatNoTimeNeeds(t *testing.T) {
 		for range 15 {
 			time.Sleep(time.Minute)
 			s.putItems("accounts", 1, "b")
-			window := s.listWindows()[0]
-			if window.EarliestTime != firstWindow.EarliestTime && time.Since(window.EarliestTime.Time()) < retention {
-				t.Fatalf("at %v the backup restores only %v", time.Now().UTC(), window)
+			listing := s.listBackups()
+			window := listing.Windows[0]
+			if len(listing.Problems) > 0 || (window.EarliestTime != firstWindow.EarliestTime && time.Since(window.EarliestTime.Time()) < retention) {
+				t.Fatalf("at %v the backup restores only %v, with the problems %v", time.Now().UTC(), window, listing.Problems)
 			}
 			if reports := s.verifyBackup(restore.Selection{Time: window.EarliestTime}); len(reports) != 1 || reports[0].ItemCount != 10 {
 				t.Fatalf("the earliest time of %v has %+v, expected 10 items", window, reports)

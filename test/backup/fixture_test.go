@@ -46,7 +46,8 @@ func newLocation() *faultyLocation {
 }
 
 func (l *faultyLocation) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	if time.Sleep(time.Duration(l.readDelay.Load())); l.isDown.Load() {
+	time.Sleep(time.Duration(l.readDelay.Load()))
+	if l.isDown.Load() {
 		return nil, errLocationDown
 	}
 	return l.Location.Open(ctx, name, offset, length)
@@ -72,7 +73,7 @@ type system struct {
 	service     *table.Service
 	handler     *protocol.Handler
 	killAPINode func()
-	callCount   int
+	callCount   atomic.Int64
 }
 
 func startSystem(t *testing.T, options backup.Options) *system {
@@ -87,7 +88,7 @@ func startStore(t *testing.T, nodeCount int, firstVersion kv.Version, options ba
 }
 
 func (s *system) startAPINode() {
-	connection, options := s.Connect(fmt.Sprintf("api-%d", s.callCount), ""), s.options
+	connection, options := s.Connect(fmt.Sprintf("api-%d", s.callCount.Load()), ""), s.options
 	options.Location, options.Feed = s.location, connection.Feed
 	s.service = table.NewService(table.Config{
 		Store: connection, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
@@ -121,7 +122,8 @@ func (d document) get(path string) document {
 		var index int
 		object, _ := d.value.(map[string]any)
 		list, _ := d.value.([]any)
-		if d.value = object[name]; list != nil {
+		d.value = object[name]
+		if list != nil {
 			if _, err := fmt.Sscan(name, &index); err == nil && index < len(list) {
 				d.value = list[index]
 			}
@@ -149,10 +151,9 @@ func (d document) listElements() (elements []string) {
 func (s *system) send(operation, format string, arguments ...any) (protocol.Response, document) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Second)
 	defer cancel()
-	s.callCount++
 	response := s.handler.Handle(ctx, &protocol.Request{
 		Operation: operation, Body: fmt.Appendf(nil, format, arguments...), AccessKeyID: "test", Region: "us-east-1", Rights: s.rights,
-		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount), Time: time.Now(),
+		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount.Add(1)), Time: time.Now(),
 	}, nil)
 	var body document
 	requireNoError(s.t, errors.Join(response.InternalError, json.Unmarshal(response.Body, &body.value)))

@@ -1,13 +1,24 @@
 package backup
 
 import (
+	"fmt"
 	"path"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/table/verify"
 )
+
+const importTable = `{"S3BucketSource":{"S3Bucket":"exports","S3KeyPrefix":%q},"InputFormat":"DYNAMODB_JSON","InputCompressionType":%q,
+	"TableCreationParameters":{"TableName":%q,"BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
+	"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"},{"AttributeName":"kind","AttributeType":"S"}],
+	"GlobalSecondaryIndexes":[{"IndexName":"by-kind","KeySchema":[{"AttributeName":"kind","KeyType":"HASH"}],"Projection":{"ProjectionType":"ALL"}}]}}`
 
 func TestExportCanBeImported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -21,11 +32,7 @@ func TestExportCanBeImported(t *testing.T) {
 
 		runImport := func(tableName, prefix, expectedStatus string) document {
 			t.Helper()
-			arn := s.call("ImportTable", `{"S3BucketSource":{"S3Bucket":"exports","S3KeyPrefix":%q},"InputFormat":"DYNAMODB_JSON","InputCompressionType":"GZIP",
-				"TableCreationParameters":{"TableName":%q,"BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
-				"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"},{"AttributeName":"kind","AttributeType":"S"}],
-				"GlobalSecondaryIndexes":[{"IndexName":"by-kind","KeySchema":[{"AttributeName":"kind","KeyType":"HASH"}],"Projection":{"ProjectionType":"ALL"}}]}}`,
-				prefix, tableName).get("ImportTableDescription.ImportArn")
+			arn := s.call("ImportTable", importTable, prefix, "GZIP", tableName).get("ImportTableDescription.ImportArn")
 			return s.waitForValue("ImportTableDescription.ImportStatus", expectedStatus, "DescribeImport", `{"ImportArn":%q}`, arn).get("ImportTableDescription")
 		}
 		prefixes := map[string]string{"copy-all": "daily", "copy-export": directory, "copy-data": directory + "/data/"}
@@ -39,6 +46,45 @@ func TestExportCanBeImported(t *testing.T) {
 		requireNoError(t, err)
 		for _, prefix := range []string{"", "daily", directory, directory + "/data/", files[0].Name} {
 			s.requireEqual(runImport("mine", prefix, "FAILED").get("FailureCode"), "AccessDenied")
+		}
+	})
+}
+
+// The table is large enough for the store to ingest it as files.
+func TestEverySecondOfALoadRestoresTheWholeTableOrNone(t *testing.T) {
+	const itemCount = 4000
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.waitForHealth(noProblems)
+		var input strings.Builder
+		for index := range itemCount {
+			fmt.Fprintf(&input, `{"Item":{"id":{"S":"item-%d"},"kind":{"S":"a"},"payload":{"S":"%300d"}}}`+"\n", index, index)
+		}
+		fileSet{"input/items.json": input.String()}.writeTo(t, s.exports)
+		s.exports.readDelay.Store(int64(300 * time.Millisecond))
+		firstSecond := sleepToNextSecond()
+		s.call("ImportTable", importTable, "input/", "NONE", "imported")
+		s.waitUntilActive("imported")
+		s.setRecovery("imported", true)
+		s.location.readDelay.Store(int64(150 * time.Millisecond))
+		s.call("RestoreTableToPointInTime", restoreToLatest, "imported", "copy")
+		s.waitUntilActive("copy")
+		s.location.readDelay.Store(0)
+		lastSecond, source := sleepToNextSecond(), s.getStatus().Source
+		time.Sleep(time.Second)
+
+		for second := firstSecond + 1; second <= lastSecond; second++ {
+			target := s.startRestoredSystem(restore.Selection{Time: second, Source: source})
+			time.Sleep(10 * time.Second) // An unfinished import resumes, and an unfinished restore fails.
+			reports, err := target.service.Verify(t.Context(), nil)
+			requireNoError(t, err)
+			isIncomplete := func(report verify.Report) bool {
+				return report.ItemCount != itemCount || report.EntryCount != itemCount || report.ProblemCount > 0
+			}
+			if len(reports) == 0 || (second == lastSecond && len(reports) != 2) || slices.ContainsFunc(reports, isIncomplete) {
+				t.Errorf("the cluster restored to %v has the tables %+v, expected %d items and entries in each", second, reports, itemCount)
+			}
+			target.killAPINode()
 		}
 	})
 }

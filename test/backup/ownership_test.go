@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -23,27 +22,21 @@ func (s *system) waitForBackup(arn document) {
 
 // recordFiles returns a function that requires the present files of location to be unchanged.
 func recordFiles(t *testing.T, location blob.Location) (requireUnchanged func()) {
-	files, err := location.List(t.Context(), "")
-	requireNoError(t, err)
-	contents := map[string][]byte{}
-	for _, file := range files {
-		contents[file.Name], err = blob.Read(t.Context(), location, file.Name, 0, 0)
-		requireNoError(t, err)
-	}
+	contents := readFiles(t, location, "")
 	return func() {
 		t.Helper()
 		for name, expected := range contents {
-			if actual, err := blob.Read(t.Context(), location, name, 0, 0); err != nil || !bytes.Equal(actual, expected) {
+			if actual, err := blob.Read(t.Context(), location, name, 0, 0); err != nil || string(actual) != expected {
 				t.Errorf("another cluster has deleted or changed %s (read error %v)", name, err)
 			}
 		}
 	}
 }
 
-// startRestoredSystem stops the API node of s, and returns a restore of second that shares its locations.
-func (s *system) startRestoredSystem(second archive.Second) *system {
+// startRestoredSystem stops the API node of s, and returns a restore of selection that shares its locations.
+func (s *system) startRestoredSystem(selection restore.Selection) *system {
 	s.killAPINode()
-	plan := s.planRestore(restore.Selection{Time: second})
+	plan := s.planRestore(selection)
 	target := startStore(s.t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
 	_, err := plan.Restore(s.t.Context(), target.Admin, ignoreProgress)
 	requireNoError(s.t, err)
@@ -75,7 +68,7 @@ func TestRestoredClusterKeepsTheBackupFilesOfItsSource(t *testing.T) {
 		source.killAPINode()
 		requireUnchanged := recordFiles(t, source.location)
 
-		target := source.startRestoredSystem(0)
+		target := source.startRestoredSystem(restore.Selection{})
 		target.call("RestoreTableFromBackup", restoreBackup, arn, "copy")
 		target.requireItems("copy", target.scanItems("accounts", ""))
 		target.call("DeleteBackup", `{"BackupArn":%q}`, arn)
@@ -106,9 +99,10 @@ func TestRestoredClusterKeepsTheOutputOfInheritedOperations(t *testing.T) {
 				source.killAPINode()
 				requireBackupUnchanged, requireExportUnchanged := recordFiles(t, source.location), recordFiles(t, source.exports)
 
-				target := source.startRestoredSystem(second)
+				target := source.startRestoredSystem(restore.Selection{Time: second})
 				time.Sleep(30 * time.Second)
-				target.requireRefusal("has failed", "DescribeBackup", `{"BackupArn":%q}`, arn)
+				target.call("RestoreTableFromBackup", restoreBackup, arn, "copy")
+				target.requireItems("copy", target.scanItems("accounts", ""))
 				target.call("DeleteBackup", `{"BackupArn":%q}`, arn)
 				time.Sleep(5 * time.Second)
 				requireBackupUnchanged()

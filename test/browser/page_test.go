@@ -34,6 +34,9 @@ const (
 	markupZone = "<b>zone</b>"
 	// callInterval gives each API node 40 reads and 40 writes a second.
 	callInterval = 25 * time.Millisecond
+
+	phoneWidth   = 390
+	desktopWidth = 1300
 )
 
 func TestMain(m *testing.M) { laminatest.RunTests(m) }
@@ -94,9 +97,14 @@ func startLoad(t *testing.T, nodes ...localcluster.Node) {
 		ticks := time.Tick(callInterval)
 		for index := 0; t.Context().Err() == nil; index++ {
 			<-ticks
-			key := fmt.Sprintf(`"id":{"S":"%d"}`, index%500)
+			key := `"id":{"S":"secret"}` // the hot item
+			if index%2 == 0 {
+				key = fmt.Sprintf(`"id":{"S":"%d"}`, index%500)
+			}
 			for _, node := range nodes {
-				calls.Go(func() { _ = callAPI(t.Context(), node, "GetItem", `{"TableName":"payments","Key":{`+key+`}}`) })
+				calls.Go(func() {
+					_ = callAPI(t.Context(), node, "GetItem", `{"TableName":"payments","Key":{"id":{"S":"secret"}}}`)
+				})
 				calls.Go(func() {
 					_ = callAPI(t.Context(), node, "PutItem", fmt.Sprintf(`{"TableName":"payments","Item":{%s,"state":{"S":"%d"}}}`, key, index))
 				})
@@ -117,8 +125,45 @@ func openBrowser(t *testing.T) *page {
 	t.Cleanup(stopBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
-	laminatest.RequireNoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1300, 600)))
-	return &page{t: t, ctx: ctx}
+	p := &page{t: t, ctx: ctx}
+	p.setWidth(desktopWidth)
+	return p
+}
+
+func (p *page) setWidth(pixelCount int64) {
+	laminatest.RequireNoError(p.t, chromedp.Do(p.ctx, chromedp.EmulateViewport(pixelCount, 600)))
+}
+
+func (p *page) evaluateText(script string) string {
+	p.t.Helper()
+	text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
+	laminatest.RequireNoError(p.t, err)
+	return text
+}
+
+func (p *page) requireNoSidewaysScroll() {
+	p.t.Helper()
+	overflows := p.evaluateText(`[...document.querySelectorAll("html, .card")].filter((element) => element.scrollWidth > element.clientWidth)
+		.map((element) => element.innerText.slice(0, 20) + ": " + element.scrollWidth + " px in " + element.clientWidth).join("; ")`)
+	if overflows != "" {
+		p.t.Errorf("elements scroll sideways: %q", overflows)
+	}
+}
+
+// A touch gesture ends when the element on which it began is removed.
+func (p *page) requireRefreshKeepsElements() {
+	p.t.Helper()
+	const getTable = `document.querySelector("table")`
+	previousText := p.evaluateText(`window.touchedCells = [...` + getTable + `.querySelectorAll("td")]; ` + getTable + `.innerText`)
+	laminatest.WaitUntil(p.t, "a refresh", func() error {
+		if p.evaluateText(getTable+".innerText") == previousText {
+			return errors.New("the first table is unchanged")
+		}
+		return nil
+	})
+	if removedCount := p.evaluateText(`String(touchedCells.filter((cell) => !cell.isConnected).length)`); removedCount != "0" {
+		p.t.Errorf("a refresh has removed %s cells, expected 0", removedCount)
+	}
 }
 
 // navigate logs in as a user does, with the token as the password.
@@ -167,12 +212,21 @@ func TestStatusPageDuringIncidents(t *testing.T) {
 		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"},
 		"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"},{"AttributeName":"state","AttributeType":"S"}],"WarmThroughput":{"WriteUnitsPerSecond":4000},
 		"GlobalSecondaryIndexes":[{"IndexName":"by-state","KeySchema":[{"AttributeName":"state","KeyType":"HASH"}],"Projection":{"ProjectionType":"ALL"}}]}`))
+	laminatest.RequireNoError(t, callAPI(t.Context(), nodes["api-0"], "CreateTable", `{"TableName":"`+strings.Repeat("audit", 51)+`","BillingMode":"PAY_PER_REQUEST",
+		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`))
 	startLoad(t, nodes["api-0"], nodes["api-1"])
 	p := openBrowser(t)
 	p.navigate(nodes["api-0"], adminToken)
 
 	// One node alone has 40 reads a second.
-	p.waitForText("healthy", "HEALTHY", "!NOT HEALTHY", `reads (7\d|8\d)`, "Throttling none", "api-1 "+markupZone, "payments by-state", `Hot range .*table payments`)
+	p.waitForText("healthy", "HEALTHY", "!NOT HEALTHY", `reads (7\d|8\d)`, "Throttling none", "api-1 "+markupZone, "payments by-state", `Hot range .*table payments \(\d+%\)`,
+		`Measured payments - none seen 1\d\d `, `Hot items.* payments \d+`, "!secret", "!table audit")
+	p.requireNoSidewaysScroll()
+	p.setWidth(phoneWidth)
+	p.saveScreenshot("phone")
+	p.requireNoSidewaysScroll()
+	p.requireRefreshKeepsElements()
+	p.setWidth(desktopWidth)
 
 	signalNodes(syscall.SIGSTOP, "store-1", "store-2")
 	p.waitForText("outage", "UNAVAILABLE", `2 of 3 store nodes do not answer \(store-1, store-2\) Start the store nodes`, "Answered 0 reads/s, 0 writes/s",
@@ -181,7 +235,8 @@ func TestStatusPageDuringIncidents(t *testing.T) {
 	p.waitForText("recovered", "!NOT HEALTHY", "!UNAVAILABLE", "throttled 0 failed 0")
 
 	signalNodes(syscall.SIGKILL, "api-1", "store-2")
-	p.waitForText("dead-nodes", "NOT HEALTHY", `API node \S+ does not answer Restart`, "node store-2 is down Start it", `storage down - \d+ - - - - - -`, `reads (3\d|4\d)`)
+	p.waitForText("dead-nodes", "NOT HEALTHY", "API node api-1 in zone "+markupZone+" does not answer; .* 1 of 2, so one more failure stops every call Restart", `tolerated: 0 node store-2 is down Start it`, "!discard-ranges",
+		`storage down - \d+ - - - - - -`, `reads (3\d|4\d)`)
 
 	writeToken(secondToken)
 	p.waitForText("rejected-token", "The admin token was rejected", "!does not answer", "reads – writes –")

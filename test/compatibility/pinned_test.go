@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/test/pinned"
 )
 
@@ -36,9 +39,19 @@ type recordingStore struct {
 	// chunkIDs are random, and are replaced by their index.
 	chunkIDs [][]byte
 	lines    []string
+	// callStart is the index in lines of the current call's first mutation.
+	callStart int
+	mutex     sync.Mutex
 }
 
 func (s *recordingStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	s.recordMutations(request)
+	return s.Store.Commit(ctx, request)
+}
+
+func (s *recordingStore) recordMutations(request *kv.CommitRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, mutation := range request.Mutations {
 		if mutation.Kind == kv.KindSet && mutation.Key[0] == chunkClass {
 			s.chunkIDs = append(s.chunkIDs, bytes.Clone(mutation.Key[len(mutation.Key)-8:]))
@@ -49,11 +62,20 @@ func (s *recordingStore) Commit(ctx context.Context, request *kv.CommitRequest) 
 		if bytes.HasPrefix(mutation.Key, loadSamplePrefix) {
 			continue
 		}
+		if keys.TokenRange().Contains(mutation.Key) {
+			mutation.Value = maskReadVersion(mutation.Value, request.ReadVersion)
+		}
 		lines = append(lines, fmt.Sprintf("  %x %d %s", s.maskChunkIDs(mutation.Key), mutation.Kind, s.formatValue(mutation)))
 	}
-	slices.Sort(lines)
 	s.lines = append(s.lines, lines...)
-	return s.Store.Commit(ctx, request)
+	slices.Sort(s.lines[s.callStart:]) // A batch's statements commit in any order.
+}
+
+// maskReadVersion replaces readVersion in a token record by a marker, because it depends on the order of
+// concurrent commits. No number encodes to the marker, so a record with any other version differs from the pinned one.
+func maskReadVersion(record []byte, readVersion kv.Version) []byte {
+	encodedTime := slices.Clip(binary.AppendUvarint(nil, uint64(token.GuessOrigin(record).Time.UnixMilli())))
+	return bytes.Replace(record, binary.AppendUvarint(encodedTime, uint64(readVersion)), append(encodedTime, 0x80, 0), 1)
 }
 
 func (s *recordingStore) maskChunkIDs(encoded []byte) []byte {
@@ -90,6 +112,7 @@ func TestRowsMatchPinnedEncodings(t *testing.T) {
 				request.InvocationID = fmt.Sprint("call-", callCount)
 			}
 			backend.lines = append(backend.lines, request.Operation)
+			backend.callStart = len(backend.lines)
 			return api.transport(request, body)
 		}}}
 		s.createTables()
@@ -99,6 +122,7 @@ func TestRowsMatchPinnedEncodings(t *testing.T) {
 		s.changeSchemas()
 		s.writeSession("later", sessionLifetime)
 		s.startBackfill()
+		s.writeStatements()
 		pinned.Compare(t, "testdata/current/rows.txt", strings.Join(backend.lines, "\n")+"\n")
 	})
 }

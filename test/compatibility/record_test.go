@@ -107,26 +107,35 @@ func TestRecordRows(t *testing.T) {
 
 		// The snapshot has finished, leased and waiting jobs.
 		var at kv.ReadVersion
-		var rows bytes.Buffer
+		var rows string
 		for jobCount := 0; jobCount == 0 || jobCount > 14; time.Sleep(time.Millisecond) {
 			var err error
 			at, err = backend.GetReadVersion(t.Context())
 			laminatest.RequireNoError(t, err)
-			rows.Reset()
-			for _, row := range readAllRows(t, backend, at.Version) {
-				fmt.Fprintf(&rows, "%x %x\n", row.Key, row.Value)
-			}
-			jobCount = strings.Count(rows.String(), fmt.Sprintf("\n02%x", 'j'))
+			rows = formatRows(readAllRows(t, backend, at.Version))
+			jobCount = strings.Count(rows, fmt.Sprintf("\n02%x", 'j'))
 		}
-		var compressed bytes.Buffer
-		writer := gzip.NewWriter(&compressed)
-		_, err := rows.WriteTo(writer)
-		laminatest.RequireNoError(t, err)
-		laminatest.RequireNoError(t, writer.Close())
-		createRecording(t, "rows.txt.gz", compressed.Bytes())
+		saveRows(t, "rows.txt.gz", rows)
 		s.Version, s.StoreTime, s.WallTime = uint64(at.Version), at.StoreTime, time.Now().UTC()
 		saveTranscript(t, "rows.json", s.transcript)
 	})
+}
+
+func formatRows(rows []kv.Row) string {
+	var text strings.Builder
+	for _, row := range rows {
+		fmt.Fprintf(&text, "%x %x\n", row.Key, row.Value)
+	}
+	return text.String()
+}
+
+func saveRows(t *testing.T, name, rows string) {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(rows))
+	laminatest.RequireNoError(t, err)
+	laminatest.RequireNoError(t, writer.Close())
+	createRecording(t, name, compressed.Bytes())
 }
 
 // addEarlyRecords writes to shards that then roll over, and lets an item expire.

@@ -31,13 +31,13 @@ import (
 )
 
 // releases have a directory under testdata.
-var releases = []string{"0.1.0", "0.2.0"}
+var releases = []string{"0.1.0", "0.2.0", "0.3.0"}
 
 // upgradeDuration is the time between a recording and the start of this build.
 const upgradeDuration = time.Minute
 
 // runForEachRelease runs test on a fake clock, at upgradeDuration after the recording of dataSet.
-func runForEachRelease(t *testing.T, dataSet string, test func(t *testing.T, directory string, recorded transcript)) {
+func runForEachRelease(t *testing.T, releases []string, dataSet string, test func(t *testing.T, directory string, recorded transcript)) {
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
@@ -62,29 +62,35 @@ func readCompressedFile(t *testing.T, path string) []byte {
 	return content
 }
 
+func loadRows(t *testing.T, path string, recorded transcript) kv.Store {
+	var rows []kv.Row
+	for line := range strings.Lines(string(readCompressedFile(t, path))) {
+		keyText, valueText, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+		key, keyErr := hex.DecodeString(keyText)
+		value, valueErr := hex.DecodeString(valueText)
+		laminatest.RequireNoError(t, errors.Join(keyErr, valueErr))
+		rows = append(rows, kv.Row{Key: key, Value: value})
+	}
+	return kvtest.LoadModel(rows, kv.Version(recorded.Version), recorded.StoreTime+upgradeDuration)
+}
+
 func TestOpensRowsOfEarlierReleases(t *testing.T) {
-	runForEachRelease(t, "rows", func(t *testing.T, directory string, recorded transcript) {
-		var rows []kv.Row
-		for line := range strings.Lines(string(readCompressedFile(t, filepath.Join(directory, "rows.txt.gz")))) {
-			keyText, valueText, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
-			key, keyErr := hex.DecodeString(keyText)
-			value, valueErr := hex.DecodeString(valueText)
-			laminatest.RequireNoError(t, errors.Join(keyErr, valueErr))
-			rows = append(rows, kv.Row{Key: key, Value: value})
-		}
-		checkDataSet(t, kvtest.LoadModel(rows, kv.Version(recorded.Version), recorded.StoreTime+upgradeDuration), recorded)
+	runForEachRelease(t, releases, "rows", func(t *testing.T, directory string, recorded transcript) {
+		checkDataSet(t, loadRows(t, filepath.Join(directory, "rows.txt.gz"), recorded), recorded)
 	})
 }
 
 func TestOpensKilledClusterOfEarlierReleases(t *testing.T) {
-	runForEachRelease(t, "cluster", func(t *testing.T, directory string, recorded transcript) {
+	runForEachRelease(t, releases, "cluster", func(t *testing.T, directory string, recorded transcript) {
 		disks, network := extractCluster(t, directory), simnet.New(1)
 		stopCluster := startCluster(t, disks, network)
 		connection := store.Connect(network.NewHost("api").Dial, storeAddresses, "")
 		defer connection.Close()
 		waitUntilReadable(t, connection)
 		checkReads(newServiceClient(t, connection), recorded)
-		laminatest.RequireEqual(t, "directory version, which stops earlier releases", readIdentity(t, disks[0]).FormatVersion > 1, true)
+		laminatest.RequireEqual(t, "directory version, which stops earlier releases", readIdentity(t, disks[0]).FormatVersion > 2, true)
+		directoryID := readIdentity(t, disks[0]).DirectoryID
+		laminatest.RequireEqual(t, "the directory has an id", directoryID != 0, true)
 
 		// Whatever the first start migrated must open too.
 		stopCluster()
@@ -92,6 +98,7 @@ func TestOpensKilledClusterOfEarlierReleases(t *testing.T) {
 		defer stopCluster()
 		waitUntilReadable(t, connection)
 		checkDataSet(t, connection, recorded)
+		laminatest.RequireEqual(t, "directory id after a restart", readIdentity(t, disks[0]).DirectoryID, directoryID)
 	})
 }
 
@@ -120,6 +127,11 @@ func extractCluster(t *testing.T, directory string) (disks []*storetest.Disk) {
 		}
 		if header.Typeflag == tar.TypeDir {
 			laminatest.RequireNoError(t, durable.MakeDirectory(disk, name))
+			continue
+		}
+		if header.Typeflag == tar.TypeLink {
+			_, targetPath, _ := strings.Cut(path.Clean(header.Linkname), "/")
+			laminatest.RequireNoError(t, durable.WriteFile(disk, name, readDiskFile(t, disk, path.Join(dataDirectory, targetPath))))
 			continue
 		}
 		content, err := io.ReadAll(archive)

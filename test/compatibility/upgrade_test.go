@@ -30,7 +30,7 @@ import (
 // Every node loses power during its first start on a release's directory: in each of
 // the first syncs, then at growing intervals until after the first flush.
 func TestPowerLossDuringFirstStartLosesNothing(t *testing.T) {
-	runForEachRelease(t, "cluster", func(t *testing.T, directory string, recorded transcript) {
+	runForEachRelease(t, releases, "cluster", func(t *testing.T, directory string, recorded transcript) {
 		const syncLatency = time.Millisecond
 		disks, random := extractCluster(t, directory), rand.New(rand.NewPCG(1, 1))
 		for _, disk := range disks {
@@ -135,7 +135,7 @@ var newerFormats = map[string]func(t *testing.T, disk vfs.FS){
 }
 
 func TestNodeRefusesNewerFormatsAndChangesNothing(t *testing.T) {
-	runForEachRelease(t, "cluster", func(t *testing.T, directory string, _ transcript) {
+	runForEachRelease(t, releases, "cluster", func(t *testing.T, directory string, _ transcript) {
 		for name, raiseVersion := range newerFormats {
 			disk := extractCluster(t, directory)[0]
 			clusterID := readIdentity(t, disk).ClusterID
@@ -158,7 +158,7 @@ func TestNodeRefusesNewerFormatsAndChangesNothing(t *testing.T) {
 // A misread expiry only makes a log node trim too early, which no read shows at once.
 func TestBatchesOfEarlierReleasesKeepTheirExpiry(t *testing.T) {
 	const segmentHeaderSize, saltSize, lengthSize = 20, 8, 4
-	runForEachRelease(t, "cluster", func(t *testing.T, directory string, _ transcript) {
+	runForEachRelease(t, releases, "cluster", func(t *testing.T, directory string, _ transcript) {
 		disk := extractCluster(t, directory)[0]
 		names, err := disk.List(dataDirectory + "/log")
 		laminatest.RequireNoError(t, err)

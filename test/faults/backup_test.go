@@ -208,6 +208,14 @@ func TestRestoreAfterBenchmarkUnderFaults(t *testing.T) {
 		usesProxies: true, hasNoWorkload: true, shardMaxAge: time.Hour,
 		storeArguments: []string{shortRebuildDelay, "--max-range-size=4MiB"}, apiArguments: []string{"--backup-url", locationURL},
 	})
+	// No second before the first snapshot is restorable, and a new S3 server stalls its uploads for up to 15 s.
+	laminatest.WaitUntil(t, "the first snapshot", func() error {
+		status, err := capture.GetStatus(t.Context(), source.connection)
+		if err == nil && len(status.Chains) == 0 {
+			err = fmt.Errorf("the status of the backup is %+v", status)
+		}
+		return err
+	})
 	payments := &paymentLog{byID: map[string]*observedPayment{}}
 	source.runBenchmarkUnderFaults(payments)
 	if status, err := capture.GetStatus(t.Context(), source.connection); err != nil || len(status.Chains) != 1 {

@@ -133,7 +133,8 @@ func reservePortBlock(t *testing.T) (port int) {
 	laminatest.WaitUntil(t, "a free block of ports", func() (err error) {
 		for port = firstPort; port < portLimit; port += portBlockSize {
 			var listener net.Listener
-			if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+			listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+			if err == nil {
 				t.Cleanup(func() { listener.Close() })
 				break
 			}
@@ -144,7 +145,8 @@ func reservePortBlock(t *testing.T) (port int) {
 }
 
 func (c *cluster) allocateAddress() string {
-	if c.lastPort++; (c.lastPort-firstPort)%portBlockSize == 0 {
+	c.lastPort++
+	if (c.lastPort-firstPort)%portBlockSize == 0 {
 		c.t.Fatalf("the cluster needs more than %d ports", portBlockSize)
 	}
 	return fmt.Sprintf("127.0.0.1:%d", c.lastPort)
@@ -238,7 +240,8 @@ func (c *cluster) waitForStatus(description string, check func(*wire.ClusterStat
 	laminatest.WaitUntil(c.t, description, func() (err error) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
 		defer cancel()
-		if status, err = locator.CallLeader(ctx, c.connection.Locator, wire.GetStatus, struct{}{}); err != nil {
+		status, err = locator.CallLeader(ctx, c.connection.Locator, wire.GetStatus, struct{}{})
+		if err != nil {
 			return err
 		}
 		return check(&status)
@@ -266,8 +269,8 @@ func (c *cluster) chooseFollower() *node {
 
 // waitUntilHealthy waits until the cluster again tolerates its full number of failures.
 func (c *cluster) waitUntilHealthy() {
-	// Status lags behind a fault, so it must stay healthy for several reports.
-	const stablePeriod = 6 * wire.ReportInterval
+	// Status lags behind a fault: a node counts as down only after 2 s without a report.
+	const stablePeriod = 2*time.Second + 3*wire.ReportInterval
 	var healthySince time.Time
 	c.waitForStatus("a healthy cluster", func(status *wire.ClusterStatus) error {
 		if !status.IsHealthy || healthySince.IsZero() {

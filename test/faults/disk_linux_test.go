@@ -70,21 +70,22 @@ func TestFullDisks(t *testing.T) {
 	})
 }
 
-// injectSyncFault applies a fault, in strace's syntax, to each fsync of n.
+// injectSyncFault applies a fault, in strace's syntax, to each sync of n. A log's sync is an io_submit
+// or an fdatasync, and does not end before that call has returned.
 func (c *cluster) injectSyncFault(n *node, fault string) (removeFault func()) {
-	c.logEvent("inject %s into each fsync of %v", fault, n)
+	c.logEvent("inject %s into each sync of %v", fault, n)
 	var output strings.Builder
-	command := exec.CommandContext(c.t.Context(), "strace", "-f", "-qq", "-e", "signal=none", "-e", "trace=fsync,fdatasync",
-		"-e", "inject=fsync,fdatasync:"+fault, "-p", strconv.Itoa(n.command.Process.Pid))
+	command := exec.CommandContext(c.t.Context(), "strace", "-f", "-qq", "-e", "signal=none", "-e", "trace=fsync,fdatasync,io_submit",
+		"-e", "inject=fsync,fdatasync,io_submit:"+fault, "-p", strconv.Itoa(n.command.Process.Pid))
 	command.Stderr, command.SysProcAttr = &output, laminatest.GetProcessAttributes()
 	if err := command.Start(); err != nil {
 		c.t.Skipf("this test needs strace: %v", err)
 	}
 	return func() {
-		c.logEvent("remove the fsync fault")
+		c.logEvent("remove the sync fault")
 		_ = command.Process.Signal(syscall.SIGTERM) // fails if strace ended with its node
 		_ = command.Wait()                          // reports that signal
-		if !strings.Contains(output.String(), "sync(") {
+		if !strings.Contains(output.String(), "sync(") && !strings.Contains(output.String(), "io_submit(") {
 			c.t.Skipf("this test needs the right to trace a node: %s", output.String())
 		}
 	}

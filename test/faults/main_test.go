@@ -25,10 +25,12 @@ func TestMain(m *testing.M) {
 
 func readEnvironment() (err error) {
 	selection := os.Getenv("LAMINA_TEST_FAULTS")
-	if isFullSet = selection == "full"; !isFullSet && selection != "" {
+	isFullSet = selection == "full"
+	if !isFullSet && selection != "" {
 		return fmt.Errorf("LAMINA_TEST_FAULTS is %q, expected full or no value", selection)
 	}
-	if seed, err = strconv.ParseUint(cmp.Or(os.Getenv("LAMINA_TEST_SEED"), "1"), 10, 64); err != nil {
+	seed, err = strconv.ParseUint(cmp.Or(os.Getenv("LAMINA_TEST_SEED"), "1"), 10, 64)
+	if err != nil {
 		return fmt.Errorf("LAMINA_TEST_SEED: %w", err)
 	}
 	return nil

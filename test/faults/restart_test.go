@@ -78,29 +78,37 @@ func incrementCounter(ctx context.Context, t *testing.T, client *dynamodb.Client
 	}
 }
 
+// requireNoFailedSDKCall runs injectFaults while clients with the SDK's default retries increment counters.
+func (c *cluster) requireNoFailedSDKCall(injectFaults func()) {
+	t := c.t
+	client := dynamodb.New(dynamodb.Options{
+		Region: "us-east-1", BaseEndpoint: aws.String(c.startLoadBalancer()),
+		Credentials: credentials.NewStaticCredentialsProvider("test", "test", ""),
+	})
+	_, err := client.CreateTable(t.Context(), &dynamodb.CreateTableInput{
+		TableName: aws.String("counters"), BillingMode: types.BillingModePayPerRequest,
+		AttributeDefinitions: []types.AttributeDefinition{{AttributeName: aws.String("id"), AttributeType: types.ScalarAttributeTypeS}},
+		KeySchema:            []types.KeySchemaElement{{AttributeName: aws.String("id"), KeyType: types.KeyTypeHash}},
+	})
+	laminatest.RequireNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer cancel()
+	for i := range 4 {
+		callers.Go(func() { incrementCounter(ctx, t, client, strconv.Itoa(i)) })
+	}
+	injectFaults()
+}
+
 func TestRollingRestartFailsNoSDKCall(t *testing.T) {
 	runScenario(t, clusterOptions{}, func(c *cluster) {
-		client := dynamodb.New(dynamodb.Options{
-			Region: "us-east-1", BaseEndpoint: aws.String(c.startLoadBalancer()),
-			Credentials: credentials.NewStaticCredentialsProvider("test", "test", ""),
+		c.requireNoFailedSDKCall(func() {
+			for _, n := range c.listNodes() {
+				c.terminateNode(n)
+				c.startNodes(n)
+				c.waitUntilHealthy()
+			}
 		})
-		_, err := client.CreateTable(t.Context(), &dynamodb.CreateTableInput{
-			TableName: aws.String("counters"), BillingMode: types.BillingModePayPerRequest,
-			AttributeDefinitions: []types.AttributeDefinition{{AttributeName: aws.String("id"), AttributeType: types.ScalarAttributeTypeS}},
-			KeySchema:            []types.KeySchemaElement{{AttributeName: aws.String("id"), KeyType: types.KeyTypeHash}},
-		})
-		laminatest.RequireNoError(t, err)
-		ctx, cancel := context.WithCancel(t.Context())
-		var callers sync.WaitGroup
-		defer callers.Wait()
-		defer cancel()
-		for i := range 4 {
-			callers.Go(func() { incrementCounter(ctx, t, client, strconv.Itoa(i)) })
-		}
-		for _, n := range c.listNodes() {
-			c.terminateNode(n)
-			c.startNodes(n)
-			c.waitUntilHealthy()
-		}
 	})
 }

@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -16,31 +18,38 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/test/history"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-const (
-	// The previous release, which speaks another protocol than this build.
-	previousReleaseCommit = "345d2ec"
-	previousProtocol      = 4
+// maxUpgradeOutage is promised in docs/operate/upgrades.md.
+const maxUpgradeOutage = 5 * time.Second
 
-	// maxUpgradeOutage is promised in docs/operate/upgrades.md.
-	maxUpgradeOutage = 5 * time.Second
+// release is an earlier one, which speaks another protocol than this build.
+type release struct {
+	name, commit string
+	protocol     int
+	lacksPartiQL bool
+}
+
+var (
+	firstRelease    = release{name: "0.1.0", commit: "345d2ec", protocol: 4, lacksPartiQL: true}
+	previousRelease = release{name: "0.2.0", commit: "1574be4", protocol: 5}
 )
 
-// getPreviousRelease returns $LAMINA_TEST_OLD_BINARY, or else builds the previous release from the history.
-func getPreviousRelease(t *testing.T) string {
-	if executable := os.Getenv("LAMINA_TEST_OLD_BINARY"); executable != "" {
+// buildRelease builds old from the history. $LAMINA_TEST_OLD_BINARY replaces the build of previousRelease.
+func buildRelease(t *testing.T, old release) string {
+	if executable := os.Getenv("LAMINA_TEST_OLD_BINARY"); executable != "" && old == previousRelease {
 		return executable
 	}
-	if err := exec.Command("git", "cat-file", "-e", previousReleaseCommit).Run(); err != nil {
-		t.Skipf("this test needs commit %s in the git history, or LAMINA_TEST_OLD_BINARY: %v", previousReleaseCommit, err)
+	if err := exec.Command("git", "cat-file", "-e", old.commit).Run(); err != nil {
+		t.Skipf("this test needs commit %s in the git history: %v", old.commit, err)
 	}
 	directory := t.TempDir()
-	build := exec.Command("bash", "-o", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -o lamina ./cmd/lamina`, "bash", previousReleaseCommit, directory)
+	build := exec.Command("bash", "-o", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -o lamina ./cmd/lamina`, "bash", old.commit, directory)
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building commit %s: %v\n%s", previousReleaseCommit, err, output)
+		t.Fatalf("building commit %s: %v\n%s", old.commit, err, output)
 	}
 	return filepath.Join(directory, "lamina")
 }
@@ -84,7 +93,13 @@ func measureOutage(recorded *history.History) time.Duration {
 // TestUpgradeUnderLoad does not run in parallel with other tests, since it measures time.
 func TestUpgradeUnderLoad(t *testing.T) {
 	requireFullSet(t)
-	c := startCluster(t, clusterOptions{executable: getPreviousRelease(t), workload: history.Config{ClientCount: 24, OmitsPartiQL: true}})
+	for _, old := range []release{firstRelease, previousRelease} {
+		t.Run(old.name, func(t *testing.T) { upgradeUnderLoad(t, old) })
+	}
+}
+
+func upgradeUnderLoad(t *testing.T, old release) {
+	c := startCluster(t, clusterOptions{executable: buildRelease(t, old), workload: history.Config{ClientCount: 24, OmitsPartiQL: old.lacksPartiQL}})
 	c.runLoadFor(trimDelay)
 	c.options.executable = ""
 	start := c.run.GetElapsedTime()
@@ -105,6 +120,74 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	}
 }
 
+// getStatusByCommand is getStatus for an earlier release, whose protocol c.connection may not speak.
+func (c *cluster) getStatusByCommand() (status wire.ClusterStatus) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), laminatest.WaitTimeout)
+	defer cancel()
+	laminatest.WaitUntil(c.t, "a leader", func() error {
+		// The command also fails for an unhealthy cluster, after it has printed the status.
+		output, err := exec.CommandContext(ctx, c.getExecutable(), "status", "--json", "--join", c.getSeeds(), "--certs-dir", c.getCertificateDirectory()).Output()
+		if json.Unmarshal(output, &status) != nil || status.Version == 0 {
+			return fmt.Errorf("lamina status printed no version in %q: %w", output, err)
+		}
+		return nil
+	})
+	return status
+}
+
+// All replicas are killed with unflushed writes, and release 0.2.0 trims the commit log past them.
+func TestUpgradeKeepsWritesThatAreOnlyInHandoffLogs(t *testing.T) {
+	requireFullSet(t)
+	t.Parallel()
+	c := startCluster(t, clusterOptions{
+		// Release 0.2.0 evicts a replica that is behind for the rebuild delay while the two others
+		// count as live, which killed nodes do for 2 s. An evicted replica gets no handoff log.
+		executable: buildRelease(t, previousRelease), storeArguments: []string{"--rebuild-delay=10s"},
+		storeRoles: slices.Concat(slices.Repeat([]string{"sequencer,log"}, 3), slices.Repeat([]string{"storage"}, 3)),
+		workload:   history.Config{CallInterval: 40 * time.Millisecond},
+	})
+	absent := slices.Clone(c.storeNodes[3:])
+	keepers := []*node{c.addStoreNode("storage"), c.addStoreNode("storage")}
+	waitForHandoffLogs := func(expectedCount int) {
+		laminatest.WaitUntil(t, fmt.Sprintf("%d handoff logs", expectedCount), func() error {
+			paths, err := filepath.Glob(filepath.Join(c.directory, "store-*", "storage-handoff", "*"))
+			laminatest.RequireNoError(t, err)
+			// A keeper that stalls for 15 s starts another log of the same node, at a later epoch.
+			logs := map[string]bool{}
+			for _, path := range paths {
+				logs[strings.TrimRight(path, "0123456789")] = true
+			}
+			if len(logs) != expectedCount {
+				return fmt.Errorf("found %q", paths)
+			}
+			return nil
+		})
+	}
+	c.killNodes(absent...)
+	time.Sleep(longFault) // so that no range moves to the keepers
+	missedVersion := c.getStatusByCommand().Version
+	c.startNodes(keepers...)
+	time.Sleep(wire.FlushInterval + 40*time.Second) // the logs start 60 s after the last flush
+	waitForHandoffLogs(len(absent) * len(keepers))
+	laminatest.WaitUntil(t, "a trim past the absent nodes", func() error {
+		if trimVersion := c.getStatusByCommand().TrimVersion; trimVersion <= missedVersion {
+			return fmt.Errorf("trim version %d has not passed %d", trimVersion, missedVersion)
+		}
+		return nil
+	})
+	c.killNodes(excludeNodes(c.listNodes(), absent...)...)
+
+	c.options.executable = ""
+	for _, n := range c.storeNodes {
+		n.arguments = append(n.arguments, "--rebuild-delay=1s") // so that rebuilds race with the replay
+	}
+	c.startNodes(c.listNodes()...)
+	c.waitUntilHealthy()
+	c.finishAndCheck()
+	c.runAdminCommand("verify")
+	waitForHandoffLogs(0)
+}
+
 func digestDirectory(t *testing.T, directory string) map[string][sha256.Size]byte {
 	digests := map[string][sha256.Size]byte{}
 	laminatest.RequireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -120,26 +203,27 @@ func (c *cluster) waitForLog(n *node, text string) {
 	laminatest.WaitForLog(c.t, c.getLogPath(n), "("+regexp.QuoteMeta(text)+")")
 }
 
-// requireCommandFailure runs a command of this build.
-func (c *cluster) requireCommandFailure(name string, expected ...string) {
+// checkCommandFailure runs a command of this build, which must fail with each expected text.
+func (c *cluster) checkCommandFailure(name string, expected ...string) error {
 	output, err := laminatest.NewCommand(c.t, laminatest.BuildLamina(c.t), name, "--join", c.getSeeds(), "--certs-dir", c.getCertificateDirectory()).CombinedOutput()
 	for _, part := range expected {
 		if err == nil || !strings.Contains(string(output), part) {
-			c.t.Errorf("lamina %s returned %v, expected a failure with %q:\n%s", name, err, part, output)
+			return fmt.Errorf("lamina %s (failed: %t), expected a failure with %q:\n%s", name, err != nil, part, output)
 		}
 	}
+	return nil
 }
 
 func TestMixedReleasesAreNamedAndChangeNothing(t *testing.T) {
 	requireFullSet(t)
 	t.Parallel()
-	previousRelease := getPreviousRelease(t)
-	c := startCluster(t, clusterOptions{executable: previousRelease, workload: history.Config{OmitsPartiQL: true}})
+	oldExecutable := buildRelease(t, previousRelease)
+	c := startCluster(t, clusterOptions{executable: oldExecutable})
 	n := c.storeNodes[0]
-	mismatchLog := fmt.Sprintf("peer_protocol=%d protocol=%d", previousProtocol, rpc.ProtocolVersion)
-	mismatchError := []string{fmt.Sprint("protocol version ", previousProtocol), fmt.Sprint("this program speaks version ", rpc.ProtocolVersion)}
-	c.requireCommandFailure("status", mismatchError...)
-	c.requireCommandFailure("verify", mismatchError...)
+	mismatchLog := fmt.Sprintf("peer_protocol=%d protocol=%d", previousRelease.protocol, rpc.ProtocolVersion)
+	mismatchError := []string{fmt.Sprint("protocol version ", previousRelease.protocol), fmt.Sprint("this program speaks version ", rpc.ProtocolVersion)}
+	laminatest.RequireNoError(t, c.checkCommandFailure("status", mismatchError...))
+	laminatest.RequireNoError(t, c.checkCommandFailure("verify", mismatchError...))
 
 	// An operator starts a rolling upgrade by mistake, and goes back.
 	c.terminateNode(n)
@@ -149,7 +233,7 @@ func TestMixedReleasesAreNamedAndChangeNothing(t *testing.T) {
 	c.waitForLog(n, mismatchLog)
 	c.terminateNode(n)
 	laminatest.RequireEqual(t, "files after a start beside the previous release", digestDirectory(t, n.dataDirectory), before)
-	c.options.executable = previousRelease
+	c.options.executable = oldExecutable
 	c.startNodes(n)
 	c.runAdminCommand("status", "--wait", laminatest.WaitTimeout.String())
 
@@ -162,13 +246,15 @@ func TestMixedReleasesAreNamedAndChangeNothing(t *testing.T) {
 	c.terminateNode(n)
 	c.killNodes(apiNode)
 	before = digestDirectory(t, n.dataDirectory)
-	c.options.executable = previousRelease
+	c.options.executable = oldExecutable
 	c.startNodes(n, apiNode)
 	c.waitForLog(n, "run a newer release")
 	<-n.exited
 	laminatest.RequireEqual(t, "files after a start of the previous release", digestDirectory(t, n.dataDirectory), before)
 	c.waitForLog(c.storeNodes[1], mismatchLog)
-	c.requireCommandFailure("status", append(mismatchError, "upgrades.md", "API node "+apiNode.peerAddress)...)
+	laminatest.WaitUntil(t, "a status that names the API node", func() error { // that log line may be from before its start
+		return c.checkCommandFailure("status", append(mismatchError, "upgrades.md", "API node "+apiNode.name+": protocol mismatch", apiNode.peerAddress)...)
+	})
 
 	c.options.executable = ""
 	c.killNodes(apiNode)

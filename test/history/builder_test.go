@@ -23,7 +23,8 @@ func newBuilder() *builder {
 }
 
 func (b *builder) addAttempt(call Call, items ...Item) *Attempt {
-	if b.now += 10; call.ID == 0 {
+	b.now += 10
+	if call.ID == 0 {
 		call.ID = int64(b.now)
 	}
 	attempt := &Attempt{Call: call, InvokeTime: b.now, ReturnTime: b.now + 5, Status: http.StatusOK, Items: items, IsAccepted: true}

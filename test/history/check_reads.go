@@ -102,7 +102,8 @@ func (c *checker) checkDecline(t *transaction) {
 		start := sort.Search(len(versions)-1, func(index int) bool { return versions[index+1].latestTime >= t.startTime })
 		for index := start; index < len(versions) && versions[index].earliestTime <= t.endTime; index++ {
 			if action.Condition.matchesItem(versions[index].item) != hasFailed {
-				if last = index; first < 0 {
+				last = index
+				if first < 0 {
 					first = index
 				}
 			}

@@ -65,7 +65,8 @@ func (c *consumer) readStream() error {
 			}
 		}
 		readable := c.listReadableCursors()
-		if wasQuiescent = isQuiescent; isQuiescent && len(readable) == 0 {
+		wasQuiescent = isQuiescent
+		if isQuiescent && len(readable) == 0 {
 			return nil
 		}
 		if err := c.readPages(readable); err != nil {
@@ -154,7 +155,8 @@ func (c *consumer) readPage(cursor *cursor) error {
 	call.Shard = &ShardRead{Consumer: c.name, Table: c.table, ShardID: cursor.ShardID}
 	call.IteratorTime = cursor.iteratorTime
 	body := object{"ShardIterator": cursor.iterator}
-	if cursor.pageCount++; c.name == finalConsumer && cursor.pageCount <= smallPageCount {
+	cursor.pageCount++
+	if c.name == finalConsumer && cursor.pageCount <= smallPageCount {
 		body["Limit"] = smallPageLimit
 	}
 	page, err := c.executeCall(call, body)

@@ -38,7 +38,8 @@ func (g *graph) sortTopologically() (cycle []int) {
 	for i := 0; i < len(order); i++ {
 		g.positions[order[i]] = i + 1
 		for _, target := range g.successors[order[i]] {
-			if inDegrees[target]--; inDegrees[target] == 0 {
+			inDegrees[target]--
+			if inDegrees[target] == 0 {
 				order = append(order, target)
 			}
 		}

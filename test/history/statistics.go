@@ -46,7 +46,8 @@ func (h *History) ComputeStatistics(start, end time.Duration) Statistics {
 		if attempt.ReturnTime >= start && attempt.InvokeTime <= end {
 			s.AttemptCount++
 			if outcome.isRetryable() || outcome == invalid {
-				if s.FailureCount++; s.FirstFailure == nil {
+				s.FailureCount++
+				if s.FirstFailure == nil {
 					s.FirstFailure = attempt
 				}
 			}

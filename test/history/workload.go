@@ -125,7 +125,8 @@ func (c *client) executeWrite(id int64, write *Write) (isCommitted bool) {
 		return false // the history has the cause
 	}
 	// Reservoir sampling keeps writes from before each fault for the final replays.
-	if c.resultCount++; len(c.replaySample) < replaySampleSize {
+	c.resultCount++
+	if len(c.replaySample) < replaySampleSize {
 		c.replaySample = append(c.replaySample, completed)
 	} else if index := c.random.IntN(c.resultCount); index < replaySampleSize {
 		c.replaySample[index] = completed

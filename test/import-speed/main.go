@@ -1,9 +1,12 @@
-// Import-speed loads the same payments into two new tables, through BatchWriteItem and
-// through ImportTable, and prints both rates. The nodes must accept any access key, and
-// have the directory as their bucket "speed":
+// Import-speed loads the same payments into new tables, through BatchWriteItem, ImportTable
+// and RestoreTableFromBackup, and prints each rate. The nodes must accept any access key,
+// and have the directory as their bucket "speed":
 //
 //	lamina cluster --data-dir data --api-arg=--bucket=speed=$PWD/files
 //	go run ./test/import-speed -directory files
+//
+// The items depend only on the flags. So on separate machines, the step "files" can run on
+// each API node, and the step "batch" on several clients at once, each with its own -shard.
 //
 // Request bodies are encoded beforehand and not signed, which is BatchWriteItem's best case.
 package main
@@ -21,6 +24,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -35,49 +39,70 @@ var (
 	itemCount   = flag.Int("items", 2_000_000, "number of items")
 	fileCount   = flag.Int("files", 16, "number of gzip files")
 	clientCount = flag.Int("clients", 128, "concurrent BatchWriteItem calls")
+	steps       = flag.String("steps", "files,batch,import,restore,delete", "what to do, in this order; restore copies the imported table")
+	seed        = flag.Uint64("seed", 1, "seed of the items, and part of the tables' names")
+	shard       = flag.Int("shard", 0, "index of this process among those that share the step batch")
+	shardCount  = flag.Int("shards", 1, "number of those processes")
 	hasIndex    = flag.Bool("index", true, "give the tables a global index that projects every attribute")
 
 	httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}, Timeout: time.Minute}
 )
 
-const maxBatchWrites = 25
+const (
+	maxBatchWrites = 25
+	pollInterval   = 200 * time.Millisecond
+)
 
 func main() {
 	flag.Parse()
-	if err := compareRates(); err != nil {
-		log.Fatal(err)
+	for step := range strings.SplitSeq(*steps, ",") {
+		if err := runStep(step); err != nil {
+			log.Fatalf("%s: %v", step, err)
+		}
 	}
 }
 
-func compareRates() error {
-	items, suffix := generateItems(), fmt.Sprint(time.Now().UnixMilli())
-	var rates []float64
-	for _, method := range []struct {
-		name      string
-		loadTable func(tableName string, items []string) (time.Duration, error)
-	}{{"BatchWriteItem", writeBatches}, {"ImportTable", importFiles}} {
-		tableName := method.name + suffix
-		elapsed, err := method.loadTable(tableName, items)
-		if err == nil {
-			err = checkAndDelete(tableName)
+func getTableName(step string) string { return fmt.Sprint("speed-", step, "-", *seed) }
+
+func runStep(step string) error {
+	loads := map[string]func(tableName string) (time.Duration, error){"batch": writeBatches, "import": importFiles, "restore": restoreImportedTable}
+	switch {
+	case step == "files":
+		return writeFiles(filepath.Join(*directory, getTableName("import")))
+	case step == "delete":
+		err := os.RemoveAll(filepath.Join(*directory, getTableName("import")))
+		for load := range loads {
+			err = errors.Join(err, ignoreCode(sendCall("DeleteTable", fmt.Sprintf(`{"TableName":%q}`, getTableName(load)), new(any)), "ResourceNotFoundException"))
 		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", method.name, err)
-		}
-		rates = append(rates, float64(len(items))/elapsed.Seconds())
-		fmt.Printf("%s: %.1f s, %.0f items/s\n", method.name, elapsed.Seconds(), rates[len(rates)-1])
+		return err
+	case loads[step] == nil:
+		return errors.New("-steps has an unknown step")
 	}
-	fmt.Printf("ratio %.2f\n", rates[1]/rates[0])
-	return nil
+	elapsed, err := loads[step](getTableName(step))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s: %.1f s, %.0f items/s\n", step, elapsed.Seconds(), float64(*itemCount)/elapsed.Seconds())
+	if *shardCount > 1 { // The others may not have finished.
+		return nil
+	}
+	return checkItemCount(getTableName(step))
 }
 
-// generateItems returns the JSON of payments with a size of about 200 bytes.
-func generateItems() []string {
-	items := make([]string, *itemCount)
-	for i := range items {
-		items[i] = fmt.Sprintf(`{"Item":{"id":{"S":"%016x-%d"},"payer":{"S":"payer-%d"},"merchant":{"S":"merchant-%d"},"amount":{"N":"%d.%02d"},`+
+func ignoreCode(err error, code string) error {
+	if err != nil && strings.Contains(err.Error(), code) {
+		return nil
+	}
+	return err
+}
+
+// generateItems returns the JSON of one file's payments, which have a size of about 200 bytes.
+func generateItems(file int) (items []string) {
+	random := rand.New(rand.NewPCG(*seed, uint64(file)))
+	for i := file; i < *itemCount; i += *fileCount {
+		items = append(items, fmt.Sprintf(`{"Item":{"id":{"S":"%016x-%d"},"payer":{"S":"payer-%d"},"merchant":{"S":"merchant-%d"},"amount":{"N":"%d.%02d"},`+
 			`"currency":{"S":"EUR"},"stage":{"S":"SETTLED"},"created_at":{"N":"%d"},"reference":{"S":"%016x%016x"},"note":{"S":"order of %d articles, paid by card"}}}`,
-			rand.Uint64(), i, rand.IntN(1_000_000), rand.IntN(10_000), rand.IntN(500), rand.IntN(100), 1_799_000_000_000+i, rand.Uint64(), rand.Uint64(), rand.IntN(20))
+			random.Uint64(), i, random.IntN(1_000_000), random.IntN(10_000), random.IntN(500), random.IntN(100), 1_799_000_000_000+i, random.Uint64(), random.Uint64(), random.IntN(20)))
 	}
 	return items
 }
@@ -132,12 +157,14 @@ func sendAttempt(url, operation, invocationID, body string, output any) error {
 	}
 }
 
-func writeBatches(tableName string, items []string) (time.Duration, error) {
+func writeBatches(tableName string) (time.Duration, error) {
 	var bodies []string
-	for batch := range slices.Chunk(items, maxBatchWrites) {
-		bodies = append(bodies, `{"RequestItems":{"`+tableName+`":[{"PutRequest":`+strings.Join(batch, `},{"PutRequest":`)+`}]}}`)
+	for file := *shard; file < *fileCount; file += *shardCount {
+		for batch := range slices.Chunk(generateItems(file), maxBatchWrites) {
+			bodies = append(bodies, `{"RequestItems":{"`+tableName+`":[{"PutRequest":`+strings.Join(batch, `},{"PutRequest":`)+`}]}}`)
+		}
 	}
-	if err := sendCall("CreateTable", formatTable(tableName), new(any)); err != nil {
+	if err := ignoreCode(sendCall("CreateTable", formatTable(tableName), new(any)), "ResourceInUseException"); err != nil {
 		return 0, err
 	}
 	start := time.Now()
@@ -150,28 +177,24 @@ func writeBatches(tableName string, items []string) (time.Duration, error) {
 	return time.Since(start), err
 }
 
-func writeFiles(path string, items []string) error {
+func writeFiles(path string) error {
 	if err := os.MkdirAll(path, 0o755); err != nil {
 		return err
 	}
 	var writers errgroup.Group
+	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range *fileCount {
 		writers.Go(func() error {
 			var content bytes.Buffer
 			compressor := gzip.NewWriter(&content)
-			_, err := io.WriteString(compressor, strings.Join(items[i*len(items) / *fileCount:(i+1)*len(items) / *fileCount], "\n"))
+			_, err := io.WriteString(compressor, strings.Join(generateItems(i), "\n"))
 			return errors.Join(err, compressor.Close(), os.WriteFile(filepath.Join(path, fmt.Sprintf("%d.json.gz", i)), content.Bytes(), 0o644))
 		})
 	}
 	return writers.Wait()
 }
 
-func importFiles(tableName string, items []string) (time.Duration, error) {
-	path := filepath.Join(*directory, tableName)
-	defer os.RemoveAll(path)
-	if err := writeFiles(path, items); err != nil {
-		return 0, err
-	}
+func importFiles(tableName string) (time.Duration, error) {
 	var response struct {
 		ImportTableDescription struct{ ImportArn, ImportStatus, FailureMessage string }
 	}
@@ -179,7 +202,7 @@ func importFiles(tableName string, items []string) (time.Duration, error) {
 	err := sendCall("ImportTable", fmt.Sprintf(`{"S3BucketSource":{"S3Bucket":"speed","S3KeyPrefix":"%s/"},"InputFormat":"DYNAMODB_JSON",
 		"InputCompressionType":"GZIP","TableCreationParameters":%s}`, tableName, formatTable(tableName)), &response)
 	for err == nil && description.ImportStatus == "IN_PROGRESS" {
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(pollInterval)
 		err = sendCall("DescribeImport", fmt.Sprintf(`{"ImportArn":%q}`, description.ImportArn), &response)
 	}
 	if err == nil && description.ImportStatus != "COMPLETED" {
@@ -188,8 +211,36 @@ func importFiles(tableName string, items []string) (time.Duration, error) {
 	return time.Since(start), err
 }
 
-// checkAndDelete counts the table's items with a parallel Scan.
-func checkAndDelete(tableName string) error {
+// restoreImportedTable times only the restore, not the backup that it makes first.
+func restoreImportedTable(tableName string) (time.Duration, error) {
+	var backup struct {
+		BackupDescription struct {
+			BackupDetails struct{ BackupArn, BackupStatus string }
+		}
+	}
+	details := &backup.BackupDescription.BackupDetails
+	err := sendCall("CreateBackup", fmt.Sprintf(`{"TableName":%q,"BackupName":"speed"}`, getTableName("import")), &backup.BackupDescription)
+	backupBody := fmt.Sprintf(`{"BackupArn":%q}`, details.BackupArn)
+	for err == nil && details.BackupStatus == "CREATING" {
+		time.Sleep(pollInterval)
+		err = sendCall("DescribeBackup", backupBody, &backup)
+	}
+	if err != nil {
+		return 0, err
+	}
+	var response struct{ Table struct{ TableStatus string } }
+	start := time.Now()
+	err = sendCall("RestoreTableFromBackup", fmt.Sprintf(`{"BackupArn":%q,"TargetTableName":%q}`, details.BackupArn, tableName), new(any))
+	for err == nil && response.Table.TableStatus != "ACTIVE" {
+		time.Sleep(pollInterval)
+		err = sendCall("DescribeTable", fmt.Sprintf(`{"TableName":%q}`, tableName), &response)
+	}
+	elapsed := time.Since(start)
+	return elapsed, errors.Join(err, sendCall("DeleteBackup", backupBody, new(any)))
+}
+
+// checkItemCount counts the table's items with a parallel Scan.
+func checkItemCount(tableName string) error {
 	const segmentCount = 16
 	var count atomic.Int64
 	var scans errgroup.Group
@@ -216,5 +267,5 @@ func checkAndDelete(tableName string) error {
 	if count.Load() != int64(*itemCount) {
 		return fmt.Errorf("the table has %d items, expected %d", count.Load(), *itemCount)
 	}
-	return sendCall("DeleteTable", fmt.Sprintf(`{"TableName":%q}`, tableName), new(any))
+	return nil
 }

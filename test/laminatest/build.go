@@ -23,7 +23,8 @@ var (
 // binary exits with the result of m when TestMain returns.
 func RunTests(m *testing.M) {
 	var err error
-	if outputDirectory, err = os.MkdirTemp("", "lamina-build-"); err != nil {
+	outputDirectory, err = os.MkdirTemp("", "lamina-build-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(outputDirectory)

@@ -25,7 +25,8 @@ func WaitForLog(t *testing.T, path, pattern string) string {
 	var match []string
 	pollUntil(t, logTimeout, "a log line", func() error {
 		log := ReadFile(t, path)
-		if match = expression.FindStringSubmatch(log); match == nil {
+		match = expression.FindStringSubmatch(log)
+		if match == nil {
 			return fmt.Errorf("no match for %s in:\n%s", pattern, log)
 		}
 		return nil

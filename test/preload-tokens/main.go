@@ -58,7 +58,7 @@ func writeTokens(ctx context.Context, target kv.Store, count int) error {
 			for range count {
 				generated := token.New(token.Identity{ClientToken: rand.Text()}, mathrand.Uint64())
 				tokenKeys := generated.GetKeys(new(keys.Arena), transaction.At.StoreTime, false)
-				origin := token.Origin{Time: transaction.At.WallTime, TableIDs: []uint32{1, 2}}
+				origin := token.Origin{Time: transaction.At.WallTime, ReadVersion: transaction.At.Version, TableIDs: []uint32{1, 2}}
 				transaction.Write(kv.Set(tokenKeys.GetRecordKeys()[0], generated.AppendHeader(nil, origin)).WithoutConflict())
 			}
 			return nil

@@ -9,6 +9,8 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/eventloop"
+	"github.com/beacon-ledger/lamina/internal/invariants"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -38,6 +40,7 @@ type apiNode struct {
 
 type apiProcess struct {
 	ctx     context.Context // ends when the process is killed
+	loop    *eventloop.Loop
 	service *table.Service
 	handler *protocol.Handler
 	kill    func()
@@ -48,7 +51,8 @@ func (n *apiNode) startProcess() {
 		return
 	}
 	host := n.cluster.Network.NewHost(n.name)
-	connection := store.Connect(host.Dial, n.cluster.Seeds, n.zone)
+	loop := eventloop.NewPortable()
+	connection := store.ConnectOnLoop(loop, host.Dial, n.cluster.Seeds, n.zone)
 	config := n.config
 	config.Store, config.DecodeWrite = connection, protocol.NewWriteDecoder()
 	config.Logger, config.PeerAddress = n.cluster.Logger.With("node", n.name), n.name+":7000"
@@ -63,7 +67,7 @@ func (n *apiNode) startProcess() {
 		return connection.Transport.Call(ctx, address, methodSaveLog, message)
 	}
 	service := table.NewService(config)
-	server := rpc.NewServer(host.Listen(config.PeerAddress))
+	server := rpc.NewServerOnLoop(loop, host.Listen(config.PeerAddress))
 	server.HandleBlocking(methodForward, service.HandleForward)
 	if service.Backups != nil {
 		server.HandleBlocking(methodSaveLog, service.Backups.HandleCall)
@@ -71,13 +75,17 @@ func (n *apiNode) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var background sync.WaitGroup
 	background.Go(func() { service.Run(ctx) })
-	n.process.Store(&apiProcess{ctx, service, protocol.NewHandler(service), func() {
+	n.process.Store(&apiProcess{ctx, loop, service, protocol.NewHandler(service), func() {
+		if count := loop.GetStatistics().StallCount; count > 0 {
+			invariants.Failf("%d jobs have blocked the event loop of %s", count, n.name)
+		}
 		host.Disconnect()
 		cancel()
 		go func() {
 			background.Wait()
 			server.Close()
 			connection.Close()
+			loop.Close()
 		}()
 	}})
 }
@@ -96,10 +104,14 @@ func (n *apiNode) sendRequest(request history.Request, sendTime time.Time) (hist
 	}
 	ctx, cancel := context.WithTimeout(process.ctx, requestTimeout)
 	defer cancel()
-	response := process.handler.Handle(ctx, &protocol.Request{
-		Operation: request.Operation, Body: request.Body, AccessKeyID: "test", Region: "us-east-1", Rights: auth.GrantAll(),
-		IdempotencyKey: request.IdempotencyKey, InvocationID: request.InvocationID, IsRetry: request.IsRetry, Time: sendTime,
-	}, nil)
+	responses := make(chan protocol.Response, 1)
+	process.loop.Go(ctx, eventloop.PriorityNormal, func(ctx context.Context) {
+		responses <- process.handler.Handle(ctx, &protocol.Request{
+			Operation: request.Operation, Body: request.Body, AccessKeyID: "test", Region: "us-east-1", Rights: auth.GrantAll(),
+			IdempotencyKey: request.IdempotencyKey, InvocationID: request.InvocationID, IsRetry: request.IsRetry, Time: sendTime,
+		}, nil)
+	})
+	response := <-responses
 	if n.process.Load() != process || n.resumed.Load() != nil {
 		return history.Response{}, errNodeStopped
 	}

@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -74,7 +78,7 @@ func (d *rowDigest) addRow(key, value []byte) error {
 type sample struct {
 	second archive.Second
 	all    rowDigest
-	// lasting omits the tokens, whose keys a restore changes.
+	// lasting omits the rows that a restore changes.
 	lasting rowDigest
 }
 
@@ -84,14 +88,21 @@ type backupCheck struct {
 	stopSampling    func()
 }
 
-func readDigests(ctx context.Context, store kv.Store, version kv.Version) (all, lasting rowDigest, err error) {
+// isChangedByRestore is true for the tokens, which move, and for the rows that close the streams' shards at or after firstVersion.
+func isChangedByRestore(key []byte, firstVersion kv.Version) bool {
+	isStamped := key[0] == keys.StreamPrefix(0)[0] || bytes.HasPrefix(key, keys.ShardEvent(0, 0, [keys.StreamPositionSize]byte{})[:2])
+	return keys.TokenRange().Contains(key) || bytes.HasPrefix(key, keys.StreamDescriptorPrefix("")) ||
+		(isStamped && kv.Version(binary.BigEndian.Uint64(key[len(key)-keys.StreamPositionSize:])) >= firstVersion)
+}
+
+func readDigests(ctx context.Context, store kv.Store, version, firstVersion kv.Version) (all, lasting rowDigest, err error) {
 	results, err := store.GetRanges(ctx, version, []kv.RangeRead{{Range: kv.Range{End: kv.MaxKey}}})
 	if err != nil {
 		return all, lasting, err
 	}
-	tokenKeys := keys.TokenRange()
 	for _, row := range results[0].Rows {
-		if _ = all.addRow(row.Key, row.Value); !tokenKeys.Contains(row.Key) {
+		_ = all.addRow(row.Key, row.Value)
+		if !isChangedByRestore(row.Key, firstVersion) {
 			_ = lasting.addRow(row.Key, row.Value)
 		}
 	}
@@ -105,7 +116,7 @@ func (b *backupCheck) start(s *system) (stop func()) {
 	var sampling sync.WaitGroup
 	sampling.Go(func() {
 		// The interval grows, so that a long run has few samples too.
-		for startTime := time.Now(); wait.Sleep(ctx, max(sampleInterval, time.Since(startTime)/10)); {
+		for startTime := time.Now(); wait.Sleep(ctx, max(pollInterval, time.Since(startTime)/10-sampleInterval)); {
 			if taken, err := takeSample(ctx, s); err == nil {
 				b.samples = append(b.samples, taken)
 			}
@@ -118,38 +129,56 @@ func (b *backupCheck) start(s *system) (stop func()) {
 	return b.stopSampling
 }
 
-// takeSample reads the store at the last version before the next second. It fails during many faults.
+// takeSample reads the store at the last version before a second. It fails during many faults.
+//
+// A delayed reply of a voter sets the store's clock back, but the backup's times never decrease.
+// So it follows the steps for sampleInterval, and assigns their times as the backup does.
 func takeSample(ctx context.Context, s *system) (taken sample, err error) {
-	ctx, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+	ctx, cancel := context.WithTimeout(ctx, sampleInterval+kv.TransactionLifetime)
 	defer cancel()
 	at, err := s.Admin.GetReadVersion(ctx)
 	if err != nil {
 		return taken, err
 	}
-	taken.second = archive.GetSecond(at.WallTime) + 1
-	for version := at.Version; wait.Sleep(ctx, pollInterval); {
-		steps, err := s.Admin.Feed.ListSteps(ctx, version)
+	taken.second = archive.GetSecond(at.WallTime.Add(sampleInterval)) + 1
+	for last := (kv.Step{Version: at.Version}); wait.Sleep(ctx, pollInterval); {
+		steps, err := s.Admin.Feed.ListSteps(ctx, last.Version)
 		if err != nil {
 			return taken, err
 		}
 		for _, step := range steps {
+			step.WallTime = capture.AssignTime(last, step)
 			if archive.GetSecond(step.WallTime) >= taken.second {
-				taken.all, taken.lasting, err = readDigests(ctx, s.Admin, version)
+				taken.all, taken.lasting, err = readDigests(ctx, s.Admin, last.Version, math.MaxInt64)
 				return taken, err
 			}
-			version = step.Version
+			last = step
 		}
 	}
 	return taken, ctx.Err()
 }
 
-func (b *backupCheck) waitUntilCurrent(s *system) (windows []restore.Window) {
+func (b *backupCheck) waitUntilCurrent(s *system) (windows []archive.Window) {
 	now := archive.GetSecond(time.Now())
 	s.waitUntil("the backup is current", recoveryTimeout, func() bool {
-		windows, _ = restore.ListWindows(s.t.Context(), b.files)
+		listing, err := restore.ListBackups(s.t.Context(), b.files, 0)
+		if err != nil || len(listing.Problems) > 0 {
+			s.t.Fatalf("listing the backup returned %+v and the error %v", listing, err)
+		}
+		windows = listing.Windows
 		return len(windows) > 0 && windows[len(windows)-1].LatestTime > now
 	})
 	return windows
+}
+
+// findPoint returns the zero Point unless a window has second.
+func findPoint(windows []archive.Window, second archive.Second) (point archive.Point) {
+	for _, window := range windows {
+		if window.EarliestTime <= second && second <= window.LatestTime {
+			point = archive.Point{Chain: window.Chain, Time: second}
+		}
+	}
+	return point
 }
 
 // checkResults compares the backup with the samples, and restores one of them into a new cluster.
@@ -165,18 +194,18 @@ func (b *backupCheck) checkResults(r *randomRun) {
 	windows := b.waitUntilCurrent(r.system)
 	var restorable []sample
 	for _, taken := range b.samples {
-		if _, err := restore.ChoosePoint(windows, restore.Selection{Time: taken.second}); err == nil {
+		if findPoint(windows, taken.second).Time != 0 {
 			restorable = append(restorable, taken)
 		}
 	}
-	r.t.Logf("%d of %d samples are in the windows %v", len(restorable), len(b.samples), windows)
+	r.logEvent("%d of %d samples are in the windows %v", len(restorable), len(b.samples), windows)
 	if len(restorable) == 0 {
 		r.t.Fatal("no sample is restorable")
 	}
 	scratch, checkedCount := blob.NewDirectory(vfs.NewMem(), "/scratch"), min(len(restorable), maxCheckedSamples)
 	for i := range checkedCount {
 		taken := restorable[(i+1)*len(restorable)/checkedCount-1]
-		point, _ := restore.ChoosePoint(windows, restore.Selection{Time: taken.second})
+		point := findPoint(windows, taken.second)
 		var actual rowDigest
 		view, err := archive.OpenView(ctx, b.files, point)
 		if err == nil {
@@ -190,17 +219,19 @@ func (b *backupCheck) checkResults(r *randomRun) {
 	b.checkRestore(r, windows, drawElement(r, restorable))
 }
 
-func (b *backupCheck) checkRestore(r *randomRun, windows []restore.Window, taken sample) {
+func (b *backupCheck) checkRestore(r *randomRun, windows []archive.Window, taken sample) {
 	ctx := r.t.Context()
-	point, _ := restore.ChoosePoint(windows, restore.Selection{Time: taken.second})
-	plan, err := restore.NewPlan(ctx, restore.Config{Location: b.files, Scratch: blob.NewDirectory(vfs.NewMem(), "/scratch"), Concurrency: 2, Logger: r.Logger}, point)
+	point := findPoint(windows, taken.second)
+	config := restore.Config{Location: b.files, Scratch: blob.NewDirectory(vfs.NewMem(), "/scratch"), Concurrency: 2, Logger: r.Logger}
+	plan, err := restore.NewPlan(ctx, config, restore.Selection{Time: point.Time})
 	if err == nil {
 		_, err = plan.Verify(ctx)
 	}
 	if err != nil {
 		r.t.Fatalf("verifying the backup at %v: %v", taken.second, err)
 	}
-	target := storetest.Start(r.t, storetest.Options{NodeCount: 3, Seed: r.options.Seed, FirstVersion: restore.ChooseFirstVersion(point, time.Now())})
+	firstVersion := restore.ChooseFirstVersion(point, time.Now())
+	target := storetest.Start(r.t, storetest.Options{NodeCount: 3, Seed: r.options.Seed, FirstVersion: firstVersion})
 	leader, restored := target.FindLeader(), make(chan error)
 	go func() {
 		_, err := plan.Restore(ctx, target.Admin, func(*restore.Progress) {})
@@ -210,7 +241,7 @@ func (b *backupCheck) checkRestore(r *randomRun, windows []restore.Window, taken
 	leader.Crash()
 	err = <-restored
 	at, versionError := target.Admin.GetReadVersion(ctx)
-	_, actual, readError := readDigests(ctx, target.Admin, at.Version)
+	_, actual, readError := readDigests(ctx, target.Admin, at.Version, firstVersion)
 	if err := errors.Join(err, versionError, readError); err != nil || actual != taken.lasting {
 		r.t.Fatalf("the cluster restored to %v has %+v and error %v; the store had %+v", taken.second, actual, err, taken.lasting)
 	}

@@ -27,7 +27,7 @@ func (r *randomRun) listTransientFaults() []machineFault {
 
 // listDiskLosses returns the faults that destroy synced data.
 func (r *randomRun) listDiskLosses() []machineFault {
-	return []machineFault{r.wipeDisk, r.wipeDisk, r.rollBackDisk, r.rollBackDisk, r.corruptDisk}
+	return []machineFault{r.wipeDisk, r.wipeDisk, r.rollBackDisk, r.rollBackDisk, r.corruptDisk, r.unmountDisk, r.mountDiskLate}
 }
 
 // crashMachine either breaks the node's connections or leaves its peers to time out.
@@ -261,7 +261,8 @@ func (r *randomRun) blockLinks(sources, destinations []string, isSymmetric bool)
 	changeLinks := func(change func(source, destination string)) {
 		for _, source := range sources {
 			for _, destination := range destinations {
-				if change(source, destination); isSymmetric {
+				change(source, destination)
+				if isSymmetric {
 					change(destination, source)
 				}
 			}

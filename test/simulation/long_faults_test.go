@@ -81,18 +81,20 @@ func (r *randomRun) injectLongFaults(duration time.Duration) {
 	earlyCount := drawElement(r, []int{0, 0, r.random.IntN(len(repairs))})
 	r.sleepUnderLightLoad(duration, func() {
 		r.runRepairs(repairs[:earlyCount], time.Second)
-		r.disturbKeeper(isAffected)
+		r.disturbCopySource(isAffected)
 	})
 	r.runRepairs(repairs[earlyCount:], drawElement(r, []time.Duration{10 * time.Millisecond, 3 * time.Second}))
 }
 
-// disturbKeeper applies a short fault to a node that keeps the handoff log of an absent one.
-func (r *randomRun) disturbKeeper(isAffected map[string]bool) {
+// disturbCopySource applies a short fault to a node that keeps changes for an absent one.
+func (r *randomRun) disturbCopySource(isAffected map[string]bool) {
 	topology := r.Admin.Locator.GetTopology()
 	for _, machine := range r.members {
 		node := topology.FindNodeByName(machine.Name)
-		isKeeper := node != nil && slices.ContainsFunc(topology.Handoffs, func(handoff wire.Handoff) bool { return handoff.Keeper == node.ID })
-		if isKeeper && !isAffected[machine.Host] {
+		isSource := node != nil && slices.ContainsFunc(topology.Ranges, func(keyRange wire.KeyRange) bool {
+			return keyRange.HasMember(node.ID) && slices.ContainsFunc(keyRange.Replicas, func(id wire.NodeID) bool { return topology.FindNode(id).IsDown })
+		})
+		if isSource && !isAffected[machine.Host] {
 			repair := drawElement(r, r.listTransientFaults())(machine)
 			time.Sleep(r.drawDuration(10*time.Millisecond, 30*time.Second))
 			repair()
@@ -164,20 +166,6 @@ func (r *randomRun) canUnmountAllStorage() bool {
 	status := r.GetStatus()
 	return status.TrimVersion > r.options.FirstVersion+wire.VersionsIn(time.Minute) && !slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool {
 		return node.HasRole(wire.RoleStorage) && (len(node.Roles) > 1 || node.ReplicaCount == 0)
-	})
-}
-
-// unmountDisk restarts a node on an empty directory. The repair restarts it on its real disk.
-func (r *randomRun) unmountDisk(machine *storetest.Machine) func() {
-	r.logEvent("restart %s without its disk", machine.Name)
-	machine.Crash()
-	disk := machine.Disk
-	machine.WipeDisk()
-	machine.Start()
-	return r.newRepair("restart "+machine.Name+" on its disk", func() {
-		machine.Crash()
-		machine.Disk = disk
-		machine.Start()
 	})
 }
 

@@ -14,12 +14,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
-// clockSampleLifetime exceeds the interval at which the leader reads the voters' clocks.
-const clockSampleLifetime = 1500 * time.Millisecond
-
 // startOperation starts a change that is no failure, so that faults overlap it.
 func (r *randomRun) startOperation() {
-	drawElement(r, []func(){r.splitRanges, r.splitRanges, r.shiftClock, r.addIndex, r.growBuckets, r.addMachine})()
+	drawElement(r, []func(){r.splitRanges, r.splitRanges, r.shiftClock, r.shiftClocksInTurn, r.startClones, r.addIndex, r.growBuckets, r.addMachine})()
 }
 
 // splitRanges splits at stored keys or their prefixes. Placement then moves the new ranges.
@@ -58,8 +55,21 @@ func (r *randomRun) shiftClock() {
 	for _, other := range r.Machines {
 		other.SetClockOffset(0)
 	}
-	time.Sleep(clockSampleLifetime) // otherwise the leader may hold two wrong samples
 	machine.SetClockOffset(offset)
+}
+
+// shiftClocksInTurn requires that the store's wall time stays right, since only one clock is wrong at a time.
+func (r *randomRun) shiftClocksInTurn() {
+	for range 2 + r.random.IntN(6) {
+		r.shiftClock()
+		time.Sleep(r.drawDuration(100*time.Microsecond, time.Second))
+		ctx, cancel := context.WithTimeout(r.t.Context(), requestTimeout)
+		at, err := r.Admin.GetReadVersion(ctx)
+		cancel()
+		if offset := time.Until(at.WallTime); err == nil && r.options.NodeCount > 1 && offset.Abs() > time.Minute {
+			r.t.Fatalf("the store's wall time is ahead by %v", offset)
+		}
+	}
 }
 
 func (r *randomRun) listTables() []string {

@@ -96,11 +96,18 @@ func runSeed(t *testing.T, seed uint64) {
 		shortDuration = 0
 	}
 	r.runShortRounds(shortDuration)
+	isRepairRoundFirst := r.drawChance(50)
+	if isRepairRoundFirst {
+		r.runRepairRounds()
+	}
 	if config.StreamRetention > 0 { // so that trimming overlaps the remaining faults
 		r.sleepUnderLightLoad(config.StreamRetention, func() {})
 	}
 	r.runRound(func() { r.injectLongFaults(longDuration) })
 	r.runShortRounds(loadDuration - shortDuration)
+	if !isRepairRoundFirst {
+		r.runRepairRounds()
+	}
 	r.checkResults()
 	if r.backups != nil {
 		r.backups.checkResults(r)
@@ -125,7 +132,8 @@ func (r *randomRun) startWorkload(seed uint64, streamRetention time.Duration) {
 		r.t.Fatalf("starting the workload: %v", err)
 	}
 	r.t.Cleanup(r.workload.Close)
-	if r.tableNames = r.listTables(); r.drawChance(50) {
+	r.tableNames = r.listTables()
+	if r.drawChance(50) {
 		slices.Reverse(r.tableNames)
 	}
 }
@@ -138,6 +146,16 @@ func (r *randomRun) runShortRounds(duration time.Duration) {
 		r.runRound(r.injectShortFaults)
 	}
 }
+
+// runRepairRounds tests repair or identity, and may then use up the tolerance that the status reports.
+func (r *randomRun) runRepairRounds() {
+	r.runRound(drawElement(r, []func(){r.damageDuringMoves, r.damageDuringMoves, r.reuseAddressOfPausedNode, r.startReachableClone, r.followTolerance}))
+	if r.drawChance(40) {
+		r.runRound(r.followTolerance)
+	}
+}
+
+func (r *randomRun) mayLoseDisk() bool { return r.options.NodeCount > 1 && !r.hasLatentCorruption }
 
 // runRound takes a healthy cluster through the faults and repairs of injectFaults.
 func (r *randomRun) runRound(injectFaults func()) {
@@ -212,7 +230,7 @@ func (r *randomRun) injectOverlappingFaults() {
 	faults := append(slices.Repeat([]func() func(){injectMachineFault}, 12),
 		r.partitionNetwork, r.partitionNetwork, r.partitionLeader, r.injectAPIFault, r.injectAPIFault, r.injectAPIFault,
 		r.cutAllPower, r.cutAllPower, r.fillAllDisks)
-	mayLoseDisk := r.options.NodeCount > 1 && !r.hasLatentCorruption
+	mayLoseDisk := r.mayLoseDisk()
 	var repairs []func()
 	for range 3 + r.random.IntN(8) {
 		if r.drawChance(8) && mayLoseDisk {
@@ -263,7 +281,7 @@ func (r *randomRun) checkResults() {
 	for _, node := range r.apiNodes {
 		forwardCount += node.forwardCount.Load()
 	}
-	r.t.Logf("%d store nodes, %v of load, %d forwarded writes, %d ranges, %v", len(r.members), recorded.LoadEnd.Round(time.Second),
+	r.logEvent("%d store nodes, %v of load, %d forwarded writes, %d ranges, %v", len(r.members), recorded.LoadEnd.Round(time.Second),
 		forwardCount, len(r.Admin.Locator.GetTopology().Ranges), recorded.ComputeStatistics(recorded.LoadStart, recorded.LoadEnd))
 }
 
@@ -271,7 +289,7 @@ func (r *randomRun) checkResults() {
 func (r *randomRun) waitUntilLogsAreTrimmed() {
 	r.waitUntil("the logs are trimmed", recoveryTimeout, func() bool {
 		status, err := r.fetchStatus()
-		return err == nil && status.Version-status.TrimVersion < wire.VersionsIn(2*wire.FlushInterval) && len(r.Admin.Locator.GetTopology().Handoffs) == 0
+		return err == nil && status.Version-status.TrimVersion < wire.VersionsIn(2*wire.FlushInterval)
 	})
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -27,8 +28,9 @@ import (
 
 const (
 	// recoveryTimeout bounds rebuilds, drains, backfills and the final reads.
-	recoveryTimeout = 2 * time.Minute
-	pollInterval    = 100 * time.Millisecond
+	recoveryTimeout     = 2 * time.Minute
+	defaultRebuildDelay = 2 * time.Minute
+	pollInterval        = 100 * time.Millisecond
 )
 
 var printsEvents = flag.Bool("events", false, "print each event at once, so that a passing or panicking run has a log too")
@@ -92,7 +94,8 @@ func (s *system) executeCall(operation, body string) (history.Response, error) {
 		if err == nil && !response.HasRetryAfter {
 			return response, nil
 		}
-		if request.IsRetry = true; !wait.Sleep(ctx, pollInterval) {
+		request.IsRetry = true
+		if !wait.Sleep(ctx, pollInterval) {
 			return response, fmt.Errorf("%s: %w; last response: %s", operation, ctx.Err(), response.Body)
 		}
 	}
@@ -117,8 +120,13 @@ func (s *system) fetchStatus() (wire.ClusterStatus, error) {
 // waitUntil fails the test with the cluster's state if isReached stays false for timeout.
 func (s *system) waitUntil(description string, timeout time.Duration, isReached func() bool) {
 	s.t.Helper()
+	s.pollUntil(description, timeout, pollInterval, isReached)
+}
+
+func (s *system) pollUntil(description string, timeout, interval time.Duration, isReached func() bool) {
+	s.t.Helper()
 	startTime := time.Now()
-	for ; !isReached(); time.Sleep(pollInterval) {
+	for ; !isReached(); time.Sleep(interval) {
 		if time.Since(startTime) > timeout {
 			s.t.Fatalf("timeout of %v waiting until %s; %s", timeout, description, s.describeState())
 		}
@@ -139,9 +147,15 @@ func (s *system) describeState() string {
 // ones can precede the leader's detection of a fault.
 func (s *system) waitUntilHealthy() {
 	s.t.Helper()
-	unhealthyTime := time.Now()
-	s.waitUntil("the cluster is healthy", recoveryTimeout, func() bool {
+	unhealthyTime, recoveryStartTime := time.Now(), time.Now()
+	s.waitUntil("the cluster is healthy", recoveryTimeout+cmp.Or(s.options.Policy.RebuildDelay, defaultRebuildDelay), func() bool {
+		if time.Since(recoveryStartTime) > recoveryTimeout {
+			s.t.Fatalf("timeout of %v waiting until the cluster is healthy; %s", recoveryTimeout, s.describeState())
+		}
 		status, err := s.fetchStatus()
+		if s.hasUnreadableDatabase(&status) {
+			recoveryStartTime = time.Now() // EIO proves no damage, so the rebuild waits like that of an absent node
+		}
 		if err != nil || !status.IsHealthy || len(status.Nodes) != len(s.members) ||
 			slices.ContainsFunc(s.members, func(machine *storetest.Machine) bool { return !machine.IsReady() }) {
 			unhealthyTime = time.Now()
@@ -165,4 +179,11 @@ func (s *system) verifyStoredData() {
 		}
 	}
 	s.CompareReplicas()
+}
+
+// hasUnreadableDatabase reports whether a node with a bad sector in its database does not follow the commit order.
+func (s *system) hasUnreadableDatabase(status *wire.ClusterStatus) bool {
+	return slices.ContainsFunc(s.members, func(machine *storetest.Machine) bool {
+		return slices.Contains(status.Problems, "node "+machine.Name+" is catching up") && machine.Disk.HasBadSector(storetest.GetRoleDirectory(wire.RoleStorage))
+	})
 }

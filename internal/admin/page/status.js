@@ -14,6 +14,8 @@ import { Plot } from "./plot.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 5000;
+// A longer cell may wrap at any character.
+const MAX_UNBROKEN_LENGTH = 24;
 // A URL that is relative to the page would include its password, which fetch refuses.
 const SNAPSHOT_URL = new URL("status.json", location.origin + location.pathname);
 
@@ -46,7 +48,13 @@ function createElement(tag, className, ...children) {
 /** @type {(section: Section) => HTMLElement[]} */
 function createSection({ title, headings, text_column_count, rows }) {
   const createRow = (/** @type {string} */ cellTag, /** @type {string[]} */ cells, className = "") =>
-    createElement("tr", className, ...cells.map((text, index) => createElement(cellTag, index < text_column_count ? "" : "number", text)));
+    createElement("tr", className, ...cells.map((text, index) => {
+      const cell = createElement(cellTag, index < text_column_count ? "text" : "number", text);
+      cell.dataset.heading = headings[index]; // A narrow screen shows it in each cell.
+      cell.classList.toggle("long", text.length > MAX_UNBROKEN_LENGTH);
+      cell.classList.toggle("unknown", text === "-");
+      return cell;
+    }));
   const table = createElement("table", "",
     createElement("thead", "", createRow("th", headings)),
     createElement("tbody", "", ...rows.map((row) => createRow("td", row.cells, row.has_problem ? "unhealthy" : ""))));
@@ -61,20 +69,25 @@ function createProblem({ message, action, warning }) {
 }
 
 /**
- * Leaves an unchanged element alone, so that its text can be selected.
- * @type {(id: string, children: HTMLElement[]) => void}
+ * Makes the children of parent equal to children. It keeps every node that it can,
+ * because removing one ends a touch gesture or a text selection that began on it.
+ * @type {(parent: Element, children: Node[]) => void}
  */
-function replaceContent(id, children) {
-  const current = [...getElement(id).children];
-  if (current.length !== children.length) {
-    getElement(id).replaceChildren(...children);
-    return;
-  }
+function updateChildren(parent, children) {
+  for (const surplus of [...parent.childNodes].slice(children.length)) surplus.remove();
   for (const [index, child] of children.entries()) {
-    if (child.isEqualNode(current[index])) continue;
-    const { scrollLeft } = current[index];
-    current[index].replaceWith(child);
-    child.scrollLeft = scrollLeft;
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(child);
+    } else if (current.nodeName !== child.nodeName) {
+      current.replaceWith(child);
+    } else if (current instanceof HTMLElement && child instanceof HTMLElement) {
+      current.className = child.className;
+      Object.assign(current.dataset, child.dataset);
+      updateChildren(current, [...child.childNodes]);
+    } else if (current.nodeValue !== child.nodeValue) {
+      current.nodeValue = child.nodeValue;
+    }
   }
 }
 
@@ -83,12 +96,12 @@ function renderSnapshot({ node, healthy, headline, problems, facts, sections, tr
   const now = new Date();
   document.title = `Lamina: ${headline.split(".")[0]}`;
   if (node) getElement("node").textContent = `last seen from ${node} at ${now.toLocaleTimeString()}`;
-  replaceContent("health", [
+  updateChildren(getElement("health"), [
     createElement("strong", healthy ? "healthy" : "unhealthy", headline),
     createElement("ul", "", ...problems.map(createProblem)),
     createElement("dl", "", ...(facts ?? []).flatMap(({ name, value }) => [createElement("dt", "", name), createElement("dd", "", value)])),
   ]);
-  replaceContent("sections", (sections ?? []).flatMap(createSection));
+  updateChildren(getElement("sections"), (sections ?? []).flatMap(createSection));
   // Without a current figure a plot gets a gap, so that its last value does not pass for one.
   for (const { plot, scale, series } of plots) {
     plot.addSample(now.getTime(), series.map(({ field }) => (traffic?.[field] ?? NaN) * scale));

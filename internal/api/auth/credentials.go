@@ -68,7 +68,7 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 	case file.Version != credentialsFormatVersion:
 		return nil, fmt.Errorf("version is %d, but only version %d is supported", file.Version, credentialsFormatVersion)
 	case len(unknown) > 0:
-		return nil, fmt.Errorf("unknown setting %q: a [[key]] section has access_key_id, secret_access_key, read, write, admin, priority and max_calls_per_second", unknown[0].String())
+		return nil, fmt.Errorf("unknown setting %q: a [[key]] section has access_key_id, secret_access_key, read, write, admin, export, priority and max_calls_per_second", unknown[0].String())
 	case len(file.Keys) == 0:
 		return nil, errors.New("no [[key]] section: at least one access key is required")
 	}
@@ -111,7 +111,7 @@ func (e *keyEntry) validate() error {
 	if _, isKnown := priorities[strings.ToLower(e.Priority)]; !isKnown {
 		return errors.New(`priority must be "low", "normal" or "high"`)
 	}
-	for _, pattern := range slices.Concat(e.Read, e.Write, e.Admin) {
+	for _, pattern := range slices.Concat(e.Read, e.Write, e.Admin, e.Export) {
 		if _, err := path.Match(pattern, ""); err != nil || !tablePatternSyntax.MatchString(pattern) {
 			return fmt.Errorf(`%q is not a table name or a pattern such as "payments-*"`, pattern)
 		}

@@ -52,7 +52,8 @@ func (r *signedRequest) verifySignature() error {
 	if err != nil {
 		return err
 	}
-	return r.key.Verify(&signature, &r.headers, r.body, r.now)
+	_, err = r.key.Verify(&signature, &r.headers, r.body, r.now)
+	return err
 }
 
 func replaceInHeader(name, old, replacement string) func(*signedRequest) {

@@ -39,7 +39,8 @@ func (c *call) decodeBatch(decodeTable func() (requestCount int, err error)) err
 			return input.Skip()
 		}
 		var decoded batchTable
-		if decoded.reference, err = viewText(key); err != nil {
+		decoded.reference, err = viewText(key)
+		if err != nil {
 			return err
 		}
 		if slices.ContainsFunc(c.batchTables, func(other batchTable) bool { return other.reference == decoded.reference }) {
@@ -94,7 +95,8 @@ func (c *call) validateBatch(v *validator) error {
 		}
 		entries = entries[batch.entryCount:]
 	}
-	if v.checkMembers(&c.root); v.Violations != nil {
+	v.checkMembers(&c.root)
+	if v.Violations != nil {
 		return v.Err()
 	}
 	for index := range c.entries {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
@@ -90,13 +91,13 @@ func TestInvalidTagsAreRefused(t *testing.T) {
 	for _, testCase := range [][3]string{
 		{"TagResource", `"Tags":[{"Key":"team"}]}`, "tags.member.value"},
 		{"TagResource", `"Tags":[{"Key":"team","Value":null}]}`, "tags.member.value"},
-		{"TagResource", `"Tags":[]}`, "least one Tag"},
 		{"TagResource", `"Tags":[{"Key":"te!am","Value":""}]}`, "Tag Key provided is invalid"},
 		{"TagResource", `"Tags":[{"Key":"team","Value":"a\u0000"}]}`, "Tag Value provided is invalid"},
-		{"UntagResource", `"TagKeys":[]}`, "least one Tag Key"},
 	} {
 		f.checkError(testCase[0], prefix+testCase[1], validation, testCase[2])
 	}
+	f.requireSuccess("TagResource", prefix+`"Tags":[]}`)
+	f.requireSuccess("UntagResource", prefix+`"TagKeys":[]}`)
 	f.checkError("CreateTable", `{"Tags":[{"Key":"team"}],`+formatCreateTable("refunds")[1:], validation, "tags.member.value")
 	f.requireSuccess("TagResource", prefix+`"Tags":[{"Key":"équipe +-=._:/@1","Value":""}]}`)
 	f.checkResult("ListTagsOfResource", `{"ResourceArn":"`+accountsARN+`"}`, `{"Tags":[{"Key":"équipe +-=._:/@1","Value":""}]}`)
@@ -118,10 +119,7 @@ func TestInvalidTableUpdatesAreRefused(t *testing.T) {
 	for _, testCase := range [][2]string{
 		{ledger + formatCreateIndex("serial", "N", sameThroughput+","), "Attributes cannot be redefined"},
 		{ledger + formatCreateIndex("kind", "B", sameThroughput+","), "Attributes cannot be redefined"},
-		{ledger + formatCreateIndex("note", "S", "") + `,"BillingMode":"PAY_PER_REQUEST"`, "when updating BillingMode"},
 		{ledger + deleteIndex + "," + newThroughput, "while updating table IOPS"},
-		{ledger + deleteIndex + "," + enableStream, "while changing stream status"},
-		{ledger + newThroughput + "," + enableStream, "modify stream status while updating table IOPS"},
 		{ledger + updateIndex + `}}]`, "must be specified for index: by-kind"},
 		{ledger + updateIndex + "," + sameThroughput + `}}]`, "for the index by-kind will not change"},
 		{ledger + updateIndex + `,"OnDemandThroughput":{"MaxReadRequestUnits":5}}}]`, "OnDemandThroughput cannot be specified"},
@@ -136,7 +134,27 @@ func TestInvalidTableUpdatesAreRefused(t *testing.T) {
 		newLedgerFixture(t).checkError("UpdateTable", testCase[0]+"}", validation, testCase[1])
 	}
 
+	for request, expected := range map[string][]string{
+		formatCreateIndex("note", "S", "") + `,"BillingMode":"PAY_PER_REQUEST"`: {"PAY_PER_REQUEST", `"added"`},
+		formatCreateIndex("note", "S", sameThroughput+",") + "," + enableStream: {"LatestStreamArn", `"added"`},
+		newThroughput + "," + enableStream:                                      {"LatestStreamArn", `"ReadCapacityUnits":6`},
+	} {
+		f := newLedgerFixture(t)
+		f.requireSuccess("UpdateTable", ledger+request+"}")
+		description := string(f.sendCall("DescribeTable", `{"TableName":"ledger"}`).Body)
+		if !strings.Contains(description, expected[0]) || !strings.Contains(description, expected[1]) {
+			t.Errorf("after %s the table is %s, expected %q", request, description, expected)
+		}
+	}
+
 	f := newLedgerFixture(t)
+	f.requireSuccess("UpdateTable", ledger+deleteIndex+","+enableStream+"}")
+	description := string(f.sendCall("DescribeTable", `{"TableName":"ledger"}`).Body)
+	if !strings.Contains(description, "LatestStreamArn") || strings.Contains(description, "by-kind") {
+		t.Errorf("the table is %s, expected a stream and no index by-kind", description)
+	}
+
+	f = newLedgerFixture(t)
 	f.requireSuccess("UpdateTable", accounts+`"WarmThroughput":{"ReadUnitsPerSecond":20000}}`)
 	f.checkError("UpdateTable", accounts+`"WarmThroughput":{"ReadUnitsPerSecond":15000}}`, validation, "decreasing WarmThroughput")
 	f.requireSuccess("UpdateTable", ledger+formatCreateIndex("note", "S", sameThroughput+",")+"}")

@@ -32,11 +32,11 @@ type statementInput struct {
 	parameterError error // The first invalid element of values.
 }
 
-func (input *statementInput) parse() (*partiql.Statement, error) {
+func (input *statementInput) parse(parser *partiql.Parser) (*partiql.Statement, error) {
 	if input.parameterError != nil {
 		return nil, input.parameterError
 	}
-	statement, err := partiql.Parse(*input.text, input.values)
+	statement, err := parser.Parse(*input.text, input.values)
 	if err != nil {
 		return nil, err
 	}

@@ -10,9 +10,9 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 )
 
 const (
@@ -35,8 +35,12 @@ var (
 
 // NewUnreadableRequestError reports a request whose framing or encoding is invalid.
 func NewUnreadableRequestError(cause string) error {
-	return table.Errorf(codeSerialization, "The request cannot be read: %s", cause)
+	return unreadableRequestError(cause)
 }
+
+type unreadableRequestError string
+
+func (e unreadableRequestError) Error() string { return "The request cannot be read: " + string(e) }
 
 // RecoverPanic, when deferred, turns a panic into an internal error in *err.
 func RecoverPanic(err *error) {
@@ -111,6 +115,7 @@ type failure struct {
 	errorFormat
 	internalError     error
 	isUnauthenticated bool
+	isUnreadable      bool
 }
 
 func newFailure(code table.ErrorCode, message string) failure {
@@ -124,6 +129,11 @@ func classifyError(err error) (result failure) {
 	if malformed, ok := errors.AsType[*item.SerializationError](err); ok {
 		return newFailure(codeSerialization, malformed.Message)
 	}
+	if unreadable, ok := errors.AsType[unreadableRequestError](err); ok {
+		result = newFailure(codeSerialization, unreadable.Error())
+		result.isUnreadable = true
+		return result
+	}
 	if refusal, ok := errors.AsType[*auth.Error](err); ok {
 		result = newFailure(table.ErrorCode(refusal.Code), refusal.Message)
 		result.namespace, result.isUnauthenticated = frameworkNamespace, true
@@ -135,25 +145,42 @@ func classifyError(err error) (result failure) {
 	return result
 }
 
-// EncodeError returns the response to a request that a transport refused with
-// err. The response body is written over buffer.
-//
-// An SDK reports only its last attempt's error. When the retry of a write is
-// refused for a transient reason, an earlier attempt may have committed, so the
-// answer is OutcomeUnknown.
-func EncodeError(request *Request, err error, buffer []byte) Response {
-	isThrottled := errors.Is(err, kv.ErrOverloaded)
-	isTransient := isThrottled || errors.Is(err, ErrRequestTimeout)
-	if isTransient && request.IsRetry && operations[request.Operation].isWrite {
-		err = table.Errorf(table.CodeOutcomeUnknown, "This retry was refused (%s), and an earlier attempt may have been committed. "+
-			"Retry with the same token to get its result.", classifyError(err).Code)
+// getEvent returns what f says about the attempt of a write.
+func (f failure) getEvent() outcome.Event {
+	switch {
+	case f.Code == table.CodeOutcomeUnknown || f.Code == codeInternal:
+		return outcome.NoReply
+	// These precede the read of the token, and another attempt may not have met them: the
+	// load, the network, the request's age, the access keys and their rights all change.
+	case f.IsRetryable() || f.Code == codeRequestTimeout || f.isUnreadable || f.isUnauthenticated || f.Code == codeAccessDenied:
+		return outcome.Stop
+	default: // Every attempt gets this error, because it is recorded or follows from the request alone.
+		return outcome.Answer
 	}
-	response := encodeFailure(classifyError(err), buffer[:0])
-	response.IsThrottled = isThrottled
-	return response
 }
 
-func encodeFailure(f failure, dst []byte) Response {
+// EncodeError returns the response to a request that ended with err, in a transport or
+// in the Handler. It is the only exit for errors, so that the refusal of an SDK's retry
+// never hides an earlier attempt. The response body is written over buffer.
+func EncodeError(request *Request, err error, buffer []byte) Response {
+	cause := classifyError(err)
+	reported, state := cause, outcome.NewState(request.IsRetry)
+	if request.isWrite() {
+		state = outcome.Next(state, cause.getEvent())
+	}
+	if state.Phase == outcome.Unknown && cause.internalError == nil {
+		reported = classifyError(state.ExplainError(cause.Error))
+	}
+	return Response{
+		Status: reported.status, Body: appendFailure(buffer[:0], reported), ErrorCode: string(reported.Code), RetryAfter: reported.retryAfter,
+		IsOutcomeUnknown: state.Phase == outcome.Unknown,
+		IsThrottled:      cause.Code == table.CodeThrottling,
+		IsDenied:         cause.isUnauthenticated || cause.Code == codeAccessDenied,
+		InternalError:    cause.internalError,
+	}
+}
+
+func appendFailure(dst []byte, f failure) []byte {
 	dst = appendStringMember(append(dst, '{'), "__type", f.namespace+"#"+string(f.Code))
 	messageName := "message" // Some SDK releases read only the service model's spelling.
 	if f.Code == table.CodeTransactionCanceled || f.Code == table.CodeTokenMismatch {
@@ -168,8 +195,5 @@ func encodeFailure(f failure, dst []byte) Response {
 		}
 		dst = append(dst, ']')
 	}
-	return Response{
-		Status: f.status, Body: append(dst, '}'), ErrorCode: string(f.Code), RetryAfter: f.retryAfter, InternalError: f.internalError,
-		IsThrottled: f.Code == table.CodeThrottling, IsDenied: f.isUnauthenticated || f.Code == codeAccessDenied,
-	}
+	return append(dst, '}')
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
@@ -295,5 +296,78 @@ func TestImportReachesOnlyWhatTheCallerMay(t *testing.T) {
 		f.checkResult("ListImports", `{}`, `{"ImportSummaryList":[]}`)
 		f.checkError("DescribeImport", completed, "AccessDeniedException", "ledger")
 		f.checkError("DescribeImport", strings.Replace(completed, "ledger", "accounts", 1), "ImportNotFoundException", "")
+	})
+}
+
+func TestImportOfFilesThatNoTableRightCoversNeedsReadOnEveryTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newImportFixture(t, kvtest.NewModel())
+		f.startNode(f.store)
+		f.writeFile("plain/1", formatLedger("a", 1))
+		f.writeFile("foreign/data/1", formatLedger("a", 1))
+		f.writeFile("foreign/manifest-files.json", `{"dataFileS3Key":"data/1","itemCount":1}`)
+		f.writeFile("foreign/manifest-summary.json", `{"tableArn":"arn:aws:dynamodb:eu-west-1:123456789012:table/foreign","itemCount":1}`)
+		for _, name := range []string{"plain", "foreign"} {
+			f.caller.Rights = &auth.Rights{Admin: []string{"*"}, Write: []string{"ledger"}, Read: []string{"?", name}}
+			f.requireFailed(f.startImport(formatImport("ledger", name+"/")), "AccessDenied", "read right on every table")
+			f.caller.Rights.Read = []string{"*"}
+			f.requireCompleted(f.startImport(formatImport("ledger", name+"/")), 1, 1)
+			f.requireSuccess("DeleteTable", `{"TableName":"ledger"}`)
+		}
+	})
+}
+
+func TestDeleteTableStopsAnImportThatFindsNoRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newImportFixture(t, kvtest.NewModel())
+		f.startNode(f.store)
+		f.bucket.readDelay = time.Second
+		f.writeFile("blank", strings.Repeat("\n", 4<<20))
+		describeBody := f.startImport(strings.Replace(formatImport("ledger", ""), "CSV", "DYNAMODB_JSON", 1))
+		time.Sleep(5 * time.Second)
+		f.requireSuccess("DeleteTable", `{"TableName":"ledger"}`)
+		time.Sleep(5 * time.Second)
+		if status := f.requireSuccess("DescribeImport", describeBody, "ImportTableDescription", "ImportStatus"); status != "CANCELLED" {
+			t.Errorf("5 s after DeleteTable the import is %v", status)
+		}
+	})
+}
+
+func TestImportTakesALocalIndexAmongTheGlobalOnes(t *testing.T) {
+	f := newImportFixture(t, kvtest.NewModel())
+	const hashKey = `{"AttributeName":"id","KeyType":"HASH"}`
+	f.startImport(strings.NewReplacer(
+		hashKey, hashKey+`,{"AttributeName":"note","KeyType":"RANGE"}`,
+		`"AttributeDefinitions":[`, `"AttributeDefinitions":[{"AttributeName":"note","AttributeType":"S"},`,
+		`{"AttributeName":"amount","KeyType":"HASH"}`, hashKey+`,{"AttributeName":"amount","KeyType":"RANGE"}`,
+		"by-amount", "local:by-amount").Replace(formatImport("ledger", "")))
+	description := f.requireSuccess("DescribeTable", `{"TableName":"ledger"}`, "Table").(map[string]any)
+	if !strings.Contains(fmt.Sprint(description["LocalSecondaryIndexes"]), "IndexName:by-amount") || description["GlobalSecondaryIndexes"] != nil {
+		t.Errorf("the table is %v, expected only the local index by-amount", description)
+	}
+}
+
+// So are an import of release 0.2.0, and one in a restored cluster.
+func TestImportWithoutItsSortedRunsIsStartedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newImportFixture(t, kvtest.NewCapableModel())
+		f.bucket.readDelay = 200 * time.Millisecond
+		f.writeFile("in.csv", formatLedger("a", 1000)+largeRow)
+		describeBody, stop := f.startImport(formatImport("ledger", "")), f.startNode(f.store)
+		f.waitForImport(describeBody, func(description map[string]any) bool { return description["ProcessedItemCount"] != 0.0 })
+		stop()
+		err := kv.RunTransaction(t.Context(), f.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			ledger, err := catalog.Read(t.Context(), transaction, "ledger")
+			if err == nil {
+				bulk.ClearSort(transaction, ledger.ID)
+				transaction.Write(kv.Set(keys.Chunk(keys.ItemChunkPrefix(ledger.ID, nil), 1), []byte("a chunk with a random id")))
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.startNode(f.store)
+		f.requireCompleted(describeBody, 1001, 1001)
 	})
 }

@@ -22,7 +22,7 @@ const maxSchemaRequestBytes = 512 << 10
 // defineSchemaCall adapts a Service method whose input and output have the
 // protocol's JSON shape, and which needs right on the table that its input names.
 func defineSchemaCall[Input, Output any](method func(*table.Service, context.Context, table.Caller, *Input) (*Output, error), right auth.Right) operation {
-	return operation{isWrite: right == auth.Admin, execute: func(c *call, ctx context.Context, dst []byte) ([]byte, error) {
+	return operation{isWrite: right == auth.Admin || right == auth.Export, execute: func(c *call, ctx context.Context, dst []byte) ([]byte, error) {
 		var input Input
 		if err := c.unmarshalBody(&input); err != nil {
 			return nil, err
@@ -41,6 +41,13 @@ func defineSchemaCall[Input, Output any](method func(*table.Service, context.Con
 		}
 		return appendMarshaled(dst, output)
 	}}
+}
+
+// defineMetadataRead is defineSchemaCall for a method of classMetadata.
+func defineMetadataRead[Input, Output any](method func(*table.Service, context.Context, table.Caller, *Input) (*Output, error), right auth.Right) operation {
+	defined := defineSchemaCall(method, right)
+	defined.class = classMetadata
+	return defined
 }
 
 // tableResolver is an input that finds the name of the table that it refers to.

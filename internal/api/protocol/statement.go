@@ -25,7 +25,7 @@ func (c *call) executeStatement(ctx context.Context, dst []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	statement, err := request.statements[0].parse()
+	statement, err := request.statements[0].parse(&c.statements.Parser)
 	if err == nil {
 		err = c.authorizeStatement(statement)
 	}
@@ -53,7 +53,8 @@ func (c *call) executeTransaction(ctx context.Context, dst []byte) ([]byte, erro
 		if input.parameterError != nil {
 			return nil, input.parameterError
 		}
-		if statements[i], err = input.parse(); err != nil {
+		statements[i], err = input.parse(&c.statements.Parser)
+		if err != nil {
 			return nil, partiql.NewStatementError(i, err)
 		}
 		if err := c.authorizeStatement(statements[i]); err != nil {
@@ -75,7 +76,8 @@ func (c *call) batchExecuteStatement(ctx context.Context, dst []byte) ([]byte, e
 	members := make([]partiql.BatchMember, len(request.statements))
 	for i, input := range request.statements {
 		member := &members[i]
-		if member.Statement, member.Err = input.parse(); member.Err != nil {
+		member.Statement, member.Err = input.parse(&c.statements.Parser)
+		if member.Err != nil {
 			continue
 		}
 		if err := c.authorizeStatement(member.Statement); err != nil {

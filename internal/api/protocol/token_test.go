@@ -168,3 +168,14 @@ func TestLookupNeedsTheReadRightOnEveryTableOfTheWrite(t *testing.T) {
 	f.caller.Rights = &auth.Rights{Read: []string{"*"}}
 	f.requireSuccess("LookupToken", lookup)
 }
+
+func TestLookupReturnsOnlyTheUpdatedAttributesOfALargeItem(t *testing.T) {
+	f := newFixture(t, teststore.Open(t))
+	f.requireSuccess("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"alice"},"other":{"S":"`+strings.Repeat("x", 200_000)+`"}}}`)
+	f.caller.IdempotencyKey = "update"
+	expected := f.requireSuccess("UpdateItem", `{`+aliceTarget+`,"ReturnValues":"UPDATED_NEW","UpdateExpression":"SET note = :note",
+		"ExpressionAttributeValues":{":note":{"S":"`+strings.Repeat("y", 20_000)+`"}}}`, "Attributes")
+	if actual := f.requireSuccess("LookupToken", `{"Token":"update"}`, "attributes"); fmt.Sprint(actual) != fmt.Sprint(expected) {
+		t.Errorf("the lookup has %d bytes of attributes, expected the %d that the write returned", len(fmt.Sprint(actual)), len(fmt.Sprint(expected)))
+	}
+}

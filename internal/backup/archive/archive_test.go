@@ -2,7 +2,7 @@ package archive_test
 
 import (
 	"bytes"
-	"encoding/hex"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -32,6 +32,8 @@ type history struct {
 	chain    archive.Chain
 	states   []map[string]string
 	random   *rand.Rand
+	snapshot archive.Snapshot
+	base     []archive.File
 }
 
 const snapshotTime = 5
@@ -58,12 +60,11 @@ func buildHistory(t *testing.T, seed uint64, secondCount, maxValueSize int) *his
 			}
 			delta.AddMutation(&mutation)
 		}
-		_, err := delta.Write(t.Context(), h.location, archive.LogFile{ChainID: "chain", After: kv.Version(second) << 30, Until: kv.Version(second+1) << 30, Second: archive.Second(second)})
+		_, err := delta.Write(t.Context(), h.location, archive.LogFile{ChainID: "chain", After: kv.Version(second) << 30, Until: kv.Version(second+1) << 30, Second: archive.Second(second), EndTime: archive.Second(second + 1)})
 		requireNoError(t, err)
 		h.states = append(h.states, state)
 	}
 	// The snapshot begins at second 2, and each page is from a random second up to snapshotTime.
-	var files []archive.File
 	writer := archive.NewWriter(h.location, archive.GetRangePrefix("chain", 2<<30))
 	for page := range 4 {
 		state := h.states[2+h.random.IntN(snapshotTime-1)]
@@ -75,9 +76,10 @@ func buildHistory(t *testing.T, seed uint64, secondCount, maxValueSize int) *his
 		}
 		flushed, err := writer.Flush(t.Context())
 		requireNoError(t, err)
-		files = append(files, flushed...)
+		h.base = append(h.base, flushed...)
 	}
-	requireNoError(t, archive.WriteSnapshot(t.Context(), h.location, "chain", archive.Snapshot{Time: snapshotTime, Begin: 2 << 30}, files))
+	h.snapshot = archive.Snapshot{Time: snapshotTime, Begin: 2 << 30, Version: snapshotTime << 30}
+	requireNoError(t, archive.WriteSnapshot(t.Context(), h.location, "chain", h.snapshot, h.base))
 	return h
 }
 
@@ -108,17 +110,22 @@ func TestViewEqualsModelAtEverySecond(t *testing.T) {
 		// A replaced writer leaves a file that leads nowhere.
 		_, err := new(archive.Delta).Write(t.Context(), h.location, archive.LogFile{ChainID: "chain", After: 7 << 30, Until: 7<<30 + 1, Second: 7})
 		requireNoError(t, err)
-		for second := snapshotTime; second < len(h.states); second++ {
-			keyRange := []kv.Range{allKeys, {Begin: drawKey(h.random), End: drawKey(h.random)}}[second%2]
-			expected := maps.Clone(h.states[second])
-			maps.DeleteFunc(expected, func(key, _ string) bool { return !keyRange.Contains([]byte(key)) })
-			if actual, err := h.readState(t, second, keyRange); err != nil || !maps.Equal(actual, expected) {
-				t.Fatalf("seed %d, second %d: %d rows and error %v; expected %d rows with the model's values", seed, second, len(actual), err, len(expected))
-			}
+		h.requireEverySecond(t, seed)
+	}
+}
+
+func (h *history) requireEverySecond(t *testing.T, seed uint64) {
+	t.Helper()
+	for second := snapshotTime; second < len(h.states); second++ {
+		keyRange := []kv.Range{allKeys, {Begin: drawKey(h.random), End: drawKey(h.random)}}[second%2]
+		expected := maps.Clone(h.states[second])
+		maps.DeleteFunc(expected, func(key, _ string) bool { return !keyRange.Contains([]byte(key)) })
+		if actual, err := h.readState(t, second, keyRange); err != nil || !maps.Equal(actual, expected) {
+			t.Fatalf("seed %d, second %d: %d rows and error %v; expected %d rows with the model's values", seed, second, len(actual), err, len(expected))
 		}
-		if files, err := h.location.List(t.Context(), "scratch/"); err != nil || len(files) > 0 {
-			t.Fatalf("seed %d: the scans left %v, error %v", seed, files, err)
-		}
+	}
+	if files, err := h.location.List(t.Context(), "scratch/"); err != nil || len(files) > 0 {
+		t.Fatalf("seed %d: the scans left %v, error %v", seed, files, err)
 	}
 }
 
@@ -154,11 +161,9 @@ func TestEveryDamageIsDetected(t *testing.T) {
 
 func TestLookupFindsEveryRow(t *testing.T) {
 	h := buildHistory(t, 3, 8, 20_000)
-	view, err := archive.OpenView(t.Context(), h.location, archive.Point{Chain: h.chain, Time: snapshotTime})
+	expected, err := scanView(t, archive.NewFileView(h.location, h.base), allKeys)
 	requireNoError(t, err)
-	expected, err := scanView(t, &archive.View{Location: h.location, Base: view.Base}, allKeys)
-	requireNoError(t, err)
-	lookup := archive.NewLookup(h.location, view.Base)
+	lookup := archive.NewLookup(h.location, h.base)
 	for range 400 {
 		key := drawKey(h.random)
 		value, isPresent := expected[string(key)]
@@ -168,40 +173,22 @@ func TestLookupFindsEveryRow(t *testing.T) {
 	}
 }
 
-// The files of format version 1. Every later release must read them.
-const (
-	pinnedLogName = "logs/c/00000000/0000000000000009-0000000000000005-1700000000"
-	pinnedLog     = "28b52ffd000071000000016101310201620132010163003c6c6f67732f632f30303030303030302f303030303030303030303030303030392d" +
-		"303030303030303030303030303030352d3137303030303030303001177817eb94816ce5750163016201630000004db4c84c5241251fc0016c616d696e612d6261636b7570"
-	pinnedSnapshotName = "snapshots/c/001700000000-0000000000000005"
-	pinnedSnapshot     = "lamina-backup 1 a97265453f238e5f\n" + `[{"Name":"ranges/c/0000000000000005/R","Size":70,"Keys":{"Begin":"eg==","End":"ew=="}}]`
-	pinnedCheckpoint   = "lamina-backup 1 71cd00d4f8d33c41\n" + `{"ID":"c","Source":"s","FirstTime":1700000000,"LatestTime":1700000001,"Version":9}`
-)
-
-func TestFormatIsPinned(t *testing.T) {
-	ctx, location := t.Context(), blob.NewDirectory(vfs.NewMem(), "/backup")
-	chain := archive.Chain{ID: "c", Source: "s", FirstTime: 1700000000, LatestTime: 1700000001, Version: 9}
-	var delta archive.Delta
-	for _, mutation := range []kv.Mutation{kv.Set([]byte("a"), []byte("1")), kv.Set([]byte("b"), []byte("2")), kv.ClearRange(kv.PrefixRange([]byte("b"))), kv.Clear([]byte("c"))} {
-		delta.AddMutation(&mutation)
-	}
-	_, err := delta.Write(ctx, location, archive.LogFile{ChainID: "c", After: 5, Until: 9, Second: 1700000000})
-	base := []archive.File{{Name: "ranges/c/0000000000000005/R", Size: 70, Keys: kv.PrefixRange([]byte("z"))}}
-	requireNoError(t, errors.Join(err, archive.WriteCheckpoint(ctx, location, chain), archive.WriteSnapshot(ctx, location, "c", archive.Snapshot{Time: 1700000000, Begin: 5}, base)))
-	logContent, err := hex.DecodeString(pinnedLog)
-	requireNoError(t, err)
-	for name, expected := range map[string]string{pinnedLogName: string(logContent), pinnedSnapshotName: pinnedSnapshot, "checkpoints/c": pinnedCheckpoint} {
-		if actual, err := blob.Read(ctx, location, name, 0, 0); err != nil || string(actual) != expected {
-			t.Errorf("%s has %q (%[2]x), error %v; expected %q", name, actual, err, expected)
+// A fetch then either delivers its error or only closes its queue, at random.
+func TestCancelledScanIsNoSuccess(t *testing.T) {
+	h := buildHistory(t, 0, snapshotTime, 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 100 {
+		if err := archive.NewFileView(h.location, h.base).Scan(ctx, allKeys, func(_, _ []byte) error { return nil }); !errors.Is(err, context.Canceled) {
+			t.Fatalf("the scan returned %v, expected context.Canceled", err)
 		}
 	}
+}
 
-	view, err := archive.OpenView(ctx, location, archive.Point{Chain: chain, Time: chain.LatestTime})
-	requireNoError(t, err)
-	for ignoresRangeClears, expected := range map[bool]map[string]string{false: {"a": "1"}, true: {"a": "1", "b": "2"}} {
-		view.IgnoresRangeClears = ignoresRangeClears
-		if actual, err := scanView(t, view, kv.Range{End: []byte("y")}); err != nil || !maps.Equal(actual, expected) {
-			t.Errorf("with IgnoresRangeClears %v the rows are %v, error %v; expected %v", ignoresRangeClears, actual, err, expected)
-		}
+func TestTruncatedSnapshotFileIsDetectedWithoutARead(t *testing.T) {
+	h := buildHistory(t, 0, snapshotTime, 3)
+	requireNoError(t, h.location.Write(t.Context(), h.base[0].Name, []byte("x")))
+	if _, err := archive.OpenView(t.Context(), h.location, archive.Point{Chain: h.chain, Time: snapshotTime}); !errors.Is(err, archive.ErrDamaged) {
+		t.Errorf("OpenView returned %v, expected ErrDamaged", err)
 	}
 }

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
@@ -24,152 +28,175 @@ func (s Second) Time() time.Time { return time.Unix(int64(s), 0).UTC() }
 
 func (s Second) String() string { return s.Time().Format(time.RFC3339) }
 
-// Chain describes an unbroken history.
+// Chain describes a history that was saved without interruption.
 type Chain struct {
 	ID string
-	// Source is a random id of the cluster, which its chains share.
+	// Source identifies the cluster, and its chains share it. It is the owner id, followed
+	// by "-" and a random id if the cluster has lost commits that an earlier chain has.
 	Source string
 	// FirstTime is the Time of the first snapshot. Nothing can be restored while it is 0.
 	FirstTime Second `json:",omitempty"`
-	// The log is complete up to Version, which has the state at LatestTime.
+	// The log has been saved up to Version, which includes every commit before LatestTime.
 	LatestTime Second
 	Version    kv.Version
+	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
+	CloseVersion kv.Version `json:",omitempty"`
 }
 
-// Snapshot describes a complete copy.
-type Snapshot struct {
-	// Time is the first that the snapshot can restore. It follows the versions of all pages.
-	Time Second
-	// Begin is the end of a log file, and precedes the versions of all pages.
-	Begin kv.Version
+// GetOwnerID returns the part of a Chain.Source that never changes in a cluster.
+func GetOwnerID(source string) string {
+	ownerID, _, _ := strings.Cut(source, "-")
+	return ownerID
 }
 
-// LogFile identifies the changes of the versions (After, Until], all committed during Second.
-type LogFile struct {
-	ChainID      string
-	After, Until kv.Version
-	Second       Second
+// NewChain returns a chain that starts at the given version. The ids of one cluster's chains sort by age.
+func NewChain(source string, at kv.ReadVersion) Chain {
+	return Chain{ID: fmt.Sprintf("%016x-%08x-%s", at.Version, rand.Uint32(), source), Source: source, LatestTime: GetSecond(at.WallTime), Version: at.Version}
+}
+
+// chainIDPattern captures the source, which an id of format version 1 lacks.
+var chainIDPattern = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{8}(?:-([0-9a-f]{16}(?:-[0-9a-f]{8})?))?$`)
+
+// Checkpoint is what the cluster last reported about a chain.
+type Checkpoint struct {
+	Chain
+	// Horizon is the time before which files may have expired. It is 0 in format version 1.
+	Horizon Second `json:",omitempty"`
+	// DamagedFiles names the files of the cluster's chains that it has found damaged.
+	DamagedFiles []string `json:",omitempty"`
 }
 
 const (
-	checkpointPrefix   = "checkpoints/"
-	snapshotNameFormat = "%012d-%016x"
-	logNameFormat      = "%016x-%016x-%d"
-	// The versions of a period, 71 minutes, share a directory, so that a reader lists only those that it needs.
-	periodBits = 32
+	checkpointDirectory = "checkpoints/"
+	snapshotDirectory   = "snapshots/"
+	rangeDirectory      = "ranges/"
+	logDirectory        = "logs/"
+
+	// requestConcurrency hides the latency of independent requests.
+	requestConcurrency = 32
 )
 
-func getSnapshotPrefix(chainID string) string { return "snapshots/" + chainID + "/" }
+// MaxRoundSeconds bounds the seconds after a checkpoint whose log files may be written, in any
+// order, before the next checkpoint. So a file beyond them shows that a missing one was lost.
+const MaxRoundSeconds = 5
 
-func (s Snapshot) formatName(chainID string) string {
-	return getSnapshotPrefix(chainID) + fmt.Sprintf(snapshotNameFormat, int64(s.Time), s.Begin)
+// IsChainDataFile reports whether name is that of a snapshot's rows or of a log file.
+func IsChainDataFile(name string) bool {
+	return strings.HasPrefix(name, rangeDirectory) || strings.HasPrefix(name, logDirectory)
 }
 
-// GetRangePrefix returns the prefix of the files of the snapshot that starts at begin.
-func GetRangePrefix(chainID string, begin kv.Version) string {
-	return fmt.Sprintf("ranges/%s/%016x/", chainID, begin)
-}
-
-func getPeriodPrefix(chainID string, period kv.Version) string {
-	return fmt.Sprintf("logs/%s/%08x/", chainID, period)
-}
-
-func (f LogFile) formatName() string {
-	return getPeriodPrefix(f.ChainID, f.Until>>periodBits) + fmt.Sprintf(logNameFormat, f.Until, f.After, int64(f.Second))
-}
-
-// WriteCheckpoint publishes how far chain can be restored.
-func WriteCheckpoint(ctx context.Context, location blob.Location, chain Chain) error {
-	return WriteDocument(ctx, location, checkpointPrefix+chain.ID, chain)
+// WriteCheckpoint publishes how far a chain has been saved.
+func WriteCheckpoint(ctx context.Context, location blob.Location, checkpoint Checkpoint) error {
+	return WriteDocument(ctx, location, checkpointDirectory+checkpoint.ID, checkpoint)
 }
 
 // ReadCheckpoint is ReadDocument for the checkpoint of a chain.
-func ReadCheckpoint(ctx context.Context, location blob.Location, chainID string) (Chain, error) {
-	return ReadDocument[Chain](ctx, location, checkpointPrefix+chainID)
+func ReadCheckpoint(ctx context.Context, location blob.Location, chainID string) (Checkpoint, error) {
+	checkpoint, err := ReadDocument[Checkpoint](ctx, location, checkpointDirectory+chainID)
+	if err == nil && checkpoint.ID != chainID {
+		return Checkpoint{}, newDamageError(location, checkpointDirectory+chainID, "it has the checkpoint of chain %q", checkpoint.ID)
+	}
+	return checkpoint, err
 }
 
-// ListChains returns the chains in location, in the order of their ids.
-func ListChains(ctx context.Context, location blob.Location) ([]Chain, error) {
-	files, err := location.List(ctx, checkpointPrefix)
-	chains := make([]Chain, len(files))
-	for i := 0; i < len(files) && err == nil; i++ {
-		chains[i], err = ReadDocument[Chain](ctx, location, files[i].Name)
-	}
-	return chains, err
+// FoundChain is a chain as far as any of its files shows that it was saved. Files may have been lost since.
+type FoundChain struct {
+	// Checkpoint.Source is empty if a chain of format version 1 has lost its checkpoint.
+	Checkpoint
+	// Snapshots is oldest first.
+	Snapshots []Snapshot
+	// CheckpointDamage is not nil if the checkpoint is unreadable, so that the chain may have been longer.
+	CheckpointDamage error
 }
 
-// WriteSnapshot publishes a snapshot. files are in key order.
-func WriteSnapshot(ctx context.Context, location blob.Location, chainID string, snapshot Snapshot, files []File) error {
-	return WriteDocument(ctx, location, snapshot.formatName(chainID), files)
-}
-
-// ListSnapshots returns the snapshots of a chain, oldest first.
-func ListSnapshots(ctx context.Context, location blob.Location, chainID string) ([]Snapshot, error) {
-	files, err := location.List(ctx, getSnapshotPrefix(chainID))
-	var snapshots []Snapshot
-	for _, file := range files {
-		var snapshot Snapshot
-		if _, err := fmt.Sscanf(path.Base(file.Name), snapshotNameFormat, &snapshot.Time, &snapshot.Begin); err == nil && snapshot.formatName(chainID) == file.Name {
-			snapshots = append(snapshots, snapshot)
-		}
-	}
-	return snapshots, err
-}
-
-// FindEarliestSnapshot returns the first of snapshots, a non-empty result of ListSnapshots,
-// or the second if DeleteSnapshot has removed a part of the first.
-func FindEarliestSnapshot(ctx context.Context, location blob.Location, chainID string, snapshots []Snapshot) (Snapshot, error) {
-	oldest := snapshots[0]
-	if len(snapshots) == 1 {
-		return oldest, nil
-	}
-	files, err := ReadDocument[[]File](ctx, location, oldest.formatName(chainID))
-	switch {
-	case errors.Is(err, blob.ErrNotFound):
-		return snapshots[1], nil
-	case errors.Is(err, ErrDamaged):
-		return oldest, nil // Restoring it reports the damage.
-	case err != nil:
-		return Snapshot{}, err
-	}
-	listed, err := location.List(ctx, GetRangePrefix(chainID, oldest.Begin))
+// FindChains returns the chains in location, in the order of their ids. It ignores the files
+// that no backup wrote, and fails only if the location does.
+func FindChains(ctx context.Context, location blob.Location) ([]FoundChain, error) {
+	snapshotsByChain, err := listChains(ctx, location)
 	if err != nil {
-		return Snapshot{}, err
+		return nil, err
 	}
-	isPresent := map[string]bool{}
-	for _, file := range listed {
-		isPresent[file.Name] = true
-	}
-	if slices.ContainsFunc(files, func(file File) bool { return !isPresent[file.Name] }) {
-		return snapshots[1], nil
-	}
-	return oldest, nil
+	chainIDs, chains := slices.Sorted(maps.Keys(snapshotsByChain)), make([]FoundChain, len(snapshotsByChain))
+	return chains, forEachIndex(ctx, len(chains), func(ctx context.Context, index int) (err error) {
+		chains[index], err = readChain(ctx, location, chainIDs[index], snapshotsByChain[chainIDs[index]])
+		return err
+	})
 }
 
-// DeleteSnapshot removes a snapshot, and the log that its successor does not need.
-// Its range files go first, by which FindEarliestSnapshot detects an interrupted call.
-// The document goes last, so that a later call finishes an interrupted one.
-func DeleteSnapshot(ctx context.Context, location blob.Location, chainID string, snapshot, successor Snapshot) error {
-	if snapshot.Begin != successor.Begin { // a repeated publication shares the files
-		if err := blob.DeleteAll(ctx, location, GetRangePrefix(chainID, snapshot.Begin)); err != nil {
-			return err
+// listChains returns the snapshots of each chain, by its id.
+func listChains(ctx context.Context, location blob.Location) (map[string][]Snapshot, error) {
+	snapshotsByChain, highestID := map[string][]Snapshot{}, ""
+	for _, directory := range []string{checkpointDirectory, snapshotDirectory, logDirectory} {
+		// The logs are too many to list, but those of a later chain show that no known one is the latest.
+		after := ""
+		if directory == logDirectory && highestID != "" {
+			after = logDirectory + highestID + "0" // '0' follows '/'
+		}
+		files, err := location.ListRange(ctx, directory, after, "")
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			chainID, _, _ := strings.Cut(file.Name[len(directory):], "/")
+			snapshot, isSnapshot := parseSnapshotName(chainID, file.Name)
+			_, isLog := parseLogName(chainID, file)
+			if !chainIDPattern.MatchString(chainID) || (!isSnapshot && !isLog && file.Name != checkpointDirectory+chainID) {
+				continue
+			}
+			snapshots := snapshotsByChain[chainID]
+			if isSnapshot {
+				snapshots = append(snapshots, snapshot)
+			}
+			snapshotsByChain[chainID], highestID = snapshots, max(highestID, chainID)
 		}
 	}
-	for period := snapshot.Begin >> periodBits; period < successor.Begin>>periodBits; period++ {
-		if err := blob.DeleteAll(ctx, location, getPeriodPrefix(chainID, period)); err != nil {
-			return err
-		}
-	}
-	return location.Delete(ctx, snapshot.formatName(chainID))
+	return snapshotsByChain, nil
 }
 
-// DeleteChain removes every file of a chain, the checkpoint first.
-func DeleteChain(ctx context.Context, location blob.Location, chainID string) error {
-	err := location.Delete(ctx, checkpointPrefix+chainID)
-	for _, directory := range []string{"snapshots/", "ranges/", "logs/"} {
+// readChain advances the checkpoint, which may be missing or out of date, by the later snapshots and log files.
+func readChain(ctx context.Context, location blob.Location, chainID string, snapshots []Snapshot) (FoundChain, error) {
+	checkpoint, err := ReadCheckpoint(ctx, location, chainID)
+	chain := FoundChain{Checkpoint: checkpoint, Snapshots: snapshots}
+	if errors.Is(err, ErrDamaged) {
+		chain.Chain, chain.CheckpointDamage = Chain{ID: chainID, Source: chainIDPattern.FindStringSubmatch(chainID)[1]}, err
+	} else if err != nil {
+		return chain, err
+	}
+	for _, snapshot := range snapshots {
+		if chain.FirstTime == 0 {
+			chain.FirstTime = snapshot.Time
+		}
+		if snapshot.Version != 0 {
+			chain.LatestTime = max(chain.LatestTime, snapshot.Time)
+		}
+		chain.Version = max(chain.Version, snapshot.Begin, snapshot.Version)
+	}
+	files, err := listLogFiles(ctx, location, chainID, chain.Version, math.MaxInt64)
+	tail := traceLog(files, chain.Version, math.MaxInt64, nil)
+	if tail.endTime > chain.LatestTime {
+		chain.Version, chain.LatestTime = tail.end, tail.endTime
+	}
+	roundEndTime := chain.LatestTime + MaxRoundSeconds
+	for _, file := range files {
+		if file.Until > tail.end && (chain.CheckpointDamage != nil || file.Second >= roundEndTime) {
+			chain.Version, chain.LatestTime = file.Until, max(chain.LatestTime, file.getEndTime())
+		}
+	}
+	return chain, err
+}
+
+// DeleteChain removes every file of a chain. An interrupted call leaves a checkpoint
+// that claims no restorable time, so that the missing files are not reported as lost.
+func DeleteChain(ctx context.Context, location blob.Location, chain Chain) error {
+	chain.FirstTime = 0
+	err := WriteCheckpoint(ctx, location, Checkpoint{Chain: chain, Horizon: chain.LatestTime + 1})
+	for _, directory := range []string{snapshotDirectory, rangeDirectory, logDirectory} {
 		if err == nil {
-			err = blob.DeleteAll(ctx, location, directory+chainID+"/")
+			err = blob.DeleteAll(ctx, location, directory+chain.ID+"/")
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return location.Delete(ctx, checkpointDirectory+chain.ID)
 }

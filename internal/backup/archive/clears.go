@@ -10,14 +10,14 @@ import (
 // rankedClear deletes the entries in its range that have a lower rank.
 type rankedClear struct {
 	kv.Range
-	rank int
+	rank int64
 }
 
 // clearSweep finds the range clears that cover each of a rising sequence of keys.
 type clearSweep struct {
 	upcoming, active []rankedClear
 	// highestRank is that of active, and holds for the keys below nextBoundary.
-	highestRank  int
+	highestRank  int64
 	nextBoundary []byte
 }
 
@@ -27,11 +27,16 @@ func newClearSweep(clears []rankedClear) *clearSweep {
 }
 
 // isCleared reports whether a clear above rank covers key, which is at least the previous key.
-func (s *clearSweep) isCleared(key []byte, rank int) bool {
+func (s *clearSweep) isCleared(key []byte, rank int64) bool {
 	if bytes.Compare(key, s.nextBoundary) >= 0 {
 		s.moveTo(key)
 	}
 	return s.highestRank > rank
+}
+
+// isClearedBelow is isCleared for only the clears below rankLimit.
+func (s *clearSweep) isClearedBelow(key []byte, rank, rankLimit int64) bool {
+	return s.isCleared(key, rank) && slices.ContainsFunc(s.active, func(cleared rankedClear) bool { return rank < cleared.rank && cleared.rank < rankLimit })
 }
 
 func (s *clearSweep) moveTo(key []byte) {

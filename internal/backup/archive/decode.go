@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -14,9 +15,10 @@ import (
 )
 
 const (
-	// tailBytes usually holds the index, and all of a small file, so that one request suffices.
-	tailBytes   = 16 << 10
-	readTimeout = time.Minute
+	// The first request reads minTailBytes and 1/tailFraction of a file. That usually has its index, and all of a small file.
+	minTailBytes = 32 << 10
+	tailFraction = 512
+	readTimeout  = time.Minute
 )
 
 // decoder reads fields in order. After a failure every read returns a zero value.
@@ -58,7 +60,7 @@ type openFile struct {
 	File
 	location blob.Location
 	blocks   []blockHandle
-	clears   []kv.Range
+	clears   []rangeClear
 	// tail is the last bytes of the file.
 	tail []byte
 }
@@ -77,19 +79,22 @@ func (f *openFile) readBytes(ctx context.Context, offset, length int64) ([]byte,
 	if err == nil && int64(len(content)) != length {
 		return nil, f.newDamageError("it is truncated: expected %d bytes", f.Size)
 	}
-	return content, markMissingAsDamage(err)
+	return content, markMissingAsDamage(f.Name, err)
 }
 
 func readIndex(ctx context.Context, location blob.Location, file File) (f *openFile, err error) {
 	f = &openFile{File: file, location: location}
-	if f.tail, err = f.readBytes(ctx, max(0, file.Size-tailBytes), min(file.Size, tailBytes)); err != nil {
+	tailBytes := min(file.Size, minTailBytes+file.Size/tailFraction)
+	f.tail, err = f.readBytes(ctx, file.Size-tailBytes, tailBytes)
+	if err != nil {
 		return nil, err
 	}
 	if len(f.tail) < footerSize || !bytes.HasSuffix(f.tail, []byte(magic)) {
 		return nil, f.newDamageError("it is truncated or is not a backup file: its %d bytes do not end with a footer", file.Size)
 	}
 	footer := f.tail[len(f.tail)-footerSize:]
-	if err := checkFormatVersion(location, file.Name, int(footer[4+8])); err != nil {
+	version := int(footer[4+8])
+	if err := checkFormatVersion(location, file.Name, version, formatVersion); err != nil {
 		return nil, err
 	}
 	indexSize := int64(binary.BigEndian.Uint32(footer))
@@ -104,10 +109,10 @@ func readIndex(ctx context.Context, location blob.Location, file File) (f *openF
 	if xxh3.Hash(index) != binary.BigEndian.Uint64(footer[4:]) {
 		return nil, f.newDamageError("the checksum of the index at offset %d does not match", indexOffset)
 	}
-	return f, f.decodeIndex(index, indexOffset)
+	return f, f.decodeIndex(index, indexOffset, version)
 }
 
-func (f *openFile) decodeIndex(index []byte, indexOffset int64) error {
+func (f *openFile) decodeIndex(index []byte, indexOffset int64, version int) error {
 	d := decoder{input: index}
 	if name := d.readBytes(); string(name) != f.Name {
 		return f.newDamageError("it has the content of %q", name)
@@ -118,7 +123,11 @@ func (f *openFile) decodeIndex(index []byte, indexOffset int64) error {
 		f.blocks, offset = append(f.blocks, block), offset+block.size
 	}
 	for len(d.input) > 0 {
-		f.clears = append(f.clears, kv.Range{Begin: d.readBytes(), End: d.readBytes()})
+		cleared := rangeClear{Range: kv.Range{Begin: d.readBytes(), End: d.readBytes()}}
+		if version > 1 {
+			cleared.second = Second(d.readUint())
+		}
+		f.clears = append(f.clears, cleared)
 	}
 	if d.hasFailed || offset != indexOffset {
 		return f.newDamageError("its index lists %d bytes of blocks, but starts at offset %d", offset, indexOffset)
@@ -132,4 +141,34 @@ func (f *openFile) selectBlocks(keyRange kv.Range) []blockHandle {
 	first, _ := slices.BinarySearchFunc(f.blocks, keyRange.Begin, compareLastKey)
 	last, _ := slices.BinarySearchFunc(f.blocks, keyRange.End, compareLastKey)
 	return f.blocks[first:max(first, min(last+1, len(f.blocks)))]
+}
+
+// maxCachedIndexCount bounds an indexCache, whose files take up to 300 kB each.
+const maxCachedIndexCount = 512
+
+// indexCache saves the requests for a file's index when several key ranges are read from it.
+// Its zero value is empty. It is safe for concurrent use.
+type indexCache struct {
+	mu     sync.Mutex
+	opened map[string]*openFile // by name
+}
+
+func (c *indexCache) openFile(ctx context.Context, location blob.Location, file File) (*openFile, error) {
+	c.mu.Lock()
+	opened := c.opened[file.Name]
+	c.mu.Unlock()
+	if opened != nil {
+		return opened, nil
+	}
+	opened, err := readIndex(ctx, location, file)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.opened)%maxCachedIndexCount == 0 {
+		c.opened = map[string]*openFile{}
+	}
+	c.opened[file.Name] = opened
+	return opened, nil
 }

@@ -24,11 +24,11 @@ func (d *Delta) AddMutation(mutation *kv.Mutation) {
 	d.byteCount += len(mutation.Key) + len(mutation.Value)
 	switch mutation.Kind {
 	case kv.KindClearRange:
-		d.clears = append(d.clears, rankedClear{kv.Range{Begin: mutation.Key, End: mutation.Value}, len(d.entries)})
+		d.clears = append(d.clears, rankedClear{kv.Range{Begin: mutation.Key, End: mutation.Value}, int64(len(d.entries))})
 	case kv.KindClear:
 		d.entries = append(d.entries, entry{kind: kindClear, key: mutation.Key})
 	default:
-		d.entries = append(d.entries, entry{kindSet, mutation.Key, mutation.Value})
+		d.entries = append(d.entries, entry{kind: kindSet, key: mutation.Key, value: mutation.Value})
 	}
 }
 
@@ -61,15 +61,15 @@ func (d *Delta) Write(ctx context.Context, location blob.Location, file LogFile)
 		if bytes.Equal(newest.key, encoder.lastKey) {
 			continue
 		}
-		if newest.kind == kindSet && sweep.isCleared(newest.key, sorted.rank) {
+		if newest.kind == kindSet && sweep.isCleared(newest.key, int64(sorted.rank)) {
 			newest.kind = kindSetThenRangeClear
 		}
 		encoder.addEntry(newest)
 	}
-	clears := make([]kv.Range, len(d.clears))
+	clears := make([]rangeClear, len(d.clears))
 	for i := range clears {
-		clears[i] = d.clears[i].Range
+		clears[i].Range = d.clears[i].Range
 	}
-	content := encoder.finish(file.formatName(), clears)
-	return int64(len(content)), location.Write(ctx, file.formatName(), content)
+	content := encoder.finish(file.FormatName(), clears)
+	return int64(len(content)), location.Write(ctx, file.FormatName(), content)
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/blob"
 )
 
+// documentFormatVersion does not rise for a new optional member.
+const documentFormatVersion = 1
+
 const documentHeader = magic + " %d %016x"
 
 // WriteDocument stores value as JSON with a checksum.
@@ -19,7 +22,7 @@ func WriteDocument(ctx context.Context, location blob.Location, name string, val
 	if err != nil {
 		return err
 	}
-	return location.Write(ctx, name, fmt.Appendf(nil, documentHeader+"\n%s", formatVersion, xxh3.Hash(body), body))
+	return location.Write(ctx, name, fmt.Appendf(nil, documentHeader+"\n%s", documentFormatVersion, xxh3.Hash(body), body))
 }
 
 // ReadDocument reverses WriteDocument. If the file is absent, the error matches
@@ -27,7 +30,7 @@ func WriteDocument(ctx context.Context, location blob.Location, name string, val
 func ReadDocument[T any](ctx context.Context, location blob.Location, name string) (value T, err error) {
 	content, err := blob.Read(ctx, location, name, 0, 0)
 	if err != nil {
-		return value, markMissingAsDamage(err)
+		return value, markMissingAsDamage(name, err)
 	}
 	header, body, _ := bytes.Cut(content, []byte("\n"))
 	var version int
@@ -35,7 +38,7 @@ func ReadDocument[T any](ctx context.Context, location blob.Location, name strin
 	if _, err := fmt.Sscanf(string(header), documentHeader, &version, &checksum); err != nil {
 		return value, newDamageError(location, name, "the first line is not a backup header")
 	}
-	if err := checkFormatVersion(location, name, version); err != nil {
+	if err := checkFormatVersion(location, name, version, documentFormatVersion); err != nil {
 		return value, err
 	}
 	if checksum != xxh3.Hash(body) {

@@ -27,14 +27,22 @@ type entryKind uint8
 const (
 	kindSet   entryKind = 0
 	kindClear entryKind = 1
-	// kindSetThenRangeClear is a set that a later range clear in the same file covers.
+	// kindSetThenRangeClear is a set that a later range clear of the same file and second covers.
 	kindSetThenRangeClear entryKind = 2
 	entryKindCount        entryKind = 3
+	hasSecondFlag         entryKind = 0x80
 )
 
 type entry struct {
 	kind       entryKind
 	key, value []byte
+	// second is that of the commit. Only a merged file stores it.
+	second Second
+}
+
+type rangeClear struct {
+	kv.Range
+	second Second
 }
 
 // File refers to a data file.
@@ -61,7 +69,12 @@ func (e *fileEncoder) addEntry(added entry) {
 	if e.firstKey == nil {
 		e.firstKey = bytes.Clone(added.key)
 	}
-	e.block = appendBytes(appendBytes(append(e.block, byte(added.kind)), added.key), added.value)
+	if added.second == 0 {
+		e.block = append(e.block, byte(added.kind))
+	} else {
+		e.block = binary.AppendUvarint(append(e.block, byte(added.kind|hasSecondFlag)), uint64(added.second))
+	}
+	e.block = appendBytes(appendBytes(e.block, added.key), added.value)
 	e.lastKey, e.byteCount = added.key, e.byteCount+len(added.key)+len(added.value)
 	if len(e.block) >= blockBytes {
 		e.endBlock()
@@ -84,11 +97,11 @@ func (e *fileEncoder) endBlock() {
 }
 
 // finish returns the file. The index has its name, so that a reader detects swapped files.
-func (e *fileEncoder) finish(name string, clears []kv.Range) []byte {
+func (e *fileEncoder) finish(name string, clears []rangeClear) []byte {
 	e.endBlock()
 	index := append(binary.AppendUvarint(appendBytes(nil, []byte(name)), uint64(e.blockCount)), e.index...)
 	for _, cleared := range clears {
-		index = appendBytes(appendBytes(index, cleared.Begin), cleared.End)
+		index = binary.AppendUvarint(appendBytes(appendBytes(index, cleared.Begin), cleared.End), uint64(cleared.second))
 	}
 	content := binary.BigEndian.AppendUint32(append(e.content, index...), uint32(len(index)))
 	return append(append(binary.BigEndian.AppendUint64(content, xxh3.Hash(index)), formatVersion), magic...)
@@ -107,7 +120,9 @@ func NewWriter(location blob.Location, prefix string) *Writer {
 }
 
 // AddRow adds a row whose key is above all earlier ones. The key must not change until Flush.
-func (w *Writer) AddRow(key, value []byte) { w.encoder.addEntry(entry{kindSet, key, value}) }
+func (w *Writer) AddRow(key, value []byte) {
+	w.encoder.addEntry(entry{kind: kindSet, key: key, value: value})
+}
 
 // IsFull reports whether the caller should call Flush.
 func (w *Writer) IsFull() bool { return w.encoder.byteCount >= MaxFileBytes }
@@ -115,7 +130,8 @@ func (w *Writer) IsFull() bool { return w.encoder.byteCount >= MaxFileBytes }
 // Flush writes the rows since the last Flush, and returns their file, or none without rows.
 func (w *Writer) Flush(ctx context.Context) ([]File, error) {
 	encoder := w.encoder
-	if w.encoder = (fileEncoder{compressor: encoder.compressor}); encoder.firstKey == nil {
+	w.encoder = (fileEncoder{compressor: encoder.compressor})
+	if encoder.firstKey == nil {
 		return nil, nil
 	}
 	name := w.prefix + rand.Text()

@@ -6,73 +6,92 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// maxOpenFiles bounds the indexes that a Lookup keeps, which take up to 40 kB each.
-const maxOpenFiles = 1024
-
-// Lookup reads single rows from the files of a Writer. It is not safe for concurrent use.
+// Lookup reads single rows from the files of a Writer. It is safe for concurrent use with one context.
 type Lookup struct {
 	location     blob.Location
 	files        []File
-	opened       map[int]*openFile // by index in files
 	decompressor *zstd.Decoder
-	// lastEntries is the content of the last block read, since related keys are adjacent.
-	lastEntries []byte
-	lastBlock   *blockHandle
+	indexReads   singleflight.Group
+	indexes      indexCache
 }
 
 // NewLookup returns a Lookup in files, which are in key order.
 func NewLookup(location blob.Location, files []File) *Lookup {
-	return &Lookup{location: location, files: files, opened: map[int]*openFile{}, decompressor: newDecompressor()}
+	return &Lookup{location: location, files: files, decompressor: newDecompressor()}
 }
 
-// GetValues returns the value of each key, or nil if it is absent.
-func (l *Lookup) GetValues(ctx context.Context, keys [][]byte) (values [][]byte, err error) {
-	values = make([][]byte, len(keys))
-	for i := 0; i < len(keys) && err == nil; i++ {
-		values[i], err = l.getValue(ctx, keys[i])
+// GetValues returns the value of each key, or nil if it is absent. It reads adjacent blocks in one request.
+func (l *Lookup) GetValues(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	valuesByKey := make(map[string][]byte, len(keys))
+	for _, key := range keys {
+		valuesByKey[string(key)] = nil
 	}
-	return values, err
-}
-
-func (l *Lookup) getValue(ctx context.Context, key []byte) (value []byte, err error) {
-	index, _ := slices.BinarySearchFunc(l.files, kv.KeyAfter(key), func(file File, end []byte) int { return bytes.Compare(file.Keys.End, end) })
-	if index == len(l.files) {
-		return nil, nil
-	}
-	file := l.opened[index]
-	if file == nil {
-		if file, err = readIndex(ctx, l.location, l.files[index]); err != nil {
-			return nil, err
+	for remaining := slices.SortedFunc(slices.Values(keys), bytes.Compare); len(remaining) > 0; {
+		index, _ := slices.BinarySearchFunc(l.files, kv.KeyAfter(remaining[0]), func(file File, end []byte) int { return bytes.Compare(file.Keys.End, end) })
+		if index == len(l.files) {
+			break
 		}
-		if len(l.opened) == maxOpenFiles {
-			clear(l.opened)
-		}
-		l.opened[index] = file
-	}
-	blocks := file.selectBlocks(kv.Range{Begin: key, End: key})
-	if len(blocks) == 0 {
-		return nil, nil
-	}
-	if &blocks[0] != l.lastBlock {
-		fetched := fetchResult{file: file, blocks: blocks}
-		if fetched.content, err = file.readBytes(ctx, blocks[0].offset, blocks[0].size); err != nil {
-			return nil, err
-		}
-		entries, err := fetched.decompressNextBlock(l.decompressor)
+		file, err := l.openFile(ctx, l.files[index])
 		if err != nil {
 			return nil, err
 		}
-		l.lastEntries, l.lastBlock = entries, &blocks[0]
-	}
-	for block := (decoder{input: l.lastEntries}); len(block.input) > 0; {
-		if found, err := file.decodeEntry(&block); err != nil || bytes.Equal(found.key, key) {
-			return found.value, err
+		var blocks []blockHandle
+		blocks, remaining = file.selectAdjacentBlocks(remaining)
+		if len(blocks) == 0 {
+			return nil, file.newDamageError("it ends before its listed last key")
+		}
+		if err := l.readValues(ctx, file, blocks, valuesByKey); err != nil {
+			return nil, err
 		}
 	}
-	return nil, nil
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		values[i] = valuesByKey[string(key)]
+	}
+	return values, nil
+}
+
+func (l *Lookup) openFile(ctx context.Context, file File) (*openFile, error) {
+	result := <-l.indexReads.DoChan(file.Name, func() (any, error) { return l.indexes.openFile(ctx, l.location, file) })
+	return result.Val.(*openFile), result.Err
+}
+
+// selectAdjacentBlocks returns consecutive blocks that each can hold one of the first sortedKeys, and the keys after them.
+func (f *openFile) selectAdjacentBlocks(sortedKeys [][]byte) (blocks []blockHandle, remaining [][]byte) {
+	blocks = f.selectBlocks(kv.Range{Begin: sortedKeys[0], End: kv.MaxKey})
+	for count, block := range blocks {
+		keyCount, _ := slices.BinarySearchFunc(sortedKeys, kv.KeyAfter(block.lastKey), bytes.Compare)
+		if keyCount == 0 {
+			return blocks[:count], sortedKeys
+		}
+		sortedKeys = sortedKeys[keyCount:]
+	}
+	return blocks, sortedKeys
+}
+
+// readValues sets the value of each key of valuesByKey that is in blocks.
+func (l *Lookup) readValues(ctx context.Context, file *openFile, blocks []blockHandle, valuesByKey map[string][]byte) error {
+	fetched := file.fetchBlocks(ctx, blocks)
+	for fetched.err == nil && len(fetched.blocks) > 0 {
+		entries, err := fetched.decompressNextBlock(l.decompressor)
+		if err != nil {
+			return err
+		}
+		for block := (decoder{input: entries}); len(block.input) > 0; {
+			found, err := file.decodeEntry(&block)
+			if err != nil {
+				return err
+			}
+			if _, isRequested := valuesByKey[string(found.key)]; isRequested {
+				valuesByKey[string(found.key)] = found.value
+			}
+		}
+	}
+	return fetched.err
 }

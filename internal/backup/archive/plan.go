@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"path"
+	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -19,67 +21,149 @@ type Point struct {
 	MaxSnapshotTime Second `json:",omitempty"`
 }
 
+// Damage has the ErrDamaged of each file that is known to be unreadable, by its name.
+type Damage map[string]error
+
+// plan is the files that a View reads. It is immutable.
+type plan struct {
+	// base holds rows in key order, and logs the changes to them, oldest first.
+	base []File
+	logs []LogFile
+	// version is that of the state, or an earlier one.
+	version kv.Version
+	// damage has the files that the plan avoids.
+	damage Damage
+}
+
 // OpenView finds the files of point. It reads no data file.
 func OpenView(ctx context.Context, location blob.Location, point Point) (*View, error) {
-	chainID, maxTime := point.Chain.ID, point.Time
-	if point.MaxSnapshotTime != 0 {
-		maxTime = min(maxTime, point.MaxSnapshotTime)
-	}
-	snapshots, err := ListSnapshots(ctx, location, chainID)
+	found, err := findFiles(ctx, location, point, nil)
 	if err != nil {
 		return nil, err
 	}
-	snapshots = slices.DeleteFunc(snapshots, func(snapshot Snapshot) bool { return snapshot.Time > maxTime })
-	if len(snapshots) == 0 {
-		return nil, newDamageError(location, getSnapshotPrefix(chainID), "no snapshot is from %v or earlier", maxTime)
+	view := &View{Location: location, point: &point, endTime: point.Time}
+	view.plan.Store(found)
+	return view, nil
+}
+
+// NewFileView returns the rows of a Writer's files, which are in key order.
+func NewFileView(location blob.Location, files []File) *View {
+	view := &View{Location: location}
+	view.plan.Store(&plan{base: files})
+	return view
+}
+
+// OpenLaterChanges returns a view of the rows that were set after the state of v, a result of OpenView,
+// and up to the version end or a later one. end must not exceed the chain's present Version.
+func (v *View) OpenLaterChanges(ctx context.Context, end kv.Version) (*View, error) {
+	changes := &View{Location: v.Location, IgnoresRangeClears: true, Scratch: v.Scratch, ScratchPrefix: v.ScratchPrefix, startTime: v.endTime}
+	changes.plan.Store(&plan{})
+	if end <= v.GetVersion() {
+		return changes, nil
 	}
-	snapshot, view := snapshots[len(snapshots)-1], &View{Location: location}
-	if view.Base, err = ReadDocument[[]File](ctx, location, snapshot.formatName(chainID)); err != nil {
+	log, err := readLog(ctx, v.Location, v.point.Chain.ID, v.GetVersion(), end, nil)
+	if err == nil && log.end < end {
+		err = log.explainBreak(v.Location, v.point.Chain.ID, nil)
+	}
+	changes.plan.Store(&plan{logs: log.path})
+	return changes, err
+}
+
+// findFiles uses the newest undamaged snapshot that can restore point.
+func findFiles(ctx context.Context, location blob.Location, point Point, damage Damage) (*plan, error) {
+	chain, maxTime := point.Chain, min(point.Time, cmp.Or(point.MaxSnapshotTime, point.Time))
+	snapshots, err := ListSnapshots(ctx, location, chain.ID)
+	if err != nil {
 		return nil, err
 	}
-	view.Logs, view.Version, err = findLogs(ctx, location, point, snapshot.Begin)
-	return view, err
-}
-
-// logLink is the last file of a gapless path of log files.
-type logLink struct {
-	file  File
-	after kv.Version
-}
-
-// findLogs returns the files from begin to the state at point.Time, and that state's version.
-//
-// Writers that were replaced leave files that overlap the others or lead nowhere, so
-// it follows every path from begin. A path is complete when it reaches the chain's
-// version, or a file from point.Time or later.
-func findLogs(ctx context.Context, location blob.Location, point Point, begin kv.Version) ([]File, kv.Version, error) {
-	chain, links, furthest := point.Chain, map[kv.Version]logLink{begin: {}}, begin
-	listPath := func(end kv.Version) (files []File) {
-		for version := end; version != begin; version = links[version].after {
-			files = append(files, links[version].file)
+	end := chain.Version
+	var firstDamage error
+	for i, snapshot := range slices.Backward(snapshots) {
+		if i > 0 && snapshots[i-1].Time >= point.Time && max(snapshots[i-1].Begin+1, snapshots[i-1].Version) <= snapshot.Begin {
+			end = min(end, snapshot.Begin) // It began after its predecessor was complete.
 		}
-		slices.Reverse(files)
-		return files
-	}
-	for period := begin >> periodBits; period <= chain.Version>>periodBits; period++ {
-		listed, err := location.List(ctx, getPeriodPrefix(chain.ID, period))
+		if snapshot.Time > maxTime {
+			continue
+		}
+		base, err := readSnapshot(ctx, location, chain.ID, snapshot, damage)
+		if errors.Is(err, ErrDamaged) {
+			firstDamage = cmp.Or(firstDamage, err)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		log, err := readLog(ctx, location, chain.ID, snapshot.Begin, end, damage)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		for _, file := range listed {
-			parsed := LogFile{ChainID: chain.ID}
-			_, err := fmt.Sscanf(path.Base(file.Name), logNameFormat, &parsed.Until, &parsed.After, &parsed.Second)
-			if _, isReached := links[parsed.After]; err != nil || !isReached || parsed.After >= parsed.Until || parsed.formatName() != file.Name {
-				continue
+		if log.end < end && log.getLatestTime(chain, snapshots) < point.Time {
+			return nil, cmp.Or(firstDamage, log.explainBreak(location, chain.ID, damage))
+		}
+		found := &plan{base: base, version: snapshot.Begin, damage: damage}
+		for _, file := range log.path {
+			if file.Second >= point.Time {
+				break
 			}
-			if parsed.Second >= point.Time {
-				return listPath(parsed.After), parsed.After, nil
+			found.logs = append(found.logs, file)
+			if file.getEndTime() <= point.Time {
+				found.version = file.Until
 			}
-			links[parsed.Until], furthest = logLink{File{Name: file.Name, Size: file.Size}, parsed.After}, parsed.Until
+		}
+		return found, nil
+	}
+	return nil, cmp.Or(firstDamage, newDamageError(location, getSnapshotPrefix(chain.ID), "no snapshot is from %v or earlier", maxTime))
+}
+
+// readFiles calls read with the present plan. If a file of it is damaged, or has been merged and
+// deleted since, it calls read again with other files that hold the same rows, while there are any.
+func (v *View) readFiles(ctx context.Context, read func(*plan) error) error {
+	for {
+		used := v.plan.Load()
+		readError := read(used)
+		failure, isDamage := errors.AsType[*DamageError](readError)
+		if !isDamage || v.point == nil || !used.hasFile(failure.FileName) {
+			return readError
+		}
+		if v.plan.Load() != used {
+			continue
+		}
+		damage := Damage{failure.FileName: failure}
+		maps.Copy(damage, used.damage)
+		switch replacement, err := findFiles(ctx, v.Location, *v.point, damage); {
+		case errors.Is(err, ErrDamaged):
+			return readError
+		case err != nil:
+			return err
+		default:
+			v.plan.CompareAndSwap(used, replacement)
 		}
 	}
-	if _, isReached := links[chain.Version]; isReached {
-		return listPath(chain.Version), chain.Version, nil
+}
+
+func (p *plan) hasFile(name string) bool {
+	return slices.ContainsFunc(p.base, func(file File) bool { return file.Name == name }) ||
+		slices.ContainsFunc(p.logs, func(file LogFile) bool { return file.FormatName() == name })
+}
+
+// GetVersion returns the version of the view's state, or an earlier one.
+func (v *View) GetVersion() kv.Version { return v.plan.Load().version }
+
+// GetMaxVersion returns the version of the view's state, or a later one.
+func (v *View) GetMaxVersion() kv.Version {
+	files := v.plan.Load()
+	if len(files.logs) == 0 {
+		return files.version
 	}
-	return nil, 0, newDamageError(location, getPeriodPrefix(chain.ID, furthest>>periodBits), "the log file named *-%016x-* is missing; it follows %q", furthest, links[furthest].file.Name)
+	return files.logs[len(files.logs)-1].Until
+}
+
+// ListBypassedDamage returns the errors of the damaged files in whose place the view has read others.
+func (v *View) ListBypassedDamage() (bypassed []error) {
+	damage := v.plan.Load().damage
+	for _, name := range slices.Sorted(maps.Keys(damage)) {
+		if wasMerged := strings.HasPrefix(name, logDirectory) && errors.Is(damage[name], blob.ErrNotFound); !wasMerged {
+			bypassed = append(bypassed, damage[name])
+		}
+	}
+	return bypassed
 }

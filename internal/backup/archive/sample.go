@@ -5,16 +5,11 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-const (
-	// maxSampledFileCount applies to the base and to the logs each.
-	maxSampledFileCount = 256
-	sampleConcurrency   = 16
-)
+// maxSampledFileCount applies to the snapshot and to the log each.
+const maxSampledFileCount = 256
 
 // Sample estimates where the compressed bytes of a key range are.
 type Sample struct {
@@ -24,10 +19,18 @@ type Sample struct {
 }
 
 // ReadSample reads the indexes of some of the files that can hold keyRange.
-func (v *View) ReadSample(ctx context.Context, keyRange kv.Range) (Sample, error) {
-	base := slices.DeleteFunc(slices.Clone(v.Base), func(file File) bool { return file.Keys.Intersect(keyRange).IsEmpty() })
+func (v *View) ReadSample(ctx context.Context, keyRange kv.Range) (sample Sample, err error) {
+	err = v.readFiles(ctx, func(files *plan) (err error) {
+		sample, err = v.samplePlan(ctx, files, keyRange)
+		return err
+	})
+	return sample, err
+}
+
+func (v *View) samplePlan(ctx context.Context, planned *plan, keyRange kv.Range) (Sample, error) {
+	base := slices.DeleteFunc(slices.Clone(planned.base), func(file File) bool { return file.Keys.Intersect(keyRange).IsEmpty() })
 	var sample Sample
-	for _, files := range [][]File{base, v.Logs} {
+	for _, files := range [][]File{base, listDataFiles(planned.logs)} {
 		sampled, err := v.readIndexes(ctx, files)
 		if err != nil {
 			return sample, err
@@ -47,15 +50,10 @@ func (v *View) ReadSample(ctx context.Context, keyRange kv.Range) (Sample, error
 
 func (v *View) readIndexes(ctx context.Context, files []File) ([]*openFile, error) {
 	sampled := make([]*openFile, min(len(files), maxSampledFileCount))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(sampleConcurrency)
-	for i := range sampled {
-		reads.Go(func() (err error) {
-			sampled[i], err = readIndex(ctx, v.Location, files[i*len(files)/len(sampled)])
-			return err
-		})
-	}
-	return sampled, reads.Wait()
+	return sampled, forEachIndex(ctx, len(sampled), func(ctx context.Context, index int) (err error) {
+		sampled[index], err = v.indexes.openFile(ctx, v.Location, files[index*len(files)/len(sampled)])
+		return err
+	})
 }
 
 // ListBoundaries returns fewer than partCount ascending keys that divide the bytes about evenly.

@@ -3,181 +3,125 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"context"
 	"crypto/rand"
 	"errors"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// defaultMaxMergeWidth layers take 30 MB in a merge, or up to 150 MB if all are long.
-const defaultMaxMergeWidth = 64
+// defaultMaxMergeWidth layers take up to 200 MB in a merge, if all are long.
+const defaultMaxMergeWidth = 96
 
-// View is the rows of a backup at one version. It is safe for concurrent use.
+// View is the rows of a backup at one time. It is safe for concurrent use.
 type View struct {
 	Location blob.Location
-	// Base holds rows in key order, and Logs the changes to them, oldest first.
-	Base, Logs []File
-	// Version is where Logs end.
-	Version kv.Version
 	// IgnoresRangeClears shows the rows that only a range clear deleted, such as those of a dropped table.
 	IgnoresRangeClears bool
 
-	// Scratch holds a scan's temporary files, under ScratchPrefix, if Logs has more than MaxMergeWidth files.
+	// Scratch holds a scan's temporary files, under ScratchPrefix, if it reads more than MaxMergeWidth log files.
 	Scratch       blob.Location
 	ScratchPrefix string
 	// MaxMergeWidth bounds the layers of one merge, and so its memory. 0 selects the default.
 	MaxMergeWidth int
+
+	// point is nil unless other files may replace those of plan.
+	point   *Point
+	plan    atomic.Pointer[plan]
+	indexes indexCache
+	// startTime and endTime are as in selection.
+	startTime, endTime Second
 }
 
 // Scan calls visit with each row of keyRange in key order. visit may keep the row.
 // Scan verifies each block before it passes on any of its rows.
-//
-// It is an external merge sort: groups of log files are first merged into temporary
-// layers, and groups of those, until one merge can take them all.
-func (v *View) Scan(ctx context.Context, keyRange kv.Range, visit func(key, value []byte) error) (err error) {
+func (v *View) Scan(ctx context.Context, keyRange kv.Range, visit func(key, value []byte) error) error {
+	var lastKey []byte
+	return v.readFiles(ctx, func(files *plan) error {
+		if lastKey != nil {
+			keyRange.Begin = kv.KeyAfter(lastKey)
+		}
+		return v.scanPlan(ctx, files, keyRange, func(newest entry) error {
+			if newest.kind == kindClear {
+				return nil
+			}
+			lastKey = newest.key
+			return visit(newest.key, newest.value)
+		})
+	})
+}
+
+// scanPlan is an external merge sort: groups of log files are first merged into
+// temporary layers, and groups of those, until one merge can take them all.
+func (v *View) scanPlan(ctx context.Context, files *plan, keyRange kv.Range, emit func(entry) error) (err error) {
 	if keyRange.IsEmpty() {
 		return nil
 	}
-	width, layers, location := cmp.Or(v.MaxMergeWidth, defaultMaxMergeWidth), make([]layer, len(v.Logs)), v.Location
-	for i := range v.Logs {
-		layers[i].files = v.Logs[i : i+1]
-	}
+	width, layers := cmp.Or(v.MaxMergeWidth, defaultMaxMergeWidth), listLogLayers(v.Location, files.logs)
 	if len(layers) > width {
 		prefix := v.ScratchPrefix + rand.Text() + "/"
 		defer func() { err = errors.Join(err, blob.DeleteAll(context.WithoutCancel(ctx), v.Scratch, prefix)) }()
-		for ; len(layers) > width; location = v.Scratch {
-			if layers, err = v.mergeGroups(ctx, location, layers, width, keyRange, prefix); err != nil {
-				return err
+		for len(layers) > width {
+			groups := slices.Collect(slices.Chunk(layers, width))
+			layers = make([]layer, len(groups))
+			// The newest files are read first, since a running backup soon replaces them.
+			for i, group := range slices.Backward(groups) {
+				layers[i], err = v.writeScratchLayer(ctx, group, keyRange, prefix)
+				if err != nil {
+					return err
+				}
 			}
 		}
 	}
-	sources := []source{{v.Location, layer{files: v.Base}}}
-	_, err = v.mergeSources(ctx, appendSources(sources, location, layers), keyRange, func(newest entry) error {
-		if newest.kind == kindClear {
-			return nil
-		}
-		return visit(newest.key, newest.value)
-	})
+	base := layer{location: v.Location, files: files.base}
+	_, err = v.emitNewestEntries(ctx, append([]layer{base}, layers...), keyRange, emit)
 	return err
 }
 
-// source is a layer and the location of its files.
-type source struct {
-	location blob.Location
-	layer
+// writeScratchLayer returns one layer in v.Scratch that has the effect of layers.
+func (v *View) writeScratchLayer(ctx context.Context, layers []layer, keyRange kv.Range, prefix string) (result layer, err error) {
+	result.location = v.Scratch
+	writer := NewWriter(v.Scratch, prefix)
+	flush := func() error {
+		files, err := writer.Flush(ctx)
+		result.files = append(result.files, files...)
+		return err
+	}
+	clears, err := v.emitNewestEntries(ctx, layers, keyRange, func(newest entry) error {
+		newest.second = 0
+		writer.encoder.addEntry(newest)
+		if writer.IsFull() {
+			return flush()
+		}
+		return nil
+	})
+	for _, cleared := range clears {
+		result.clears = append(result.clears, rangeClear{Range: cleared.Range})
+	}
+	if err == nil {
+		err = flush()
+	}
+	return result, err
 }
 
-func appendSources(sources []source, location blob.Location, layers []layer) []source {
-	for _, added := range layers {
-		sources = append(sources, source{location, added})
-	}
-	return sources
-}
-
-// mergeGroups replaces each group of width layers by one layer in v.Scratch.
-func (v *View) mergeGroups(ctx context.Context, location blob.Location, layers []layer, width int, keyRange kv.Range, prefix string) ([]layer, error) {
-	var merged []layer
-	for group := range slices.Chunk(layers, width) {
-		var result layer
-		writer := NewWriter(v.Scratch, prefix)
-		flush := func() error {
-			files, err := writer.Flush(ctx)
-			result.files = append(result.files, files...)
-			return err
-		}
-		clears, err := v.mergeSources(ctx, appendSources(nil, location, group), keyRange, func(newest entry) error {
-			if writer.encoder.addEntry(newest); writer.IsFull() {
-				return flush()
-			}
-			return nil
-		})
-		if err == nil {
-			err = flush()
-		}
-		if err != nil {
-			return nil, err
-		}
-		result.clears = clears
-		merged = append(merged, result)
-	}
-	return merged, nil
-}
-
-// mergeSources emits the newest entry of each key, as kindSet or kindClear, unless a range
-// clear has deleted it. sources are oldest first. It returns their range clears.
-func (v *View) mergeSources(ctx context.Context, sources []source, keyRange kv.Range, emit func(entry) error) ([]kv.Range, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	var fetches sync.WaitGroup
-	defer fetches.Wait()
-	defer cancel()
-	decompressor, all := newDecompressor(), make([]*cursor, len(sources))
-	for rank, from := range sources {
-		results := make(chan fetchResult)
-		all[rank] = &cursor{rank: rank, keyRange: keyRange, clears: from.clears, results: results, decompressor: decompressor}
-		fetches.Go(func() { fetchLayer(ctx, from.location, from.files, keyRange, results) })
-	}
-	var cursors cursorHeap
-	var clears []kv.Range
-	var rankedClears []rankedClear
-	for _, c := range all {
-		if hasEntry, err := c.advance(ctx); err != nil {
-			return nil, err
-		} else if hasEntry {
-			heap.Push(&cursors, c)
-		}
-		for _, cleared := range c.clears {
-			if !v.IgnoresRangeClears && !cleared.Intersect(keyRange).IsEmpty() {
-				// The keys are copied so that they do not keep each file's index in memory.
-				cleared = kv.Range{Begin: bytes.Clone(cleared.Begin), End: bytes.Clone(cleared.End)}
-				clears, rankedClears = append(clears, cleared), append(rankedClears, rankedClear{cleared, c.rank})
-			}
-		}
-	}
-	return clears, v.drainCursors(ctx, cursors, newClearSweep(rankedClears), emit)
-}
-
-func (v *View) drainCursors(ctx context.Context, cursors cursorHeap, sweep *clearSweep, emit func(entry) error) error {
+// emitNewestEntries emits the newest entry of each key, as kindSet or kindClear, unless a
+// range clear has deleted it. layers are oldest first. It returns their range clears.
+func (v *View) emitNewestEntries(ctx context.Context, layers []layer, keyRange kv.Range, emit func(entry) error) ([]rangeClear, error) {
 	var previousKey []byte
-	for len(cursors) > 0 {
-		first := cursors[0]
-		if v.IgnoresRangeClears && first.kind == kindSetThenRangeClear {
-			first.kind = kindSet
+	return mergeLayers(ctx, layers, &v.indexes, selection{keyRange, v.startTime, v.endTime}, func(next entry, rank int64, sweep *clearSweep) error {
+		if bytes.Equal(next.key, previousKey) {
+			return nil
 		}
-		if !bytes.Equal(first.key, previousKey) && first.kind != kindSetThenRangeClear && !sweep.isCleared(first.key, first.rank) {
-			if err := emit(first.entry); err != nil {
-				return err
-			}
+		previousKey = next.key
+		if !v.IgnoresRangeClears && (next.kind == kindSetThenRangeClear || sweep.isCleared(next.key, rank)) {
+			return nil
 		}
-		previousKey = first.key
-		if hasEntry, err := first.advance(ctx); err != nil {
-			return err
-		} else if hasEntry {
-			heap.Fix(&cursors, 0)
-		} else {
-			heap.Pop(&cursors)
+		if next.kind == kindSetThenRangeClear {
+			next.kind = kindSet
 		}
-	}
-	return nil
-}
-
-// cursorHeap has the lowest key first, and for one key the newest layer.
-type cursorHeap []*cursor
-
-func (h cursorHeap) Len() int      { return len(h) }
-func (h cursorHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *cursorHeap) Push(c any)   { *h = append(*h, c.(*cursor)) }
-
-func (h cursorHeap) Less(i, j int) bool {
-	return cmp.Or(bytes.Compare(h[i].key, h[j].key), h[j].rank-h[i].rank) < 0
-}
-
-func (h *cursorHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+		return emit(next)
+	})
 }

@@ -4,6 +4,8 @@
 // the coordinator divides the commits of the last whole seconds into spans of versions,
 // has the nodes save one log file for each span, and then advances the checkpoint.
 // Snapshots are jobs, one for each part of the key space, which any node claims.
+// The coordinator also audits the location: it records the times that missing or damaged
+// files have cost, starts the snapshot that ends such a loss, and queues the merges of log files.
 //
 // Commits never wait for any of it. The store keeps its log for the coordinator only
 // within fixed bounds. When those are exceeded the chain ends, and a new one starts
@@ -32,16 +34,6 @@ import (
 
 const retryDelay = time.Second
 
-// Policy is what the users of the backup need from it.
-type Policy struct {
-	IsRequired bool
-	// RequiredUntil keeps a running backup going until it can restore that time.
-	RequiredUntil archive.Second
-	Retention     time.Duration
-	// PinnedTime, if it is not 0, stays restorable past the retention.
-	PinnedTime archive.Second
-}
-
 // Config holds a Runner's dependencies. Registerer and the peer functions may be nil.
 type Config struct {
 	Store    kv.Store
@@ -49,8 +41,13 @@ type Config struct {
 	Location blob.Location
 	// ClusterID distinguishes a cluster from a copy of its data directories.
 	ClusterID string
+	// Retention and IsOnDemand are this node's options. The nodes that keep the most prevail.
+	Retention  time.Duration
+	IsOnDemand bool
 	// UpdatePolicy is called in the transactions that act on its result, and may write in them.
 	UpdatePolicy func(context.Context, *kv.Transaction) (Policy, error)
+	// AuditTableBackups is called in each audit of all chains. It describes the damaged on-demand backups, or returns "".
+	AuditTableBackups func(context.Context, *archive.Inspector) (string, error)
 	// ListPeers returns the addresses of the other live nodes.
 	ListPeers func() []string
 	// CallPeer passes message to HandleCall on the node at address.
@@ -65,6 +62,7 @@ type Runner struct {
 	metrics      *metrics
 	coordination *jobs.Pool[State]
 	snapshots    *jobs.Pool[snapshotPart]
+	merges       *jobs.Pool[archive.Merge]
 	// sharedChainID is the last chain that this node has found in its Location.
 	sharedChainID atomic.Value
 }
@@ -77,6 +75,9 @@ func NewRunner(config Config) *Runner {
 	})
 	r.snapshots = jobs.NewPool(jobs.Config[snapshotPart]{
 		Store: config.Store, Prefix: keys.SnapshotJobPrefix(), Concurrency: 1, Logger: config.Logger.With("job", "backup snapshot"), Work: r.copyPart,
+	})
+	r.merges = jobs.NewPool(jobs.Config[archive.Merge]{
+		Store: config.Store, Prefix: keys.LogMergeJobPrefix(), Concurrency: 1, Logger: config.Logger.With("job", "backup log merge"), Work: r.mergeFiles,
 	})
 	return r
 }
@@ -96,6 +97,8 @@ func (r *Runner) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { r.coordination.Run(ctx) })
 	running.Go(func() { r.snapshots.Run(ctx) })
+	running.Go(func() { r.merges.Run(ctx) })
+	running.Go(func() { r.publishOptions(ctx) })
 	r.refreshMetrics(ctx)
 	running.Wait()
 }
@@ -109,10 +112,19 @@ func (r *Runner) createCoordinatorJob(ctx context.Context) error {
 			return err
 		}
 		if state != nil {
-			for _, prefix := range [][]byte{keys.ClosedBackupChain(""), keys.SnapshotJobPrefix(), keys.SnapshotFilePrefix()} {
-				transaction.Write(kv.ClearRange(kv.PrefixRange(prefix)))
-			}
+			cancelChainJobs(transaction)
+			clearPrefixes(transaction, keys.ClosedBackupChain(""), keys.BackupFindings(), keys.BackupLossPrefix(), keys.BackupNodeOptions())
 		}
 		return jobs.Add(transaction, keys.BackupCoordinator(), State{Source: clusterHash + generateID()})
 	})
+}
+
+func cancelChainJobs(transaction *kv.Transaction) {
+	clearPrefixes(transaction, keys.SnapshotJobPrefix(), keys.SnapshotFilePrefix(), keys.LogMergeJobPrefix())
+}
+
+func clearPrefixes(transaction *kv.Transaction, prefixes ...[]byte) {
+	for _, prefix := range prefixes {
+		transaction.Write(kv.ClearRange(kv.PrefixRange(prefix)))
+	}
 }

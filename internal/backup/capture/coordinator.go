@@ -22,7 +22,9 @@ const (
 	handoverDelay     = 5 * time.Second
 	// A chain whose files are missing is given up after missingChainDelay, in which the other nodes get their turn.
 	missingChainDelay = 30 * time.Second
-	maxFailureLength  = 500
+	// Without a chain, the horizon advances after each horizonInterval.
+	horizonInterval  = time.Minute
+	maxFailureLength = 500
 )
 
 var (
@@ -38,6 +40,9 @@ type coordinator struct {
 	claim      *jobs.Claim[State]
 	timeline   timeline
 	dispatcher *dispatcher
+	auditor    *auditor
+	// damagedFiles is Findings.DamagedFiles at the end of the last round.
+	damagedFiles []string
 	// horizonUpdateTime is when the horizon last advanced while there was no chain.
 	horizonUpdateTime time.Time
 }
@@ -46,12 +51,11 @@ type coordinator struct {
 // may be this node's, or when its own state cannot be saved.
 func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var expiry sync.WaitGroup
-	defer expiry.Wait()
+	var auditing sync.WaitGroup
+	defer auditing.Wait()
 	defer cancel()
-	expiry.Go(func() { r.runExpiry(ctx) })
-
-	c := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r)}
+	c := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r), auditor: newAuditor(r, claim)}
+	auditing.Go(func() { c.auditor.runAudits(ctx) })
 	for successTime := time.Now(); ctx.Err() == nil; {
 		roundError := c.runRound(ctx)
 		if roundError == nil {
@@ -99,7 +103,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 func (c *coordinator) startIfRequired(ctx context.Context) error {
 	var policy Policy
 	err := jobs.RunTransaction(ctx, c.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
-		policy, err = c.config.UpdatePolicy(ctx, transaction)
+		policy, err = c.updatePolicy(ctx, transaction)
 		return err
 	})
 	if err != nil {
@@ -109,7 +113,7 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 		return c.startChain(ctx, nil)
 	}
 	wait.Sleep(ctx, time.Second/2)
-	if state := c.claim.State; state.Failure == "" && (state.Horizon == 0 || time.Since(c.horizonUpdateTime) < expiryInterval) {
+	if state := c.claim.State; state.Failure == "" && (state.Horizon == 0 || time.Since(c.horizonUpdateTime) < horizonInterval) {
 		return nil
 	}
 	c.horizonUpdateTime = time.Now()
@@ -127,16 +131,11 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	}
 	c.config.Feed.HoldChanges(at.Version)
 	now := archive.GetSecond(at.WallTime)
-	// The version in the id orders a cluster's chains.
-	chain := archive.Chain{ID: fmt.Sprintf("%016x-%s", at.Version, generateID()), Source: c.claim.State.Source, LatestTime: now, Version: at.Version}
+	source := c.claim.State.Source
 	if errors.Is(gapCause, errChainDiverged) {
-		chain.Source = getOwnerID(chain.Source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
+		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
-	if errors.Is(gapCause, errChainMissing) {
-		if err := c.markMissingChains(ctx); err != nil {
-			return err
-		}
-	}
+	chain := archive.NewChain(source, at)
 	if err := c.writeCheckpoint(ctx, chain); err != nil {
 		return err
 	}
@@ -147,9 +146,6 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		} else if state.Chain.FirstTime != 0 {
 			state.UnprotectedSince, state.GapCause = state.Chain.LatestTime, gapCause.Error()
 		}
-		if errors.Is(gapCause, errChainMissing) {
-			state.Chain.FirstTime = 0
-		}
 		if err := closeChain(transaction, state); err != nil {
 			return err
 		}
@@ -158,13 +154,14 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
 		}
-		return c.scheduleSnapshot(transaction, state)
+		return c.scheduleSnapshot(transaction, state, true)
 	})
 	if err != nil {
 		return err
 	}
 	c.snapshots.RequestPoll()
 	if gapCause != nil {
+		c.auditor.requestFullAudit()
 		c.metrics.gapCount.Inc()
 		c.config.Logger.Error("the backup has a gap, which a new snapshot will close", "cause", gapCause)
 	}
@@ -172,41 +169,17 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	return nil
 }
 
-// markMissingChains makes each closed chain that the location has no checkpoint of unrestorable.
-func (c *coordinator) markMissingChains(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	status, err := GetStatus(ctx, c.config.Store)
-	if err != nil {
-		return err
-	}
-	for _, chain := range status.Chains {
-		if chain.ID == c.claim.State.Chain.ID {
-			continue
-		}
-		_, err := archive.ReadCheckpoint(ctx, c.config.Location, chain.ID)
-		if errors.Is(err, blob.ErrNotFound) {
-			chain.FirstTime = 0
-			err = c.claim.Change(ctx, func(transaction *kv.Transaction, _ *State) error {
-				return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), chain)
-			})
-		}
-		if err != nil && !errors.Is(err, archive.ErrDamaged) {
-			return err
-		}
-	}
-	return nil
-}
-
-// closeChain ends the chain, if there is one, and cancels its snapshot.
+// closeChain ends the chain, if there is one, and cancels its jobs.
 func closeChain(transaction *kv.Transaction, state *State) error {
 	chain := state.Chain
 	if chain == nil {
 		return nil
 	}
+	closed := *chain
+	closed.CloseVersion = state.Cursor
 	state.Chain, state.Copying = nil, nil
-	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.SnapshotJobPrefix())), kv.ClearRange(kv.PrefixRange(keys.SnapshotFilePrefix())))
-	return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), chain)
+	cancelChainJobs(transaction)
+	return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), closed)
 }
 
 // extendChain saves the next whole seconds of the log. Files are written before the
@@ -229,7 +202,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
 	}
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
-	next.PeerFailure = c.dispatcher.describeFailingPeer()
+	next.Location, next.PeerFailure = c.config.Location.String(), c.dispatcher.describeFailingPeer()
 	isSnapshotComplete := next.Copying != nil && next.Copying.End != 0 && next.Copying.End <= next.Cursor
 	if isSnapshotComplete {
 		if err := c.publishSnapshot(ctx, &next); err != nil {
@@ -244,6 +217,11 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		if isSnapshotComplete {
 			transaction.Write(kv.ClearRange(kv.PrefixRange(keys.SnapshotFilePrefix())))
 		}
+		findings, err := readFindings(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		c.damagedFiles = findings.DamagedFiles
 		switch policy, err := c.applyPolicy(ctx, transaction, state); {
 		case err != nil:
 			return err
@@ -253,6 +231,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 			return c.superviseSnapshot(ctx, transaction, state)
 		}
 	})
+	if err == nil && isSnapshotComplete {
+		c.auditor.requestFullAudit()
+	}
 	if err == nil && c.claim.State.Chain == nil {
 		c.config.Feed.HoldChanges(0)
 		c.config.Logger.Info("stopped the continuous backup, which nothing requires")
@@ -262,7 +243,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 
 // applyPolicy advances the horizon after a round without a failure.
 func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transaction, state *State) (Policy, error) {
-	policy, err := c.config.UpdatePolicy(ctx, transaction)
+	policy, err := c.updatePolicy(ctx, transaction)
 	horizon := archive.GetSecond(transaction.At.WallTime.Add(-policy.Retention))
 	if policy.PinnedTime != 0 {
 		horizon = min(horizon, policy.PinnedTime)
@@ -271,17 +252,23 @@ func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transacti
 	return policy, err
 }
 
-// checkCheckpoint keeps a backup whose files were deleted from looking healthy, and a
-// cluster from adding its commits to a chain that has gone on without it.
+// checkCheckpoint keeps a cluster from adding its commits to a location that lacks the
+// chain, or to a chain that has gone on without it.
 func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
 	checkpoint, err := archive.ReadCheckpoint(ctx, c.config.Location, state.Chain.ID)
 	switch {
 	case errors.Is(err, blob.ErrNotFound):
+		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil || len(snapshots) > 0 {
+			return err // this round rewrites it, and the audit finds any other missing file
+		}
 		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
 	case errors.Is(err, archive.ErrDamaged):
 		return nil // this round rewrites it
+	case err == nil && checkpoint.Version < state.Chain.Version:
+		c.auditor.requestFullAudit() // the location may be an older copy
+		return nil
 	case err != nil || checkpoint.Version <= state.Cursor:
 		return err
 	}
@@ -290,7 +277,8 @@ func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	if err != nil {
 		return err
 	}
-	if _, err = c.config.Feed.ListSteps(ctx, checkpoint.Version); checkpoint.Version > at.Version || errors.Is(err, kv.ErrHistoryLost) {
+	_, err = c.config.Feed.ListSteps(ctx, checkpoint.Version)
+	if checkpoint.Version > at.Version || errors.Is(err, kv.ErrHistoryLost) {
 		return errChainDiverged
 	}
 	return err
@@ -299,5 +287,5 @@ func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 func (c *coordinator) writeCheckpoint(ctx context.Context, chain archive.Chain) error {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	return archive.WriteCheckpoint(ctx, c.config.Location, chain)
+	return archive.WriteCheckpoint(ctx, c.config.Location, archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles})
 }

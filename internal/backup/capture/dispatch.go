@@ -69,8 +69,13 @@ func planTasks(chain archive.Chain, cursor kv.Version, steps []kv.Step, commitsP
 		tasks[len(tasks)-1].File.Until = step.Version
 		commitCount, totalCommitCount = commitCount+step.CommitCount, totalCommitCount+step.CommitCount
 	}
-	if len(tasks) > 0 {
-		tasks[len(tasks)-1].IsLast = true
+	for i := range tasks {
+		file, isLast := &tasks[i].File, i == len(tasks)-1
+		file.EndTime = file.Second
+		if isLast || tasks[i+1].File.Second != file.Second {
+			file.EndTime++
+		}
+		tasks[i].IsOptional = isLast && (i == 0 || tasks[i-1].File.Second != file.Second)
 	}
 	return tasks, totalCommitCount
 }
@@ -110,7 +115,8 @@ func (d *dispatcher) runTask(ctx context.Context, task logTask) (logResult, erro
 		if ctx.Err() != nil {
 			return result, ctx.Err()
 		}
-		if d.recordOutcome(address, err); err == nil {
+		d.recordOutcome(address, err)
+		if err == nil {
 			return result, nil
 		}
 		d.runner.config.Logger.Warn("a peer failed to save a part of the backup's log; another node saves it", "peer", address, "error", err)

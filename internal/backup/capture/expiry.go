@@ -3,53 +3,29 @@ package capture
 import (
 	"context"
 	"errors"
-	"time"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
-const expiryInterval = time.Minute
-
-func (r *Runner) runExpiry(ctx context.Context) {
-	for wait.Sleep(ctx, expiryInterval) {
-		if err := r.deleteExpiredFiles(ctx); err != nil && ctx.Err() == nil {
-			r.config.Logger.Warn("deleting expired backup files failed and will be retried", "error", err)
-		}
-	}
+// hasExpired checks the version too. Versions never run ahead of real time, so a clock that steps forward deletes nothing.
+func (s *Status) hasExpired(second archive.Second, version kv.Version) bool {
+	return second < s.Horizon && convertVersions(s.version-version) >= s.Retention
 }
 
-// deleteExpiredFiles deletes what only the times before the stored horizon need. It touches
-// only this cluster's chains, and deletes no restorable one during a gap.
-func (r *Runner) deleteExpiredFiles(ctx context.Context) error {
-	var status *Status
-	var chains []*archive.Chain
-	var now kv.Version
-	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
-		if status, err = ReadStatus(ctx, transaction); err == nil {
-			chains, err = listClosedChains(ctx, transaction)
-		}
-		now = transaction.At.Version
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	// Versions never run ahead of real time, so a clock that steps forward deletes nothing.
-	hasExpired := func(second archive.Second, version kv.Version) bool {
-		return second < status.Horizon && convertVersions(now-version) >= status.Retention
-	}
-	isInGap := status.Chain != nil && status.Chain.FirstTime == 0
-	for _, chain := range chains {
-		switch {
+// deleteExpiredFiles deletes what only the times before the stored horizon need. It touches only
+// this cluster's chains, and deletes no restorable one while the running chain restores nothing recent.
+func (a *auditor) deleteExpiredFiles(ctx context.Context, status *Status, audits map[string]chainAudit) (err error) {
+	isInGap := status.Chain != nil && (status.Chain.FirstTime == 0 || audits[status.Chain.ID].NewestDamage != nil)
+	for _, chain := range status.closedChains {
+		switch audit := audits[chain.ID]; {
 		case chain.FirstTime != 0 && isInGap:
-		case hasExpired(chain.LatestTime, chain.Version):
-			err = r.deleteChain(ctx, chain.ID, status.Horizon)
-		default:
-			err = r.deleteExpiredSnapshots(ctx, chain.ID, hasExpired)
+		case status.hasExpired(chain.LatestTime, chain.Version):
+			err = a.deleteChain(ctx, *chain, status.Horizon)
+		case len(audit.Windows) > 0:
+			err = a.maintainClosedChain(ctx, status, *chain, audit)
 		}
 		if err != nil {
 			return err
@@ -58,30 +34,59 @@ func (r *Runner) deleteExpiredFiles(ctx context.Context) error {
 	if status.Chain == nil {
 		return nil
 	}
-	return r.deleteExpiredSnapshots(ctx, status.Chain.ID, hasExpired)
+	return a.deleteSnapshots(ctx, status.Chain.ID, audits[status.Chain.ID].listExpiredSnapshots(status))
 }
 
 // deleteChain spares a chain that another cluster, of which this one is a copy, has extended past horizon.
-func (r *Runner) deleteChain(ctx context.Context, chainID string, horizon archive.Second) error {
-	if checkpoint, err := archive.ReadCheckpoint(ctx, r.config.Location, chainID); err != nil && !errors.Is(err, archive.ErrDamaged) {
+func (a *auditor) deleteChain(ctx context.Context, chain archive.Chain, horizon archive.Second) error {
+	if checkpoint, err := archive.ReadCheckpoint(ctx, a.config.Location, chain.ID); err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	} else if checkpoint.LatestTime >= horizon {
 		return nil
 	}
-	if err := archive.DeleteChain(ctx, r.config.Location, chainID); err != nil {
+	if err := archive.DeleteChain(ctx, a.config.Location, chain); err != nil {
 		return err
 	}
-	return jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
-		transaction.Write(kv.Clear(keys.ClosedBackupChain(chainID)))
+	return a.claim.Commit(ctx, func(transaction *kv.Transaction) error {
+		transaction.Write(kv.Clear(keys.ClosedBackupChain(chain.ID)))
 		return nil
 	})
 }
 
-// deleteExpiredSnapshots deletes each snapshot whose successor can restore the horizon.
-func (r *Runner) deleteExpiredSnapshots(ctx context.Context, chainID string, hasExpired func(archive.Second, kv.Version) bool) error {
-	snapshots, err := archive.ListSnapshots(ctx, r.config.Location, chainID)
-	for i := 1; i < len(snapshots) && err == nil && hasExpired(snapshots[i].Time, snapshots[i].Begin); i++ {
-		err = archive.DeleteSnapshot(ctx, r.config.Location, chainID, snapshots[i-1], snapshots[i])
+// maintainClosedChain deletes the expired snapshots of a chain whose checkpoint the coordinator no longer
+// writes. It first rewrites that checkpoint if it is lost or out of date, or would claim their times.
+func (a *auditor) maintainClosedChain(ctx context.Context, status *Status, chain archive.Chain, audit chainAudit) error {
+	checkpoint, err := archive.ReadCheckpoint(ctx, a.config.Location, chain.ID)
+	if err != nil && !errors.Is(err, archive.ErrDamaged) {
+		return err
+	}
+	expired := audit.listExpiredSnapshots(status)
+	if checkpoint.LatestTime < chain.LatestTime {
+		checkpoint.Chain = chain
+	} else if len(expired) < 2 {
+		return nil
+	}
+	checkpoint.Horizon = status.Horizon
+	if err := archive.WriteCheckpoint(ctx, a.config.Location, checkpoint); err != nil {
+		return err
+	}
+	return a.deleteSnapshots(ctx, chain.ID, expired)
+}
+
+// listExpiredSnapshots returns the snapshots up to the newest undamaged one that can restore the horizon.
+func (c chainAudit) listExpiredSnapshots(status *Status) []archive.Snapshot {
+	for index, snapshot := range slices.Backward(c.snapshots) {
+		if status.hasExpired(snapshot.Time, snapshot.Begin) && slices.Contains(c.IntactSnapshots, snapshot) {
+			return c.snapshots[:index+1]
+		}
+	}
+	return nil
+}
+
+// deleteSnapshots deletes all but the last of snapshots.
+func (a *auditor) deleteSnapshots(ctx context.Context, chainID string, snapshots []archive.Snapshot) (err error) {
+	for i := 1; i < len(snapshots) && err == nil; i++ {
+		err = archive.DeleteSnapshot(ctx, a.config.Location, chainID, snapshots[i-1], snapshots[i])
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/health"
@@ -21,26 +22,61 @@ func CheckHealth(ctx context.Context, store kv.Store) (findings health.Findings,
 	if problem := status.findProblem(); problem.Message != "" {
 		findings.Problems = append(findings.Problems, problem)
 	}
-	if len(status.Chains) == 0 {
+	if problem := status.summarizePastLosses(); problem.Message != "" {
+		findings.Problems = append(findings.Problems, problem)
+	}
+	if status.TableBackupDamage != "" {
+		findings.Problems = append(findings.Problems, health.Problem{Message: status.TableBackupDamage, Action: "Copy the files back, or delete the backups.", IsWarning: true})
+	}
+	windows := status.ListWindows()
+	if len(windows) == 0 {
 		return findings, nil
 	}
-	newest := status.Chains[len(status.Chains)-1]
-	findings.Facts = []health.Fact{{Name: "Backup", Value: fmt.Sprintf("%s restores %v to %v", status.Location, status.GetEarliestTime(newest), newest.LatestTime)}}
-	if len(status.Chains) > 1 {
-		findings.Facts = append(findings.Facts, health.Fact{Name: "Last backup gap", Value: fmt.Sprintf("%v to %v", status.Chains[len(status.Chains)-2].LatestTime, newest.FirstTime)})
+	newest := windows[len(windows)-1]
+	findings.Facts = []health.Fact{{Name: "Backup", Value: fmt.Sprintf("%s restores %v (source %s)", status.Location, newest, newest.Chain.Source)}}
+	if status.isRunningChain(newest.Chain.ID) {
+		snapshot := health.Fact{Name: "Last backup snapshot", Value: status.SnapshotTime.String()}
+		if status.Copying != nil {
+			snapshot.Value += "; another is in progress"
+		}
+		findings.Facts = append(findings.Facts, snapshot)
+	}
+	if len(windows) > 1 {
+		findings.Facts = append(findings.Facts, health.Fact{Name: "Last backup gap", Value: fmt.Sprintf("%v to %v", windows[len(windows)-2].LatestTime, newest.EarliestTime)})
 	}
 	return findings, nil
+}
+
+// summarizePastLosses returns a warning that lasts until the files return or their times expire.
+func (s *Status) summarizePastLosses() health.Problem {
+	var descriptions []string
+	for _, chain := range s.Chains {
+		for i, loss := range s.Losses {
+			if loss.ChainID == chain.ID && &s.Losses[i] != s.findOpenLoss() {
+				descriptions = append(descriptions, loss.Describe(chain))
+			}
+		}
+	}
+	if len(descriptions) == 0 {
+		return health.Problem{}
+	}
+	message := "the backup has lost " + descriptions[len(descriptions)-1]
+	if len(descriptions) > 1 {
+		message += fmt.Sprintf(" (earlier lost intervals: %d)", len(descriptions)-1)
+	}
+	return health.Problem{Message: message, Action: "Copy the files back if you have them; `lamina backup list` shows what remains restorable.", IsWarning: true}
 }
 
 // findProblem returns the zero Problem if the backup is current.
 func (s *Status) findProblem() health.Problem {
 	const checkLocation = "Check that every API node can write to --backup-url, and see their logs."
-	switch {
+	const awaitRepair = "Wait for the new snapshot, which has been started, and find out what changed the files."
+	switch loss := s.findOpenLoss(); {
 	case !s.IsCoordinated:
 		return health.Problem{Message: "there is no continuous backup", Action: "Start every API node with --backup-url.", IsWarning: true}
 	case !s.IsRunning():
 		return health.Problem{Message: "there is no continuous backup", Action: "Enable point-in-time recovery on a table, or give --backup-url.", IsWarning: true}
-	case s.Failure != "" && s.GetLag() > staleLag:
+	case s.Failure != "" && s.GetLag() > staleLag, strings.HasPrefix(s.Failure, errChainMissing.Error()):
 		return health.Problem{Message: fmt.Sprintf("the backup has failed for %v: %s", s.GetLag().Round(time.Second), s.Failure), Action: checkLocation}
 	case s.Chain == nil || (s.Chain.FirstTime == 0 && s.GapCause == ""):
 		return health.Problem{Message: "the first snapshot of the backup is not complete", Action: "Wait for it; nothing newer can be restored until then.", IsWarning: true}
@@ -49,6 +85,10 @@ func (s *Status) findProblem() health.Problem {
 			Message: fmt.Sprintf("the backup has a gap since %v: %s", s.UnprotectedSince, s.GapCause),
 			Action:  "Wait for the new snapshot, which closes the gap.",
 		}
+	case loss != nil:
+		return health.Problem{Message: fmt.Sprintf("the backup cannot restore the times since %v: %s", loss.EarliestTime, loss.Cause), Action: awaitRepair}
+	case s.NewestDamage != "":
+		return health.Problem{Message: s.NewestDamage, Action: awaitRepair}
 	case s.GetLag() > staleLag:
 		return health.Problem{Message: fmt.Sprintf("the backup is %v behind", s.GetLag().Round(time.Second)), Action: checkLocation}
 	case s.PeerFailure != "":

@@ -15,8 +15,8 @@ type logTask struct {
 	File archive.LogFile
 	// Cursor is where reading starts. No backed-up key changed from File.After to it.
 	Cursor kv.Version
-	// IsLast means that no other task starts at File.Until, so an empty file is not needed.
-	IsLast bool
+	// IsOptional means that an empty file is not needed: no other task starts at File.Until, or has File.Second.
+	IsOptional bool
 }
 
 type logResult struct {
@@ -62,6 +62,9 @@ func (r *Runner) saveLog(ctx context.Context, task logTask) (logResult, error) {
 	writeFile := func(until kv.Version) error {
 		file := task.File
 		file.After, file.Until = result.Version, until
+		if until < task.File.Until {
+			file.EndTime = file.Second
+		}
 		size, err := delta.Write(ctx, r.config.Location, file)
 		if err != nil {
 			return err
@@ -81,7 +84,7 @@ func (r *Runner) saveLog(ctx context.Context, task logTask) (logResult, error) {
 		}
 		return writeFile(version)
 	})
-	if err == nil && result.Version < task.File.Until && (!task.IsLast || delta.GetByteCount() > 0) {
+	if err == nil && result.Version < task.File.Until && (!task.IsOptional || delta.GetByteCount() > 0) {
 		err = writeFile(task.File.Until)
 	}
 	return result, err

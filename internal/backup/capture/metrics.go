@@ -24,9 +24,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		isEnabled:  factory.NewGauge(prometheus.GaugeOpts{Name: "lamina_backup_enabled", Help: "1 while the cluster keeps a continuous backup."}),
 		lagSeconds: factory.NewGauge(prometheus.GaugeOpts{Name: "lamina_backup_lag_seconds", Help: "Time for which commits have not been restorable; 0 without a backup."}),
 		writtenBytes: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "lamina_backup_written_bytes_total", Help: "Bytes of log and snapshot files that this node has written.",
+			Name: "lamina_backup_written_bytes_total", Help: "Bytes of log, merged and snapshot files that this node has written.",
 		}, []string{"kind"}),
-		gapCount: factory.NewCounter(prometheus.CounterOpts{Name: "lamina_backup_gaps_total", Help: "Gaps in the backup that this node has detected."}),
+		gapCount: factory.NewCounter(prometheus.CounterOpts{Name: "lamina_backup_gaps_total", Help: "Gaps in the backup, from outages or lost files, that this node has detected."}),
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	maxSnapshotPartCount = 256
 	pageBytes            = 256 << 10
-	// A node copies at these rates. The first snapshot of a chain is urgent, as nothing is restorable without it.
+	// A node copies at these rates. A first or requested snapshot is urgent, as the present may not be restorable without it.
 	routineBytesPerSecond = 8 << 20
 	urgentBytesPerSecond  = 32 << 20
 	// uploadTimeout ends a write to a location that does not answer.
@@ -40,11 +40,19 @@ type snapshotPart struct {
 	FileCount int `json:",omitempty"`
 }
 
+func (s *State) isCopyingUrgently() bool { return s.Copying != nil && s.Copying.IsUrgent }
+
+// RequestSnapshot has the running chain start an urgent snapshot. It replaces a routine one that is in progress, and follows an urgent one.
+func RequestSnapshot(transaction *kv.Transaction) {
+	transaction.Write(kv.Set(keys.SnapshotRequest(), []byte{}))
+}
+
 // scheduleSnapshot queues the parts. Their jobs start after transaction commits, so every page is newer than the log's end.
-func (c *coordinator) scheduleSnapshot(transaction *kv.Transaction, state *State) error {
-	state.Copying, state.LogBytes = &copyProgress{Begin: state.Chain.Version}, 0
+func (c *coordinator) scheduleSnapshot(transaction *kv.Transaction, state *State, isUrgent bool) error {
+	state.Copying, state.LogBytes = &copyProgress{Begin: state.Chain.Version, IsUrgent: isUrgent}, 0
+	clearPrefixes(transaction, keys.SnapshotRequest(), keys.SnapshotJobPrefix(), keys.SnapshotFilePrefix())
 	for index, keyRange := range jobs.DivideRange(kv.Range{End: kv.MaxKey}, c.config.Feed.ListBoundaries(), maxSnapshotPartCount) {
-		part := snapshotPart{ChainID: state.Chain.ID, Begin: state.Copying.Begin, IsUrgent: state.Chain.FirstTime == 0, Index: index, Remaining: keyRange}
+		part := snapshotPart{ChainID: state.Chain.ID, Begin: state.Copying.Begin, IsUrgent: isUrgent, Index: index, Remaining: keyRange}
 		if err := jobs.Add(transaction, keys.AppendOrdinals(keys.SnapshotJobPrefix(), index), part); err != nil {
 			return err
 		}
@@ -54,22 +62,24 @@ func (c *coordinator) scheduleSnapshot(transaction *kv.Transaction, state *State
 
 // superviseSnapshot starts a snapshot that is due, or records that all parts are copied.
 func (c *coordinator) superviseSnapshot(ctx context.Context, transaction *kv.Transaction, state *State) error {
-	if state.Copying == nil {
-		age := state.Chain.LatestTime.Time().Sub(state.SnapshotTime.Time())
-		isLogLong := state.LogBytes >= max(minLogBytes, logToSnapshotRatio*state.SnapshotBytes)
-		// A snapshot's files are named by its start, so two must not start at one version.
-		if state.LogBytes > 0 && age >= minSnapshotInterval && (isLogLong || age >= min(maxSnapshotInterval, state.Retention)) {
-			return c.scheduleSnapshot(transaction, state)
-		}
-		return nil
-	}
-	if state.Copying.End != 0 {
+	request, err := transaction.Get(ctx, keys.SnapshotRequest())
+	age := state.Chain.LatestTime.Time().Sub(state.SnapshotTime.Time())
+	isLogLong := state.LogBytes >= max(minLogBytes, logToSnapshotRatio*state.SnapshotBytes)
+	isDue := state.LogBytes > 0 && age >= minSnapshotInterval && (isLogLong || age >= min(maxSnapshotInterval, state.Retention))
+	switch {
+	case err != nil:
+		return err
+	case request[0] != nil && !state.isCopyingUrgently():
+		return c.scheduleSnapshot(transaction, state, true)
+	case state.Copying == nil && isDue:
+		return c.scheduleSnapshot(transaction, state, false)
+	case state.Copying == nil || state.Copying.End != 0:
 		return nil
 	}
 	// Outside the read set: only the coordinator adds parts, and their lease renewals must not abort it.
 	isCopying, err := jobs.IsAnyQueued(ctx, kv.NewTransaction(transaction.Store, transaction.At), keys.SnapshotJobPrefix())
 	if err == nil && !isCopying {
-		state.Copying = &copyProgress{Begin: state.Copying.Begin, End: transaction.At.Version}
+		state.Copying = &copyProgress{Begin: state.Copying.Begin, IsUrgent: state.Copying.IsUrgent, End: transaction.At.Version}
 	}
 	return err
 }
@@ -85,7 +95,7 @@ func (c *coordinator) publishSnapshot(ctx context.Context, state *State) error {
 	if err := c.claim.Confirm(ctx); err != nil {
 		return err
 	}
-	snapshot := archive.Snapshot{Time: state.Chain.LatestTime, Begin: state.Copying.Begin}
+	snapshot := archive.Snapshot{Time: state.Chain.LatestTime, Begin: state.Copying.Begin, Version: state.Chain.Version}
 	state.Copying, state.SnapshotTime, state.SnapshotBytes = nil, snapshot.Time, 0
 	for _, file := range files {
 		state.SnapshotBytes += file.Size
@@ -103,7 +113,9 @@ func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) 
 		return err
 	}
 	writer := archive.NewWriter(r.config.Location, archive.GetRangePrefix(part.ChainID, part.Begin))
-	for !part.Remaining.IsEmpty() && !writer.IsFull() {
+	// On a slow store a file ends early, or a series of node failures could each discard all progress.
+	deadline := time.Now().Add(2 * archive.MaxFileBytes / pageBytes * part.getPageInterval())
+	for !part.Remaining.IsEmpty() && !writer.IsFull() && time.Now().Before(deadline) {
 		if err := r.copyPage(ctx, &part, writer); err != nil {
 			return err
 		}
@@ -148,10 +160,13 @@ func (r *Runner) copyPage(ctx context.Context, part *snapshotPart, writer *archi
 		return nil
 	}
 	part.Remaining.Begin = kv.KeyAfter(page.Rows[len(page.Rows)-1].Key)
-	pageInterval := time.Second * pageBytes / routineBytesPerSecond
-	if part.IsUrgent {
-		pageInterval = time.Second * pageBytes / urgentBytesPerSecond
-	}
-	wait.Sleep(ctx, pageInterval-time.Since(startTime))
+	wait.Sleep(ctx, part.getPageInterval()-time.Since(startTime))
 	return nil
+}
+
+func (p *snapshotPart) getPageInterval() time.Duration {
+	if p.IsUrgent {
+		return time.Second * pageBytes / urgentBytesPerSecond
+	}
+	return time.Second * pageBytes / routineBytesPerSecond
 }

@@ -2,10 +2,10 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -49,17 +49,13 @@ type State struct {
 }
 
 type copyProgress struct {
-	Begin kv.Version
+	Begin    kv.Version
+	IsUrgent bool `json:",omitempty"`
 	// End is 0 until every part is copied, and then follows the versions of all pages.
 	End kv.Version `json:",omitempty"`
 }
 
 func generateID() string { return fmt.Sprintf("%08x", rand.Uint32()) }
-
-func getOwnerID(source string) string {
-	ownerID, _, _ := strings.Cut(source, "-")
-	return ownerID
-}
 
 // abandonmentDelay without a coordinator means that no API node has a backup location any more.
 const abandonmentDelay = time.Minute
@@ -71,25 +67,40 @@ type Status struct {
 	IsCoordinated bool
 	// Chains holds the unexpired chains that have a snapshot, oldest first.
 	Chains []archive.Chain
+	Findings
+	// Losses holds the unexpired times that those chains cannot restore, oldest first.
+	Losses []archive.Loss
 	Now    time.Time
+
+	version      kv.Version
+	closedChains []*archive.Chain
 }
 
 // ReadStatus adds the status to transaction's read set, so a commit that pins a time
 // fails if that time has expired meanwhile.
 func ReadStatus(ctx context.Context, transaction *kv.Transaction) (*Status, error) {
-	status := &Status{Now: transaction.At.WallTime}
 	state, leaseEnd, err := jobs.Read[State](ctx, transaction, keys.BackupCoordinator())
+	status := &Status{Now: transaction.At.WallTime, version: transaction.At.Version}
 	if state == nil {
 		return status, err
 	}
 	status.State, status.IsCoordinated = *state, transaction.At.StoreTime < leaseEnd+abandonmentDelay
-	chains, err := listClosedChains(ctx, transaction)
+	chains, chainError := catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
 	for _, chain := range append(chains, state.Chain) {
 		if chain != nil && chain.FirstTime != 0 && chain.LatestTime >= state.Horizon {
 			status.Chains = append(status.Chains, *chain)
 		}
 	}
-	return status, err
+	losses, lossError := catalog.ReadValues[archive.Loss](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.BackupLossPrefix())})
+	for _, loss := range losses {
+		if loss.LatestTime >= state.Horizon && status.HasChain(loss.ChainID) {
+			loss.EarliestTime = max(loss.EarliestTime, state.Horizon)
+			status.Losses = append(status.Losses, *loss)
+		}
+	}
+	status.closedChains = chains
+	status.Findings, err = readFindings(ctx, transaction)
+	return status, errors.Join(chainError, lossError, err)
 }
 
 // GetStatus is ReadStatus in its own transaction.
@@ -101,10 +112,6 @@ func GetStatus(ctx context.Context, store kv.Store) (status *Status, err error) 
 	return status, err
 }
 
-func listClosedChains(ctx context.Context, transaction *kv.Transaction) ([]*archive.Chain, error) {
-	return catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
-}
-
 // HasChain reports whether chainID is one of this cluster's restorable chains.
 func (s *Status) HasChain(chainID string) bool {
 	return slices.ContainsFunc(s.Chains, func(chain archive.Chain) bool { return chain.ID == chainID })
@@ -112,21 +119,65 @@ func (s *Status) HasChain(chainID string) bool {
 
 // IsOwnChain reports whether this cluster wrote chain, which may have expired since.
 func (s *Status) IsOwnChain(chain archive.Chain) bool {
-	return getOwnerID(chain.Source) == getOwnerID(s.Source)
+	return archive.GetOwnerID(chain.Source) == archive.GetOwnerID(s.Source)
 }
 
 // IsRunning reports whether the backup is growing, or trying to.
 func (s *Status) IsRunning() bool { return s.IsCoordinated && (s.Chain != nil || s.Failure != "") }
 
-// GetEarliestTime returns the first time that chain can still restore.
-func (s *Status) GetEarliestTime(chain archive.Chain) archive.Second {
-	return max(chain.FirstTime, s.Horizon)
+func (s *Status) isRunningChain(chainID string) bool { return s.Chain != nil && s.Chain.ID == chainID }
+
+// GetSavedVersion returns a version up to which the log of chain, one of s.Chains, has every commit.
+// isFinal means that it will not rise.
+func (s *Status) GetSavedVersion(chain archive.Chain) (version kv.Version, isFinal bool) {
+	if s.isRunningChain(chain.ID) {
+		return s.Cursor, false
+	}
+	return max(chain.Version, chain.CloseVersion), true
+}
+
+// IsLatest reports whether point is where the running chain ends at present.
+func (s *Status) IsLatest(point archive.Point) bool {
+	return s.isRunningChain(point.Chain.ID) && point.Time == s.Chain.LatestTime
+}
+
+// IsInGap reports whether the present will never be restorable, because of an outage or a lost file.
+func (s *Status) IsInGap() bool {
+	return s.findOpenLoss() != nil || (s.Chain != nil && s.Chain.FirstTime == 0 && s.GapCause != "")
+}
+
+// ListWindows returns the restorable times, oldest first.
+func (s *Status) ListWindows() (windows []archive.Window) {
+	for _, chain := range s.Chains {
+		earliestTime := max(chain.FirstTime, s.Horizon)
+		for _, loss := range s.Losses {
+			if loss.ChainID == chain.ID {
+				windows = append(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: loss.EarliestTime - 1})
+				earliestTime = loss.LatestTime + 1
+			}
+		}
+		windows = append(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: chain.LatestTime})
+	}
+	return slices.DeleteFunc(windows, func(window archive.Window) bool { return window.EarliestTime > window.LatestTime })
+}
+
+// findOpenLoss returns the loss that includes the present, or nil.
+func (s *Status) findOpenLoss() *archive.Loss {
+	for i, loss := range s.Losses {
+		if loss.LatestTime == archive.OpenEnd && s.isRunningChain(loss.ChainID) {
+			return &s.Losses[i]
+		}
+	}
+	return nil
 }
 
 // GetLag returns for how long commits have not been restorable. The backup must be running.
 func (s *Status) GetLag() time.Duration {
 	if s.Chain == nil || s.Chain.FirstTime == 0 {
 		return s.Now.Sub(s.UnprotectedSince.Time())
+	}
+	if loss := s.findOpenLoss(); loss != nil {
+		return s.Now.Sub(loss.EarliestTime.Time())
 	}
 	return s.Now.Sub(s.Chain.LatestTime.Time())
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxRoundSpan of versions bounds a round, so that one that catches up still advances the hold.
-	maxRoundSpan = 5 * time.Second
+	maxRoundSpan = archive.MaxRoundSeconds * time.Second
 	// stepDelay is the time after which an idle store has ordered another step.
 	stepDelay = 60 * time.Millisecond
 	// A clock that steps back by more than maxClockStep ends the chain.
@@ -35,6 +35,14 @@ type timeline struct {
 // convertVersions uses that a version of the built-in store is a microsecond of its leader's monotonic clock.
 func convertVersions(count kv.Version) time.Duration { return time.Duration(count) * time.Microsecond }
 
+// AssignTime returns the time under which the backup saves step. previous has its assigned time as WallTime.
+func AssignTime(previous, step kv.Step) time.Time {
+	if earliest := previous.WallTime.Add(convertVersions(step.Version-previous.Version) / 2); step.WallTime.Before(earliest) {
+		return earliest
+	}
+	return step.WallTime
+}
+
 // takeWholeSeconds waits until a second after the chain's latest time has ended. It returns
 // the steps after the cursor that precede endTime.
 func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (steps []kv.Step, endTime archive.Second, err error) {
@@ -52,9 +60,7 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 			if last.WallTime.Sub(step.WallTime) > maxClockStep {
 				return nil, 0, fmt.Errorf("%w from %v to %v", errClockStepped, last.WallTime.UTC(), step.WallTime.UTC())
 			}
-			if earliest := last.WallTime.Add(convertVersions(step.Version-last.Version) / 2); step.WallTime.Before(earliest) {
-				step.WallTime = earliest
-			}
+			step.WallTime = AssignTime(last, step)
 			t.steps, last = append(t.steps, step), step
 		}
 		isCaughtUp := convertVersions(last.Version-previousVersion) < stepDelay
@@ -66,7 +72,9 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 			return nil, 0, ctx.Err()
 		}
 	}
-	count := slices.IndexFunc(t.steps, func(step kv.Step) bool { return archive.GetSecond(step.WallTime) == endTime })
+	// A round without steps may skip any time, as after a pause of the store.
+	endTime = min(endTime, max(state.Chain.LatestTime+archive.MaxRoundSeconds, archive.GetSecond(t.steps[0].WallTime)))
+	count := slices.IndexFunc(t.steps, func(step kv.Step) bool { return archive.GetSecond(step.WallTime) >= endTime })
 	steps, t.steps = t.steps[:count], slices.Clone(t.steps[count:])
 	return steps, endTime, nil
 }

@@ -1,88 +1,99 @@
 package restore
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
-
-// Window is a chain that can restore the times from EarliestTime to its LatestTime.
-type Window struct {
-	archive.Chain
-	EarliestTime archive.Second
-}
-
-func (w Window) String() string {
-	return fmt.Sprintf("%v to %v (source %s)", w.EarliestTime, w.LatestTime, w.Source)
-}
-
-// ListWindows returns what location can restore, oldest first. It needs no cluster.
-func ListWindows(ctx context.Context, location blob.Location) ([]Window, error) {
-	chains, err := archive.ListChains(ctx, location)
-	if err != nil {
-		return nil, err
-	}
-	var windows []Window
-	for _, chain := range chains {
-		snapshots, err := archive.ListSnapshots(ctx, location, chain.ID)
-		switch {
-		case err != nil:
-			return nil, err
-		case chain.FirstTime == 0:
-		case len(snapshots) == 0:
-			// It stays listed, so that restoring it reports the damage instead of choosing an older chain.
-			windows = append(windows, Window{chain, chain.FirstTime})
-		default:
-			earliest, err := archive.FindEarliestSnapshot(ctx, location, chain.ID, snapshots)
-			if err != nil {
-				return nil, err
-			}
-			windows = append(windows, Window{chain, earliest.Time})
-		}
-	}
-	return windows, nil
-}
 
 // Selection says which state to restore.
 type Selection struct {
 	// Time is 0 for the latest.
 	Time archive.Second
-	// Source may be empty unless several clusters have a backup of that time in the location.
+	// Source may be empty unless several clusters have a backup in the location.
 	Source string
 }
 
-// ChoosePoint returns the state that selection names among windows.
-func ChoosePoint(windows []Window, selection Selection) (archive.Point, error) {
-	var candidates []Window
-	var descriptions []string
-	for _, window := range windows {
-		descriptions = append(descriptions, window.String())
-		hasTime := selection.Time == 0 || (window.EarliestTime <= selection.Time && selection.Time <= window.LatestTime)
-		if hasTime && (selection.Source == "" || selection.Source == window.Source) {
-			candidates = append(candidates, window)
+// unknownSource stands for the source of a chain of release 0.2.0 that has lost its checkpoint.
+const unknownSource = "unknown"
+
+func getSource(chain archive.Chain) string { return cmp.Or(chain.Source, unknownSource) }
+
+var (
+	// ErrNoChain means that a location has no trace of a continuous backup.
+	ErrNoChain         = errors.New("the location holds no backup of a cluster")
+	errAmbiguousSource = errors.New("several clusters have backups in the location; choose one with --source")
+)
+
+// choice is the state that a Selection names. Its files have not been checked.
+type choice struct {
+	chain archive.FoundChain
+	time  archive.Second
+	// warnings says how time may differ from what the operator expects.
+	warnings []string
+}
+
+// chooseState never substitutes another cluster, or an earlier time for a latest one that has been lost.
+func chooseState(chains []archive.FoundChain, selection Selection) (choice, error) {
+	if len(chains) == 0 {
+		return choice{}, ErrNoChain
+	}
+	if selection.Source == "" && countOwners(chains) > 1 {
+		return choice{}, errAmbiguousSource
+	}
+	var candidates []archive.FoundChain
+	for _, chain := range chains {
+		hasTime := selection.Time == 0 || (chain.FirstTime <= selection.Time && selection.Time <= chain.LatestTime)
+		if chain.FirstTime != 0 && hasTime && (selection.Source == "" || selection.Source == getSource(chain.Chain)) {
+			candidates = append(candidates, chain)
 		}
 	}
-	available := strings.Join(descriptions, ", ")
-	switch {
-	case len(windows) == 0:
-		return archive.Point{}, errors.New("the location holds no backup with a complete snapshot")
-	case len(candidates) == 0:
-		return archive.Point{}, fmt.Errorf("no backup has the requested time and source; the location restores %s", available)
-	case slices.ContainsFunc(candidates, func(window Window) bool { return window.Source != candidates[0].Source }):
-		return archive.Point{}, fmt.Errorf("several clusters have backups in the location; choose one with --source: %s", available)
+	if len(candidates) == 0 {
+		return choice{}, errors.New("the location holds no backup with a complete snapshot for the requested time and source")
 	}
 	newest := candidates[len(candidates)-1]
-	if selection.Time == 0 {
-		selection.Time = newest.LatestTime
+	// One owner has several sources after it has lost commits. Their histories differ.
+	hasOtherHistory := slices.ContainsFunc(candidates, func(chain archive.FoundChain) bool { return chain.Source != "" && chain.Source != newest.Source })
+	if selection.Source == "" && (hasOtherHistory || (newest.Source == "" && len(chains) > 1)) {
+		return choice{}, errAmbiguousSource
 	}
-	return archive.Point{Chain: newest.Chain, Time: selection.Time}, nil
+	if selection.Time != 0 {
+		return choice{chain: newest, time: selection.Time}, nil
+	}
+	return chooseLatestTime(chains, newest)
+}
+
+func countOwners(chains []archive.FoundChain) int {
+	ownerIDs := map[string]bool{}
+	for _, chain := range chains {
+		if chain.Source != "" {
+			ownerIDs[archive.GetOwnerID(chain.Source)] = true
+		}
+	}
+	return len(ownerIDs)
+}
+
+// chooseLatestTime accounts for the chains after newest, none of which has a snapshot of its source.
+func chooseLatestTime(chains []archive.FoundChain, newest archive.FoundChain) (choice, error) {
+	chosen := choice{chain: newest, time: newest.LatestTime}
+	if newest.CheckpointDamage != nil {
+		chosen.warnings = []string{fmt.Sprintf("%v; the log ends at %v, but may have been longer", newest.CheckpointDamage, newest.LatestTime)}
+	}
+	for _, later := range chains {
+		switch {
+		case later.ID <= newest.ID || (later.Source != "" && archive.GetOwnerID(later.Source) != archive.GetOwnerID(newest.Source)):
+		case later.CheckpointDamage != nil:
+			return chosen, fmt.Errorf("the latest time is unknown, so choose one with --time: %w", later.CheckpointDamage)
+		case later.FirstTime == 0 && later.LatestTime > newest.LatestTime:
+			chosen.warnings = append(chosen.warnings, fmt.Sprintf("the cluster ran until %v, but its backup has a gap from %v on", later.LatestTime, newest.LatestTime))
+		}
+	}
+	return chosen, nil
 }
 
 // versionMargin covers the difference between this machine's clock and that of the source.

@@ -10,12 +10,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -88,39 +87,6 @@ func ReadProgress(ctx context.Context, store kv.Store) (progress *Progress, err 
 	return progress, err
 }
 
-// Config describes one process's part in a restore or a verification.
-type Config struct {
-	Location blob.Location
-	// Scratch holds temporary files.
-	Scratch blob.Location
-	// Concurrency is the number of parts that the process reads at one time.
-	Concurrency int
-	Logger      *slog.Logger
-}
-
-// Plan is the files of one state, and a division of their keys.
-type Plan struct {
-	Point      archive.Point
-	config     Config
-	view       *archive.View
-	boundaries [][]byte
-}
-
-// NewPlan finds the files of point. It fails if a log file is missing.
-func NewPlan(ctx context.Context, config Config, point archive.Point) (*Plan, error) {
-	view, err := archive.OpenView(ctx, config.Location, point)
-	if err != nil {
-		return nil, err
-	}
-	view.Scratch = config.Scratch
-	sample, err := view.ReadSample(ctx, kv.Range{End: kv.MaxKey})
-	return &Plan{point, config, view, sample.ListBoundaries(int(min(1+sample.ByteCount/bytesPerPart, maxPartCount)))}, err
-}
-
-func (p *Plan) divideRange(keyRange kv.Range) []kv.Range {
-	return jobs.DivideRange(keyRange, p.boundaries, maxPartCount)
-}
-
 // Restore works until the restore of p into cluster is complete, or fails for good.
 // It calls report with the progress of all processes, several times a second.
 func (p *Plan) Restore(ctx context.Context, cluster Cluster, report func(*Progress)) (*Progress, error) {
@@ -140,6 +106,11 @@ func (p *Plan) Restore(ctx context.Context, cluster Cluster, report func(*Progre
 			}
 			return err
 		},
+		// Saving the state resets the limits, so that the next process resumes the part.
+		Fail: func(ctx context.Context, claim *jobs.Claim[part], cause error) error {
+			defer stop(cause)
+			return claim.Save(ctx, claim.State, nil)
+		},
 	})
 	running.Go(func() { pool.Run(ctx) })
 	for wait.Sleep(ctx, pollInterval) {
@@ -147,8 +118,16 @@ func (p *Plan) Restore(ctx context.Context, cluster Cluster, report func(*Progre
 		if err != nil {
 			continue
 		}
-		if report(progress); progress.IsComplete {
+		report(progress)
+		if progress.IsComplete {
 			return progress, nil
+		}
+		if progress.JobCount > 0 {
+			continue
+		}
+		// After ErrLeaseLost, another process has completed the restore.
+		if err := p.completeRestore(ctx, cluster); err != nil && !errors.Is(err, jobs.ErrLeaseLost) && !jobs.IsStoreFailure(err) {
+			return nil, err
 		}
 	}
 	return nil, context.Cause(ctx)
@@ -160,7 +139,7 @@ func (p *Plan) startRestore(ctx context.Context, cluster Cluster) error {
 	if err != nil {
 		return err
 	}
-	if firstVersion <= p.view.Version {
+	if firstVersion <= p.view.GetVersion() {
 		return errors.New("the cluster is already initialized; a restore needs store nodes with empty data directories, on which `lamina init` has not run")
 	}
 	tokenKeys := keys.TokenRange()
@@ -199,18 +178,20 @@ func (p *Plan) restorePart(ctx context.Context, store kv.Store, claim *jobs.Clai
 	if err != nil {
 		return err
 	}
-	writer := jobs.NewBulkWriter(ctx, store, checkIncomplete)
-	defer func() { _ = writer.Flush() }() // It only waits for the commits that an error has left running.
-	state, sourceTime, tokenKeys := claim.State, time.Duration(p.view.Version)*time.Microsecond, keys.TokenRange()
+	writer := bulk.NewWriter(ctx, store, checkPartsUnfinished)
+	defer writer.Close()
+	state, sourceTime, tokenKeys := claim.State, time.Duration(p.view.GetVersion())*time.Microsecond, keys.TokenRange()
 	err = p.view.Scan(ctx, state.Remaining, func(key, value []byte) error {
-		targetKey := key
+		targetKey, addRow := key, writer.AddRow
 		if tokenKeys.Contains(key) {
-			if targetKey = token.MoveKey(key, sourceTime, progress.TokenTime); targetKey == nil {
+			addRow = writer.AddUnsortedRow // Several buckets become one.
+			targetKey = token.MoveKey(key, sourceTime, progress.TokenTime)
+			if targetKey == nil {
 				return nil
 			}
 		}
 		state.RowCount, state.ByteCount = state.RowCount+1, state.ByteCount+int64(len(key)+len(value))
-		if err := writer.Write(kv.Set(targetKey, value)); err != nil || state.ByteCount-claim.State.ByteCount < archive.MaxFileBytes {
+		if err := addRow(targetKey, value); err != nil || state.ByteCount-claim.State.ByteCount < archive.MaxFileBytes {
 			return err
 		}
 		if err := writer.Flush(); err != nil {
@@ -228,8 +209,8 @@ func (p *Plan) restorePart(ctx context.Context, store kv.Store, claim *jobs.Clai
 	return claim.Finish(ctx, func(transaction *kv.Transaction) error { return countFinishedPart(ctx, transaction, state) })
 }
 
-// checkIncomplete is the fence of every write, so that a process that was paused cannot change a cluster in use.
-func checkIncomplete(ctx context.Context, transaction *kv.Transaction) error {
+// checkPartsUnfinished is the fence of a part's writes, so that a process that was paused cannot change a cluster in use.
+func checkPartsUnfinished(ctx context.Context, transaction *kv.Transaction) error {
 	values, err := transaction.Get(ctx, keys.RestoreCompletion())
 	if err == nil && values[0] != nil {
 		return jobs.ErrLeaseLost
@@ -237,7 +218,8 @@ func checkIncomplete(ctx context.Context, transaction *kv.Transaction) error {
 	return err
 }
 
-// countFinishedPart starts the token parts after the last other one, and completes the restore after those.
+// countFinishedPart starts the token parts after the last other one. After those it closes
+// the fence, so that no part can undo the changes of completeRestore.
 func countFinishedPart(ctx context.Context, transaction *kv.Transaction, finished part) error {
 	progress, err := catalog.ReadValue[Progress](ctx, transaction, keys.RestoreProgress())
 	if err != nil {
@@ -249,7 +231,7 @@ func countFinishedPart(ctx context.Context, transaction *kv.Transaction, finishe
 		progress.TokenParts, progress.TokenTime, progress.TokenDeadline = nil, transaction.At.StoreTime, transaction.At.WallTime.Add(token.BucketSpan).UTC()
 		return queueParts(transaction, progress, tokenParts)
 	}
-	if progress.IsComplete = progress.JobCount == 0; progress.IsComplete {
+	if progress.JobCount == 0 {
 		transaction.Write(kv.Set(keys.RestoreCompletion(), []byte{}))
 	}
 	return catalog.WriteValue(transaction, keys.RestoreProgress(), progress)

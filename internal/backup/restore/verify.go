@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -44,7 +45,8 @@ type tally struct {
 func newTally() tally { return tally{map[uint32]digest{}, map[uint32]digest{}} }
 
 // Verify reads every row that a restore of p would write, through the same code. It
-// decodes each item with its chunks, and compares each index with its table.
+// decodes each item with its chunks, and compares each index with its table. Unlike a
+// restore, it fails without the checkpoint, which alone shows that the log has not lost its end.
 func (p *Plan) Verify(ctx context.Context) ([]TableReport, error) {
 	var tables []*catalog.Table
 	tablesByID := map[uint32]*catalog.Table{}
@@ -62,14 +64,13 @@ func (p *Plan) Verify(ctx context.Context) ([]TableReport, error) {
 	if err != nil {
 		return nil, err
 	}
+	decoder := backup.ItemDecoder{TablesByID: tablesByID, ChunkLocation: p.config.Scratch, ChunkFiles: chunkFiles}
 	var mu sync.Mutex
 	total, chunkKeys := newTally(), keys.ChunkRange()
 	parts := append(p.divideRange(kv.Range{End: chunkKeys.Begin}), p.divideRange(kv.Range{Begin: chunkKeys.End, End: kv.MaxKey})...)
 	err = p.forEachPart(ctx, parts, func(ctx context.Context, index int) error {
-		counted, chunks := newTally(), archive.NewLookup(p.config.Scratch, chunkFiles)
-		err := p.view.Scan(ctx, parts[index], func(key, value []byte) error {
-			return counted.addRow(ctx, backup.ItemDecoder{Table: tablesByID[keys.GetItemTableID(key)], Chunks: chunks}, key, value)
-		})
+		counted := newTally()
+		err := decoder.ScanRows(ctx, p.view, parts[index], counted.addRow)
 		mu.Lock()
 		defer mu.Unlock()
 		total.addTally(counted)
@@ -78,7 +79,8 @@ func (p *Plan) Verify(ctx context.Context) ([]TableReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return total.compareIndexes(tables)
+	reports, err := total.compareIndexes(tables)
+	return reports, errors.Join(err, p.chosen.chain.CheckpointDamage)
 }
 
 func (p *Plan) forEachPart(ctx context.Context, parts []kv.Range, process func(ctx context.Context, index int) error) error {
@@ -102,7 +104,8 @@ func (p *Plan) copyChunks(ctx context.Context) ([]archive.File, error) {
 			return err
 		}
 		err := p.view.Scan(ctx, parts[index], func(key, value []byte) error {
-			if writer.AddRow(key, value); writer.IsFull() {
+			writer.AddRow(key, value)
+			if writer.IsFull() {
 				return flush()
 			}
 			return nil
@@ -115,22 +118,17 @@ func (p *Plan) copyChunks(ctx context.Context) ([]archive.File, error) {
 	return slices.Concat(filesByPart...), err
 }
 
-// addRow counts a row. decoder has no table unless the row is an item to check.
-func (t tally) addRow(ctx context.Context, decoder backup.ItemDecoder, key, value []byte) error {
-	if indexID := keys.GetEntryIndexID(key); indexID != 0 {
-		t.stored[indexID] = t.stored[indexID].add(digestKey(key))
+func (t tally) addRow(row *backup.Row) error {
+	if indexID := keys.GetEntryIndexID(row.Key); indexID != 0 {
+		t.stored[indexID] = t.stored[indexID].add(digestKey(row.Key))
 	}
-	table := decoder.Table
+	table := row.Table
 	if table == nil {
 		return nil
 	}
-	stored, err := decoder.DecodeRecord(ctx, key, value)
-	if err != nil {
-		return err
-	}
 	t.stored[table.ID] = t.stored[table.ID].add(digest{count: 1})
 	for _, tableIndex := range table.Indexes {
-		if entry, hasEntry := index.BuildEntry(table, tableIndex, &stored, record.DefaultChunkSize); hasEntry {
+		if entry, hasEntry := index.BuildEntry(table, tableIndex, &row.Record, record.DefaultChunkSize); hasEntry {
 			t.expected[tableIndex.ID] = t.expected[tableIndex.ID].add(digestKey(entry.Key))
 		}
 	}
@@ -168,12 +166,11 @@ func VerifyTableBackup(ctx context.Context, location blob.Location, id string) (
 	if err != nil {
 		return manifest, err
 	}
-	view, decoder := archive.View{Location: location, Base: manifest.Files}, backup.ItemDecoder{Table: manifest.Table, Chunks: archive.NewLookup(location, manifest.Files)}
+	decoder := backup.ItemDecoder{TablesByID: map[uint32]*catalog.Table{manifest.Table.ID: manifest.Table}, ChunkLocation: location, ChunkFiles: manifest.Files}
 	var itemCount int64
-	err = view.Scan(ctx, kv.PrefixRange(keys.ItemPrefix(manifest.Table.ID)), func(key, head []byte) error {
+	err = decoder.ScanRows(ctx, archive.NewFileView(location, manifest.Files), kv.PrefixRange(keys.ItemPrefix(manifest.Table.ID)), func(*backup.Row) error {
 		itemCount++
-		_, err := decoder.DecodeRecord(ctx, key, head)
-		return err
+		return nil
 	})
 	if err == nil && itemCount != manifest.ItemCount {
 		err = fmt.Errorf("%w: backup %s has %d items, but its manifest lists %d", archive.ErrDamaged, id, itemCount, manifest.ItemCount)

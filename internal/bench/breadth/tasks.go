@@ -42,7 +42,8 @@ func (t *table) readStream(ctx context.Context, caller *wire.Caller) (transfer, 
 
 // readRecords reads the whole stream, one shard after another.
 func (t *table) readRecords(ctx context.Context, caller *wire.Caller, expectedCount int) (moved transfer, err error) {
-	if t.shards, err = t.client.ListShards(ctx, t.description.LatestStreamArn, ""); err != nil {
+	t.shards, err = t.client.ListShards(ctx, t.description.LatestStreamArn, "")
+	if err != nil {
 		return moved, err
 	}
 	for _, shard := range t.shards {

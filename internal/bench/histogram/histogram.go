@@ -59,7 +59,8 @@ func (h *Histogram) Count() int64 {
 func (h *Histogram) QuantileMilliseconds(fraction float64) float64 {
 	remaining := int64(math.Ceil(fraction * float64(h.Count())))
 	for index, count := range h.Buckets[:bucketCount-1] {
-		if remaining -= int64(count); remaining <= 0 {
+		remaining -= int64(count)
+		if remaining <= 0 {
 			shift := max(index/subBucketCount-1, 0)
 			upperBound := int64(index-shift*subBucketCount+1)<<shift - 1
 			return float64(min(upperBound, h.MaxMicroseconds)) / 1000

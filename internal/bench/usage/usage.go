@@ -117,7 +117,8 @@ func (m *Monitor) Sample() Interval {
 	for index := range m.servers {
 		server := &m.servers[index]
 		stat, err := readProcessStat(server.PID)
-		if server.exited = server.exited || err != nil || stat.State == "Z"; server.exited {
+		server.exited = server.exited || err != nil || stat.State == "Z"
+		if server.exited {
 			continue
 		}
 		roles := strings.Join(server.Roles, "+")

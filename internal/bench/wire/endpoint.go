@@ -2,9 +2,12 @@ package wire
 
 import (
 	"bufio"
+	"container/list"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +23,8 @@ const (
 	// An older idle connection is used or closed before the server can close it.
 	maxConnectionIdleTime = 20 * time.Second
 	dialConcurrency       = 8
+	// maxDemandDials bounds the concurrent dials for waiting calls, so that a stall does not fill the generator with handshakes.
+	maxDemandDials = 16
 )
 
 // Endpoint is one API node.
@@ -32,13 +37,17 @@ type Endpoint struct {
 
 	mutex sync.Mutex
 	idle  []*connection // most recently used last
+	// waiters holds a chan dialResult for each call that needs a connection, so it is empty unless idle is.
+	waiters   list.List
+	dialCount int
 }
 
 type connection struct {
 	net.Conn
-	endpoint *Endpoint
-	reader   *bufio.Reader
-	lastUsed time.Time
+	endpoint    *Endpoint
+	reader      *bufio.Reader
+	lastUsed    time.Time
+	hasAnswered bool
 }
 
 func (e *Endpoint) runHealthChecks(ctx context.Context) {
@@ -82,23 +91,26 @@ func (e *Endpoint) getHealthStatus(conn *connection) (int, error) {
 // roundTrip sends one HTTP message on conn, or on a new connection if it is nil, and returns
 // the connection if it is still open. After an error, sent says whether the server may have received the message.
 func (e *Endpoint) roundTrip(conn *connection, message []byte, response *fasthttp.Response, now time.Time, timeout time.Duration) (open *connection, sent bool, err error) {
+	wasWorking := conn != nil && conn.hasAnswered
 	e.inFlight.Add(1)
 	defer func() {
 		e.inFlight.Add(-1)
 		if err != nil {
 			e.unhealthy.Store(true)
 		}
-		// A timeout says nothing about the other connections, and reopening them would add to an overload.
-		if err != nil && time.Since(now) < timeout {
+		// A timeout or a shed new connection says nothing about the others, and reopening them would add to an overload.
+		if err != nil && wasWorking && time.Since(now) < timeout {
 			e.closeIdleConnections()
 		}
 	}()
 	if conn == nil {
-		if conn, err = e.dialConnection(timeout); err != nil {
+		conn, err = e.dialConnection(timeout)
+		if err != nil {
 			return nil, false, err
 		}
 	}
-	if err = conn.SetDeadline(now.Add(timeout)); err == nil {
+	err = conn.SetDeadline(now.Add(timeout))
+	if err == nil {
 		_, err = conn.Write(message)
 	}
 	if err == nil {
@@ -114,7 +126,7 @@ func (e *Endpoint) roundTrip(conn *connection, message []byte, response *fasthtt
 		conn.Close()
 		return nil, true, err
 	}
-	conn.lastUsed = now
+	conn.lastUsed, conn.hasAnswered = now, true
 	return conn, true, nil
 }
 
@@ -128,22 +140,76 @@ func (e *Endpoint) dialConnection(timeout time.Duration) (*connection, error) {
 	if e.options.TLS != nil {
 		config := e.options.TLS.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(e.address)
-		conn = tls.Client(conn, config)
+		encrypted := tls.Client(conn, config)
+		if err := encrypted.HandshakeContext(ctx); err != nil {
+			conn.Close()
+			return nil, err
+		}
+		conn = encrypted
 	}
-	return &connection{Conn: conn, endpoint: e, reader: bufio.NewReader(conn)}, nil
+	return &connection{Conn: conn, endpoint: e, reader: bufio.NewReader(conn), lastUsed: time.Now()}, nil
 }
 
-// takeIdleConnection returns the most recently used connection, so that few are active, or nil.
-func (e *Endpoint) takeIdleConnection() *connection {
+// acquireConnection returns the most recently used idle connection, so that few are active. If
+// there is none, it takes the next one that is released or opened, as the pools of the SDKs do.
+func (e *Endpoint) acquireConnection(timeout time.Duration) (conn *connection, hasWaited bool, err error) {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	last := len(e.idle) - 1
-	if last < 0 {
-		return nil
+	if last := len(e.idle) - 1; last >= 0 {
+		conn, e.idle = e.idle[last], e.idle[:last]
+		e.mutex.Unlock()
+		return conn, false, nil
 	}
-	conn := e.idle[last]
-	e.idle = e.idle[:last]
-	return conn
+	result := make(chan dialResult, 1)
+	waiter := e.waiters.PushBack(result)
+	if e.dialCount < maxDemandDials {
+		e.dialCount++
+		go e.dialForWaiters(timeout)
+	}
+	e.mutex.Unlock()
+
+	e.inFlight.Add(1)
+	defer e.inFlight.Add(-1)
+	defer time.AfterFunc(timeout, func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.waiters.Remove(waiter)
+		select {
+		case result <- dialResult{err: fmt.Errorf("no connection to %s within %v: %w", e.address, timeout, os.ErrDeadlineExceeded)}:
+		default: // It has just got one.
+		}
+	}).Stop()
+	acquired := <-result
+	if acquired.err != nil {
+		e.unhealthy.Store(true)
+	}
+	return acquired.conn, true, acquired.err
+}
+
+type dialResult struct {
+	conn *connection
+	err  error
+}
+
+// dialForWaiters opens connections while there are more waiters than other dialers. A failure goes to the oldest waiter.
+func (e *Endpoint) dialForWaiters(timeout time.Duration) {
+	for isNeeded := true; isNeeded; {
+		conn, err := e.dialConnection(timeout)
+		e.mutex.Lock()
+		e.deliverLocked(dialResult{conn, err})
+		isNeeded = e.waiters.Len() >= e.dialCount
+		if !isNeeded {
+			e.dialCount--
+		}
+		e.mutex.Unlock()
+	}
+}
+
+func (e *Endpoint) deliverLocked(result dialResult) {
+	if oldest := e.waiters.Front(); oldest != nil {
+		e.waiters.Remove(oldest).(chan dialResult) <- result
+	} else if result.err == nil {
+		e.idle = append(e.idle, result.conn)
+	}
 }
 
 // takeExpiredConnection returns a connection that has been idle for maxConnectionIdleTime, or nil.
@@ -165,7 +231,7 @@ func (c *connection) release() {
 	}
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
-	c.endpoint.idle = append(c.endpoint.idle, c)
+	c.endpoint.deliverLocked(dialResult{conn: c})
 }
 
 func (e *Endpoint) closeIdleConnections() {

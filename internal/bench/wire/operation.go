@@ -22,6 +22,7 @@ const (
 	DescribeLimits     = tablePrefix + "DescribeLimits"
 	DescribeTable      = tablePrefix + "DescribeTable"
 	DescribeTimeToLive = tablePrefix + "DescribeTimeToLive"
+	ExecuteTransaction = tablePrefix + "ExecuteTransaction"
 	GetItem            = tablePrefix + "GetItem"
 	ListTables         = tablePrefix + "ListTables"
 	ListTagsOfResource = tablePrefix + "ListTagsOfResource"
@@ -51,7 +52,7 @@ func (o Operation) String() string {
 // IsWrite reports whether the operation changes stored state.
 func (o Operation) IsWrite() bool {
 	switch o {
-	case BatchWriteItem, CreateTable, DeleteItem, DeleteTable, PutItem, TagResource,
+	case BatchWriteItem, CreateTable, DeleteItem, DeleteTable, ExecuteTransaction, PutItem, TagResource,
 		TransactWriteItems, UntagResource, UpdateItem, UpdateTable, UpdateTimeToLive:
 		return true
 	}

@@ -29,7 +29,8 @@ func (c *Client) ListShards(ctx context.Context, streamARN, exclusiveStartID str
 			return nil, err
 		}
 		shards = append(shards, output.StreamDescription.Shards...)
-		if exclusiveStartID = output.StreamDescription.LastEvaluatedShardID; exclusiveStartID == "" {
+		exclusiveStartID = output.StreamDescription.LastEvaluatedShardID
+		if exclusiveStartID == "" {
 			return shards, nil
 		}
 	}
@@ -39,6 +40,14 @@ func (c *Client) ListShards(ctx context.Context, streamARN, exclusiveStartID str
 func (c *Client) GetShardIterator(ctx context.Context, streamARN, shardID, iteratorType string) (string, error) {
 	var output struct{ ShardIterator string }
 	err := c.CallJSON(ctx, GetShardIterator, Object{"StreamArn": streamARN, "ShardId": shardID, "ShardIteratorType": iteratorType}, &output)
+	return output.ShardIterator, err
+}
+
+// GetShardIteratorAt returns an iterator of type AT_SEQUENCE_NUMBER.
+func (c *Client) GetShardIteratorAt(ctx context.Context, streamARN, shardID, sequenceNumber string) (string, error) {
+	var output struct{ ShardIterator string }
+	input := Object{"StreamArn": streamARN, "ShardId": shardID, "ShardIteratorType": "AT_SEQUENCE_NUMBER", "SequenceNumber": sequenceNumber}
+	err := c.CallJSON(ctx, GetShardIterator, input, &output)
 	return output.ShardIterator, err
 }
 

@@ -19,6 +19,7 @@ type tag struct{ Key, Value string }
 // TableDescription is the part of a DescribeTable response that the benchmarks use.
 type TableDescription struct {
 	TableArn               string
+	TableID                string
 	TableStatus            string
 	LatestStreamArn        string
 	StreamSpecification    struct{ StreamEnabled bool }

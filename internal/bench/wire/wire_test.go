@@ -160,7 +160,8 @@ func TestDecoderReportsTruncatedDocument(t *testing.T) {
 	document := []byte(`{"Items":[{"a":{"S":"x\"y"}}],"Count":1}`)
 	for length := range document {
 		decoder := NewDecoder(document[:length])
-		if decoder.SkipValue(); decoder.Err() == nil {
+		decoder.SkipValue()
+		if decoder.Err() == nil {
 			t.Errorf("no error for %q", document[:length])
 		}
 	}

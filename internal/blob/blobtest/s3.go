@@ -24,6 +24,16 @@ const (
 	identities     = `{"identities":[{"name":"test","credentials":[{"accessKey":"test","secretKey":"test"}],"actions":["Admin"]}]}`
 )
 
+// SetEnvironment gives S3 clients static credentials, and no other source of settings.
+func SetEnvironment(t *testing.T) {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": accessKey, "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "", "AWS_REGION": "us-east-1",
+		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
+}
+
 // StartS3 starts a server on loopback and returns the URL of an empty location in it.
 // It puts the credentials in the environment. It skips the test unless `weed` is on the PATH.
 func StartS3(t *testing.T) (locationURL string) {
@@ -32,12 +42,7 @@ func StartS3(t *testing.T) (locationURL string) {
 	if err != nil {
 		t.Skip("SeaweedFS's `weed` is not on the PATH")
 	}
-	for name, value := range map[string]string{
-		"AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": accessKey, "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "", "AWS_REGION": "us-east-1",
-		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
-	} {
-		t.Setenv(name, value)
-	}
+	SetEnvironment(t)
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "s3.json")
 	if err := os.WriteFile(configPath, []byte(identities), 0o600); err != nil {

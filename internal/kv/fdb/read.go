@@ -40,7 +40,8 @@ func (s *Store) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][
 			futures[i] = transaction.Snapshot().Get(s.encodeKey(key))
 		}
 		for i, future := range futures {
-			if values[i], err = future.Get(); err != nil {
+			values[i], err = future.Get()
+			if err != nil {
 				return err
 			}
 		}
@@ -68,7 +69,8 @@ func (s *Store) GetRanges(ctx context.Context, version kv.Version, reads []kv.Ra
 			if iterator == nil {
 				continue
 			}
-			if results[i], err = s.collectRows(iterator, reads[i]); err != nil {
+			results[i], err = s.collectRows(iterator, reads[i])
+			if err != nil {
 				return err
 			}
 		}

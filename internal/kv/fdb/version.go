@@ -40,14 +40,16 @@ func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 	}
 	current := s.state.Load()
 	if current == nil || !current.isValidAt(at) {
-		if current, err = s.loadState(ctx, at); err != nil {
+		current, err = s.loadState(ctx, at)
+		if err != nil {
 			return kv.ReadVersion{}, err
 		}
 	}
 	result := kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}
 	view := s.wallTime.Load()
 	if view == nil {
-		if view, err = s.loadWallTime(ctx, result); err != nil {
+		view, err = s.loadWallTime(ctx, result)
+		if err != nil {
 			return kv.ReadVersion{}, err
 		}
 	}

@@ -54,7 +54,8 @@ func TestWallTimeWithSkewedClocks(t *testing.T) {
 			stores := []kv.Store{openClient(newSkewedClock("first", 0))}
 			checkWallTime(t, 0, stores...)
 			for _, clock := range test.addedClocks {
-				if stores = append(stores, openClient(clock)); clock.MachineName == correct.MachineName {
+				stores = append(stores, openClient(clock))
+				if clock.MachineName == correct.MachineName {
 					checkWallTime(t, 0, stores...)
 				}
 			}

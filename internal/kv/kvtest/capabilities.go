@@ -14,7 +14,7 @@ func NewCapableModel() *Model {
 	m := NewModel()
 	m.capabilities = kv.Capabilities{
 		Adds: true, Reservations: true, ExactConflictKeys: true,
-		FreshReader: plainReader{m}, BulkReader: plainReader{m}, Splitter: plainReader{m},
+		FreshReader: plainReader{m}, BulkReader: plainReader{m}, Splitter: plainReader{m}, Ingester: modelIngester{},
 	}
 	return m
 }

@@ -113,6 +113,11 @@ func (s *snapshot) applyMutation(mutation kv.Mutation, stamp kv.Versionstamp) kv
 		for _, row := range s.scanRange(kv.RangeRead{Range: writeRange}).Rows {
 			s.rows.Delete(&row)
 		}
+	case kv.KindIngest:
+		writeRange = mutation.GetSpan()
+		for _, part := range ExpandIngestion(mutation) {
+			s.applyMutation(part, stamp)
+		}
 	case kv.KindSetVersionstampedKey:
 		row := copyRow(mutation)
 		copy(row.Key[mutation.StampOffset:], stamp[:])

@@ -98,18 +98,25 @@ func checkLargeReads(t, _ *tester) {
 		t.commitMutations(mutations...)
 	}
 	at := t.getReadVersion()
-	for i, value := range t.getValues(at, keys) {
-		if !areValuesEqual(value, rows[i].Value) {
-			t.Fatalf("key %s is %q, expected %q", keys[i], value, rows[i].Value)
+	for _, count := range []int{len(keys), 1} { // the version stays valid after a large read
+		for i, value := range t.getValues(at, keys[:count]) {
+			if !areValuesEqual(value, rows[i].Value) {
+				t.Fatalf("key %s is %q, expected %q", keys[i], value, rows[i].Value)
+			}
 		}
+	}
+	requireResult := func(read kv.RangeRead, expected kv.RangeResult) {
+		at := t.getReadVersion()
+		t.requireRangeResult(read, t.getRanges(at, read)[0], expected)
+		t.getValues(at, keys[:1])
 	}
 	for _, reverse := range []bool{false, true} {
 		read := kv.RangeRead{Range: newRange("0", "1"), Reverse: reverse}
-		t.requireRangeResult(read, t.getRanges(at, read)[0], kv.RangeResult{Rows: rows})
+		requireResult(read, kv.RangeResult{Rows: rows})
 		read.RowLimit = 5000
-		t.requireRangeResult(read, t.getRanges(at, read)[0], kv.RangeResult{Rows: rows[:5000], More: true})
+		requireResult(read, kv.RangeResult{Rows: rows[:5000], More: true})
 		read.ByteLimit = 3000*rowSize + 1
-		t.requireRangeResult(read, t.getRanges(at, read)[0], kv.RangeResult{Rows: rows[:3001], More: true})
+		requireResult(read, kv.RangeResult{Rows: rows[:3001], More: true})
 		slices.Reverse(rows)
 	}
 }

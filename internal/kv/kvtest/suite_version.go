@@ -35,7 +35,8 @@ func (t *tester) requireCommitsVisible(getVersion func(context.Context) (kv.Read
 				if err != nil {
 					return err
 				}
-				if at, err = getVersion(t.ctx); err != nil {
+				at, err = getVersion(t.ctx)
+				if err != nil {
 					return err
 				}
 				values, err := t.store.Get(t.ctx, at.Version, [][]byte{key})

@@ -15,12 +15,22 @@ const (
 	maxPendingBulkBytes   = maxPendingCommitBytes / 2
 )
 
-func (c *Client) isAdmitted(request *kv.CommitRequest, size int64) bool {
-	var admission wire.Admission
+// Callers are expected to send only GetAdmittedShare of their work, which wastes no reads. Small
+// commits are refused only above maxCallerShedPercent, when that has not been enough.
+const maxCallerShedPercent = 80
+
+func (c *Client) getAdmission() wire.Admission {
 	if state := c.versions.newest.Load(); state != nil {
-		admission = state.Admission
+		return state.Admission
 	}
-	return rand.IntN(100) >= getShedPercent(admission, request, size, c.commits.pendingBytes.Load())
+	return wire.Admission{}
+}
+
+// GetAdmittedShare returns the part of its full load, from 0 to 1, that the store asks this client for.
+func (c *Client) GetAdmittedShare() float64 { return 1 - float64(c.getAdmission().ShedPercent)/100 }
+
+func (c *Client) isAdmitted(request *kv.CommitRequest, size int64) bool {
+	return rand.IntN(100) >= getShedPercent(c.getAdmission(), request, size, c.commits.pendingBytes.Load())
 }
 
 // getShedPercent returns the probability that request is refused. The costliest work goes
@@ -33,7 +43,7 @@ func getShedPercent(admission wire.Admission, request *kv.CommitRequest, size, p
 	case pendingBytes >= maxPendingCommitBytes:
 		return 100
 	case !isBulk && request.Priority != kv.PriorityBackground:
-		return int(admission.ShedPercent)
+		return max(0, int(admission.ShedPercent)-maxCallerShedPercent) * 100 / (100 - maxCallerShedPercent)
 	case admission != wire.Admission{} || pendingBytes >= maxPendingBulkBytes:
 		return 100
 	default:

@@ -107,7 +107,8 @@ func TestSnapshotRunsAgainAfterAMetadataChange(t *testing.T) {
 			f.writeThroughAdmin(true, kv.Set([]byte("schema"), nil))
 			var usedVersion kv.Version
 			err := kv.ReadSnapshot(ctx, f.client, func(snapshot *kv.Snapshot) (err error) {
-				if usedVersion = snapshot.At.MetadataVersion; readsKey {
+				usedVersion = snapshot.At.MetadataVersion
+				if readsKey {
 					_, err = snapshot.Get(ctx, [][]byte{[]byte("first")})
 				}
 				return err
@@ -141,7 +142,8 @@ func TestRepeatedReadEndsWithItsCall(t *testing.T) {
 		}
 		time.Sleep(30 * time.Second) // the messages in flight fail
 		expected := countMessages()
-		if time.Sleep(30 * time.Second); expected == 0 || countMessages() != expected {
+		time.Sleep(30 * time.Second)
+		if expected == 0 || countMessages() != expected {
 			t.Errorf("the message count rose from %d to %d with no call in progress", expected, countMessages())
 		}
 	})

@@ -20,7 +20,7 @@ const logAddress = "log:1"
 // fixture is one log node. Storage node 1 owns the keys below "m", and is
 // served by the same rpc.Server; node 2 owns the others.
 type fixture struct {
-	t      *testing.T
+	t      testing.TB
 	disk   *vfs.MemFS
 	log    *Log
 	server *rpc.Server
@@ -107,8 +107,9 @@ func (f *fixture) requireKeys(payload []byte, expected ...string) {
 func (f *fixture) requirePulledKeys(expected ...string) {
 	f.t.Helper()
 	request := wire.PullRequest{
-		IDs:   []wire.BatchID{{Sequence: 1}, {Sequence: 2}, {Sequence: 3}},
-		Spans: []kv.Range{{Begin: []byte("b"), End: []byte("m")}},
+		Holder: 1,
+		IDs:    []wire.BatchID{{Sequence: 1}, {Sequence: 2}, {Sequence: 3}},
+		Spans:  []kv.Range{{Begin: []byte("b"), End: []byte("m")}},
 	}
 	payload, err := f.client.Call(f.t.Context(), logAddress, wire.MethodPullSlices, request.Encode())
 	f.requireNoError(err)
@@ -163,6 +164,7 @@ func TestCorruptBatchIsNeverServed(t *testing.T) {
 	runWithLog(t, func(_ *testing.T, f *fixture) {
 		f.appendBatch(1, 10, setKey("b"))
 		f.appendBatch(2, 10, setKey("c"))
+		f.crashAndRestart() // the batches of an unsealed segment are served from memory
 		at, _ := f.log.segments.findBatch(wire.BatchID{Sequence: 1})
 		file, err := f.disk.OpenReadWrite(at.segment.path, vfs.WriteCategoryUnspecified)
 		f.requireNoError(err)
@@ -172,5 +174,15 @@ func TestCorruptBatchIsNeverServed(t *testing.T) {
 		f.requirePulledKeys("c")
 		f.crashAndRestart()
 		f.requirePulledKeys("c")
+	})
+}
+
+// An empty response would tell storage that the other node has lost the batch.
+func TestPullForAnotherNodeIsRefused(t *testing.T) {
+	runWithLog(t, func(t *testing.T, f *fixture) {
+		request := wire.PullRequest{Holder: 2, IDs: []wire.BatchID{{Sequence: 1}}}
+		if _, err := f.client.Call(t.Context(), logAddress, wire.MethodPullSlices, request.Encode()); err == nil {
+			t.Error("log node 1 has answered a request for node 2")
+		}
 	})
 }

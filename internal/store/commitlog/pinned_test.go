@@ -9,5 +9,5 @@ import (
 
 func TestSegmentMatchesPinnedEncoding(t *testing.T) {
 	const salt = 0x0102030405060708
-	pinned.Compare(t, "testdata/segment.txt", fmt.Sprintf("header: %x\nrecord: %x\n", appendSegmentHeader(nil, salt), appendRecord(nil, salt, []byte("batch"))))
+	pinned.Compare(t, "testdata/segment.txt", fmt.Sprintf("header: %x\nrecord: %x\n", appendSegmentHeader(nil, salt), append(appendRecordHeader(nil, salt, len("batch")), "batch"...)))
 }

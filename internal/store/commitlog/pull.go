@@ -3,6 +3,7 @@ package commitlog
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sort"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -34,14 +35,18 @@ func (l *Log) handlePull(_ context.Context, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if request.Holder != l.config.ID {
+		return nil, fmt.Errorf("the request is for log node %d, but node %d has its address", request.Holder, l.config.ID)
+	}
 	var response []byte
 	var slice wire.Slice
+	var reader batchReader
 	for _, id := range request.IDs {
 		at, isFound := l.segments.findBatch(id)
 		if !isFound {
 			continue
 		}
-		batch, err := at.readBatch(id)
+		batch, err := reader.readBatch(at, id)
 		if err != nil {
 			l.logError("reading a batch from the commit log failed", err)
 			continue
@@ -55,7 +60,8 @@ func (l *Log) handlePull(_ context.Context, payload []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if response = slice.Append(response); len(response) >= wire.MaxPullBytes {
+		response = slice.Append(response)
+		if len(response) >= wire.MaxPullBytes {
 			break
 		}
 	}

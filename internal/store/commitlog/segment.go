@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -36,6 +37,9 @@ type segment struct {
 	// maxExpiry bounds the version at which any batch in the file can be ordered.
 	maxExpiry kv.Version
 	batchIDs  []wire.BatchID
+	// unsealed holds the encoded batches by offset until the segment is sealed, and is nil afterwards.
+	// Pulls read them here, so no read fills the page cache with a part of the file that is being written.
+	unsealed map[int64][]byte
 }
 
 // location is the position of an encoded batch.
@@ -43,6 +47,8 @@ type location struct {
 	segment *segment
 	offset  int64
 	size    int
+	// encoded is the batch itself, if its segment is not sealed.
+	encoded []byte
 }
 
 func appendSegmentHeader(buffer []byte, salt uint64) []byte {
@@ -52,21 +58,20 @@ func appendSegmentHeader(buffer []byte, salt uint64) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer[start:]))
 }
 
-func appendRecord(buffer []byte, salt uint64, encodedBatch []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer, salt)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(encodedBatch)))
-	return append(buffer, encodedBatch...)
+func appendRecordHeader(buffer []byte, salt uint64, batchBytes int) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(buffer, salt), uint32(batchBytes))
 }
 
 // scanRecords calls visit for each intact batch, and returns the offset of the
 // first damage that an intact batch follows, or -1. Damage costs only the records
 // that it touches, because the next record is found by its salt, which no client
 // knows. An acknowledged batch has copies on other nodes.
-func (s *segment) scanRecords(visit func(*wire.Batch, location)) (damageOffset int, err error) {
-	content, err := io.ReadAll(s.file)
-	if err != nil {
+func (s *segment) scanRecords(buffer *bytes.Buffer, visit func(*wire.Batch, location)) (damageOffset int, err error) {
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(s.file); err != nil {
 		return -1, err
 	}
+	content := buffer.Bytes()
 	hasHeader, err := checkHeader(content)
 	if err != nil {
 		return -1, err
@@ -91,7 +96,7 @@ func (s *segment) scanRecords(visit func(*wire.Batch, location)) (damageOffset i
 		if offset != intactEnd && damageOffset < 0 {
 			damageOffset = intactEnd
 		}
-		visit(&batch, location{s, int64(offset + recordHeaderSize), size})
+		visit(&batch, location{segment: s, offset: int64(offset + recordHeaderSize), size: size})
 		offset += recordHeaderSize + size
 		intactEnd = offset
 	}
@@ -111,15 +116,27 @@ func decodeRecord(input []byte) (header wire.Batch, size int, isIntact bool) {
 	return header, size, err == nil
 }
 
+// batchReader reuses its memory, since a replay decodes many times the bytes that it sends.
+type batchReader struct{ encoded, mutations []byte }
+
 // readBatch fails if the record is corrupt or its segment was trimmed meanwhile.
-func (l location) readBatch(id wire.BatchID) (wire.Batch, error) {
-	encoded := make([]byte, l.size)
-	if _, err := l.segment.file.ReadAt(encoded, l.offset); err != nil {
+// The result is valid until the next call.
+func (r *batchReader) readBatch(at location, id wire.BatchID) (wire.Batch, error) {
+	if at.encoded == nil {
+		r.encoded = slices.Grow(r.encoded[:0], at.size)[:at.size]
+		if _, err := at.segment.file.ReadAt(r.encoded, at.offset); err != nil {
+			return wire.Batch{}, err
+		}
+		at.encoded = r.encoded
+	}
+	batch, compressedMutations, err := wire.DecodeBatchHeader(at.encoded)
+	if err != nil {
 		return wire.Batch{}, err
 	}
-	batch, err := wire.DecodeBatch(encoded)
-	if err == nil && batch.ID != id {
-		err = errors.New("the record holds another batch")
+	if batch.ID != id {
+		return wire.Batch{}, errors.New("the record holds another batch")
 	}
+	r.mutations, err = rpc.DecompressBlock(r.mutations, compressedMutations)
+	batch.Mutations = r.mutations
 	return batch, err
 }

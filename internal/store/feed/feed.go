@@ -106,7 +106,7 @@ func countCommits(batch *wire.OrderedBatch) (commitCount int) {
 // ReadChanges implements kv.ChangeFeed.
 func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit func(kv.Version, []kv.Mutation) error) error {
 	for after < until {
-		records, _, err := f.readOrder(ctx, after, until)
+		records, wallTimesMicros, err := f.readOrder(ctx, after, until)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,8 @@ func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit f
 			wait.Sleep(ctx, locator.RetryInterval)
 			continue
 		}
-		if err := f.visitRecords(ctx, records, visit); err != nil {
+		mode := choosePullMode(time.Since(time.UnixMicro(wallTimesMicros[0])))
+		if err := f.visitRecords(ctx, records, mode, visit); err != nil {
 			return err
 		}
 		after = records[len(records)-1].Version

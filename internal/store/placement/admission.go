@@ -14,11 +14,13 @@ import (
 const (
 	targetLag            = 250 * time.Millisecond
 	targetBacklogPercent = 70
-	targetLogQueueBytes  = 16 << 20
+	// A backlog below usualBacklogPercent is no pressure, since a healthy node has one for minutes.
+	usualBacklogPercent = 35
+	targetLogQueueBytes = 16 << 20
 )
 
 // All commits are refused once the voters retain maxRetainedBytes of order records
-// for an absent node, and handoff logs have had until maxTrimAge to release them.
+// for an absent node, and a rebuild has had until maxTrimAge to release them.
 const (
 	maxRetainedBytes = 2 << 30
 	maxTrimAge       = 10 * time.Minute
@@ -112,7 +114,7 @@ func (c *cluster) getReplicaSignal(node *nodeState) signal {
 	switch backlogPressure := float64(node.getStorage().BacklogPercent) / targetBacklogPercent; {
 	case c.isDiskFull(node):
 		return newDiskFullSignal(node)
-	case backlogPressure > lagPressure:
+	case backlogPressure > lagPressure && node.getStorage().BacklogPercent >= usualBacklogPercent:
 		return signal{backlogPressure, node, "is behind with flushes or compactions"}
 	default:
 		return signal{lagPressure, node, "is behind with applying commits"}
@@ -164,14 +166,14 @@ func (c *cluster) getLogSignal() signal {
 	return signals[min(max(c.Topology.GetMinBatchCopies(), len(signals)/2), len(signals))-1]
 }
 
-// getRetentionSignal protects the voters' memory when too few nodes are left to keep handoff logs.
+// getRetentionSignal protects the voters' memory while a range has too few current replicas for trimming.
 func (c *cluster) getRetentionSignal() signal {
 	if c.RetainedBytes < maxRetainedBytes || c.getAge(c.TrimVersion) < maxTrimAge {
 		return signal{}
 	}
 	for _, node := range c.nodes {
 		if len(node.memberOf) > 0 && c.getAge(c.getTrimLimit(node)) >= maxTrimAge {
-			return signal{math.Inf(1), node, "has been absent for too long, and too few nodes are left to keep its writes"}
+			return signal{math.Inf(1), node, "has been absent for too long, and one of its ranges has fewer than two current replicas"}
 		}
 	}
 	return signal{}

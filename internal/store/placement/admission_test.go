@@ -52,7 +52,8 @@ func TestAdmissionSignals(t *testing.T) {
 			t.Errorf("%s: %+v because %q", name, status.Admission, status.ThrottleReason)
 		}
 		m.editReportsOf(nil)
-		if m.runFor(3 * time.Second); m.admission.Admission != (wire.Admission{}) {
+		m.runFor(3 * time.Second)
+		if m.admission.Admission != (wire.Admission{}) {
 			t.Errorf("%s: %+v after recovery", name, m.admission.Admission)
 		}
 	}
@@ -69,19 +70,22 @@ func TestAdmissionKeepsStorageBusyAtThreeTimesCapacity(t *testing.T) {
 			queue = append(queue, 3*(1-float64(m.admission.ShedPercent)/100))
 			for capacity := 1.0; capacity > 0 && len(queue) > 0; {
 				work := min(capacity, queue[0])
-				if capacity, appliedWork, queue[0] = capacity-work, appliedWork+work, queue[0]-work; queue[0] == 0 {
+				capacity, appliedWork, queue[0] = capacity-work, appliedWork+work, queue[0]-work
+				if queue[0] == 0 {
 					queue = queue[1:]
 				}
 			}
 		}
 		lag := time.Duration(len(queue)) * planInterval / slotsPerRound
-		if m.editReport = reportLag(lag); round > 25 {
+		m.editReport = reportLag(lag)
+		if round > 25 {
 			maxLag = max(maxLag, lag)
 		}
 		m.runFor(planInterval)
 	}
 	utilization := appliedWork / (roundCount * slotsPerRound)
-	if t.Logf("utilization %.2f, largest lag after 5 s %v", utilization, maxLag); utilization < 0.9 || maxLag > 500*time.Millisecond {
+	t.Logf("utilization %.2f, largest lag after 5 s %v", utilization, maxLag)
+	if utilization < 0.9 || maxLag > 500*time.Millisecond {
 		t.Fail()
 	}
 }
@@ -91,7 +95,8 @@ func TestBriefOverloadShedsOnlyBulkCommits(t *testing.T) {
 	m.runFor(5 * time.Second)
 	for _, lag := range []time.Duration{300, 450, 400, 200} {
 		m.editReport = reportLag(lag * time.Millisecond)
-		if m.runFor(planInterval); m.admission.Admission != (wire.Admission{ShedsBackground: true}) {
+		m.runFor(planInterval)
+		if m.admission.Admission != (wire.Admission{ShedsBackground: true}) {
 			t.Fatalf("%+v at a lag of %d ms", m.admission.Admission, lag)
 		}
 	}
@@ -108,7 +113,8 @@ func TestReplayThatWaitsOrGainsShedsNothing(t *testing.T) {
 		if round > 10 {
 			appliedVersion += wire.VersionsIn(wire.FlushInterval / 10)
 		}
-		if m.runFor(planInterval); m.admission.ShedPercent > 0 {
+		m.runFor(planInterval)
+		if m.admission.ShedPercent > 0 {
 			t.Fatalf("round %d: %+v because %s", round, m.admission.Admission, m.admission.reason)
 		}
 	}

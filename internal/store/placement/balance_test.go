@@ -39,15 +39,18 @@ func TestRequestedSplitsAreScatteredQuickly(t *testing.T) {
 	m := newModel(t, 43)
 	m.splitEvenly(600)
 	m.runFor(2 * time.Second)
-	if m.expectSettled(); m.getMaxRatio(getReplicaCount) > 1.1 {
+	m.expectSettled()
+	if m.getMaxRatio(getReplicaCount) > 1.1 {
 		t.Errorf("a node has %.2f times the mean replica count", m.getMaxRatio(getReplicaCount))
 	}
 	epoch := m.Topology.Epoch
 	m.splitEvenly(600)
-	if m.policy.MergeDelay = time.Second; m.Topology.Epoch != epoch {
+	m.policy.MergeDelay = time.Second
+	if m.Topology.Epoch != epoch {
 		t.Error("repeating the request changed the topology")
 	}
-	if m.runFor(time.Minute); len(m.ranges) != 601 {
+	m.runFor(time.Minute)
+	if len(m.ranges) != 601 {
 		t.Errorf("%d ranges remain of 601 that never held data", len(m.ranges))
 	}
 }
@@ -80,7 +83,8 @@ func TestScatteringWaitsForBusyNodes(t *testing.T) {
 	}
 	m.splitEvenly(10 * maxLearnersPerNode)
 	m.runFor(30 * time.Second)
-	if m.expectSettled(); m.getMaxRatio(getReplicaCount) > 1.05 {
+	m.expectSettled()
+	if m.getMaxRatio(getReplicaCount) > 1.05 {
 		t.Errorf("a node has %.2f times the mean replica count", m.getMaxRatio(getReplicaCount))
 	}
 }
@@ -97,7 +101,8 @@ func TestRangesOfADroppedTableMergeEvenIfTheyWereSmall(t *testing.T) {
 	m.runFor(10 * time.Second)
 	m.editReportsOf(nil) // new replicas have not seen the clear
 	m.policy.MergeDelay = time.Minute
-	if m.runFor(2 * time.Minute); len(m.ranges) != 101 {
+	m.runFor(2 * time.Minute)
+	if len(m.ranges) != 101 {
 		t.Errorf("%d ranges remain, expected the 101 that were not cleared", len(m.ranges))
 	}
 }
@@ -120,7 +125,8 @@ func TestSmallGrowingDataCausesNoMovesUnderSteadyLoad(t *testing.T) {
 	}
 	runWithGrowth(10)
 	moveCount := m.moveCount
-	if runWithGrowth(120); m.moveCount > moveCount {
+	runWithGrowth(120)
+	if m.moveCount > moveCount {
 		t.Errorf("%d moves in 2 minutes, expected none", m.moveCount-moveCount)
 	}
 }
@@ -141,7 +147,8 @@ func TestAddedNodesReceiveTheirShare(t *testing.T) {
 		m.commitChanges(changes)
 	}
 	for range 300 {
-		if m.runFor(planInterval); m.getStatus().UnderReplicatedRangeCount > 0 || m.countConcentratedRanges() > 0 {
+		m.runFor(planInterval)
+		if m.getStatus().UnderReplicatedRangeCount > 0 || m.countConcentratedRanges() > 0 {
 			t.Fatal(m.getStatus().Problems)
 		}
 	}
@@ -154,11 +161,13 @@ func TestLargeRangesSplitAndEmptiedOnesMerge(t *testing.T) {
 	for cell := range m.cells {
 		m.cells[cell].Bytes = 200 << 10
 	}
-	if m.runFor(time.Minute); len(m.ranges) != 32 {
+	m.runFor(time.Minute)
+	if len(m.ranges) != 32 {
 		t.Fatalf("12.4 GiB are in %d ranges, expected 32", len(m.ranges))
 	}
 	clear(m.cells)
-	if m.runFor(2 * time.Minute); len(m.ranges) != 1 {
+	m.runFor(2 * time.Minute)
+	if len(m.ranges) != 1 {
 		t.Errorf("%d empty ranges remain", len(m.ranges))
 	}
 }

@@ -3,6 +3,8 @@ package placement
 import (
 	"testing"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // listTableKeys returns the split keys of one of 20 tables with 20 indexes and a high capacity.
@@ -39,7 +41,8 @@ func TestRangesInUseDoNotCountAgainstRequestedSplits(t *testing.T) {
 	for cell := range m.cells {
 		m.cells[cell].WriteKeys = 1
 	}
-	if m.runFor(10 * time.Second); m.getRequestedSplitBudget() < budget {
+	m.runFor(10 * time.Second)
+	if m.getRequestedSplitBudget() < budget {
 		t.Errorf("budget %d, expected %d", m.getRequestedSplitBudget(), budget)
 	}
 }
@@ -55,6 +58,38 @@ func TestRangeSizeGrowsWithTheData(t *testing.T) {
 		m.changeLeader()
 		if replicasPerNode := len(m.ranges) * 3 / 6; replicasPerNode < targetReplicasPerNode*3/4 || replicasPerNode > targetReplicasPerNode*3/2 {
 			t.Fatalf("%d TB: %d replicas per node", terabytes, replicasPerNode)
+		}
+	}
+}
+
+// A rebuild copies from the nodes that share ranges with the lost one, so the busiest of them sets its duration.
+func TestScatteredRangesOfANodeHaveManySources(t *testing.T) {
+	const replicasPerNode = 30
+	for _, nodeCount := range []int{60, 120} {
+		m := newModel(t, nodeCount)
+		m.editReport = func(report *wire.Report) { report.Storage.Load = nil } // balancing would hide the result
+		m.splitEvenly(replicasPerNode * nodeCount / 3)
+		m.runFor(5 * time.Second)
+		m.expectSettled()
+		largestShareSum := 0.0
+		for _, node := range m.nodes {
+			sharedCounts, maxSharedCount := map[wire.NodeID]int{}, 0
+			for _, r := range node.memberOf {
+				for _, id := range subtractIDs(r.Replicas, []wire.NodeID{node.ID}) {
+					sharedCounts[id]++
+					maxSharedCount = max(maxSharedCount, sharedCounts[id])
+				}
+			}
+			if len(sharedCounts) < 8 {
+				t.Fatalf("%d nodes: %s has %d sources, expected at least 8", nodeCount, node.Name, len(sharedCounts))
+			}
+			largestShareSum += float64(maxSharedCount) / float64(len(node.memberOf))
+		}
+		if meanShare := largestShareSum / float64(nodeCount); meanShare > 1.0/3 {
+			t.Errorf("%d nodes: one source has %.2f of a node's ranges on average, expected at most a third", nodeCount, meanShare)
+		}
+		if m.getMaxRatio(getReplicaCount) > 1.1 {
+			t.Errorf("%d nodes: a node has %.2f times the mean replica count", nodeCount, m.getMaxRatio(getReplicaCount))
 		}
 	}
 }

@@ -17,7 +17,7 @@ func NewGenesis(nodes []wire.Node, replicationFactor int) []wire.Change {
 	var candidates []wire.NodeID
 	rankInZone, countByZone := map[wire.NodeID]int{}, map[string]int{}
 	for i, node := range nodes {
-		node.ID = wire.NodeID(i + 1)
+		node.ID, node.ProcessID = wire.NodeID(i+1), 0 // no process has registered yet
 		changes = append(changes, wire.Change{PutNode: &node})
 		if node.HasRole(wire.RoleStorage) {
 			candidates, rankInZone[node.ID] = append(candidates, node.ID), countByZone[node.Zone]
@@ -29,33 +29,48 @@ func NewGenesis(nodes []wire.Node, replicationFactor int) []wire.Change {
 	return append(changes, wire.Change{Assign: &wire.KeyRange{Begin: []byte{}, Replicas: replicas}})
 }
 
-func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, error) {
+func (c *cluster) checkRegistration(node *wire.Node) error {
 	if node.Name == "" || node.Address == "" {
-		return 0, nil, errors.New("a node needs a name and an address")
+		return errors.New("a node needs a name and an address")
 	}
-	node.ID, node.IsDown, node.IsDraining, node.GrownEpoch = c.Topology.LastNodeID+1, false, false, 0
 	for _, other := range c.nodes {
 		hasName, hasAddress := other.Name == node.Name, other.Address == node.Address
-		if hasName != hasAddress && !other.IsDown {
-			return 0, nil, fmt.Errorf("node %q at %s conflicts with live node %q at %s; give each node its own name and address",
-				node.Name, node.Address, other.Name, other.Address)
+		if hasName && !hasAddress && !other.IsDown {
+			return fmt.Errorf("node %q at %s conflicts with the live node of that name at %s; give each node its own name", node.Name, node.Address, other.Address)
+		}
+		if (hasName || hasAddress) && other.ProcessID != node.ProcessID && other.RegisteredEpoch > node.RegisteredEpoch {
+			return fmt.Errorf("node %q registered at epoch %d, after epoch %d of this request", other.Name, other.RegisteredEpoch, node.RegisteredEpoch)
 		}
 	}
-	knownEpoch := node.RegisteredEpoch
+	return nil
+}
+
+// planRegistration requires that node has answered at its address.
+func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, error) {
+	if err := c.checkRegistration(&node); err != nil {
+		return 0, nil, err
+	}
+	node.ID, node.IsDown, node.IsDraining, node.GrownEpoch = c.Topology.LastNodeID+1, false, false, 0
 	node.RegisteredEpoch = c.Topology.Epoch + 1
 	if known := c.Topology.FindNodeByName(node.Name); known != nil {
-		if known.ProcessID != node.ProcessID && known.RegisteredEpoch > knownEpoch {
-			return 0, nil, fmt.Errorf("node %q registered at epoch %d, after epoch %d of this request", node.Name, known.RegisteredEpoch, knownEpoch)
-		}
 		c.findNode(known.ID).hasCaughtUp = false
 		// Even an unchanged node is put again: its log may be empty, and that makes storage flush.
 		if known.HasRole(wire.RoleLog) {
-			c.findNode(known.ID).restartVersion = c.Version
+			node.BatchLossVersion = c.getBatchLossVersion(known, node.DirectoryID)
 		}
 		node.ID, node.IsDown, node.IsDraining = known.ID, known.IsDown, known.IsDraining
 	}
 	c.recordEvent("a node registered", node.Name)
 	return node.ID, []wire.Change{{PutNode: &node}}, nil
+}
+
+// getBatchLossVersion returns the BatchLossVersion of a log node that fails now, or starts on the directory with directoryID.
+func (c *cluster) getBatchLossVersion(node *wire.Node, directoryID uint64) kv.Version {
+	if node.DirectoryID != 0 && node.DirectoryID != directoryID {
+		// A batch in the former directory can be ordered until it expires.
+		return c.Version + wire.VersionsIn(kv.TransactionLifetime)
+	}
+	return max(node.BatchLossVersion, c.Version)
 }
 
 func (c *cluster) planDrain(name string) ([]wire.Change, error) {
@@ -95,10 +110,16 @@ func (p *planner) planNodes() {
 			p.recordEvent("a node is up", node.Name)
 		case !node.IsDown && p.now.Sub(state.contactTime) >= downTimeout:
 			p.recordEvent("a node is down", node.Name)
+			if node.HasRole(wire.RoleLog) {
+				node.BatchLossVersion = p.getBatchLossVersion(&node, node.DirectoryID)
+			}
 		default:
 			continue
 		}
-		node.IsDown = !node.IsDown
+		node.IsDown, node.DownVersion = !node.IsDown, 0
+		if node.IsDown {
+			node.DownVersion = p.Version
+		}
 		p.changes = append(p.changes, wire.Change{PutNode: &node})
 	}
 }

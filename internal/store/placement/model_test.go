@@ -31,8 +31,8 @@ type model struct {
 	silent                map[wire.NodeID]bool
 	editReport            func(*wire.Report)
 	roundCount, moveCount int
-	// missedBytesPerSecond is the rate at which each handoff log grows.
-	missedBytesPerSecond int64
+	// responses holds the answer to each node's last report.
+	responses map[wire.NodeID]wire.ReportResponse
 }
 
 func newTestNode(index int) wire.Node {
@@ -48,7 +48,8 @@ func newModel(t testing.TB, nodeCount int) *model {
 	m := &model{
 		cluster: newCluster(Policy{}), t: t, clock: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 1)),
 		cells: make([]wire.Load, cellCount), silent: map[wire.NodeID]bool{}, editReport: func(*wire.Report) {},
-		state: wire.SequencerState{ActiveVoterCount: 5, TargetVoterCount: 3, Voters: make([]wire.Voter, 5)},
+		responses: map[wire.NodeID]wire.ReportResponse{},
+		state:     wire.SequencerState{ActiveVoterCount: 5, TargetVoterCount: 3, Voters: make([]wire.Voter, 5)},
 	}
 	m.state.Topology = &wire.Topology{}
 	m.commitChanges(NewGenesis(nodes, 3))
@@ -105,17 +106,14 @@ func (m *model) sendReports() {
 			Load: &wire.LoadReport{Epoch: m.Topology.Epoch, Ranges: loads[node.ID]},
 		}}
 		report.ProcessID = node.ProcessID
-		for _, handoff := range m.Topology.Handoffs {
-			if handoff.Keeper == node.ID {
-				byteCount := int64(m.getAge(handoff.Since).Seconds()) * m.missedBytesPerSecond
-				report.Storage.Handoffs = append(report.Storage.Handoffs, wire.HandoffReport{Handoff: handoff, SavedVersion: m.Version, Bytes: byteCount})
-			}
-		}
+		report.Storage.State, report.Storage.OldestVersion, report.Storage.CopiedPageCount = wire.StorageCurrent, report.Storage.DurableVersion, m.roundCount
 		m.editReport(&report)
-		if report.Storage.DurableVersion = min(report.Storage.DurableVersion, report.Storage.AppliedVersion); !m.silent[node.ID] {
+		report.Storage.DurableVersion = min(report.Storage.DurableVersion, report.Storage.AppliedVersion)
+		if !m.silent[node.ID] {
 			if err := m.observeReport(report); err != nil {
 				m.t.Fatal(err)
 			}
+			m.responses[node.ID] = m.answerReport(node)
 		}
 	}
 }
@@ -128,6 +126,7 @@ func (m *model) runFor(duration time.Duration) {
 		m.sendReports()
 		m.updateAdmission()
 		changes, trimVersion := m.planChanges()
+		m.updateCatchUp()
 		m.state.TrimVersion = trimVersion
 		m.commitChanges(changes)
 	}
@@ -169,4 +168,10 @@ func reportIncompleteCopy(report *wire.Report) {
 	report.Storage.Incomplete = []kv.Range{{End: kv.MaxKey}}
 }
 
-func reportNeedsReset(report *wire.Report) { *report.Storage = wire.StorageReport{NeedsReset: true} }
+func reportNeedsReset(report *wire.Report) {
+	*report.Storage = wire.StorageReport{State: wire.StorageNeedsReset}
+}
+
+func reportOpening(report *wire.Report) {
+	*report.Storage = wire.StorageReport{State: wire.StorageOpening}
+}

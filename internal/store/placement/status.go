@@ -8,13 +8,8 @@ import (
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-)
-
-const (
-	listedRangeCount = 10
-	// keyPrefixLength covers a key's class, id and hash.
-	keyPrefixLength = 6
 )
 
 func (c *cluster) getStatus() wire.ClusterStatus {
@@ -25,15 +20,17 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 		ReplicationFactor: c.Topology.ReplicationFactor, RangeCount: len(c.ranges),
 		Nodes: c.describeNodes(), HotRanges: c.describeHotRanges(),
 	}
-	liveLogCount := countMatches(c.nodes, func(node *nodeState) bool { return node.AcceptsBatches() && c.isLive(node) })
-	tolerance := min(c.ActiveVoterCount-len(c.Voters)/2-1, liveLogCount-c.Topology.GetMinBatchCopies())
-	tolerance = min(tolerance, max(0, c.Topology.GetMinBatchCopies()-1-countMatches(c.nodes, c.mayLackBatches)))
+	silentVoterCount := countMatches(c.nodes, func(node *nodeState) bool { return !c.isLive(node) && slices.Contains(c.ActiveVoterNames, node.Name) })
+	tolerance := min(c.ActiveVoterCount-silentVoterCount-len(c.Voters)/2-1, c.getLogTolerance())
 	for _, r := range c.ranges {
 		copyCount := c.countCurrentCopies(r, r.Replicas)
 		tolerance = min(tolerance, min(copyCount, c.Topology.ReplicationFactor)-1)
-		if copyCount == 0 {
+		isUnknown := copyCount < c.Topology.ReplicationFactor && slices.ContainsFunc(r.Replicas, c.isStateUnknown)
+		if isUnknown {
+			status.UnknownRangeCount++
+		} else if copyCount == 0 {
 			status.UnavailableRangeCount++
-			if len(status.UnavailableRanges) < listedRangeCount {
+			if len(status.UnavailableRanges) < wire.ListedRangeCount {
 				status.UnavailableRanges = append(status.UnavailableRanges, c.describeRange(r))
 			}
 		}
@@ -53,19 +50,64 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 	return status
 }
 
+// isLeaderNew reports whether a running node may not have reported to this leader, or applied its first versions.
+func (c *cluster) isLeaderNew() bool { return c.now.Sub(c.startTime) < downTimeout }
+
+// isStateUnknown reports whether it is too early to tell if the node's replicas are current.
+func (c *cluster) isStateUnknown(id wire.NodeID) bool {
+	node := c.findNode(id)
+	return c.isLeaderNew() && !node.IsDown && !c.isLost(node) && !c.isCurrent(node)
+}
+
+// getLogTolerance returns how many log nodes can fail before a new batch finds no holders, or an unflushed one has no copy.
+func (c *cluster) getLogTolerance() int {
+	var writable []wire.NodeID
+	zones := map[string]bool{}
+	for _, node := range c.nodes {
+		if !node.AcceptsBatches() {
+			continue
+		}
+		zones[node.Zone] = true
+		if c.isLive(node) && !node.isLogFailing() {
+			writable = append(writable, node.ID)
+		}
+	}
+	minCopyCount := c.Topology.GetMinBatchCopies()
+	tolerance := len(writable) - minCopyCount
+	if minCopyCount > 1 && len(zones) > 1 { // see wire.Topology.IsSafePlacement
+		for zone := range zones {
+			tolerance = min(tolerance, len(writable)-c.countInZone(writable, zone)-1)
+		}
+	}
+	lostCopyCount := countMatches(c.nodes, func(node *nodeState) bool {
+		isUnknown := node.HasRole(wire.RoleLog) && !node.IsDown && !c.isLive(node)
+		// A batch that the node took before it failed can be ordered until it expires.
+		mayHoldBatches := node.HasRole(wire.RoleLog) && node.IsDown && node.DownVersion+wire.VersionsIn(kv.TransactionLifetime) > c.TrimVersion
+		return c.mayLackBatches(node) || isUnknown || mayHoldBatches || (node.isLogFailing() && node.report.Log.MaxExpiry > c.TrimVersion)
+	})
+	return min(tolerance, max(0, minCopyCount-1-lostCopyCount))
+}
+
+func (n *nodeState) isLogFailing() bool { return n.report.Log != nil && n.report.Log.IsFailing }
+
 // The next step for each kind of problem. docs/operate/operations.md has the details.
 const (
-	actionUnavailable = "Start the store nodes that are down, on their existing directories. Erase none: one may hold the last copy. Only if all disks of a range are gone for good, run `lamina discard-ranges`."
-	actionRebuild     = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
-	actionSpread      = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
-	actionVoters      = "Start the sequencer nodes that are down. Restart no other node meanwhile."
-	actionThrottled   = "Check that node's disk and CPU, then add store nodes of its role or reduce the load."
-	actionNodeDown    = "Start it. If its machine is gone, add a node in its zone and run `lamina drain` for this one."
-	actionWait        = "Wait, and restart no other node meanwhile. If this lasts, read that node's log."
-	actionDisk        = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
-	actionZones       = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
+	actionStartReplicas = "Start the store nodes that are down, on their existing directories. Erase none: one may hold the last copy. If their disks are gone, follow the runbook in docs/operate/operations.md."
+	actionAwaitReplicas = "Wait while the replicas catch up. Restart or erase no node. If this lasts, read their logs and the runbook in docs/operate/operations.md."
+	actionAcceptLoss    = "Erase no node. Run `lamina accept-outdated` for a replica that is left, or else `lamina discard-ranges`. Both lose data, so read docs/operate/operations.md first."
+	actionNewLeader     = "Look again in a few seconds. Restart no node meanwhile."
+	actionRebuild       = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
+	actionSpread        = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
+	actionVoters        = "Start the sequencer nodes that are down. Restart no other node meanwhile."
+	actionThrottled     = "Check that node's disk and CPU, then add store nodes of its role or reduce the load."
+	actionNodeDown      = "Start it. If it runs, read its log. If its machine is gone, add a node in its zone and run `lamina drain` for this one."
+	actionWait          = "Wait, and restart no other node meanwhile. If this lasts, read that node's log."
+	actionDisk          = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
+	actionLogDisk       = "Read that node's log, and repair or replace its disk. Restart no other node meanwhile."
+	actionZones         = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
 )
 
+// addProblems lists the causes, which are the states of nodes, before their effects.
 func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	addProblem := func(isPresent bool, action, format string, arguments ...any) {
 		if isPresent {
@@ -74,19 +116,18 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 			status.Details = append(status.Details, health.Problem{Message: message, Action: action})
 		}
 	}
-	addProblem(status.UnavailableRangeCount > 0, actionUnavailable, "ranges with no current replica: %d", status.UnavailableRangeCount)
-	addProblem(status.UnderReplicatedRangeCount > status.UnavailableRangeCount, actionRebuild,
-		"ranges with fewer than %d current replicas: %d", status.ReplicationFactor, status.UnderReplicatedRangeCount)
-	concentratedCount := c.countConcentratedRanges()
-	addProblem(concentratedCount > 0, actionSpread, "ranges that are not spread over the zones: %d", concentratedCount)
-	addProblem(c.ActiveVoterCount < c.TargetVoterCount, actionVoters, "%d of %d sequencer voters are active", c.ActiveVoterCount, c.TargetVoterCount)
-	addProblem(status.Admission.ShedPercent > 0, actionThrottled, "%d%% of commits are refused: %s", status.Admission.ShedPercent, status.ThrottleReason)
 	for _, node := range c.nodes {
 		addProblem(node.IsDown, actionNodeDown, "node %s is down", node.Name)
-		addProblem(!node.IsDown && !c.isLive(node), actionWait, "node %s has not reported yet", node.Name)
+	}
+	isUnreported := func(node *nodeState) bool { return !node.IsDown && !c.isLive(node) }
+	addProblem(c.isLeaderNew() && (status.UnknownRangeCount > 0 || slices.ContainsFunc(c.nodes, isUnreported)), actionNewLeader,
+		"the sequencer has a new leader, which does not know the state of every node yet")
+	for _, node := range c.nodes {
+		addProblem(!c.isLeaderNew() && isUnreported(node), actionWait, "node %s has not reported yet", node.Name)
 		if !c.isLive(node) {
 			continue
 		}
+		addProblem(node.isLogFailing(), actionLogDisk, "node %s cannot write its commit log", node.Name)
 		addProblem(c.mayLackBatches(node), actionWait, "node %s has restarted, and not every replica has flushed its earlier batches", node.Name)
 		addProblem(c.getSpareBytes(node, evacuationReserveCount) < 0, actionDisk, "node %s has only %d MiB of free disk space", node.Name, node.report.DiskFreeBytes>>20)
 		if node.HasRole(wire.RoleStorage) && !c.isFollowing(node) {
@@ -94,13 +135,43 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 			addProblem(!c.isLost(node), actionWait, "node %s is catching up", node.Name)
 		}
 	}
-	if risk := describeZoneRisk(status); risk != "" {
+	c.addReplicaMismatches(status)
+	addProblem(status.UnavailableRangeCount > 0, c.chooseUnavailableAction(), "ranges with no current replica: %d", status.UnavailableRangeCount)
+	knownCount := status.UnderReplicatedRangeCount - status.UnknownRangeCount
+	addProblem(knownCount > status.UnavailableRangeCount, actionRebuild, "ranges with fewer than %d current replicas: %d", status.ReplicationFactor, knownCount)
+	addProblem(c.ActiveVoterCount < c.TargetVoterCount, actionVoters, "%d of %d sequencer voters are active", c.ActiveVoterCount, c.TargetVoterCount)
+	addProblem(status.Admission.ShedPercent > 0, actionThrottled, "%d%% of commits are refused: %s", status.Admission.ShedPercent, status.ThrottleReason)
+
+	// A failed node makes the replicas and the voters uneven, which is no reason to change the zones.
+	hasFailure := c.ActiveVoterCount != len(c.Voters) || len(c.Voters) != c.TargetVoterCount || countMatches(c.nodes, c.isLive) < len(c.nodes)
+	spreadAction, concentratedCount := actionSpread, c.countConcentratedRanges()
+	if hasFailure {
+		spreadAction = actionRebuild
+	}
+	addProblem(concentratedCount > 0, spreadAction, "ranges that are not spread over the zones: %d", concentratedCount)
+	if risk := describeZoneRisk(status, c.Topology.GetMinBatchCopies()); risk != "" && !hasFailure {
 		status.Details = append(status.Details, health.Problem{Message: risk, Action: actionZones, IsWarning: true})
 	}
 }
 
+// chooseUnavailableAction names the commands that lose data only if every node reports,
+// and every replica of some range has said that it can never catch up.
+func (c *cluster) chooseUnavailableAction() string {
+	isLost := func(r *rangeState) bool {
+		return len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool { return !c.isLost(c.findNode(id)) })
+	}
+	switch {
+	case countMatches(c.nodes, c.isLive) < len(c.nodes):
+		return actionStartReplicas
+	case slices.ContainsFunc(c.ranges, isLost):
+		return actionAcceptLoss
+	default:
+		return actionAwaitReplicas
+	}
+}
+
 // describeZoneRisk returns "" unless the loss of one zone would stop a replicated cluster.
-func describeZoneRisk(status *wire.ClusterStatus) string {
+func describeZoneRisk(status *wire.ClusterStatus, minBatchCopies int) string {
 	if status.ReplicationFactor == 1 {
 		return ""
 	}
@@ -109,25 +180,29 @@ func describeZoneRisk(status *wire.ClusterStatus) string {
 		if countsByZone[node.Zone] == nil {
 			countsByZone[node.Zone] = map[string]int{}
 		}
-		for part, isPresent := range map[string]bool{"voter": node.IsVoter, "log": node.HasRole(wire.RoleLog), "storage": node.HasRole(wire.RoleStorage)} {
+		for part, isPresent := range map[string]bool{"voter": node.IsVoter, "log": node.AcceptsBatches(), "storage": node.HasRole(wire.RoleStorage) && !node.IsDraining} {
 			if isPresent {
 				totals[part]++
 				countsByZone[node.Zone][part]++
 			}
 		}
 	}
+	logZoneCount := countMatches(slices.Collect(maps.Values(countsByZone)), func(counts map[string]int) bool { return counts["log"] > 0 })
 	for _, zone := range slices.Sorted(maps.Keys(countsByZone)) {
 		switch counts := countsByZone[zone]; {
 		case counts["storage"] == totals["storage"] || counts["log"] == totals["log"]:
 			return fmt.Sprintf("every copy of the data or of the commit log is in zone %s, so the loss of that zone loses data", zone)
 		case 2*counts["voter"] >= totals["voter"]:
 			return fmt.Sprintf("zone %s has %d of the %d sequencer voters, so the loss of that zone stops the cluster", zone, counts["voter"], totals["voter"])
+		case counts["log"] > 0 && (totals["log"]-counts["log"] < minBatchCopies || logZoneCount < 3):
+			return fmt.Sprintf("zone %s has %d of the %d log nodes, and a write needs %d in two zones, so the loss of that zone stops writes",
+				zone, counts["log"], totals["log"], minBatchCopies)
 		}
 	}
 	return ""
 }
 
-func (c *cluster) mayLackBatches(node *nodeState) bool { return node.restartVersion > c.TrimVersion }
+func (c *cluster) mayLackBatches(node *nodeState) bool { return node.BatchLossVersion > c.TrimVersion }
 
 func (c *cluster) countConcentratedRanges() int {
 	zones := map[string]bool{}
@@ -149,7 +224,6 @@ func (c *cluster) describeNodes() []wire.NodeStatus {
 			Node: *node.Node, IsVoter: c.isVoter(node), NeedsReset: node.HasRole(wire.RoleStorage) && c.isLost(node),
 			IsReporting: c.isLive(node), LagMilliseconds: node.lag.Milliseconds(), DiskTotalBytes: node.report.DiskTotalBytes, DiskFreeBytes: node.report.DiskFreeBytes,
 		}
-		nodes[i].HandoffBytes = c.getHandoffBytes(node)
 		if log := node.report.Log; log != nil {
 			nodes[i].LogRetainedBytes = log.RetainedBytes
 		}
@@ -168,14 +242,26 @@ func (c *cluster) describeNodes() []wire.NodeStatus {
 }
 
 func (c *cluster) describeHotRanges() []wire.RangeStatus {
-	getRate := func(r *rangeState) int64 { return r.load.WriteKeys + r.load.Reads }
+	getRate := func(r *rangeState) int64 { return r.load.GetOperationRate() }
 	active := selectMatches(c.ranges, func(r *rangeState) bool { return getRate(r) > 0 })
 	slices.SortStableFunc(active, func(a, b *rangeState) int { return cmp.Compare(getRate(b), getRate(a)) })
-	hot := make([]wire.RangeStatus, min(len(active), listedRangeCount))
+	hot := make([]wire.RangeStatus, min(len(active), wire.ListedRangeCount))
 	for i := range hot {
 		hot[i] = c.describeRange(active[i])
+		hot[i].RatesByPrefix = estimatePrefixRates(active[i])
 	}
 	return hot
+}
+
+// estimatePrefixRates returns wire.RangeStatus.RatesByPrefix.
+func estimatePrefixRates(r *rangeState) map[string]float64 {
+	rates := map[string]float64{}
+	for _, report := range r.reports {
+		for _, prefix := range report.SampledPrefixes {
+			rates[formatKeyPrefix(prefix)] += float64(report.GetOperationRate()) / float64(len(report.SampledPrefixes)*len(r.reports))
+		}
+	}
+	return rates
 }
 
 func (c *cluster) describeRange(r *rangeState) wire.RangeStatus {
@@ -190,5 +276,5 @@ func (c *cluster) describeRange(r *rangeState) wire.RangeStatus {
 }
 
 func formatKeyPrefix(key []byte) string {
-	return hex.EncodeToString(key[:min(len(key), keyPrefixLength)])
+	return hex.EncodeToString(key[:min(len(key), wire.KeyPrefixLength)])
 }

@@ -41,7 +41,7 @@ func (s *Sequencer) Bootstrap(ctx context.Context, request wire.BootstrapRequest
 		}
 		r.startNode(r.self.RaftID)
 		r.publishView()
-		r.writer.addSnapshot(content.Snapshot, true)
+		r.writer.addSnapshot(content.Snapshot, r.claims, true)
 		r.writer.runAfterSync(finish)
 	})
 	for v := s.view.Load(); err == nil && !v.isServing; v = s.view.Load() {

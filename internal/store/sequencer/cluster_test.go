@@ -33,6 +33,7 @@ type testCluster struct {
 
 type testNode struct {
 	wire.Node
+	hostName               string
 	disk                   *vfs.MemFS
 	syncDelay, clockOffset atomic.Int64 // time.Duration
 	isDiskFull             atomic.Bool
@@ -60,8 +61,9 @@ func newTestCluster(t *testing.T, voterCount, standbyCount int) *testCluster {
 	c.client = c.newClient("client")
 	for i := range voterCount + standbyCount {
 		name := fmt.Sprint("node", i)
-		node := &testNode{disk: vfs.NewCrashableMem(), Node: wire.Node{Name: name, Zone: fmt.Sprint("zone", i%3), Address: name + ":1", Roles: []wire.Role{wire.RoleStorage}}}
-		if node.syncDelay.Store(int64(time.Millisecond)); i < voterCount {
+		node := &testNode{hostName: name, disk: vfs.NewCrashableMem(), Node: wire.Node{Name: name, Zone: fmt.Sprint("zone", i%3), Address: name + ":1", Roles: []wire.Role{wire.RoleStorage}}}
+		node.syncDelay.Store(int64(time.Millisecond))
+		if i < voterCount {
 			node.Roles = []wire.Role{wire.RoleSequencer}
 		}
 		c.nodes = append(c.nodes, node)
@@ -90,7 +92,7 @@ func (c *testCluster) buildBootstrapRequest() wire.BootstrapRequest {
 			request.Voters = append(request.Voters, node.Node)
 		}
 		registered := node.Node
-		registered.ID = wire.NodeID(i + 1)
+		registered.ID, registered.ProcessID = wire.NodeID(i+1), 0
 		request.Genesis = append(request.Genesis, wire.Change{PutNode: &registered})
 	}
 	return request
@@ -119,7 +121,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 }
 
 func (c *testCluster) openNode(node *testNode) (err error) {
-	node.host = c.network.NewHost(node.Name)
+	node.host, node.ProcessID = c.network.NewHost(node.hostName), generateID()
 	server, client := rpc.NewServer(node.host.Listen(node.Address)), rpc.NewClient(node.host.Dial)
 	hints := locator.New(client, nil)
 	hints.Close() // these nodes do not serve DescribeNode, so it could learn nothing
@@ -128,7 +130,7 @@ func (c *testCluster) openNode(node *testNode) (err error) {
 		Self: node.Node, FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.injectDiskFault)), Directory: testDirectory,
 		Server: server, Client: client, Locator: hints,
 		WallClock: func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) },
-		Logger:    slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name),
+		Logger:    slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.hostName),
 	})
 	if err != nil {
 		node.stopProcess()
@@ -164,7 +166,7 @@ func (n *testNode) copyDisk() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashClo
 func (c *testCluster) blockLinks(sources, destinations []*testNode) {
 	for _, source := range sources {
 		for _, destination := range destinations {
-			c.network.Block(source.Name, destination.Name)
+			c.network.Block(source.hostName, destination.hostName)
 		}
 	}
 }
@@ -220,7 +222,8 @@ func (c *testCluster) waitForLeader(excluded ...*testNode) (leader *testNode) {
 func (c *testCluster) waitUntilHealthy() (leader *testNode) {
 	c.t.Helper()
 	c.waitUntil("a full set of voters", 40*time.Second, func() bool {
-		if leader = c.findLeader(); leader == nil {
+		leader = c.findLeader()
+		if leader == nil {
 			return false
 		}
 		state := leader.view.Load().state

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"errors"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -9,15 +10,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // Timeouts count ticks instead of elapsed time, so a pause of this process is
 // not a failure of its peers.
 const (
 	tickInterval   = 10 * time.Millisecond
-	heartbeatTicks = 5
+	heartbeatTicks = int(wire.IdleTickInterval / tickInterval)
 	// leaderTimeoutTicks is the silence after which a follower forgets its leader.
 	leaderTimeoutTicks = 35
+	// refusalTicks is the silence from which a follower checks whether its leader refuses connections.
+	// After idleTicks without a batch, it does not wake up for that before a heartbeat is missing.
+	refusalTicks = 2
+	idleTicks    = 100
 	// quorumTimeoutTicks is the silence of a majority after which a leader steps down.
 	quorumTimeoutTicks = 50
 
@@ -42,6 +48,9 @@ type electionTimer struct {
 func (r *replica) handleTick() {
 	r.tickCount++
 	switch {
+	case r.leader != nil && r.leader.hasLostQuorum():
+		// A heartbeat of this tick would arrive after the resignation, and so cancel it.
+		r.node.StepDown()
 	case r.leader != nil:
 		r.node.TickLeader()
 		r.leader.handleTick()
@@ -65,7 +74,7 @@ func (r *replica) hasLeaderFailed() bool {
 	if silentTicks >= leaderTimeoutTicks {
 		return true
 	}
-	return silentTicks > 1 && errors.Is(r.config.Client.GetConnectionError(r.addresses[r.leaderID]), syscall.ECONNREFUSED)
+	return silentTicks >= refusalTicks && errors.Is(r.config.Client.GetConnectionError(r.addresses[r.leaderID]), syscall.ECONNREFUSED)
 }
 
 func (r *replica) canCampaign() bool {
@@ -85,9 +94,13 @@ func (r *replica) scheduleCampaign(delayTicks int) {
 
 // waitForElection lets the election that this node voted in finish. The delay
 // doubles after each failed one, so slow disks and links still elect a leader.
+//
+// Two voters can compute the same rank, as the previous leader and the voter after it do.
+// A jitter of less than one rank keeps them from splitting the vote in every term.
 func (r *replica) waitForElection() {
 	r.scheduleCampaign(electionTicks)
-	r.election.remainingTicks <<= min(r.election.voteCount, maxBackoffExponent)
+	exponent := min(r.election.voteCount, maxBackoffExponent)
+	r.election.remainingTicks = r.election.remainingTicks<<exponent + rand.IntN(rankTicks<<exponent)
 	r.election.voteCount++
 }
 

@@ -47,7 +47,8 @@ func TestLeaderFaultStallsCommitsBriefly(t *testing.T) {
 					time.Sleep(6 * time.Second)
 					c.network.Heal()
 					stall := w.verifyHistory()
-					if t.Logf("longest stall: %v", stall); stall > fault.maxStall {
+					t.Logf("longest stall: %v", stall)
+					if stall > fault.maxStall {
 						t.Errorf("expected at most %v", fault.maxStall)
 					}
 				})
@@ -148,7 +149,8 @@ func TestRollingRestart(t *testing.T) {
 			c.restartNodes(node)
 			c.waitUntilHealthy()
 			elapsed := time.Since(startTime)
-			if t.Logf("rejoined after %v", elapsed); elapsed > 500*time.Millisecond || node.view.Load().voterID == oldID {
+			t.Logf("rejoined after %v", elapsed)
+			if elapsed > 500*time.Millisecond || node.view.Load().voterID == oldID {
 				t.Errorf("expected %s to vote under a new Raft id within 500 ms", node.Name)
 			}
 		}

@@ -40,7 +40,8 @@ func TestBatchIsOrderedOnce(t *testing.T) {
 		for i := range responses {
 			calls.Go(func() { responses[i], _ = c.submitBatch(c.findLeader().Address, request, time.Second) })
 		}
-		if calls.Wait(); responses[0].Version != responses[1].Version || !responses[1].Committed.Contains(0) {
+		calls.Wait()
+		if responses[0].Version != responses[1].Version || !responses[1].Committed.Contains(0) {
 			t.Fatalf("concurrent duplicates: %+v", responses)
 		}
 		c.expectVerdict(committedBatch{request, responses[0]})

@@ -19,7 +19,7 @@ const maxQueuedBatches = 512
 // committed version after startVersion. It is safe for concurrent use.
 type prefixTable struct {
 	startVersion kv.Version
-	// queue moves the cost of recording a batch off the leader's goroutine. It also
+	// queue moves the cost of recording a batch off the leader's turn. It also
 	// keeps uncommitted batches out of the table, where they would repeat reads needlessly.
 	queue chan writtenPrefixes
 

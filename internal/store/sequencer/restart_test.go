@@ -75,7 +75,8 @@ func TestInterruptedBootstrapWaitsForAllVoters(t *testing.T) {
 			if c.nodes[0].Bootstrap(c.newContext(delay), c.buildBootstrapRequest()) == nil && len(c.nodes[0].GetState().Voters) != 3 {
 				t.Fatalf("serving with voters %v", c.nodes[0].GetState().Voters)
 			}
-			if c.restartNodes(c.nodes...); !c.nodes[0].HasState() {
+			c.restartNodes(c.nodes...)
+			if !c.nodes[0].HasState() {
 				if err := c.nodes[0].Bootstrap(c.newContext(time.Second), c.buildBootstrapRequest()); err != nil {
 					t.Fatal(err)
 				}
@@ -201,7 +202,8 @@ func TestTermRulesOfAColdStart(t *testing.T) {
 		c.restartNodes(c.nodes...)
 		c.waitUntil("a cold start", time.Second, func() (isVoter bool) {
 			c.inspectReplica(node, func(r *replica) {
-				if isVoter = r.state.Configuration.IsVoter(r.self.RaftID); isVoter && r.hardState.Vote == 0 {
+				isVoter = r.state.Configuration.IsVoter(r.self.RaftID)
+				if isVoter && r.hardState.Vote == 0 {
 					t.Error("the node can still vote in the fence term")
 				}
 			})
@@ -209,7 +211,8 @@ func TestTermRulesOfAColdStart(t *testing.T) {
 		})
 		c.crashNodes(c.getOthers(node)...)
 		expectDurableTerm := func(cause string, expected uint64) {
-			if c.restartNodes(node); node.GetState().Term != expected {
+			c.restartNodes(node)
+			if node.GetState().Term != expected {
 				t.Errorf("term %d after %s; expected %d", node.GetState().Term, cause, expected)
 			}
 		}

@@ -80,7 +80,8 @@ func decodeRecord(encoded []byte) (*wire.OrderRecord, error) {
 
 func decodeConfChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, result membership.Configuration, err error) {
 	change = &raftpb.ConfChangeV2{}
-	if err = proto.Unmarshal(entry.GetData(), change); err == nil {
+	err = proto.Unmarshal(entry.GetData(), change)
+	if err == nil {
 		err = json.Unmarshal(change.GetContext(), &result)
 	}
 	return change, result, err

@@ -34,7 +34,7 @@ func (c *testCluster) getReadVersion(address string) (wire.LeaderState, error) {
 		confirmationCount := 0
 		for i := 0; i < len(voters) && confirmationCount <= len(voters)/2; i++ {
 			term, _ := callMethod(c, voters[i].Address, wire.MethodGetTerm, nil, callTimeout, wire.DecodeTermResponse)
-			if voters[i].RaftID == response.RaftID || (term.RaftID == voters[i].RaftID && term.Term <= response.Term) {
+			if voters[i].RaftID == response.RaftID || term.ConfirmsTerm(voters[i].RaftID, response.Term) {
 				confirmationCount++
 			}
 		}

@@ -34,7 +34,8 @@ func TestReadsOutsideTheHistoryAreRefused(t *testing.T) {
 		first.expectRows(version, allKeys, "a=2")
 
 		startTime := time.Now()
-		if first.expectStatus(version+wire.VersionsIn(time.Second), "a", wire.ReadBehind); time.Since(startTime) >= deliveryTimeout {
+		first.expectStatus(version+wire.VersionsIn(time.Second), "a", wire.ReadBehind)
+		if time.Since(startTime) >= deliveryTimeout {
 			h.t.Errorf("a read far ahead of the node took %v", time.Since(startTime))
 		}
 	})
@@ -45,6 +46,16 @@ func TestPushedSliceNeedsNoHolder(t *testing.T) {
 		batch := h.newBatch()
 		h.pushSlice(1, wire.Slice{ID: batch.ID, Epoch: 1, Mutations: encodeMutations(parseSet("a=pushed"))})
 		first.expectRows(h.orderBatch(batch, nil), allKeys, "a=pushed")
+	})
+}
+
+func TestSliceForThePreviousOwnerOfTheAddressIsIgnored(t *testing.T) {
+	runScenario(t, func(h *harness, first *testNode) {
+		batch := h.newBatch()
+		slice := wire.Slice{ID: batch.ID, Recipient: 2, Epoch: 1}
+		_, err := h.client.Call(h.t.Context(), getAddress(1), wire.MethodPushSlices, slice.Append(nil))
+		requireNoError(h.t, err)
+		first.expectRows(h.orderBatch(batch, encodeMutations(parseSet("a=1"))), allKeys, "a=1")
 	})
 }
 

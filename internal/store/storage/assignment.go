@@ -22,8 +22,6 @@ type assignment struct {
 	// next replaces received at nextTime, unless that is zero.
 	next     ownership
 	nextTime time.Time
-	// isFixed means that no change applies, as in the feed of a handoff log.
-	isFixed bool
 }
 
 // ownership holds keys that the node has owned in every epoch from node.GrownEpoch on.
@@ -40,7 +38,7 @@ func newAssignment(topology *wire.Topology, id wire.NodeID) *assignment {
 // applyChanges returns the assignment after an order record, or a itself if it is the same.
 func (a *assignment) applyChanges(changes []wire.Change, id wire.NodeID) *assignment {
 	isDue := !a.nextTime.IsZero() && !time.Now().Before(a.nextTime)
-	if a.isFixed || (len(changes) == 0 && !isDue) {
+	if len(changes) == 0 && !isDue {
 		return a
 	}
 	result := newAssignment(a.topology.Apply(changes), id)

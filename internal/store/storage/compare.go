@@ -2,13 +2,12 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -19,14 +18,12 @@ import (
 )
 
 const (
-	// methodChecksum takes one scan, as wire.MethodRead does. Its ReadRows result
-	// has one row: the last key scanned, and the checksum of the full result.
-	methodChecksum rpc.Method = 96
-
-	comparisonConcurrency = 8
+	// fullSpeedPageBytes of rows take a replica about 0.1 s.
+	fullSpeedPageBytes = 32 << 20
+	digestTimeout      = 10 * time.Second
 	// comparisonTimeout is how long the replicas of one page may fail to answer.
-	comparisonTimeout       = 15 * time.Second
-	comparisonRetryInterval = 100 * time.Millisecond
+	comparisonTimeout       = 30 * time.Second
+	comparisonRetryInterval = 250 * time.Millisecond
 )
 
 // Mismatch is a span of keys on which replicas differ at one version.
@@ -35,108 +32,151 @@ type Mismatch struct {
 	Version kv.Version
 	// Groups holds the names of the replicas, with those that agree together.
 	Groups [][]string
+	// Outvoted names the replicas that differ from a majority, and now copy the keys again.
+	Outvoted []string
 }
 
-// String shows only a prefix of each key, which is too short to hold item data.
 func (m Mismatch) String() string {
-	return fmt.Sprintf("replicas %v differ between key prefixes %.6x and %.6x at version %d", m.Groups, m.Begin, m.End, m.Version)
+	text := fmt.Sprintf("replicas %v differ in the key prefixes from %s at version %d", m.Groups, formatSpan(m.Range), m.Version)
+	if len(m.Outvoted) > 0 {
+		text += fmt.Sprintf("; the outvoted replicas %v copy these keys again", m.Outvoted)
+	}
+	return text
 }
 
-// summarizeScan turns the response to one scan into that of methodChecksum.
-func summarizeScan(response []byte) []byte {
-	result, _, err := wire.DecodeReadResult(response)
-	if err != nil || result.Status != wire.ReadRows {
-		return response
-	}
-	var lastKey []byte
-	if len(result.Rows) > 0 {
-		lastKey = result.Rows[len(result.Rows)-1].Key
-	}
-	checksum := xxh3.Hash128(response).Bytes()
-	return wire.AppendReadRowsEnd(wire.AppendReadRow(wire.AppendReadStatus(nil, wire.ReadRows), lastKey, checksum[:]), result.More)
+// ComparisonResult describes the keys that were compared.
+type ComparisonResult struct {
+	// RowCount and ByteCount count each key and value once, before compression.
+	RowCount, ByteCount int64
+	Mismatches          []Mismatch
 }
 
+func (r *ComparisonResult) add(other ComparisonResult) {
+	r.RowCount, r.ByteCount, r.Mismatches = r.RowCount+other.RowCount, r.ByteCount+other.ByteCount, append(r.Mismatches, other.Mismatches...)
+}
+
+// comparison asks the replicas for digests of their rows, so no row crosses the network. It
+// reads each page at one recent version, so writes and range moves may continue.
 type comparison struct {
 	client     *rpc.Client
 	locator    *locator.Locator
 	getVersion func(context.Context) (kv.Version, error)
-
-	mu         sync.Mutex
-	mismatches []Mismatch
+	pageBytes  int64
+	// bytesPerSecond, unless it is 0, paces the pages that are equal.
+	bytesPerSecond int
 }
 
-// CompareReplicas compares all replicas of every key by checksum. It reads each
-// page at one fresh version from getVersion, so writes and range moves may
-// continue. It fails if a replica stays unreadable.
-func CompareReplicas(ctx context.Context, client *rpc.Client, l *locator.Locator, getVersion func(context.Context) (kv.Version, error)) ([]Mismatch, error) {
+// CompareReplicas compares all replicas of every key, on all nodes in parallel, and makes the outvoted
+// ones copy their keys again. getVersion returns a fresh version. It fails if a replica stays unreadable.
+func CompareReplicas(ctx context.Context, client *rpc.Client, l *locator.Locator, getVersion func(context.Context) (kv.Version, error)) (ComparisonResult, error) {
+	var total ComparisonResult
 	for l.GetTopology().Epoch == 0 {
 		if _, err := getVersion(ctx); err != nil {
-			return nil, err
+			return total, err
 		}
 		wait.Sleep(ctx, locator.RetryInterval)
 	}
-	c, topology := &comparison{client: client, locator: l, getVersion: getVersion}, l.GetTopology()
+	c, topology := &comparison{client: client, locator: l, getVersion: getVersion, pageBytes: fullSpeedPageBytes}, l.GetTopology()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(comparisonConcurrency)
-	for index := range topology.Ranges {
-		group.Go(func() error { return c.compareSpan(ctx, topology.GetBounds(index)) })
+	group.SetLimit(len(topology.Nodes)) // each range occupies all its replicas
+	var mu sync.Mutex
+	for _, index := range rand.Perm(len(topology.Ranges)) { // adjacent ranges often share their nodes
+		group.Go(func() error {
+			result, err := c.compareSpan(ctx, topology.GetBounds(index))
+			mu.Lock()
+			defer mu.Unlock()
+			total.add(result)
+			return err
+		})
 	}
 	err := group.Wait()
-	slices.SortFunc(c.mismatches, func(a, b Mismatch) int { return slices.Compare(a.Begin, b.Begin) })
-	return c.mismatches, err
+	slices.SortFunc(total.Mismatches, func(a, b Mismatch) int { return slices.Compare(a.Begin, b.Begin) })
+	return total, err
 }
 
-func (c *comparison) compareSpan(ctx context.Context, span kv.Range) error {
+func (c *comparison) compareSpan(ctx context.Context, span kv.Range) (total ComparisonResult, err error) {
 	for progressTime := time.Now(); !span.IsEmpty(); {
-		end, err := c.comparePage(ctx, span)
-		if err == nil {
-			span.Begin, progressTime = end, time.Now()
-		} else if time.Since(progressTime) > comparisonTimeout || !wait.Sleep(ctx, comparisonRetryInterval) {
-			return fmt.Errorf("comparing replicas: %w", err)
+		result, end, err := c.comparePage(ctx, span)
+		if err != nil {
+			if time.Since(progressTime) > comparisonTimeout || !wait.Sleep(ctx, comparisonRetryInterval) {
+				return total, fmt.Errorf("comparing replicas: %w", err)
+			}
+			continue
 		}
+		total.add(result)
+		if c.bytesPerSecond > 0 && len(result.Mismatches) == 0 {
+			wait.Sleep(ctx, getTransferTime(int(result.ByteCount), c.bytesPerSecond))
+		}
+		span.Begin, progressTime = end, time.Now()
 	}
-	return nil
+	return total, nil
 }
 
-// comparePage compares the first page of span, and returns the page's end.
-func (c *comparison) comparePage(ctx context.Context, span kv.Range) ([]byte, error) {
+// comparePage compares the keys from span.Begin up to end.
+func (c *comparison) comparePage(ctx context.Context, span kv.Range) (result ComparisonResult, end []byte, err error) {
 	version, err := c.getVersion(ctx)
 	if err != nil {
-		return nil, err
+		return result, nil, err
 	}
 	topology := c.locator.GetTopology()
 	index := topology.FindRange(span.Begin)
-	span = span.Intersect(topology.GetBounds(index))
-	scan := wire.ReadOperation{Version: version, IsScan: true, RangeRead: kv.RangeRead{Range: span, ByteLimit: wire.MaxScanBytes}}
-	replicas := topology.Ranges[index].Replicas
-	summaries, failures := make([]kv.RangeResult, len(replicas)), make([]error, len(replicas))
-	var calls sync.WaitGroup
-	for i, id := range replicas {
-		calls.Go(func() {
-			summaries[i], failures[i] = callScan(ctx, c.client, topology.FindNode(id), methodChecksum, &scan)
+	request := digestRequest{version, span.Intersect(topology.GetBounds(index)), c.pageBytes}
+	nodes := make([]*wire.Node, len(topology.Ranges[index].Replicas))
+	for i, id := range topology.Ranges[index].Replicas {
+		nodes[i] = topology.FindNode(id)
+		if nodes[i].IsDown {
+			return result, nil, fmt.Errorf("storage node %s is down", nodes[i].Name)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
+	defer cancel()
+	digests, err := c.fetchDigests(ctx, nodes, request)
+	if err != nil {
+		return result, nil, err
+	}
+	mismatch, groupIndexes := Mismatch{Range: request.Span, Version: version}, map[rowDigest]int{}
+	for i, digest := range digests {
+		mismatch.Range = mismatch.Intersect(kv.Range{End: digest.End})
+		result.RowCount, result.ByteCount = digest.RowCount, digest.ByteCount
+		if _, isKnown := groupIndexes[digest.rowDigest]; !isKnown {
+			groupIndexes[digest.rowDigest], mismatch.Groups = len(mismatch.Groups), append(mismatch.Groups, nil)
+		}
+		names := &mismatch.Groups[groupIndexes[digest.rowDigest]]
+		*names = append(*names, nodes[i].Name)
+	}
+	if len(mismatch.Groups) <= 1 {
+		return result, mismatch.End, nil
+	}
+	isMajority := func(digest pageDigest) bool {
+		return 2*len(mismatch.Groups[groupIndexes[digest.rowDigest]]) > len(nodes)
+	}
+	if majorityIndex := slices.IndexFunc(digests, isMajority); majorityIndex >= 0 {
+		mismatch.End = digests[majorityIndex].End // a replica with the same rows up to there has the same digest
+		for i, node := range nodes {
+			if isMajority(digests[i]) {
+				continue
+			}
+			if _, err := methodOutvote.Call(ctx, c.client, node.Address, mismatch.Range); err == nil {
+				mismatch.Outvoted = append(mismatch.Outvoted, node.Name)
+			}
+		}
+	}
+	result.Mismatches = []Mismatch{mismatch}
+	return result, mismatch.End, nil
+}
+
+func (c *comparison) fetchDigests(ctx context.Context, nodes []*wire.Node, request digestRequest) ([]pageDigest, error) {
+	digests := make([]pageDigest, len(nodes))
+	var calls errgroup.Group
+	for i, node := range nodes {
+		calls.Go(func() (err error) {
+			digests[i], err = methodDigest.Call(ctx, c.client, node.Address, request)
+			if err != nil {
+				return fmt.Errorf("storage node %s: %w", node.Name, err)
+			}
+			return nil
 		})
 	}
-	calls.Wait()
-	if err := errors.Join(failures...); err != nil {
-		return nil, err
-	}
-	mismatch := Mismatch{Range: span, Version: version}
-	groupIndexes := map[string]int{}
-	for i, summary := range summaries {
-		lastKey, checksum := summary.Rows[0].Key, string(summary.Rows[0].Value)
-		if summary.More {
-			mismatch.Range = mismatch.Intersect(kv.Range{End: kv.KeyAfter(lastKey)})
-		}
-		if _, isKnown := groupIndexes[checksum]; !isKnown {
-			groupIndexes[checksum], mismatch.Groups = len(mismatch.Groups), append(mismatch.Groups, nil)
-		}
-		names := &mismatch.Groups[groupIndexes[checksum]]
-		*names = append(*names, topology.FindNode(replicas[i]).Name)
-	}
-	if len(mismatch.Groups) > 1 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.mismatches = append(c.mismatches, mismatch)
-	}
-	return mismatch.End, nil
+	err := calls.Wait()
+	return digests, err
 }

@@ -2,12 +2,9 @@ package storage
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 const (
@@ -39,12 +36,15 @@ func (t *operationTimer) choosePartSize(operationCount int) int {
 // executeConcurrently sets w.response. A call carries the reads of many clients, and in sequence
 // each would wait for the disk reads of all the others. While operations are slow, the call is
 // therefore divided into parts, whose disk reads overlap.
-func (w *readWorker) executeConcurrently(operations []wire.ReadOperation) error {
-	partSize := w.reader.timer.choosePartSize(len(operations))
-	if partSize >= len(operations) {
-		return w.executeTimed(operations, maxResponseBytes)
+func (w *readWorker) executeConcurrently(call readCall) error {
+	partSize := w.reader.timer.choosePartSize(len(call.operations))
+	if partSize >= len(call.operations) {
+		return w.executeTimed(call, maxResponseBytes)
 	}
-	parts := slices.Collect(slices.Chunk(operations, partSize))
+	var parts []readCall
+	for begin := 0; begin < len(call.operations); begin += partSize {
+		parts = append(parts, call.getPart(begin, partSize))
+	}
 	for len(w.helpers) < len(parts)-1 {
 		w.helpers = append(w.helpers, &readWorker{reader: w.reader})
 	}
@@ -64,9 +64,9 @@ func (w *readWorker) executeConcurrently(operations []wire.ReadOperation) error 
 	return cmp.Or(errs...)
 }
 
-func (w *readWorker) executeTimed(operations []wire.ReadOperation, byteLimit int) error {
+func (w *readWorker) executeTimed(call readCall, byteLimit int) error {
 	startTime := time.Now()
-	err := w.executeOperations(operations, byteLimit)
-	w.reader.timer.recordOperations(len(operations), time.Since(startTime))
+	err := w.executeOperations(call, byteLimit)
+	w.reader.timer.recordOperations(len(call.operations), time.Since(startTime))
 	return err
 }

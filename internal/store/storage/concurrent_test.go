@@ -49,7 +49,8 @@ func TestDiskReadsOfOneCallOverlap(t *testing.T) {
 			elapsed = time.Since(startTime)
 			for read, response := 0, n.worker.response; read < readsPerCall; read++ {
 				result, remaining, err := wire.DecodeReadResult(response)
-				if response = remaining; err != nil || string(result.Value) != string(values[getIndex(read)]) {
+				response = remaining
+				if err != nil || string(result.Value) != string(values[getIndex(read)]) {
 					t.Fatalf("call %d, read %d: status %d, error %v, or a wrong value", call, read, result.Status, err)
 				}
 			}

@@ -8,7 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/logreader"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
+	"github.com/beacon-ledger/lamina/internal/store/storage/replica"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -37,13 +39,13 @@ func newSizedNode(t testing.TB, fs vfs.FS, directory string, sizes engine.Sizes)
 	fail := func(err error) { t.Error(err) }
 	database, err := engine.Open(t.Context(), engine.Config{
 		FS: fs, Directory: directory, Sizes: sizes, Logger: s.config.Logger,
-		OnFailure: fail, OnDamage: func(damage *engine.DamageError) { fail(damage) }, OnDiskFull: func() { t.Error("the disk is full") },
+		OnFailure: fail, OnReadFailure: func(path string) { t.Errorf("a read of %s failed", path) }, OnDiskFull: func() { t.Error("the disk is full") },
 	})
 	requireNoError(t, err)
 	topology := new(wire.Topology).Apply([]wire.Change{
 		{Initialize: 1}, {PutNode: &wire.Node{ID: 1}}, {Assign: &wire.KeyRange{Replicas: []wire.NodeID{1}}},
 	})
-	a := newApplier(s, database, appliedState{}, &wire.OrderPosition{Version: 1, Topology: topology}, fail)
+	a := newApplier(s, database, appliedState{spans: replica.NewMap(nil, replica.Stored{})}, &wire.OrderPosition{Version: 1, Topology: topology})
 	t.Cleanup(func() {
 		a.workers.Wait()
 		requireNoError(t, a.closeDatabase())
@@ -63,7 +65,7 @@ func (n *localNode) commitStep(mutations wire.Mutations) {
 	batch := wire.OrderedBatch{Version: n.version + wire.VersionsIn(stepInterval), Committed: wire.Bitmap{0xFF, 0xFF}}
 	current := n.pipeline.assignment
 	requireNoError(n.t, n.waitForBacklog(n.t.Context()))
-	requireNoError(n.t, n.applyStep(&step{&wire.OrderRecord{Version: batch.Version}, current, current, []pendingSlice{{batch: &batch, mutations: mutations}}}))
+	requireNoError(n.t, n.applyStep(&step{&wire.OrderRecord{Version: batch.Version}, current, current, []logreader.Slice{{Batch: &batch, Mutations: mutations}}}))
 }
 
 // advanceSearch finishes the search for empty spans that is in progress, or starts one.
@@ -100,4 +102,13 @@ func (n *localNode) advanceFlush() {
 	} else {
 		n.startFlush()
 	}
+}
+
+// executeRequest sets w.response.
+func (w *readWorker) executeRequest(request []byte) error {
+	operations, err := wire.DecodeReadOperations(nil, request)
+	if err != nil {
+		return err
+	}
+	return w.executeCall(readCall{operations: operations})
 }

@@ -17,11 +17,12 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/pacing"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
-// Nodes 1 and 2 run storage. The others are scripted sequencers that also hold every batch.
+// Nodes 1, 2 and 6 run storage. The others are scripted sequencers that also hold every batch.
 const (
 	localFollower  wire.NodeID = 3
 	remoteFollower wire.NodeID = 4
@@ -36,14 +37,15 @@ type harness struct {
 	network *simnet.Network
 	client  *rpc.Client
 
-	mu            sync.Mutex
-	topology      *wire.Topology
-	version       kv.Version
-	trimVersion   kv.Version
-	records       []wire.OrderRecord
-	batches       map[wire.BatchID]wire.Mutations
-	streams       map[*rpc.Reply]bool
-	subscriptions []wire.NodeID
+	mu              sync.Mutex
+	topology        *wire.Topology
+	version         kv.Version
+	trimVersion     kv.Version
+	recoveryVersion kv.Version
+	records         []wire.OrderRecord
+	batches         map[wire.BatchID]wire.Mutations
+	streams         map[*rpc.Reply]bool
+	subscriptions   []wire.NodeID
 }
 
 func getHostName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
@@ -94,19 +96,21 @@ func (h *harness) startSequencer(id wire.NodeID) {
 	})
 	server.Handle(wire.MethodSubscribeOrder, func(payload []byte, reply rpc.Reply) { h.handleSubscribe(id, payload, &reply) })
 	server.Handle(wire.MethodPullSlices, h.handlePull)
+	server.Handle(wire.MethodReplaySlices, h.handlePull)
 }
 
 func (h *harness) getPosition() wire.OrderPosition {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return wire.OrderPosition{Version: h.version, Topology: h.topology}
+	return wire.OrderPosition{Version: h.version, Topology: h.topology, TrimVersion: h.trimVersion, RecoveryVersion: h.recoveryVersion}
 }
 
 func (h *harness) handleSubscribe(id wire.NodeID, payload []byte, reply *rpc.Reply) {
 	request, _ := wire.DecodeSubscribeRequest(payload)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.subscriptions = append(h.subscriptions, id); request.After < h.trimVersion {
+	h.subscriptions = append(h.subscriptions, id)
+	if request.After < h.trimVersion {
 		reply.Send(wire.SubscribeEnd{IsTrimmed: true}.Encode())
 		return
 	}
@@ -146,12 +150,12 @@ func (h *harness) appendRecord(record wire.OrderRecord, mutations wire.Mutations
 	return h.version
 }
 
-// newBatch returns a batch for both storage nodes whose transactions 0 and 2 commit.
+// newBatch returns a batch for all storage nodes whose transactions 0 and 2 commit.
 func (h *harness) newBatch() wire.OrderedBatch {
 	position := h.getPosition()
 	return wire.OrderedBatch{
 		ID: wire.BatchID{Client: 1, Sequence: uint64(position.Version)}, Holders: []wire.NodeID{localFollower, remoteFollower},
-		Routing: wire.Routing{Epoch: position.Topology.Epoch, Touched: wire.Bitmap{0b110}}, Committed: wire.Bitmap{0b101},
+		Routing: wire.Routing{Epoch: position.Topology.Epoch, Touched: wire.Bitmap{0b1000110}}, Committed: wire.Bitmap{0b101},
 	}
 }
 
@@ -165,6 +169,7 @@ func (h *harness) commitMutations(mutations ...kv.Mutation) kv.Version {
 }
 
 func (h *harness) pushSlice(id wire.NodeID, slice wire.Slice) {
+	slice.Recipient = id
 	_, err := h.client.Call(h.t.Context(), getAddress(id), wire.MethodPushSlices, slice.Append(nil))
 	requireNoError(h.t, err)
 }
@@ -201,9 +206,10 @@ func (h *harness) startNode(id wire.NodeID, fs vfs.FS) *testNode {
 	l := locator.New(client, []string{getAddress(leaderID)})
 	s, err := Open(Config{
 		ID: id, Zone: getZone(id), FS: fs, Directory: "/storage", CacheBytes: 4 << 20,
-		Server: server, Client: client, Locator: l, Logger: slog.New(slog.DiscardHandler),
+		Server: server, Client: client, Locator: l, Pacer: pacing.NewPacer(), Logger: slog.New(slog.DiscardHandler),
 	})
 	requireNoError(h.t, err)
+	s.ObserveReportResponse(wire.ReportResponse{PullMode: wire.PullUnpaced})
 	n := &testNode{s, h, sync.OnceFunc(func() {
 		server.Close()
 		l.Close()

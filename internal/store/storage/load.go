@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,8 @@ type rangeLoad struct {
 	splitCandidate     []byte
 	candidateAge       int
 	bytesAtSplitSearch int64
+	// sampledKeys is from the last period that had a sample.
+	sampledKeys [][]byte
 }
 
 // loadTracker measures the node's replicas. It is safe for concurrent use.
@@ -86,7 +89,9 @@ func (t *loadTracker) findRange(key []byte) *rangeLoad {
 func (t *loadTracker) recordWrites(mutations []kv.Mutation) (byteCount int) {
 	for i := range mutations {
 		size := len(mutations[i].Key) + len(mutations[i].Value)
-		if byteCount += size; rand.N(samplingInterval) == 0 {
+		byteCount += size
+		// An ingestion costs little and soon ends, so it is no reason to split or move its range.
+		if rand.N(samplingInterval) == 0 && mutations[i].Kind != kv.KindIngest {
 			t.addSample(mutations[i].Key, wire.Load{WriteKeys: 1, WriteBytes: int64(size)})
 		}
 	}
@@ -120,7 +125,8 @@ func (t *loadTracker) addSample(key []byte, load wire.Load) {
 	}
 	counts := &r.counts
 	counts.Add(load)
-	if counts.sampleCount++; len(counts.keys) < maxSampledKeys {
+	counts.sampleCount++
+	if len(counts.keys) < maxSampledKeys {
 		counts.keys = append(counts.keys, bytes.Clone(key))
 	} else if index := rand.N(counts.sampleCount); index < maxSampledKeys {
 		counts.keys[index] = append(counts.keys[index][:0], key...)
@@ -131,6 +137,9 @@ func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database 
 	var previous engine.Stats
 	for wait.Sleep(ctx, measurementPeriod) {
 		s.unsentLoad.Store(t.measureRanges(ctx, database))
+		if s.getDirectives().DropsHistory {
+			database.DropHistory()
+		}
 		stats := database.RefreshStats()
 		s.metrics.observeStats(previous, stats)
 		previous = stats
@@ -141,6 +150,7 @@ func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *w
 	t.mu.Lock()
 	report, ranges := &wire.LoadReport{Epoch: t.epoch}, t.ranges
 	t.mu.Unlock()
+	var measured []*rangeLoad
 	for _, r := range ranges {
 		if time.Since(r.periodStart) < measurementPeriod/2 || ctx.Err() != nil {
 			continue
@@ -152,9 +162,30 @@ func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *w
 		r.updateRates(counts.Load)
 		r.updateLoadSplitKey(counts.keys)
 		r.updateSize(database)
-		report.Ranges = append(report.Ranges, r.report)
+		if len(counts.keys) > 0 {
+			r.sampledKeys = counts.keys
+		}
+		measured = append(measured, r)
 	}
+	report.Ranges = buildRangeReports(measured)
 	return report
+}
+
+// buildRangeReports returns the reports of ranges, with the sampled prefixes of the busiest.
+func buildRangeReports(ranges []*rangeLoad) (reports []wire.RangeReport) {
+	busiest := slices.SortedFunc(slices.Values(ranges), func(a, b *rangeLoad) int {
+		return cmp.Compare(b.report.GetOperationRate(), a.report.GetOperationRate())
+	})[:min(len(ranges), wire.ListedRangeCount)]
+	for _, r := range ranges {
+		report := r.report
+		if report.GetOperationRate() > 0 && slices.Contains(busiest, r) {
+			for _, key := range r.sampledKeys {
+				report.SampledPrefixes = append(report.SampledPrefixes, key[:min(len(key), wire.KeyPrefixLength)])
+			}
+		}
+		reports = append(reports, report)
+	}
+	return reports
 }
 
 func (r *rangeLoad) updateRates(sampled wire.Load) {
@@ -179,7 +210,8 @@ func (r *rangeLoad) updateLoadSplitKey(keys [][]byte) {
 		// The median itself would always fall into the larger of two append tails.
 		r.splitCandidate, r.candidateAge = keys[len(keys)/4+rand.N(len(keys)/2)], 0
 	default:
-		if r.candidateAge++; r.candidateAge >= stablePeriodCount {
+		r.candidateAge++
+		if r.candidateAge >= stablePeriodCount {
 			r.report.LoadSplitKey = r.splitCandidate
 		}
 	}

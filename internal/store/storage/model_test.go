@@ -86,7 +86,8 @@ func TestReadsMatchModelAtEveryVersion(t *testing.T) {
 	rows, history, maxSpanCount := map[string]string{}, []map[string]string{}, 0
 	for step := range 3000 {
 		n.commitStep(encodeMutations(applyRandomMutations(random, rows)...))
-		if history = append(history, maps.Clone(rows)); random.IntN(2) == 0 {
+		history = append(history, maps.Clone(rows))
+		if random.IntN(2) == 0 {
 			n.advanceSearch()
 		}
 		if random.IntN(40) == 0 {
@@ -134,7 +135,8 @@ func (n *localNode) scanQueueHead() wire.ReadResult {
 func TestQueueHeadScanSkipsFewTombstonesEvenIfItIsRare(t *testing.T) {
 	n, nextIndex := newLocalNode(t, vfs.NewMem(), "/storage", 64<<20), 0
 	for step := range 500 {
-		if n.advanceQueue(&nextIndex, 100); step == 50 {
+		n.advanceQueue(&nextIndex, 100)
+		if step == 50 {
 			n.scanQueueHead()
 		}
 		n.advanceSearch()
@@ -169,7 +171,8 @@ func TestMedianKeyHalvesTheBytes(t *testing.T) {
 	n.advanceFlush()
 	n.advanceFlush()
 	r := rangeLoad{bounds: allKeys, periodCount: 1}
-	if r.updateSize(n.database); !(kv.Range{Begin: getRowKey(800), End: getRowKey(1200)}).Contains(r.report.SizeSplitKey) {
+	r.updateSize(n.database)
+	if !(kv.Range{Begin: getRowKey(800), End: getRowKey(1200)}).Contains(r.report.SizeSplitKey) {
 		t.Errorf("split key %q of %d bytes, expected one near row 1000", r.report.SizeSplitKey, r.report.Bytes)
 	}
 }
@@ -187,7 +190,8 @@ func TestRangeBelowTheResolutionOfTheSizeEstimateHasNoSplitKey(t *testing.T) {
 		n.advanceFlush()
 	}
 	r := rangeLoad{bounds: kv.Range{Begin: getRowKey(10), End: getRowKey(14)}, periodCount: 1}
-	if r.updateSize(n.database); r.report.Bytes < minSplitBytes || r.report.SizeSplitKey != nil {
+	r.updateSize(n.database)
+	if r.report.Bytes < minSplitBytes || r.report.SizeSplitKey != nil {
 		t.Errorf("split key %q at an estimate of %d bytes, expected none for 4 rows", r.report.SizeSplitKey, r.report.Bytes)
 	}
 }
@@ -234,7 +238,8 @@ func BenchmarkQueueHead(b *testing.B) {
 		b.Run(fmt.Sprintf("empty_spans=%t", hasEmptySpans), func(b *testing.B) {
 			n, nextIndex := newLocalNode(b, vfs.Default, b.TempDir(), 2<<30), 0
 			for step := range 5000 {
-				if n.advanceQueue(&nextIndex, 100); step == 50 {
+				n.advanceQueue(&nextIndex, 100)
+				if step == 50 {
 					n.scanQueueHead()
 				}
 				if hasEmptySpans && (n.emptySpans.isSearching || step%int(searchInterval/stepInterval) == 0) {

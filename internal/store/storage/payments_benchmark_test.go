@@ -126,7 +126,8 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 func BenchmarkPayments(b *testing.B) {
 	n, w := newLocalNode(b, vfs.Default, b.TempDir(), 2<<30), newPaymentWorkload()
 	for account := range uint64(accountCount) {
-		if w.addWrites(0, kv.Set(getAccountKey(account), w.newValue(260))); account%1000 == 999 {
+		w.addWrites(0, kv.Set(getAccountKey(account), w.newValue(260)))
+		if account%1000 == 999 {
 			n.commitStep(w.mutations)
 			w.mutations = nil
 		}
@@ -136,7 +137,8 @@ func BenchmarkPayments(b *testing.B) {
 	var request []byte
 	startCPUTime := getProcessCPUTime(b)
 	for b.Loop() {
-		if w.addPayment(int(w.paymentCount%paymentsPerStep), n.version); w.paymentCount%paymentsPerStep != 0 {
+		w.addPayment(int(w.paymentCount%paymentsPerStep), n.version)
+		if w.paymentCount%paymentsPerStep != 0 {
 			continue
 		}
 		startTime := time.Now()

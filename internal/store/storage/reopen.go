@@ -42,11 +42,12 @@ func (s *Storage) runUntilClosed(ctx context.Context, started chan<- error) {
 		}
 		trySend(started, err)
 		if errors.Is(err, errObsolete) || engine.IsDamage(err) {
-			s.setProgress(wire.StorageReport{NeedsReset: true, Epoch: s.getProgress().Epoch})
+			s.setProgress(wire.StorageReport{State: wire.StorageNeedsReset, Epoch: s.getProgress().Epoch})
 			s.config.Logger.Warn("storage cannot catch up; it restarts empty once other nodes have its ranges", "error", err)
 			resetPosition = s.waitForResetPosition(ctx)
 		} else {
-			s.config.Logger.Error("storage failed and reopens its database", "error", err)
+			s.setProgress(wire.StorageReport{State: wire.StorageOpening, Epoch: s.getProgress().Epoch})
+			s.config.Logger.Error("storage failed and reopens its database", "error", err.Error()) // without Pebble's stack trace
 			wait.Sleep(ctx, reopenDelay)
 			resetPosition = s.findResetPosition(ctx)
 		}

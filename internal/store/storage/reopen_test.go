@@ -40,7 +40,8 @@ func TestIOErrorsOfAnyLengthCauseNoReset(t *testing.T) {
 				h.runIdleTicks(15 * time.Second)
 				first.stop()
 				first = h.startNode(1, first.config.FS)
-				if h.runIdleTicks(15 * time.Second); first.GetReport().NeedsReset {
+				h.runIdleTicks(15 * time.Second)
+				if first.GetReport().State == wire.StorageNeedsReset {
 					h.t.Fatal("the node asks for a reset after I/O errors")
 				}
 				isFailing.Store(false)
@@ -57,7 +58,8 @@ func TestDamagedDirectoryIsKeptWhileNoOtherReplicaIsUp(t *testing.T) {
 		requireNoError(h.t, first.config.FS.MkdirAll("/storage/sentinel", 0o755))
 		h.changeTopology(newAssignChange("", []wire.NodeID{2}), wire.Change{PutNode: &wire.Node{ID: 2, IsDown: true}})
 		first = h.startNode(1, first.config.FS)
-		if h.runIdleTicks(10 * time.Second); len(listFiles(h.t, first.config.FS, "sentinel")) == 0 {
+		h.runIdleTicks(10 * time.Second)
+		if len(listFiles(h.t, first.config.FS, "sentinel")) == 0 {
 			h.t.Fatal("the directory was erased while the only replica was down")
 		}
 		h.changeTopology(wire.Change{PutNode: &wire.Node{ID: 2}})
@@ -75,7 +77,8 @@ func TestNewerFormatIsNotErased(t *testing.T) {
 		requireNoError(h.t, disk.Rename(listFiles(h.t, disk, "marker.format-version")[0], "/storage/"+newerMarker))
 		h.changeTopology(newAssignChange("", []wire.NodeID{2}))
 		h.startNode(1, disk)
-		if h.runIdleTicks(10 * time.Second); len(listFiles(h.t, disk, newerMarker)) == 0 {
+		h.runIdleTicks(10 * time.Second)
+		if len(listFiles(h.t, disk, newerMarker)) == 0 {
 			h.t.Fatal("a node that is a member of no range has erased a newer format")
 		}
 	})

@@ -51,7 +51,7 @@ func (m Mutations) DecodeNext(mutation *kv.Mutation) (position int, remaining Mu
 		mutation.StampOffset = uint16(d.readUint())
 	}
 	mutation.Key, mutation.Value = d.readBytes(), d.readBytes()
-	if d.hasFailed || mutation.Kind > kv.KindSetVersionstampedKey || int(mutation.StampOffset) > len(mutation.Key) {
+	if d.hasFailed || mutation.Kind > kv.KindIngest || int(mutation.StampOffset) > len(mutation.Key) {
 		return 0, nil, ErrMalformed
 	}
 	return position, d.input, nil
@@ -98,7 +98,7 @@ func DecodeBatchHeader(input []byte) (header Batch, compressedMutations []byte, 
 func DecodeBatch(input []byte) (Batch, error) {
 	batch, compressedMutations, err := DecodeBatchHeader(input)
 	if err == nil {
-		batch.Mutations, err = rpc.DecompressBlock(compressedMutations)
+		batch.Mutations, err = rpc.DecompressBlock(nil, compressedMutations)
 	}
 	return batch, err
 }

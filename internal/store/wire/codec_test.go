@@ -2,11 +2,15 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"math"
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -85,18 +89,18 @@ func listCodecCases() map[string]codecCase {
 	low, high := []byte("a\x00"), []byte("b\xff")
 	state := LeaderState{Version: 1 << 50, MetadataVersion: 5, WallTime: time.UnixMicro(-6), Admission: Admission{100, true}}
 	stamped := mutationEntry{300, kv.Mutation{Kind: kv.KindSetVersionstampedKey, StampOffset: 200, Key: make([]byte, 210), Value: high}}
-	slices := []Slice{{ID: id, Epoch: 7, Mutations: encodeMutation(&stamped)}, {Mutations: Mutations{}}}
+	slices := []Slice{{ID: id, Recipient: 9, Epoch: 7, Mutations: encodeMutation(&stamped)}, {Mutations: Mutations{}}}
 	encodeSlices := newListEncoder((*Slice).Append)
 	return map[string]codecCase{
 		"stamped mutation": newCodecCase(stamped, encodeMutation, decodeFirstMutation),
 		"range clear":      newCodecCase(mutationEntry{1, kv.ClearRange(kv.Range{Begin: low, End: high})}, encodeMutation, decodeFirstMutation),
 		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, func(b *Batch) []byte { return b.Append(nil) }, DecodeBatch),
 		"HandoffChunk": newCodecCase(&HandoffChunk{Spans: []kv.Range{{Begin: low, End: high}}, Steps: []HandoffStep{{7, encodeMutation(&stamped), []Change{{Split: low}}}}},
-			func(c **HandoffChunk) []byte { return (*c).Encode() }, DecodeHandoffChunk),
+			func(c **HandoffChunk) []byte { return encodeHandoffChunk(*c) }, DecodeHandoffChunk),
 		"DurableNotices": newCodecCase([]DurableNotice{{BatchID{1, 2}, AppendResponse{7, routing}}}, newListEncoder((*DurableNotice).Append), DecodeDurableNotices),
 		"AppendResponse": newCodecCase(AppendResponse{Holder: 7, Routing: routing}, (*AppendResponse).Encode, DecodeAppendResponse),
 		"Slices":         newCodecCase(slices, encodeSlices, DecodeSlices),
-		"PullRequest": newCodecCase(PullRequest{IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
+		"PullRequest": newCodecCase(PullRequest{Holder: 9, IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
 			(*PullRequest).Encode, DecodePullRequest),
 		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
 			ReadVersion: 10, ReservationID: 11, ChangesMetadata: true, Reads: Conflicts{}.Append(low, nil), Writes: Conflicts{}.Append(low, high),
@@ -169,4 +173,20 @@ func FuzzDecodedMessagesHaveAStableEncoding(f *testing.F) {
 			}
 		}
 	})
+}
+
+// encodeHandoffChunk writes the format of release 0.2.0.
+func encodeHandoffChunk(c *HandoffChunk) []byte {
+	buffer := appendUint(appendUint(nil, HandoffFormatVersion), len(c.Spans))
+	for _, span := range c.Spans {
+		buffer = appendBytes(appendBytes(buffer, span.Begin), span.End)
+	}
+	for _, step := range c.Steps {
+		var changes []byte
+		if len(step.Changes) > 0 {
+			changes, _ = json.Marshal(step.Changes) // Change has no field that can fail
+		}
+		buffer = appendBytes(appendBytes(appendUint(buffer, step.Version), step.Mutations), changes)
+	}
+	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer))
 }

@@ -11,22 +11,14 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// Handoff asks the storage node Keeper to save the committed mutations of the absent
-// storage node Node after the version Since. The commit log can then be trimmed
-// past Node, which replays the handoff log when it returns.
+// Handoff says that the storage node Keeper has a log of the committed mutations of the
+// storage node Node after the version Since. Only release 0.2.0 wrote such logs.
 type Handoff struct {
 	Node   NodeID     `json:"node"`
 	Keeper NodeID     `json:"keeper"`
 	Since  kv.Version `json:"since"`
 	// Epoch is the one that added the handoff. Apply maintains it.
 	Epoch Epoch `json:"epoch,omitempty"`
-}
-
-// HandoffReport is a keeper's progress. It has synced every mutation up to SavedVersion.
-type HandoffReport struct {
-	Handoff
-	SavedVersion kv.Version `json:"saved_version"`
-	Bytes        int64      `json:"bytes"`
 }
 
 // GetHandoffs returns the handoffs that are kept for id.
@@ -70,23 +62,7 @@ var ErrCorruptHandoff = errors.New("wire: the checksum of a handoff chunk does n
 // GetLastVersion returns the version up to which c is complete.
 func (c *HandoffChunk) GetLastVersion() kv.Version { return c.Steps[len(c.Steps)-1].Version }
 
-// Encode returns the binary form of c, which must have a step.
-func (c *HandoffChunk) Encode() []byte {
-	buffer := appendUint(appendUint(nil, HandoffFormatVersion), len(c.Spans))
-	for _, span := range c.Spans {
-		buffer = appendBytes(appendBytes(buffer, span.Begin), span.End)
-	}
-	for _, step := range c.Steps {
-		var changes []byte
-		if len(step.Changes) > 0 {
-			changes, _ = json.Marshal(step.Changes) // Change has no field that can fail
-		}
-		buffer = appendBytes(appendBytes(appendUint(buffer, step.Version), step.Mutations), changes)
-	}
-	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer))
-}
-
-// DecodeHandoffChunk reverses HandoffChunk.Encode.
+// DecodeHandoffChunk decodes a file of a handoff log.
 func DecodeHandoffChunk(input []byte) (*HandoffChunk, error) {
 	size := len(input) - handoffChecksumSize
 	if size < 0 || binary.LittleEndian.Uint64(input[size:]) != xxh3.Hash(input[:size]) {

@@ -39,7 +39,7 @@ func TestMessagesMatchPinnedEncodings(t *testing.T) {
 
 // The sequencer's log and the storage database hold this JSON.
 func TestTopologyMatchesPinnedEncoding(t *testing.T) {
-	node := Node{ID: 1, Name: "a", Zone: "z", Address: "a:1", Roles: []Role{RoleSequencer, RoleLog, RoleStorage}, IsDown: true, IsDraining: true, GrownEpoch: 2, ProcessID: 9, RegisteredEpoch: 1}
+	node := Node{ID: 1, Name: "a", Zone: "z", Address: "a:1", Roles: []Role{RoleSequencer, RoleLog, RoleStorage}, IsDown: true, IsDraining: true, GrownEpoch: 2, ProcessID: 9, RegisteredEpoch: 1, DirectoryID: 12, BatchLossVersion: 13}
 	handoff := Handoff{Node: 1, Keeper: 3, Since: 10, Epoch: 2}
 	keyRange := KeyRange{Begin: []byte("k"), Replicas: []NodeID{1}, Learners: []NodeID{3}, AssignedEpoch: 4}
 	var current strings.Builder

@@ -11,6 +11,9 @@ import (
 // versionstamped key may belong to another node once its stamp is known.
 type Slice struct {
 	ID BatchID
+	// Recipient is the node that a pushed slice was cut for. Another node may have
+	// taken its address, and must ignore the slice. It is 0 in a pulled slice.
+	Recipient NodeID
 	// Epoch names the topology that a pushed slice was cut for. The slice is
 	// complete only if Node.GrownEpoch <= Epoch <= Topology.Epoch in the topology
 	// at the batch's version. It is 0 in a pulled slice.
@@ -20,7 +23,7 @@ type Slice struct {
 
 // Append adds s to an encoded list of slices.
 func (s *Slice) Append(buffer []byte) []byte {
-	return appendBytes(appendUint(appendBatchID(buffer, s.ID), s.Epoch), s.Mutations)
+	return appendBytes(appendUint(appendUint(appendBatchID(buffer, s.ID), s.Recipient), s.Epoch), s.Mutations)
 }
 
 // DecodeSlices decodes a list built with Slice.Append.
@@ -28,7 +31,7 @@ func DecodeSlices(input []byte) ([]Slice, error) {
 	d := decoder{input: input}
 	var decoded []Slice
 	for d.hasMore() {
-		decoded = append(decoded, Slice{d.readBatchID(), Epoch(d.readUint()), d.readBytes()})
+		decoded = append(decoded, Slice{d.readBatchID(), NodeID(d.readUint()), Epoch(d.readUint()), d.readBytes()})
 	}
 	return decoded, d.finish()
 }
@@ -37,8 +40,10 @@ func DecodeSlices(input []byte) ([]Slice, error) {
 // disjoint. The response omits batches that the node does not hold, and ends
 // early after MaxPullBytes, so only an empty response proves that all are absent.
 type PullRequest struct {
-	IDs   []BatchID
-	Spans []kv.Range
+	// Holder is the node that is asked. Another node at its address refuses the request.
+	Holder NodeID
+	IDs    []BatchID
+	Spans  []kv.Range
 }
 
 // MaxPullBytes is the response size after which a log node adds no further slice.
@@ -46,7 +51,7 @@ const MaxPullBytes = 4 << 20
 
 // Encode returns the binary form of r.
 func (r *PullRequest) Encode() []byte {
-	buffer := appendUint(nil, len(r.IDs))
+	buffer := appendUint(appendUint(nil, r.Holder), len(r.IDs))
 	for _, id := range r.IDs {
 		buffer = appendBatchID(buffer, id)
 	}
@@ -59,7 +64,7 @@ func (r *PullRequest) Encode() []byte {
 // DecodePullRequest reverses PullRequest.Encode.
 func DecodePullRequest(input []byte) (PullRequest, error) {
 	d := decoder{input: input}
-	request := PullRequest{IDs: make([]BatchID, d.readCount())}
+	request := PullRequest{Holder: NodeID(d.readUint()), IDs: make([]BatchID, d.readCount())}
 	for i := range request.IDs {
 		request.IDs[i] = d.readBatchID()
 	}
@@ -73,8 +78,8 @@ func DecodePullRequest(input []byte) (PullRequest, error) {
 // nil for a single key. The result may alias scratch, which grows as needed.
 func (b *Batch) GetExtent(mutation *kv.Mutation, scratch *[]byte) kv.Range {
 	switch mutation.Kind {
-	case kv.KindClearRange:
-		return kv.Range{Begin: mutation.Key, End: mutation.Value}
+	case kv.KindClearRange, kv.KindIngest:
+		return mutation.GetSpan()
 	case kv.KindSetVersionstampedKey:
 		prefix := mutation.Key[:mutation.StampOffset]
 		bounds := binary.BigEndian.AppendUint64(append((*scratch)[:0], prefix...), uint64(b.MinVersion))

@@ -29,6 +29,7 @@ const (
 	CodeConditionFailed     Code = "ConditionalCheckFailedException"
 	CodeTransactionCanceled Code = "TransactionCanceledException"
 	CodeTokenMismatch       Code = "IdempotentParameterMismatchException"
+	CodeTableReplaced       Code = "TableReplacedException"
 	CodeExpiredIterator     Code = "ExpiredIteratorException"
 	CodeTrimmedData         Code = "TrimmedDataAccessException"
 )

@@ -25,6 +25,21 @@ type ExportTarget struct {
 	// TableARN has the caller's region, for the manifest.
 	TableARN    string
 	ClientToken string `json:",omitempty"`
+	// Encryption is the request's S3SseAlgorithm. Without one the bucket's default applies, which is unknown.
+	Encryption string `json:",omitempty"`
+}
+
+// Open returns the location of the files. Its error is meant for the caller of an API.
+func (t *ExportTarget) Open(buckets blob.Buckets) (blob.Location, error) {
+	location, err := buckets.Resolve(t.Bucket)
+	if err != nil || t.Encryption == "" {
+		return location, err
+	}
+	location, err = blob.RequireEncryption(location)
+	if err != nil {
+		return nil, fmt.Errorf("S3SseAlgorithm must be omitted: %w", err)
+	}
+	return location, nil
 }
 
 func (o *Operation) getExportPrefix() string {
@@ -56,7 +71,7 @@ type exportWriter struct {
 }
 
 func (j *job) newExportWriter() (*exportWriter, error) {
-	location, err := j.config.Buckets.Resolve(j.operation.Export.Bucket)
+	location, err := j.operation.Export.Open(j.config.Buckets)
 	w := &exportWriter{location: location, namePrefix: fmt.Sprintf("%sdata/%04d-", j.operation.getExportPrefix(), j.claim.State.Segment)}
 	w.compressor = gzip.NewWriter(&w.content)
 	return w, markBucketError(err)
@@ -66,7 +81,7 @@ func markBucketError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", errBucket, err)
+	return fmt.Errorf("writing to the bucket failed: %w", err)
 }
 
 func (w *exportWriter) addItem(it item.Item) error {
@@ -95,7 +110,7 @@ func (w *exportWriter) flush(ctx context.Context, fileIndex int) (any, error) {
 // finishExport writes the manifests, the summary last, or removes the files of a failed export.
 func (j *job) finishExport(ctx context.Context, isKept bool) error {
 	operation, prefix := j.operation, j.operation.getExportPrefix()
-	location, err := j.config.Buckets.Resolve(operation.Export.Bucket)
+	location, err := operation.Export.Open(j.config.Buckets)
 	if !isKept {
 		// The bucket may be the cause of the failure. Files without a manifest are not an export.
 		if err == nil {
@@ -119,11 +134,15 @@ func (j *job) finishExport(ctx context.Context, isKept bool) error {
 		fileList = append(append(fileList, line...), '\n')
 	}
 	formatTime := func(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+	var encryption *string
+	if operation.Export.Encryption != "" {
+		encryption = &operation.Export.Encryption
+	}
 	summary, _ := json.Marshal(map[string]any{ // no value can fail
 		"version": "2020-06-30", "exportArn": operation.Export.TableARN + "/export/" + operation.ID,
 		"startTime": formatTime(operation.StartTime), "endTime": formatTime(time.Now()), "exportTime": formatTime(operation.Point.Time.Time()),
 		"tableArn": operation.Export.TableARN, "tableId": operation.Source.UUID,
-		"s3Bucket": operation.Export.Bucket, "s3Prefix": operation.Export.Prefix, "s3SseAlgorithm": "AES256", "s3SseKmsKeyId": nil,
+		"s3Bucket": operation.Export.Bucket, "s3Prefix": operation.Export.Prefix, "s3SseAlgorithm": encryption, "s3SseKmsKeyId": nil,
 		"manifestFilesS3Key": prefix + "manifest-files.json", "billedSizeBytes": operation.SizeBytes, "itemCount": operation.ItemCount,
 		"outputFormat": "DYNAMODB_JSON",
 	})

@@ -30,7 +30,8 @@ func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err 
 	case j.operation.Kind == KindBackup && isKept:
 		err = j.writeManifest(ctx)
 	case j.operation.Kind == KindBackup:
-		if err = location.Delete(ctx, manifestPrefix+j.operation.ID); err == nil {
+		err = location.Delete(ctx, manifestPrefix+j.operation.ID)
+		if err == nil {
 			err = blob.DeleteAll(ctx, location, j.operation.getFilePrefix())
 		}
 	}
@@ -41,18 +42,22 @@ func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err 
 		return err
 	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
-		transaction.Write(kv.Clear(keys.BackupPin(operation.ID)), kv.ClearRange(kv.PrefixRange(keys.BackupOperationFilePrefix(operation.ID))))
-		operation.Phase, operation.JobCount, operation.EndTime = phaseDone, 0, transaction.At.WallTime.UTC()
-		switch {
-		case operation.Kind == KindRestore:
-			return finishRestore(ctx, transaction, operation)
-		case operation.IsDeleted:
-			transaction.Write(kv.Clear(operation.buildKey()))
-			return nil
-		default:
-			return operation.write(transaction)
-		}
+		return endOperation(ctx, transaction, operation)
 	})
+}
+
+func endOperation(ctx context.Context, transaction *kv.Transaction, operation *Operation) error {
+	transaction.Write(kv.Clear(keys.BackupPin(operation.ID)), kv.ClearRange(kv.PrefixRange(keys.BackupOperationFilePrefix(operation.ID))))
+	operation.Phase, operation.JobCount, operation.EndTime = phaseDone, 0, transaction.At.WallTime.UTC()
+	switch {
+	case operation.Kind == KindRestore:
+		return finishRestore(ctx, transaction, operation)
+	case operation.IsDeleted:
+		transaction.Write(kv.Clear(operation.buildKey()))
+		return nil
+	default:
+		return operation.write(transaction)
+	}
 }
 
 func (j *job) writeManifest(ctx context.Context) error {
@@ -65,7 +70,10 @@ func (j *job) writeManifest(ctx context.Context) error {
 		return err
 	}
 	operation := j.operation
-	manifest := Manifest{operation.BackupName, operation.Point.Time, operation.Source, operation.Usage, slices.Concat(itemFiles, chunkFiles)}
+	manifest := Manifest{
+		BackupName: operation.BackupName, Time: operation.Point.Time, Source: operation.Point.Chain.Source, IsContinuous: !j.config.IsOnDemand,
+		Table: operation.Source, Usage: operation.Usage, Files: slices.Concat(itemFiles, chunkFiles),
+	}
 	return archive.WriteDocument(ctx, j.config.Location, manifestPrefix+operation.ID, manifest)
 }
 

@@ -47,6 +47,12 @@ type Operation struct {
 	Source             *catalog.Table
 	// Point is the state that is read. It is nil if BackupID is set, and until the prepare phase of a backup.
 	Point *archive.Point `json:",omitempty"`
+	// StartVersion is the read version of the transaction of Start.
+	StartVersion kv.Version `json:",omitempty"`
+	// CompleteBefore is catalog.Ancestor.CompleteBefore for the Point of a KindBackup.
+	CompleteBefore kv.Version `json:",omitempty"`
+	// ExpiryTime is set only for a system backup.
+	ExpiryTime time.Time `json:"-"`
 
 	// BackupName is that of a KindBackup.
 	BackupName string `json:",omitempty"`
@@ -63,6 +69,8 @@ type Operation struct {
 	catalog.Usage
 	// Failure is not empty if the operation has failed, or is removing its output after that.
 	Failure string `json:",omitempty"`
+	// Damage is not empty while a file of a finished backup is missing or damaged.
+	Damage string `json:",omitempty"`
 	// IsDeleted marks a backup whose files are being removed.
 	IsDeleted bool `json:",omitempty"`
 }
@@ -70,14 +78,34 @@ type Operation struct {
 // NewOperation returns an operation that reads source. The caller completes it and calls Start.
 func NewOperation(transaction *kv.Transaction, kind Kind, source *catalog.Table) *Operation {
 	now := transaction.At.WallTime.UTC()
-	return &Operation{Kind: kind, ID: fmt.Sprintf("%014d-%08x", now.UnixMilli(), rand.Uint32()), StartTime: now, Source: trimDescriptor(source)}
+	return &Operation{Kind: kind, ID: formatOperationID(now, rand.Uint32()), StartTime: now, Source: trimDescriptor(source)}
+}
+
+func formatOperationID(startTime time.Time, suffix uint32) string {
+	return fmt.Sprintf("%014d-%08x", startTime.UnixMilli(), suffix)
+}
+
+// GetBackupTime returns the time of the state that a KindBackup holds, or is expected to.
+func (o *Operation) GetBackupTime() time.Time {
+	switch {
+	case o.IsSystemBackup():
+		return o.StartTime
+	case o.Point == nil:
+		return o.getRequestedTime().Time()
+	default:
+		return o.Point.Time.Time()
+	}
 }
 
 // IsDone reports whether the operation has ended, with or without a Failure.
 func (o *Operation) IsDone() bool { return o.Phase == phaseDone }
 
 // Start stores o and queues its first job. Its Point must be restorable in transaction.
+//
+// It aborts the source's writes that are in flight, so none that read at o.StartVersion or earlier commits after it.
 func (o *Operation) Start(transaction *kv.Transaction) error {
+	transaction.Request.WriteKeys = append(transaction.Request.WriteKeys, keys.SchemaConflict(o.Source.ID))
+	o.StartVersion = transaction.At.Version
 	if err := o.writePin(transaction); err != nil {
 		return err
 	}

@@ -33,12 +33,14 @@ type Setting struct {
 	PeriodDays int
 	// DeletedAt precedes the commit of the table's deletion. It is 0 while the table exists.
 	DeletedAt archive.Second `json:",omitempty"`
+	// DeletedVersion is the read version of the deletion. Release 0.2.0 left it 0.
+	DeletedVersion kv.Version `json:",omitempty"`
 	// Deleted is the table's last descriptor.
 	Deleted *catalog.Table `json:",omitempty"`
 }
 
-// deletionSeconds after Setting.DeletedAt, the deletion has committed.
-const deletionSeconds = archive.Second(kv.TransactionLifetime/time.Second) + 2
+// commitSeconds after the second of its read version, a transaction has committed, or never will.
+const commitSeconds = archive.Second(kv.TransactionLifetime/time.Second) + 2
 
 func (s *Setting) getPeriod() time.Duration { return time.Duration(s.PeriodDays) * 24 * time.Hour }
 
@@ -62,35 +64,39 @@ func ListSettings(ctx context.Context, transaction *kv.Transaction, tableName st
 	return catalog.ReadValues[Setting](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(tableName))})
 }
 
-// Window is an interval of times, with both ends, to which a table can be restored.
-type Window struct {
-	Chain                    archive.Chain
-	EarliestTime, LatestTime archive.Second
+// limitWindow returns the part of the backup's window that the table may use, which may be empty.
+func (s *Setting) limitWindow(window archive.Window, now time.Time) (limited archive.Window, isEmpty bool) {
+	window.EarliestTime = max(window.EarliestTime, s.EnabledAt, archive.GetSecond(now.Add(-s.getPeriod())))
+	if s.DeletedAt != 0 {
+		window.LatestTime = min(window.LatestTime, s.DeletedAt)
+	}
+	return window, window.EarliestTime > window.LatestTime
 }
 
-// ListWindows returns the windows of the table, oldest first. Gaps of the backup separate them.
-func (s *Setting) ListWindows(status *capture.Status) []Window {
-	var windows []Window
-	for _, chain := range status.Chains {
-		window := Window{chain, max(status.GetEarliestTime(chain), s.EnabledAt, archive.GetSecond(status.Now.Add(-s.getPeriod()))), chain.LatestTime}
-		if s.DeletedAt != 0 {
-			window.LatestTime = min(window.LatestTime, s.DeletedAt)
-		}
-		if window.EarliestTime <= window.LatestTime {
-			windows = append(windows, window)
+// ListWindows returns the times to which the table can be restored, oldest first.
+func (s *Setting) ListWindows(status *capture.Status) (windows []archive.Window) {
+	for _, window := range status.ListWindows() {
+		if limited, isEmpty := s.limitWindow(window, status.Now); !isEmpty {
+			windows = append(windows, limited)
 		}
 	}
 	return windows
 }
 
-// GetLatestPoint returns the newest state in window. For a deleted table that is the one
-// just before the deletion, which need not be that of any whole second: operations
+// FindLatestPoint returns the table's newest restorable state, or nil. For a deleted table that is
+// the one just before the deletion, which need not be that of any whole second: operations
 // ignore range clears, so they read past the deletion, from a snapshot that precedes it.
-func (s *Setting) GetLatestPoint(window Window) archive.Point {
-	if s.DeletedAt == 0 {
-		return archive.Point{Chain: window.Chain, Time: window.LatestTime}
+func (s *Setting) FindLatestPoint(status *capture.Status) *archive.Point {
+	for _, window := range slices.Backward(status.ListWindows()) {
+		switch _, isEmpty := s.limitWindow(window, status.Now); {
+		case isEmpty:
+		case s.DeletedAt == 0:
+			return &archive.Point{Chain: window.Chain, Time: window.LatestTime}
+		default:
+			return &archive.Point{Chain: window.Chain, Time: min(window.LatestTime, s.DeletedAt+commitSeconds), MaxSnapshotTime: s.DeletedAt}
+		}
 	}
-	return archive.Point{Chain: window.Chain, Time: min(window.Chain.LatestTime, s.DeletedAt+deletionSeconds), MaxSnapshotTime: s.DeletedAt}
+	return nil
 }
 
 // pin marks an unfinished operation.
@@ -125,7 +131,12 @@ func RecordDeletion(ctx context.Context, transaction *kv.Transaction, table *cat
 	if setting == nil {
 		return err
 	}
-	setting.DeletedAt, setting.Deleted = archive.GetSecond(transaction.At.WallTime), trimDescriptor(table)
+	status, err := capture.ReadStatus(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	setting.DeletedAt, setting.Deleted = archive.GetSecond(status.GetLogTime()), trimDescriptor(table)
+	setting.DeletedVersion = transaction.At.Version
 	return setting.Write(transaction)
 }
 
@@ -144,10 +155,10 @@ func trimDescriptor(table *catalog.Table) *catalog.Table {
 	return &trimmed
 }
 
-// updatePolicy returns what the operator, the settings and the unfinished operations need
+// updatePolicy returns what the settings and the unfinished operations need
 // from the continuous backup. It deletes the settings whose deleted tables have expired.
-func (r *Runner) updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Policy, error) {
-	policy := capture.Policy{IsRequired: !r.config.IsOnDemand, Retention: r.config.Retention}
+func updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Policy, error) {
+	var policy capture.Policy
 	settings, err := ListSettings(ctx, transaction, "")
 	if err != nil {
 		return policy, err
@@ -160,7 +171,7 @@ func (r *Runner) updatePolicy(ctx context.Context, transaction *kv.Transaction) 
 		case transaction.At.WallTime.Sub(setting.DeletedAt.Time()) > setting.getPeriod():
 			setting.Delete(transaction)
 		default:
-			policy.RequiredUntil = max(policy.RequiredUntil, setting.DeletedAt+deletionSeconds)
+			policy.RequiredUntil = max(policy.RequiredUntil, setting.DeletedAt+commitSeconds)
 		}
 	}
 	pins, err := listPins(ctx, transaction)

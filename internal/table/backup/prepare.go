@@ -2,17 +2,13 @@ package backup
 
 import (
 	"context"
-	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/backup/capture"
-	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/load"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -21,47 +17,14 @@ const (
 	bytesPerSegment         = 4 << 20
 	maxSegmentCount         = 128
 	typicalCompressionRatio = 3
-
-	statusPollInterval = 100 * time.Millisecond
 )
-
-// Manifest is the document that makes the files of an on-demand backup complete.
-type Manifest struct {
-	BackupName string
-	Time       archive.Second
-	Table      *catalog.Table
-	catalog.Usage
-	// Files holds the items, and then the chunks, under the source table's keys.
-	Files []archive.File
-}
-
-const (
-	backupPrefix = "tables/"
-	// manifestPrefix is apart from the data files, so that listing the backups is cheap.
-	manifestPrefix = "manifests/"
-)
-
-// ListBackupIDs returns the on-demand backups that are complete in location.
-func ListBackupIDs(ctx context.Context, location blob.Location) ([]string, error) {
-	files, err := location.List(ctx, manifestPrefix)
-	ids := make([]string, len(files))
-	for i, file := range files {
-		ids[i] = file.Name[len(manifestPrefix):]
-	}
-	return ids, err
-}
-
-// ReadManifest returns the manifest of an on-demand backup.
-func ReadManifest(ctx context.Context, location blob.Location, id string) (Manifest, error) {
-	return archive.ReadDocument[Manifest](ctx, location, manifestPrefix+id)
-}
 
 func (o *Operation) getScratchPrefix() string { return "scratch/" + o.ID + "/" }
 
 // getFilePrefix returns the prefix of the archive files that o writes.
 func (o *Operation) getFilePrefix() string {
 	if o.Kind == KindBackup {
-		return backupPrefix + o.ID + "/"
+		return getBackupPrefix(o.ID)
 	}
 	return o.getScratchPrefix()
 }
@@ -71,13 +34,18 @@ func (j *job) openView(ctx context.Context) (*archive.View, error) {
 	location := j.config.Location
 	if j.operation.BackupID != "" {
 		manifest, err := ReadManifest(ctx, location, j.operation.BackupID)
-		return &archive.View{Location: location, Base: manifest.Files}, err
+		return archive.NewFileView(location, manifest.Files), err
 	}
-	view, err := archive.OpenView(ctx, location, *j.operation.Point)
+	return j.openPoint(ctx, *j.operation.Point)
+}
+
+func (j *job) openPoint(ctx context.Context, point archive.Point) (*archive.View, error) {
+	location := j.config.Location
+	view, err := archive.OpenView(ctx, location, point)
 	if err != nil {
 		return nil, err
 	}
-	// Only the table's deletion clears a range of its items or chunks.
+	// Only the table's deletion clears a range of its items or chunks, and its load, which then writes the items again.
 	view.IgnoresRangeClears, view.Scratch, view.ScratchPrefix = true, location, j.operation.getScratchPrefix()
 	return view, nil
 }
@@ -109,48 +77,40 @@ func (j *job) prepareOperation(ctx context.Context) error {
 		}
 		load.SplitTable(ctx, j.config.Store, target, typicalCompressionRatio*items.ByteCount)
 	}
+	var completeBefore kv.Version
+	if j.operation.Kind == KindRestore && j.operation.Point != nil {
+		fence, err := j.config.Store.GetReadVersion(ctx)
+		if err != nil {
+			return err
+		}
+		completeBefore, err = j.findCompleteBefore(ctx, view, j.operation.Point.Chain.ID, fence.Version)
+		if err != nil {
+			return err
+		}
+	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
+		if err := operation.updateTargetAncestors(ctx, transaction, completeBefore); err != nil {
+			return err
+		}
 		operation.ItemSegmentCount, operation.ChunkSegmentCount = countSegments(items), countSegments(chunks)
 		return operation.startPhase(transaction, nextPhase)
 	})
 }
 
-func countSegments(sample archive.Sample) int {
-	return int(min(1+sample.ByteCount/bytesPerSegment, maxSegmentCount))
+func (o *Operation) updateTargetAncestors(ctx context.Context, transaction *kv.Transaction, completeBefore kv.Version) error {
+	if completeBefore == 0 {
+		return nil
+	}
+	target, err := load.ReadCreatingTable(ctx, transaction, o.TargetName, o.TargetID)
+	if err != nil {
+		return err
+	}
+	target.RestoredFrom.Ancestors = o.Source.ListAncestorsOfCopy(completeBefore)
+	return catalog.Write(transaction, target)
 }
 
-// waitForPoint fixes the state of an on-demand backup: the first that the continuous
-// backup can restore after the call. Until then, the pin keeps that backup running.
-func (j *job) waitForPoint(ctx context.Context) error {
-	for requestedTime := j.operation.getRequestedTime(); ; {
-		status, err := capture.GetStatus(ctx, j.config.Store)
-		if err != nil {
-			return err
-		}
-		for _, chain := range status.Chains {
-			if chain.LatestTime < requestedTime {
-				continue
-			}
-			// This cluster writes no file before it has a Point, so any file is that of the cluster that started the operation.
-			for _, prefix := range []string{j.operation.getFilePrefix(), manifestPrefix + j.operation.ID} {
-				if files, err := j.config.Location.List(ctx, prefix); err != nil {
-					return err
-				} else if len(files) > 0 {
-					return errChainGone
-				}
-			}
-			return j.claim.Save(ctx, j.claim.State, func(transaction *kv.Transaction) error {
-				j.operation.Point = &archive.Point{Chain: chain, Time: max(requestedTime, status.GetEarliestTime(chain))}
-				if err := j.operation.writePin(transaction); err != nil {
-					return err
-				}
-				return j.operation.write(transaction)
-			})
-		}
-		if !wait.Sleep(ctx, statusPollInterval) {
-			return ctx.Err()
-		}
-	}
+func countSegments(sample archive.Sample) int {
+	return int(min(1+sample.ByteCount/bytesPerSegment, maxSegmentCount))
 }
 
 func (j *job) readTarget(ctx context.Context) (target *catalog.Table, err error) {

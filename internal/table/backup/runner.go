@@ -14,6 +14,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -28,7 +29,6 @@ const DefaultRetention = 7 * 24 * time.Hour
 const (
 	jobsPerNode      = 4
 	maxFailureLength = 1000
-	maxBucketOutage  = 5 * time.Minute
 )
 
 // Options is the operator's configuration of backups.
@@ -49,6 +49,7 @@ type Options struct {
 type Config struct {
 	Options
 	Store      kv.Store
+	Merger     *bulk.Merger
 	Buckets    blob.Buckets
 	ChunkSize  record.ChunkSize
 	ListPeers  func() []string
@@ -72,8 +73,6 @@ type task struct {
 	Cursor    []byte `json:",omitempty"`
 	FileCount int    `json:",omitempty"`
 	catalog.Usage
-	// OutageStart is the time of the first errBucket since the last progress.
-	OutageStart time.Time `json:",omitzero"`
 }
 
 // NewRunner returns a Runner. It starts no goroutine.
@@ -81,12 +80,13 @@ func NewRunner(config Config) *Runner {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	r := &Runner{config: config}
 	r.capture = capture.NewRunner(capture.Config{
-		ClusterID: config.ClusterID, Store: config.Store, Feed: config.Feed, Location: config.Location, UpdatePolicy: r.updatePolicy,
+		ClusterID: config.ClusterID, Store: config.Store, Feed: config.Feed, Location: config.Location,
+		Retention: config.Retention, IsOnDemand: config.IsOnDemand, UpdatePolicy: updatePolicy, AuditTableBackups: r.auditBackups,
 		ListPeers: config.ListPeers, CallPeer: config.CallPeer, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	r.tasks = jobs.NewPool(jobs.Config[task]{
 		Store: config.Store, Prefix: keys.BackupOperationJobPrefix(""), Concurrency: jobsPerNode, HasPhases: true,
-		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask,
+		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask, Fail: r.failOperation,
 	})
 	return r
 }
@@ -111,15 +111,14 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 func (r *Runner) RequestPoll() { r.tasks.RequestPoll() }
 
 var (
-	errChainGone = errors.New("the backup's location was emptied, or the cluster was restored or copied, while the operation was in progress")
-	// errBucket marks a failure of an export's bucket, which is retried for maxBucketOutage.
-	errBucket        = errors.New("writing to the bucket failed")
+	errChainGone     = errors.New("the backup's location was emptied, or the cluster was restored or copied, while the operation was in progress")
 	errTargetDeleted = errors.New("the table was deleted before the restore had finished")
 )
 
-// isPermanent reports whether err fails an operation. Any other error is retried, on any node.
+// isPermanent reports whether err fails an operation. Any other error is retried, on any node,
+// within the limits of jobs.Config.Fail.
 func isPermanent(err error) bool {
-	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errChainGone} {
+	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errChainGone, errTimeNotSaved} {
 		if errors.Is(err, permanent) {
 			return true
 		}
@@ -138,7 +137,8 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 	j := &job{Runner: r, claim: claim}
 	var status *capture.Status
 	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
-		if j.operation, err = j.readOperation(ctx, transaction); err == nil {
+		j.operation, err = j.readOperation(ctx, transaction)
+		if err == nil {
 			status, err = capture.ReadStatus(ctx, transaction)
 		}
 		return err
@@ -147,23 +147,27 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 		return err
 	}
 	err = j.runPhase(ctx, status)
-	switch state := claim.State; {
-	case errors.Is(err, errBucket) && state.OutageStart.IsZero():
-		state.OutageStart = status.Now
-		return errors.Join(err, claim.Save(ctx, state, nil))
-	case errors.Is(err, errBucket) && status.Now.Sub(state.OutageStart) >= maxBucketOutage:
-	case !isPermanent(err):
+	if !isPermanent(err) {
 		return err
 	}
-	if errors.Is(err, catalog.ErrTableNotFound) {
-		err = errTargetDeleted
+	return r.failOperation(ctx, claim, err)
+}
+
+// failOperation replaces the jobs of claim's operation by one that removes its output. If it
+// is that removal which has failed, the operation ends and its files remain.
+func (r *Runner) failOperation(ctx context.Context, claim *jobs.Claim[task], cause error) error {
+	if errors.Is(cause, catalog.ErrTableNotFound) {
+		cause = errTargetDeleted
 	} else {
-		r.config.Logger.Error("a backup, restore or export failed", "table", j.operation.Source.Name, "id", j.operation.ID, "error", err)
+		r.config.Logger.Error("a backup, restore or export failed", "id", claim.State.ID, "error", cause)
 	}
-	failure := fmt.Sprintf("%.*s", maxFailureLength, err)
+	j := &job{Runner: r, claim: claim}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
-		operation.Failure = failure
-		return operation.startPhase(transaction, phaseFinish)
+		if operation.Failure != "" && !operation.IsDeleted {
+			return endOperation(ctx, transaction, operation)
+		}
+		operation.Failure = fmt.Sprintf("%.*s", maxFailureLength, cause)
+		return errors.Join(capture.ReportDamage(ctx, transaction, cause), operation.startPhase(transaction, phaseFinish))
 	})
 }
 
@@ -179,11 +183,14 @@ func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 			}
 		}
 	}
+	if j.operation.isLoadingTarget() {
+		return j.loadTarget(ctx, func() error { return j.finishOperation(ctx, status) })
+	}
 	switch j.operation.Phase {
 	case phasePrepare:
 		return j.prepareOperation(ctx)
 	case phaseChunks:
-		return j.copySegment(ctx, keys.ChunkPrefix(j.operation.Source.ID), j.newFileSink(nil))
+		return j.copySegment(ctx, keys.ChunkPrefix(j.operation.Source.ID), j.newFileSink())
 	case phaseItems:
 		return j.copyItems(ctx)
 	default:

@@ -21,7 +21,8 @@ type countingStore struct {
 
 func (s *countingStore) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
 	s.readCount.Add(1)
-	if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+	time.Sleep(10 * time.Millisecond)
+	if ctx.Err() != nil {
 		return nil, kv.ErrUnavailable
 	}
 	return s.Store.Get(ctx, version, keys)

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -49,18 +51,50 @@ func ReadValue[T any](ctx context.Context, transaction *kv.Transaction, key []by
 	if err != nil || values[0] == nil {
 		return nil, err
 	}
+	detachIfLarge(ctx, len(values[0]))
 	value, err := DecodeValue[T](values[0])
 	return value, keys.LocateError(err, key)
 }
 
+const (
+	// Most lists are short, and the store treats a scan that may exceed firstScanBytes as a bulk read.
+	firstScanBytes = 32 << 10
+	// Decoding over maxLoopDecodeBytes would delay the other calls of an event loop.
+	maxLoopDecodeBytes = 8 << 10
+)
+
+func detachIfLarge(ctx context.Context, byteCount int) {
+	if byteCount > maxLoopDecodeBytes {
+		eventloop.Detach(ctx)
+	}
+}
+
+// ReadRows returns the rows of read, which has no ByteLimit, for DecodeValue.
+func ReadRows(ctx context.Context, transaction *kv.Transaction, read kv.RangeRead) ([]kv.Row, error) {
+	firstRead := read
+	firstRead.ByteLimit = firstScanBytes
+	first, err := transaction.GetRange(ctx, firstRead)
+	byteCount := 0
+	for _, row := range first.Rows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	detachIfLarge(ctx, byteCount)
+	if err != nil || !first.More || len(first.Rows) == read.RowLimit {
+		return first.Rows, err
+	}
+	read.RowLimit = max(read.RowLimit-len(first.Rows), 0)
+	rest, err := transaction.GetRange(ctx, read.ResumeAfter(first.Rows[len(first.Rows)-1].Key))
+	return slices.Concat(first.Rows, rest.Rows), err
+}
+
 // ReadValues scans a range and decodes its values.
 func ReadValues[T any](ctx context.Context, transaction *kv.Transaction, read kv.RangeRead) ([]*T, error) {
-	result, err := transaction.GetRange(ctx, read)
+	rows, err := ReadRows(ctx, transaction, read)
 	if err != nil {
 		return nil, err
 	}
-	values := make([]*T, len(result.Rows))
-	for i, row := range result.Rows {
+	values := make([]*T, len(rows))
+	for i, row := range rows {
 		values[i], err = DecodeValue[T](row.Value)
 		if err != nil {
 			return nil, keys.LocateError(err, row.Key)

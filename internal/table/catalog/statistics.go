@@ -11,6 +11,8 @@ type Usage struct {
 type Statistics struct {
 	// UsageByID is keyed by the id of the table or of an index.
 	UsageByID map[uint32]Usage
+	// MeasuredAt is the store time at which the measurement ended, or 0 if it is unknown.
+	MeasuredAt time.Duration `json:",omitempty"`
 	// RefreshAt is the store time at which the next measurement is due.
 	RefreshAt time.Duration
 }

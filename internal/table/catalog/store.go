@@ -29,6 +29,7 @@ func Read(ctx context.Context, transaction *kv.Transaction, tableName string) (*
 	if err != nil {
 		return nil, err
 	}
+	detachIfLarge(ctx, len(values[0]))
 	return decodeTable(tableName, values[0])
 }
 

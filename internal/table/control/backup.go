@@ -2,7 +2,11 @@ package control
 
 import (
 	"context"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
@@ -28,8 +32,15 @@ func (c *Controller) CreateBackup(ctx context.Context, caller Caller, request *s
 		if err != nil {
 			return nil, err
 		}
+		status, err := capture.ReadStatus(ctx, transaction)
+		if err != nil {
+			return nil, err
+		}
+		if status.IsInGap() {
+			return nil, apierror.Errorf(codeBackupsUnavailable, "The continuous backup has a gap until its new snapshot is complete. See `lamina status`")
+		}
 		operation := backup.NewOperation(transaction, backup.KindBackup, table)
-		operation.BackupName = *request.BackupName
+		operation.BackupName, operation.StartTime = *request.BackupName, status.GetLogTime().UTC()
 		return &schema.CreateBackupResponse{BackupDetails: summarizeBackup(caller.Account, operation).BackupDetails}, operation.Start(transaction)
 	})
 	if err != nil {
@@ -38,7 +49,11 @@ func (c *Controller) CreateBackup(ctx context.Context, caller Caller, request *s
 	c.config.Backups.RequestPoll()
 	c.waitBriefly(ctx, func(transaction *kv.Transaction) (bool, error) {
 		operation, err := readBackup(ctx, transaction, caller.Account, response.BackupDetails.BackupArn)
-		return err == nil && operation.Point != nil, err
+		if err != nil {
+			return false, err
+		}
+		response.BackupDetails.BackupCreationDateTime = schema.NewEpochSeconds(operation.GetBackupTime())
+		return operation.Point != nil, nil
 	})
 	return response, nil
 }
@@ -50,6 +65,13 @@ func readBackup(ctx context.Context, transaction *kv.Transaction, account schema
 		return nil, err
 	}
 	operation, err := backup.ReadOperation(ctx, transaction, backup.KindBackup, id)
+	if err == nil && operation == nil {
+		var systemBackups []*backup.Operation
+		systemBackups, err = backup.ListSystemBackups(ctx, transaction, tableName)
+		if index := slices.IndexFunc(systemBackups, func(saved *backup.Operation) bool { return saved.ID == id }); index >= 0 {
+			operation = systemBackups[index]
+		}
+	}
 	if err == nil && (operation == nil || operation.IsDeleted || operation.Source.Name != tableName) {
 		return nil, apierror.Errorf(codeBackupNotFound, "Backup not found: %s", arn)
 	}
@@ -61,6 +83,8 @@ func checkAvailable(operation *backup.Operation, arn string) error {
 	switch {
 	case operation.Failure != "":
 		return apierror.Errorf(codeBackupNotFound, "Backup %s has failed: %s", arn, operation.Failure)
+	case operation.Damage != "":
+		return apierror.Errorf(codeBackupNotFound, "Backup %s cannot be restored: %s", arn, operation.Damage)
 	case !operation.IsDone():
 		return apierror.Errorf(codeBackupInUse, "Backup is being created: %s", arn)
 	default:
@@ -70,18 +94,22 @@ func checkAvailable(operation *backup.Operation, arn string) error {
 
 func summarizeBackup(account schema.Account, operation *backup.Operation) schema.BackupSummary {
 	source, status := operation.Source, "CREATING"
-	if operation.IsDeleted || operation.Failure != "" {
+	if operation.IsDeleted || operation.Failure != "" || operation.Damage != "" {
 		status = "DELETED"
 	} else if operation.IsDone() {
 		status = "AVAILABLE"
 	}
-	return schema.BackupSummary{
+	summary := schema.BackupSummary{
 		BackupTable: schema.BackupTable{TableName: source.Name, TableArn: account.FormatTableARN(source.Name), TableID: source.UUID},
 		BackupDetails: schema.BackupDetails{
 			BackupArn: account.FormatBackupARN(source.Name, operation.ID), BackupName: operation.BackupName, BackupStatus: status, BackupType: "USER",
-			BackupSizeBytes: operation.SizeBytes, BackupCreationDateTime: schema.NewEpochSeconds(operation.StartTime),
+			BackupSizeBytes: operation.SizeBytes, BackupCreationDateTime: schema.NewEpochSeconds(operation.GetBackupTime()),
 		},
 	}
+	if operation.IsSystemBackup() {
+		summary.BackupType, summary.BackupExpiryDateTime = "SYSTEM", schema.NewEpochSeconds(operation.ExpiryTime)
+	}
+	return summary
 }
 
 func describeBackup(account schema.Account, operation *backup.Operation) *schema.BackupResponse {
@@ -90,7 +118,8 @@ func describeBackup(account schema.Account, operation *backup.Operation) *schema
 	source, features := &response.BackupDescription.SourceTableDetails, &response.BackupDescription.SourceTableFeatureDetails
 	source.BackupTable, source.KeySchema, source.TableCreationDateTime = summary.BackupTable, table.KeySchema, table.CreationDateTime
 	source.ItemCount, source.TableSizeBytes, source.CapacityDescription = operation.ItemCount, operation.SizeBytes, table.CapacityDescription
-	if source.BillingMode = "PROVISIONED"; operation.Source.PayPerRequest {
+	source.BillingMode = "PROVISIONED"
+	if operation.Source.PayPerRequest {
 		source.BillingMode = "PAY_PER_REQUEST"
 	}
 	features.LocalSecondaryIndexes, features.GlobalSecondaryIndexes = table.LocalSecondaryIndexes, table.GlobalSecondaryIndexes
@@ -102,7 +131,7 @@ func describeBackup(account schema.Account, operation *backup.Operation) *schema
 func (c *Controller) DescribeBackup(ctx context.Context, caller Caller, request *schema.BackupRequest) (*schema.BackupResponse, error) {
 	return readSchema(ctx, c, func(transaction *kv.Transaction) (*schema.BackupResponse, error) {
 		operation, err := readBackup(ctx, transaction, caller.Account, request.BackupArn)
-		if err == nil && operation.Failure != "" {
+		if err == nil && (operation.Failure != "" || operation.Damage != "") {
 			err = checkAvailable(operation, request.BackupArn)
 		}
 		if err != nil {
@@ -118,6 +147,9 @@ func (c *Controller) DeleteBackup(ctx context.Context, caller Caller, request *s
 		operation, err := readBackup(ctx, transaction, caller.Account, request.BackupArn)
 		if err != nil {
 			return nil, err
+		}
+		if operation.IsSystemBackup() {
+			return nil, apierror.Errorf(apierror.CodeValidation, "System backup %s cannot be deleted. It expires at %s", request.BackupArn, operation.ExpiryTime.Format(time.RFC3339))
 		}
 		if isInUse, err := backup.IsBeingRestored(ctx, transaction, operation.ID); err != nil {
 			return nil, err
@@ -141,7 +173,8 @@ func listOperations(ctx context.Context, c *Controller, kind backup.Kind, positi
 			return nil, false, err
 		}
 		for _, operation := range *listed {
-			if position.ExclusiveStartID = operation.ID; !isIncluded(operation) || (position.TableName != "" && position.TableName != operation.Source.Name) {
+			position.ExclusiveStartID = operation.ID
+			if !isIncluded(operation) || (position.TableName != "" && position.TableName != operation.Source.Name) {
 				continue
 			}
 			if len(page) == position.Limit {
@@ -155,15 +188,30 @@ func listOperations(ctx context.Context, c *Controller, kind backup.Kind, positi
 	}
 }
 
-// ListBackups returns one page of on-demand backups, oldest first.
+// ListBackups returns one page of on-demand and system backups, oldest first.
 func (c *Controller) ListBackups(ctx context.Context, caller Caller, request *schema.ListBackupsRequest) (*schema.ListBackupsResponse, error) {
 	position, err := request.Validate(caller.Account)
 	if err != nil {
 		return nil, convertSchemaError(err)
 	}
-	page, hasMore, err := listOperations(ctx, c, backup.KindBackup, position, func(operation *backup.Operation) bool {
+	isIncluded := func(operation *backup.Operation) bool {
 		return !operation.IsDeleted && request.Includes(summarizeBackup(caller.Account, operation).BackupDetails)
+	}
+	systemBackups, err := readSchema(ctx, c, func(transaction *kv.Transaction) (*[]*backup.Operation, error) {
+		listed, err := backup.ListSystemBackups(ctx, transaction, position.TableName)
+		return &listed, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	page, hasMore, err := listOperations(ctx, c, backup.KindBackup, position, isIncluded)
+	for _, saved := range *systemBackups {
+		if saved.ID > position.ExclusiveStartID && isIncluded(saved) {
+			page = append(page, saved)
+		}
+	}
+	slices.SortFunc(page, func(a, b *backup.Operation) int { return strings.Compare(a.ID, b.ID) })
+	page, hasMore = page[:min(len(page), position.Limit)], hasMore || len(page) > position.Limit
 	response := &schema.ListBackupsResponse{BackupSummaries: []schema.BackupSummary{}}
 	for _, operation := range page {
 		response.BackupSummaries = append(response.BackupSummaries, summarizeBackup(caller.Account, operation))

@@ -32,9 +32,10 @@ func convertSchemaError(err error) error {
 	return apierror.Convert(err)
 }
 
-// readSchema runs a read-only call at a fresh version. body may run several times.
+// readSchema runs a read-only call at a fresh version. body may run several
+// times, and must not use the transaction's At before its first read.
 func readSchema[Response any](ctx context.Context, c *Controller, body func(*kv.Transaction) (*Response, error)) (response *Response, err error) {
-	err = kv.RunTransaction(ctx, c.config.Store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+	err = kv.ReadTransaction(ctx, c.config.Store, func(transaction *kv.Transaction) (err error) {
 		response, err = body(transaction)
 		return err
 	})
@@ -150,7 +151,7 @@ func applySchemaChange[Response any](ctx context.Context, c *Controller, transac
 		commit.Mutations, commit.ChangesMetadata = nil, false
 	}
 	encoded, err := catalog.EncodeValue(recorded)
-	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime}), encoded...)
+	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime, ReadVersion: transaction.At.Version}), encoded...)
 	if len(value) > kv.MaxValueSize {
 		err = catalog.ErrValueTooLarge
 	}

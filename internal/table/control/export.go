@@ -21,7 +21,10 @@ func (c *Controller) ExportTableToPointInTime(ctx context.Context, caller Caller
 	if err != nil {
 		return nil, convertSchemaError(err)
 	}
-	if _, err := c.config.Buckets.Resolve(request.S3Bucket); err != nil {
+	target := &backup.ExportTarget{
+		Bucket: request.S3Bucket, Prefix: request.S3Prefix, TableARN: caller.Account.FormatTableARN(tableName), ClientToken: request.ClientToken, Encryption: request.S3SseAlgorithm,
+	}
+	if _, err := target.Open(c.config.Buckets); err != nil {
 		return nil, apierror.Errorf(apierror.CodeValidation, "%v", err)
 	}
 	if prefix := strings.TrimSuffix(request.S3Prefix, "/"); prefix != "" {
@@ -37,8 +40,7 @@ func (c *Controller) ExportTableToPointInTime(ctx context.Context, caller Caller
 			return nil, err
 		}
 		operation := backup.NewOperation(transaction, backup.KindExport, source)
-		operation.Point = point
-		operation.Export = &backup.ExportTarget{Bucket: request.S3Bucket, Prefix: request.S3Prefix, TableARN: caller.Account.FormatTableARN(tableName), ClientToken: request.ClientToken}
+		operation.Point, operation.Export = point, target
 		return describeExport(caller.Account, operation), operation.Start(transaction)
 	})
 	if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal && refusal.Code == apierror.CodeTokenMismatch {
@@ -54,7 +56,7 @@ func describeExport(account schema.Account, operation *backup.Operation) *schema
 		ExportSummary: schema.ExportSummary{ExportArn: tableARN + "/export/" + operation.ID, ExportStatus: "IN_PROGRESS", ExportType: "FULL_EXPORT", TableName: operation.Source.Name},
 		StartTime:     schema.NewEpochSeconds(operation.StartTime), EndTime: schema.NewEpochSeconds(operation.EndTime), ExportTime: schema.EpochSeconds(operation.Point.Time),
 		TableArn: tableARN, TableID: operation.Source.UUID, ClientToken: target.ClientToken,
-		S3Bucket: target.Bucket, S3Prefix: target.Prefix, S3SseAlgorithm: "AES256", ExportFormat: "DYNAMODB_JSON",
+		S3Bucket: target.Bucket, S3Prefix: target.Prefix, S3SseAlgorithm: target.Encryption, ExportFormat: "DYNAMODB_JSON",
 	}
 	if operation.Failure != "" {
 		description.ExportStatus, description.FailureCode, description.FailureMessage = "FAILED", "InternalServerError", operation.Failure

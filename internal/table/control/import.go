@@ -26,7 +26,7 @@ func (c *Controller) ImportTable(ctx context.Context, caller Caller, request *sc
 	fingerprinted := *request
 	caller.Token.ClientToken, fingerprinted.ClientToken = request.ClientToken, ""
 	response, err := changeSchema(ctx, c, caller, "ImportTable", fingerprinted, func(transaction *kv.Transaction) (*schema.ImportResponse, error) {
-		table, err := createTable(ctx, transaction, tableName, request.TableCreationParameters)
+		table, err := createTable(ctx, transaction, tableName, request.BuildCreateRequest())
 		if err != nil {
 			return nil, err
 		}
@@ -89,9 +89,7 @@ func describeImport(account schema.Account, record *importer.Record) *schema.Imp
 		ProcessedItemCount:      record.Processed.RecordCount,
 	}
 	switch record.Status {
-	case importer.StatusInProgress:
-		description.ImportedItemCount = record.Processed.RecordCount
-	case importer.StatusCompleted:
+	case importer.StatusInProgress, importer.StatusCompleted:
 		description.ImportedItemCount = record.StoredItemCount
 	case importer.StatusFailed:
 		description.ErrorCount = 1
@@ -102,7 +100,7 @@ func describeImport(account schema.Account, record *importer.Record) *schema.Imp
 	return &schema.ImportResponse{ImportTableDescription: description}
 }
 
-// DescribeImport describes an import. Its progress is about a second old.
+// DescribeImport describes an import. Its progress is a few seconds old.
 func (c *Controller) DescribeImport(ctx context.Context, caller Caller, request *schema.DescribeImportRequest) (*schema.ImportResponse, error) {
 	tableName, id, err := caller.Account.ParseImportARN(request.ImportArn)
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 // The codes that only the backup calls use.
 const (
 	codeRecoveryUnavailable apierror.Code = "PointInTimeRecoveryUnavailableException"
+	codeBackupsUnavailable  apierror.Code = "ContinuousBackupsUnavailableException"
 	codeInvalidRestoreTime  apierror.Code = "InvalidRestoreTimeException"
 	codeInvalidExportTime   apierror.Code = "InvalidExportTimeException"
 	codeTableAlreadyExists  apierror.Code = "TableAlreadyExistsException"
@@ -65,11 +66,15 @@ func (c *Controller) waitBriefly(ctx context.Context, isReady func(*kv.Transacti
 
 // waitForRestorable lets the backup reach requested, unless that is in the future. With
 // a nil requested it waits for every write that was acknowledged before the call.
-func (c *Controller) waitForRestorable(ctx context.Context, tableName string, requested *schema.EpochSeconds) {
-	var awaited archive.Second
+// It returns the second that it has waited for, or 0 if the store did not answer.
+func (c *Controller) waitForRestorable(ctx context.Context, tableName string, requested *schema.EpochSeconds) (awaited archive.Second) {
 	c.waitBriefly(ctx, func(transaction *kv.Transaction) (bool, error) {
+		status, err := capture.ReadStatus(ctx, transaction)
+		if err != nil {
+			return true, err
+		}
 		if awaited == 0 {
-			awaited = archive.GetSecond(transaction.At.WallTime) + 1
+			awaited = archive.GetSecond(status.GetLogTime()) + 1
 		}
 		settings, err := backup.ListSettings(ctx, transaction, tableName)
 		if err != nil || len(settings) == 0 || (requested != nil && archive.GetSecond(requested.GetTime()) > awaited) {
@@ -78,10 +83,10 @@ func (c *Controller) waitForRestorable(ctx context.Context, tableName string, re
 		if requested != nil {
 			awaited = archive.GetSecond(requested.GetTime())
 		}
-		status, err := capture.ReadStatus(ctx, transaction)
 		hasReached := len(status.Chains) > 0 && status.Chains[len(status.Chains)-1].LatestTime >= awaited
-		return hasReached || (settings[len(settings)-1].DeletedAt != 0 && !status.IsRunning()), err
+		return hasReached || (settings[len(settings)-1].DeletedAt != 0 && !status.IsRunning()), nil
 	})
+	return awaited
 }
 
 // readBackupSource is catalog.Read with the backup calls' errors.
@@ -208,7 +213,7 @@ func findRecoveryPoint(ctx context.Context, transaction *kv.Transaction, tableNa
 		}
 		for _, window := range slices.Backward(setting.ListWindows(status)) {
 			if requested == nil {
-				return source, new(setting.GetLatestPoint(window)), nil
+				return source, setting.FindLatestPoint(status), nil
 			}
 			if second := archive.GetSecond(requested.GetTime()); window.EarliestTime <= second && second <= window.LatestTime {
 				return source, &archive.Point{Chain: window.Chain, Time: second}, nil

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -110,12 +111,12 @@ func selectShards(ctx context.Context, transaction *kv.Transaction, descriptor *
 // GetShardIterator returns an iterator that any node accepts.
 func (c *Controller) GetShardIterator(ctx context.Context, _ Caller, request *schema.GetShardIteratorRequest) (*schema.GetShardIteratorResponse, error) {
 	response, err := readSchema(ctx, c, func(transaction *kv.Transaction) (*schema.GetShardIteratorResponse, error) {
-		start, err := request.Validate(stream.GetChangeTime(transaction.At))
-		if err != nil {
-			return nil, err
+		descriptor, readErr := readStream(ctx, transaction, request.StreamArn)
+		if kv.IsAborted(readErr) || isRetryable(convertSchemaError(readErr)) { // transaction.At may still be stale.
+			return nil, readErr
 		}
-		descriptor, err := readStream(ctx, transaction, request.StreamArn)
-		if err != nil {
+		start, err := request.Validate(stream.GetChangeTime(transaction.At))
+		if err := cmp.Or(err, readErr); err != nil {
 			return nil, err
 		}
 		shard, err := descriptor.FindShard(ctx, transaction, request.ShardID)

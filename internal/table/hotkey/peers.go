@@ -3,6 +3,7 @@ package hotkey
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,10 +14,11 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// A heartbeat's value is heartbeatVersion and the 8-byte store time of its write.
+// A heartbeat's value is heartbeatVersion, the 8-byte store time of its write, and the
+// node's Identity as JSON. Version 1 had no Identity.
 const (
-	heartbeatVersion = 1
-	heartbeatSize    = 9
+	heartbeatVersion    = 2
+	heartbeatHeaderSize = 9
 	// HeartbeatInterval is how often a node must call Peers.Refresh.
 	HeartbeatInterval = time.Second
 	heartbeatTimeout  = 4 * HeartbeatInterval
@@ -24,17 +26,35 @@ const (
 	heartbeatRetention = 15 * time.Minute
 )
 
+// Identity names an API node to operators.
+type Identity struct {
+	Name string `json:"name"`
+	Zone string `json:"zone"`
+}
+
+// Heartbeat is the last one of an API node.
+type Heartbeat struct {
+	Identity
+	Age time.Duration
+}
+
+// IsLive reports whether the node still sends heartbeats.
+func (h Heartbeat) IsLive() bool { return h.Age < heartbeatTimeout }
+
 // Peers is one node's view of the live API nodes, kept through heartbeat keys.
 type Peers struct {
 	store       kv.Store
 	address     string
+	identity    Identity
 	addressHash uint64
 	others      atomic.Pointer[[]*Peer]
+	// activity wakes ProbePeers.
+	activity chan struct{}
 }
 
 // NewPeers returns the view of the node at address, which is alone until Refresh.
-func NewPeers(store kv.Store, address string) *Peers {
-	peers := &Peers{store: store, address: address, addressHash: xxh3.HashString(address)}
+func NewPeers(store kv.Store, address string, identity Identity) *Peers {
+	peers := &Peers{store: store, address: address, identity: identity, addressHash: xxh3.HashString(address), activity: make(chan struct{}, 1)}
 	peers.others.Store(new([]*Peer))
 	return peers
 }
@@ -69,13 +89,13 @@ func (p *Peers) Refresh(ctx context.Context) error {
 		var others []*Peer
 		for _, row := range results[0].Rows {
 			address := string(row.Key[len(prefix):])
-			age, ok := getHeartbeatAge(row.Value, now)
+			heartbeat, ok := decodeHeartbeat(row.Value, now)
 			if address == p.address || !ok {
 				continue
 			}
-			if age < heartbeatTimeout {
+			if heartbeat.IsLive() {
 				others = append(others, p.getOrCreatePeer(address))
-			} else if age > heartbeatRetention {
+			} else if heartbeat.Age > heartbeatRetention {
 				transaction.Write(kv.Clear(row.Key).WithoutConflict())
 			}
 		}
@@ -84,7 +104,7 @@ func (p *Peers) Refresh(ctx context.Context) error {
 				peer.Suspend()
 			}
 		}
-		transaction.Write(kv.Set(keys.Heartbeat(p.address), binary.BigEndian.AppendUint64([]byte{heartbeatVersion}, uint64(now))).WithoutConflict())
+		transaction.Write(kv.Set(keys.Heartbeat(p.address), encodeHeartbeat(p.identity, now)).WithoutConflict())
 		return nil
 	})
 }
@@ -94,7 +114,7 @@ func (p *Peers) getOrCreatePeer(address string) *Peer {
 	if i := slices.IndexFunc(known, func(peer *Peer) bool { return peer.Address == address }); i >= 0 {
 		return known[i]
 	}
-	peer := &Peer{Address: address, addressHash: xxh3.HashString(address)}
+	peer := &Peer{Address: address, activity: p.activity, addressHash: xxh3.HashString(address)}
 	peer.resume()
 	return peer
 }
@@ -107,26 +127,33 @@ func (p *Peers) ClearHeartbeat(ctx context.Context) error {
 	})
 }
 
-// getHeartbeatAge returns false for a value of another format.
-func getHeartbeatAge(value []byte, now time.Duration) (age time.Duration, ok bool) {
-	if len(value) != heartbeatSize || value[0] != heartbeatVersion {
-		return 0, false
-	}
-	return now - time.Duration(binary.BigEndian.Uint64(value[1:])), true
+func encodeHeartbeat(identity Identity, now time.Duration) []byte {
+	encoded, _ := json.Marshal(identity) // It has only strings.
+	return append(binary.BigEndian.AppendUint64([]byte{heartbeatVersion}, uint64(now)), encoded...)
 }
 
-// ReadHeartbeats returns, by peer address, whether each API node still sends heartbeats.
+// decodeHeartbeat returns false for a value of an unknown format.
+func decodeHeartbeat(value []byte, now time.Duration) (heartbeat Heartbeat, ok bool) {
+	if len(value) < heartbeatHeaderSize || value[0] > heartbeatVersion {
+		return heartbeat, false
+	}
+	heartbeat.Age = now - time.Duration(binary.BigEndian.Uint64(value[1:]))
+	return heartbeat, len(value) == heartbeatHeaderSize || json.Unmarshal(value[heartbeatHeaderSize:], &heartbeat.Identity) == nil
+}
+
+// ReadHeartbeats returns each API node's Heartbeat, by peer address.
 // A node that has died is included for heartbeatRetention.
-func ReadHeartbeats(ctx context.Context, store kv.Store) (isLive map[string]bool, err error) {
+func ReadHeartbeats(ctx context.Context, store kv.Store) (heartbeats map[string]Heartbeat, err error) {
 	prefix := keys.Heartbeat("")
 	err = kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		result, err := transaction.GetRange(ctx, kv.RangeRead{Range: kv.PrefixRange(prefix)})
-		isLive = map[string]bool{}
+		heartbeats = map[string]Heartbeat{}
 		for _, row := range result.Rows {
-			age, ok := getHeartbeatAge(row.Value, transaction.At.StoreTime)
-			isLive[string(row.Key[len(prefix):])] = ok && age < heartbeatTimeout
+			if heartbeat, ok := decodeHeartbeat(row.Value, transaction.At.StoreTime); ok {
+				heartbeats[string(row.Key[len(prefix):])] = heartbeat
+			}
 		}
 		return err
 	})
-	return isLive, err
+	return heartbeats, err
 }

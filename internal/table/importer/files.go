@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/importer/source"
 	"github.com/beacon-ledger/lamina/internal/table/load"
@@ -19,8 +20,14 @@ import (
 
 const (
 	filesPerTransaction = 200
-	// maxPendingBatches is the batches of one file that are decoded and written at one time.
-	maxPendingBatches = 8
+	// maxPendingBatches is the batches of one file that are decoded at one time. One that
+	// exceeds maxConcurrentBatchBytes, through a very long record, is decoded before the next is read.
+	maxPendingBatches       = 8
+	maxConcurrentBatchBytes = 1 << 20
+	// Each checkpoint ends a run, and short runs cost more to merge. So a job that does not fill
+	// its runs sooner doubles the time between its checkpoints, within these bounds.
+	minCheckpointInterval = time.Second
+	maxCheckpointInterval = 16 * time.Second
 	// assumedCompressionRatio sizes the table before any file has been read.
 	assumedCompressionRatio = 4
 )
@@ -57,17 +64,24 @@ func (j *job) queueFiles(ctx context.Context) error {
 	}
 }
 
-// listFiles refuses an export of a table that the caller may not read. Otherwise a key
-// could read any exported table by importing it under a name of its own.
+// listFiles refuses files that the caller may not read, since it could otherwise read them
+// by importing them under a name of its own. An export of this account needs the right to
+// read its table. Any other file may hold the items of any table.
 func (j *job) listFiles(ctx context.Context) (source.Listing, error) {
 	location, err := j.openBucket()
 	if err != nil {
 		return source.Listing{}, err
 	}
 	listing, err := source.ListFiles(ctx, location, j.record.Request.S3BucketSource.S3KeyPrefix)
-	exported, violation := resource.ParseTableARN(listing.ExportedTableARN, "")
-	if err != nil || violation != "" || exported.AccountID != j.record.AccountID {
+	if err != nil || slices.Contains(j.record.ReadableTables, "*") {
 		return listing, err
+	}
+	exported, violation := resource.ParseTableARN(listing.ExportedTableARN, "")
+	if violation != "" || exported.AccountID != j.record.AccountID {
+		return listing, &source.Error{
+			Code:    codeAccessDenied,
+			Message: `The files are not an export from Lamina, so the access key needs the read right on every table: read = ["*"]`,
+		}
 	}
 	for _, pattern := range j.record.ReadableTables {
 		if matches, _ := path.Match(pattern, exported.Name); matches {
@@ -90,57 +104,70 @@ func (j *job) estimateSize(files []source.File) (byteCount int64) {
 	return byteCount
 }
 
-// pendingBatch is a batch whose processing has begun. batch is nil if reading it failed.
+// pendingBatch is a batch whose processing has begun. rows is filled before result is sent.
 type pendingBatch struct {
-	batch  *source.Batch
+	Progress
+	rows   *bulk.Rows
 	result chan error
 }
 
-// processFile loads or compares the rest of a file. Batches run concurrently but are
+// processFile loads or searches the rest of a file. Batches run concurrently but are
 // awaited in order, so a checkpoint has no gap before it and the first fault is reported.
 func (j *job) processFile(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
-	pending := make(chan pendingBatch, maxPendingBatches)
+	pending := make(chan *pendingBatch, maxPendingBatches)
 	state := j.claim.State
 	workers.Go(func() {
 		defer close(pending)
 		if err := j.startBatches(ctx, state, &workers, pending); err != nil {
-			failed := pendingBatch{result: make(chan error, 1)}
+			failed := &pendingBatch{result: make(chan error, 1)}
 			failed.result <- markOutage(err)
 			sendBatch(ctx, pending, failed)
 		}
 	})
 
+	return j.sortBatches(ctx, pending)
+}
+
+func (j *job) sortBatches(ctx context.Context, pending <-chan *pendingBatch) error {
 	var unsaved Progress
+	sorter := bulk.Sort{Store: j.config.Store, TableID: j.table.ID}.NewSorter(ctx)
 	save := func(isLast bool) error {
+		listRuns, err := sorter.Flush()
+		if err != nil {
+			return err
+		}
 		added, saved := unsaved, j.claim.State
 		saved.DoneCount += added.RecordCount
 		unsaved = Progress{}
-		return j.saveProgress(ctx, saved, isLast, func(_ *kv.Transaction, stored *Record) error {
-			if stored.Phase == phaseLoad {
-				stored.Processed.RecordCount += added.RecordCount
-				stored.Processed.SizeBytes += added.SizeBytes
+		return j.saveProgress(ctx, saved, isLast, func(transaction *kv.Transaction, stored *Record) error {
+			if stored.Phase != phaseLoad {
+				return nil
 			}
-			return nil
+			stored.Processed.RecordCount += added.RecordCount
+			stored.Processed.SizeBytes += added.SizeBytes
+			return listRuns(transaction)
 		})
 	}
-	lastSave := time.Now()
+	lastSave, interval := time.Now(), minCheckpointInterval
 	for next := range pending {
-		if err := <-next.result; err != nil {
+		err := <-next.result
+		if err == nil {
+			err = sorter.AddRows(*next.rows)
+			j.rowBuffers.Put(next.rows)
+		}
+		unsaved.RecordCount += next.RecordCount
+		unsaved.SizeBytes += next.SizeBytes
+		if err == nil && (sorter.IsFull() || time.Since(lastSave) >= interval) {
+			err = save(false)
+			lastSave, interval = time.Now(), min(2*interval, maxCheckpointInterval)
+		}
+		if err != nil {
 			return err
 		}
-		unsaved.RecordCount += int64(next.batch.CountRecords())
-		unsaved.SizeBytes += next.batch.SizeBytes
-		if time.Since(lastSave) < checkpointInterval {
-			continue
-		}
-		if err := save(false); err != nil {
-			return err
-		}
-		lastSave = time.Now()
 	}
 	if err := ctx.Err(); err != nil { // pending may have ended early.
 		return err
@@ -148,7 +175,7 @@ func (j *job) processFile(ctx context.Context) error {
 	return save(true)
 }
 
-func sendBatch(ctx context.Context, pending chan<- pendingBatch, next pendingBatch) (isSent bool) {
+func sendBatch(ctx context.Context, pending chan<- *pendingBatch, next *pendingBatch) (isSent bool) {
 	select {
 	case pending <- next:
 		return true
@@ -158,7 +185,7 @@ func sendBatch(ctx context.Context, pending chan<- pendingBatch, next pendingBat
 }
 
 // startBatches reads the file after the records that are done, and processes each batch in a new worker.
-func (j *job) startBatches(ctx context.Context, state jobState, workers *sync.WaitGroup, pending chan<- pendingBatch) error {
+func (j *job) startBatches(ctx context.Context, state jobState, workers *sync.WaitGroup, pending chan<- *pendingBatch) error {
 	location, err := j.openBucket()
 	if err != nil {
 		return err
@@ -169,10 +196,6 @@ func (j *job) startBatches(ctx context.Context, state jobState, workers *sync.Wa
 	}
 	defer reader.Close()
 	reader.SkipRecords(state.DoneCount)
-	process := j.loadBatch
-	if j.record.Phase == phaseCompare {
-		process = j.compareBatch
-	}
 	for {
 		batch, err := reader.ReadBatch()
 		if err == io.EOF { //nolint:errorlint // Only the bare value means the end.
@@ -180,25 +203,33 @@ func (j *job) startBatches(ctx context.Context, state jobState, workers *sync.Wa
 		} else if err != nil {
 			return err
 		}
-		if err := admission.Pace(ctx, batch.CountRecords()*admission.ItemWriteCost+int(batch.SizeBytes)*admission.RequestByteCost); err != nil {
-			return err
-		}
-		next := pendingBatch{batch, make(chan error, 1)}
+		next := &pendingBatch{Progress: Progress{int64(batch.CountRecords()), batch.SizeBytes}, rows: j.rowBuffers.Get().(*bulk.Rows), result: make(chan error, 1)}
 		if !sendBatch(ctx, pending, next) {
 			return nil
 		}
-		workers.Go(func() { next.result <- process(ctx, batch) })
+		process := func() { next.result <- j.encodeBatch(next.rows, batch) }
+		if batch.SizeBytes > maxConcurrentBatchBytes {
+			process()
+		} else {
+			workers.Go(process)
+		}
 	}
 }
 
-func (j *job) loadBatch(ctx context.Context, batch *source.Batch) error {
+var errDuplicateKey = errors.New("another record has the same key but other attributes. Remove one of them, or choose a key that is unique")
+
+// encodeBatch replaces rows by those of batch. In the locate phase it only looks for the duplicate key.
+func (j *job) encodeBatch(rows *bulk.Rows, batch *source.Batch) error {
 	items, err := batch.DecodeItems()
-	if err != nil {
-		return err
+	encoder := load.NewEncoder(j.table, j.config.ChunkSize)
+	*rows = (*rows)[:0]
+	for i, it := range items {
+		key, head, derived := encoder.EncodeItem(*rows, it)
+		if j.record.Phase == phaseLoad {
+			*rows = derived.Append(key, head)
+		} else if bytes.Equal(key, j.record.DuplicateKey) {
+			return batch.NewError(i, errDuplicateKey)
+		}
 	}
-	loader := load.NewLoader(ctx, j.config.Store, j.table, j.config.ChunkSize)
-	for i := 0; i < len(items) && err == nil; i++ {
-		err = loader.AddItem(items[i])
-	}
-	return errors.Join(err, loader.Flush())
+	return err
 }

@@ -4,14 +4,12 @@
 // that fails. Its table stays CREATING, which no call can read, and the jobs of one
 // phase start when those of the one before have all finished:
 //
-//	load     a job for each file writes its items and their index entries, without reading
-//	count    a job for each part of the table counts its items
-//	compare  only if there are fewer items than records: a job for each file checks
-//	         that every record equals the stored item with its key
+//	load     a job for each file turns its records into rows, and stores them in sorted runs
+//	merge    one job has the runs merged into the table (package bulk)
+//	locate   only if two records have one key and different contents: a job for each file
+//	         looks for that key, to name its line
 //
-// Blind writes are right if no two records have one key and different contents. The last
-// two phases prove that, or else name such a record. The import ends in one transaction,
-// which either activates the table or deletes it.
+// The import ends in one transaction, which either activates the table or deletes it.
 package importer
 
 import (
@@ -47,9 +45,9 @@ const (
 type phase string
 
 const (
-	phaseLoad    phase = "load"
-	phaseCount   phase = "count"
-	phaseCompare phase = "compare"
+	phaseLoad   phase = "load"
+	phaseMerge  phase = "merge"
+	phaseLocate phase = "locate"
 )
 
 const (
@@ -67,7 +65,8 @@ type Record struct {
 	Request *schema.ImportTableRequest
 	Options source.Options
 	// AccountID is the caller's account, and ReadableTables has the patterns of the tables
-	// that it may read. It can import an export of that account only if one matches.
+	// that it may read. It can import an export of that account only if one matches,
+	// and other files only if one is "*".
 	AccountID      string
 	ReadableTables []string
 
@@ -79,11 +78,13 @@ type Record struct {
 	StartTime, EndTime time.Time
 	// Failure is the cause of StatusFailed. While in progress it is a failure that is being retried.
 	Failure *source.Error `json:",omitempty"`
-	// Processed is what the load phase has read, and StoredItemCount what the count phase has found.
+	// Processed is what the load phase has read, and StoredItemCount what the merge phase has written.
 	Processed       Progress
 	StoredItemCount int64
 
 	Phase phase
+	// DuplicateKey is the item key that the locate phase looks for.
+	DuplicateKey []byte `json:",omitempty"`
 	// PendingJobCount is the number of unfinished jobs, which are all of Phase.
 	PendingJobCount int
 }
@@ -104,7 +105,13 @@ func (r *Record) Start(transaction *kv.Transaction, table *catalog.Table) error 
 	}
 	expired := kv.Range{Begin: keys.ImportRecord(""), End: keys.ImportRecord(formatIDPrefix(r.StartTime.Add(-recordRetention)))}
 	transaction.Write(kv.ClearRange(expired).WithoutConflict())
-	return errors.Join(r.startPhase(transaction, phaseLoad), r.write(transaction))
+	return errors.Join(r.startLoad(transaction, table), r.write(transaction))
+}
+
+// startLoad discards any progress.
+func (r *Record) startLoad(transaction *kv.Transaction, table *catalog.Table) error {
+	r.Processed, r.StoredItemCount, r.Failure = Progress{}, 0, nil
+	return errors.Join(load.Start(transaction, table), r.startPhase(transaction, phaseLoad))
 }
 
 // ReadRecord returns the import with the given id, or nil.
@@ -132,25 +139,11 @@ func (r *Record) addJob(transaction *kv.Transaction, number int, state jobState)
 	return jobs.Add(transaction, fmt.Appendf(keys.ImportJobPrefix(r.ID), "%s%06d", r.Phase, number), state)
 }
 
-// A job of the count phase has about bytesPerSegment of input.
-const (
-	bytesPerSegment = 16 << 20
-	maxSegmentCount = 256
-)
-
+// startPhase replaces the import's jobs by the first one of next.
 func (r *Record) startPhase(transaction *kv.Transaction, next phase) error {
-	r.Phase = next
-	if next != phaseCount {
-		return r.addJob(transaction, 0, jobState{})
-	}
-	segmentCount := int(min(r.Processed.SizeBytes/bytesPerSegment+1, maxSegmentCount))
-	for segment := range segmentCount {
-		remaining := keys.SegmentRange(keys.ItemPrefix(r.TableID), segment, segmentCount)
-		if err := r.addJob(transaction, segment, jobState{Remaining: &remaining}); err != nil {
-			return err
-		}
-	}
-	return nil
+	r.Phase, r.PendingJobCount = next, 0
+	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.ImportJobPrefix(r.ID))))
+	return r.addJob(transaction, 0, jobState{})
 }
 
 // finishJob starts the next phase, or ends the import, after the last job of a phase.
@@ -160,11 +153,9 @@ func (r *Record) finishJob(ctx context.Context, transaction *kv.Transaction) err
 	case r.PendingJobCount > 0:
 		return nil
 	case r.Phase == phaseLoad:
-		return r.startPhase(transaction, phaseCount)
-	case r.StoredItemCount > r.Processed.RecordCount:
-		return source.Errorf("The files changed during the import: the table has %d items, but they have %d", r.StoredItemCount, r.Processed.RecordCount)
-	case r.Phase == phaseCount && r.StoredItemCount < r.Processed.RecordCount:
-		return r.startPhase(transaction, phaseCompare)
+		return r.startPhase(transaction, phaseMerge)
+	case r.Phase == phaseLocate:
+		return source.Errorf("The files changed during the import: two different records had one key, which none has now")
 	}
 	table, err := load.ReadCreatingTable(ctx, transaction, r.TableName, r.TableID)
 	if err != nil {

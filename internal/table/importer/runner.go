@@ -3,10 +3,12 @@ package importer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"time"
+	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -18,18 +20,16 @@ import (
 
 const (
 	maxConcurrentJobs = 4
-	// checkpointInterval bounds the work that a crash repeats, and the age of the reported progress.
-	checkpointInterval = time.Second
-	// A bucket that fails for maxSourceOutage, with no progress in between, fails the import.
-	maxSourceOutage = 5 * time.Minute
 
 	codeSourceUnavailable = "SourceUnavailable"
+	codeInternal          = "InternalServerError"
 	codeAccessDenied      = "AccessDenied"
 )
 
 // Config holds a Runner's dependencies.
 type Config struct {
 	Store     kv.Store
+	Merger    *bulk.Merger
 	Buckets   blob.Buckets
 	ChunkSize record.ChunkSize
 	Logger    *slog.Logger
@@ -38,32 +38,29 @@ type Config struct {
 // Runner does this node's share of all imports.
 type Runner struct {
 	*jobs.Pool[jobState]
-	config Config
+	config     Config
+	rowBuffers sync.Pool // of *bulk.Rows
 }
 
 // NewRunner returns a Runner. It starts no goroutine; see Run.
 func NewRunner(config Config) *Runner {
-	r := &Runner{config: config}
+	r := &Runner{config: config, rowBuffers: sync.Pool{New: func() any { return new(bulk.Rows) }}}
 	r.Pool = jobs.NewPool(jobs.Config[jobState]{
-		Store: config.Store, Prefix: keys.ImportJobPrefix(""), Concurrency: maxConcurrentJobs,
-		Logger: config.Logger.With("job", "import"), Work: r.runJob,
+		Store: config.Store, Prefix: keys.ImportJobPrefix(""), Concurrency: maxConcurrentJobs, HasPhases: true,
+		Logger: config.Logger.With("job", "import"), Work: r.runJob, Fail: r.failImport,
 	})
 	return r
 }
 
-// jobState is a stored job. One with neither File nor Remaining lists the files, and
-// queues a job for each.
+// jobState is a stored job. Outside the merge phase, one without a File lists the files,
+// and queues a job for each.
 type jobState struct {
 	ImportID string
-	// File is the file to load or compare, and DoneCount the number of its records that are done.
+	// File is the file to load or search, and DoneCount the number of its records that are done.
 	// In the job that lists the files, DoneCount and LastName are those of the queued files.
 	File      *source.File `json:",omitempty"`
 	DoneCount int64        `json:",omitempty"`
 	LastName  string       `json:",omitempty"`
-	// Remaining is the keys that have yet to be counted.
-	Remaining *kv.Range `json:",omitempty"`
-	// FailingSince is the store time of the first of the bucket's consecutive failures, or 0.
-	FailingSince time.Duration `json:",omitempty"`
 }
 
 // job is one run of a claimed job.
@@ -89,35 +86,68 @@ func markOutage(err error) error {
 func (r *Runner) runJob(ctx context.Context, claim *jobs.Claim[jobState]) error {
 	j := &job{Runner: r, claim: claim}
 	err := j.work(ctx)
-	failure, isFinal := errors.AsType[*source.Error](err)
+	_, isFinal := errors.AsType[*source.Error](err)
 	_, isOutage := errors.AsType[sourceOutage](err)
 	switch {
 	case ctx.Err() != nil:
 		return err
 	case isFinal || errors.Is(err, catalog.ErrTableNotFound):
-		return j.abortImport(ctx, failure)
+		return r.failImport(ctx, claim, err)
 	case isOutage:
-		return j.reportOutage(ctx, err)
+		return errors.Join(err, j.reportOutage(ctx, err))
 	}
 	return err
 }
 
 func (j *job) work(ctx context.Context) error {
 	err := jobs.RunTransaction(ctx, j.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
-		if j.record, err = j.readRecord(ctx, transaction); err == nil {
-			j.table, err = load.ReadCreatingTable(ctx, transaction, j.record.TableName, j.record.TableID)
-		}
+		j.record, err = j.readRecord(ctx, transaction)
 		return err
 	})
-	switch state := j.claim.State; {
-	case err != nil:
+	if err != nil {
 		return err
-	case state.Remaining != nil:
-		return j.countItems(ctx)
-	case state.File != nil:
+	}
+	err = load.RunWhileCreating(ctx, j.config.Store, j.record.TableName, j.record.TableID, j.runPhase)
+	if duplicate, isDuplicate := errors.AsType[*bulk.DuplicateKeyError](err); isDuplicate {
+		return j.claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
+			stored.DuplicateKey = duplicate.Key
+			return stored.startPhase(transaction, phaseLocate)
+		}))
+	}
+	if !errors.Is(err, load.ErrNotStarted) {
+		return err
+	}
+	return j.claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
+		table, err := load.ReadCreatingTable(ctx, transaction, stored.TableName, stored.TableID)
+		if err != nil {
+			return err
+		}
+		return stored.startLoad(transaction, table)
+	}))
+}
+
+func (j *job) runPhase(ctx context.Context, table *catalog.Table) error {
+	j.table = table
+	switch {
+	case j.record.Phase == phaseMerge:
+		return j.mergeRuns(ctx)
+	case j.claim.State.File != nil:
 		return j.processFile(ctx)
 	}
 	return j.queueFiles(ctx)
+}
+
+func (j *job) mergeRuns(ctx context.Context) error {
+	err := j.config.Merger.Merge(ctx, j.table.ID, func(itemCount int64) error {
+		return j.saveProgress(ctx, j.claim.State, false, func(_ *kv.Transaction, stored *Record) error {
+			stored.StoredItemCount = itemCount
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return j.saveProgress(ctx, j.claim.State, true, func(*kv.Transaction, *Record) error { return nil })
 }
 
 func (j *job) readRecord(ctx context.Context, transaction *kv.Transaction) (*Record, error) {
@@ -146,7 +176,7 @@ func (j *job) changeRecord(ctx context.Context, change func(*kv.Transaction, *Re
 // change to the record. So the record counts each piece of work once.
 func (j *job) saveProgress(ctx context.Context, state jobState, isLast bool, change func(*kv.Transaction, *Record) error) error {
 	body := j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
-		if j.claim.State.FailingSince != 0 {
+		if j.claim.IsFailing {
 			stored.Failure = nil
 		}
 		if err := change(transaction, stored); err != nil || !isLast {
@@ -157,35 +187,37 @@ func (j *job) saveProgress(ctx context.Context, state jobState, isLast bool, cha
 	if isLast {
 		return j.claim.Finish(ctx, body)
 	}
-	state.FailingSince = 0
 	return j.claim.Save(ctx, state, body)
 }
 
-// abortImport takes a nil failure if the table is gone.
-func (j *job) abortImport(ctx context.Context, failure *source.Error) error {
-	return j.claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
-		return stored.abort(ctx, transaction, failure)
+// describeFailure returns what DescribeImport shows of cause.
+func describeFailure(cause error) *source.Error {
+	if failure, isFinal := errors.AsType[*source.Error](cause); isFinal {
+		return failure
+	}
+	if _, isOutage := errors.AsType[sourceOutage](cause); isOutage {
+		return &source.Error{Code: codeSourceUnavailable, Message: cause.Error()}
+	}
+	return &source.Error{Code: codeInternal, Message: cause.Error()}
+}
+
+// failImport ends the import of claim's job. It is a cancellation if the table is gone.
+func (r *Runner) failImport(ctx context.Context, claim *jobs.Claim[jobState], cause error) error {
+	if errors.Is(cause, jobs.ErrTooManyCrashes) && claim.State.File != nil {
+		cause = fmt.Errorf("%s, after record %d: %w", claim.State.File.Name, claim.State.DoneCount, cause)
+	}
+	j := &job{Runner: r, claim: claim}
+	return claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
+		return stored.abort(ctx, transaction, describeFailure(cause))
 	}))
 }
 
-// reportOutage shows cause in the record while the job is retried, and returns it.
+// reportOutage shows cause in the record while the job is retried.
 func (j *job) reportOutage(ctx context.Context, cause error) error {
-	failure := &source.Error{Code: codeSourceUnavailable, Message: cause.Error()}
-	var duration time.Duration
-	err := j.claim.Change(ctx, func(transaction *kv.Transaction, state *jobState) error {
-		if state.FailingSince == 0 {
-			state.FailingSince = transaction.At.StoreTime
-		}
-		duration = transaction.At.StoreTime - state.FailingSince
-		return j.changeRecord(ctx, func(_ *kv.Transaction, stored *Record) error {
-			stored.setFailure(failure)
-			return nil
-		})(transaction)
-	})
-	if err == nil && duration >= maxSourceOutage {
-		return j.abortImport(ctx, failure)
-	}
-	return errors.Join(cause, err)
+	return j.claim.Commit(ctx, j.changeRecord(ctx, func(_ *kv.Transaction, stored *Record) error {
+		stored.setFailure(describeFailure(cause))
+		return nil
+	}))
 }
 
 func (j *job) openBucket() (blob.Location, error) {

@@ -37,7 +37,8 @@ func (k *keyValues) addValues(attributes []catalog.KeyAttribute, it item.Item, r
 			return false
 		}
 		size := value.Size()
-		if remainingSize -= size; size == 0 || remainingSize < 0 {
+		remainingSize -= size
+		if size == 0 || remainingSize < 0 {
 			return false
 		}
 		k.values[k.count] = value

@@ -43,6 +43,9 @@ type Monitor struct {
 	mutationCount atomic.Int64
 	mutex         sync.Mutex
 	samples       map[valueID]valueSample
+	// droppedCount counts the samples for which samples had no room.
+	droppedCount int
+	writeRates   map[uint32]float64
 }
 
 type valueID struct {
@@ -70,6 +73,7 @@ func (m *Monitor) sampleWrite(table *catalog.Table, index *catalog.Index, valueH
 	id := valueID{index.ID, valueHash}
 	sample, exists := m.samples[id]
 	if !exists && len(m.samples) >= maxSampledValues {
+		m.droppedCount++
 		return // A hot value is among the first to be sampled.
 	}
 	sample.count++
@@ -81,6 +85,27 @@ func (m *Monitor) sampleWrite(table *catalog.Table, index *catalog.Index, valueH
 		m.samples = map[valueID]valueSample{}
 	}
 	m.samples[id] = sample
+}
+
+// GetWriteRates returns the entries written per second before the last GrowBuckets, by index id.
+// The caller must not change the map.
+func (m *Monitor) GetWriteRates() map[uint32]float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.writeRates
+}
+
+// updateWriteRates divides the dropped samples in the proportions of the others. The caller holds m.mutex.
+func (m *Monitor) updateWriteRates(elapsed time.Duration) {
+	rates, keptCount := map[uint32]float64{}, 0
+	for id, sample := range m.samples {
+		rates[id.indexID] += float64(sample.count)
+		keptCount += sample.count
+	}
+	for indexID := range rates {
+		rates[indexID] *= writesPerSample * float64(keptCount+m.droppedCount) / float64(keptCount) / elapsed.Seconds()
+	}
+	m.writeRates, m.droppedCount = rates, 0
 }
 
 // chooseBucketCount returns the bucket count for a value that takes share of all
@@ -105,6 +130,7 @@ func (m *Monitor) planGrowth(elapsed time.Duration, nodeCount int) map[string]*g
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	defer clear(m.samples)
+	m.updateWriteRates(elapsed)
 	mutationCount := float64(max(1, m.mutationCount.Swap(0)))
 	plans := map[string]*growthPlan{}
 	for id, sample := range m.samples {
@@ -160,7 +186,8 @@ func (p *growthPlan) applyTo(table *catalog.Table) (hasChanged bool) {
 			continue
 		}
 		if index.GetBucketCount(id.valueHash) == 1 {
-			if hotValueCount++; hotValueCount > maxHotValuesPerTable {
+			hotValueCount++
+			if hotValueCount > maxHotValuesPerTable {
 				continue
 			}
 		}

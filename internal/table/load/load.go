@@ -1,38 +1,34 @@
 // Package load fills a table that is still CREATING with items, their chunks and their
-// index entries. No call can use such a table, so it needs no token, no stream record
-// and, for most items, no read.
+// index entries, through package bulk. No call can use such a table, so it needs no token,
+// no stream record and no read.
 package load
 
 import (
 	"context"
 
-	"github.com/beacon-ledger/lamina/internal/item"
-	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/index"
-	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
-// Loader writes items with valid and distinct keys. Loading an equal item again, from
-// any node, changes nothing. It is not safe for concurrent use.
-//
-// Its errors match catalog.ErrTableNotFound once the table is deleted or active.
-type Loader struct {
-	table     *catalog.Table
-	writer    *jobs.BulkWriter
-	indexes   index.Writer
-	mutations []kv.Mutation // a reused buffer
+// Start begins the load of table, which it empties.
+func Start(transaction *kv.Transaction, table *catalog.Table) error {
+	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.ItemPrefix(table.ID))), kv.ClearRange(kv.PrefixRange(keys.ChunkPrefix(table.ID))))
+	for _, index := range table.Indexes {
+		transaction.Write(kv.ClearRange(kv.PrefixRange(keys.IndexPrefix(index.ID))))
+	}
+	return bulk.StartSort(transaction, table.ID)
 }
 
-// NewLoader returns a Loader for table. The caller must end with Flush, also after an error.
-func NewLoader(ctx context.Context, store kv.Store, table *catalog.Table, chunkSize record.ChunkSize) *Loader {
-	writer := jobs.NewBulkWriter(ctx, store, func(ctx context.Context, transaction *kv.Transaction) error {
-		_, err := ReadCreatingTable(ctx, transaction, table.Name, table.ID)
-		return err
-	})
-	return &Loader{table: table, writer: writer, indexes: index.Writer{Arena: new(keys.Arena), ChunkSize: chunkSize, Monitor: new(index.Monitor)}}
+// SplitTable prepares the store for about byteCount bytes of items in table.
+func SplitTable(ctx context.Context, store kv.Store, table *catalog.Table, byteCount int64) {
+	bulk.SplitPrefixes(ctx, store, byteCount, keys.RunBlockPrefix(table.ID, 0), keys.ItemPrefix(table.ID))
+	var indexPrefixes [][]byte
+	for _, index := range table.Indexes {
+		indexPrefixes = append(indexPrefixes, keys.IndexBucketPrefix(index.ID, 0))
+	}
+	bulk.SplitPrefixes(ctx, store, byteCount/4, indexPrefixes...)
 }
 
 // ReadCreatingTable is catalog.Read for the table with tableID, while it is CREATING.
@@ -44,38 +40,18 @@ func ReadCreatingTable(ctx context.Context, transaction *kv.Transaction, tableNa
 	return table, err
 }
 
-// AddItem queues an item, and does not keep it. It may return the error of an earlier item.
-func (l *Loader) AddItem(it item.Item) error {
-	arena := l.indexes.Arena
-	key, _ := record.AppendKey(arena.Reserve(0), l.table, it)
-	key = arena.Retain(key)
-	var absent, stored record.Record
-	stored.Image, l.mutations = l.indexes.ChunkSize.BuildImage(l.mutations[:0], l.table, key, &absent.Image, it)
-	l.mutations = l.indexes.AppendMutations(l.mutations, l.table, &absent, &stored)
-	head := arena.Retain(stored.AppendHead(arena.Reserve(stored.Inline.EncodedSize()), l.table))
-	l.mutations = append(l.mutations, kv.Set(key, head))
-	if !stored.HasChunks() {
-		return l.writer.Write(l.mutations...)
-	}
-	// Chunk ids are random, so a second write of the item would orphan the first one's chunks.
-	mutations := l.mutations
-	l.mutations = nil
-	l.writer.StartTransaction(func(ctx context.Context, transaction *kv.Transaction) error {
-		existing, err := transaction.Get(ctx, key)
-		if err == nil && existing[0] == nil {
-			transaction.Write(mutations...)
-		}
+// NewWriter returns a writer of table's rows. Its errors match catalog.ErrTableNotFound once the table is deleted or active.
+func NewWriter(ctx context.Context, store kv.Store, table *catalog.Table) *bulk.Writer {
+	return bulk.NewWriter(ctx, store, func(ctx context.Context, transaction *kv.Transaction) error {
+		_, err := ReadCreatingTable(ctx, transaction, table.Name, table.ID)
 		return err
 	})
-	return nil
 }
 
-// Flush returns once every queued item is stored.
-func (l *Loader) Flush() error { return l.writer.Flush() }
-
-// Activate ends the CREATING state of table, which aborts the writes of every Loader.
+// Activate ends the CREATING state of table, which aborts all writes of its load.
 func Activate(transaction *kv.Transaction, table *catalog.Table) error {
 	table.IsCreating = false
 	transaction.Write(kv.Clear(keys.TableStatistics(table.ID)))
+	bulk.ClearSort(transaction, table.ID)
 	return catalog.Write(transaction, table)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -18,24 +19,24 @@ import (
 const maxUndividedRows = 100
 
 // runBackfill writes the entries of one segment of a table, or of all of a small one.
-func (r *Runner) runBackfill(ctx context.Context, claimed *claim) (isDone bool, err error) {
+func (r *Runner) runBackfill(ctx context.Context, claim *jobs.Claim[job]) error {
+	claimed := claim.State
 	table, at, err := r.readJobTable(ctx, claimed)
 	if err != nil {
-		return false, ignoreDropped(err)
+		return err
 	}
 	segment := keys.SegmentRange(keys.ItemPrefix(table.ID), int(claimed.Segment), backfillSegmentCount)
 	if claimed.Kind == kindNewBackfill {
 		segment = kv.PrefixRange(keys.ItemPrefix(table.ID))
 		results, err := r.Store.GetRanges(ctx, at.Version, []kv.RangeRead{{Range: segment, RowLimit: maxUndividedRows}})
 		if err != nil {
-			return false, err
+			return err
 		}
 		if results[0].More {
-			err = r.runCleanup(ctx, func(transaction *kv.Transaction) error { return divideBackfill(ctx, transaction, claimed) })
-			return err == nil, ignoreDropped(err)
+			return claim.Finish(ctx, func(transaction *kv.Transaction) error { return divideBackfill(transaction, claimed) })
 		}
 	}
-	isComplete, err := claimed.processRange(segment, func(remaining kv.Range) (kv.Range, error) {
+	isComplete, err := processRange(ctx, claim, segment, func(remaining kv.Range) (kv.Range, error) {
 		step := backfillStep{runner: r, indexID: claimed.IndexID, firstHeads: map[string][]byte{}}
 		startTime := time.Now()
 		remaining, err := r.VisitBatch(ctx, table, remaining, step.writeEntries)
@@ -47,19 +48,14 @@ func (r *Runner) runBackfill(ctx context.Context, claimed *claim) (isDone bool, 
 		wait.Sleep(ctx, time.Since(startTime))
 		return remaining, ctx.Err()
 	})
-	if isComplete {
-		err = r.runCleanup(ctx, func(transaction *kv.Transaction) error { return finishSegment(ctx, transaction, claimed) })
-	}
-	return isComplete && err == nil, ignoreDropped(err)
-}
-
-// divideBackfill replaces a kindNewBackfill job by one job for each segment.
-func divideBackfill(ctx context.Context, transaction *kv.Transaction, claimed *claim) error {
-	stored, err := catalog.ReadValue[job](ctx, transaction, claimed.buildKey())
-	if err != nil || stored == nil { // It was completed, divided or dropped meanwhile.
+	if !isComplete {
 		return err
 	}
-	transaction.Write(kv.Clear(claimed.buildKey()))
+	return claim.Finish(ctx, func(transaction *kv.Transaction) error { return finishSegment(ctx, transaction, claimed) })
+}
+
+// divideBackfill queues one job for each segment of a kindNewBackfill job.
+func divideBackfill(transaction *kv.Transaction, claimed job) error {
 	for segment := range uint8(backfillSegmentCount) {
 		backfill := job{Kind: kindBackfill, TableName: claimed.TableName, IndexID: claimed.IndexID, Segment: segment}
 		if err := backfill.write(transaction); err != nil {
@@ -85,7 +81,7 @@ type backfillStep struct {
 func (s *backfillStep) writeEntries(ctx context.Context, batch *walk.Batch) error {
 	target, exists := walk.FindIndex(batch.Table, s.indexID)
 	if !exists {
-		return errLeaseLost
+		return jobs.ErrLeaseLost
 	}
 	items, err := batch.LoadIndexedAttributes(ctx, s.runner.ChunkSize)
 	if err != nil {
@@ -111,14 +107,13 @@ func (s *backfillStep) writeEntries(ctx context.Context, batch *walk.Batch) erro
 	return nil
 }
 
-// finishSegment deletes a completed job. The last one makes the index active.
-func finishSegment(ctx context.Context, transaction *kv.Transaction, claimed *claim) error {
-	jobs, err := listJobs(ctx, transaction, keys.IndexJobPrefix(claimed.IndexID))
+// finishSegment makes the index active if claimed is its last job.
+func finishSegment(ctx context.Context, transaction *kv.Transaction, claimed job) error {
+	queued, err := jobs.List[job](ctx, transaction, keys.IndexJobPrefix(claimed.IndexID))
 	if err != nil {
 		return err
 	}
-	transaction.Write(kv.Clear(claimed.buildKey()))
-	if slices.ContainsFunc(jobs, func(other *job) bool { return other.Kind == kindBackfill && other.Segment != claimed.Segment }) {
+	if slices.ContainsFunc(queued, func(other job) bool { return other.Kind == kindBackfill && other.Segment != claimed.Segment }) {
 		return nil
 	}
 	table, err := catalog.Read(ctx, transaction, claimed.TableName)
@@ -136,12 +131,12 @@ func finishSegment(ctx context.Context, transaction *kv.Transaction, claimed *cl
 // reportBackfillProgress publishes the fraction of the hash space that each
 // backfill has passed.
 func (r *Runner) reportBackfillProgress(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
-	jobs, err := listJobs(ctx, kv.NewTransaction(r.Store, at), keys.JobPrefix())
+	queued, err := jobs.List[job](ctx, kv.NewTransaction(r.Store, at), keys.JobPrefix())
 	if err != nil {
 		return err
 	}
-	jobsByIndex := map[uint32][]*job{}
-	for _, pending := range jobs {
+	jobsByIndex := map[uint32][]job{}
+	for _, pending := range queued {
 		jobsByIndex[pending.IndexID] = append(jobsByIndex[pending.IndexID], pending)
 	}
 	progress := map[[2]string]float64{}
@@ -159,9 +154,9 @@ func (r *Runner) reportBackfillProgress(ctx context.Context, at kv.ReadVersion, 
 	return nil
 }
 
-func getCompletedFraction(table *catalog.Table, jobs []*job) float64 {
+func getCompletedFraction(table *catalog.Table, queued []job) float64 {
 	fraction := 1.0
-	for _, pending := range jobs {
+	for _, pending := range queued {
 		switch begin := float64(pending.Segment) / backfillSegmentCount; pending.Kind {
 		case kindNewBackfill:
 			return 0

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -27,6 +28,9 @@ func DropTable(transaction *kv.Transaction, table *catalog.Table) {
 		catalog.DeferClear(keys.ChunkPrefix(table.ID)))
 	for _, index := range table.Indexes {
 		DropIndex(transaction, index.ID)
+	}
+	if table.IsCreating {
+		bulk.ClearSort(transaction, table.ID)
 	}
 	if table.TimeToLive != nil {
 		DropIndex(transaction, table.TimeToLive.IndexID)

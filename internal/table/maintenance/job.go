@@ -1,8 +1,10 @@
 package maintenance
 
 import (
+	"context"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -21,15 +23,20 @@ const (
 	// kindNewBackfill builds the whole index of a small table, and replaces itself by
 	// kindBackfill jobs on any other. So it is short, and never waits behind a long job.
 	kindNewBackfill jobKind = 3
-
-	jobKindCount jobKind = 4
 )
 
 // backfillSegmentCount is the number of jobs that share a backfill.
 // Stored format: a job holds only its segment's number.
 const backfillSegmentCount = 16
 
-// job is a unit of work that one node at a time should run.
+const (
+	checkpointInterval = time.Second
+	// maxClaimDuration makes a node release a long job and choose again, so that
+	// one large table cannot starve the others.
+	maxClaimDuration = 30 * time.Second
+)
+
+// job is the stored state of a unit of work that one node at a time should run.
 type job struct {
 	Kind      jobKind
 	TableName string `json:",omitempty"`
@@ -37,17 +44,14 @@ type job struct {
 	Segment   uint8  `json:",omitempty"`
 	// Cursor is the first key that has not been processed, or nil at the start.
 	Cursor []byte `json:",omitempty"`
-	// Owner is a random id of the claim, which lasts until the store time LeaseEnd.
-	Owner    uint64        `json:",omitempty"`
-	LeaseEnd time.Duration `json:",omitempty"`
 }
 
-func (j *job) buildKey() []byte {
+func (j job) buildKey() []byte {
 	return keys.Job(j.IndexID, uint8(j.Kind), j.Segment)
 }
 
-func (j *job) write(transaction *kv.Transaction) error {
-	return catalog.WriteValue(transaction, j.buildKey(), j)
+func (j job) write(transaction *kv.Transaction) error {
+	return jobs.Add(transaction, j.buildKey(), j)
 }
 
 // ScheduleBackfill queues the job that builds a secondary or time-to-live index.
@@ -55,4 +59,32 @@ func (j *job) write(transaction *kv.Transaction) error {
 func ScheduleBackfill(transaction *kv.Transaction, tableName string, indexID uint32) error {
 	backfill := job{Kind: kindNewBackfill, TableName: tableName, IndexID: indexID}
 	return backfill.write(transaction)
+}
+
+// processRange calls processBatch, which returns the rest of its range, on the
+// part of keyRange after the job's cursor, for up to maxClaimDuration.
+func processRange(ctx context.Context, claim *jobs.Claim[job], keyRange kv.Range, processBatch func(kv.Range) (kv.Range, error)) (isComplete bool, err error) {
+	state, startTime := claim.State, time.Now()
+	remaining := keyRange.Intersect(kv.Range{Begin: state.Cursor, End: kv.MaxKey})
+	for saveTime := startTime; !remaining.IsEmpty() && saveTime.Sub(startTime) < maxClaimDuration; {
+		remaining, err = processBatch(remaining)
+		if err == nil && !remaining.IsEmpty() && time.Since(saveTime) >= checkpointInterval {
+			state.Cursor, saveTime = remaining.Begin, time.Now()
+			err = claim.Save(ctx, state, nil)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return remaining.IsEmpty(), nil
+}
+
+// readJobTable returns the descriptor of the job's table at a fresh version.
+func (r *Runner) readJobTable(ctx context.Context, claimed job) (*catalog.Table, kv.ReadVersion, error) {
+	at, err := r.Store.GetReadVersion(ctx)
+	if err != nil {
+		return nil, at, err
+	}
+	table, err := r.Catalog.Get(ctx, at, claimed.TableName)
+	return table, at, err
 }

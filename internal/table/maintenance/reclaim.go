@@ -35,7 +35,8 @@ func (r *Runner) reclaimSpace(ctx context.Context, _ kv.ReadVersion, tables []*c
 	var streamHorizon, referenceHorizon kv.Version
 	var streams []*stream.Descriptor
 	err := r.runCleanup(ctx, func(transaction *kv.Transaction) (err error) {
-		if streamHorizon, referenceHorizon, err = r.advanceCheckpoints(ctx, transaction); err == nil {
+		streamHorizon, referenceHorizon, err = r.advanceCheckpoints(ctx, transaction)
+		if err == nil {
 			streams, err = stream.ListDescriptors(ctx, transaction, "", nil, 0)
 		}
 		return err
@@ -150,7 +151,8 @@ func (r *Runner) expireTokens(ctx context.Context, at kv.ReadVersion, _ []*catal
 	}
 	shards, err := r.findNonEmptyRanges(ctx, at, expired)
 	for i := 0; i < len(shards) && err == nil; i++ {
-		if err = r.commitCleanup(ctx, kv.ClearRange(expired[shards[i]]).WithoutConflict()); err == nil && !wait.Sleep(ctx, tokenClearDelay) {
+		err = r.commitCleanup(ctx, kv.ClearRange(expired[shards[i]]).WithoutConflict())
+		if err == nil && !wait.Sleep(ctx, tokenClearDelay) {
 			err = ctx.Err()
 		}
 	}

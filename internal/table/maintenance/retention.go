@@ -47,7 +47,7 @@ func (r *Runner) announceRetention(ctx context.Context) {
 		// Without the jitter, nodes that started together would all commit an announcement.
 		delay := announcementInterval + rand.N(announcementInterval/4)
 		if err != nil {
-			delay = pollInterval
+			delay = time.Second
 		} else if applied != logged {
 			r.Logger.Warn("the longest --stream-retention of the recent API nodes applies", "applied", applied, "configured", r.StreamRetention)
 			logged = applied
@@ -62,7 +62,8 @@ func (r *Runner) refreshAnnouncement(ctx context.Context) (applied time.Duration
 	defer cancel()
 	err = r.runCleanup(ctx, func(transaction *kv.Transaction) (err error) {
 		var announcements []*announcement
-		if announcements, applied, err = r.readAnnouncements(ctx, transaction); err != nil {
+		announcements, applied, err = r.readAnnouncements(ctx, transaction)
+		if err != nil {
 			return err
 		}
 		now := transaction.At.StoreTime

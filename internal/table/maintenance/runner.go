@@ -1,6 +1,6 @@
 // Package maintenance does the background work of the table layer.
 //
-// Work is a set of jobs in the store, which every API node polls with one range
+// Work is a set of jobs (package jobs), which every API node polls with one range
 // read. A job's lease only avoids duplicate work: each step is an idempotent
 // transaction that stays correct if two nodes run it. When a node dies, another
 // resumes its jobs from their stored cursors after the leases end.
@@ -14,15 +14,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -37,9 +37,10 @@ const (
 )
 
 const (
-	pollInterval = time.Second
 	// maxJobsPerKind bounds the running jobs of each kind on one node.
 	maxJobsPerKind = 2
+	// leaseDuration is long because the coordinator's renewals are the only commits of an idle cluster.
+	leaseDuration = 8 * time.Second
 )
 
 // Config holds a Runner's dependencies. Registerer and the durations are optional.
@@ -58,10 +59,8 @@ type Config struct {
 type Runner struct {
 	Config
 	metrics *metrics
-	// pollRequests makes Run poll before its interval has passed.
-	pollRequests  chan struct{}
-	runningCounts [jobKindCount]atomic.Int32
-	tables        atomic.Pointer[tableList]
+	pool    *jobs.Pool[job]
+	tables  atomic.Pointer[tableList]
 	// sweepCheckCount counts the tables that scheduleSweeps has checked, which it does in turn.
 	sweepCheckCount atomic.Int64
 }
@@ -70,7 +69,16 @@ type Runner struct {
 func NewRunner(config Config) *Runner {
 	config.StreamRetention = cmp.Or(max(config.StreamRetention, 0), DefaultStreamRetention)
 	config.ShardMaxAge = cmp.Or(max(config.ShardMaxAge, 0), DefaultShardMaxAge)
-	return &Runner{Config: config, metrics: newMetrics(config.Registerer), pollRequests: make(chan struct{}, 1)}
+	r := &Runner{Config: config, metrics: newMetrics(config.Registerer)}
+	r.pool = jobs.NewPool(jobs.Config[job]{
+		Store: config.Store, Prefix: keys.JobPrefix(), Concurrency: maxJobsPerKind, Logger: config.Logger.With("job", "maintenance"), Work: r.runJob,
+		LeaseDuration: leaseDuration,
+		GetClass:      func(listed job) int { return int(listed.Kind) },
+		// Keys are ordered by index id, so the newest backfill does not wait for a long queue of earlier ones.
+		IsUrgent:     func(listed job) bool { return listed.Kind == kindNewBackfill },
+		PermanentKey: job{Kind: kindCoordinator}.buildKey(),
+	})
+	return r
 }
 
 // Run works until ctx ends, and then releases its leases.
@@ -78,23 +86,7 @@ func (r *Runner) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { r.announceRetention(ctx) })
-	for ctx.Err() == nil {
-		r.reportFailure(ctx, "poll", r.claimJobs(ctx, func(claimed *claim) {
-			running.Go(func() { r.runJob(ctx, claimed) })
-		}))
-		select {
-		case <-ctx.Done():
-		case <-r.pollRequests:
-		case <-time.After(pollInterval/2 + rand.N(pollInterval)):
-		}
-	}
-}
-
-func (r *Runner) requestPoll() {
-	select {
-	case r.pollRequests <- struct{}{}:
-	default:
-	}
+	r.pool.Run(ctx)
 }
 
 func (r *Runner) reportFailure(ctx context.Context, task string, err error) {
@@ -109,82 +101,28 @@ func (r *Runner) runCleanup(ctx context.Context, body func(*kv.Transaction) erro
 	return kv.RunTransaction(ctx, r.Store, kv.PriorityCleanup, body)
 }
 
-func listJobs(ctx context.Context, transaction *kv.Transaction, prefix []byte) ([]*job, error) {
-	return catalog.ReadValues[job](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(prefix)})
-}
-
-// claimJobs takes as many unleased jobs as the node has room for.
-func (r *Runner) claimJobs(ctx context.Context, start func(*claim)) error {
-	ctx, cancel := context.WithTimeout(ctx, leaseDuration)
-	defer cancel()
-	var available []*job
-	err := r.runCleanup(ctx, func(transaction *kv.Transaction) error {
-		jobs, err := listJobs(ctx, transaction, keys.JobPrefix())
-		if len(jobs) == 0 || jobs[0].Kind != kindCoordinator {
-			jobs = append(jobs, &job{Kind: kindCoordinator})
-		}
-		available = slices.DeleteFunc(jobs, func(listed *job) bool { return listed.LeaseEnd > transaction.At.StoreTime })
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	for _, next := range orderJobs(available) {
-		if kind := next.Kind; kind >= jobKindCount || r.runningCounts[kind].Load() >= maxJobsPerKind {
-			continue
-		}
-		claimed, err := r.claimJob(ctx, next)
-		if err == nil {
-			r.runningCounts[claimed.Kind].Add(1)
-			start(claimed)
-		} else if !errors.Is(err, errLeaseLost) {
-			return err
-		}
-	}
-	return nil
-}
-
-// orderJobs puts jobs in random order, so that nodes seldom claim the same one. The newest
-// backfill comes first, so that its caller does not wait for a long queue of earlier ones.
-func orderJobs(jobs []*job) []*job {
-	var ordered []*job
-	for _, listed := range slices.Backward(jobs) { // Keys are ordered by index id.
-		if listed.Kind == kindNewBackfill {
-			ordered = append(ordered, listed)
-			break
-		}
-	}
-	rand.Shuffle(len(jobs), func(i, j int) { jobs[i], jobs[j] = jobs[j], jobs[i] })
-	return append(ordered, jobs...)
-}
-
-// runJob works on a claimed job until it is done, fails, or loses its lease.
-func (r *Runner) runJob(ctx context.Context, claimed *claim) {
-	workContext, cancel := context.WithCancel(ctx)
-	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		r.renewLease(workContext, claimed)
-		cancel()
-	})
-	var isDone bool
-	var err error
-	switch claimed.Kind {
-	case kindBackfill, kindNewBackfill:
-		isDone, err = r.runBackfill(workContext, claimed)
-		r.reportFailure(workContext, "backfill", err)
+func (r *Runner) runJob(ctx context.Context, claim *jobs.Claim[job]) error {
+	task, run := "backfill", r.runBackfill
+	switch claim.State.Kind {
+	case kindCoordinator:
+		r.runCoordinator(ctx)
+		return nil
 	case kindSweep:
-		isDone, err = r.runSweep(workContext, claimed)
-		r.reportFailure(workContext, "sweep", err)
-	default:
-		r.runCoordinator(workContext)
+		task, run = "sweep", r.runSweep
 	}
-	cancel()
-	renewal.Wait()
-	if !isDone {
-		r.releaseLease(ctx, claimed)
+	err := ignoreDropped(run(ctx, claim))
+	if err == nil || ctx.Err() != nil {
+		return nil
 	}
-	r.runningCounts[claimed.Kind].Add(-1)
-	if isDone {
-		r.requestPoll()
+	r.metrics.failureCount.WithLabelValues(task).Inc()
+	return fmt.Errorf("%s: %w", task, err)
+}
+
+// ignoreDropped hides the errors of work whose table or index was dropped.
+// Dropping deleted its jobs too.
+func ignoreDropped(err error) error {
+	if errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, jobs.ErrLeaseLost) {
+		return nil
 	}
+	return err
 }

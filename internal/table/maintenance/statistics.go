@@ -72,7 +72,8 @@ func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
 			return err
 		}
 		refreshAt := transaction.At.StoreTime + minRefreshInterval + time.Duration(readBytes/sampleBytesPerSecond)*time.Second
-		return catalog.WriteValue(transaction, keys.TableStatistics(table.ID), catalog.Statistics{UsageByID: total, RefreshAt: refreshAt})
+		statistics := catalog.Statistics{UsageByID: total, MeasuredAt: transaction.At.StoreTime, RefreshAt: refreshAt}
+		return catalog.WriteValue(transaction, keys.TableStatistics(table.ID), statistics)
 	})
 }
 
@@ -81,7 +82,8 @@ func (r *Runner) estimateSegment(ctx context.Context, table *catalog.Table, segm
 	sample := &segmentSample{chunkSize: r.ChunkSize, whole: usageTotals{}, last: usageTotals{}}
 	remaining := keys.SegmentRange(keys.ItemPrefix(table.ID), segment, sampleSegmentCount)
 	for !remaining.IsEmpty() && (sample.whole[table.ID].ItemCount < minSampleItems || sample.partitionCount <= minSamplePartitions) {
-		if remaining, err = r.VisitBatch(ctx, table, remaining, sample.addBatch); err != nil {
+		remaining, err = r.VisitBatch(ctx, table, remaining, sample.addBatch)
+		if err != nil {
 			return 0, err
 		}
 	}

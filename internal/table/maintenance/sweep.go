@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -59,23 +60,23 @@ func (r *Runner) scheduleSweeps(ctx context.Context, at kv.ReadVersion, tables [
 		return err
 	}
 	_, err = r.Store.Commit(ctx, &transaction.Request)
-	r.requestPoll()
+	r.pool.RequestPoll()
 	return err
 }
 
 // runSweep deletes the items of one bucket that had expired when it started.
-func (r *Runner) runSweep(ctx context.Context, claimed *claim) (isDone bool, err error) {
-	table, at, err := r.readJobTable(ctx, claimed)
-	if err != nil || table.TimeToLive == nil || table.TimeToLive.IndexID != claimed.IndexID {
-		return false, ignoreDropped(err)
+func (r *Runner) runSweep(ctx context.Context, claim *jobs.Claim[job]) error {
+	table, at, err := r.readJobTable(ctx, claim.State)
+	if err != nil || table.TimeToLive == nil || table.TimeToLive.IndexID != claim.State.IndexID {
+		return err
 	}
-	isComplete, err := claimed.processRange(expiry.GetDueRange(table.TimeToLive, claimed.Segment, at.WallTime), func(remaining kv.Range) (kv.Range, error) {
+	isComplete, err := processRange(ctx, claim, expiry.GetDueRange(table.TimeToLive, claim.State.Segment, at.WallTime), func(remaining kv.Range) (kv.Range, error) {
 		return r.VisitBatch(ctx, table, remaining, r.deleteBatchItems)
 	})
-	if isComplete {
-		err = r.commitCleanup(ctx, kv.Clear(claimed.buildKey()))
+	if !isComplete {
+		return err
 	}
-	return isComplete && err == nil, ignoreDropped(err)
+	return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
 }
 
 func (r *Runner) deleteBatchItems(ctx context.Context, batch *walk.Batch) error {

@@ -26,13 +26,19 @@ func Classify(err error) Event {
 	}
 }
 
-// ExplainError returns the error of a call that cause has ended in Failed or Unknown. An
-// internal fault is returned as it is: it must reach the log, and its response already
-// says that the write may have committed.
+// ExplainError returns the error of a call that cause has ended. In the phase Unknown, no
+// client error passes as it is, since each would claim that the call wrote nothing. An
+// internal fault does: it must reach the log, and its response already says that the
+// write may have committed.
 func (s State) ExplainError(cause error) error {
-	converted, isClientError := errors.AsType[*apierror.Error](apierror.Convert(cause))
-	if s.Phase == Unknown && isClientError && converted.IsRetryable() {
+	refusal, isClientError := errors.AsType[*apierror.Error](apierror.Convert(cause))
+	switch {
+	case s.Phase != Unknown || !isClientError || refusal.Code == apierror.CodeOutcomeUnknown:
+		return cause
+	case refusal.IsRetryable():
 		return fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, cause)
+	default:
+		return apierror.Errorf(apierror.CodeOutcomeUnknown, "An earlier attempt may have been committed. "+
+			"Retry with the same token to get its result. This attempt was refused with %v", refusal)
 	}
-	return cause
 }

@@ -58,7 +58,8 @@ func (m *rowMerger) readRows(ctx context.Context, rowLimit int, getByteLimit fun
 func (m *rowMerger) takeRows(bucket, count int) []kv.Row {
 	result := &m.results[bucket]
 	rows := result.Rows[:count]
-	if result.Rows = result.Rows[count:]; m.needsRead(bucket) {
+	result.Rows = result.Rows[count:]
+	if m.needsRead(bucket) {
 		m.reads[bucket] = m.reads[bucket].ResumeAfter(rows[count-1].Key)
 	}
 	return rows

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -35,6 +36,21 @@ func (s ChunkSize) getInlineBudget() int { return int(s) / 16 }
 // BuildImage returns the image of it, the new content of the item at itemKey,
 // and appends a mutation for each chunk that the loaded image previous lacks.
 func (s ChunkSize) BuildImage(mutations []kv.Mutation, table *catalog.Table, itemKey []byte, previous *Image, it item.Item) (Image, []kv.Mutation) {
+	return s.buildImage(mutations, table, itemKey, previous, it, func([]byte, uint64) uint64 { return rand.Uint64() })
+}
+
+// BuildRepeatableImage is BuildImage for a new item, with chunk ids that derive from the
+// content. Equal items then have equal rows, and different ones different heads.
+func (s ChunkSize) BuildRepeatableImage(mutations []kv.Mutation, table *catalog.Table, itemKey []byte, it item.Item) (Image, []kv.Mutation) {
+	return s.buildImage(mutations, table, itemKey, &Image{}, it, func(content []byte, offset uint64) uint64 {
+		return xxh3.HashSeed(itemKey, xxh3.HashSeed(content, offset)) // Items whose chunk prefixes collide must share no chunk.
+	})
+}
+
+// chunkIDSource returns the id of a new chunk, whose content starts at offset.
+type chunkIDSource func(content []byte, offset uint64) uint64
+
+func (s ChunkSize) buildImage(mutations []kv.Mutation, table *catalog.Table, itemKey []byte, previous *Image, it item.Item, chooseID chunkIDSource) (Image, []kv.Mutation) {
 	if s.FitsInHead(it) {
 		return NewInlineImage(it), mutations
 	}
@@ -50,6 +66,7 @@ func (s ChunkSize) BuildImage(mutations []kv.Mutation, table *catalog.Table, ite
 	}
 	writer := chunkWriter{
 		chunkSize: int(s),
+		chooseID:  chooseID,
 		encoded:   item.Append(make([]byte, 0, chunked.EncodedSize()), chunked),
 		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey), size: chunked.Size(), names: buildNameFilter(chunked), attributes: chunked},
 		mutations: mutations,
@@ -82,6 +99,7 @@ func (s ChunkSize) partitionAttributes(table *catalog.Table, it item.Item) (inli
 // chunkWriter covers encoded with chunks, from left to right.
 type chunkWriter struct {
 	chunkSize int
+	chooseID  chunkIDSource
 	encoded   []byte
 	offset    int // encoded[:offset] is covered.
 	chunks    *chunkList
@@ -101,8 +119,9 @@ func (w *chunkWriter) createChunks(end int) {
 	count := (end - w.offset + w.chunkSize - 1) / w.chunkSize
 	output := make([]byte, end-w.offset+count*(s2.MaxEncodedLen(w.chunkSize)-w.chunkSize))
 	for ; count > 0; count-- {
-		id := rand.Uint64()
-		value := s2.Encode(output, w.addChunk(id, (end-w.offset)/count))
+		size := (end - w.offset) / count
+		id := w.chooseID(w.encoded[w.offset:][:size], uint64(w.offset))
+		value := s2.Encode(output, w.addChunk(id, size))
 		output = output[len(value):]
 		w.mutations = append(w.mutations, kv.Set(keys.Chunk(w.chunks.keyPrefix, id), slices.Clip(value)).WithoutConflict())
 	}

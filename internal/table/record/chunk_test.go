@@ -47,12 +47,25 @@ func TestSmallEditsRewriteFewChunks(t *testing.T) {
 		if err == nil {
 			stored, err = Decode(table, key, (&Record{Image: image}).AppendHead(nil, table))
 		}
-		if at, _ = store.GetReadVersion(t.Context()); err == nil {
+		at, _ = store.GetReadVersion(t.Context())
+		if err == nil {
 			err = Load(t.Context(), store, at.Version, &stored.Image)
 		}
 		if err != nil || !stored.Item.Equal(newTestItem(body)) {
 			t.Fatalf("step %d: the loaded item differs, error %v", step, err)
 		}
+	}
+}
+
+// Two item keys can have one chunk prefix, and the deletion of one item must not take the other's chunks.
+func TestRepeatableChunkIDsDependOnTheItemKey(t *testing.T) {
+	getFirstChunkID := func(itemKey string) string {
+		_, mutations := ChunkSize(1024).BuildRepeatableImage(nil, newTestTable(), []byte(itemKey), newTestItem(make([]byte, 4096)))
+		return string(mutations[0].Key[len(mutations[0].Key)-8:])
+	}
+	first, repeated, other := getFirstChunkID("a"), getFirstChunkID("a"), getFirstChunkID("b")
+	if first != repeated || first == other {
+		t.Errorf("the chunk ids of the keys a, a and b are %x, %x and %x, expected only the first two to be equal", first, repeated, other)
 	}
 }
 

@@ -81,7 +81,8 @@ func (l *chunkList) decodeValues(values [][]byte) (err error) {
 	encoded := make([]byte, totalSize)
 	l.contents = make([][]byte, len(values))
 	for i, offset := 0, 0; i < len(values); i++ {
-		if l.contents[i], err = s2.Decode(encoded[offset:], values[i]); err != nil {
+		l.contents[i], err = s2.Decode(encoded[offset:], values[i])
+		if err != nil {
 			return corruption.ErrCorrupt
 		}
 		offset += len(l.contents[i])

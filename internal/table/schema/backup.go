@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"time"
@@ -137,6 +138,7 @@ type BackupDetails struct {
 	BackupStatus, BackupType string
 	BackupSizeBytes          int64
 	BackupCreationDateTime   EpochSeconds
+	BackupExpiryDateTime     EpochSeconds `json:",omitempty"`
 }
 
 // CreateBackupResponse is the output of CreateBackup.
@@ -192,7 +194,8 @@ func (r *ListBackupsRequest) Validate(account Account) (position ListPosition, e
 	var c constraints
 	position.Limit = c.checkLimit(r.Limit, maxListLimit)
 	c.checkOptionalEnum("backupType", r.BackupType, "USER", "SYSTEM", "AWS_BACKUP", "ALL")
-	if err = c.getError(); err == nil && r.TableName != nil {
+	err = c.getError()
+	if err == nil && r.TableName != nil {
 		position.TableName, err = account.ResolveTableName(r.TableName)
 	}
 	if err == nil && r.ExclusiveStartBackupArn != "" {
@@ -204,7 +207,7 @@ func (r *ListBackupsRequest) Validate(account Account) (position ListPosition, e
 // Includes reports whether the filters of r admit a backup.
 func (r *ListBackupsRequest) Includes(details BackupDetails) bool {
 	created := details.BackupCreationDateTime
-	return (r.BackupType == "" || r.BackupType == "ALL" || r.BackupType == details.BackupType) &&
+	return (r.BackupType == "ALL" || cmp.Or(r.BackupType, "USER") == details.BackupType) &&
 		getOrDefault(r.TimeRangeLowerBound, created) <= created && created < getOrDefault(r.TimeRangeUpperBound, created+1)
 }
 
@@ -282,7 +285,7 @@ type ExportDescription struct {
 	ClientToken                 string `json:",omitempty"`
 	S3Bucket                    string
 	S3Prefix                    string `json:",omitempty"`
-	S3SseAlgorithm              string
+	S3SseAlgorithm              string `json:",omitempty"`
 	ExportFormat                string
 	FailureCode, FailureMessage string `json:",omitempty"`
 	ItemCount, BilledSizeBytes  *int64 `json:",omitempty"`
@@ -305,7 +308,8 @@ func (r *ListExportsRequest) Validate(account Account) (position ListPosition, e
 	var c constraints
 	c.checkOptionalNumber("maxResults", r.MaxResults, 1, maxListExportsLimit)
 	position.Limit = int(getOrDefault(r.MaxResults, maxListExportsLimit))
-	if err = c.getError(); err == nil && r.TableArn != nil {
+	err = c.getError()
+	if err == nil && r.TableArn != nil {
 		position.TableName, err = account.ResolveTableName(r.TableArn)
 	}
 	if err == nil && r.NextToken != "" {

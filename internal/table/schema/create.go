@@ -58,7 +58,8 @@ func (r *CreateTableRequest) applyKeys(table *catalog.Table) error {
 	if err != nil {
 		return err
 	}
-	if table.KeySchema, err = types.buildKeySchema(r.KeySchema, maxTableKeyAttributes); err != nil {
+	table.KeySchema, err = types.buildKeySchema(r.KeySchema, maxTableKeyAttributes)
+	if err != nil {
 		return err
 	}
 	for i := range r.GlobalSecondaryIndexes {

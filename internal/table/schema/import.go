@@ -72,6 +72,25 @@ func (r *ImportTableRequest) ResolveTable(account Account) (string, error) {
 	return account.ResolveTableName(r.TableCreationParameters.TableName)
 }
 
+// localIndexPrefix marks a local index among the global ones. No index name has a colon.
+const localIndexPrefix = "local:"
+
+// BuildCreateRequest returns the definition of the table. The SDKs have no member for an
+// import's LocalSecondaryIndexes, so their callers use localIndexPrefix.
+func (r *ImportTableRequest) BuildCreateRequest() *CreateTableRequest {
+	request := *r.TableCreationParameters
+	request.GlobalSecondaryIndexes, request.LocalSecondaryIndexes = nil, slices.Clone(request.LocalSecondaryIndexes)
+	for _, index := range r.TableCreationParameters.GlobalSecondaryIndexes {
+		if name, isLocal := strings.CutPrefix(index.IndexName, localIndexPrefix); isLocal {
+			index.IndexName = name
+			request.LocalSecondaryIndexes = append(request.LocalSecondaryIndexes, index)
+		} else {
+			request.GlobalSecondaryIndexes = append(request.GlobalSecondaryIndexes, index)
+		}
+	}
+	return &request
+}
+
 // CSVDelimiters has each character that may separate the fields of a CSV file, the most usual first.
 const CSVDelimiters = ",;\t|: "
 
@@ -142,7 +161,8 @@ func (r *ListImportsRequest) Validate(account Account) (position ListPosition, e
 	var c constraints
 	c.checkOptionalNumber("pageSize", r.PageSize, 1, maxListImportsLimit)
 	position.Limit = int(getOrDefault(r.PageSize, maxListImportsLimit))
-	if err = c.getError(); err == nil && r.TableArn != nil {
+	err = c.getError()
+	if err == nil && r.TableArn != nil {
 		position.TableName, err = account.ResolveTableName(r.TableArn)
 	}
 	if err == nil && r.NextToken != "" {

@@ -43,10 +43,13 @@ func (r *DescribeStreamRequest) Validate() (limit int, err error) {
 	return limit, c.getError()
 }
 
-// Validate returns the page size.
+// Validate returns the page size, or stream.NoLimit.
 func (r *GetRecordsRequest) Validate() (limit int, err error) {
 	var c constraints
 	c.checkText("shardIterator", r.ShardIterator, 1, maxIteratorLength)
+	if r.Limit == nil {
+		return stream.NoLimit, c.getError()
+	}
 	limit = c.checkLimit(r.Limit, stream.MaxPageRecords)
 	return limit, c.getError()
 }
@@ -70,7 +73,8 @@ func (r *GetShardIteratorRequest) Validate(now time.Time) (stream.IteratorStart,
 		err = item.InvalidParameterErrorf("Timestamp should not be passed for this iterator type")
 	case takesSequenceNumber:
 		var isValid bool
-		if start.Position, isValid = stream.ParseSequenceNumber(getOrDefault(r.SequenceNumber, "")); !isValid {
+		start.Position, isValid = stream.ParseSequenceNumber(getOrDefault(r.SequenceNumber, ""))
+		if !isValid {
 			err = item.InvalidParameterErrorf("A SequenceNumber of the shard must be provided when the iterator type is %s", start.Type)
 		}
 	case start.Type != stream.AtTimestamp:

@@ -102,18 +102,13 @@ func (r *TagResourceRequest) Validate() error {
 	if !c.checkPresent("tags", r.Tags != nil) {
 		return c.getError()
 	}
-	if len(r.Tags) == 0 {
-		return item.ValidationErrorf("Atleast one Tag needs to be provided as Input.")
-	}
 	return checkTags(r.Tags)
 }
 
 // Validate reports the faults that are visible without the table.
 func (r *UntagResourceRequest) Validate() error {
 	var c constraints
-	if c.checkPresent("tagKeys", r.TagKeys != nil) && len(r.TagKeys) == 0 {
-		return item.ValidationErrorf("Atleast one Tag Key needs to be provided as Input.")
-	}
+	c.checkPresent("tagKeys", r.TagKeys != nil)
 	for _, key := range r.TagKeys {
 		c.checkText("tagKeys", key, 1, maxTagKeyLength)
 	}

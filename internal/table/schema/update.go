@@ -52,8 +52,6 @@ func (r *UpdateTableRequest) Validate() error {
 		return item.InvalidParameterErrorf("ReplicaUpdates, GlobalTableWitnessUpdates, MultiRegionConsistency and VectorIndexUpdates are not supported")
 	case onlineChangeCount > 1:
 		return newOnlineIndexLimitError()
-	case onlineChangeCount > 0 && r.StreamSpecification != nil:
-		return item.ValidationErrorf("You cannot create or delete index while changing stream status")
 	case r.StreamSpecification != nil && !*r.StreamSpecification.StreamEnabled && r.StreamSpecification.StreamViewType != "":
 		return item.InvalidParameterErrorf("Table is being updated with a stream disabled, UpdateViewType should not be specified")
 	case r.TableSettings == TableSettings{} && len(r.GlobalSecondaryIndexUpdates) == 0:
@@ -107,8 +105,6 @@ func (r *UpdateTableRequest) checkTransition(before, after *catalog.Table) error
 		return item.ValidationErrorf("Table already has an enabled stream: TableName: %s", before.Name)
 	case !isEnabling && r.StreamSpecification != nil && before.Stream == nil:
 		return item.ValidationErrorf("Table has no enabled stream to disable: TableName: %s", before.Name)
-	case changesThroughput && r.StreamSpecification != nil:
-		return item.ValidationErrorf("You cannot modify stream status while updating table IOPS")
 	case r.ProvisionedThroughput != nil && !changesBilling && !changesThroughput && len(r.GlobalSecondaryIndexUpdates) == 0:
 		return newUnchangedThroughputError("table", before.Capacity.Provisioned)
 	}
@@ -120,8 +116,6 @@ func (r *UpdateTableRequest) checkTransition(before, after *catalog.Table) error
 			return item.InvalidParameterErrorf("Only one global secondary index update per index is allowed simultaneously. Index: %s", name)
 		case update.Update == nil && changesThroughput:
 			return item.ValidationErrorf("You cannot create or delete index while updating table IOPS")
-		case update.Create != nil && changesBilling:
-			return item.InvalidParameterErrorf("Create global secondary index cannot be specified when updating BillingMode")
 		}
 		isSeen[name] = true
 	}

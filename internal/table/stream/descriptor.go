@@ -147,6 +147,24 @@ func RollOver(ctx context.Context, transaction *kv.Transaction, table *catalog.T
 	})
 }
 
+// restoredShardNumberGap exceeds the shards that a stream with MaxOpenShards opens in a year.
+const restoredShardNumberGap = 1 << 22
+
+// CloseRestoredShards replaces each shard that was open in a backup by one child. startTime is
+// the first store time of the restored cluster. A repeated call changes nothing.
+//
+// The source cluster may have closed those shards later, so that a consumer has them as finished
+// and would skip their new records. The children's numbers are above any that the source
+// can have used, since a consumer lists only the shards after the last one that it knows.
+func CloseRestoredShards(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, startTime time.Duration) error {
+	descriptor, err := ReadDescriptor(ctx, transaction, table.Name, table.LatestStreamLabel)
+	if err != nil || descriptor.NewestShard.OpenedAt >= startTime {
+		return err
+	}
+	descriptor.NewestShard.Number += restoredShardNumberGap
+	return descriptor.replaceShards(transaction, func(shard ShardIdentity) ([]uint16, bool) { return []uint16{shard.Start}, true })
+}
+
 // replaceShards closes each open shard of the table's latest stream for which
 // planChildren returns true, and opens children at the starts that it returns.
 func replaceShards(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, planChildren func(ShardIdentity) ([]uint16, bool)) error {
@@ -154,21 +172,25 @@ func replaceShards(ctx context.Context, transaction *kv.Transaction, table *cata
 	if err != nil {
 		return err
 	}
-	oldShards, isChanged := descriptor.OpenShards, false
-	descriptor.OpenShards = nil
+	return descriptor.replaceShards(transaction, planChildren)
+}
+
+func (d *Descriptor) replaceShards(transaction *kv.Transaction, planChildren func(ShardIdentity) ([]uint16, bool)) error {
+	oldShards, isChanged := d.OpenShards, false
+	d.OpenShards = nil
 	for _, shard := range oldShards {
 		childStarts, shouldClose := planChildren(shard)
 		if !shouldClose {
-			descriptor.OpenShards = append(descriptor.OpenShards, shard)
+			d.OpenShards = append(d.OpenShards, shard)
 			continue
 		}
 		isChanged = true
-		if err := descriptor.closeShard(transaction, shard, childStarts); err != nil {
+		if err := d.closeShard(transaction, shard, childStarts); err != nil {
 			return err
 		}
 	}
 	if !isChanged {
 		return nil
 	}
-	return catalog.WriteValue(transaction, descriptor.buildKey(), descriptor)
+	return catalog.WriteValue(transaction, d.buildKey(), d)
 }

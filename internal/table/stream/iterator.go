@@ -119,12 +119,12 @@ type shardLog struct {
 	end Position
 }
 
-func (l *shardLog) readRows(ctx context.Context, begin Position, rowLimit int) (kv.RangeResult, error) {
+func (l *shardLog) readRows(ctx context.Context, begin Position, rowLimit, byteLimit int) (kv.RangeResult, error) {
 	if !begin.isBefore(l.end) {
 		return kv.RangeResult{}, nil
 	}
 	rows := l.descriptor.getLogRange(l.shardStart, begin, l.end)
-	return l.transaction.GetRange(ctx, kv.RangeRead{Range: rows, RowLimit: rowLimit, ByteLimit: maxPageBytes})
+	return l.transaction.GetRange(ctx, kv.RangeRead{Range: rows, RowLimit: rowLimit, ByteLimit: byteLimit})
 }
 
 func (l *shardLog) seekPosition(ctx context.Context, start IteratorStart) (Position, error) {
@@ -135,7 +135,7 @@ func (l *shardLog) seekPosition(ctx context.Context, start IteratorStart) (Posit
 	if start.Type == AfterSequenceNumber && position != l.end {
 		position = position.getSuccessor()
 	}
-	result, err := l.readRows(ctx, position, 1)
+	result, err := l.readRows(ctx, position, 1, maxPageBytes)
 	if err == nil && len(result.Rows) > 0 && getRowKind(result.Rows[0]) == rowTrimMarker {
 		err = ErrTrimmed
 	}
@@ -150,7 +150,7 @@ func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position,
 	low, highVersion := l.first, l.end.getVersion()
 	for low.getVersion()+1 < highVersion {
 		middleVersion := low.getVersion() + (highVersion-low.getVersion())/2
-		result, err := l.readRows(ctx, getPositionAfter(middleVersion-1), 1)
+		result, err := l.readRows(ctx, getPositionAfter(middleVersion-1), 1, maxPageBytes)
 		if err != nil {
 			return low, err
 		}
@@ -161,7 +161,7 @@ func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position,
 		}
 	}
 	for {
-		result, err := l.readRows(ctx, low, MaxPageRecords)
+		result, err := l.readRows(ctx, low, MaxPageRecords, maxPageBytes)
 		if err != nil {
 			return low, err
 		}

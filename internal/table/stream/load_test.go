@@ -20,7 +20,8 @@ func simulateSplits(seed uint64, initialShardCount, rate int, drawHash func(*ran
 			shortWindow = append(shortWindow, drawHash(random))
 		}
 		newStarts := PlanSplits(shardStarts, shortWindow, 2*time.Second)
-		if longWindow = append(longWindow, shortWindow...); second%30 == 0 {
+		longWindow = append(longWindow, shortWindow...)
+		if second%30 == 0 {
 			if len(newStarts) == 0 {
 				newStarts = PlanSplits(shardStarts, longWindow, 30*time.Second)
 			}

@@ -47,7 +47,8 @@ func (p Position) isBefore(other Position) bool {
 
 func (p Position) getSuccessor() Position {
 	for i := len(p) - 1; i >= 0; i-- {
-		if p[i]++; p[i] != 0 {
+		p[i]++
+		if p[i] != 0 {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,12 +12,14 @@ import (
 
 // One item's records are in one shard, whose pages a consumer can only request one after
 // another. So its rate is a page per call, and the store's read is much of a call. This
-// file reads the next page's rows while the consumer receives the current one.
+// file reads the next pages' rows while the consumer receives the current one.
 
 const (
 	readAheadWorkerCount = 8
-	// maxReadAheadCount bounds the memory, at about maxPageBytes each.
+	// maxReadAheadCount bounds the memory, at about twice getReadByteLimit each.
 	maxReadAheadCount = 32
+	// One read covers up to pagesPerRead pages, so it may take longer than a call.
+	pagesPerRead = 4
 	// readAheadLifetime is how long rows wait for their consumer.
 	readAheadLifetime = time.Second
 )
@@ -34,9 +37,50 @@ func (c *cursor) getPageID(limit int) pageID { return pageID{c.StreamID, c.Shard
 // expectedPage is a page that a consumer of this node is likely to request next.
 type expectedPage struct {
 	expiry time.Time
-	// done is nil if the page is not being read. Once it is closed, rows is read-only.
+	rowBuffer
+}
+
+// rowBuffer is the consecutive rows of a log from a page's first on. One call uses it at a time.
+type rowBuffer struct {
+	rows []kv.Row
+	// pending, unless it is nil, reads the rows after those.
+	pending *pendingRead
+}
+
+type pendingRead struct {
+	// Once done is closed, rows is read-only.
 	done chan struct{}
 	rows []kv.Row
+}
+
+// getPageRows returns up to limit rows, or nil. It waits only if the pending read has some of them.
+func (b *rowBuffer) getPageRows(ctx context.Context, limit int) []kv.Row {
+	if b.pending != nil && len(b.rows) < limit {
+		select {
+		case <-b.pending.done:
+		case <-ctx.Done():
+			b.pending = nil // The call may still read this page itself, and the next must not repeat it.
+		}
+	}
+	if b.pending != nil {
+		select {
+		case <-b.pending.done:
+			b.rows, b.pending = slices.Concat(b.rows, b.pending.rows), nil
+		default:
+		}
+	}
+	if len(b.rows) == 0 {
+		return nil
+	}
+	return b.rows[:min(len(b.rows), limit)]
+}
+
+func (b *rowBuffer) needsRead(limit int) bool {
+	byteCount := 0
+	for _, row := range b.rows {
+		byteCount += len(row.Value)
+	}
+	return b.pending == nil && len(b.rows) < pagesPerRead*limit && byteCount < getReadByteLimit(limit)
 }
 
 type readAhead struct {
@@ -64,29 +108,20 @@ func (r *Reader) Run(ctx context.Context) {
 	}
 }
 
-// takeRows returns the rows that were read ahead for a page, or nil. wasExpected is true
-// if this node served the page before it.
-func (a *readAhead) takeRows(ctx context.Context, id pageID) (rows []kv.Row, wasExpected bool) {
+// takeBuffer returns what was read ahead from a page on. wasExpected is true if this node served the page before it.
+func (a *readAhead) takeBuffer(id pageID) (buffer rowBuffer, wasExpected bool) {
 	a.mutex.Lock()
 	page := a.pages[id]
 	delete(a.pages, id)
 	a.mutex.Unlock()
 	if page == nil || time.Now().After(page.expiry) {
-		return nil, false
+		return rowBuffer{}, false
 	}
-	if page.done == nil {
-		return nil, true
-	}
-	select {
-	case <-page.done:
-		return page.rows, true
-	case <-ctx.Done():
-		return nil, true
-	}
+	return page.rowBuffer, true
 }
 
-// expectPage notes that id may be requested next. Unless readRows is nil, it reads that page.
-func (a *readAhead) expectPage(id pageID, readRows func(context.Context) ([]kv.Row, error)) {
+// expectPage notes that id may be requested next. Unless readRows is nil, it extends buffer with that.
+func (a *readAhead) expectPage(id pageID, buffer rowBuffer, readRows func(context.Context) ([]kv.Row, error)) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := time.Now()
@@ -94,23 +129,23 @@ func (a *readAhead) expectPage(id pageID, readRows func(context.Context) ([]kv.R
 	if len(a.pages) >= maxReadAheadCount {
 		return
 	}
-	page := &expectedPage{expiry: now.Add(readAheadLifetime)}
+	page := &expectedPage{now.Add(readAheadLifetime), buffer}
 	a.pages[id] = page
 	if readRows == nil {
 		return
 	}
-	done := make(chan struct{})
+	read := &pendingRead{done: make(chan struct{})}
 	task := func(ctx context.Context) {
-		defer close(done)
+		defer close(read.done)
 		ctx, cancel := context.WithDeadline(ctx, page.expiry)
 		defer cancel()
 		if rows, err := readRows(ctx); err == nil { // Otherwise the call reads them, and reports its own error.
-			page.rows = rows
+			read.rows = rows
 		}
 	}
 	select {
 	case a.tasks <- task:
-		page.done = done
+		page.pending = read
 	default:
 	}
 }

@@ -42,7 +42,7 @@ type Page struct {
 	Lag time.Duration
 	// next is the position after Records.
 	next cursor
-	// isFull is true if the page reached its record limit or maxPageBytes.
+	// isFull is true if the page reached its record limit, MaxPageRecords or maxPageBytes.
 	isFull bool
 	// decoder holds the memory of Records until Release puts it in pool.
 	decoder *pageDecoder
@@ -139,7 +139,8 @@ func (d *pageDecoder) decodeRow(row kv.Row) error {
 	keySource := &images.newImage
 	switch header.layout {
 	case hasNewImage | hasOldImage:
-		if images.newImage, data, err = record.DecodeImage(&d.arena, data); err == nil {
+		images.newImage, data, err = record.DecodeImage(&d.arena, data)
+		if err == nil {
 			images.oldImage, data, err = record.ApplyImageDifference(&d.arena, &images.newImage, data)
 		}
 	case hasNewImage:

@@ -36,7 +36,8 @@ func makeSettlement() (*catalog.Table, *Change) {
 func TestRecordOfSmallUpdateCostsLittleMoreThanOneImage(t *testing.T) {
 	table, change := makeSettlement()
 	imageSize, recordSize := change.New.Item.EncodedSize(), len(AppendMutations(nil, new(keys.Arena), table, change)[0].Value)
-	if t.Logf("image %d bytes, record %d bytes", imageSize, recordSize); recordSize > imageSize+24 {
+	t.Logf("image %d bytes, record %d bytes", imageSize, recordSize)
+	if recordSize > imageSize+24 {
 		t.Error("the record exceeds one image by more than 24 bytes")
 	}
 }

@@ -122,12 +122,12 @@ func (d *Descriptor) ListShards(ctx context.Context, transaction *kv.Transaction
 	if numbers.Begin >= numbers.End {
 		return nil, nil
 	}
-	result, err := transaction.GetRange(ctx, kv.RangeRead{Range: d.getShardEventRange(numbers), RowLimit: 2 * limit})
+	rows, err := catalog.ReadRows(ctx, transaction, kv.RangeRead{Range: d.getShardEventRange(numbers), RowLimit: 2 * limit})
 	if err != nil {
 		return nil, err
 	}
 	var shards []*Shard
-	for _, row := range result.Rows {
+	for _, row := range rows {
 		event, err := catalog.DecodeValue[Shard](row.Value)
 		switch {
 		case err != nil:

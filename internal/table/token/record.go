@@ -12,21 +12,24 @@ import (
 // A stored record is
 //
 //	record  = format version, [details, for an explicit token], result
-//	details = fingerprint (8), uvarint Unix milliseconds, uvarint table count, uvarint table id*
+//	details = fingerprint (8), uvarint Unix milliseconds, uvarint read version, uvarint table count, uvarint table id*
 //
-// In version 1, which is still read, details is only the fingerprint.
+// In version 1, which is still read, details is only the fingerprint. Version 2 has no read
+// version, and other fingerprints and digests of PartiQL statements.
 const (
-	formatVersion   = 2
+	formatVersion   = 3
 	formatVersion1  = 1
 	fingerprintSize = 8
 )
 
 // Origin says when and where the write behind a record happened. Only an explicit
-// token's record of version 2 has one.
+// token's record has one, from format version 2 on.
 type Origin struct {
 	// Time is the wall time of the write's read version, which precedes its commit by
 	// less than kv.TransactionLifetime.
 	Time time.Time
+	// ReadVersion is 0 in format version 2.
+	ReadVersion kv.Version
 	// TableIDs holds each table of the write once, with 0 for one that was not resolved.
 	TableIDs []uint32
 }
@@ -39,6 +42,7 @@ func (t *Token) AppendHeader(dst []byte, origin Origin) []byte {
 	}
 	dst = binary.BigEndian.AppendUint64(dst, t.Fingerprint)
 	dst = binary.AppendUvarint(dst, uint64(origin.Time.UnixMilli()))
+	dst = binary.AppendUvarint(dst, uint64(origin.ReadVersion))
 	dst = binary.AppendUvarint(dst, uint64(len(origin.TableIDs)))
 	for _, tableID := range origin.TableIDs {
 		dst = binary.AppendUvarint(dst, uint64(tableID))
@@ -52,6 +56,8 @@ type Record struct {
 	// Key is where the record was found.
 	Key    []byte
 	Result []byte
+	// PrecedesVersion3 is true for an explicit token's record of format version 1 or 2.
+	PrecedesVersion3 bool
 	// Copy, unless its Key is nil, stores the record under the token's other digest,
 	// which has none. A replay must commit it before it answers, or a retry that
 	// repeats only that digest would run again. The copy is in the original's time
@@ -91,7 +97,7 @@ func (t *Token) decodeRecord(value []byte) (*Record, error) {
 	if len(value) == 0 {
 		return nil, corruption.ErrCorrupt
 	}
-	if value[0] != formatVersion && value[0] != formatVersion1 {
+	if value[0] < formatVersion1 || value[0] > formatVersion {
 		return nil, corruption.NewVersionError(int(value[0]))
 	}
 	if t.Source != SourceExplicit {
@@ -100,14 +106,26 @@ func (t *Token) decodeRecord(value []byte) (*Record, error) {
 	if len(value) < 1+fingerprintSize {
 		return nil, corruption.ErrCorrupt
 	}
-	record := &Record{Result: value[1+fingerprintSize:]}
-	if value[0] == formatVersion && !record.consumeOrigin() {
+	record := &Record{Result: value[1+fingerprintSize:], PrecedesVersion3: value[0] < 3}
+	if value[0] != formatVersion1 && !record.consumeOrigin() {
 		return nil, corruption.ErrCorrupt
 	}
-	if binary.BigEndian.Uint64(value[1:]) != t.Fingerprint {
+	fingerprint := binary.BigEndian.Uint64(value[1:])
+	matchesAlternate := record.PrecedesVersion3 && t.alternateFingerprint != 0 && fingerprint == t.alternateFingerprint
+	if fingerprint != t.Fingerprint && !matchesAlternate {
 		return record, ErrMismatch
 	}
 	return record, nil
+}
+
+// GuessOrigin returns the Origin of a stored value without its token. The result is exact
+// for an explicit token's record. For any other value it is zero, or meaningless.
+func GuessOrigin(value []byte) Origin {
+	record, _ := (&Token{Source: SourceExplicit}).decodeRecord(value) // A record comes with ErrMismatch.
+	if record == nil {
+		return Origin{}
+	}
+	return record.Origin
 }
 
 // consumeOrigin moves the start of r.Result to r.Origin.
@@ -120,6 +138,9 @@ func (r *Record) consumeOrigin() (ok bool) {
 		return number
 	}
 	r.Time = time.UnixMilli(int64(readNumber()))
+	if !r.PrecedesVersion3 {
+		r.ReadVersion = kv.Version(readNumber())
+	}
 	for count := readNumber(); count > 0 && ok; count-- {
 		r.TableIDs = append(r.TableIDs, uint32(readNumber()))
 	}

@@ -33,7 +33,14 @@ type Identity struct {
 	IsRetry bool
 	// RequestTime is the X-Amz-Date header: the client's clock when it sent this attempt.
 	RequestTime time.Time
+	// IsInBatch is true for a statement of BatchExecuteStatement, and BatchIndex is its
+	// index. The first has the call's IdempotencyKey, and each other a name that no call has.
+	IsInBatch  bool
+	BatchIndex uint8
 }
+
+// IsExplicit reports whether the application named the call.
+func (i *Identity) IsExplicit() bool { return i.ClientToken != "" || i.IdempotencyKey != "" }
 
 // Source says where a token came from.
 type Source uint8
@@ -45,6 +52,9 @@ const (
 	SourceGenerated  Source = 2
 )
 
+// Stored format: batchNamespace starts the digest input of a batch's later statements, in place of a Source.
+const batchNamespace = 3
+
 // Token identifies one call across its attempts.
 type Token struct {
 	// digests[:digestCount] name the call. Only an explicit token can have two.
@@ -53,6 +63,8 @@ type Token struct {
 	// Fingerprint is a hash of the request's meaning.
 	Fingerprint uint64
 	Source      Source
+	// alternateFingerprint, unless 0, also matches a record from before format version 3; see UseStatementFingerprint.
+	alternateFingerprint uint64
 
 	requestTime time.Time
 	// deadline is the last store time at which an attempt may read, or 0 before Admit.
@@ -67,7 +79,9 @@ func New(identity Identity, fingerprint uint64) Token {
 	token := Token{Fingerprint: fingerprint, requestTime: identity.RequestTime}
 	var scratch [128]byte
 	switch {
-	case identity.ClientToken != "" || identity.IdempotencyKey != "":
+	case identity.IdempotencyKey != "" && identity.BatchIndex > 0:
+		token.addDigest(append(append(scratch[:0], batchNamespace, identity.BatchIndex), identity.IdempotencyKey...))
+	case identity.IsExplicit():
 		prefix := append(scratch[:0], byte(SourceExplicit))
 		if identity.ClientToken != "" {
 			token.addDigest(append(prefix, identity.ClientToken...))
@@ -87,6 +101,15 @@ func New(identity Identity, fingerprint uint64) Token {
 		binary.BigEndian.PutUint64(token.digests[0][8:], rand.Uint64())
 	}
 	return token
+}
+
+// UseStatementFingerprint makes an explicit token record the hash of PartiQL statements,
+// which a retry can compute after their tables are gone. Before format version 3, a
+// record has that of their actions, which therefore still matches.
+func (t *Token) UseStatementFingerprint(fingerprint uint64) {
+	if fingerprint != 0 && t.Source == SourceExplicit {
+		t.Fingerprint, t.alternateFingerprint = fingerprint, t.Fingerprint
+	}
 }
 
 func (t *Token) addDigest(input []byte) {

@@ -120,7 +120,8 @@ func (v *verifier) visitRanges(ctx context.Context, ranges []kv.Range, visit wal
 
 // addProblem requires v.mutex while visitors run concurrently.
 func (v *verifier) addProblem(kind ProblemKind, indexName string, key []byte) {
-	if v.report.ProblemCount++; v.report.ProblemCount <= maxListedProblems {
+	v.report.ProblemCount++
+	if v.report.ProblemCount <= maxListedProblems {
 		v.report.Problems = append(v.report.Problems, Problem{kind, indexName, hex.EncodeToString(key)})
 	}
 }

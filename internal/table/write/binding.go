@@ -27,7 +27,7 @@ func (w *Writer) bindCall(ctx context.Context, at kv.ReadVersion, c *call) error
 		return nil
 	}
 	actions := c.request.Actions
-	bound := binding{metadataVersion: at.MetadataVersion, targets: make([]bind.Target, 0, len(actions))}
+	bound := binding{metadataVersion: at.MetadataVersion, targets: make([]bind.Target, 0, len(actions)), refusal: c.request.Refusal}
 	arena := keys.NewArena(len(actions))
 	for i := 0; i < len(actions) && bound.refusal == nil; i++ {
 		table, err := w.config.Catalog.Get(ctx, at, actions[i].TableName)

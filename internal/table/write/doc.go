@@ -9,7 +9,7 @@
 //   - A forward (forward.go) sends the call to the node that owns its contended item.
 //   - A queue (queue.go) runs the calls of one contended item as groups (group.go). A
 //     group is an attempt with several calls, and may follow others that are still in
-//     flight (chain.go).
+//     flight (dependencies.go).
 //
 // Invariants:
 //

@@ -28,7 +28,8 @@ func fingerprintRequest(request *Request) (uint64, error) {
 			return 0, item.ValidationErrorf("Item size has exceeded the maximum allowed size")
 		}
 		encoded = action.Update.AppendCanonical(action.Condition.AppendCanonical(encoded[:0]))
-		if payloadSize += itemSize; action.Update != nil || action.Condition != nil {
+		payloadSize += itemSize
+		if action.Update != nil || action.Condition != nil {
 			payloadSize += len(encoded)
 		}
 		encoded = item.AppendName(append(encoded, byte(action.Kind), encodeBool(action.ReturnOldOnFailure)), action.TableName)

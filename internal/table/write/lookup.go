@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -27,6 +28,9 @@ const (
 	// TokenRejected means that the write was evaluated and changed nothing, and
 	// that a retry gets the same error.
 	TokenRejected TokenStatus = "REJECTED"
+	// TokenTableReplaced means that the write was applied, but that a restored table
+	// which may lack it has taken the name of one of its tables.
+	TokenTableReplaced TokenStatus = "TABLE_REPLACED"
 )
 
 // TokenResult is the output of Writer.LookupToken.
@@ -53,15 +57,12 @@ func (w *Writer) LookupToken(ctx context.Context, clientToken string) (TokenResu
 	if clientToken == "" {
 		return TokenResult{}, apierror.Errorf(apierror.CodeValidation, "The token must not be empty")
 	}
-	callToken := token.New(token.Identity{ClientToken: clientToken}, 0)
 	var report TokenResult
 	err := kv.RunTransaction(ctx, w.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-		tokenKeys := w.config.Tokens.GetKeys(&callToken, new(keys.Arena), transaction.At)
-		values, err := transaction.Get(ctx, tokenKeys.Lookup...)
-		if err != nil {
-			return err
+		record, err := w.readRecord(ctx, transaction, token.New(token.Identity{ClientToken: clientToken}, 0))
+		if statement, ok := token.ParseBatchName(clientToken); ok && record == nil && err == nil {
+			record, err = w.readRecord(ctx, transaction, token.New(statement, 0))
 		}
-		record, err := callToken.FindRecord(&tokenKeys, values)
 		if record == nil || (err != nil && !errors.Is(err, token.ErrMismatch)) {
 			report = TokenResult{Status: TokenNotFound}
 			return err
@@ -72,13 +73,39 @@ func (w *Writer) LookupToken(ctx context.Context, clientToken string) (TokenResu
 		}
 		report = describeResult(&result)
 		report.Time = record.Time
-		report.TableNames, err = findTableNames(ctx, transaction, record.TableIDs)
-		return err
+		return report.describeTables(ctx, transaction, record.Origin)
 	})
 	if err != nil {
 		return TokenResult{}, apierror.Convert(err)
 	}
 	return report, nil
+}
+
+func (w *Writer) readRecord(ctx context.Context, transaction *kv.Transaction, callToken token.Token) (*token.Record, error) {
+	tokenKeys := w.config.Tokens.GetKeys(&callToken, new(keys.Arena), transaction.At)
+	values, err := transaction.Get(ctx, tokenKeys.Lookup...)
+	if err != nil {
+		return nil, err
+	}
+	return callToken.FindRecord(&tokenKeys, values)
+}
+
+// adoptVersion2Token lets a later statement of a batch replay a record of format version 2,
+// which is under its batch name. Nothing writes those any more, so the read cannot race.
+func (w *Writer) adoptVersion2Token(ctx context.Context, c *call, fingerprint uint64) {
+	identity := c.request.Identity
+	identity.IdempotencyKey, identity.BatchIndex = token.FormatBatchName(identity.IdempotencyKey, identity.BatchIndex), 0
+	version2Token := token.New(identity, fingerprint)
+	err := kv.RunTransaction(ctx, w.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		record, err := w.readRecord(ctx, transaction, version2Token)
+		if err == nil && record != nil && record.PrecedesVersion3 {
+			c.token = version2Token
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, token.ErrMismatch) {
+		c.applyEvent(outcome.Stop, err)
+	}
 }
 
 func describeResult(result *writeResult) TokenResult {
@@ -95,17 +122,22 @@ func describeResult(result *writeResult) TokenResult {
 	return TokenResult{Status: TokenCommitted, Attributes: result.attributes.Item, UnprocessedCount: result.unprocessedCount}
 }
 
-// findTableNames returns the name of each of tableIDs, or nil if one does not exist.
-func findTableNames(ctx context.Context, transaction *kv.Transaction, tableIDs []uint32) ([]string, error) {
+// describeTables sets r.TableNames, and the status TokenTableReplaced.
+func (r *TokenResult) describeTables(ctx context.Context, transaction *kv.Transaction, origin token.Origin) error {
 	tables, err := catalog.List(ctx, transaction, "", 0)
-	var names []string
 	for _, table := range tables {
-		if slices.Contains(tableIDs, table.ID) {
-			names = append(names, table.Name)
+		isReplacement := slices.ContainsFunc(table.ListAncestors(), func(ancestor catalog.Ancestor) bool {
+			return ancestor.Name == table.Name && slices.Contains(origin.TableIDs, ancestor.ID)
+		})
+		if isReplacement || slices.Contains(origin.TableIDs, table.ID) {
+			r.TableNames = append(r.TableNames, table.Name)
+		}
+		if isReplacement && r.Status == TokenCommitted && !table.HasWrite(origin.TableIDs, origin.ReadVersion) {
+			r.Status = TokenTableReplaced
 		}
 	}
-	if len(names) < len(tableIDs) {
-		return nil, err
+	if len(r.TableNames) < len(origin.TableIDs) {
+		r.TableNames = nil
 	}
-	return names, err
+	return err
 }

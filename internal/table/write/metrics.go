@@ -7,15 +7,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 type writeMetrics struct {
-	replays, tokenless, unknownOutcomes prometheus.Counter
-	conflicts, unknownCommits           prometheus.Counter
-	adds, forwards, forwardFailures     prometheus.Counter
-	groupSize, groupSeconds             prometheus.Histogram
+	replays, tokenless              prometheus.Counter
+	conflicts, unknownCommits       prometheus.Counter
+	adds, forwards, forwardFailures prometheus.Counter
+	groupSize, groupSeconds         prometheus.Histogram
 }
 
 func newWriteMetrics(registerer prometheus.Registerer) *writeMetrics {
@@ -26,7 +25,6 @@ func newWriteMetrics(registerer prometheus.Registerer) *writeMetrics {
 	return &writeMetrics{
 		replays:         newCounter("lamina_write_replays_total", "Writes answered with the result recorded under their token."),
 		tokenless:       newCounter("lamina_writes_without_token_total", "Writes whose client sent no token and no invocation id, so that a retry can apply twice."),
-		unknownOutcomes: newCounter("lamina_write_unknown_outcomes_total", "Writes answered with OutcomeUnknown."),
 		conflicts:       newCounter("lamina_write_conflicts_total", "Store transactions of writes that a conflict aborted."),
 		unknownCommits:  newCounter("lamina_write_unknown_commits_total", "Store transactions of writes whose outcome had to be settled through the token."),
 		adds:            newCounter("lamina_write_adds_total", "Item updates submitted as commit-time adds."),
@@ -47,9 +45,6 @@ func (m *writeMetrics) observeCall(c *call) {
 	}
 	if c.cause == nil && c.isReplay {
 		m.replays.Inc()
-	}
-	if c.state.Phase == outcome.Unknown {
-		m.unknownOutcomes.Inc()
 	}
 }
 

@@ -24,7 +24,7 @@ const maxResultPartSize = kv.MaxValueSize - 1000
 // count and the key that they follow.
 func (a *attempt) appendRecordMutations(c *attemptCall) (encodedResult []byte) {
 	var tableIDs [4]uint32
-	header := c.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime, TableIDs: c.appendTableIDs(tableIDs[:0])})
+	header := c.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime, ReadVersion: a.at.Version, TableIDs: c.appendTableIDs(tableIDs[:0])})
 	value := a.arena.Retain(c.result.appendEncoded(header))
 	encodedResult = value[len(header):]
 	recordKeys := c.tokenKeys.GetRecordKeys()
@@ -69,7 +69,7 @@ func (a *attempt) addResultKey(c *attemptCall, encodedResult []byte) {
 	if c.result.trailer != nil {
 		return // The winner's correction would be unknown.
 	}
-	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || a.chain != nil || callToken.Source == token.SourceGenerated {
+	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || a.dependencies != nil || callToken.Source == token.SourceGenerated {
 		return
 	}
 	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint, encodedResult))
@@ -106,6 +106,9 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 			c.applyEvent(outcome.Stop, err)
 		case found != nil:
 			c.result, err = a.writer.loadResult(ctx, a.at.Version, found)
+			if err == nil {
+				err = a.refuseIfTableReplaced(ctx, c.call, found.Origin)
+			}
 			if corruption.IsUndecodable(err) { // It must not fail the other calls of a group.
 				c.applyEvent(outcome.Stop, err)
 				continue

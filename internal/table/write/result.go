@@ -24,8 +24,8 @@ type writeResult struct {
 	// refusal, if not nil, is an error of the whole write: it is invalid for the schema,
 	// names a missing table, or does not fit in a store transaction.
 	refusal *apierror.Error
-	// attributes is the item for ReturnValues. With chunks it is the whole item,
-	// which is stored already; otherwise UPDATED_* has been applied.
+	// attributes is the item for ReturnValues, with UPDATED_* applied. Before format version 3
+	// of the token record, one with chunks is the whole item; see getAttributes.
 	attributes record.Image
 	// trailer, if the write is an add that returns attributes, lets the store correct them
 	// in the token's record. It is a byte that is 1 for old attributes, and a named trailer.

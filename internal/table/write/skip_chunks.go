@@ -9,7 +9,7 @@ import (
 // skipUnusedChunks skips the chunks that a single call neither reads nor changes.
 // A group loads them all, since its calls see each other's changes.
 func (a *attempt) skipUnusedChunks() {
-	if a.chain != nil {
+	if a.dependencies != nil {
 		return
 	}
 	c := &a.calls[0]

@@ -16,6 +16,11 @@ import (
 // round is the time from a group's read to its commit.
 const roundsPerHold = 16
 
+// maxUngroupedFailures is how often a call of adds loses by itself before it needs a group. A
+// group aborts the adds of all its items, whose calls would then need groups too. So if a few
+// losses sufficed, one stall could move every hot item to groups, and keep it there.
+const maxUngroupedFailures = 12
+
 // ungrouper tracks whether a queue's recent calls would conflict outside it.
 type ungrouper struct {
 	heldRounds  float64
@@ -72,7 +77,7 @@ func computeCommonShapeID(a *attempt, queueID uint64) uint64 {
 // computeShapeID hashes the attribute names that a bound call changes in the queue's
 // item. It returns 0 if the call would probably conflict outside the queue.
 func (c *call) computeShapeID(queueID uint64) (shapeID uint64) {
-	if c.wasUngrouped {
+	if c.wasUngrouped && c.failureCount >= maxUngroupedFailures {
 		return 0
 	}
 	for i := range c.targets {

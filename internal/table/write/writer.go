@@ -36,12 +36,13 @@ type Config struct {
 
 // Writer executes item writes. It is safe for concurrent use. Its goroutines end with its last call.
 type Writer struct {
-	config       Config
-	store        kv.Store
-	metrics      *writeMetrics
-	queues       queueSet
-	policy       fairnessPolicy
-	capabilities kv.Capabilities
+	config        Config
+	store         kv.Store
+	metrics       *writeMetrics
+	queues        queueSet
+	groupedWrites hotkey.WriteCounter
+	policy        fairnessPolicy
+	capabilities  kv.Capabilities
 	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
 }
@@ -63,3 +64,8 @@ func NewWriter(config Config) *Writer {
 
 // CountQueuedCalls returns the number of writes in this node's queues.
 func (w *Writer) CountQueuedCalls() int { return w.queues.countCalls() }
+
+// TakeGroupedWriteCounts returns the writes to contended items that have committed since its last call.
+func (w *Writer) TakeGroupedWriteCounts() map[hotkey.Partition]int {
+	return w.groupedWrites.TakeCounts()
+}

@@ -77,7 +77,8 @@ spec:
             - {name: peer, containerPort: 7100}
             - {name: admin, containerPort: 7101}
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: client, path: /ready}
+            # An overloaded node sheds new connections on the client port, and must stay in the Service.
+            httpGet: {scheme: HTTPS, port: admin, path: /ready}
             periodSeconds: 2
             timeoutSeconds: 2
           livenessProbe:

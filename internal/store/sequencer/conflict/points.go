@@ -52,7 +52,8 @@ func (g *generation) getHomeIndex(hash uint64) int {
 func (g *generation) findSlot(hash uint64) *slot {
 	index := g.getHomeIndex(hash)
 	for g.slots[index].version != 0 && g.slots[index].hash != hash {
-		if index++; index == len(g.slots) {
+		index++
+		if index == len(g.slots) {
 			index = 0
 		}
 	}

@@ -111,7 +111,8 @@ func TestReservations(t *testing.T) {
 			table, version := NewTable(1), kv.Version(1)
 			for i, step := range append([]step{{0, "ab", false, 1, Committed}}, steps...) {
 				transaction := wire.Transaction{ReadVersion: version, ReservationID: step.reservationID}
-				if version += step.delay; step.isStale {
+				version += step.delay
+				if step.isStale {
 					transaction.ReadVersion = 1
 				}
 				for _, key := range []byte(step.keys) {

@@ -25,6 +25,10 @@ type Report struct {
 	// Configurations holds the applied configuration, then those later in the
 	// log. It is empty if the node has no state.
 	Configurations []Configuration `json:"configurations"`
+	// DirectoryID identifies the node's data directory. RegisteredDirectoryIDs holds, by
+	// name, the directories on which the voters have last joined in the applied state.
+	DirectoryID            uint64            `json:"directory_id"`
+	RegisteredDirectoryIDs map[string]uint64 `json:"registered_directory_ids,omitempty"`
 
 	// A bootstrap or a forced recovery starts a larger group with one voter, so a
 	// prefix of the log makes that node a majority. Only such a node sets these fields.
@@ -44,6 +48,12 @@ func (r *Report) IsSoleVoter() bool {
 	return len(voters) == 1 && voters[0].Name == r.Name
 }
 
+// isFromReplacedDirectory reports whether the node has joined on another directory since it
+// last used this one, as after a run on an unmounted volume. registeredID is that of the newest log.
+func (r *Report) isFromReplacedDirectory(registeredID uint64) bool {
+	return registeredID != 0 && registeredID != r.DirectoryID && registeredID != r.RegisteredDirectoryIDs[r.Name]
+}
+
 // ColdStart is the state in which a restarted node may vote from its disk.
 //
 // It takes two rounds of reports, both requested after the restart. The first
@@ -53,6 +63,8 @@ func (r *Report) IsSoleVoter() bool {
 type ColdStart struct {
 	// RaftID is the id of the node in the most advanced log, or 0 if it is no voter.
 	RaftID uint64
+	// Address is that voter's address in the same log.
+	Address string
 	// FenceTerm is at least every term in which the node may have voted. It
 	// votes only in later terms.
 	FenceTerm uint64
@@ -81,7 +93,8 @@ func PlanColdStart(name string, reports []Report) ColdStart {
 	}
 	applied := newest.Configurations[0]
 	if voters := slices.Concat(applied.Voters, applied.Outgoing); voters.FindName(name) >= 0 {
-		plan.RaftID = voters[voters.FindName(name)].RaftID
+		voter := voters[voters.FindName(name)]
+		plan.RaftID, plan.Address = voter.RaftID, voter.Address
 	}
 	plan.HasLiveQuorum = applied.HasQuorum(func(voter Member) bool {
 		return slices.ContainsFunc(reports, func(report Report) bool { return report.RaftID == voter.RaftID })
@@ -91,24 +104,25 @@ func PlanColdStart(name string, reports []Report) ColdStart {
 	})
 	for _, configuration := range newest.Configurations {
 		for _, voters := range configuration.GetVoterSets() {
-			plan.addVoterSet(voters, reports)
+			plan.addVoterSet(voters, reports, newest.RegisteredDirectoryIDs)
 		}
 	}
 	return plan
 }
 
-func (c *ColdStart) addVoterSet(voters Set, reports []Report) {
+func (c *ColdStart) addVoterSet(voters Set, reports []Report, directoryIDs map[string]uint64) {
 	missingCount, rolledBackCount := len(voters), 1
 	for _, report := range reports {
-		switch {
-		case voters.FindName(report.Name) < 0:
-		case len(report.Configurations) == 0:
+		if voters.FindName(report.Name) < 0 {
+			continue
+		}
+		if len(report.Configurations) == 0 || report.isFromReplacedDirectory(directoryIDs[report.Name]) {
 			rolledBackCount = 0 // the faulty disk is identified, and counted as missing
-		default:
+		} else {
 			missingCount--
-			if report.LastEntry.Compare(c.MinCandidateLog) > 0 {
-				c.MinCandidateLog = report.LastEntry
-			}
+		}
+		if report.LastEntry.Compare(c.MinCandidateLog) > 0 {
+			c.MinCandidateLog = report.LastEntry
 		}
 	}
 	if missingCount > 0 && missingCount+rolledBackCount > len(voters)/2 {

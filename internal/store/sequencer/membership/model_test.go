@@ -47,7 +47,8 @@ func (n *modelNode) getOwnTermEntries() modelLog { return n.log & (0xF << (4 * n
 func (n *modelNode) packFields() uint64 {
 	packed := uint64(n.term)<<32 | uint64(n.fenceTerm)<<24 | uint64(n.campaign)<<16 | uint64(n.votes)<<8 | uint64(n.acknowledgements)
 	for _, isSet := range [...]bool{n.hasVoted, n.isLeader, n.isRestarted} {
-		if packed <<= 1; isSet {
+		packed <<= 1
+		if isSet {
 			packed++
 		}
 	}
@@ -193,7 +194,8 @@ func (m *model) requestVote(s modelState, i, j int) {
 	if candidate.campaign == 0 || candidate.isLeader || !supportsCandidate(voter, candidate) {
 		return
 	}
-	if voter.raiseTerm(candidate.term); voter.hasVoted {
+	voter.raiseTerm(candidate.term)
+	if voter.hasVoted {
 		return
 	}
 	voter.hasVoted, voter.votes = true, voter.votes|candidate.campaign
@@ -264,7 +266,8 @@ func (m *model) restartNode(s modelState, i int) {
 	node := &s.nodes[i]
 	s.restartCount++
 	node.isRestarted, node.isLeader, node.campaign, node.fenceTerm, node.minCandidateLog = true, false, 0, 0, 0
-	if m.visitState(s); s.hasLostData {
+	m.visitState(s)
+	if s.hasLostData {
 		return
 	}
 	s.hasLostData, node.hasVoted = true, false

@@ -35,9 +35,8 @@ type frame struct {
 	number uint64
 	// firstNumber is the oldest frame that the log needs once this one is durable.
 	firstNumber uint64
-	// encoded is the whole frame, which is at offset in its segment.
-	encoded []byte
-	offset  int64
+	// encoded is the whole frame, and preceding is the part of its segment before it.
+	encoded, preceding []byte
 }
 
 // sealFrame completes the header at the start of encoded. salt 0 makes an unsalted frame.
@@ -67,7 +66,7 @@ func buildEmptySegment(salt uint64) []byte {
 // encodeFrame overwrites buffer with the frame of update.
 func encodeFrame(buffer []byte, salt, number, firstNumber uint64, update *Update) ([]byte, error) {
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(append(buffer[:0], make([]byte, headerSize)...), &raftpb.Message{
-		Term: &update.Term, Vote: &update.Vote, Commit: &update.Commit, Snapshot: update.Snapshot, Entries: update.Entries,
+		Term: &update.Term, Vote: &update.Vote, Commit: &update.Commit, Snapshot: update.Snapshot, Entries: update.Entries, Context: update.Claims,
 	})
 	if err != nil {
 		return nil, err
@@ -124,7 +123,7 @@ func scanFrames(content []byte, salt uint64) []frame {
 			number:      binary.LittleEndian.Uint64(encoded[numberOffset:]),
 			firstNumber: binary.LittleEndian.Uint64(encoded[firstNumberOffset:]),
 			encoded:     encoded,
-			offset:      int64(offset),
+			preceding:   content[:offset],
 		})
 		offset += size
 	}
@@ -133,5 +132,6 @@ func scanFrames(content []byte, salt uint64) []frame {
 func (f frame) decodeUpdate() (Update, error) {
 	var message raftpb.Message
 	err := proto.Unmarshal(f.encoded[headerSize:], &message)
-	return Update{HardState: HardState{message.GetTerm(), message.GetVote(), message.GetCommit()}, Snapshot: message.Snapshot, Entries: message.Entries}, err
+	hardState := HardState{message.GetTerm(), message.GetVote(), message.GetCommit()}
+	return Update{HardState: hardState, Snapshot: message.Snapshot, Entries: message.Entries, Claims: message.Context}, err
 }

@@ -55,10 +55,16 @@ func generateUpdate(random *rand.Rand, current Update) (update, result Update) {
 func TestWritesAreAtomicAndDurable(t *testing.T) {
 	random, disk := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem()
 	var acknowledged, attempted Update
-	for range 300 {
+	for round := range 300 {
 		var remainingOperations atomic.Int64
-		log, content, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		var failedOperation atomic.Pointer[errorfs.Op]
+		isErrorPersistent := round%2 == 0
+		log, content, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if remainingOperations.Add(-1) == 0 {
+				failedOperation.Store(&operation)
+				return errorfs.ErrInjected
+			}
+			if failed := failedOperation.Load(); isErrorPersistent && failed != nil && *failed == operation {
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -67,11 +73,17 @@ func TestWritesAreAtomicAndDurable(t *testing.T) {
 			t.Fatalf("content %s, error %v; expected %s", actual, err, describeContent(acknowledged))
 		}
 		remainingOperations.Store(1 + random.Int64N(60))
-		for attempted = content; err == nil; {
+		// No Write fails if a transient error hits the preparation of a segment, since that is repeated.
+		for acknowledged = content; err == nil && remainingOperations.Load() > -60; {
 			var update Update
-			acknowledged = attempted
 			update, attempted = generateUpdate(random, acknowledged)
 			err = log.Write(&update)
+			if err == nil {
+				acknowledged = attempted
+			}
+		}
+		if isErrorPersistent && err == nil {
+			t.Fatalf("no Write failed, although each %+v did", *failedOperation.Load())
 		}
 		if err := log.Close(); err != nil {
 			t.Fatal(err)
@@ -110,7 +122,8 @@ func TestDamageIsDetected(t *testing.T) {
 			for index := range uint64(11) {
 				err = errors.Join(err, log.Write(&Update{Entries: []*raftpb.Entry{{Index: new(index + 2), Data: make([]byte, segmentSize/4)}}}))
 			}
-			if err = errors.Join(err, log.Close(), damage(log)); err != nil {
+			err = errors.Join(err, log.Close(), damage(log))
+			if err != nil {
 				t.Fatal(err)
 			}
 			if _, _, err := Open(log.fs, testDirectory); !errors.Is(err, ErrCorrupt) {

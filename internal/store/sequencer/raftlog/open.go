@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 )
 
 // Open returns the Log in directory and its content, whose Snapshot is nil if
@@ -74,19 +76,17 @@ func Open(fs vfs.FS, directory string) (*Log, Update, error) {
 // A killed process or a failed sync may have left last in the page cache only.
 // After a failed sync Linux marks those pages clean, so a second sync would
 // succeed without storing them. They are therefore written again first.
-func (l *Log) resumeAfter(last frame) (err error) {
-	current := l.segments[len(l.segments)-1]
-	if l.file, err = l.fs.OpenReadWrite(l.getPath(current.number), vfs.WriteCategoryUnspecified); err != nil {
+// That write omits the padding of a LogFile, which could extend the file on a full disk.
+func (l *Log) resumeAfter(last frame) error {
+	file, err := l.fs.OpenReadWrite(l.getPath(l.segments[len(l.segments)-1].number), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
-	if _, err := l.file.WriteAt(last.encoded, last.offset); err != nil {
-		return err
-	}
-	l.offset = last.offset + int64(len(last.encoded))
-	if current.salt == 0 {
-		l.offset = segmentSize // an unsalted segment counts as full
-	}
-	return l.file.SyncData()
+	content := slices.Concat(last.preceding, last.encoded) // a vfs.File may change the buffer of a write
+	_, err = file.WriteAt(last.encoded, int64(len(last.preceding)))
+	err = errors.Join(err, file.SyncData())
+	l.file = eventloop.NewLogFile(file, content, segmentSize)
+	return err
 }
 
 func mergeUpdates(updates []Update) (Update, error) {
@@ -94,6 +94,9 @@ func mergeUpdates(updates []Update) (Update, error) {
 	for _, update := range updates {
 		if update.Snapshot != nil {
 			content.Snapshot = update.Snapshot
+		}
+		if update.Snapshot != nil || update.Claims != nil {
+			content.Claims = update.Claims
 		}
 	}
 	if content.Snapshot == nil {
@@ -135,10 +138,12 @@ func (l *Log) readSegment(number uint64) (frames []frame, salt uint64, err error
 		return nil, 0, err
 	}
 	content, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return nil, 0, err
 	}
-	if salt, err = readSalt(content); err != nil {
+	salt, err = readSalt(content)
+	if err != nil {
 		return nil, 0, err
 	}
 	return scanFrames(content, salt), salt, nil

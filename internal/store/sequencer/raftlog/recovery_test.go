@@ -41,8 +41,12 @@ func TestItemDataInATornWriteIsNoFrame(t *testing.T) {
 			synced := Update{HardState: HardState{Term: 1}, IsReset: true, Snapshot: buildSnapshot(1)}
 			entry := &raftpb.Entry{Index: new(uint64(2)), Data: slices.Concat(itemData, slices.Repeat([]byte{1}, 2048))}
 			err := errors.Join(log.Write(&synced), log.Write(&Update{Entries: []*raftpb.Entry{entry}}))
-			_, tearError := log.file.WriteAt(make([]byte, 512), 1024)
-			if err := errors.Join(err, tearError, log.Close()); err != nil {
+			file, openError := log.fs.OpenReadWrite(log.getPath(1), vfs.WriteCategoryUnspecified)
+			if err := errors.Join(err, openError); err != nil {
+				t.Fatal(err)
+			}
+			_, tearError := file.WriteAt(make([]byte, 512), 1024)
+			if err := errors.Join(tearError, file.Close(), log.Close()); err != nil {
 				t.Fatal(err)
 			}
 			_, content, err := Open(log.fs, testDirectory)

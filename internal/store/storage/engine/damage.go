@@ -2,39 +2,22 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 )
 
-// damageSearchInterval limits the scans of corrupt files, which every failed read requests.
-const damageSearchInterval = 250 * time.Millisecond
-
-// DamageError is corruption of a file that affects only the keys in Span. Span
-// reaches beyond kv.MaxKey if it has the engine's own keys, without which no row is usable.
-type DamageError struct {
-	Path string
-	Span kv.Range
-}
-
-// Error shows only a prefix of each key, which is too short to hold item data.
-func (e *DamageError) Error() string {
-	return fmt.Sprintf("file %s is corrupt or missing between key prefixes %.6x and %.6x", e.Path, e.Span.Begin, e.Span.End)
-}
-
-// Unwrap makes IsDamage true.
-func (e *DamageError) Unwrap() error { return pebble.ErrCorruption }
-
-// IsConfined reports whether dropping Span leaves an intact database.
-func (e *DamageError) IsConfined() bool { return bytes.Compare(e.Span.End, kv.MaxKey) <= 0 }
+// ownKeys holds the keys of the engine.
+var ownKeys = kv.Range{Begin: kv.MaxKey, End: []byte{0xFF}}
 
 // IsDamage reports whether err proves that files are corrupt, truncated or missing.
 // A failed system call proves nothing, even if Pebble reports its result as corruption.
@@ -45,77 +28,9 @@ func IsDamage(err error) bool {
 	return pebble.IsCorruptionError(err) || isMissingFile(err) || strings.Contains(err.Error(), "object size mismatch")
 }
 
-// queueCorruption may drop info, because reads and compactions meet the corruption again.
-func (db *DB) queueCorruption(info pebble.DataCorruptionInfo) {
-	if !IsDamage(info.Details) {
-		db.config.OnFailure(info.Details)
-		return
-	}
-	select {
-	case db.corruptions <- info:
-	default:
-	}
-}
-
-// reportCorruptions runs until Close.
-func (db *DB) reportCorruptions() {
-	for {
-		select {
-		case info := <-db.corruptions:
-			bounds := kv.Range{Begin: info.Bounds.Start, End: info.Bounds.End.Key}
-			if info.Bounds.End.IsUpperBoundFor(bytes.Compare, bounds.End) {
-				bounds.End = kv.KeyAfter(bounds.End)
-			}
-			switch damage := db.locateDamage(info.Path, bounds); {
-			case damage == nil:
-			case damage.IsConfined():
-				db.config.OnDamage(damage)
-			default:
-				db.config.OnFailure(damage)
-			}
-			wait.Sleep(db.background, damageSearchInterval)
-		case <-db.background.Done():
-			return
-		}
-	}
-}
-
-// locateDamage narrows the bounds of a corrupt table to the keys around its unreadable
-// blocks. A table of level 0 has keys of many ranges, and a block those of one or two.
-// The span includes a readable key at each end, so that its excise reads no other block.
-// The result is nil if those keys of the table are obsolete.
-func (db *DB) locateDamage(path string, bounds kv.Range) *DamageError {
-	damage := &DamageError{Path: path, Span: bounds}
-	if key := db.findLastReadableKey(path, bounds, false); key != nil {
-		damage.Span.Begin = key
-	}
-	if key := db.findLastReadableKey(path, bounds, true); key != nil {
-		damage.Span.End = kv.KeyAfter(key)
-	}
-	if damage.Span.IsEmpty() { // the two scans have met different errors
-		damage.Span = bounds
-	}
-	files, err := db.ListFiles()
-	isAffected := func(file File) bool { return file.Path == path && !file.Span.Intersect(damage.Span).IsEmpty() }
-	if err == nil && !slices.ContainsFunc(files, isAffected) {
-		return nil
-	}
-	return damage
-}
-
-// findLastReadableKey returns the key at which corruption ends a scan of a table, or nil.
-func (db *DB) findLastReadableKey(path string, bounds kv.Range, isReverse bool) (key []byte) {
-	cursor, err := db.openTableCursor(path, bounds, isReverse)
-	if err != nil {
-		return nil
-	}
-	for cursor.readRow() {
-		key = append(key[:0], cursor.Key...)
-	}
-	if err := cursor.close(); err == nil || !IsDamage(err) {
-		return nil
-	}
-	return key
+// isUnreadable reports whether err is a fault of one file, unlike a lack of descriptors. A bad sector is EIO.
+func isUnreadable(err error) bool {
+	return err != nil && (IsDamage(err) || errors.Is(err, syscall.EIO))
 }
 
 // File is the part of a table or run file that holds live keys. Several may share a Path.
@@ -126,41 +41,121 @@ type File struct {
 	Bytes int64
 }
 
-// ListFiles returns the current files, for VerifyFile.
-func (db *DB) ListFiles() ([]File, error) {
-	levels, err := db.tree.SSTables()
+// ListFiles returns the current files.
+func (db *DB) ListFiles() []File {
+	levels, _ := db.tree.SSTables() // without options it reads no file
 	var files []File
 	for _, table := range slices.Concat(levels...) {
-		span := kv.Range{Begin: table.Smallest.UserKey, End: table.Largest.UserKey}
-		if !table.Largest.IsExclusiveSentinel() {
-			span.End = kv.KeyAfter(span.End)
-		}
-		files = append(files, File{db.fs.PathJoin(db.config.Directory, table.BackingSSTNum.String()+tableSuffix), span, int64(table.Size)})
+		files = append(files, File{db.fs.PathJoin(db.config.Directory, table.BackingSSTNum.String()+tableSuffix), getTableSpan(&table), int64(table.Size)})
 	}
 	snapshot := db.AcquireSnapshot()
 	defer snapshot.Release()
 	for e := range snapshot.extents.iterateOverlapping(kv.Range{End: kv.MaxKey}) {
 		files = append(files, File{db.getRunPath(e.fileNumber), e.Range, e.size})
 	}
-	return files, err
+	return files
 }
 
-// VerifyFile reads the blocks of file, without the block cache, and returns a *DamageError
-// if a checksum is wrong. It returns nil if the file has become obsolete since ListFiles.
-func (db *DB) VerifyFile(file File) error {
-	reader, err := db.openTable(file.Path)
-	if err == nil {
-		err = errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+func getTableSpan(table *pebble.SSTableInfo) kv.Range {
+	span := kv.Range{Begin: table.Smallest.UserKey, End: table.Largest.UserKey}
+	if !table.Largest.IsExclusiveSentinel() {
+		span.End = kv.KeyAfter(span.End)
 	}
-	if err == nil || !IsDamage(err) {
+	return span
+}
+
+// VerifyFile reads all blocks of a file, without the block cache. It also fails for
+// blocks and files that are obsolete, which LocateDamage ignores.
+func (db *DB) VerifyFile(path string) error {
+	reader, err := db.openTable(path)
+	if err != nil {
 		return err
 	}
-	// The whole file is searched, since it keeps a corrupt block whose keys were dropped.
-	if damage := db.locateDamage(file.Path, kv.Range{Begin: getLowerBound(nil), End: []byte{0xFF}}); damage != nil {
-		damage.Span = damage.Span.Intersect(file.Span)
-		if !damage.Span.IsEmpty() {
-			return damage
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// LocateDamage returns the live keys of a file that are unreadable now. A table of level 0 has
+// keys of many ranges, but a block only those of one or two. The result includes a readable key
+// at each end, so that its excise reads no damaged block. It may reach beyond kv.MaxKey.
+func (db *DB) LocateDamage(path string) (spanset.Set, error) {
+	var damaged spanset.Set
+	for _, file := range db.ListFiles() {
+		if file.Path != path {
+			continue
 		}
+		span, err := db.findUnreadableKeys(file)
+		if err != nil && !isUnreadable(err) {
+			return nil, err
+		}
+		damaged = damaged.AddRanges([]kv.Range{span})
 	}
-	return nil
+	if len(damaged.GetOverlapping(ownKeys)) > 0 { // a flush writes all of them again
+		damaged = damaged.AddRanges([]kv.Range{ownKeys})
+	}
+	return damaged, nil
+}
+
+// findUnreadableKeys returns them with the error of their read.
+func (db *DB) findUnreadableKeys(file File) (kv.Range, error) {
+	if err := db.readMetadata(file.Path); err != nil {
+		return file.Span, err
+	}
+	// A scan can read one block beyond file.Span, so one direction may fail alone.
+	lowerKey, forwardError := db.scanFile(file, false)
+	upperKey, reverseError := db.scanFile(file, true)
+	err := cmp.Or(forwardError, reverseError)
+	if !isUnreadable(err) {
+		return kv.Range{}, err
+	}
+	span := file.Span
+	if lowerKey != nil && upperKey != nil && bytes.Compare(lowerKey, upperKey) > 0 {
+		return span, err // the errors come and go
+	}
+	if lowerKey != nil {
+		span.Begin = lowerKey
+	}
+	if upperKey != nil {
+		span.End = kv.KeyAfter(upperKey)
+	}
+	return span, err
+}
+
+// readMetadata reads the blocks that a scan does not: the properties, the range clears and the filter.
+func (db *DB) readMetadata(path string) error {
+	reader, err := db.openTable(path)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if _, err := reader.ReadPropertiesBlock(context.Background(), nil); err != nil {
+		return err
+	}
+	clears, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if err != nil {
+		return err
+	}
+	if clears != nil {
+		clears.Close()
+	}
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	iterator.SeekPrefixGE(ownKeys.End, ownKeys.End, 0)
+	return errors.Join(iterator.Error(), iterator.Close())
+}
+
+// scanFile returns the last key that it could read before an error, or nil.
+func (db *DB) scanFile(file File, isReverse bool) (lastKey []byte, err error) {
+	cursor, err := db.openTableCursor(file.Path, file.Span, isReverse)
+	if err != nil {
+		return nil, err
+	}
+	for cursor.readRow() {
+		lastKey = append(lastKey[:0], cursor.Key...)
+	}
+	if err := cursor.close(); err != nil {
+		return lastKey, err
+	}
+	return nil, nil
 }

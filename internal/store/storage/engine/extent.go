@@ -141,6 +141,13 @@ func (x *extentEditor) clearSpan(span kv.Range) {
 	}
 }
 
+// markAllEdited makes writeEdits write every extent.
+func (x *extentEditor) markAllEdited() {
+	for e := range x.iterateOverlapping(kv.Range{End: kv.MaxKey}) {
+		x.editedEnds[string(e.End)] = true
+	}
+}
+
 // writeEdits writes the row of each edited extent, or its deletion.
 func (x *extentEditor) writeEdits(writer *sstable.Writer) (err error) {
 	for _, end := range slices.Sorted(maps.Keys(x.editedEnds)) {

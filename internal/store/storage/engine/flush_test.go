@@ -26,7 +26,8 @@ func TestFlushOfAStoppingNodeWritesItsPartsConcurrently(t *testing.T) {
 		for index, expectedDuration := range []time.Duration{3 * time.Second, 2 * time.Second} { // a run, a table and the engine's keys
 			mutations := slices.Concat(newSets(kv.AppendClass, index, 0, 10), newSets('i', index, 0, 10))
 			startTime := time.Now()
-			if db.flushMutations(mutations...); time.Since(startTime) != expectedDuration {
+			db.flushMutations(mutations...)
+			if time.Since(startTime) != expectedDuration {
 				t.Errorf("flush %d took %v, expected %v", index, time.Since(startTime), expectedDuration)
 			}
 			db.expectRows(allKeys, expected.apply(mutations...))

@@ -32,7 +32,8 @@ func TestKeyFilterHidesNoRowWhileItIsBuiltAndRebuilt(t *testing.T) {
 				mutations = append(mutations, kv.Set(getKey('t', round, index), nil))
 			}
 			previous := db.AcquireSnapshot()
-			if db.flushMutations(mutations...); round%2 == 0 {
+			db.flushMutations(mutations...)
+			if round%2 == 0 {
 				synctest.Wait()
 			}
 			latest := db.AcquireSnapshot()
@@ -87,7 +88,8 @@ func TestKeyFilterIsNotUsedWhileItsScanIsInProgress(t *testing.T) {
 	db := openTestDB(t, vfs.NewMem())
 	db.flushMutations(kv.Set([]byte("a"), nil))
 	db.addEmptyFilter('a')
-	if db.flushMutations(); !db.hasKey([]byte("a")) {
+	db.flushMutations()
+	if !db.hasKey([]byte("a")) {
 		t.Error("a row from before the filter's creation is absent")
 	}
 }
@@ -97,7 +99,8 @@ func TestKeyFilterHidesNoCopiedRow(t *testing.T) {
 	source.flushMutations(kv.Set([]byte("a"), nil))
 	db.addEmptyFilter('a').isComplete.Store(true)
 	payload, _ := source.encodeCopy(allKeys, 1<<20)
-	if requireNoError(t, db.IngestCopy(allKeys, payload)); !db.hasKey([]byte("a")) || len(db.filters.listComplete()) != 1 {
+	requireNoError(t, db.IngestCopy(allKeys, payload))
+	if !db.hasKey([]byte("a")) || len(db.filters.listComplete()) != 1 {
 		t.Error("the copied row is absent, or the filter was dropped")
 	}
 }

@@ -55,13 +55,24 @@ func (w *workload) newMutations() (mutations []kv.Mutation) {
 		case choice < 60:
 			index := max(0, w.tails[sequence]-w.IntN(100))
 			mutations = append(mutations, kv.ClearRange(kv.Range{Begin: getKey(kv.AppendClass, sequence, index), End: getKey(kv.AppendClass, sequence, index+1+w.IntN(15))}))
-		case choice < 75:
+		case choice < 66:
+			mutations = append(mutations, w.newIngestion(sequence))
+		case choice < 78:
 			mutations = append(mutations, kv.Clear(w.newKey()))
 		default:
 			mutations = append(mutations, kv.Set(w.newKey(), fmt.Append(nil, w.Int())))
 		}
 	}
 	return mutations
+}
+
+// newIngestion returns a file that is whole, or clipped as at the end of a node's range.
+func (w *workload) newIngestion(sequence int) kv.Mutation {
+	class, begin := kv.AppendClass-1+byte(w.IntN(3)), max(0, w.tails[sequence]+20-w.IntN(150))
+	end := begin + w.IntN(20)
+	spanBegin := begin + w.IntN(4)/3
+	span := kv.Range{Begin: getKey(class, sequence, spanBegin), End: getKey(class, sequence, max(spanBegin+1, end-1+w.IntN(4)))}
+	return newIngestion(span, newSets(class, sequence, begin, end))
 }
 
 // checkReads compares random reads of rows, under two random layers, with expected.
@@ -125,7 +136,7 @@ func runModel(t *testing.T, w *workload) {
 			}
 		case choice < 88:
 			span := w.newRange()
-			requireNoError(t, db.DropSpan(span))
+			requireNoError(t, db.exciseSpan(span))
 			expected.apply(kv.ClearRange(span))
 		case choice < 91:
 			disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: w.IntN(2) * 50, RNG: rand.New(rand.NewPCG(w.Uint64(), 0))})
@@ -148,7 +159,8 @@ func runModel(t *testing.T, w *workload) {
 	db.flushMutations(kv.ClearRange(allKeys))
 	old.Release()
 	old = db.AcquireSnapshot()
-	if synctest.Wait(); maxRunCount < 10 || len(db.listRuns()) > 0 || db.GetStats().RunBytes != 0 {
+	synctest.Wait()
+	if maxRunCount < 10 || len(db.listRuns()) > 0 || db.GetStats().RunBytes != 0 {
 		t.Errorf("at most %d run files, and after a clear of all keys %q of %d bytes; expected at least 10 and none", maxRunCount, db.listRuns(), db.GetStats().RunBytes)
 	}
 }

@@ -38,11 +38,13 @@ func TestAppendedRowsAreWrittenOnceAndDeletedByTheirTrim(t *testing.T) {
 			[]kv.Mutation{kv.ClearRange(kv.Range{Begin: getKey(kv.AppendClass, 1, 0), End: marker}), kv.Set(marker, nil)},
 			newSets(kv.AppendClass, 1, 40*rowsPerFlush, 41*rowsPerFlush))
 		db.flushMutations(trim...)
-		if synctest.Wait(); len(db.listRuns()) != 81 {
+		synctest.Wait()
+		if len(db.listRuns()) != 81 {
 			t.Errorf("%d run files while a snapshot from before the trim is open, expected 81", len(db.listRuns()))
 		}
 		beforeTrim.Release()
-		if synctest.Wait(); len(db.listRuns()) != 51 {
+		synctest.Wait()
+		if len(db.listRuns()) != 51 {
 			t.Errorf("%d run files after the trim, expected 51", len(db.listRuns()))
 		}
 		db.expectRows(allKeys, expected.apply(trim...))
@@ -59,7 +61,8 @@ func TestAppendsContinueRowsThatAreInTheTree(t *testing.T) {
 	db = openTestDB(t, disk)
 	appended := newSets(kv.AppendClass, 1, 2*rowsPerFlush-10, 3*rowsPerFlush)
 	db.flushMutations(appended...)
-	if db.expectRows(allKeys, expected.apply(appended...)); len(db.listRuns()) != 1 {
+	db.expectRows(allKeys, expected.apply(appended...))
+	if len(db.listRuns()) != 1 {
 		t.Errorf("run files %q, expected 1", db.listRuns())
 	}
 }
@@ -104,8 +107,8 @@ func TestCorruptOrMissingRunFileCostsOnlyItsKeys(t *testing.T) {
 			expected := db.appendToSequences(5)
 			damageFile(t, db.config.FS, db.listRuns()[4])
 			damage := db.expectDamage(rowsPerFlush, expected)
-			requireNoError(t, db.DropSpan(damage.Span))
-			db.expectRows(allKeys, expected.apply(kv.ClearRange(damage.Span)))
+			requireNoError(t, db.exciseSpan(damage))
+			db.expectRows(allKeys, expected.apply(kv.ClearRange(damage)))
 		})
 	}
 }

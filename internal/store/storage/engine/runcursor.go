@@ -44,16 +44,7 @@ func (c *runCursor) consumeRow() { c.hasRow = false }
 // skipSpan moves the cursor beyond span, which holds the row of peekRow.
 func (c *runCursor) skipSpan(span kv.Range) {
 	c.closeFile()
-	c.advanceRemaining(span)
-}
-
-// advanceRemaining makes remaining start, in scan order, where span ends.
-func (c *runCursor) advanceRemaining(span kv.Range) {
-	if c.isReverse {
-		c.remaining.End = span.Begin
-	} else {
-		c.remaining.Begin = span.End
-	}
+	c.remaining = skipSpan(c.remaining, span, c.isReverse)
 }
 
 func (c *runCursor) openNextExtent() (isOpen bool) {
@@ -70,8 +61,12 @@ func (c *runCursor) openNextExtent() (isOpen bool) {
 		c.remaining = kv.Range{}
 		return false
 	}
+	if c.base.db.nonblocking.isCaller() {
+		c.err = errNeedsUncachedFile
+		return false
+	}
 	bounds, db := c.current.Intersect(c.remaining), c.base.db
-	c.advanceRemaining(bounds)
+	c.remaining = skipSpan(c.remaining, bounds, c.isReverse)
 	file, err := db.openTableCursor(db.getRunPath(c.current.fileNumber), bounds, c.isReverse)
 	c.file = file
 	c.recordError(err)
@@ -90,9 +85,5 @@ func (c *runCursor) recordError(err error) {
 		return
 	}
 	c.err = err
-	if db := c.base.db; IsDamage(err) {
-		damage := &DamageError{Path: db.getRunPath(c.current.fileNumber), Span: c.current.Range}
-		c.err = damage
-		db.config.OnDamage(damage)
-	}
+	c.base.db.config.OnReadFailure(c.base.db.getRunPath(c.current.fileNumber))
 }

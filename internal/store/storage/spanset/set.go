@@ -88,10 +88,9 @@ func (s Set) AddRanges(ranges []kv.Range) Set {
 
 // AppendClipped appends to mutations the effect of mutation on the keys in s.
 func (s Set) AppendClipped(mutations []kv.Mutation, mutation *kv.Mutation) []kv.Mutation {
-	if mutation.Kind == kv.KindClearRange {
-		cleared := kv.Range{Begin: mutation.Key, End: mutation.Value}
-		for _, span := range s.GetOverlapping(cleared) {
-			mutations = append(mutations, kv.ClearRange(span.Intersect(cleared)))
+	if mutation.IsRangeWrite() {
+		for _, span := range s.GetOverlapping(mutation.GetSpan()) {
+			mutations = append(mutations, mutation.ClipTo(span))
 		}
 	} else if s.ContainsKey(mutation.Key) {
 		mutations = append(mutations, *mutation)

@@ -56,7 +56,8 @@ func (b *Buffer) getNode(id nodeID) *node {
 }
 
 func (b *Buffer) addNode() (nodeID, *node) {
-	if b.lastNodeID++; int(b.lastNodeID) >= len(b.slabs.blocks)*nodesPerSlab {
+	b.lastNodeID++
+	if int(b.lastNodeID) >= len(b.slabs.blocks)*nodesPerSlab {
 		b.slabs.addBlock(nodesPerSlab)
 	}
 	return b.lastNodeID, b.getNode(b.lastNodeID)
@@ -143,7 +144,8 @@ func (b *Buffer) splitChild(parent *node, index int) {
 	defer parent.mu.Unlock()
 	lower.mu.Lock()
 	defer lower.mu.Unlock()
-	if lower.slotCount, upper.isInner = middle, lower.isInner; !lower.isInner {
+	lower.slotCount, upper.isInner = middle, lower.isInner
+	if !lower.isInner {
 		upper.slotCount = copy(upper.slots[:], lower.slots[middle:])
 		upper.previous, upper.next, lower.next = parent.children[index], lower.next, upperID
 		if upper.next != 0 {

@@ -43,10 +43,13 @@ func (f *jsonFormat) readRecord() (record, error) {
 	}
 }
 
-// readLine returns a copy of the next line. The last one need not end with a line feed.
+// readLine returns a copy of the next line, unless it is blank. The last one need not end with a line feed.
 func (f *jsonFormat) readLine() (line []byte, err error) {
 	for len(line) <= maxRecordBytes {
 		part, err := f.text.ReadSlice('\n')
+		if line == nil && err == nil && len(bytes.TrimSpace(part)) == 0 {
+			return nil, nil
+		}
 		line = append(line, part...)
 		if err == io.EOF && len(line) > 0 {
 			return line, nil

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -62,6 +63,9 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 	if root != "" {
 		return listExport(ctx, location, root, prefix, files)
 	}
+	if !slices.ContainsFunc(files, func(file blob.File) bool { return file.Size > 0 }) {
+		return Listing{}, Errorf("Under S3KeyPrefix %q every file is empty, so they were probably truncated", prefix)
+	}
 	var listing Listing
 	for _, file := range files {
 		listing.Files = append(listing.Files, File{Name: file.Name, Size: file.Size})
@@ -69,11 +73,14 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 	return listing, nil
 }
 
-// isMetadata is true for a directory's marker, an empty marker such as _SUCCESS, and a
-// hidden file such as .DS_Store.
+// markerName matches the files with which Hadoop, Spark and Databricks describe their output.
+// Any other name that starts with an underscore may be data.
+var markerName = regexp.MustCompile(`^_(SUCCESS|metadata|common_metadata|(started|committed)_\w+)$|_\$folder\$$`)
+
+// isMetadata is true for a marker, and for a hidden file such as .DS_Store.
 func isMetadata(file blob.File) bool {
 	_, name := path.Split(file.Name)
-	return name == "" || name[0] == '.' || (name[0] == '_' && file.Size == 0)
+	return name == "" || name[0] == '.' || (name[0] == '_' && file.Size == 0) || markerName.MatchString(name)
 }
 
 // getPossibleRoot returns the ROOT of the export that the named file would be part of, or "".

@@ -3,6 +3,7 @@ package source
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -12,8 +13,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -61,6 +60,7 @@ type Reader struct {
 // storedReader reads a file's bytes as they are stored.
 type storedReader struct {
 	io.Reader
+	ctx       context.Context
 	checksum  hash.Hash // nil if there is none to compare with.
 	byteCount int64
 	// err is the location's failure, as opposed to a fault in the bytes.
@@ -69,11 +69,12 @@ type storedReader struct {
 
 func (r *storedReader) Read(buffer []byte) (int, error) {
 	length, err := r.Reader.Read(buffer)
+	err = cmp.Or(r.ctx.Err(), err)
 	r.byteCount += int64(length)
 	if r.checksum != nil {
 		r.checksum.Write(buffer[:length])
 	}
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF { //nolint:errorlint // Only the bare value means the end.
 		r.err = err
 	}
 	return length, err
@@ -81,7 +82,7 @@ func (r *storedReader) Read(buffer []byte) (int, error) {
 
 // Open returns a Reader of the items of file, which are for table. The caller closes it.
 func Open(ctx context.Context, location blob.Location, file File, options Options, table *catalog.Table) (*Reader, error) {
-	if file.Size == 0 {
+	if file.Size == 0 && options.Compression != CompressionNone { // Even no text has a compressed form.
 		return nil, Errorf("%s is empty, so it was probably truncated. Remove it if it is meant to have no items", file.Name)
 	}
 	input, err := location.Open(ctx, file.Name, 0, 0)
@@ -90,7 +91,7 @@ func Open(ctx context.Context, location blob.Location, file File, options Option
 	} else if err != nil {
 		return nil, err
 	}
-	r := &Reader{file: file, table: table, stored: storedReader{Reader: input}, closers: []io.Closer{input}}
+	r := &Reader{file: file, table: table, stored: storedReader{Reader: input, ctx: ctx}, closers: []io.Closer{input}}
 	if file.MD5 != nil {
 		r.stored.checksum = md5.New()
 	}
@@ -99,32 +100,13 @@ func Open(ctx context.Context, location blob.Location, file File, options Option
 		r.Close()
 		return nil, r.convertError(err)
 	}
-	text := normalizeLineEndings(bufio.NewReaderSize(transform.NewReader(content, unicode.BOMOverride(transform.Nop)), bufferBytes))
+	text := newTextReader(ctx, content, options.Format)
 	if options.Format == FormatCSV {
 		r.format = &csvFormat{fileName: file.Name, text: text, options: options, keyTypes: collectKeyTypes(table), tableKeys: table.KeySchema.ListAttributes()}
 	} else {
 		r.format = &jsonFormat{fileName: file.Name, text: text}
 	}
 	return r, nil
-}
-
-// normalizeLineEndings supports a file whose first line ends with a carriage return
-// alone, as in Excel's "CSV (Macintosh)".
-func normalizeLineEndings(text *bufio.Reader) *bufio.Reader {
-	start, _ := text.Peek(bufferBytes) // An error recurs in the next read.
-	end := bytes.IndexAny(start, "\r\n")
-	if end < 0 || start[end] == '\n' || bytes.HasPrefix(start[end:], []byte("\r\n")) {
-		return text
-	}
-	return bufio.NewReaderSize(carriageReturnReplacer{text}, bufferBytes)
-}
-
-type carriageReturnReplacer struct{ io.Reader }
-
-func (r carriageReturnReplacer) Read(buffer []byte) (int, error) {
-	length, err := r.Reader.Read(buffer)
-	copy(buffer, bytes.ReplaceAll(buffer[:length], []byte("\r"), []byte("\n")))
-	return length, err
 }
 
 // signatures has the first bytes of each kind of compressed file.
@@ -160,8 +142,8 @@ func (r *Reader) Close() {
 
 // convertError tells a failure of the location from a fault in the file.
 func (r *Reader) convertError(err error) error {
-	if r.stored.err != nil {
-		return fmt.Errorf("%s: %w", r.file.Name, r.stored.err)
+	if cause := cmp.Or(r.stored.err, r.stored.ctx.Err()); cause != nil {
+		return fmt.Errorf("%s: %w", r.file.Name, cause)
 	}
 	if _, isDescribed := errors.AsType[*Error](err); isDescribed {
 		return err

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/api"
+	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	formatRetryDelay     = 20 * time.Millisecond
+	restoreCheckInterval = 250 * time.Millisecond
+	formatCheckInterval  = 5 * time.Second
+)
+
+// startupCheck keeps an API node from using the store until it knows that no later
+// release has, and that no restore is still filling it. The node listens meanwhile, since the store may be down for long.
+type startupCheck struct {
+	handler api.Handler
+	store   kv.Store
+	opened  chan struct{}
+	// isRestoring means that the check will not pass for long, so calls do not wait for it.
+	isRestoring atomic.Bool
+	// checked is closed once the check has passed, or a restore is known to delay it.
+	checked chan struct{}
+}
+
+func newStartupCheck(handler api.Handler, store kv.Store) *startupCheck {
+	return &startupCheck{handler: handler, store: store, opened: make(chan struct{}), checked: make(chan struct{})}
+}
+
+// run closes opened once the check passes, and keeps checking. It returns catalog.ErrNewerFormat, or nil when ctx ends.
+func (c *startupCheck) run(ctx context.Context) error {
+	isOpen, markChecked := false, sync.OnceFunc(func() { close(c.checked) })
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+		attemptContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+		var err error
+		if !isOpen {
+			err = restore.CheckComplete(attemptContext, c.store)
+		}
+		if err == nil {
+			err = catalog.ClaimFormat(attemptContext, c.store)
+		}
+		cancel()
+		switch {
+		case errors.Is(err, catalog.ErrNewerFormat):
+			return err
+		case isOpen:
+		case errors.Is(err, restore.ErrIncomplete):
+			c.isRestoring.Store(true)
+			markChecked()
+			delay = restoreCheckInterval
+		case err != nil:
+			delay = formatRetryDelay
+		default:
+			c.isRestoring.Store(false)
+			markChecked()
+			close(c.opened)
+			isOpen, delay = true, formatCheckInterval
+		}
+	}
+	return nil
+}
+
+// waitUntilOpen returns false if ctx ends first.
+func (c *startupCheck) waitUntilOpen(ctx context.Context) bool { return waitUntilClosed(ctx, c.opened) }
+
+func waitUntilClosed(ctx context.Context, channel <-chan struct{}) bool {
+	select {
+	case <-channel: // Unlike the select below, this takes no lock once channel is closed.
+		return true
+	default:
+	}
+	select {
+	case <-channel:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Handle implements api.Handler. If the check does not pass, ctx has ended, so the
+// handler reaches no store and answers as it does for an unreachable one.
+func (c *startupCheck) Handle(ctx context.Context, request *protocol.Request, buffer []byte) protocol.Response {
+	waitUntilClosed(ctx, c.checked)
+	if c.isRestoring.Load() {
+		return protocol.EncodeError(request, table.Errorf(table.CodeUnavailable, "This attempt wrote nothing: %v", restore.ErrIncomplete), buffer)
+	}
+	return c.handler.Handle(ctx, request, buffer)
+}
+
+// checkReady succeeds if the check has passed and the store answers.
+func (c *startupCheck) checkReady(ctx context.Context) error {
+	_, err := c.guardStore().GetReadVersion(ctx)
+	return err
+}
+
+// guardStore returns the store for work that starts before the check passes.
+func (c *startupCheck) guardStore() kv.Store { return guardedStore{c.store, c} }
+
+// guardedStore gives out no version, and so starts no transaction, until check has passed.
+type guardedStore struct {
+	kv.Store
+	check *startupCheck
+}
+
+func (s guardedStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	return s.getVersion(ctx, s.Store.GetReadVersion)
+}
+
+func (s guardedStore) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	return s.getVersion(ctx, s.Store.GetRecentReadVersion)
+}
+
+func (s guardedStore) getVersion(ctx context.Context, get func(context.Context) (kv.ReadVersion, error)) (kv.ReadVersion, error) {
+	if !s.check.waitUntilOpen(ctx) {
+		return kv.ReadVersion{}, fmt.Errorf("%w: %w", kv.ErrUnavailable, ctx.Err())
+	}
+	return get(ctx)
+}

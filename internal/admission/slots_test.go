@@ -1,0 +1,84 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+func TestSmallCallsWaitInOrderAndAreRefusedOnlyAfterThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, results := startGate(t, Config{MaxSmallCalls: 1}), make([]error, 6)
+		var running sync.WaitGroup
+		for index := range results {
+			running.Go(func() { results[index] = runCall(gate, Caller{}, spendFor(1, 220*time.Millisecond)) })
+			synctest.Wait()
+		}
+		running.Wait()
+		laminatest.RequireEqual(t, "results", results, []error{nil, nil, nil, nil, ErrRefused, ErrRefused})
+	})
+}
+
+func TestCallThatEndsInTheQueueLeavesNoSlotTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots := &NewGate(Config{MaxSmallCalls: 1}).slots
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		laminatest.RequireEqual(t, "results", []bool{slots.acquireSlot(ctx, time.Now()), slots.acquireSlot(ctx, time.Now())}, []bool{true, false})
+		slots.releaseSlot()
+		laminatest.RequireEqual(t, "counts", []int64{slots.runningCount.Load(), slots.waitingCount.Load()}, []int64{0, 0})
+	})
+}
+
+func TestOverloadedStoreLowersTheConcurrencyAndFullStoreDoesNot(t *testing.T) {
+	for share, expected := range map[float64]int64{1: 400, 0.5: 100, 0.05: minSlotCount, 0: 400} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := startGate(t, Config{MaxSmallCalls: 400, GetStoreShare: func() float64 { return share }})
+			time.Sleep(2 * controlInterval)
+			var running sync.WaitGroup
+			for range 500 {
+				running.Go(func() { laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(1, time.Millisecond))) })
+			}
+			synctest.Wait()
+			laminatest.RequireEqual(t, "running calls", gate.slots.runningCount.Load(), expected)
+			running.Wait()
+		})
+	}
+}
+
+func TestHandshakesStayWithinTheirShareOfTheCPU(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeCost, duration = 2 * time.Millisecond, 2 * time.Second
+		var load atomic.Pointer[CPULoad]
+		gate := startGate(t, Config{MeasureCPULoad: func() CPULoad { return *load.Load() }})
+		for next, expected := range map[CPULoad]float64{
+			{}: maxConnectionShare, {IsSaturated: true}: minConnectionShare, {LoopThreadCount: 0.5 * float64(gate.threadCount)}: maxConnectionShare / 2,
+		} {
+			load.Store(&next)
+			time.Sleep(10 * time.Second)
+			var used time.Duration
+			for start := time.Now(); time.Since(start) < duration && gate.WaitToAccept(t.Context()); used += handshakeCost {
+				gate.RecordHandshake(handshakeCost)
+			}
+			if share := used.Seconds() / duration.Seconds() / float64(gate.threadCount); share < 0.9*expected || share > 1.1*expected {
+				t.Errorf("handshakes took %.3f of the CPU, expected %.3f", share, expected)
+			}
+		}
+	})
+}
+
+func TestShortQueuesLowerTheHandshakeBudgetOnlyWithoutSpareCPU(t *testing.T) {
+	const threadCount = 4
+	for usedThreadCount, expected := range map[float64]float64{2: maxConnectionShare, threadCount: minConnectionShare} {
+		budget := connectionBudget{share: maxConnectionShare}
+		for index := range 40 {
+			budget.adjustShare(CPULoad{ProcessThreadCount: usedThreadCount, IsSaturated: index%4 > 0}, threadCount)
+		}
+		laminatest.RequireEqual(t, "share", budget.share, expected)
+	}
+}

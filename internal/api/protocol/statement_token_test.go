@@ -1,0 +1,114 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv/teststore"
+)
+
+const tokenMismatch = "IdempotentParameterMismatchException"
+
+func formatDebit(id string) string { return strings.ReplaceAll(debitAlice, "alice", id) }
+
+func newAccountsFixture(t *testing.T, ids ...string) *fixture {
+	f := newFixture(t, teststore.Open(t))
+	for _, id := range ids {
+		f.checkRows(strings.ReplaceAll(insertAlice, "alice", id), ``)
+	}
+	return f
+}
+
+func TestAnotherBatchUnderOneTokenAppliesNothing(t *testing.T) {
+	a, b, c := formatDebit("a"), formatDebit("b"), formatDebit("c")
+	for name, batches := range map[string][2][]string{
+		"shifted":                {{b, c}, {a, b, c}},
+		"extended":               {{c}, {c, a}},
+		"after a syntax error":   {{"DELETE", c}, {a, b, c}},
+		"after a missing table":  {{"DELETE FROM missing WHERE id = 'a'", c}, {a, b, c}},
+		"after an incorrect key": {{"DELETE FROM accounts WHERE other = 'a'", c}, {a, b, c}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newAccountsFixture(t, "a", "b", "c")
+			f.caller.IdempotencyKey = "order-7"
+			first := formatStatements("Statements", batches[0]...)
+			expected := string(f.sendCall("BatchExecuteStatement", first).Body)
+			f.checkError("BatchExecuteStatement", formatStatements("Statements", batches[1]...), tokenMismatch, "")
+			f.checkResult("BatchExecuteStatement", first, expected)
+			f.checkBalance("a", "100")
+			f.checkBalance("c", "70")
+		})
+	}
+}
+
+func TestBatchThatStartsWithAnOversizedItemClaimsItsToken(t *testing.T) {
+	f := newAccountsFixture(t, "a")
+	f.caller.IdempotencyKey = "order-7"
+	first := fmt.Sprintf(`{"Statements":[{"Statement":"INSERT INTO accounts VALUE {'id': 'b', 'note': ?}","Parameters":[{"S":%q}]},{"Statement":%q}]}`,
+		strings.Repeat("x", item.MaxSize), formatDebit("a"))
+	expected := string(f.sendCall("BatchExecuteStatement", first).Body)
+	if !strings.Contains(expected, "Item size has exceeded") {
+		t.Fatalf("the batch returned %s, expected the refusal of its first statement", expected)
+	}
+	f.checkError("BatchExecuteStatement", formatStatements("Statements", formatDebit("a")), tokenMismatch, "")
+	f.checkResult("BatchExecuteStatement", first, expected)
+	f.checkBalance("a", "70")
+}
+
+func TestBatchDoesNotTakeAnEqualWriteForItsFirstStatement(t *testing.T) {
+	f := newAccountsFixture(t, "a", "b")
+	f.caller.IdempotencyKey = "order-7"
+	f.requireSuccess("DeleteItem", `{"TableName":"accounts","Key":{"id":{"S":"b"}}}`)
+	f.checkError("BatchExecuteStatement", formatStatements("Statements", "DELETE FROM accounts WHERE id = 'b'", formatDebit("a")), tokenMismatch, "")
+	f.checkBalance("a", "100")
+}
+
+func TestStatementOfABatchSharesNoTokenWithAnotherCall(t *testing.T) {
+	f := newAccountsFixture(t, "a", "b")
+	f.caller.IdempotencyKey = "order-7"
+	f.requireSuccess("BatchExecuteStatement", formatStatements("Statements", formatDebit("a"), formatDebit("b")))
+	if status := f.requireSuccess("LookupToken", `{"Token":"order-7#1"}`, "status"); status != "COMMITTED" {
+		t.Errorf("the second statement is %v, expected COMMITTED", status)
+	}
+	f.caller.IdempotencyKey = "order-7#1"
+	f.checkRows(formatDebit("b"), ``)
+	f.checkBalance("b", "40")
+
+	f.caller.IdempotencyKey = "order-8#1"
+	f.checkRows(formatDebit("a"), ``)
+	f.caller.IdempotencyKey = "order-8"
+	f.requireSuccess("BatchExecuteStatement", formatStatements("Statements", formatDebit("b"), formatDebit("a")))
+	f.checkBalance("a", "10")
+}
+
+func TestStatementReplaysAfterItsTableIsDeletedOrReplaced(t *testing.T) {
+	for operation, body := range map[string]string{
+		"ExecuteStatement":      formatStatement(debitAlice + " RETURNING MODIFIED NEW *"),
+		"ExecuteTransaction":    formatStatements("TransactStatements", "INSERT INTO payments VALUE {'id': 'order-1'}", debitAlice),
+		"BatchExecuteStatement": formatStatements("Statements", debitAlice, formatDebit("bob")),
+	} {
+		t.Run(operation, func(t *testing.T) {
+			f := newAccountsFixture(t, "alice", "bob")
+			explicit, retry := *f, *f
+			explicit.caller.IdempotencyKey = "order-1"
+			retry.caller.InvocationID, retry.caller.IsRetry = "call-1", true
+			expected := string(explicit.sendCall(operation, body).Body)
+			f.checkBalance("alice", "70")
+			checkOtherAttempts := func() {
+				explicit.checkError(operation, strings.ReplaceAll(body, "- 30", "- 31"), tokenMismatch, "")
+				retry.checkError(operation, body, "OutcomeUnknown", "")
+			}
+			f.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
+			explicit.checkResult(operation, body, expected)
+			checkOtherAttempts()
+
+			f.requireSuccess("CreateTable", strings.ReplaceAll(formatCreateTable("accounts"), `"id"`, `"owner"`))
+			if response := explicit.sendCall(operation, body); !strings.Contains(string(response.Body), "TableReplaced") {
+				t.Errorf("the retry on a new table got %s, expected TableReplaced", response.Body)
+			}
+			checkOtherAttempts()
+		})
+	}
+}

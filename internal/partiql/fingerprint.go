@@ -1,0 +1,39 @@
+package partiql
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/expr"
+	"github.com/beacon-ledger/lamina/internal/item"
+)
+
+// callKind is the protocol call that has a statement.
+type callKind uint8
+
+// Stored format: the values are part of fingerprints.
+const (
+	singleCall      callKind = 1
+	transactionCall callKind = 2
+	batchCall       callKind = 3
+)
+
+// fingerprintStatements returns a hash of what a call means, whatever its spelling and
+// its tables' keys, or 0 if it has no explicit token. A nil statement is one that did not parse.
+func fingerprintStatements(kind callKind, statements []*Statement, options Options) uint64 {
+	if !options.Identity.IsExplicit() {
+		return 0
+	}
+	var scratch [1024]byte
+	encoded := append(scratch[:0], byte(kind), byte(options.ReturnCapacity))
+	fingerprint := xxh3.Hash(encoded)
+	for _, s := range statements {
+		encoded = encoded[:0]
+		if s != nil {
+			encoded = item.AppendValue(append(encoded, byte(s.Kind), byte(s.returning)), item.Bool(s.ReturnOldOnFailure))
+			encoded = expr.NewTerm(expr.And, s.where...).AppendCanonical(item.AppendName(encoded, s.TableName))
+			encoded = item.Append(s.update.AppendCanonical(encoded), s.inserted)
+		}
+		fingerprint = xxh3.HashSeed(encoded, fingerprint)
+	}
+	return fingerprint
+}

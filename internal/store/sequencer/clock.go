@@ -1,0 +1,89 @@
+package sequencer
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// maxClockStep is the largest change of the wall time that one round can make.
+	maxClockStep = 2 * time.Second
+	// A round waits clockRoundTimeout for all voters, but firstClockRoundTimeout while commits wait for the clock.
+	clockRoundTimeout      = 500 * time.Millisecond
+	firstClockRoundTimeout = 50 * time.Millisecond
+	// maxClockRoundAge is when a round that no majority has answered is dropped.
+	maxClockRoundAge = probeTimeoutTicks * tickInterval
+)
+
+// clockSample extrapolates a wall clock with the local monotonic clock.
+type clockSample struct {
+	wallTime, sampleTime time.Time
+}
+
+func (c clockSample) isSet() bool { return !c.sampleTime.IsZero() }
+
+func (c clockSample) getTime() time.Time { return c.wallTime.Add(time.Since(c.sampleTime)) }
+
+func (c clockSample) getDistance(other time.Time) time.Duration { return c.getTime().Sub(other).Abs() }
+
+// clockRound holds the voters' answers to probes that were sent together.
+type clockRound struct {
+	startTime     time.Time
+	samplesByName map[string]clockSample
+}
+
+// getMedian takes, of two middle clocks, the one nearer to reference.
+func (r *clockRound) getMedian(reference time.Time) clockSample {
+	samples := slices.SortedFunc(maps.Values(r.samplesByName), func(a, b clockSample) int { return a.getTime().Compare(b.getTime()) })
+	lower, upper := samples[(len(samples)-1)/2], samples[len(samples)/2]
+	if upper.getDistance(reference) < lower.getDistance(reference) {
+		return upper
+	}
+	return lower
+}
+
+// medianClock is the wall time of one leader: the median of the voters' clocks.
+//
+// Invariant: clocks that are wrong one after another do not add up to a majority. So a
+// sample counts only in its own round. Even one round's samples are not simultaneous, so
+// a step above maxClockStep needs two rounds that agree and do not overlap.
+type medianClock struct {
+	clockSample
+	// rounds are in progress, the oldest first.
+	rounds []*clockRound
+	// unconfirmed is the last round's median, if that was too large a step.
+	unconfirmed clockSample
+}
+
+// needsRound reports whether the next round should start without the usual interval.
+func (c *medianClock) needsRound() bool { return !c.isSet() || c.unconfirmed.isSet() }
+
+// evaluateRounds applies a round that has ended. lastRecordTime is the wall time of the last order record.
+func (c *medianClock) evaluateRounds(voterCount int, lastRecordTime time.Time) {
+	reference, timeout := lastRecordTime, firstClockRoundTimeout
+	if c.isSet() {
+		reference, timeout = c.getTime(), clockRoundTimeout
+	}
+	c.rounds = slices.DeleteFunc(c.rounds, func(round *clockRound) bool { return time.Since(round.startTime) > maxClockRoundAge })
+	for _, round := range c.rounds {
+		if len(round.samplesByName) <= voterCount/2 {
+			continue
+		}
+		median := round.getMedian(reference)
+		isConfirmed := voterCount == 1 || median.getDistance(reference) <= maxClockStep ||
+			(c.unconfirmed.isSet() && median.getDistance(c.unconfirmed.getTime()) <= maxClockStep)
+		hasEnded := len(round.samplesByName) >= voterCount || time.Since(round.startTime) >= timeout
+		switch {
+		case hasEnded && isConfirmed:
+			*c = medianClock{clockSample: median}
+			return
+		case hasEnded:
+			c.rounds, c.unconfirmed = nil, median
+			return
+		case isConfirmed && !c.isSet():
+			c.clockSample = median // a new leader does not wait for its failed predecessor
+			return
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/processors"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
+	"github.com/beacon-ledger/lamina/internal/store/storage/replica"
+	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
+)
+
+const (
+	methodDigest rpc.JSONMethod[digestRequest, pageDigest] = 96
+	// methodOutvote tells a replica that a majority of the replicas has other rows in a span.
+	methodOutvote rpc.JSONMethod[kv.Range, struct{}] = 99
+
+	// A node computes digests on 1 / digestThreadDivisor of its threads.
+	digestThreadDivisor = 2
+	// A digest yields its thread after each rowsPerYield, which take about 100 µs.
+	rowsPerYield = 512
+)
+
+type digestRequest struct {
+	Version kv.Version
+	Span    kv.Range
+	// ByteLimit ends the page after the row that brings pageDigest.ByteCount to it.
+	ByteLimit int64
+}
+
+// pageDigest describes the rows from the start of the requested span up to End.
+type pageDigest struct {
+	End []byte
+	rowDigest
+}
+
+// rowDigest is equal for equal rows.
+type rowDigest struct {
+	// ByteCount is the size of the keys and values.
+	RowCount, ByteCount int64
+	HashSum             uint64
+}
+
+type digestCall struct {
+	request digestRequest
+	result  pageDigest
+	// done receives the error once result is set.
+	done chan error
+}
+
+func (s *Storage) handleDigest(ctx context.Context, request digestRequest) (pageDigest, error) {
+	call := &digestCall{request: request, done: make(chan error, 1)}
+	if err := sendWithinLifetime(ctx, s.digestCalls, call); err != nil {
+		return pageDigest{}, err
+	}
+	err := <-call.done
+	return call.result, err
+}
+
+func (s *Storage) handleOutvote(ctx context.Context, span kv.Range) (struct{}, error) {
+	return struct{}{}, sendWithinLifetime(ctx, s.outvotedSpans, span)
+}
+
+// recordOutvoted takes keys on which a majority of the replicas differs from this one, and leaves them to the copier.
+func (a *applier) recordOutvoted(span kv.Range) {
+	a.role.config.Logger.Error("the other replicas have outvoted this one, so the keys are copied again from them; check the disk and the memory", "keys", formatSpan(span))
+	a.role.metrics.outvotedSpans.Inc()
+	a.role.outvotedSpanCount.Add(1)
+	a.applyEvent(replica.Outvote, spanset.Set{span})
+	a.flusher.requestFlush(0)
+}
+
+// sendWithinLifetime fails if channel has no receiver while a version stays readable.
+func sendWithinLifetime[T any](ctx context.Context, channel chan<- T, value T) error {
+	ctx, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
+	defer cancel()
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return errSourceBusy
+	}
+}
+
+// startDigestWorkers serves methodDigest until ctx ends.
+func (a *applier) startDigestWorkers(ctx context.Context, r *reader) {
+	for range max(1, processors.CountCores()/digestThreadDivisor) {
+		a.workers.Go(func() {
+			for {
+				select {
+				case call := <-a.role.digestCalls:
+					r.waitForVersion(call.request.Version)
+					call.done <- a.computeDigest(call.request, &call.result)
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+}
+
+func (a *applier) computeDigest(request digestRequest, digest *pageDigest) error {
+	at, refusal := a.history.acquireSnapshot(request.Version)
+	if at == nil {
+		return fmt.Errorf("a digest at version %d was refused with read status %d", request.Version, refusal)
+	}
+	defer at.releaseReference()
+	if request.Span.IsEmpty() || !at.readable.ContainsRange(request.Span) {
+		return fmt.Errorf("the node lacks keys from %s at version %d", formatSpan(request.Span), request.Version)
+	}
+	var iterator engine.Iterator
+	if err := iterator.Open(&at.rows); err != nil {
+		return err
+	}
+	defer iterator.Close()
+	digest.End = request.Span.End
+	for iterator.StartScan(request.Span, false); iterator.ReadRow(); {
+		digest.RowCount++
+		digest.ByteCount += int64(len(iterator.Key) + len(iterator.Value))
+		digest.HashSum += xxh3.HashSeed(iterator.Key, xxh3.Hash(iterator.Value))
+		if digest.ByteCount >= request.ByteLimit {
+			digest.End = kv.KeyAfter(iterator.Key)
+			break
+		}
+		if digest.RowCount%rowsPerYield == 0 {
+			runtime.Gosched()
+		}
+	}
+	return iterator.GetError()
+}

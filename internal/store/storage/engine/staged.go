@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// errNoStagingSpace means that staged rows and their flush would take over two thirds of the free disk space.
+var errNoStagingSpace = errors.New("the disk has too little free space for a second copy of the damaged keys")
+
+// StagedRows holds on disk the rows that will replace a damaged span, which may exceed the memory.
+// One goroutine fills it, and then calls Remove or passes it to Buffer.ExciseSpan. Open deletes its files.
+type StagedRows struct {
+	db        *DB
+	files     fileList
+	byteCount uint64
+	isRemoved atomic.Bool
+}
+
+// NewStagedRows returns an empty StagedRows.
+func (db *DB) NewStagedRows() *StagedRows { return &StagedRows{db: db} }
+
+// AddFile takes the result of Rows.EncodeFile for span, which must follow all earlier spans. It may modify content.
+func (s *StagedRows) AddFile(span kv.Range, content []byte) error {
+	if len(content) == 0 {
+		return nil
+	}
+	s.byteCount += uint64(len(content))
+	if usage, err := s.db.disk.GetDiskUsage(s.db.config.Directory); err == nil && usage.AvailBytes < 2*s.byteCount {
+		return errNoStagingSpace
+	}
+	file := bufferedTable{Range: span, staged: &stagedFile{s, s.db.newStagedPath()}}
+	s.files = append(s.files, file)
+	return s.db.writeFile(file.staged.path, content)
+}
+
+// Remove deletes the files. Layers that hold them then answer ErrReplaced.
+func (s *StagedRows) Remove() {
+	s.isRemoved.Store(true)
+	for _, file := range s.files {
+		if err := s.db.fs.Remove(file.staged.path); err != nil && !isMissingFile(err) {
+			s.db.handleBackgroundError(err)
+			return
+		}
+	}
+}
+
+type stagedFile struct {
+	owner *StagedRows
+	path  string
+}
+
+func (f *stagedFile) openReader() (*sstable.Reader, error) {
+	if f.owner.db.nonblocking.isCaller() {
+		return nil, errNeedsUncachedFile
+	}
+	reader, err := f.owner.db.openTable(f.path)
+	if err != nil && f.owner.isRemoved.Load() {
+		return nil, ErrReplaced
+	}
+	return reader, err
+}

@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+func (n *testNode) expectWorkerReads(expected float64) {
+	n.h.t.Helper()
+	if actual := testutil.ToFloat64(n.metrics.workerReads); actual != expected {
+		n.h.t.Fatalf("%v calls have left the event loop, expected %v", actual, expected)
+	}
+}
+
+func TestSmallReadWaitsForItsVersionOnTheLoop(t *testing.T) {
+	runScenario(t, func(h *harness, n *testNode) {
+		for expectedCount, delay := range []time.Duration{maxInlineVersionWait / 2, 2 * maxInlineVersionWait} {
+			version := h.getPosition().Version + wire.VersionsIn(stepInterval)
+			time.AfterFunc(delay, func() { h.changeTopology() })
+			n.expectStatus(version, "key", wire.ReadAbsent)
+			n.expectWorkerReads(float64(expectedCount))
+		}
+	})
+}
+
+func TestWorkerContinuesALongResponse(t *testing.T) {
+	runScenario(t, func(h *harness, n *testNode) {
+		var rows []kv.Mutation
+		for index := range byte(6) {
+			rows = append(rows, kv.Set([]byte{index}, bytes.Repeat([]byte{index}, maxInlineResponseBytes/3)))
+		}
+		version := h.commitMutations(rows...)
+		h.runIdleTicks(0)
+		request := new(newGet(version, rows[1].Key)).Append(nil)
+		request = new(newScan(version, kv.Range{End: kv.MaxKey}, 0, false)).Append(request)
+		request = new(newGet(version, rows[2].Key)).Append(request)
+		response, err := h.client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, request)
+		var results [3]wire.ReadResult
+		for i := 0; i < len(results) && err == nil; i++ {
+			results[i], response, err = wire.DecodeReadResult(response)
+		}
+		requireNoError(h.t, err)
+		if !bytes.Equal(results[0].Value, rows[1].Value) || len(results[1].Rows) != len(rows) || !bytes.Equal(results[2].Value, rows[2].Value) || len(response) > 0 {
+			h.t.Errorf("a wrong value, %d of %d rows, or %d extra bytes", len(results[1].Rows), len(rows), len(response))
+		}
+		n.expectWorkerReads(1)
+	})
+}
+
+// A memory file system never has a page cached, so the cold read fails in every round.
+func TestResultsKeepTheirOrderAroundAColdRead(t *testing.T) {
+	runScenario(t, func(h *harness, n *testNode) {
+		h.commitMutations(parseSet("b=cold"))
+		h.runIdleTicks(0)
+		n.stop()
+		n = h.startNode(n.config.ID, n.config.FS)
+		version := h.commitMutations(parseSet("a=first"), parseSet("c=last"))
+		h.runIdleTicks(0)
+		var request, expected []byte
+		for _, row := range []kv.Mutation{parseSet("a=first"), parseSet("b=cold"), parseSet("c=last")} {
+			request, expected = new(newGet(version, row.Key)).Append(request), wire.AppendReadValue(expected, row.Value)
+		}
+		response, err := h.client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, request)
+		if readCount := testutil.ToFloat64(n.metrics.reads); err != nil || !bytes.Equal(response, expected) || readCount != 3 {
+			h.t.Errorf("response %q and error %v after %v reads, expected %q after 3", response, err, readCount, expected)
+		}
+		n.expectWorkerReads(1)
+	})
+}
+
+func TestReadsLeaveTheLoopWhileATableIsUnreadable(t *testing.T) {
+	runScenario(t, func(h *harness, n *testNode) {
+		h.commitMutations(parseSet("b=cold"))
+		h.runIdleTicks(0)
+		n.stop()
+		var failsNextRead atomic.Bool
+		n = h.startNode(n.config.ID, errorfs.Wrap(n.config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(operation.Path, ".sst") || !failsNextRead.Load() {
+				return nil
+			}
+			failsNextRead.Store(false)
+			return syscall.EIO
+		})))
+		version := h.commitMutations(parseSet("a=buffered"))
+		h.runIdleTicks(0)
+		failsNextRead.Store(true)
+		if _, err := h.client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, new(newGet(version, []byte("b"))).Append(nil)); err == nil {
+			h.t.Fatal("the read of the table has not failed")
+		}
+		n.expectStatus(version, "a", wire.ReadValue)
+		n.expectWorkerReads(2)
+	})
+}
+
+func TestWorkerWaitsForAnExecutionSlot(t *testing.T) {
+	runScenario(t, func(h *harness, n *testNode) {
+		h.commitMutations(parseSet("b=cold"))
+		h.runIdleTicks(0)
+		n.stop()
+		n = h.startNode(n.config.ID, n.config.FS)
+		version, slots := h.commitMutations(parseSet("a=buffered")), n.reader.Load().smallSlots
+		for range cap(slots) {
+			slots <- struct{}{}
+		}
+		startTime := time.Now()
+		time.AfterFunc(time.Second, func() { <-slots })
+		for _, key := range []string{"a", "b"} {
+			n.expectStatus(version, key, wire.ReadValue)
+			if hasWaited := time.Since(startTime) >= time.Second; hasWaited != (key == "b") {
+				h.t.Errorf("the read of %q has waited for a slot: %t", key, hasWaited)
+			}
+		}
+	})
+}

@@ -1,0 +1,110 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// longAbsence exceeds the shortest default rebuild delay, and the time for which the commit log is kept after it.
+const longAbsence = 4 * time.Minute
+
+var threeStorageNodes = storetest.Options{NodeCount: 6, StorageNodeCount: 3}
+
+// Two replicas are absent with intact disks. Only the disk of the last current one is lost.
+func TestTrimmingLeavesEachWriteOnTwoDisks(t *testing.T) {
+	runLoadedCluster(t, threeStorageNodes, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		absent, last := cluster.Machines[3:5], cluster.Machines[5]
+		crashMachines(absent)
+		time.Sleep(longAbsence)
+		replaceDisks(last)
+		startMachines(absent)
+		time.Sleep(time.Minute)
+		expectReadableKeys(t, cluster, keys...)
+	})
+}
+
+// All replicas are down with intact disks. Other storage nodes lose their disks one at a time, minutes apart.
+func TestAbsentReplicasDependOnNoOtherStorageNode(t *testing.T) {
+	runLoadedCluster(t, threeStorageNodes, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		absent := slices.Clone(cluster.Machines[3:])
+		crashMachines(absent)
+		time.Sleep(5 * time.Second)
+		for index := range 2 {
+			cluster.AddMachineWithRoles(storetest.GetZone(index), []wire.Role{wire.RoleStorage})
+		}
+		time.Sleep(longAbsence)
+		for _, machine := range cluster.Machines[6:] {
+			replaceDisks(machine)
+			time.Sleep(longAbsence)
+		}
+		startMachines(absent)
+		time.Sleep(time.Minute)
+		expectReadableKeys(t, cluster, keys...)
+	})
+}
+
+// The storage nodes restart 150 ms apart without their volumes, and later with them.
+// No volume is lost, and no write is made meanwhile.
+func TestStorageNodesReturnFromUnmountedVolumes(t *testing.T) {
+	runLoadedCluster(t, storetest.Options{NodeCount: 9, StorageNodeCount: 6}, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		time.Sleep(longOutage) // an empty disk can no longer replay the order from its start
+		machines := cluster.Machines[3:]
+		var volumes []*storetest.Disk
+		for _, machine := range machines {
+			machine.Shutdown()
+			volumes = append(volumes, machine.Disk)
+			machine.WipeDisk()
+			_ = machine.TryStart() // a refusal is a correct outcome
+			time.Sleep(150 * time.Millisecond)
+		}
+		time.Sleep(longAbsence)
+		crashMachines(machines)
+		for index, machine := range machines {
+			machine.Disk = volumes[index]
+		}
+		startMachines(machines)
+		time.Sleep(time.Minute)
+		expectReadableKeys(t, cluster, keys...)
+	})
+}
+
+// The two replicas are up, but on empty disks, when the removed third one returns.
+func TestRemovedReplicaKeepsItsRowsWhileNoOtherNodeHasThem(t *testing.T) {
+	runLoadedCluster(t, threeStorageNodes, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		removed := cluster.Machines[3]
+		value := writeRandomValues(t, cluster.Admin, keys[:1], 200)[keys[0]]
+		time.Sleep(idleFlushInterval)
+		removed.Shutdown()
+		tablePath, _ := findValueOnDisk(t, removed, value)
+		time.Sleep(longAbsence)
+		replaceDisks(cluster.Machines[4:]...)
+		time.Sleep(10 * time.Second)
+		removed.Start()
+		time.Sleep(10 * time.Second)
+		if len(listTablesWithContent(t, removed, value[100:132])) == 0 {
+			t.Errorf("%s has erased %s, the last copy of %q; problems %q", removed.Name, tablePath, keys[0], cluster.GetStatus().Problems)
+		}
+	})
+}
+
+// Two replicas return after a long absence. Once the status is healthy, the storage nodes lose power, and one loses its disk.
+func TestReplicaCountsAsCurrentOnlyOnceItsReplayIsFlushed(t *testing.T) {
+	runLoadedCluster(t, storetest.Options{NodeCount: 8, StorageNodeCount: 3}, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		machines := cluster.Machines[5:]
+		crashMachines(machines[:2])
+		time.Sleep(longAbsence)
+		startMachines(machines[:2])
+		waitForStatus(t, cluster, "the cluster is healthy and tolerates two failures", func(status wire.ClusterStatus) bool {
+			return status.IsHealthy && status.FailureTolerance == 2
+		})
+		crashMachines(machines)
+		machines[2].WipeDisk()
+		startMachines(machines)
+		time.Sleep(time.Minute)
+		expectReadableKeys(t, cluster, keys...)
+	})
+}

@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	statusPollInterval = 100 * time.Millisecond
+	// A continuous backup that an on-demand backup needs starts within maxStartSeconds, unless its location fails.
+	maxStartSeconds = 10
+	// An operation waits up to maxLogWait for the log that follows its second.
+	maxLogWait = 5 * time.Second
+	// A transaction commits at most lifetimeVersions after its read version. Versions of the built-in store are microseconds.
+	lifetimeVersions = kv.Version(kv.TransactionLifetime / time.Microsecond)
+)
+
+var errTimeNotSaved = errors.New("the continuous backup could not save the time of the call")
+
+// waitForWindow returns the first window that reaches second.
+func (j *job) waitForWindow(ctx context.Context, second archive.Second) (*capture.Status, archive.Window, error) {
+	for {
+		status, err := capture.GetStatus(ctx, j.config.Store)
+		if err != nil {
+			return nil, archive.Window{}, err
+		}
+		for _, window := range status.ListWindows() {
+			if window.LatestTime >= second {
+				return status, window, nil
+			}
+		}
+		if !wait.Sleep(ctx, statusPollInterval) {
+			return nil, archive.Window{}, ctx.Err()
+		}
+	}
+}
+
+// waitForPoint fixes the state of an on-demand backup: that of the first second after the call.
+// Until then, the pin keeps the continuous backup running. Only if that one was starting at
+// the call does its first snapshot stand in, and the backup's time then changes with it.
+func (j *job) waitForPoint(ctx context.Context) error {
+	fence, err := j.config.Store.GetReadVersion(ctx)
+	if err != nil {
+		return err
+	}
+	requestedTime := j.operation.getRequestedTime()
+	status, window, err := j.waitForWindow(ctx, requestedTime)
+	if err != nil {
+		return err
+	}
+	wasStarting := window.EarliestTime == window.Chain.FirstTime && status.GapCause == "" && status.UnprotectedSince <= requestedTime+maxStartSeconds
+	if window.EarliestTime > requestedTime && !wasStarting {
+		return fmt.Errorf("%w, %v; it resumed at %v", errTimeNotSaved, requestedTime, window.EarliestTime)
+	}
+	// This cluster writes no file before it has a Point, so any file is that of the cluster that started the operation.
+	for _, prefix := range []string{j.operation.getFilePrefix(), manifestPrefix + j.operation.ID} {
+		if files, err := j.config.Location.List(ctx, prefix); err != nil {
+			return err
+		} else if len(files) > 0 {
+			return errChainGone
+		}
+	}
+	point := archive.Point{Chain: window.Chain, Time: max(requestedTime, window.EarliestTime)}
+	view, err := j.openPoint(ctx, point)
+	if err != nil {
+		return err
+	}
+	completeBefore, err := j.findCompleteBefore(ctx, view, point.Chain.ID, fence.Version)
+	if err != nil {
+		return err
+	}
+	return j.claim.Save(ctx, j.claim.State, func(transaction *kv.Transaction) error {
+		j.operation.Point, j.operation.CompleteBefore = &point, completeBefore
+		if err := j.operation.writePin(transaction); err != nil {
+			return err
+		}
+		return j.operation.write(transaction)
+	})
+}
+
+// findCompleteBefore returns a catalog.Ancestor.CompleteBefore for view, a state of the chain with chainID.
+// fence is any version after the commit of Operation.Start. The result depends on no clock.
+//
+// A write may read before that state and commit after it. So the result is at most the lowest read version
+// of the tokens in the log that follows. Without that log, it precedes the state by a transaction's lifetime.
+func (j *job) findCompleteBefore(ctx context.Context, view *archive.View, chainID string, fence kv.Version) (kv.Version, error) {
+	minResult := max(view.GetVersion(), lifetimeVersions) - lifetimeVersions
+	result := min(view.GetMaxVersion(), j.operation.StartVersion)
+	// Every write that read before result has committed by end, or never will.
+	end := min(result+lifetimeVersions, fence)
+	err := jobs.RunTransaction(ctx, j.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		setting, err := ReadSetting(ctx, transaction, j.operation.Source)
+		if setting != nil && setting.DeletedVersion != 0 {
+			end = min(end, setting.DeletedVersion+lifetimeVersions)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	chain := j.waitForLog(ctx, chainID, end)
+	if chain == nil {
+		return minResult, ctx.Err()
+	}
+	changes, err := view.OpenLaterChanges(ctx, min(end, chain.Version))
+	if err == nil {
+		err = changes.Scan(ctx, keys.TokenRange(), func(_, value []byte) error {
+			// A record below minResult is a replay's copy of an earlier one.
+			if origin := token.GuessOrigin(value); slices.Contains(origin.TableIDs, j.operation.Source.ID) && origin.ReadVersion >= minResult {
+				result = min(result, origin.ReadVersion)
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, archive.ErrDamaged) {
+		return minResult, nil
+	}
+	return result, err
+}
+
+// waitForLog returns the chain with chainID once its log has every commit up to version, or nil after maxLogWait.
+func (j *job) waitForLog(ctx context.Context, chainID string, version kv.Version) *archive.Chain {
+	ctx, cancel := context.WithTimeout(ctx, maxLogWait)
+	defer cancel()
+	for {
+		status, err := capture.GetStatus(ctx, j.config.Store)
+		if err != nil {
+			return nil
+		}
+		index := slices.IndexFunc(status.Chains, func(chain archive.Chain) bool { return chain.ID == chainID })
+		if index < 0 {
+			return nil
+		}
+		savedVersion, isFinal := status.GetSavedVersion(status.Chains[index])
+		if savedVersion >= version {
+			return &status.Chains[index]
+		}
+		if isFinal || !wait.Sleep(ctx, statusPollInterval) {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+// OperatorRestore restores one table from the cluster's backup location, whatever its
+// recovery setting was. The API nodes do the work.
+type OperatorRestore struct {
+	Store             kv.Store
+	Location, Scratch blob.Location
+	// The source is the table named SourceName at Time, which is 0 for the latest, unless BackupID is set.
+	SourceName string
+	Time       archive.Second
+	// BackupID is any on-demand backup in Location.
+	BackupID   string
+	TargetName string
+}
+
+// Start returns the new table, which is CREATING.
+func (r OperatorRestore) Start(ctx context.Context) (target *catalog.Table, err error) {
+	request := &schema.RestoreTarget{TargetTableName: &r.TargetName}
+	if _, err := request.GetTargetName(); err != nil {
+		return nil, err
+	}
+	status, err := capture.GetStatus(ctx, r.Store)
+	if err != nil {
+		return nil, err
+	}
+	if !status.IsCoordinated {
+		return nil, errors.New("no API node with --backup-url is running")
+	}
+	var source restoreSource
+	if r.BackupID == "" {
+		source, err = r.findTable(ctx, r.waitForWindows(ctx, status))
+	} else {
+		source, err = r.findBackup(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = kv.RunTransaction(ctx, r.Store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		target, err = createRestoreTarget(ctx, transaction, request, source)
+		return err
+	})
+	return target, err
+}
+
+func (r OperatorRestore) findBackup(ctx context.Context) (restoreSource, error) {
+	manifest, err := backup.ReadManifest(ctx, r.Location, r.BackupID)
+	if errors.Is(err, blob.ErrNotFound) {
+		return restoreSource{}, fmt.Errorf("%s has no on-demand backup with the id %q", r.Location, r.BackupID)
+	} else if err != nil {
+		return restoreSource{}, err
+	}
+	return getBackupSource(manifest.BuildOperation(r.BackupID)), nil
+}
+
+// waitForWindows lets the backup reach the writes that were acknowledged before status was read.
+func (r OperatorRestore) waitForWindows(ctx context.Context, status *capture.Status) []archive.Window {
+	windows := status.ListWindows()
+	NewController(Config{Store: r.Store}).waitBriefly(ctx, func(transaction *kv.Transaction) (bool, error) {
+		current, err := capture.ReadStatus(ctx, transaction)
+		if err != nil {
+			return false, err
+		}
+		windows = current.ListWindows()
+		return !current.IsRunning() || (len(windows) > 0 && windows[len(windows)-1].LatestTime > archive.GetSecond(status.GetLogTime())), nil
+	})
+	return windows
+}
+
+// findTable reads the table's descriptor from the backup.
+func (r OperatorRestore) findTable(ctx context.Context, windows []archive.Window) (source restoreSource, err error) {
+	for _, window := range slices.Backward(windows) {
+		second := cmp.Or(r.Time, window.LatestTime)
+		if source.point == nil && window.EarliestTime <= second && second <= window.LatestTime {
+			source.point, source.time = &archive.Point{Chain: window.Chain, Time: second}, second.Time()
+		}
+	}
+	if source.point == nil {
+		return source, fmt.Errorf("the time is not among the cluster's restorable times, %v", windows)
+	}
+	view, err := archive.OpenView(ctx, r.Location, *source.point)
+	if err != nil {
+		return source, err
+	}
+	view.Scratch = r.Scratch
+	key := keys.TableDescriptor(r.SourceName)
+	err = view.Scan(ctx, kv.Range{Begin: key, End: kv.KeyAfter(key)}, func(_, value []byte) (err error) {
+		source.table, err = catalog.DecodeValue[catalog.Table](value)
+		return err
+	})
+	if err == nil && (source.table == nil || source.table.IsCreating) {
+		err = fmt.Errorf("no table named %q was active at %v; choose a time at which it was", r.SourceName, source.point.Time)
+	}
+	return source, err
+}
+
+// WaitUntilActive returns when the restore into target has ended, with the cause of its failure.
+func (r OperatorRestore) WaitUntilActive(ctx context.Context, target *catalog.Table) error {
+	for wait.Sleep(ctx, 5*backupPollInterval) {
+		var table *catalog.Table
+		var failure string
+		err := kv.RunTransaction(ctx, r.Store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+			table, err = catalog.Read(ctx, transaction, target.Name)
+			if errors.Is(err, catalog.ErrTableNotFound) {
+				failure, err = backup.ReadRestoreFailure(ctx, transaction, target.Name)
+			}
+			return err
+		})
+		switch {
+		case errors.Is(err, kv.ErrUnavailable), errors.Is(err, kv.ErrOverloaded):
+		case err != nil:
+			return err
+		case table == nil || table.ID != target.ID:
+			return errors.New(cmp.Or(failure, "the table was deleted before the restore had finished"))
+		case !table.IsCreating:
+			return nil
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,55 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/token"
+)
+
+// refuseIfTableReplaced turns the replay of a success into a refusal if a table of the call
+// has been deleted, and its name now belongs to a table that may lack the write. The call is
+// never evaluated again, since its other tables may still have their part of the write.
+func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin token.Origin) error {
+	isSuccess := c.result.refusal == nil && len(c.result.failures) == 0
+	if !isSuccess || origin.TableIDs == nil || slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
+		return nil
+	}
+	// The cache hides a table that a restore is still filling.
+	transaction := kv.NewTransaction(a.writer.store, a.at)
+	isChecked := map[string]bool{}
+	for i := range c.request.Actions {
+		tableName := c.request.Actions[i].TableName
+		if isChecked[tableName] {
+			continue
+		}
+		isChecked[tableName] = true
+		table, err := catalog.Read(ctx, transaction, tableName)
+		switch {
+		case errors.Is(err, catalog.ErrTableNotFound):
+		case err != nil:
+			return err
+		case !table.HasWrite(origin.TableIDs, origin.ReadVersion):
+			c.result = writeResult{refusal: newTableReplacedError(table, origin.Time)}
+			return nil
+		}
+	}
+	return nil
+}
+
+func newTableReplacedError(table *catalog.Table, writeTime time.Time) *apierror.Error {
+	replacement := "created again"
+	if table.RestoredFrom != nil {
+		replacement = "restored to " + table.RestoredFrom.Time.UTC().Format(time.RFC3339)
+	}
+	return &apierror.Error{Code: apierror.CodeTableReplaced, Message: fmt.Sprintf(
+		"The write with this token was applied at %s, but table %s has since been deleted and %s, and may lack it. "+
+			"This attempt wrote nothing. Read the items, and send the write with a new token if it is missing",
+		writeTime.UTC().Format(time.RFC3339Nano), table.Name, replacement)}
+}

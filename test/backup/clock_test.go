@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (s *system) stepClockBack(step time.Duration) {
+	s.Machines[0].SetClockOffset(-step)
+	s.waitUntil("the store's clock has stepped back", func() bool { return time.Since(s.getStatus().Now) > step/2 })
+}
+
+// The undone payment's token has a time before the restored second.
+func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
+	for _, testCase := range []struct {
+		step, delay time.Duration
+		usesBackup  bool
+	}{
+		{30 * time.Second, 0, true},
+		{30 * time.Second, 90 * time.Second, false}, {30 * time.Second, 90 * time.Second, true},
+		{2 * time.Minute, 3 * time.Minute, true},
+	} {
+		t.Run(fmt.Sprint(testCase.step, testCase.delay, testCase.usesBackup), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startLedger(t)
+				arn := s.createBackup()
+				s.waitForBackup(arn)
+				second := sleepToNextSecond()
+				time.Sleep(500 * time.Millisecond)
+				s.stepClockBack(testCase.step)
+				s.putItems("entries", 1, "a") // The API node gets a later read version.
+				s.call("TransactWriteItems", ledgerPayment, "undone")
+				time.Sleep(testCase.delay)
+				s.call("DeleteTable", `{"TableName":"accounts"}`)
+				if testCase.usesBackup {
+					s.call("RestoreTableFromBackup", restoreBackup, arn, "accounts")
+				} else {
+					s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "accounts", second)
+				}
+				s.requireRefusal("TableReplacedException", "TransactWriteItems", ledgerPayment, "undone")
+				s.waitUntilActive("accounts")
+				s.requireBalance(100)
+				s.requireRefusal("TableReplacedException", "TransactWriteItems", ledgerPayment, "undone")
+			})
+		})
+	}
+}
+
+// The log saves these writes under a time that the store's clock has yet to reach again.
+func TestBackupsHaveTheWritesAfterTheClockSteppedBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLedger(t)
+		time.Sleep(40 * time.Second)
+		s.stepClockBack(20 * time.Second)
+		for _, name := range ledgerTables {
+			s.putItems(name, 3, "b")
+		}
+		accounts, entries := s.scanItems("accounts", ""), s.scanItems("entries", "")
+		s.call("DeleteTable", `{"TableName":"entries"}`)
+		arn := s.createBackup()
+		time.Sleep(time.Minute)
+		s.call("RestoreTableFromBackup", restoreBackup, arn, "copy")
+		s.call("RestoreTableToPointInTime", restoreToLatest, "entries", "entries")
+		s.requireItems("entries", entries)
+		s.requireItems("copy", accounts)
+	})
+}
+
+func TestRetryIsNoSuccessIfTheClockSteppedBackBetweenTwoRestores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLedger(t)
+		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "copy")
+		s.waitUntilActive("copy")
+		s.setRecovery("copy", true)
+		s.stepClockBack(30 * time.Second)
+		s.putItems("entries", 1, "a") // The API node gets a later read version.
+		s.call("TransactWriteItems", ledgerPayment, "undone")
+		time.Sleep(90 * time.Second)
+		s.call("DeleteTable", `{"TableName":"accounts"}`)
+		s.call("RestoreTableToPointInTime", restoreToLatest, "copy", "accounts")
+		s.waitUntilActive("accounts")
+		s.requireRefusal("TableReplacedException", "TransactWriteItems", ledgerPayment, "undone")
+	})
+}
+
+// CreateBackup starts leadTime before the second that it saves. Payments run across that second.
+func TestRetryOfAPaymentThatRacedCreateBackupSucceedsOnlyIfItWasKept(t *testing.T) {
+	type testCase struct{ leadTime, clockStep time.Duration }
+	testCases := []testCase{{20 * time.Millisecond, 90 * time.Millisecond}, {30 * time.Millisecond, 90 * time.Millisecond}}
+	for leadTime := time.Millisecond; leadTime <= 8*time.Millisecond; leadTime += time.Millisecond {
+		testCases = append(testCases, testCase{leadTime, 0})
+	}
+	for _, testCase := range testCases {
+		t.Run(fmt.Sprint(testCase.leadTime, testCase.clockStep), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, arns := startLedger(t), make(chan document, 1)
+				second := sleepToNextSecond() + 2
+				delay := time.Until(second.Time()) - testCase.leadTime
+				time.AfterFunc(delay, func() { arns <- s.createBackup() })
+				time.AfterFunc(delay+10*time.Millisecond, func() { s.Machines[0].SetClockOffset(-testCase.clockStep) })
+				time.Sleep(time.Until(second.Time()) - 100*time.Millisecond)
+				var tokens []string
+				for time.Since(second.Time()) < 100*time.Millisecond {
+					tokens = append(tokens, fmt.Sprint("payment-", len(tokens)))
+					s.call("TransactWriteItems", ledgerPayment, tokens[len(tokens)-1])
+				}
+				arn := <-arns
+				s.waitForBackup(arn)
+				s.call("DeleteTable", `{"TableName":"accounts"}`)
+				s.call("RestoreTableFromBackup", restoreBackup, arn, "accounts")
+				s.waitUntilActive("accounts")
+
+				keptCount := 100 - s.readBalance()
+				s.call("TransactWriteItems", ledgerPayment, tokens[0])
+				for _, token := range tokens[keptCount:] {
+					response, _ := s.send("TransactWriteItems", ledgerPayment, token)
+					if response.Status == http.StatusOK || !strings.Contains(string(response.Body), "TableReplacedException") {
+						t.Errorf("the retry of %s returned %s, but the restore has kept only %d payments", token, response.Body, keptCount)
+					}
+				}
+			})
+		})
+	}
+}
