@@ -43,8 +43,14 @@ func (h histogram) addHistogram(other histogram) {
 	}
 }
 
-// getRates returns the observations per second between earlier and h.
+// getRates returns the observations per second between earlier and h. If a count has
+// fallen, the series was removed and created again, and all of h is new.
 func (h histogram) getRates(earlier histogram, seconds float64) histogram {
+	for bucket, count := range earlier {
+		if h[bucket] < count {
+			return h.getRates(nil, seconds)
+		}
+	}
 	rates := histogram{}
 	for bucket, count := range h {
 		if increase := count - earlier[bucket]; increase > 0 {

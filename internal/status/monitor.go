@@ -181,8 +181,11 @@ func (m *Monitor) addSample(current sample) {
 	previous := m.window[len(m.window)-1]
 	m.window = append(m.window[max(0, len(m.window)+1-windowSampleCount):], current)
 	for tableName, lags := range current.lagsByTable {
-		if lags.getTotal() > previous.lagsByTable[tableName].getTotal() {
-			highestLag := lags.getRates(m.window[0].lagsByTable[tableName], 1).estimateQuantile(1)
+		recentLags := lags.getRates(previous.lagsByTable[tableName], 1)
+		if len(recentLags) > 0 {
+			recentLags.addHistogram(lags.getRates(m.window[0].lagsByTable[tableName], 1))
+		}
+		if highestLag := recentLags.estimateQuantile(1); highestLag != nil {
 			m.lastPages[tableName] = lastPage{current.time, *highestLag}
 		}
 	}
