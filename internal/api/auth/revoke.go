@@ -1,12 +1,15 @@
 package auth
 
 import (
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 )
 
 var (
 	keyHeaderLine      = regexp.MustCompile(`(?im)^[ \t]*\[+[ \t]*key[ \t]*\]+`)
+	anyHeaderLine      = regexp.MustCompile(`(?m)^[ \t]*\[`)
 	commentLine        = regexp.MustCompile(`(?m)^[ \t]*#.*$`)
 	accessKeyIDSetting = regexp.MustCompile(`(?i)access_key_id[\s="']+([A-Za-z0-9_.-]+)`)
 )
@@ -17,24 +20,57 @@ var (
 // invalid section keeps its previous key, provided that it still has that key's id
 // and secret. Every other key of c is revoked.
 func (c *Credentials) ApplyInvalidFile(content []byte) *Credentials {
-	result := &Credentials{keys: map[string]*AccessKey{}}
-	for _, section := range keyHeaderLine.Split(commentLine.ReplaceAllString(string(content), ""), -1) {
-		for id, key := range c.listSectionKeys(section) {
-			if result.keys[id] == nil {
-				result.keys[id] = key
-			}
+	keys, validKeys := map[string]*AccessKey{}, map[string]*AccessKey{}
+	// The order is reversed so that the first of two sections with one id applies.
+	for _, text := range slices.Backward(keyHeaderLine.Split(commentLine.ReplaceAllString(string(content), ""), -1)) {
+		// After its own section, text has those whose header is misspelled or missing.
+		maps.Copy(keys, c.listUnchangedKeys(text))
+		section := anyHeaderLine.Split(text, 2)[0]
+		if parsed := parseSection(section); parsed != nil {
+			maps.Copy(validKeys, parsed)
+		} else {
+			maps.Copy(keys, c.parseFirstMergedSection(section))
 		}
 	}
-	return result
+	maps.Copy(keys, validKeys)
+	return &Credentials{keys: keys}
 }
 
-func (c *Credentials) listSectionKeys(section string) map[string]*AccessKey {
-	if parsed, err := ParseCredentials([]byte("[[key]]" + section)); err == nil {
-		return parsed.keys
+// parseSection returns the one key of a section without its header, or nil if the section is invalid.
+func parseSection(section string) map[string]*AccessKey {
+	parsed, err := ParseCredentials([]byte("[[key]]" + section))
+	if err != nil {
+		return nil
 	}
+	return parsed.keys
+}
+
+// parseFirstMergedSection returns the first key of several sections with no header between them, or nil.
+// The last valid lines may belong to the second key, so the first can lose rights but gains none.
+func (c *Credentials) parseFirstMergedSection(text string) map[string]*AccessKey {
+	idOffsets := accessKeyIDSetting.FindAllStringIndex(text, 2)
+	if len(idOffsets) < 2 {
+		return nil
+	}
+	for end := idOffsets[1][0]; end > 0; end = strings.LastIndexAny(text[:end], "\r\n") {
+		for id, key := range parseSection(text[:end]) {
+			previous := c.keys[id]
+			if previous == nil || previous.secret != key.secret {
+				return nil
+			}
+			key.Caller = previous.Caller
+			key.Rights.restrictTo(&previous.Rights)
+			return map[string]*AccessKey{id: key}
+		}
+	}
+	return nil
+}
+
+// listUnchangedKeys returns the keys of c whose id and secret are in text.
+func (c *Credentials) listUnchangedKeys(text string) map[string]*AccessKey {
 	keys := map[string]*AccessKey{}
-	for _, match := range accessKeyIDSetting.FindAllStringSubmatch(section, -1) {
-		if previous := c.keys[match[1]]; previous != nil && strings.Contains(section, previous.secret) {
+	for _, match := range accessKeyIDSetting.FindAllStringSubmatch(text, -1) {
+		if previous := c.keys[match[1]]; previous != nil && strings.Contains(text, previous.secret) {
 			keys[match[1]] = previous
 		}
 	}

@@ -44,3 +44,38 @@ func TestInvalidFileStillRevokes(t *testing.T) {
 		}
 	}
 }
+
+func TestMistakeInAnotherSectionKeepsRightRemoved(t *testing.T) {
+	const (
+		identity = "[[key]]\naccess_key_id = 'contractor'\nsecret_access_key = '0123456789abcdef'\n"
+		reduced  = identity + "read = [\n  'payments',\n]\n\n"
+		nextID   = "access_key_id = 'next'\n"
+		secret   = "secret_access_key = 'fedcba9876543210'\n"
+		nextKey  = nextID + secret + "write = ['payments']\n"
+	)
+	previous, err := ParseCredentials([]byte(identity + "write = ['pay*']"))
+	checkError(t, err, "")
+	for name, content := range map[string]string{
+		"misspelled header":               reduced + "[[keys]]\n" + nextKey,
+		"misspelled header alone":         reduced + "[[keys]]\n",
+		"unclosed header":                 reduced + "[[key\n" + nextKey,
+		"unopened header":                 reduced + "key]]\n" + nextKey,
+		"byte order mark before header":   reduced + "\ufeff[[key]]\n" + nextKey,
+		"header commented out":            reduced + "# [[key]]\n" + nextKey,
+		"no header":                       reduced + nextKey,
+		"no header, CRLF":                 strings.ReplaceAll(reduced+nextKey, "\n", "\r\n"),
+		"no header, secret first":         reduced + secret + nextID,
+		"no header, rights first":         reduced + "write = ['*']\nadmin = ['payments']\n" + nextID + secret,
+		"invalid copy before the section": identity + "wirte = ['other']\n" + reduced,
+	} {
+		if _, err := ParseCredentials([]byte(content)); err == nil {
+			t.Fatalf("%s: the content is valid", name)
+		}
+		keys := previous.ApplyInvalidFile([]byte(content)).keys
+		if key := keys["contractor"]; len(keys) != 1 || key == nil {
+			t.Errorf("%s: the keys are %v, expected only contractor", name, keys)
+		} else if rights := key.Rights; !rights.Allows(Read, "payments") || rights.Allows(Write, "payments") || rights.Allows(Admin, "payments") {
+			t.Errorf("%s: the rights are %+v, expected only read", name, rights)
+		}
+	}
+}
