@@ -117,11 +117,12 @@ func (f *fixture) listShards() []streamtypes.Shard {
 	return output.StreamDescription.Shards
 }
 
-// runPayment pays the account "merchant" through url and requires expectedOutcome.
+// runPayment pays the account "merchant" through url and requires expectedOutcome. arguments override the other flags.
 func (f *fixture) runPayment(expectedOutcome, url, paymentID, payerID string, amount int, arguments ...string) {
 	f.t.Helper()
-	command := laminatest.NewCommand(f.t, laminatest.BuildProgram(f.t, "examples/payment"), append(arguments,
-		"-id", paymentID, "-payer", payerID, "-merchant", "merchant", "-amount", strconv.Itoa(amount), "-created-at", createdAt)...)
+	command := laminatest.NewCommand(f.t, laminatest.BuildProgram(f.t, "examples/payment"), append([]string{
+		"-id", paymentID, "-payer", payerID, "-merchant", "merchant", "-amount", strconv.Itoa(amount), "-created-at", createdAt,
+	}, arguments...)...)
 	command.Env, command.Stderr = laminatest.BuildClientEnvironment(url), f.t.Output()
 	output, _ := command.Output() // The exit code is checked below.
 	laminatest.RequireEqual(f.t, "outcome of "+paymentID, strings.TrimSpace(string(output)), expectedOutcome)

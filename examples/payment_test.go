@@ -147,3 +147,37 @@ func TestReadmePaymentIsConditionalOnTheOrder(t *testing.T) {
 		t.Errorf("README.md lacks %s", expected)
 	}
 }
+
+func TestOrderIsPaidByOnlyOnePayer(t *testing.T) {
+	f := newFixture(t)
+	f.setBalance("payer-2", 100)
+	f.setBalance("payer-3", 100)
+	f.runPayment("declined", f.url, "order", "payer-1", 10)
+	f.runPayment("paid", f.url, "order", "payer-2", 10)
+	f.runPayment("invalid", f.url, "order", "payer-3", 10)
+	f.runPayment("invalid", f.url, "order", "payer-1", 10, "-attempt", "2")
+	f.runPayment("paid", f.startTokenExpiringProxy(), "order", "payer-2", 10)
+	f.requireBalance("merchant", 10)
+}
+
+func TestZeroPaddedNumbersAreDecimal(t *testing.T) {
+	f := newFixture(t)
+	f.setBalance("payer", 3000)
+	f.runPayment("paid", f.url, "order", "payer", 0, "-amount", "000000002500")
+	f.requireBalance("merchant", 2500)
+	f.runPayment("paid", f.url, "order", "payer", 2500, "-attempt", "08")
+}
+
+func TestMalformedArgumentsAreInvalid(t *testing.T) {
+	f := newFixture(t)
+	f.setBalance("payer", 100)
+	for _, arguments := range [][]string{
+		{"-h"}, {"-amuont", "1"}, {"-amount", "10.50"}, {"-amount", "0x10"}, {"-amount", "1", "000"}, {"-timeout", "0s"},
+		{"-id", strings.Repeat("x", 1025)}, {"-payer", strings.Repeat("x", 2049)}, {"-merchant", strings.Repeat("x", 2049)},
+		{"-id", "caf\xe9"}, {"-merchant", "order#other"}, {"-created-at", "2027-01-08T12:00:00." + strings.Repeat("0", 1024) + "Z"},
+	} {
+		f.runPayment("invalid", f.url, "order", "payer", 10, arguments...)
+	}
+	f.requireBalance("payer", 100)
+	f.runPayment("paid", f.url, strings.Repeat("x", 1024), "payer", 10, "-merchant", strings.Repeat("x", 2048))
+}

@@ -93,7 +93,13 @@ func classifyFailure(payment Payment, err error) (Outcome, error) {
 	if item := reasons[orderIndex].Item; item != nil {
 		return classifyOrder(payment, item)
 	}
-	if len(reasons) > debitIndex && aws.ToString(reasons[debitIndex].Code) == "ConditionalCheckFailed" {
+	hasFailedCondition := func(index int) bool {
+		return index < len(reasons) && aws.ToString(reasons[index].Code) == "ConditionalCheckFailed"
+	}
+	switch {
+	case hasFailedCondition(guardIndex):
+		return Invalid, fmt.Errorf("id %q was paid by another payer", payment.ID)
+	case hasFailedCondition(debitIndex):
 		return Unknown, errInsufficientBalance
 	}
 	return Unknown, err
