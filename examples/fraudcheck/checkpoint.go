@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -27,19 +28,24 @@ func (c *consumer) buildCheckpointKey(shardID string) attributeMap {
 	return attributeMap{"stream_label": encodeString(c.streamLabel), "shard_id": encodeString(shardID)}
 }
 
-func (c *consumer) hasCheckpoints(ctx context.Context) (bool, error) {
-	output, err := c.tables.Query(ctx, &dynamodb.QueryInput{
-		TableName: aws.String(checkpointTable), Limit: aws.Int32(1),
-		KeyConditionExpression:    aws.String("stream_label = :label"),
-		ExpressionAttributeValues: attributeMap{":label": encodeString(c.streamLabel)},
-	})
-	return err == nil && output.Count > 0, err
+// findNewestCheckpointLabel returns "" if there is no checkpoint.
+func (c *consumer) findNewestCheckpointLabel(ctx context.Context) (label string, err error) {
+	for pages := dynamodb.NewScanPaginator(c.tables, &dynamodb.ScanInput{TableName: aws.String(checkpointTable)}); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return "", err
+		}
+		for _, item := range page.Items {
+			label = max(label, item["stream_label"].(*types.AttributeValueMemberS).Value)
+		}
+	}
+	return label, nil
 }
 
 func (c *consumer) loadCheckpoint(ctx context.Context, shardID string) (position string, err error) {
 	output, err := c.tables.GetItem(ctx, &dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: c.buildCheckpointKey(shardID)})
 	if err != nil || output.Item == nil {
-		return shardStart, err
+		return cmp.Or(c.startPositions[shardID], shardStart), err
 	}
 	err = attributevalue.Unmarshal(output.Item["shard_position"], &position)
 	return position, err

@@ -32,38 +32,37 @@ type consumer struct {
 	streamARN *string
 	// streamLabel identifies the stream in checkpoints. The ARN varies with the client's region.
 	streamLabel string
+	// startPositions is the stream's progress.StartPositions.
+	startPositions map[string]string
 }
 
-// consumeStream runs one goroutine for each shard, until ctx ends or records are
-// lost. A child waits for its parent, which keeps each payer's records in order.
+// consumeStream runs one goroutine for each shard, until the stream or ctx ends or records
+// are lost. A child waits for its parent, which keeps each payer's records in order.
 func (c *consumer) consumeStream(ctx context.Context) error {
-	hasCheckpoints, err := c.hasCheckpoints(ctx)
-	if err != nil {
-		return err
-	}
 	workers, ctx := errgroup.WithContext(ctx)
 	finished := map[string]chan struct{}{} // by shard id; closed at the shard's end
-	startNewShards := func() error {
-		shards, err := c.listShards(ctx)
+	var isDisabled bool
+	startNewShards := func() (err error) {
+		var shards []types.Shard
+		shards, isDisabled, err = c.listShards(ctx)
 		for _, shard := range shards { // Parents are listed before their children.
 			if finished[*shard.ShardId] != nil {
 				continue
 			}
 			parentFinished, shardFinished := finished[aws.ToString(shard.ParentShardId)], make(chan struct{})
 			if shard.ParentShardId != nil && parentFinished == nil {
-				if err := c.skipTrimmedShard(ctx, *shard.ParentShardId, !hasCheckpoints); err != nil {
+				if err := c.skipTrimmedShard(ctx, *shard.ParentShardId); err != nil {
 					return err
 				}
 			}
 			finished[*shard.ShardId] = shardFinished
-			start := getShardStart(shard, !hasCheckpoints && parentFinished == nil)
-			workers.Go(func() error { return c.runShardWorker(ctx, start, parentFinished, shardFinished) })
+			workers.Go(func() error { return c.runShardWorker(ctx, shard, parentFinished, shardFinished) })
 		}
 		return err
 	}
 	workers.Go(func() error {
 		for ; ctx.Err() == nil; sleepFor(ctx, discoveryInterval) {
-			if err := retryOperation(ctx, startNewShards); err != nil {
+			if err := retryOperation(ctx, startNewShards); err != nil || isDisabled {
 				return err
 			}
 		}
@@ -72,48 +71,49 @@ func (c *consumer) consumeStream(ctx context.Context) error {
 	return workers.Wait()
 }
 
-func (c *consumer) listShards(ctx context.Context) (shards []types.Shard, err error) {
+// listShards also reports whether the stream is disabled, in which case the list is final.
+func (c *consumer) listShards(ctx context.Context) (shards []types.Shard, isDisabled bool, err error) {
 	input := &dynamodbstreams.DescribeStreamInput{StreamArn: c.streamARN}
 	for {
 		output, err := c.streams.DescribeStream(ctx, input)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		shards = append(shards, output.StreamDescription.Shards...)
-		input.ExclusiveStartShardId = output.StreamDescription.LastEvaluatedShardId
+		stream := output.StreamDescription
+		if stream.StreamViewType != types.StreamViewTypeNewAndOldImages {
+			return nil, false, fmt.Errorf("stream %s has %s: %w", *stream.StreamLabel, stream.StreamViewType, errNoSuitableStream)
+		}
+		shards = append(shards, stream.Shards...)
+		input.ExclusiveStartShardId = stream.LastEvaluatedShardId
 		if input.ExclusiveStartShardId == nil {
-			return shards, nil
+			return shards, stream.StreamStatus == types.StreamStatusDisabled, nil
 		}
 	}
 }
 
 // skipTrimmedShard accepts a shard that is no longer listed only if it was read to
 // its end, or is older than the consumer.
-func (c *consumer) skipTrimmedShard(ctx context.Context, shardID string, isFirstRun bool) error {
+func (c *consumer) skipTrimmedShard(ctx context.Context, shardID string) error {
 	position, err := c.loadCheckpoint(ctx, shardID)
-	switch {
-	case err != nil || position == shardEnd:
+	if err != nil || position == shardEnd {
 		return err
-	case isFirstRun:
-		return c.advanceCheckpoint(ctx, shardID, position, shardEnd)
 	}
 	return fmt.Errorf("shard %s: %w", shardID, errRecordsTrimmed)
 }
 
-// getShardStart returns where a shard with no checkpoint is opened. TRIM_HORIZON skips
-// trimmed records silently, so it suits only a shard that is older than the consumer.
-// An explicit sequence number fails instead.
-func getShardStart(shard types.Shard, isOlderThanConsumer bool) dynamodbstreams.GetShardIteratorInput {
-	if isOlderThanConsumer {
-		return dynamodbstreams.GetShardIteratorInput{ShardId: shard.ShardId, ShardIteratorType: types.ShardIteratorTypeTrimHorizon}
+// openShard returns an iterator over the records after position. It never uses TRIM_HORIZON,
+// which skips trimmed records silently. An explicit sequence number fails instead.
+func (c *consumer) openShard(ctx context.Context, shard types.Shard, position string) (*dynamodbstreams.GetShardIteratorOutput, error) {
+	iteratorType := types.ShardIteratorTypeAfterSequenceNumber
+	if position == shardStart {
+		iteratorType, position = types.ShardIteratorTypeAtSequenceNumber, *shard.SequenceNumberRange.StartingSequenceNumber
 	}
-	return dynamodbstreams.GetShardIteratorInput{
-		ShardId: shard.ShardId, ShardIteratorType: types.ShardIteratorTypeAtSequenceNumber,
-		SequenceNumber: shard.SequenceNumberRange.StartingSequenceNumber,
-	}
+	return c.streams.GetShardIterator(ctx, &dynamodbstreams.GetShardIteratorInput{
+		StreamArn: c.streamARN, ShardId: shard.ShardId, ShardIteratorType: iteratorType, SequenceNumber: &position,
+	})
 }
 
-func (c *consumer) runShardWorker(ctx context.Context, start dynamodbstreams.GetShardIteratorInput, parentFinished <-chan struct{}, shardFinished chan<- struct{}) error {
+func (c *consumer) runShardWorker(ctx context.Context, shard types.Shard, parentFinished <-chan struct{}, shardFinished chan<- struct{}) error {
 	if parentFinished != nil {
 		select {
 		case <-parentFinished:
@@ -121,7 +121,7 @@ func (c *consumer) runShardWorker(ctx context.Context, start dynamodbstreams.Get
 			return ctx.Err()
 		}
 	}
-	err := retryOperation(ctx, func() error { return c.consumeShard(ctx, start) })
+	err := retryOperation(ctx, func() error { return c.consumeShard(ctx, shard) })
 	if err == nil {
 		close(shardFinished)
 	}
@@ -130,17 +130,13 @@ func (c *consumer) runShardWorker(ctx context.Context, start dynamodbstreams.Get
 
 // consumeShard reads from the stored checkpoint to the end of the shard. Calling it
 // again recovers from an expired iterator, and from a write with an unknown outcome.
-func (c *consumer) consumeShard(ctx context.Context, input dynamodbstreams.GetShardIteratorInput) error {
-	shardID := *input.ShardId
+func (c *consumer) consumeShard(ctx context.Context, shard types.Shard) error {
+	shardID := *shard.ShardId
 	position, err := c.loadCheckpoint(ctx, shardID)
 	if err != nil || position == shardEnd {
 		return err
 	}
-	input.StreamArn = c.streamARN
-	if position != shardStart {
-		input.ShardIteratorType, input.SequenceNumber = types.ShardIteratorTypeAfterSequenceNumber, aws.String(position)
-	}
-	start, err := c.streams.GetShardIterator(ctx, &input)
+	start, err := c.openShard(ctx, shard, position)
 	if err != nil {
 		return err
 	}
@@ -172,7 +168,7 @@ func (c *consumer) consumeShard(ctx context.Context, input dynamodbstreams.GetSh
 func retryOperation(ctx context.Context, operation func() error) error {
 	for {
 		err := operation()
-		if _, isTrimmed := errors.AsType[*types.TrimmedDataAccessException](err); isTrimmed {
+		if isTrimmed(err) {
 			return errors.Join(err, errRecordsTrimmed)
 		}
 		if err == nil || ctx.Err() != nil || !isRecoverable(err) {
@@ -181,6 +177,11 @@ func retryOperation(ctx context.Context, operation func() error) error {
 		slog.Warn("retrying", "error", err)
 		sleepFor(ctx, pollInterval)
 	}
+}
+
+func isTrimmed(err error) bool {
+	_, matches := errors.AsType[*types.TrimmedDataAccessException](err)
+	return matches
 }
 
 // isRecoverable reports whether reading again from the stored checkpoint can succeed.
