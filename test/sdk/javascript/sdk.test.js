@@ -62,13 +62,14 @@ test("writes apply once and errors are typed", async () => {
   });
 });
 
-function withIdempotencyKey(command, key) {
+function sendWithIdempotencyKey(client, command, key) {
   const setHeader = (next) => (args) => {
     args.request.headers["idempotency-key"] = key;
     return next(args);
   };
   command.middlewareStack.add(setHeader, { step: "build" });
-  return command;
+  // Without the second argument, a client with cacheMiddleware would reuse its first command's key.
+  return client.send(command, {});
 }
 
 test("Idempotency-Key protects a repeated call", async () => {
@@ -76,10 +77,23 @@ test("Idempotency-Key protects a repeated call", async () => {
   const Key = { id: { S: "payer" } };
   const credit = { TableName, Key, UpdateExpression: "ADD balance :amount", ExpressionAttributeValues: { ":amount": { N: "25" } } };
   for (let attempt = 0; attempt < 2; attempt++) {
-    await tables.send(withIdempotencyKey(new UpdateItemCommand(credit), "refund-17"));
+    await sendWithIdempotencyKey(tables, new UpdateItemCommand(credit), "refund-17");
   }
   assert.deepEqual((await tables.getItem({ TableName, Key })).Item.balance, { N: "25" });
 });
+
+for (const cacheMiddleware of [false, true]) {
+  test(`Idempotency-Key protects a repeated call, with cacheMiddleware ${cacheMiddleware}`, async () => {
+    const tables = new DynamoDB({ ...config, cacheMiddleware });
+    const { TableName } = await createTable(`refunds-${cacheMiddleware}`);
+    const Key = { id: { S: "payer" } };
+    const credit = { TableName, Key, UpdateExpression: "ADD balance :amount", ExpressionAttributeValues: { ":amount": { N: "25" } } };
+    for (const refund of [1, 1, 2]) {
+      await sendWithIdempotencyKey(tables, new UpdateItemCommand(credit), `${TableName}-${refund}`);
+    }
+    assert.deepEqual((await tables.getItem({ TableName, Key })).Item.balance, { N: "50" });
+  });
+}
 
 test("the paginator reads an index", async () => {
   const { TableName } = await createTable("pages");
