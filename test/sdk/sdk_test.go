@@ -38,6 +38,9 @@ func runWithLostReplies(t *testing.T, directory, executable string, arguments ..
 	writeOperations := []string{"CreateTable", "DeleteTable", "PutItem", "UpdateItem", "BatchWriteItem", "TransactWriteItems", "ExecuteTransaction"}
 	var invocationIDs sync.Map
 	proxy := laminatest.StartLossyProxy(t, laminatest.StartDev(t), func(operation string, header http.Header) bool {
+		if header.Get("Idempotency-Key") != "" && !strings.Contains(header.Get("Authorization"), ";idempotency-key;") {
+			t.Errorf("%s has an unsigned Idempotency-Key, which a node with credentials refuses", operation)
+		}
 		_, isRetry := invocationIDs.LoadOrStore(header.Get("Amz-Sdk-Invocation-Id"), true)
 		return !isRetry && slices.Contains(writeOperations, operation)
 	})

@@ -84,6 +84,8 @@ func TestVerify(t *testing.T) {
 		"scope of another day":   {replaceInHeader("Authorization", "20270108", "20270107"), "Date in Credential scope"},
 		"another service":        {replaceInHeader("Authorization", "dynamodb", "s3"), "should be scoped"},
 		"unsigned target":        {replaceInHeader("Authorization", ";x-amz-target", ""), "must include"},
+		"added Idempotency-Key":  {func(r *signedRequest) { r.headers.Set("Idempotency-Key", "copy") }, "must include 'idempotency-key'"},
+		"tab signed as a space":  {func(r *signedRequest) { r.headers.Del("X-Repeated"); r.headers.Set("X-Repeated", "a\t b,c") }, ""},
 		"repeated signed header": {replaceInHeader("Authorization", "host;", "host;host;"), "duplicates"},
 		"another algorithm":      {replaceInHeader("Authorization", "SHA256", "SHA1"), "requires the algorithm"},
 		"no date":                {func(r *signedRequest) { r.headers.Del("X-Amz-Date") }, "X-Amz-Date"},
