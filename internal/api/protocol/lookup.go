@@ -60,10 +60,10 @@ func (c *call) lookupToken(ctx context.Context, dst []byte) ([]byte, error) {
 	}
 	tableNames := result.TableNames
 	if tableNames == nil {
-		// The tables are unknown, and only a pattern that matches every name matches this one.
+		// The tables are unknown, so the caller needs the right on all.
 		tableNames = []string{"*"}
 	}
-	isHidden := slices.ContainsFunc(tableNames, func(name string) bool { return !c.request.Rights.Allows(auth.Read, name) })
+	isHidden := slices.ContainsFunc(tableNames, func(name string) bool { return !c.request.Rights.AllowsPattern(auth.Read, name) })
 	if result.Status != table.TokenNotFound && isHidden {
 		return nil, table.Errorf(codeAccessDenied, "Access key %s is not authorized to look up this token: it lacks the read right on a table of the write", c.request.AccessKeyID)
 	}

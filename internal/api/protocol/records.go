@@ -30,15 +30,17 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// An iterator grants nothing: each page needs the right on its table. The service refuses an invalid iterator.
+	if tableName, isValid := stream.GetIteratorTableName(request.ShardIterator); isValid {
+		if err := c.checkRight(auth.Read, tableName); err != nil {
+			return nil, err
+		}
+	}
 	page, err := c.service.GetRecords(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
 	defer page.Release()
-	// An iterator grants nothing: each page needs the right on the table that it came from.
-	if err := c.checkRight(auth.Read, page.TableName); err != nil {
-		return nil, err
-	}
 	dst = append(dst, `{"Records":[`...)
 	encoder := newRecordEncoder(page, c.request.Region)
 	for index := range page.Records {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
+	"unicode/utf8"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -75,10 +76,16 @@ func parseIterator(iterator string) (parsed cursor, tableName string, err error)
 		return parsed, "", ErrInvalidIterator
 	}
 	size, err := binary.Decode(encoded, binary.BigEndian, &parsed)
-	if err != nil || parsed.FormatVersion != iteratorFormatVersion || size == len(encoded) {
+	if err != nil || parsed.FormatVersion != iteratorFormatVersion || size == len(encoded) || !utf8.Valid(encoded[size:]) {
 		return parsed, "", ErrInvalidIterator
 	}
 	return parsed, string(encoded[size:]), nil
+}
+
+// GetIteratorTableName returns the only table whose records GetRecords can return for iterator.
+func GetIteratorTableName(iterator string) (tableName string, isValid bool) {
+	_, tableName, err := parseIterator(iterator)
+	return tableName, err == nil
 }
 
 // CreateIterator returns an iterator over shard that begins at start.
