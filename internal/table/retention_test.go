@@ -32,3 +32,23 @@ func TestLongestRecentStreamRetentionApplies(t *testing.T) {
 		requireEqual(t, "record count once only the short retention is recent", countRecordsAfter(3*time.Minute), 0)
 	})
 }
+
+func TestLongestRetentionLastsTenMinutesAfterItsNodeStops(t *testing.T) {
+	// The short node's announcements have jitter, so one run would often miss an early end.
+	for range 10 {
+		synctest.Test(t, func(t *testing.T) {
+			model := teststore.NewModel(t)
+			short := newOrdersNode(t, Config{Store: model, StreamRetention: 10 * time.Second})
+			short.start()
+			time.Sleep(time.Second)
+			stopLong := newOrdersNode(t, Config{Store: model, StreamRetention: 48 * time.Hour}).start()
+			arn := short.createTable(bothImagesMember).LatestStreamArn
+			short.putOrders(1)
+			time.Sleep(58 * time.Second) // The next announcement is nearly due.
+			stopLong()
+			time.Sleep(10*time.Minute - time.Second)
+			records, _ := short.drainShard(short.openFirstShard(arn, "TRIM_HORIZON"))
+			requireEqual(t, "record count", len(records), 1)
+		})
+	}
+}

@@ -13,6 +13,8 @@ import (
 
 const (
 	announcementInterval = time.Minute
+	// maxAnnouncementAge is how long a node may have run after the last announcement of its retention.
+	maxAnnouncementAge = 2 * announcementInterval
 	// maxAnnouncementGap is the silence that interrupts an announcement.
 	maxAnnouncementGap = 3 * announcementInterval
 	// supersessionDelay is how long a retention must be unannounced, while another
@@ -78,7 +80,7 @@ func (r *Runner) refreshAnnouncement(ctx context.Context) (applied time.Duration
 			}
 		}
 		for _, stored := range announcements {
-			if now-max(stored.LastTime, own.FirstTime) >= supersessionDelay {
+			if now-max(stored.LastTime+maxAnnouncementAge, own.FirstTime) >= supersessionDelay {
 				transaction.Write(kv.Clear(keys.StreamRetention(stored.StreamRetention)))
 			}
 		}
