@@ -51,6 +51,9 @@ type demand struct {
 	Attempts, Units float64
 }
 
+// maxLimitDebt bounds what a burst of concurrent costly calls takes from later ones, as a duration of the limit.
+const maxLimitDebt = time.Minute
+
 // limiter is this node's token bucket for one subject. A call's units are known only after it
 // has run, so it is admitted while balance is not negative, and may leave a debt.
 type limiter struct {
@@ -87,6 +90,7 @@ func (s *limitSet) tryAdmit(subject limitSubject, limit int64) bool {
 	}
 	found.counted.Attempts++
 	now, rate := time.Now(), found.getRate(float64(limit))
+	found.balance = max(found.balance, -float64(limit)*maxLimitDebt.Seconds())
 	found.balance = min(found.balance+rate*now.Sub(found.refillTime).Seconds(), rate) // One second of burst.
 	found.refillTime = now
 	return found.balance > 0
@@ -132,21 +136,14 @@ func (s *limitSet) setPeerDemands(demands []demand) {
 	}
 }
 
-func (t *Ticket) checkLimit(subject limitSubject, limit int64) error {
-	if t.gate.limits.tryAdmit(subject, limit) {
-		return nil
-	}
-	return &LimitError{subject, limit}
-}
-
 // CheckCallRate counts an authenticated call against the limit of its access key, and returns a *LimitError above it.
 func (t *Ticket) CheckCallRate() error {
 	if t.caller.MaxCallsPerSecond == 0 {
 		return nil
 	}
 	subject := limitSubject{Kind: limitKeyCalls, Name: t.caller.AccessKeyID}
-	if err := t.checkLimit(subject, int64(t.caller.MaxCallsPerSecond)); err != nil {
-		return err
+	if limit := int64(t.caller.MaxCallsPerSecond); !t.gate.limits.tryAdmit(subject, limit) {
+		return &LimitError{subject, limit}
 	}
 	t.gate.limits.charge(subject, 1)
 	return nil
@@ -171,7 +168,7 @@ func (u *TableUse) getSubject() limitSubject {
 }
 
 // UseTable attributes the call of ctx to a table, and returns a *LimitError if that is above
-// its limit. Repeating a use, as a later attempt of the call does, has no effect.
+// its limit. Repeating a use, as a later attempt of the call does, repeats the result.
 func UseTable(ctx context.Context, use TableUse) error {
 	ticket := findTicket(ctx)
 	if ticket == nil {
@@ -179,14 +176,16 @@ func UseTable(ctx context.Context, use TableUse) error {
 	}
 	ticket.mutex.Lock()
 	defer ticket.mutex.Unlock()
-	if slices.Contains(ticket.tables, use) {
-		return nil
+	if !slices.Contains(ticket.tables, use) {
+		ticket.tables = append(ticket.tables, use)
+		if use.MaxUnitsPerSecond != 0 && !ticket.gate.limits.tryAdmit(use.getSubject(), use.MaxUnitsPerSecond) {
+			ticket.refusedTables = append(ticket.refusedTables, use)
+		}
 	}
-	ticket.tables = append(ticket.tables, use)
-	if use.MaxUnitsPerSecond == 0 {
-		return nil
+	if slices.Contains(ticket.refusedTables, use) {
+		return &LimitError{use.getSubject(), use.MaxUnitsPerSecond}
 	}
-	return ticket.checkLimit(use.getSubject(), use.MaxUnitsPerSecond)
+	return nil
 }
 
 // ChargeUnits counts the request units of a use against its limit.

@@ -102,3 +102,23 @@ func TestUsageSeriesAreBoundedAndEndWithTheirTable(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedUseStaysRefusedAndDebtIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, use := NewGate(Config{}), TableUse{Table: "orders", MaxUnitsPerSecond: 10}
+		useTwice := func(ctx context.Context) error {
+			_ = UseTable(ctx, use) // A read repeats its first attempt after any error.
+			err := UseTable(ctx, use)
+			if err == nil {
+				ChargeUnits(ctx, use, 1e6)
+			}
+			return err
+		}
+		laminatest.RequireNoError(t, runCall(gate, Caller{}, useTwice))
+		if err := runCall(gate, Caller{}, useTwice); !errors.Is(err, kv.ErrOverloaded) {
+			t.Errorf("the error above the limit is %v, expected a LimitError", err)
+		}
+		time.Sleep(61 * time.Second)
+		laminatest.RequireNoError(t, runCall(gate, Caller{}, useTwice))
+	})
+}

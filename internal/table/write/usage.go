@@ -7,6 +7,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/consumed"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
 )
 
@@ -16,7 +17,7 @@ import (
 func (c *call) declareUsage(ctx context.Context) error {
 	for i := range c.targets {
 		table := c.targets[i].Table
-		isWrite := c.request.Actions[i].Kind != ActionConditionCheck
+		isWrite := c.writesTable(table)
 		if err := admission.UseTable(ctx, bind.DescribeUse(table, nil, isWrite)); err != nil {
 			return err
 		}
@@ -30,6 +31,17 @@ func (c *call) declareUsage(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// writesTable chooses the limit by which the call is both admitted and charged. A table
+// with only ConditionChecks is read, so a key that cannot write it cannot throttle its writers.
+func (c *call) writesTable(table *catalog.Table) bool {
+	for i := range c.targets {
+		if c.targets[i].Table.ID == table.ID && c.request.Actions[i].Kind != ActionConditionCheck {
+			return true
+		}
+	}
+	return false
 }
 
 func hasWriteLimit(descriptor *catalog.Index) bool { return descriptor.Capacity.OnDemand.Write > 0 }
@@ -47,13 +59,19 @@ func (c *call) chargeUsage(ctx context.Context) {
 	}
 	usage := c.usage
 	for i := range c.targets {
-		if table := c.targets[i].Table; c.usage == nil && hasAnyWriteLimit(table) {
+		table := c.targets[i].Table
+		if !c.writesTable(table) {
+			admission.ChargeUnits(ctx, bind.DescribeUse(table, nil, false), consumed.TransactionFactor)
+		} else if c.usage == nil && hasAnyWriteLimit(table) {
 			addWriteCapacity(&usage, table, nil, c.request.Actions[i].Item, c.request.Operation == TransactWriteItems)
 		}
 	}
 	for _, capacity := range usage {
 		i := slices.IndexFunc(c.targets, func(target bind.Target) bool { return target.Table.Name == capacity.TableName })
 		table, tableUnits := c.targets[i].Table, capacity.TableUnits
+		if !c.writesTable(table) {
+			continue
+		}
 		for _, part := range capacity.Indexes {
 			if part.IsLocal {
 				tableUnits += part.Units
