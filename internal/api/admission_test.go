@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"context"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -127,4 +128,18 @@ func TestOnDemandMaximumsThrottleOnlyTheirKindOfCall(t *testing.T) {
 	if count := server.sumMetric("lamina_api_table_calls_total", "accounts", "throttled"); count != 2 {
 		t.Errorf("the table has %v throttled calls, expected 2", count)
 	}
+}
+
+func TestUploadsOfUnauthenticatedConnectionsShareAQuarterOfTheMemory(t *testing.T) {
+	server := startServer(t, Config{Handler: echoHandler})
+	holder := new(admission.Ticket)
+	holder.Open(server.gate, admission.Caller{}, nil)
+	holder.SetUntrustedUpload(true)
+	requireSuccess(t, admission.Reserve(holder, admission.DefaultMaxBulkBytes/4))
+	defer holder.Release()
+	server.httpClient.Transport.(*http.Transport).MaxConnsPerHost = 1
+	body := strings.Repeat(" ", 200_000)
+	server.sendCall(body).requireContent(t, 400, "ThrottlingException")
+	server.sendCall("{}").requireContent(t, 200, "{}")
+	server.sendCall(body).requireContent(t, 200, body)
 }

@@ -194,6 +194,8 @@ func (r libraryRequest) receiveBody(c *connection) ([]byte, error) {
 	if length > protocol.MaxRequestBytes {
 		return nil, protocol.ErrRequestTooLarge
 	}
+	c.ticket.SetUntrustedUpload(c.lastCallTime.Load() == 0)
+	defer c.ticket.SetUntrustedUpload(false)
 	if err := admission.Reserve(c.ticket, admission.RequestByteCost*length); err != nil || source == nil {
 		return nil, err
 	}

@@ -1,0 +1,13 @@
+# Unsigned uploads throttled other bulk calls
+
+Found by a model testing the store.
+
+**Symptom.** Fourteen slow uploads of 16 MiB, with a known key id and a wrong signature, made a node refuse over half of the valid bulk writes.
+
+**Cause.** A signature covers the body, so the body's memory was reserved before the sender was known. Two uploads filled the half that new calls may use.
+
+**Fix.** Uploads on a connection that has never authenticated also count against budgets of their own, three eighths of `--max-in-flight-bytes` in all. Beside the same uploads, all 238 valid calls succeeded.
+
+**Test.** `TestUntrustedUploadsLeaveMemoryForOtherCalls` in `internal/admission`, and `TestUploadsOfUnauthenticatedConnectionsShareAQuarterOfTheMemory` in `internal/api`.
+
+**Cost.** A large request that is its connection's first call shares those budgets, so such uploads can still throttle it. A load balancer that reuses connections can put an unsigned upload on an authenticated one.
