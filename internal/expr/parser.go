@@ -12,12 +12,14 @@ import (
 const (
 	maxOperators  = 300
 	maxInOperands = 100
+	// MaxNestingDepth bounds a parser's stack. It allows parentheses around each of maxOperators.
+	MaxNestingDepth = maxOperators + 20
 	// maxNameBytes bounds an expression's attribute names, counted at each use.
 	// Sorting, hashing and comparing them takes time linear in that sum.
 	maxNameBytes = 1 << 20
 )
 
-// parser is a recursive-descent parser; maxExpressionBytes bounds its depth. This
+// parser is a recursive-descent parser; MaxNestingDepth bounds its depth. This
 // file has the grammar that all expressions share:
 //
 //	operand = path | :value | function "(" operand {"," operand} ")" | "(" inner ")"
@@ -31,11 +33,12 @@ type parser struct {
 	names     map[string]string
 	result    *template
 
-	previous, current token
-	operatorCount     int
-	nameBytes         int
-	syntaxError       error
-	semanticError     error
+	previous, current    token
+	depth, negationDepth int
+	operatorCount        int
+	nameBytes            int
+	syntaxError          error
+	semanticError        error
 }
 
 func parseTemplate(parameter kind, text string, names map[string]string) (*template, error) {
@@ -133,6 +136,9 @@ func (p *parser) parseProjection() {
 // parsePrimary returns an operand or a condition: after an opening parenthesis
 // or a function name, either may follow.
 func (p *parser) parsePrimary() *node {
+	p.depth++
+	defer func() { p.depth-- }()
+	p.checkDepth()
 	switch {
 	case p.acceptToken("("):
 		return p.parseParenthesized()
@@ -142,6 +148,17 @@ func (p *parser) parsePrimary() *node {
 		return p.parseFunction()
 	}
 	return &node{operator: opPath, path: p.parsePath()}
+}
+
+func (p *parser) checkDepth() {
+	maxDepth := MaxNestingDepth
+	if p.parameter == kindUpdate {
+		maxDepth *= 2 // Its functions nest too, and each may be in parentheses.
+	}
+	if max(p.depth, p.negationDepth) > maxDepth && p.syntaxError == nil {
+		p.reportSyntaxError()
+		p.syntaxError = item.ValidationErrorf("The expression is nested more than %d levels deep", maxDepth)
+	}
 }
 
 func (p *parser) parseParenthesized() *node {

@@ -25,6 +25,9 @@ func (p *parser) parseChain(operator Operator, parseTerm func() *node) *node {
 
 func (p *parser) parseNegation() *node {
 	if p.acceptToken("NOT") {
+		p.negationDepth++
+		defer func() { p.negationDepth-- }()
+		p.checkDepth()
 		return p.addOperator(opNot, p.requireCondition(p.parseNegation()))
 	}
 	return p.parseComparison()

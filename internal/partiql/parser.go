@@ -54,6 +54,7 @@ var returnValuesByClause = map[string]table.ReturnValues{
 type parser struct {
 	tokens         []token // Those not consumed yet; never empty.
 	parameterCount int
+	depth          int
 	err            error
 }
 

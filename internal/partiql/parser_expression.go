@@ -108,7 +108,13 @@ func (p *parser) parseRightSide(left *syntax, parseOperand func() *syntax) *synt
 	return newOperator(operator, left, parseOperand())
 }
 
+// parseNegation is part of every recursion in the grammar, so it limits the depth.
 func (p *parser) parseNegation() *syntax {
+	p.depth++
+	defer func() { p.depth-- }()
+	if p.depth > expr.MaxNestingDepth {
+		p.reportError(item.ValidationErrorf("The statement is nested more than %d levels deep", expr.MaxNestingDepth))
+	}
 	if p.peekToken().is("NOT") {
 		operator := p.consumeToken()
 		return newOperator(operator, p.parseNegation())

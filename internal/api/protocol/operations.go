@@ -11,6 +11,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
 
@@ -174,7 +175,7 @@ func (r *Request) isWrite() bool {
 	if !r.getOperation().hasStatements {
 		return r.MayWrite()
 	}
-	return checkOnlySelects(jx.DecodeBytes(r.Body), true) != nil
+	return item.CheckJSON(r.Body) != nil || checkOnlySelects(jx.DecodeBytes(r.Body), true) != nil
 }
 
 var errNotSelect = errors.New("a statement does not start with SELECT")

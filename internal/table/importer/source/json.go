@@ -62,6 +62,9 @@ func (f *jsonFormat) readLine() (line []byte, err error) {
 }
 
 func (*jsonFormat) decodeRecord(state *decoders, next record) (decoded item.Item, err error) {
+	if err := item.CheckJSON(next.text); err != nil {
+		return nil, err
+	}
 	state.input.ResetBytes(next.text)
 	err = state.input.ObjBytes(func(input *jx.Decoder, name []byte) (err error) {
 		if string(name) != "Item" || decoded != nil {

@@ -174,6 +174,7 @@ func TestBadRecordsAreLocated(t *testing.T) {
 		{`{"Item":{"id":"a"}}`, jsonOptions, "line 1: expected exactly one"},
 		{strings.Repeat(" ", maxRecordBytes+bufferBytes), jsonOptions, "line 1: the record has more than"},
 		{compressGzip(cleanJSON), jsonOptions, "compressed with GZIP, but InputCompressionType is NONE"},
+		{`{"Item":{"id":{"S":"\ud83d"}}}`, jsonOptions, "line 1: A string is not valid Unicode"},
 		{cleanJSON, gzipOptions, "InputCompressionType is wrong"},
 		{cleanCSV + "\nc,\"1,234.5\",,\n", csvOptions, `line 5: column "amount": The parameter cannot be converted to a numeric value: 1,234.5`},
 		{cleanCSV + "c,1,a,,c\n", csvOptions, "line 4: field 5 has no column name"},
