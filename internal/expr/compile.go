@@ -134,11 +134,11 @@ func (e *Expressions) setExpression(parameter kind, parsed *template, values []i
 		e.Update = &Update{parsed, values}
 		err = e.Update.checkStatementSize()
 	case kindCondition:
-		e.Condition = &Condition{parsed, values}
+		e.Condition, err = newCondition(parsed, values)
 	case kindKeyCondition:
 		e.KeyCondition, err = appendKeyTerms(make([]KeyTerm, 0, len(parsed.attributeNames)), parsed.condition, values)
 	case kindFilter:
-		e.Filter = &Condition{parsed, values}
+		e.Filter, err = newCondition(parsed, values)
 	case kindProjection:
 		e.Projection = &Projection{parsed}
 	}

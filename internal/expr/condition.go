@@ -8,8 +8,9 @@ import (
 
 // Condition is a compiled condition or filter.
 type Condition struct {
-	template *template
-	values   []item.Value
+	template  *template
+	values    []item.Value
+	stepCount int
 }
 
 // Matches evaluates the condition. Pass nil for an item that does not exist. A
@@ -29,16 +30,6 @@ func (c *Condition) AttributeNames() []string {
 		return nil
 	}
 	return c.template.attributeNames
-}
-
-// CountSteps returns the number of operators, operands and path steps that one
-// evaluation can visit. Its time is linear in that plus the item's size, except
-// that each contains() on a string or binary may scan all of it.
-func (c *Condition) CountSteps() int {
-	if c == nil {
-		return 0
-	}
-	return c.template.stepCount
 }
 
 // evaluation is the state of evaluating one expression on one item.

@@ -113,7 +113,10 @@ func (c *Cache) CompileCondition(terms ...*Term) (*Condition, error) {
 		return nil, nil
 	}
 	compiled, values, err := c.compileTerms(And, terms)
-	return &Condition{compiled, values}, err
+	if err != nil {
+		return nil, err
+	}
+	return newCondition(compiled, values)
 }
 
 // CompileUpdate returns the update that consists of actions.

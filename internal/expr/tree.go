@@ -116,6 +116,8 @@ type template struct {
 	digest          [sha256.Size]byte // Identifies the tree without its values.
 	canonicalSlots  []int             // All slots, in the order that digest has them.
 	storedSlots     []int             // The slots in SET and ADD actions.
+	scannedSlots    []int             // The slots that an evaluation may read whole, once for each use.
+	searchedPaths   []path            // The first operands of contains().
 	stepCount       int               // The sum of countSteps over the trees.
 	storedNameSize  int               // The bytes of the names in SET and ADD targets.
 }
@@ -134,6 +136,7 @@ func (t *template) analyzeTree() {
 			}
 		}
 		root.visitNodes(func(n *node) {
+			t.addScannedOperands(n)
 			if n.path != nil && (t.condition != nil || n == root) {
 				t.attributeNames = append(t.attributeNames, n.path[0].name)
 			}

@@ -136,17 +136,23 @@ func (s *selection) getItems(ctx context.Context, ranges []keyRange) (result Res
 	if err != nil {
 		return result, next, err
 	}
+	stepCount := 0
 	for i, found := range response.Items {
+		if stepCount >= expr.MaxPageFilterSteps {
+			break
+		}
 		filter, err := s.compileFilter(ctx, ranges[i].filter)
 		if err != nil {
 			return result, next, err
 		}
+		stepCount += filter.CountSteps() + filter.CountSearchSteps(found)
+		next.rangeIndex++
 		if found != nil && filter.Matches(found) {
 			result.Items = append(result.Items, s.statement.selectColumns(found))
 		}
 	}
 	result.Capacity, result.JSONSize = response.Capacity, response.JSONSize
-	return result, cursor{rangeIndex: len(response.Items)}, nil
+	return result, next, nil
 }
 
 // compileFilter returns the filter of one range, and charges for one evaluation of it.

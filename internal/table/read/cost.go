@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
@@ -48,7 +49,7 @@ func (p *pageReader) spendOnRows(ctx context.Context, rows []kv.Row) error {
 	}
 	p.rowCount += len(rows)
 	p.rowBytes += byteCount
-	stepCount := min(len(rows)*p.request.Filter.CountSteps(), maxPageFilterSteps)
+	stepCount := min(len(rows)*p.request.Filter.CountSteps(), expr.MaxPageFilterSteps)
 	return admission.Spend(ctx, admission.StoredByteCost*byteCount+admission.RowReadCost*len(rows)+filterStepCost*stepCount)
 }
 

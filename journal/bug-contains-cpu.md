@@ -1,0 +1,13 @@
+# contains took seconds of CPU in one call
+
+Found by a model testing the store.
+
+**Symptom.** A Scan or SELECT with hundreds of `contains` terms ran until its 5 s deadline. ConditionChecks with a 2 MB constant took a hot item from about 470 writes a second to 10.
+
+**Cause.** A term counted as three steps, whatever it searched, and a SELECT of whole keys had no limit on steps.
+
+**Fix.** Searched bytes count as steps, in that SELECT too, so the page ends early. The constants that one condition scans, also through `size` or a comparison of two constants, are limited to 2 MiB. The Scan now took 0.11 s of CPU and the SELECT 0.31 s, and the hot item kept its rate. A write's condition can still search a large attribute of its item once for each term.
+
+**Test.** `internal/api/protocol/filter_cost_test.go`.
+
+**Cost.** A condition above the new limit gets `ValidationException`.
