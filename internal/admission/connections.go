@@ -44,6 +44,8 @@ type connectionBudget struct {
 	saturatedIntervalCount int
 	// handshakeCost is a moving average over full and resumed handshakes.
 	handshakeCost time.Duration
+	// costCorrection is the measured minus the estimated CPU time of the handshakes since the last accept.
+	costCorrection time.Duration
 	// nextAcceptTime is when the earlier connections have been paid for.
 	nextAcceptTime time.Time
 }
@@ -70,12 +72,27 @@ func (g *Gate) GetAcceptInterval() time.Duration {
 	if budget.share < sheddingConnectionShare {
 		cost = max(cost, minSheddingCost)
 	}
-	return time.Duration(float64(cost) / budget.share / float64(g.threadCount))
+	return g.convertToIntervalLocked(cost)
+}
+
+// convertToIntervalLocked returns the time in which the budget grows by cpuTime.
+func (g *Gate) convertToIntervalLocked(cpuTime time.Duration) time.Duration {
+	return time.Duration(float64(cpuTime) / g.connections.share / float64(g.threadCount))
+}
+
+// applyCostCorrection charges the error of handshakeCost, which lags behind a change of the real cost.
+func (g *Gate) applyCostCorrection() {
+	budget := &g.connections
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	budget.nextAcceptTime = budget.nextAcceptTime.Add(g.convertToIntervalLocked(budget.costCorrection))
+	budget.costCorrection = 0
 }
 
 // WaitToAccept returns true when the node may take one more connection, or false if ctx ends
 // first. Only one goroutine may call it.
 func (g *Gate) WaitToAccept(ctx context.Context) bool {
+	g.applyCostCorrection()
 	now := time.Now()
 	delay := max(g.connections.nextAcceptTime.Sub(now), -acceptBurst)
 	g.connections.nextAcceptTime = now.Add(delay + g.GetAcceptInterval())
@@ -87,5 +104,6 @@ func (g *Gate) RecordHandshake(cpuTime time.Duration) {
 	budget := &g.connections
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
+	budget.costCorrection += cpuTime - budget.handshakeCost
 	budget.handshakeCost += (cpuTime - budget.handshakeCost) / 8
 }

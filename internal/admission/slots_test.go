@@ -72,6 +72,20 @@ func TestHandshakesStayWithinTheirShareOfTheCPU(t *testing.T) {
 	})
 }
 
+func TestHandshakesThatCostMoreThanTheEstimateStayWithinTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeCost, handshakeCount = 4 * initialHandshakeCost, 20
+		gate := NewGate(Config{UsesTLS: true})
+		gate.threadCount, gate.connections.share = 1, minConnectionShare
+		start := time.Now()
+		for count := 0; gate.WaitToAccept(t.Context()) && count < handshakeCount; count++ {
+			gate.RecordHandshake(handshakeCost)
+		}
+		budget := time.Duration(minConnectionShare * float64(time.Since(start)+acceptBurst))
+		laminatest.RequireEqual(t, "budget", budget.Round(time.Microsecond), handshakeCount*(acceptCost+handshakeCost))
+	})
+}
+
 func TestShortQueuesLowerTheHandshakeBudgetOnlyWithoutSpareCPU(t *testing.T) {
 	const threadCount = 4
 	for usedThreadCount, expected := range map[float64]float64{2: maxConnectionShare, threadCount: minConnectionShare} {
