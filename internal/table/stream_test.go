@@ -380,14 +380,8 @@ func TestBacklogIsReadAheadForAConsumerThatStaysOnOneNode(t *testing.T) {
 	}
 }
 
-func TestOnlyAHotShardExtendsThePagesOfCallsWithNoLimit(t *testing.T) {
-	for _, test := range []struct {
-		limit    *int64
-		expected string
-	}{
-		{nil, "[1000 6000 1500]"},
-		{new(int64(1000)), "[1000 1000 1000 1000 1000 1000 1000 1000 500]"},
-	} {
+func TestPagesOfAHotShardKeepDynamoDBsBounds(t *testing.T) {
+	for _, limit := range []*int64{nil, new(int64(1000))} {
 		synctest.Test(t, func(t *testing.T) {
 			node := newOrdersNode(t, Config{Store: teststore.NewModel(t)})
 			iterator := node.openFirstShard(node.createTable(bothImagesMember).LatestStreamArn, "TRIM_HORIZON")
@@ -401,7 +395,7 @@ func TestOnlyAHotShardExtendsThePagesOfCallsWithNoLimit(t *testing.T) {
 			time.Sleep(time.Second)
 			var pageSizes []int
 			for recordCount := 0; recordCount < 8500 && len(pageSizes) < 10; {
-				page := must(node.GetRecords(t.Context(), &schema.GetRecordsRequest{ShardIterator: iterator, Limit: test.limit}))
+				page := must(node.GetRecords(t.Context(), &schema.GetRecordsRequest{ShardIterator: iterator, Limit: limit}))
 				for _, record := range page.Records {
 					revision, _ := record.NewImage.Get("revision")
 					requireEqual(t, "revision", revision, toValue(recordCount/100))
@@ -409,7 +403,7 @@ func TestOnlyAHotShardExtendsThePagesOfCallsWithNoLimit(t *testing.T) {
 				}
 				pageSizes, iterator = append(pageSizes, len(page.Records)), page.NextShardIterator
 			}
-			requireEqual(t, "page sizes", fmt.Sprint(pageSizes), test.expected)
+			requireEqual(t, "page sizes", fmt.Sprint(pageSizes), "[1000 1000 1000 1000 1000 1000 1000 1000 500]")
 		})
 	}
 }

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"context"
-	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -49,9 +48,6 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 			break
 		}
 		dst = encoder.appendRecord(appendSeparator(dst), &page.Records[index])
-		if index == stream.MaxPageRecords/2 { // A pooled buffer is too small for an extended page.
-			dst = slices.Grow(dst, min(len(dst)/index*len(page.Records), maxRecordsJSONSize))
-		}
 	}
 	dst = append(dst, ']')
 	if page.NextShardIterator != "" {

@@ -43,13 +43,10 @@ func (r *DescribeStreamRequest) Validate() (limit int, err error) {
 	return limit, c.getError()
 }
 
-// Validate returns the page size, or stream.NoLimit.
+// Validate returns the page size.
 func (r *GetRecordsRequest) Validate() (limit int, err error) {
 	var c constraints
 	c.checkText("shardIterator", r.ShardIterator, 1, maxIteratorLength)
-	if r.Limit == nil {
-		return stream.NoLimit, c.getError()
-	}
 	limit = c.checkLimit(r.Limit, stream.MaxPageRecords)
 	return limit, c.getError()
 }

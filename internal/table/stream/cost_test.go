@@ -38,9 +38,9 @@ func TestCongestedNodeRefusesNoConsumerThatHasFallenBehind(t *testing.T) {
 
 func TestPageIsExtendedOnlyAfterAQuicklyWrittenOne(t *testing.T) {
 	for backlog, expected := range map[uint8]bool{
-		0: false, encodeBacklog(0): true, encodeBacklog(maxExtendedPageSpan - 1): true, encodeBacklog(maxExtendedPageSpan): false,
+		0: false, encodeBacklog(0): true, encodeBacklog(minPacedPageSpan - 1): true, encodeBacklog(minPacedPageSpan): false,
 	} {
-		if actual := (&cursor{Backlog: backlog}).hasBacklogWithin(maxExtendedPageSpan); actual != expected {
+		if actual := (&cursor{Backlog: backlog}).hasBacklogWithin(minPacedPageSpan); actual != expected {
 			t.Errorf("hasBacklogWithin is %t for Backlog %d, expected %t", actual, backlog, expected)
 		}
 	}

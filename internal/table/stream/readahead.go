@@ -16,7 +16,7 @@ import (
 
 const (
 	readAheadWorkerCount = 8
-	// maxReadAheadCount bounds the memory, at about twice getReadByteLimit each.
+	// maxReadAheadCount bounds the memory, at about twice maxPageBytes each.
 	maxReadAheadCount = 32
 	// One read covers up to pagesPerRead pages, so it may take longer than a call.
 	pagesPerRead = 4
@@ -80,7 +80,7 @@ func (b *rowBuffer) needsRead(limit int) bool {
 	for _, row := range b.rows {
 		byteCount += len(row.Value)
 	}
-	return b.pending == nil && len(b.rows) < pagesPerRead*limit && byteCount < getReadByteLimit(limit)
+	return b.pending == nil && len(b.rows) < pagesPerRead*limit && byteCount < maxPageBytes
 }
 
 type readAhead struct {
