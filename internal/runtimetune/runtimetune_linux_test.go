@@ -5,6 +5,7 @@
 package runtimetune
 
 import (
+	"errors"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -15,12 +16,19 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// statusAfterApply is the state of the process before any test has allocated from the tuned heap.
+var statusAfterApply procfs.ProcStatus
+
 // applyOnce tunes the test process, whose heap then ends in used, free memory.
 var applyOnce = sync.OnceValue(func() error {
 	runtime.GC()
 	runtime.KeepAlive(make([]byte, 16<<20))
 	runtime.GC()
-	return Apply(true)
+	process, err := procfs.Self()
+	if err = errors.Join(err, Apply(true)); err == nil {
+		statusAfterApply, err = process.NewStatus()
+	}
+	return err
 })
 
 func requireNoError(t *testing.T, err error) {
@@ -34,12 +42,8 @@ func TestBallastIsNotResident(t *testing.T) {
 	requireNoError(t, applyOnce())
 	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(goal)
-	process, err := procfs.Self()
-	requireNoError(t, err)
-	status, err := process.NewStatus()
-	requireNoError(t, err)
-	if goal[0].Value.Uint64() < 2*ballastBytes || status.VmRSS > ballastBytes/2 {
-		t.Errorf("heap goal %d and %d bytes resident, expected twice and under half of %d", goal[0].Value.Uint64(), status.VmRSS, ballastBytes)
+	if goal[0].Value.Uint64() < 2*ballastBytes || statusAfterApply.VmRSS > ballastBytes/2 {
+		t.Errorf("heap goal %d and %d bytes resident, expected twice and under half of %d", goal[0].Value.Uint64(), statusAfterApply.VmRSS, ballastBytes)
 	}
 }
 
