@@ -57,7 +57,7 @@ func (f *csvFormat) readHeader() error {
 		return err
 	}
 	f.header = trimBlankFields(header.fields)
-	f.columns, err = f.buildColumns(header.fields)
+	f.columns, err = f.buildColumns(f.header)
 	if err != nil {
 		return newRecordError(f.fileName, header.line, err)
 	}

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func TestCSVValuesAreKept(t *testing.T) {
@@ -97,5 +99,28 @@ func TestBlankLinesStopWithTheContext(t *testing.T) {
 	defer reader.Close()
 	if _, err := reader.ReadBatch(); !errors.Is(err, context.Canceled) {
 		t.Errorf("ReadBatch returned %v, expected context.Canceled", err)
+	}
+}
+
+func TestHeaderDoesNotMultiplyTheMemoryOfABatch(t *testing.T) {
+	for name, header := range map[string]string{"blank columns": "id,note" + strings.Repeat(",", 200), "long name": "id," + strings.Repeat("n", 1000)} {
+		location := newLocation(t, map[string]string{"file": header + strings.Repeat("\na,b", 5000)})
+		listing, err := ListFiles(t.Context(), location, "")
+		laminatest.RequireNoError(t, err)
+		reader, err := Open(t.Context(), location, listing.Files[0], Options{Format: FormatCSV, Compression: CompressionNone}, ledger)
+		laminatest.RequireNoError(t, err)
+		defer reader.Close()
+		batch, err := reader.ReadBatch()
+		laminatest.RequireNoError(t, err)
+		items, err := batch.DecodeItems()
+		laminatest.RequireNoError(t, err)
+		sizeBytes := 0
+		for _, decoded := range items {
+			sizeBytes += decoded.Size()
+			laminatest.RequireEqual(t, name+": capacity of an item", cap(decoded), 2)
+		}
+		if sizeBytes > 2*batchBytes {
+			t.Errorf("%s: a batch has %d bytes of items, expected at most %d", name, sizeBytes, 2*batchBytes)
+		}
 	}
 }

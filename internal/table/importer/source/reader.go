@@ -35,6 +35,8 @@ type record struct {
 	text   []byte
 	fields []string
 	size   int
+	// attributeCount and nameBytes describe the attribute names that a CSV row takes from the header.
+	attributeCount, nameBytes int
 }
 
 // recordFormat splits text into records, and decodes them.
@@ -193,13 +195,14 @@ func (r *Reader) SkipRecords(count int64) {
 // ReadBatch returns the next records, which it does not decode, or io.EOF.
 func (r *Reader) ReadBatch() (*Batch, error) {
 	batch := &Batch{reader: r}
-	for batch.SizeBytes < batchBytes {
+	for itemBytes := 0; itemBytes < batchBytes; {
 		next, ok := r.readRecord()
 		if !ok {
 			break
 		}
 		batch.records = append(batch.records, next)
 		batch.SizeBytes += int64(next.size)
+		itemBytes += next.size + next.nameBytes
 	}
 	if batch.records == nil {
 		return nil, r.err
