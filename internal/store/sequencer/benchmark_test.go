@@ -49,6 +49,9 @@ func startLoopbackGroup(b *testing.B, voterCount int) (leader *Sequencer) {
 		}
 		b.Cleanup(func() { config.Server.Close(); node.Close() })
 		leader, request.Voters = node, append(request.Voters, config.Self)
+		member := config.Self
+		member.ID, member.Roles = wire.NodeID(i+1), []wire.Role{wire.RoleLog}
+		request.Genesis = append(request.Genesis, wire.Change{PutNode: &member})
 	}
 	if err := leader.Bootstrap(b.Context(), request); err != nil {
 		b.Fatal(err)

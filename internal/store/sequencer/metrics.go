@@ -11,6 +11,7 @@ var verdictLabels = [...]string{conflict.Committed: "committed", conflict.Confli
 
 type metrics struct {
 	transactions                        [len(verdictLabels)]prometheus.Counter
+	unsafeHolders                       prometheus.Counter
 	elections, diskErrors               prometheus.Counter
 	term, activeVoters, retainedRecords prometheus.Gauge
 	syncSeconds, commitSeconds          prometheus.Histogram
@@ -33,5 +34,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	for verdict, label := range verdictLabels {
 		m.transactions[verdict] = transactions.WithLabelValues(label)
 	}
+	m.unsafeHolders = transactions.WithLabelValues("unsafe_holders")
 	return m
 }

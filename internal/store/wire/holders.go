@@ -14,6 +14,18 @@ func (t *Topology) IsSafePlacement(holders []*Node, copyCount int) bool {
 		!slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.AcceptsBatches() && node.Zone != zone })
 }
 
+// AcceptsHolders reports whether a batch that is durable on ids may commit. A draining
+// node does not count, because its removal waits only for the batches from before its drain.
+func (t *Topology) AcceptsHolders(ids []NodeID) bool {
+	holders := make([]*Node, 0, 4)
+	for _, id := range ids {
+		if node := t.FindNode(id); node != nil && node.AcceptsBatches() {
+			holders = append(holders, node)
+		}
+	}
+	return len(holders) > 0 && t.IsSafePlacement(holders, t.GetMinBatchCopies())
+}
+
 // DurableNotice tells the leader that a holder has synced the batch with ID.
 type DurableNotice struct {
 	ID BatchID
