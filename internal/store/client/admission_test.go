@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -10,7 +11,7 @@ import (
 func TestCallersShedSmallCommitsUpToTheirLimit(t *testing.T) {
 	for _, admission := range []wire.Admission{{ShedPercent: 25}, {ShedPercent: 75}} {
 		var c Client
-		c.versions.observeState(wire.LeaderState{Admission: admission})
+		c.versions.observeState(wire.LeaderState{Admission: admission}, time.Now())
 		share, shedPercent := c.GetAdmittedShare(), getShedPercent(admission, &kv.CommitRequest{}, 1, 0)
 		if share != float64(100-admission.ShedPercent)/100 || shedPercent != 0 {
 			t.Errorf("%+v: the admitted share is %v, and the client sheds %d%%", admission, share, shedPercent)

@@ -33,6 +33,15 @@ type clockRound struct {
 	samplesByName map[string]clockSample
 }
 
+// addSample records a clock that showed wallTime at some instant since the round's start.
+// Of the times that it can show now, it takes the one nearest to expected, so a
+// probe that is delayed in either direction does not look like a wrong clock.
+func (r *clockRound) addSample(name string, wallTime time.Time, expected clockSample) {
+	now := time.Now()
+	delay := expected.wallTime.Add(now.Sub(expected.sampleTime)).Sub(wallTime)
+	r.samplesByName[name] = clockSample{wallTime.Add(min(max(delay, 0), now.Sub(r.startTime))), now}
+}
+
 // getMedian takes, of two middle clocks, the one nearer to reference.
 func (r *clockRound) getMedian(reference time.Time) clockSample {
 	samples := slices.SortedFunc(maps.Values(r.samplesByName), func(a, b clockSample) int { return a.getTime().Compare(b.getTime()) })
