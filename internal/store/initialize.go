@@ -108,11 +108,11 @@ func (n *Node) hasFiles(role wire.Role) bool {
 }
 
 func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, error) {
-	return wire.NodeDescription{
-		Node:          n.config.Self,
-		IsInitialized: n.isInitialized(),
-		Sequencers:    slices.Concat(n.sequencer.GetMemberAddresses(), n.locator.GetVoters()),
-	}, nil
+	sequencers := slices.Concat(n.sequencer.GetMemberAddresses(), n.locator.GetVoters())
+	if address := n.sequencer.GetContactAddress(); len(sequencers) == 0 && address != "" {
+		sequencers = []string{address}
+	}
+	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers}, nil
 }
 
 func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (struct{}, error) {

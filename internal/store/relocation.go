@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -26,8 +27,9 @@ import (
 // A copied directory has the original's cluster id, and its sequencer state has
 // the original's addresses. A node would connect to them and pass them on to its
 // clients. A copy differs from the original only in where it runs, so a node whose
-// address or seeds have changed serves nothing until a seed that has not moved
-// knows the cluster. In a copy there is no such seed. Relocate gives a copy its own
+// address has changed, or whose seeds are neither earlier seeds nor members, serves
+// nothing until a seed that has not moved knows the cluster.
+// In a copy there is no such seed. Relocate gives a copy its own
 // cluster id, after which TLS refuses every connection to the original.
 
 const (
@@ -104,14 +106,18 @@ func checkMove(config *Config, previous addressRecord) error {
 	if previous.Address == "" {
 		previous = addressRecord{Address: addresses[config.Self.Name], Seeds: config.Seeds}
 	}
+	memberAddresses := slices.Sorted(maps.Values(addresses))
 	delete(addresses, config.Self.Name)
-	keepsASeed := slices.ContainsFunc(config.Seeds, func(seed string) bool { return slices.Contains(previous.Seeds, seed) })
-	if len(addresses) == 0 || (previous.Address == config.Self.Address && keepsASeed) || waitForKnownCluster(config) {
+	hasKnownSeed := slices.ContainsFunc(config.Seeds, func(seed string) bool {
+		return slices.Contains(previous.Seeds, seed) || slices.Contains(memberAddresses, seed)
+	})
+	if len(addresses) == 0 || (previous.Address == config.Self.Address && hasKnownSeed) || waitForKnownCluster(config) {
 		return nil
 	}
 	return fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is a running member of its cluster. "+
-		"If only this node has moved, name such a member in --join. To run a copy of a cluster, or to move all its nodes, see `lamina relocate --help`",
-		config.Directory, previous.Address, previous.Seeds, config.Seeds)
+		"If only this node has moved, name such a member in --join. If it is no copy and has not moved, add one of %v to --join. "+
+		"To run a copy of a cluster, or to move all its nodes, see `lamina relocate --help`",
+		config.Directory, previous.Address, previous.Seeds, config.Seeds, memberAddresses)
 }
 
 // waitForKnownCluster reports whether one of the seeds names sequencers within confirmationTimeout.
