@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -46,7 +47,7 @@ func startDrain(ctx context.Context, connection *store.Connection, name string, 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := locator.CallLeader(ctx, connection.Locator, wire.Drain, name)
-	if err != nil && rpc.GetStatus(err) != rpc.StatusRefused {
+	if _, isAnswer := errors.AsType[rpc.RemoteError](err); err != nil && !isAnswer {
 		return describeUnavailability(err)
 	}
 	return err

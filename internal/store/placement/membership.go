@@ -53,7 +53,16 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 	node.ID, node.IsDown, node.IsDraining, node.GrownEpoch = c.Topology.LastNodeID+1, false, false, 0
 	node.RegisteredEpoch = c.Topology.Epoch + 1
 	if known := c.Topology.FindNodeByName(node.Name); known != nil {
-		c.findNode(known.ID).hasCaughtUp = false
+		state := c.findNode(known.ID)
+		state.hasCaughtUp = false
+		for _, role := range known.Roles {
+			if !node.HasRole(role) && c.needsRole(state, role) {
+				if c.isLeaderNew() {
+					return 0, nil, fmt.Errorf("the new leader does not know yet whether node %q can drop the %s role", node.Name, role)
+				}
+				node.Roles = append(slices.Clip(node.Roles), role)
+			}
+		}
 		// Even an unchanged node is put again: its log may be empty, and that makes storage flush.
 		if known.HasRole(wire.RoleLog) {
 			node.BatchLossVersion = c.getBatchLossVersion(known, node.DirectoryID)
@@ -85,10 +94,17 @@ func (c *cluster) planDrain(name string) ([]wire.Change, error) {
 	if len(remaining) < c.TargetVoterCount {
 		return nil, rpc.Refusef("draining %q would leave %d store nodes for %d voters; add a node first", name, len(remaining), c.TargetVoterCount)
 	}
+	state := c.findNode(known.ID)
 	for _, role := range []wire.Role{wire.RoleLog, wire.RoleStorage} {
-		count := countMatches(remaining, func(node *nodeState) bool { return node.HasRole(role) })
+		count := c.countOthersWithRole(state, role)
 		if known.HasRole(role) && count < c.Topology.ReplicationFactor {
 			return nil, rpc.Refusef("draining %q would leave %d %s nodes for %d copies; add a node first", name, count, role, c.Topology.ReplicationFactor)
+		}
+	}
+	if known.HasRole(wire.RoleLog) && (!known.IsDown || c.isLive(state)) && !state.isLogFailing() {
+		// The error is no refusal: the caller retries, since a node may be about to report.
+		if err := c.checkWritesWithout(state); err != nil {
+			return nil, fmt.Errorf("the drain has not started: %w", err)
 		}
 	}
 	node := *known
