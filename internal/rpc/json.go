@@ -5,11 +5,16 @@ import (
 	"encoding/json"
 )
 
+// Caller makes calls as Client.Call does.
+type Caller interface {
+	Call(ctx context.Context, address string, method Method, request []byte) ([]byte, error)
+}
+
 // JSONMethod is a typed method with JSON payloads, for calls off the request path.
 type JSONMethod[Request, Response any] Method
 
 // Call invokes m at address.
-func (m JSONMethod[Request, Response]) Call(ctx context.Context, client *Client, address string, request Request) (Response, error) {
+func (m JSONMethod[Request, Response]) Call(ctx context.Context, client Caller, address string, request Request) (Response, error) {
 	var response Response
 	payload, err := json.Marshal(request)
 	if err != nil {

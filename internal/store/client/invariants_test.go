@@ -177,6 +177,7 @@ func TestTimeoutBeforeSubmitWithdrawsOnlyThatTransaction(t *testing.T) {
 func TestTimeoutAfterSubmitIsAnUnknownOutcome(t *testing.T) {
 	runFixture(t, storetest.Options{NodeCount: 6}, func(t *testing.T, f *fixture) {
 		f.Network.Block(f.leader.Name, clientHost)
+		time.AfterFunc(500*time.Millisecond, func() { f.Network.SetIsolated(clientHost, true) }) // before a follower relays the verdict
 		err := f.commitKey("key", f.getVersion(), time.Second)
 		if hasKey := f.hasKey("key"); !hasKey || !errors.Is(err, kv.ErrUnknownOutcome) {
 			t.Errorf("error %v, key exists: %t; expected a commit with an unknown outcome", err, hasKey)

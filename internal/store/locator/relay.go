@@ -1,0 +1,83 @@
+package locator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// This file reaches the leader through a follower while the direct link is cut.
+
+// relayDelay exceeds the time in which the followers give up a leader that has failed.
+const relayDelay = 600 * time.Millisecond
+
+// leaderRoute is what the probes have shown about the link to the current leader.
+type leaderRoute struct {
+	// probeTime is that of the first probe since the leader last answered one, or zero.
+	probeTime time.Time
+	// relay is a follower of the leader, or "" while calls go directly.
+	relay string
+}
+
+// ServeRelay forwards the calls of other processes to the leader, through client. This
+// process then uses no relay itself: a store node that cannot reach the leader must count as down.
+func (l *Locator) ServeRelay(server *rpc.Server, client *rpc.Client) {
+	l.mu.Lock()
+	l.servesRelay = true
+	l.mu.Unlock()
+	server.Handle(wire.MethodRelay, func(payload []byte, reply rpc.Reply) {
+		request, err := wire.DecodeRelayRequest(payload)
+		if err == nil && request.Leader != l.GetLeader() {
+			err = fmt.Errorf("the relay does not know %s as the leader", request.Leader)
+		}
+		if err != nil {
+			reply.Fail(err)
+			return
+		}
+		client.Start(request.Leader, request.Method, request.Payload, func(response []byte, err error) {
+			if err != nil {
+				reply.Fail(err)
+			} else {
+				reply.Send(response)
+			}
+		})
+	})
+}
+
+// updateRoute records that voter has answered a probe, and named leader.
+func (l *Locator) updateRoute(voter, leader string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case voter == l.leader:
+		l.route = leaderRoute{}
+	case leader == l.leader && !l.servesRelay && !l.route.probeTime.IsZero() && time.Since(l.route.probeTime) >= relayDelay:
+		l.route.relay = voter
+	}
+}
+
+func (l *Locator) getRelay() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.route.relay
+}
+
+// RouteCall returns the address, method and payload with which a call reaches leader.
+func (l *Locator) RouteCall(leader string, method rpc.Method, payload []byte) (string, rpc.Method, []byte) {
+	relay := l.getRelay()
+	if relay == "" {
+		return leader, method, payload
+	}
+	l.ProbeLeader() // detects the return of the direct link, and replaces a relay that has failed
+	request := wire.RelayRequest{Leader: leader, Method: method, Payload: payload}
+	return relay, wire.MethodRelay, request.Encode()
+}
+
+// Call implements rpc.Caller for calls to leader.
+func (l *Locator) Call(ctx context.Context, leader string, method rpc.Method, payload []byte) ([]byte, error) {
+	address, method, payload := l.RouteCall(leader, method, payload)
+	return l.client.Call(ctx, address, method, payload)
+}
