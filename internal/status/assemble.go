@@ -35,7 +35,7 @@ const (
 const (
 	actionStartStore = "Start the store nodes that do not answer, on their existing directories; that loses nothing. " +
 		"If their disks are gone, follow the runbook in docs/operate/operations.md."
-	actionNoLeader  = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`."
+	actionNoLeader  = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`. If this one has held data, check instead that its volumes are mounted."
 	actionReachable = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
 	actionReadFails = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
 	actionUpgrade   = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."

@@ -28,6 +28,8 @@ type Identity struct {
 	Name          string `json:"name"`
 	// DirectoryID is random, and tells apart the directories that one name has used. It is 0 before format version 3.
 	DirectoryID uint64 `json:"directory_id,omitempty"`
+	// GroupID is that of the sequencer group which the node has joined. It is 0 until it joins under format version 3.
+	GroupID uint64 `json:"group_id,omitempty"`
 }
 
 // generateID returns a random id that is not 0 and is exact as a JSON number.

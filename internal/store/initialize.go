@@ -98,7 +98,8 @@ func chooseAcrossZones(candidates []wire.Node, count int) []wire.Node {
 }
 
 func (n *Node) isInitialized() bool {
-	return n.sequencer.HasState() || n.locator.GetTopology().Epoch > 0 || n.hasFiles(wire.RoleLog) || n.hasFiles(wire.RoleStorage)
+	return n.sequencer.HasState() || n.locator.GetGroupID() != 0 || n.sequencer.GetContactAddress() != "" ||
+		n.hasFiles(wire.RoleLog) || n.hasFiles(wire.RoleStorage)
 }
 
 // hasFiles keeps a node that was not a voter from joining a second cluster with the first one's data.

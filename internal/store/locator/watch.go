@@ -91,6 +91,9 @@ func (l *Locator) fetchTopology(ctx context.Context, address string) error {
 	l.mu.Unlock()
 	topology := l.GetTopology()
 	response, err := wire.WatchTopology.Call(ctx, l.client, address, wire.WatchRequest{Epoch: topology.Epoch})
+	if err == nil {
+		err = l.CheckGroup(address, response.GroupID)
+	}
 	if err != nil {
 		return err
 	}
