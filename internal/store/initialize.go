@@ -10,6 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -44,7 +45,10 @@ func InitializeAbove(ctx context.Context, client *rpc.Client, addresses []string
 		return err
 	}
 	request.Genesis[0].FirstVersion = firstVersion
-	_, err = wire.Bootstrap.Call(ctx, client, request.Voters[0].Address, request)
+	isCreated, err := wire.Bootstrap.Call(ctx, client, request.Voters[0].Address, request)
+	if err == nil && !isCreated {
+		return ErrInitialized
+	}
 	return err
 }
 
@@ -116,9 +120,13 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers}, nil
 }
 
-func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (struct{}, error) {
+func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (isCreated bool, err error) {
 	if n.isInitialized() {
-		return struct{}{}, ErrInitialized
+		return false, nil
 	}
-	return struct{}{}, n.sequencer.Bootstrap(ctx, request)
+	err = n.sequencer.Bootstrap(ctx, request)
+	if errors.Is(err, sequencer.ErrHasState) {
+		return false, nil
+	}
+	return err == nil, err
 }
