@@ -1,10 +1,9 @@
 package keys
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -37,12 +36,17 @@ func AppendTokenConflict(dst []byte, digest TokenDigest) []byte {
 
 // AppendTokenResult appends the conflict key of one result of a token. It holds no
 // data, and depends on the half of each digest that the token's conflict keys lack.
-func AppendTokenResult(dst []byte, digests []TokenDigest, fingerprint uint64, result []byte) []byte {
-	hash := xxh3.HashSeed(result, fingerprint)
+// The hash is cryptographic, because an equal key proves an equal request and result.
+func AppendTokenResult(dst []byte, digests []TokenDigest, requestHash [16]byte, result []byte) []byte {
+	hasher := sha256.New()
+	hasher.Write(requestHash[:])
+	hasher.Write([]byte{byte(len(digests))})
 	for i := range digests {
-		hash = xxh3.HashSeed(digests[i][8:], hash)
+		hasher.Write(digests[i][8:])
 	}
-	return binary.BigEndian.AppendUint64(append(dst, classTokenResult), hash)
+	hasher.Write(result)
+	var sum [sha256.Size]byte
+	return append(append(dst, classTokenResult), hasher.Sum(sum[:0])[:len(requestHash)]...)
 }
 
 // TokensBefore returns the range of a shard's tokens in buckets below timeBucket.

@@ -158,7 +158,7 @@ func failsBatch(err error) bool {
 }
 
 // claimToken runs the batch's first member, or records its error if it is invalid in itself.
-func (e *Executor) claimToken(ctx context.Context, first *BatchMember, fingerprint uint64, options Options) (err error) {
+func (e *Executor) claimToken(ctx context.Context, first *BatchMember, fingerprint idempotency.RequestHash, options Options) (err error) {
 	if first.Err == nil {
 		e.writeMember(ctx, first, fingerprint, options)
 		err = first.Err
@@ -188,7 +188,7 @@ func checkDistinctItems(members []*BatchMember) error {
 	return nil
 }
 
-func (e *Executor) writeMember(ctx context.Context, member *BatchMember, fingerprint uint64, options Options) {
+func (e *Executor) writeMember(ctx context.Context, member *BatchMember, fingerprint idempotency.RequestHash, options Options) {
 	defer func() { // The caller's recovery does not cover this goroutine.
 		if value := recover(); value != nil {
 			member.Err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())

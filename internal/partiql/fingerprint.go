@@ -1,10 +1,9 @@
 package partiql
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
+	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // callKind is the protocol call that has a statement.
@@ -18,14 +17,14 @@ const (
 )
 
 // fingerprintStatements returns a hash of what a call means, whatever its spelling and
-// its tables' keys, or 0 if it has no explicit token. A nil statement is one that did not parse.
-func fingerprintStatements(kind callKind, statements []*Statement, options Options) uint64 {
+// its tables' keys, or zero if it has no explicit token. A nil statement is one that did not parse.
+func fingerprintStatements(kind callKind, statements []*Statement, options Options) (fingerprint idempotency.RequestHash) {
 	if !options.Identity.IsExplicit() {
-		return 0
+		return fingerprint
 	}
 	var scratch [1024]byte
 	encoded := append(scratch[:0], byte(kind), byte(options.ReturnCapacity))
-	fingerprint := xxh3.Hash(encoded)
+	fingerprint = fingerprint.AddPart(encoded)
 	for _, s := range statements {
 		encoded = encoded[:0]
 		if s != nil {
@@ -33,7 +32,7 @@ func fingerprintStatements(kind callKind, statements []*Statement, options Optio
 			encoded = expr.NewTerm(expr.And, s.where...).AppendCanonical(item.AppendName(encoded, s.TableName))
 			encoded = item.Append(s.update.AppendCanonical(encoded), s.inserted)
 		}
-		fingerprint = xxh3.HashSeed(encoded, fingerprint)
+		fingerprint = fingerprint.AddPart(encoded)
 	}
 	return fingerprint
 }

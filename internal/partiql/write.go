@@ -9,6 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // This file turns statements about one item into write requests. It does no I/O.
@@ -90,7 +91,7 @@ type write struct {
 	statements     []boundStatement
 	isTransaction  bool
 	returnCapacity table.CapacityDetail
-	fingerprint    uint64
+	fingerprint    idempotency.RequestHash
 }
 
 func newWrite(tables []*catalog.Table, statements []*Statement, kind callKind, options Options) *write {

@@ -198,10 +198,10 @@ func TestVersion1RecordReplaysForElevenMinutesAtAnyStoreTime(t *testing.T) {
 				f, model := newModelPaymentFixture(t)
 				model.AdvanceStoreTime(storeTime)
 				request := makeDatedCredit(time.Time{})
-				callToken := token.New(request.Identity, creditFingerprint)
+				callToken := token.New(request.Identity, token.Fingerprint{})
 				key := keys.AppendToken(nil, callToken.GetDigests()[0], uint32(storeTime/version1Span)+1)
 				must(0, kv.RunTransaction(t.Context(), model, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-					transaction.Write(kv.Set(key, binary.BigEndian.AppendUint64([]byte{1}, callToken.Fingerprint)))
+					transaction.Write(kv.Set(key, binary.BigEndian.AppendUint64([]byte{1}, creditFingerprint)))
 					return nil
 				}))
 				for range 11 {

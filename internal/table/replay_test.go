@@ -134,7 +134,7 @@ func TestTokenScope(t *testing.T) {
 			"explicit token survives key rotation": {explicit, token.Identity{ClientToken: "t", AccessKey: "b"}, "ADD balance :0", 101},
 			"spelling is ignored":                  {explicit, explicit, "add  balance  :0", 101},
 			"invocation id replays":                {invocation, invocation, "ADD balance :0", 101},
-			"invocation id is per access key":      {invocation, token.Identity{InvocationID: "i", AccessKey: "b"}, "ADD balance :0", 102},
+			"invocation id survives key rotation":  {invocation, token.Identity{InvocationID: "i", AccessKey: "b"}, "ADD balance :0", 101},
 			"invocation id is per request":         {invocation, invocation, "SET balance = balance + :0", 102},
 			"no id":                                {token.Identity{}, token.Identity{}, "ADD balance :0", 102},
 		} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -18,6 +19,7 @@ func newServiceClient(t *testing.T, backend kv.Store) client {
 
 // checkDataSet uses the data in backend as the recording's clients would after an upgrade.
 func checkDataSet(t *testing.T, backend kv.Store, recorded transcript) {
+	laminatest.RequireNoError(t, catalog.ClaimFormat(t.Context(), backend))
 	service := table.NewService(table.Config{Store: backend})
 	api := newHandlerClient(t, service)
 	checkReads(api, recorded)

@@ -42,14 +42,18 @@ func runForEachRelease(t *testing.T, releases []string, dataSet string, test fun
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			directory := filepath.Join("testdata", release)
-			var recorded transcript
-			laminatest.RequireNoError(t, json.Unmarshal([]byte(laminatest.ReadFile(t, filepath.Join(directory, dataSet+".json"))), &recorded))
+			recorded := readTranscript(t, filepath.Join(directory, dataSet+".json"))
 			synctest.Test(t, func(t *testing.T) {
 				time.Sleep(time.Until(recorded.WallTime) + upgradeDuration)
 				test(t, directory, recorded)
 			})
 		})
 	}
+}
+
+func readTranscript(t *testing.T, path string) (recorded transcript) {
+	laminatest.RequireNoError(t, json.Unmarshal([]byte(laminatest.ReadFile(t, path)), &recorded))
+	return recorded
 }
 
 func readCompressedFile(t *testing.T, path string) []byte {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"flag"
 	"log"
-	mathrand "math/rand/v2"
 	"strings"
 	"time"
 
@@ -56,7 +55,7 @@ func writeTokens(ctx context.Context, target kv.Store, count int) error {
 	for {
 		err := kv.RunTransaction(ctx, target, kv.PriorityBackground, func(transaction *kv.Transaction) error {
 			for range count {
-				generated := token.New(token.Identity{ClientToken: rand.Text()}, mathrand.Uint64())
+				generated := token.New(token.Identity{ClientToken: rand.Text()}, token.Fingerprint{Hash: token.RequestHash{}.AddPart([]byte(rand.Text()))})
 				tokenKeys := generated.GetKeys(new(keys.Arena), transaction.At.StoreTime, false)
 				origin := token.Origin{Time: transaction.At.WallTime, ReadVersion: transaction.At.Version, TableIDs: []uint32{1, 2}}
 				transaction.Write(kv.Set(tokenKeys.GetRecordKeys()[0], generated.AppendHeader(nil, origin)).WithoutConflict())

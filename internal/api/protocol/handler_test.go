@@ -71,9 +71,9 @@ func TestTokenSources(t *testing.T) {
 		{"A", "", "call-b", "2"},
 		{"A", "", "call-1", "3"},
 		{"A", "", "call-1", "3"},
-		{"B", "", "call-1", "4"},
-		{"A", "key-1", "call-2", "5"},
-		{"B", "key-1", "call-3", "5"},
+		{"B", "", "call-1", "3"},
+		{"A", "key-1", "call-2", "4"},
+		{"B", "key-1", "call-3", "4"},
 	} {
 		f.caller.AccessKeyID, f.caller.IdempotencyKey, f.caller.InvocationID = step.accessKeyID, step.idempotencyKey, step.invocationID
 		f.checkResult("UpdateItem", `{`+aliceTarget+`,`+addOne+`,"ReturnValues":"UPDATED_NEW"}`, `{"Attributes":{"balance":{"N":"`+step.expectedBalance+`"}}}`)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // dataFormatVersion rises with every release that stores a row which the previous
@@ -31,6 +32,7 @@ func ClaimFormat(ctx context.Context, store kv.Store) error {
 		version, err := readFormat(ctx, transaction)
 		if err == nil && version < dataFormatVersion {
 			transaction.Write(kv.Set(keys.DataFormat(), []byte{dataFormatVersion}))
+			err = token.MarkUpgrade(ctx, transaction, version)
 		}
 		return err
 	})

@@ -2,11 +2,8 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -67,7 +64,7 @@ const settleRetryDelay = 50 * time.Millisecond
 // first result, a refusal included, to every attempt. operation and request
 // identify the call. body may be evaluated several times.
 func changeSchema[Response any](ctx context.Context, c *Controller, caller Caller, operation string, request any, body func(*kv.Transaction) (*Response, error)) (*Response, error) {
-	encodedRequest, err := json.Marshal(request)
+	fingerprint, err := fingerprintRequest(operation, request)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +75,7 @@ func changeSchema[Response any](ctx context.Context, c *Controller, caller Calle
 			*name = "\xffschema" + *name
 		}
 	}
-	callToken := token.New(identity, xxh3.Hash(append(encodedRequest, operation...)))
+	callToken := token.New(identity, fingerprint)
 	// Deleting a table frees space, so a full disk must not refuse it.
 	priority := kv.PriorityDefault
 	if operation == operationDeleteTable {

@@ -16,6 +16,9 @@ const (
 	numbersPerBucket = uint32(BucketSpan / version1Span)
 )
 
+// maxBucketCount is the most buckets that a lookup reads: two of each numbering.
+const maxBucketCount = 4
+
 // This does not compile unless BucketSpan is a multiple of version1Span.
 const _ = uint64(-(BucketSpan % version1Span))
 
@@ -28,6 +31,8 @@ type Keys struct {
 	// Lookup holds, for each time bucket, the record's key under each digest. The
 	// current bucket is first.
 	Lookup [][]byte
+	// HasVersion2Digest is true if Lookup ends with the keys that an invocation id had before format version 3.
+	HasVersion2Digest bool
 	// Conflicts has one key per digest. They name no time bucket, so attempts in
 	// different buckets conflict.
 	Conflicts [][]byte
@@ -36,11 +41,10 @@ type Keys struct {
 // GetRecordKeys returns the keys under which this attempt stores its record.
 func (k *Keys) GetRecordKeys() [][]byte { return k.Lookup[:len(k.Conflicts)] }
 
-// GetKeys returns the keys for an attempt whose read version has storeTime.
-// includesVersion1 may be false once GetVersion1Range has been found empty.
-func (t *Token) GetKeys(arena *keys.Arena, storeTime time.Duration, includesVersion1 bool) Keys {
+// appendBucketNumbers appends the buckets that a lookup reads at storeTime, the current one first.
+func appendBucketNumbers(numbers []uint32, storeTime time.Duration, includesVersion1 bool) []uint32 {
 	current := getBucketNumber(storeTime)
-	numbers := append(make([]uint32, 0, 4), current, current-numbersPerBucket)
+	numbers = append(numbers, current, current-numbersPerBucket)
 	if includesVersion1 {
 		latest := uint32(storeTime/version1Span) + 1
 		for _, number := range [...]uint32{latest, latest - 1} {
@@ -49,6 +53,13 @@ func (t *Token) GetKeys(arena *keys.Arena, storeTime time.Duration, includesVers
 			}
 		}
 	}
+	return numbers
+}
+
+// GetKeys returns the keys for an attempt whose read version has storeTime.
+// includesVersion1 may be false once GetVersion1Range has been found empty.
+func (t *Token) GetKeys(arena *keys.Arena, storeTime time.Duration, includesVersion1 bool) Keys {
+	numbers := appendBucketNumbers(make([]uint32, 0, maxBucketCount), storeTime, includesVersion1)
 	list := make([][]byte, 0, (len(numbers)+1)*t.digestCount)
 	for _, number := range numbers {
 		for _, digest := range t.GetDigests() {

@@ -9,24 +9,72 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// Layout knows whether lookups must also read the time buckets of format version 1.
-// They must until Probe has found those empty, so no call waits for it.
-type Layout struct{ isVersion1Absent atomic.Bool }
+// Layout knows whether lookups must also read the keys of earlier formats: the time buckets of
+// version 1, and the digests that invocation ids had up to version 2. They must until Probe has
+// found that no such record is left, so no call waits for it.
+type Layout struct{ isVersion1Absent, isVersion2Absent atomic.Bool }
 
 // GetKeys returns the keys for an attempt that reads at the given version.
 func (l *Layout) GetKeys(callToken *Token, arena *keys.Arena, at kv.ReadVersion) Keys {
-	return callToken.GetKeys(arena, at.StoreTime, !l.isVersion1Absent.Load())
+	includesVersion1 := !l.isVersion1Absent.Load()
+	tokenKeys := callToken.GetKeys(arena, at.StoreTime, includesVersion1)
+	tokenKeys.HasVersion2Digest = callToken.Source == SourceInvocation && !l.isVersion2Absent.Load()
+	if tokenKeys.HasVersion2Digest { // Nothing writes these keys, so they need no conflict key.
+		for _, number := range appendBucketNumbers(make([]uint32, 0, maxBucketCount), at.StoreTime, includesVersion1) {
+			tokenKeys.Lookup = append(tokenKeys.Lookup, arena.Retain(keys.AppendToken(arena.Reserve(0), callToken.version2Digest, number)))
+		}
+	}
+	return tokenKeys
 }
 
-// Probe reads the buckets of version 1, unless it has found them empty before.
+// getMarkerKeys returns the keys of the upgrade marker, which is the record of the zero digest. It
+// expires and is restored as other records are, so it lasts as long as any that is older.
+func getMarkerKeys(at kv.ReadVersion) [][]byte {
+	return (&Token{digestCount: 1}).GetKeys(new(keys.Arena), at.StoreTime, false).Lookup
+}
+
+// version3DataFormat is the first value of keys.DataFormat under which records have format version 3.
+const version3DataFormat = 3
+
+// MarkUpgrade must be part of the transaction that raises keys.DataFormat from storedDataFormat.
+// It stores the upgrade marker if records from before format version 3 may exist.
+func MarkUpgrade(ctx context.Context, transaction *kv.Transaction, storedDataFormat byte) error {
+	if storedDataFormat >= version3DataFormat {
+		return nil
+	}
+	results, err := transaction.Store.GetRanges(ctx, transaction.At.Version, []kv.RangeRead{{Range: keys.TokenRange(), RowLimit: 1}})
+	if err == nil && len(results[0].Rows) > 0 {
+		transaction.Write(kv.Set(getMarkerKeys(transaction.At)[0], []byte{formatVersion}))
+	}
+	return err
+}
+
+// Probe looks for records of each earlier format, unless it has found none before.
 func (l *Layout) Probe(ctx context.Context, store kv.Store) error {
-	if l.isVersion1Absent.Load() {
+	if l.isVersion1Absent.Load() && l.isVersion2Absent.Load() {
 		return nil
 	}
 	at, err := store.GetReadVersion(ctx)
+	if err == nil && !l.isVersion1Absent.Load() {
+		err = l.probeVersion1(ctx, store, at)
+	}
+	if err == nil && !l.isVersion2Absent.Load() {
+		err = l.probeVersion2(ctx, store, at)
+	}
+	return err
+}
+
+func (l *Layout) probeVersion2(ctx context.Context, store kv.Store, at kv.ReadVersion) error {
+	values, err := store.Get(ctx, at.Version, append([][]byte{keys.DataFormat()}, getMarkerKeys(at)...))
 	if err != nil {
 		return err
 	}
+	isUpgraded := len(values[0]) > 0 && values[0][0] >= version3DataFormat
+	l.isVersion2Absent.Store(isUpgraded && !slices.ContainsFunc(values[1:], func(marker []byte) bool { return marker != nil }))
+	return nil
+}
+
+func (l *Layout) probeVersion1(ctx context.Context, store kv.Store, at kv.ReadVersion) error {
 	// A call at a slightly older version may be in the previous time bucket.
 	oldest := max(0, at.StoreTime-kv.TransactionLifetime)
 	reads := make([]kv.RangeRead, keys.TokenShardCount)

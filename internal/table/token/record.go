@@ -1,6 +1,7 @@
 package token
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -12,14 +13,14 @@ import (
 // A stored record is
 //
 //	record  = format version, [details, for an explicit token], result
-//	details = fingerprint (8), uvarint Unix milliseconds, uvarint read version, uvarint table count, uvarint table id*
+//	details = request hash (16), uvarint Unix milliseconds, uvarint read version, uvarint table count, uvarint table id*
 //
-// In version 1, which is still read, details is only the fingerprint. Version 2 has no read
-// version, and other fingerprints and digests of PartiQL statements.
+// Versions 1 and 2 are still read. They have Fingerprint.Version2Hash (8) for the request hash. Version 1
+// has no other details, and version 2 no read version.
 const (
-	formatVersion   = 3
-	formatVersion1  = 1
-	fingerprintSize = 8
+	formatVersion    = 3
+	formatVersion1   = 1
+	version2HashSize = 8
 )
 
 // Origin says when and where the write behind a record happened. Only an explicit
@@ -40,7 +41,7 @@ func (t *Token) AppendHeader(dst []byte, origin Origin) []byte {
 	if t.Source != SourceExplicit {
 		return dst
 	}
-	dst = binary.BigEndian.AppendUint64(dst, t.Fingerprint)
+	dst = append(dst, t.Fingerprint.Hash[:]...)
 	dst = binary.AppendUvarint(dst, uint64(origin.Time.UnixMilli()))
 	dst = binary.AppendUvarint(dst, uint64(origin.ReadVersion))
 	dst = binary.AppendUvarint(dst, uint64(len(origin.TableIDs)))
@@ -103,16 +104,18 @@ func (t *Token) decodeRecord(value []byte) (*Record, error) {
 	if t.Source != SourceExplicit {
 		return &Record{Result: value[1:]}, nil
 	}
-	if len(value) < 1+fingerprintSize {
+	record, expectedHash := &Record{PrecedesVersion3: value[0] < 3}, t.Fingerprint.Hash[:]
+	if record.PrecedesVersion3 {
+		expectedHash = binary.BigEndian.AppendUint64(make([]byte, 0, version2HashSize), t.Fingerprint.Version2Hash)
+	}
+	if len(value) < 1+len(expectedHash) {
 		return nil, corruption.ErrCorrupt
 	}
-	record := &Record{Result: value[1+fingerprintSize:], PrecedesVersion3: value[0] < 3}
+	record.Result = value[1+len(expectedHash):]
 	if value[0] != formatVersion1 && !record.consumeOrigin() {
 		return nil, corruption.ErrCorrupt
 	}
-	fingerprint := binary.BigEndian.Uint64(value[1:])
-	matchesAlternate := record.PrecedesVersion3 && t.alternateFingerprint != 0 && fingerprint == t.alternateFingerprint
-	if fingerprint != t.Fingerprint && !matchesAlternate {
+	if !bytes.HasPrefix(value[1:], expectedHash) {
 		return record, ErrMismatch
 	}
 	return record, nil

@@ -28,7 +28,8 @@ type Identity struct {
 	ClientToken, IdempotencyKey string
 	// InvocationID is the amz-sdk-invocation-id header.
 	InvocationID string
-	AccessKey    string
+	// AccessKey serves only to find an invocation id's record of format version 1 or 2.
+	AccessKey string
 	// IsRetry is true if the amz-sdk-request header has an attempt above 1.
 	IsRetry bool
 	// RequestTime is the X-Amz-Date header: the client's clock when it sent this attempt.
@@ -60,11 +61,10 @@ type Token struct {
 	// digests[:digestCount] name the call. Only an explicit token can have two.
 	digests     [maxDigestCount]keys.TokenDigest
 	digestCount int
-	// Fingerprint is a hash of the request's meaning.
-	Fingerprint uint64
-	Source      Source
-	// alternateFingerprint, unless 0, also matches a record from before format version 3; see UseStatementFingerprint.
-	alternateFingerprint uint64
+	// version2Digest is an invocation id's digest in format versions 1 and 2. It is only read.
+	version2Digest keys.TokenDigest
+	Fingerprint    Fingerprint
+	Source         Source
 
 	requestTime time.Time
 	// deadline is the last store time at which an attempt may read, or 0 before Admit.
@@ -74,8 +74,9 @@ type Token struct {
 const maxDigestCount = 2
 
 // New returns the token of a call. An invocation id can have as few as 48 random
-// bits, so its digest also covers the access key and the fingerprint.
-func New(identity Identity, fingerprint uint64) Token {
+// bits, so its digest also covers the fingerprint. It omits the access key, which an SDK
+// resolves again for each attempt.
+func New(identity Identity, fingerprint Fingerprint) Token {
 	token := Token{Fingerprint: fingerprint, requestTime: identity.RequestTime}
 	var scratch [128]byte
 	switch {
@@ -91,9 +92,10 @@ func New(identity Identity, fingerprint uint64) Token {
 		}
 	case identity.InvocationID != "":
 		token.Source = SourceInvocation
-		input := binary.BigEndian.AppendUint64(append(scratch[:0], byte(SourceInvocation)), fingerprint)
-		input = binary.AppendUvarint(input, uint64(len(identity.AccessKey)))
-		token.addDigest(append(append(input, identity.AccessKey...), identity.InvocationID...))
+		prefix := append(scratch[:0], byte(SourceInvocation))
+		token.addDigest(append(append(prefix, fingerprint.Hash[:]...), identity.InvocationID...))
+		input := binary.AppendUvarint(binary.BigEndian.AppendUint64(prefix, fingerprint.Version2Hash), uint64(len(identity.AccessKey)))
+		token.version2Digest = computeDigest(append(append(input, identity.AccessKey...), identity.InvocationID...))
 	default:
 		token.Source = SourceGenerated
 		token.digestCount = 1
@@ -103,18 +105,13 @@ func New(identity Identity, fingerprint uint64) Token {
 	return token
 }
 
-// UseStatementFingerprint makes an explicit token record the hash of PartiQL statements,
-// which a retry can compute after their tables are gone. Before format version 3, a
-// record has that of their actions, which therefore still matches.
-func (t *Token) UseStatementFingerprint(fingerprint uint64) {
-	if fingerprint != 0 && t.Source == SourceExplicit {
-		t.Fingerprint, t.alternateFingerprint = fingerprint, t.Fingerprint
-	}
+func computeDigest(input []byte) keys.TokenDigest {
+	sum := sha256.Sum256(input)
+	return keys.TokenDigest(sum[:])
 }
 
 func (t *Token) addDigest(input []byte) {
-	sum := sha256.Sum256(input)
-	copy(t.digests[t.digestCount][:], sum[:])
+	t.digests[t.digestCount] = computeDigest(input)
 	t.digestCount++
 }
 
@@ -123,14 +120,15 @@ func (t *Token) GetDigests() []keys.TokenDigest { return t.digests[:t.digestCoun
 
 // A token travels between API nodes as
 //
-//	source, digest count, fingerprint (8), deadline (8), digest (16)*
-const forwardedHeaderSize = 18
+//	source, digest count, version 2 hash (8), deadline (8), request hash (16), version 2 digest (16), digest (16)*
+const forwardedHeaderSize = 50
 
 // AppendForwarded appends an admitted token for Decode on another node.
 func (t *Token) AppendForwarded(dst []byte) []byte {
 	dst = append(dst, byte(t.Source), byte(t.digestCount))
-	dst = binary.BigEndian.AppendUint64(dst, t.Fingerprint)
+	dst = binary.BigEndian.AppendUint64(dst, t.Fingerprint.Version2Hash)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(t.deadline))
+	dst = append(append(dst, t.Fingerprint.Hash[:]...), t.version2Digest[:]...)
 	for i := range t.digestCount {
 		dst = append(dst, t.digests[i][:]...)
 	}
@@ -144,10 +142,11 @@ func DecodeForwarded(message []byte) (token Token, rest []byte, ok bool) {
 		return token, nil, false
 	}
 	token = Token{
-		Source:      Source(message[0]),
-		digestCount: int(message[1]),
-		Fingerprint: binary.BigEndian.Uint64(message[2:]),
-		deadline:    time.Duration(binary.BigEndian.Uint64(message[10:])),
+		Source:         Source(message[0]),
+		digestCount:    int(message[1]),
+		Fingerprint:    Fingerprint{Hash: RequestHash(message[18:]), Version2Hash: binary.BigEndian.Uint64(message[2:])},
+		version2Digest: keys.TokenDigest(message[34:]),
+		deadline:       time.Duration(binary.BigEndian.Uint64(message[10:])),
 	}
 	rest = message[forwardedHeaderSize:]
 	if token.deadline <= 0 || token.digestCount == 0 || token.digestCount > maxDigestCount || len(rest) < token.digestCount*len(keys.TokenDigest{}) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 func encodeBool(value bool) byte {
@@ -16,16 +17,17 @@ func encodeBool(value bool) byte {
 
 // fingerprintRequest returns a hash of what request means, whatever its
 // spelling. The same pass checks the size limits that need no descriptor.
-func fingerprintRequest(request *Request) (uint64, error) {
+func fingerprintRequest(request *Request) (fingerprint token.Fingerprint, err error) {
 	var scratch [1024]byte
-	fingerprint := xxh3.Hash(append(scratch[:0], byte(request.Operation), byte(request.ReturnValues),
-		byte(request.ReturnCapacity), encodeBool(request.ReturnCollectionMetrics)))
-	encoded, payloadSize := scratch[:0], 0
+	encoded := append(scratch[:0], byte(request.Operation), byte(request.ReturnValues),
+		byte(request.ReturnCapacity), encodeBool(request.ReturnCollectionMetrics))
+	fingerprint = token.Fingerprint{Hash: token.RequestHash{}.AddPart(encoded), Version2Hash: xxh3.Hash(encoded)}
+	payloadSize := 0
 	for i := range request.Actions {
 		action := &request.Actions[i]
 		itemSize := action.Item.Size()
 		if action.Kind == ActionPut && itemSize > item.MaxSize {
-			return 0, item.ValidationErrorf("Item size has exceeded the maximum allowed size")
+			return fingerprint, item.ValidationErrorf("Item size has exceeded the maximum allowed size")
 		}
 		encoded = action.Update.AppendCanonical(action.Condition.AppendCanonical(encoded[:0]))
 		payloadSize += itemSize
@@ -34,10 +36,11 @@ func fingerprintRequest(request *Request) (uint64, error) {
 		}
 		encoded = item.AppendName(append(encoded, byte(action.Kind), encodeBool(action.ReturnOldOnFailure)), action.TableName)
 		encoded = item.Append(encoded, action.Item)
-		fingerprint = xxh3.HashSeed(encoded, fingerprint)
+		fingerprint.Hash = fingerprint.Hash.AddPart(encoded)
+		fingerprint.Version2Hash = xxh3.HashSeed(encoded, fingerprint.Version2Hash)
 	}
 	if request.Operation == TransactWriteItems && payloadSize > bind.MaxTransactionPayloadSize {
-		return 0, item.ValidationErrorf("Transaction payload size cannot exceed 4MB. Payload Size: %d", payloadSize)
+		return fingerprint, item.ValidationErrorf("Transaction payload size cannot exceed 4MB. Payload Size: %d", payloadSize)
 	}
 	return fingerprint, nil
 }

@@ -59,9 +59,9 @@ func (w *Writer) LookupToken(ctx context.Context, clientToken string) (TokenResu
 	}
 	var report TokenResult
 	err := kv.RunTransaction(ctx, w.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-		record, err := w.readRecord(ctx, transaction, token.New(token.Identity{ClientToken: clientToken}, 0))
+		record, err := w.readRecord(ctx, transaction, token.New(token.Identity{ClientToken: clientToken}, token.Fingerprint{}))
 		if statement, ok := token.ParseBatchName(clientToken); ok && record == nil && err == nil {
-			record, err = w.readRecord(ctx, transaction, token.New(statement, 0))
+			record, err = w.readRecord(ctx, transaction, token.New(statement, token.Fingerprint{}))
 		}
 		if record == nil || (err != nil && !errors.Is(err, token.ErrMismatch)) {
 			report = TokenResult{Status: TokenNotFound}
@@ -92,7 +92,7 @@ func (w *Writer) readRecord(ctx context.Context, transaction *kv.Transaction, ca
 
 // adoptVersion2Token lets a later statement of a batch replay a record of format version 2,
 // which is under its batch name. Nothing writes those any more, so the read cannot race.
-func (w *Writer) adoptVersion2Token(ctx context.Context, c *call, fingerprint uint64) {
+func (w *Writer) adoptVersion2Token(ctx context.Context, c *call, fingerprint token.Fingerprint) {
 	identity := c.request.Identity
 	identity.IdempotencyKey, identity.BatchIndex = token.FormatBatchName(identity.IdempotencyKey, identity.BatchIndex), 0
 	version2Token := token.New(identity, fingerprint)

@@ -72,7 +72,7 @@ func (a *attempt) addResultKey(c *attemptCall, encodedResult []byte) {
 	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || a.dependencies != nil || callToken.Source == token.SourceGenerated {
 		return
 	}
-	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint, encodedResult))
+	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint.Hash, encodedResult))
 	if a.measureCommit()+2*kv.ConflictKeySize(key) <= kv.MaxTransactionSize {
 		a.resultKey, a.commit.ReadKeys, a.commit.WriteKeys = key, append(a.commit.ReadKeys, key), append(a.commit.WriteKeys, key)
 	}
@@ -99,6 +99,12 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 		keyCount := len(c.tokenKeys.Lookup)
 		found, err := c.token.FindRecord(&c.tokenKeys, tokenValues[:keyCount])
 		tokenValues = tokenValues[keyCount:]
+		if err == nil && found != nil && found.PrecedesVersion3 {
+			err = a.checkRecordTables(ctx, c.call, found.Origin)
+			if err != nil && !errors.Is(err, token.ErrMismatch) {
+				return err
+			}
+		}
 		switch {
 		case errors.Is(err, token.ErrMismatch):
 			c.applyEvent(outcome.Answer, err)
