@@ -28,6 +28,14 @@ func TokenPart(recordKey []byte, partIndex uint8) []byte {
 	return append(slices.Clip(recordKey), partIndex)
 }
 
+// ReplaceTokenBucket returns recordKey with the time bucket of otherKey, which is a record's key too.
+func ReplaceTokenBucket(recordKey, otherKey []byte) []byte {
+	const bucketStart, bucketEnd = 2, 6
+	replaced := slices.Clone(recordKey)
+	copy(replaced[min(bucketStart, len(replaced)):], otherKey[bucketStart:bucketEnd])
+	return replaced
+}
+
 // AppendTokenConflict appends a token's conflict key, which holds no data and
 // names no time bucket. Half the digest suffices: a collision costs one retry.
 func AppendTokenConflict(dst []byte, digest TokenDigest) []byte {

@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"bytes"
-	"encoding/json"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,9 +57,15 @@ func TestRestoresBackupsOfEarlierReleases(t *testing.T) {
 					t.Fatalf("%v: %v\n%s", command, err, output)
 				}
 			}
-			var recorded transcript
-			laminatest.RequireNoError(t, json.Unmarshal([]byte(laminatest.ReadFile(t, filepath.Join("testdata", release, "backup.json"))), &recorded))
-			checkReads(startDevClient(t, "--data-dir", dataDirectory, "--request-timeout=30s"), recorded)
+			recorded := readTranscript(t, filepath.Join("testdata", release, "backup.json"))
+			api := startDevClient(t, "--data-dir", dataDirectory, "--request-timeout=30s")
+			checkReads(api, recorded)
+			// A restore renews the tokens, and every data set has the same writes. The responses
+			// of schema calls have ids and times, so only their status is compared.
+			for _, expected := range readTranscript(t, filepath.Join("testdata", release, "cluster.json")).Writes {
+				laminatest.RequireEqual(t, "status of a retried "+expected.Operation, api.sendCall(expected).Status, expected.Status)
+			}
+			checkReads(api, recorded)
 		})
 	}
 }

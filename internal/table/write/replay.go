@@ -135,9 +135,10 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 func (w *Writer) loadResult(ctx context.Context, version kv.Version, found *token.Record) (writeResult, error) {
 	encoded := found.Result
 	if len(encoded) > 2 && encoded[0] == tagParts {
-		partKeys := make([][]byte, encoded[1])
+		// A restore moves a record and its parts to another time bucket, and changes no value.
+		partKeys, prefix := make([][]byte, encoded[1]), keys.ReplaceTokenBucket(encoded[2:], found.Key)
 		for i := range partKeys {
-			partKeys[i] = keys.TokenPart(encoded[2:], uint8(i))
+			partKeys[i] = keys.TokenPart(prefix, uint8(i))
 		}
 		parts, err := w.store.Get(ctx, version, partKeys)
 		if err != nil {
