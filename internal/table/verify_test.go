@@ -46,7 +46,7 @@ func buildDamage(model *kvtest.Model, node *ordersNode) map[verify.ProblemKind][
 		verify.CorruptEntry:       {kv.Set(entry.Key[:4], entry.Value)},
 		verify.MissingChunk:       {kv.Clear(live.AppendChunkKeys(nil)[0])},
 		verify.OrphanChunk:        {kv.Clear(queued.Key)},
-		verify.QueuedLiveChunk:    record.AppendDroppedChunks(nil, table.ID, &live.Image, &record.Image{}, 0, 0),
+		verify.QueuedLiveChunk:    record.AppendDroppedChunks(nil, table.ID, &live.Image, &record.Image{}, 0, new(uint16)),
 		verify.MissingQueuedChunk: {kv.Clear(must(record.DecodeDroppedChunks(queued.Value)).ChunkKeys[0])},
 		verify.CorruptQueueEntry:  {kv.Set(kv.KeyAfter(queued.Key), []byte{})},
 	}

@@ -24,6 +24,8 @@ const (
 	tokenClearDelay = 500 * time.Millisecond
 
 	droppedEntriesPerTransaction = 100
+	// droppedBytesPerTransaction keeps the clears of entries with many chunks below kv.MaxTransactionSize.
+	droppedBytesPerTransaction = 64 << 10
 )
 
 // reclaimSpace trims the streams, and then deletes the chunks and key ranges
@@ -111,7 +113,7 @@ func findCheckpoint(ctx context.Context, transaction *kv.Transaction, storeTime 
 // in the same transaction as its queue entry.
 func (r *Runner) collectChunks(ctx context.Context, tableID uint32, horizon kv.Version) error {
 	prefix, endStamp := keys.DroppedChunksPrefix(tableID), kv.NewVersionstamp(horizon+1, 0)
-	read := kv.RangeRead{Range: kv.Range{Begin: prefix, End: slices.Concat(prefix, endStamp[:])}, RowLimit: droppedEntriesPerTransaction}
+	read := kv.RangeRead{Range: kv.Range{Begin: prefix, End: slices.Concat(prefix, endStamp[:])}, RowLimit: droppedEntriesPerTransaction, ByteLimit: droppedBytesPerTransaction}
 	for {
 		var result kv.RangeResult
 		err := r.runCleanup(ctx, func(transaction *kv.Transaction) error {

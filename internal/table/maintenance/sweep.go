@@ -2,6 +2,8 @@ package maintenance
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -93,15 +95,30 @@ func (r *Runner) deleteBatchItems(ctx context.Context, batch *walk.Batch) error 
 		deletions.SetLimit(maxSweepBytes / (itemsPerDeletion * item.MaxSize))
 	}
 	for itemKeys := range slices.Chunk(batchKeys, itemsPerDeletion) {
-		deletions.Go(func() error {
-			err := r.DeleteExpiredItems(ctx, batch.Table, itemKeys)
-			if err == nil {
-				r.metrics.expiredCount.WithLabelValues(batch.Table.Name).Add(float64(len(itemKeys)))
-			}
-			return err
-		})
+		deletions.Go(func() error { return r.deleteItems(ctx, batch.Table, itemKeys) })
 	}
 	return deletions.Wait()
+}
+
+// deleteItems deletes the expired ones of itemKeys. It reports and skips an item that cannot be
+// deleted, which must not keep the others. The next sweep tries that item again.
+func (r *Runner) deleteItems(ctx context.Context, table *catalog.Table, itemKeys [][]byte) error {
+	err := r.DeleteExpiredItems(ctx, table, itemKeys)
+	switch {
+	case err == nil:
+		r.metrics.expiredCount.WithLabelValues(table.Name).Add(float64(len(itemKeys)))
+	case ctx.Err() != nil || jobs.IsStoreFailure(err) || errors.Is(err, catalog.ErrTableNotFound):
+		return err
+	case len(itemKeys) == 1:
+		r.reportFailure(ctx, "sweep", fmt.Errorf("delete an expired item of table %s: %w", table.Name, err))
+	default:
+		for itemKey := range slices.Chunk(itemKeys, 1) {
+			if err := r.deleteItems(ctx, table, itemKey); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func countChunks(ctx context.Context, batch *walk.Batch, itemKeys [][]byte) (chunkCount int, err error) {

@@ -30,6 +30,10 @@ func (s ChunkSize) GetMaxProjectionSize() int { return int(s) / 8 }
 // FitsInHead reports whether it is small enough to be stored without chunks.
 func (s ChunkSize) FitsInHead(it item.Item) bool { return it.EncodedSize() <= s.getMaxUnchunkedSize() }
 
+// IsFragmented reports whether m has more chunks than BuildImage leaves in any item.
+// Releases 0.1.0 and 0.2.0 could store such an image.
+func (s ChunkSize) IsFragmented(m *Image) bool { return m.GetChunkCount() > 20*item.MaxSize/int(s) }
+
 // getInlineBudget returns the bytes of non-key attributes in a chunked item's head.
 func (s ChunkSize) getInlineBudget() int { return int(s) / 16 }
 
@@ -133,11 +137,14 @@ func (w *chunkWriter) reuseChunks(previous *chunkList) {
 	for _, content := range previous.contents {
 		growth -= len(content)
 	}
+	// Small chunks are rewritten with the adjacent new bytes when the length changes, or when
+	// the mean chunk is small. So at most 1 + len(encoded)/minSize chunks are kept, and the
+	// gaps between them add no more small chunks than that.
+	minSize := w.chunkSize / 4
+	keepsSmallChunks := growth == 0 && (len(previous.ids)-1)*minSize <= len(w.encoded)
 	previousOffset, shift := 0, 0
 	for i, content := range previous.contents {
-		// When the length changes, small chunks are rewritten with the adjacent
-		// new bytes. Otherwise repeated appends would fragment the item.
-		if growth == 0 || len(content) >= w.chunkSize/4 {
+		if keepsSmallChunks || len(content) >= minSize {
 			if start := w.findContent(content, previousOffset+shift, previousOffset+growth); start >= 0 {
 				w.createChunks(start)
 				w.addChunk(previous.ids[i], len(content))

@@ -19,22 +19,26 @@ type DroppedChunks struct {
 	ChunkKeys [][]byte
 }
 
-// AppendDroppedChunks appends a queue entry for the chunks of before that after
-// does not use, if there are any. ordinal is unique within the transaction.
-func AppendDroppedChunks(mutations []kv.Mutation, tableID uint32, before, after *Image, storeTime time.Duration, ordinal uint16) []kv.Mutation {
+// maxChunksPerEntry keeps a queue entry far below kv.MaxValueSize.
+const maxChunksPerEntry = 4096
+
+// AppendDroppedChunks appends queue entries for the chunks of before that after
+// does not use. It adds their number to entryCount, which counts those of the transaction.
+func AppendDroppedChunks(mutations []kv.Mutation, tableID uint32, before, after *Image, storeTime time.Duration, entryCount *uint16) []kv.Mutation {
 	if before.chunks == nil {
 		return mutations
 	}
 	ids := slices.DeleteFunc(slices.Clone(before.chunks.ids), func(id uint64) bool {
 		return after.chunks != nil && slices.Contains(after.chunks.ids, id)
 	})
-	if len(ids) == 0 {
-		return mutations
+	for entryIDs := range slices.Chunk(ids, maxChunksPerEntry) {
+		dropped := Image{chunks: &chunkList{keyPrefix: before.chunks.keyPrefix, ids: entryIDs}}
+		value := dropped.appendChunkList(binary.BigEndian.AppendUint64([]byte{formatVersion}, uint64(storeTime)))
+		key, stampOffset := keys.DroppedChunks(tableID, *entryCount)
+		mutations = append(mutations, kv.SetVersionstampedKey(key, stampOffset, value).WithoutConflict())
+		*entryCount++
 	}
-	dropped := Image{chunks: &chunkList{keyPrefix: before.chunks.keyPrefix, ids: ids}}
-	value := dropped.appendChunkList(binary.BigEndian.AppendUint64([]byte{formatVersion}, uint64(storeTime)))
-	key, stampOffset := keys.DroppedChunks(tableID, ordinal)
-	return append(mutations, kv.SetVersionstampedKey(key, stampOffset, value).WithoutConflict())
+	return mutations
 }
 
 // DecodeDroppedChunks parses the value of a queue entry.

@@ -25,6 +25,7 @@ func (a *attempt) needsChunks(request *Request, action *Action, state *itemState
 	switch {
 	case action.Kind == ActionPut, // It reuses unchanged chunks, and may change nothing.
 		action.ReturnOldOnFailure, request.ReturnValues == ReturnAllOld, request.ReturnValues == ReturnAllNew,
+		chunkSize.IsFragmented(image),
 		!index.CanSkipChunks(state.Table, image, chunkSize),
 		image.MayBeChunked(action.Condition.AttributeNames()...),
 		image.MayBeChunked(action.Update.ReferencedNames()...):
