@@ -120,7 +120,8 @@ func (e *Executor) readBatch(ctx context.Context, members []*BatchMember, option
 // record with the fingerprint of the whole batch. So a different batch applies nothing.
 func (e *Executor) writeBatch(ctx context.Context, members []BatchMember, runnable []*BatchMember, options Options) (capacity []table.ConsumedCapacity, err error) {
 	if err := checkDistinctItems(runnable); err != nil {
-		return nil, err
+		// Another attempt may run under another key schema.
+		return nil, outcome.Next(outcome.NewState(options.Identity.IsRetry), outcome.Stop).ExplainError(err)
 	}
 	statements := make([]*Statement, len(members))
 	for i := range members {

@@ -8,7 +8,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -129,16 +128,13 @@ func (e *Executor) executeWrite(ctx context.Context, w *write, options Options) 
 	w.returnCapacity = options.ReturnCapacity
 	request := w.buildRequest()
 	request.Identity = options.Identity
-	switch {
-	case request.Refusal == nil:
+	if request.Refusal == nil {
 		request.Body = w.encode()
-	case !options.Identity.IsExplicit():
-		// The digest of an invocation id covers the actions, so an earlier attempt's record cannot be found.
-		return Result{}, outcome.Next(outcome.NewState(options.Identity.IsRetry), outcome.Stop).ExplainError(request.Refusal)
 	}
 	response, err := e.service.Write(ctx, request)
 	refusal, isRefused := errors.AsType[*table.Error](err)
-	result := Result{Capacity: response.Capacity, hasRun: request.Refusal == nil || !isRefused || refusal.Code == table.CodeConditionFailed}
+	hasRun := !isRefused || refusal.Code == table.CodeConditionFailed || (request.Refusal == nil && refusal.Code != table.CodeResourceNotFound)
+	result := Result{Capacity: response.Capacity, hasRun: hasRun}
 	if len(response.Attributes) > 0 {
 		result.Items = []item.Item{response.Attributes}
 	}

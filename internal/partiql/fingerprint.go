@@ -17,9 +17,9 @@ const (
 )
 
 // fingerprintStatements returns a hash of what a call means, whatever its spelling and
-// its tables' keys, or zero if it has no explicit token. A nil statement is one that did not parse.
+// its tables' keys, or zero if it has no token. A nil statement is one that did not parse.
 func fingerprintStatements(kind callKind, statements []*Statement, options Options) (fingerprint idempotency.RequestHash) {
-	if !options.Identity.IsExplicit() {
+	if !options.Identity.IsExplicit() && options.Identity.InvocationID == "" {
 		return fingerprint
 	}
 	var scratch [1024]byte

@@ -27,7 +27,7 @@ func TestAnotherBatchUnderOneTokenAppliesNothing(t *testing.T) {
 		"shifted":                {{b, c}, {a, b, c}},
 		"extended":               {{c}, {c, a}},
 		"after a syntax error":   {{"DELETE", c}, {a, b, c}},
-		"after a missing table":  {{"DELETE FROM missing WHERE id = 'a'", c}, {a, b, c}},
+		"after a missing table":  {{"DELETE FROM absent WHERE id = 'a'", c}, {a, b, c}},
 		"after an incorrect key": {{"DELETE FROM accounts WHERE other = 'a'", c}, {a, b, c}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -89,26 +89,75 @@ func TestStatementReplaysAfterItsTableIsDeletedOrReplaced(t *testing.T) {
 		"ExecuteTransaction":    formatStatements("TransactStatements", "INSERT INTO payments VALUE {'id': 'order-1'}", debitAlice),
 		"BatchExecuteStatement": formatStatements("Statements", debitAlice, formatDebit("bob")),
 	} {
-		t.Run(operation, func(t *testing.T) {
-			f := newAccountsFixture(t, "alice", "bob")
-			explicit, retry := *f, *f
-			explicit.caller.IdempotencyKey = "order-1"
-			retry.caller.InvocationID, retry.caller.IsRetry = "call-1", true
-			expected := string(explicit.sendCall(operation, body).Body)
-			f.checkBalance("alice", "70")
-			checkOtherAttempts := func() {
-				explicit.checkError(operation, strings.ReplaceAll(body, "- 30", "- 31"), tokenMismatch, "")
-				retry.checkError(operation, body, "OutcomeUnknown", "")
-			}
-			f.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
-			explicit.checkResult(operation, body, expected)
-			checkOtherAttempts()
+		for _, idempotencyKey := range []string{"order-1", ""} {
+			t.Run(operation+" "+idempotencyKey, func(t *testing.T) {
+				f := newAccountsFixture(t, "alice", "bob")
+				client := *f
+				client.caller.IdempotencyKey, client.caller.InvocationID = idempotencyKey, "call-1"
+				expected := string(client.sendCall(operation, body).Body)
+				f.checkBalance("alice", "70")
+				client.caller.IsRetry = true
+				checkOtherRequest := func() {
+					if idempotencyKey != "" {
+						client.checkError(operation, strings.ReplaceAll(body, "- 30", "- 31"), tokenMismatch, "")
+					}
+				}
+				f.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
+				client.checkResult(operation, body, expected)
+				checkOtherRequest()
 
-			f.requireSuccess("CreateTable", strings.ReplaceAll(formatCreateTable("accounts"), `"id"`, `"owner"`))
-			if response := explicit.sendCall(operation, body); !strings.Contains(string(response.Body), "TableReplaced") {
-				t.Errorf("the retry on a new table got %s, expected TableReplaced", response.Body)
+				f.requireSuccess("CreateTable", strings.ReplaceAll(formatCreateTable("accounts"), `"id"`, `"owner"`))
+				if idempotencyKey == "" { // Only an explicit token's record names its tables.
+					client.checkResult(operation, body, expected)
+				} else if response := client.sendCall(operation, body); !strings.Contains(string(response.Body), "TableReplaced") {
+					t.Errorf("the retry on a new table got %s, expected TableReplaced", response.Body)
+				}
+				checkOtherRequest()
+			})
+		}
+	}
+}
+
+func TestRefusedRetryOfAStatementStopsTheFirstAttempt(t *testing.T) {
+	const insert = "INSERT INTO orders VALUE {'id': 'a'}"
+	for operation, body := range map[string]string{
+		"ExecuteStatement":      formatStatement(insert),
+		"ExecuteTransaction":    `{"ClientRequestToken":"order-1",` + formatStatements("TransactStatements", insert)[1:],
+		"BatchExecuteStatement": formatStatements("Statements", insert),
+	} {
+		t.Run(operation, func(t *testing.T) {
+			f := newAccountsFixture(t)
+			first, retry := *f, *f
+			first.caller.InvocationID = "call-1"
+			retry.caller.InvocationID, retry.caller.IsRetry = "call-1", true
+			expected := string(retry.sendCall(operation, body).Body)
+			f.requireSuccess("CreateTable", formatCreateTable("orders"))
+			if actual := string(first.sendCall(operation, body).Body); actual != expected || !strings.Contains(actual, "ResourceNotFound") {
+				t.Errorf("the retry got %s and the delayed attempt %s, expected ResourceNotFound for both", expected, actual)
 			}
-			checkOtherAttempts()
+			f.checkRows("SELECT * FROM orders", ``)
 		})
 	}
+}
+
+func TestRetriedBatchReportsItsInvalidStatements(t *testing.T) {
+	f := newAccountsFixture(t, "alice")
+	retry := *f
+	retry.caller.InvocationID, retry.caller.IsRetry = "call-1", true
+	body := formatStatements("Statements", debitAlice, "DELETE FROM accounts WHERE other = 'a'")
+	for range 2 {
+		if code := retry.requireSuccess("BatchExecuteStatement", body, "Responses", 1, "Error", "Code"); code != "ValidationError" {
+			t.Errorf("the second statement got %v, expected ValidationError", code)
+		}
+	}
+	f.checkBalance("alice", "70")
+}
+
+func TestUnrecordedRefusalOfARetriedStatementIsAnUnknownOutcome(t *testing.T) {
+	f := newAccountsFixture(t, "alice")
+	f.caller.InvocationID, f.caller.IsRetry = "call-1", true
+	// Which statements are duplicates depends on the key schema.
+	f.checkError("BatchExecuteStatement", formatStatements("Statements", debitAlice, debitAlice), "OutcomeUnknown", "duplicates")
+	// The fixture's node has not ruled out a record of version 2, whose digest needs the missing table's key.
+	f.checkError("ExecuteTransaction", formatStatements("TransactStatements", debitAlice, "DELETE FROM absent WHERE id = 'a'"), "OutcomeUnknown", "ResourceNotFound")
 }

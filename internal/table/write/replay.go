@@ -110,6 +110,8 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 			c.applyEvent(outcome.Answer, err)
 		case err != nil:
 			c.applyEvent(outcome.Stop, err)
+		case found == nil && c.mayMissVersion2Record():
+			c.applyEvent(outcome.Stop, c.request.Refusal)
 		case found != nil:
 			c.result, err = a.writer.loadResult(ctx, a.at.Version, found)
 			if err == nil {
@@ -129,6 +131,13 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// mayMissVersion2Record reports whether an earlier attempt may have a record under a digest that the
+// call cannot compute, because that covered actions which no longer fit the schema. Only a transaction
+// matters: whatever a single statement wrote has been deleted with its table.
+func (c *attemptCall) mayMissVersion2Record() bool {
+	return c.tokenKeys.HasVersion2Digest && c.request.Refusal != nil && c.request.Identity.IsRetry && len(c.request.Actions) > 1
 }
 
 // loadResult decodes a token's recorded result and reads what it refers to.
