@@ -18,11 +18,22 @@ import (
 // never evaluated again, since its other tables may still have their part of the write.
 func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin token.Origin) error {
 	isSuccess := c.result.refusal == nil && len(c.result.failures) == 0
-	if !isSuccess || origin.TableIDs == nil || slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
+	if !isSuccess || origin.TableIDs == nil {
+		return nil
+	}
+	// No commit validates a replay, and a.at may precede a schema call that has returned.
+	if a.freshAt.Version == 0 {
+		at, err := a.writer.store.GetReadVersion(ctx)
+		if err != nil {
+			return err
+		}
+		a.freshAt = at
+	}
+	if a.freshAt.MetadataVersion == c.metadataVersion && slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
 		return nil
 	}
 	// The cache hides a table that a restore is still filling.
-	transaction := kv.NewTransaction(a.writer.store, a.at)
+	transaction := kv.NewTransaction(a.writer.store, a.freshAt)
 	isChecked := map[string]bool{}
 	for i := range c.request.Actions {
 		tableName := c.request.Actions[i].TableName

@@ -79,9 +79,10 @@ func (a *attempt) addResultKey(c *attemptCall, encodedResult []byte) {
 }
 
 // hasLostToDuplicate reports whether conflict shows that another attempt has
-// committed the token record of this one.
+// committed the token record of this one, and that no table has changed since.
 func (a *attempt) hasLostToDuplicate(conflict *kv.ConflictError) bool {
-	return a.resultKey != nil && containsKey(conflict.Keys, a.resultKey) && a.calls[0].hasTokenConflict(conflict)
+	hasConflict := func(key []byte) bool { return containsKey(conflict.Keys, key) }
+	return a.resultKey != nil && hasConflict(a.resultKey) && a.calls[0].hasTokenConflict(conflict) && !slices.ContainsFunc(a.descriptorKeys, hasConflict)
 }
 
 func (c *attemptCall) hasTokenConflict(conflict *kv.ConflictError) bool {

@@ -1,0 +1,35 @@
+package protocol
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table"
+)
+
+// runWithTwoNodes stops the clock, so that the recent read version of staleNode omits the calls of schemaNode.
+func runWithTwoNodes(t *testing.T, test func(t *testing.T, schemaNode, staleNode *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		model := kvtest.NewModel()
+		schemaNode := newFixture(t, model)
+		test(t, schemaNode, &fixture{t, NewHandler(table.NewService(table.Config{Store: model.NewClient()})), schemaNode.caller})
+	})
+}
+
+func TestRetrySeesThatAnotherNodeReplacedItsTable(t *testing.T) {
+	const payment = `{"ClientRequestToken":"order-1","TransactItems":[{"Put":{"TableName":"accounts","Item":` + aliceKey + `}}]}`
+	for _, hasSeenRecord := range []bool{true, false} {
+		runWithTwoNodes(t, func(_ *testing.T, schemaNode, staleNode *fixture) {
+			staleNode.requireSuccess("GetItem", `{`+aliceTarget+`}`)
+			schemaNode.requireSuccess("TransactWriteItems", payment)
+			if hasSeenRecord {
+				staleNode.requireSuccess("GetItem", `{`+aliceTarget+`}`)
+			}
+			schemaNode.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
+			schemaNode.requireSuccess("CreateTable", strings.ReplaceAll(formatCreateTable("accounts"), "NEW_AND_OLD_IMAGES", "KEYS_ONLY"))
+			staleNode.checkError("TransactWriteItems", payment, "TableReplacedException", "")
+		})
+	}
+}
