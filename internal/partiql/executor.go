@@ -146,8 +146,9 @@ func (e *Executor) executeWrite(ctx context.Context, w *write, options Options) 
 //
 // Recent descriptors need no round trip, but a table may have been replaced or changed
 // since. The service checks every key and index against the current descriptor, so a
-// stale one can only cause a refusal, which writes nothing. Before a refusal is
-// reported, the descriptors are confirmed, and run is repeated if any has changed.
+// stale one can only cause a refusal, which writes nothing, or a plan that differs from
+// that of a SELECT's other pages. In both cases the descriptors are confirmed, and run is
+// repeated if any has changed.
 // A retry starts from the current ones, because its refusal would be recorded.
 func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, options Options, run func([]*catalog.Table) (Result, error)) (result Result, err error) {
 	recent, err := e.findTables(ctx, statements, options.Identity.IsRetry)
@@ -157,7 +158,7 @@ func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, o
 	hasRun := !slices.Contains(recent, nil)
 	if hasRun {
 		result, err = run(recent)
-		if !isSchemaRefusal(err) {
+		if isPaged := statements[0].Kind == Select && (result.NextToken != "" || options.NextToken != ""); !isPaged && !isSchemaRefusal(err) {
 			return result, err
 		}
 	}
@@ -168,7 +169,7 @@ func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, o
 	case statements[0].Kind == Select && slices.Contains(current, nil):
 		return Result{}, catalog.ErrTableNotFound
 	case hasRun && slices.Equal(current, recent):
-		return Result{}, err
+		return result, err
 	}
 	return run(current)
 }

@@ -33,3 +33,16 @@ func TestRetrySeesThatAnotherNodeReplacedItsTable(t *testing.T) {
 		})
 	}
 }
+
+func TestPagedSelectUsesTheKeyOfATableThatAnotherNodeReplaced(t *testing.T) {
+	for _, partitions := range []string{"['a', 'b']", "['b', 'c']", "['a', 'c']"} {
+		runWithTwoNodes(t, func(t *testing.T, schemaNode, staleNode *fixture) {
+			staleNode.checkRows("SELECT * FROM accounts", ``)
+			schemaNode.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
+			schemaNode.createHistoryTable("accounts", []string{"a", "b", "c"}, 3)
+			if count := staleNode.countPagedRows("SELECT * FROM accounts WHERE owner IN "+partitions, 4, "NextToken"); count != 6 {
+				t.Errorf("the partitions %s gave %d rows, expected 6", partitions, count)
+			}
+		})
+	}
+}
