@@ -80,7 +80,10 @@ func (s boundStatement) completeAction(action *table.Action) (err error) {
 		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
 	default:
 		action.Kind = table.ActionConditionCheck
-		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
+		action.Version2Condition, err = s.expressions.CompileCondition(append(conditions, expr.NewTerm(expr.Exists, firstKey))...)
+		if err != nil {
+			return err
+		}
 	}
 	action.Condition, err = s.expressions.CompileCondition(conditions...)
 	return err

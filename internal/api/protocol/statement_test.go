@@ -126,3 +126,18 @@ func TestStatementSeesATableThatAnotherNodeReplaced(t *testing.T) {
 		f.checkRows("UPDATE accounts SET a = 1 WHERE owner = 'alice'", ``)
 	})
 }
+
+func TestExistsEqualsConditionCheck(t *testing.T) {
+	f := newAccountsFixture(t, "alice")
+	for where, condition := range map[string]string{
+		"frozen IS MISSING": "attribute_not_exists(frozen)", "balance IS MISSING": "attribute_not_exists(balance)", "balance IS NOT MISSING": "attribute_exists(balance)",
+	} {
+		for _, id := range []string{"alice", "absent"} {
+			expected := f.sendCall("TransactWriteItems", `{"TransactItems":[{"ConditionCheck":{"TableName":"accounts","Key":{"id":{"S":"`+id+`"}},"ConditionExpression":"`+condition+`"}}]}`)
+			actual := f.sendCall("ExecuteTransaction", formatStatements("TransactStatements", "EXISTS(SELECT * FROM accounts WHERE id = '"+id+"' AND "+where+")"))
+			if actual.ErrorCode != expected.ErrorCode {
+				t.Errorf("%s on %s returned %s, expected %s", where, id, actual.Body, expected.Body)
+			}
+		}
+	}
+}

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 )
 
@@ -160,4 +163,14 @@ func TestUnrecordedRefusalOfARetriedStatementIsAnUnknownOutcome(t *testing.T) {
 	f.checkError("BatchExecuteStatement", formatStatements("Statements", debitAlice, debitAlice), "OutcomeUnknown", "duplicates")
 	// The fixture's node has not ruled out a record of version 2, whose digest needs the missing table's key.
 	f.checkError("ExecuteTransaction", formatStatements("TransactStatements", debitAlice, "DELETE FROM absent WHERE id = 'a'"), "OutcomeUnknown", "ResourceNotFound")
+}
+
+func TestVersion2RecordOfATransactionWithExistsReplays(t *testing.T) {
+	// Release 0.2.0 stored this row for the transaction below.
+	const key = "\x14\x6a\x00\x00\x00\x04\x46\xde\xf5\xc5\x69\x8e\x96\x77\x17\xb5\x5a\xba\xc5\xd9\x72"
+	const value = "\x02\xba\x3c\x9f\xd5\x65\x38\x0a\xdc\xbe\xd9\xad\xda\xaf\x34\x02\x03\x01"
+	f := newFixture(t, kvtest.LoadModel([]kv.Row{{Key: []byte(key), Value: []byte(value)}}, 1, time.Minute))
+	f.requireSuccess("ExecuteTransaction", `{"ClientRequestToken":"order-1",`+formatStatements("TransactStatements",
+		"INSERT INTO payments VALUE {'id': 'order-1'}", "EXISTS(SELECT * FROM accounts WHERE id = 'alice' AND frozen IS MISSING)")[1:])
+	f.checkRows("SELECT * FROM payments", ``)
 }

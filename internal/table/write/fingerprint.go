@@ -29,7 +29,9 @@ func fingerprintRequest(request *Request) (fingerprint token.Fingerprint, err er
 		if action.Kind == ActionPut && itemSize > item.MaxSize {
 			return fingerprint, item.ValidationErrorf("Item size has exceeded the maximum allowed size")
 		}
-		encoded = action.Update.AppendCanonical(action.Condition.AppendCanonical(encoded[:0]))
+		encoded = action.Condition.AppendCanonical(encoded[:0])
+		conditionSize := len(encoded)
+		encoded = action.Update.AppendCanonical(encoded)
 		payloadSize += itemSize
 		if action.Update != nil || action.Condition != nil {
 			payloadSize += len(encoded)
@@ -37,6 +39,9 @@ func fingerprintRequest(request *Request) (fingerprint token.Fingerprint, err er
 		encoded = item.AppendName(append(encoded, byte(action.Kind), encodeBool(action.ReturnOldOnFailure)), action.TableName)
 		encoded = item.Append(encoded, action.Item)
 		fingerprint.Hash = fingerprint.Hash.AddPart(encoded)
+		if action.Version2Condition != nil {
+			encoded = append(action.Version2Condition.AppendCanonical(nil), encoded[conditionSize:]...)
+		}
 		fingerprint.Version2Hash = xxh3.HashSeed(encoded, fingerprint.Version2Hash)
 	}
 	if request.Operation == TransactWriteItems && payloadSize > bind.MaxTransactionPayloadSize {
