@@ -28,18 +28,19 @@ func TestRetrySeesThatAnotherNodeReplacedItsTable(t *testing.T) {
 				staleNode.requireSuccess("GetItem", `{`+aliceTarget+`}`)
 			}
 			schemaNode.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
-			schemaNode.requireSuccess("CreateTable", strings.ReplaceAll(formatCreateTable("accounts"), "NEW_AND_OLD_IMAGES", "KEYS_ONLY"))
+			schemaNode.requireSuccess("CreateTable", formatCreateTable("accounts"))
 			staleNode.checkError("TransactWriteItems", payment, "TableReplacedException", "")
 		})
 	}
 }
 
 func TestPagedSelectUsesTheKeyOfATableThatAnotherNodeReplaced(t *testing.T) {
-	for _, partitions := range []string{"['a', 'b']", "['b', 'c']", "['a', 'c']"} {
+	for _, owners := range [][]string{{"a", "b"}, {"b", "c"}, {"c", "d"}, {"d", "e"}} { // Their hashes have both orders.
+		partitions := "['" + strings.Join(owners, "', '") + "']"
 		runWithTwoNodes(t, func(t *testing.T, schemaNode, staleNode *fixture) {
 			staleNode.checkRows("SELECT * FROM accounts", ``)
 			schemaNode.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
-			schemaNode.createHistoryTable("accounts", []string{"a", "b", "c"}, 3)
+			schemaNode.createHistoryTable("accounts", owners, 3)
 			if count := staleNode.countPagedRows("SELECT * FROM accounts WHERE owner IN "+partitions, 4, "NextToken"); count != 6 {
 				t.Errorf("the partitions %s gave %d rows, expected 6", partitions, count)
 			}
