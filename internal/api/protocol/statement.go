@@ -65,7 +65,15 @@ func (c *call) executeTransaction(ctx context.Context, dst []byte) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return c.appendTransactionItems(growForItems(dst, result.JSONSize), result.Items, result.Capacity), nil
+	dst = append(growForItems(dst, result.JSONSize), `{"Responses":[`...)
+	for _, row := range result.Items {
+		dst = append(appendSeparator(dst), '{')
+		if row != nil { // Unlike TransactGetItems, this call returns an item that has no selected attribute.
+			dst = item.AppendJSON(appendMemberName(dst, "Item"), row)
+		}
+		dst = append(dst, '}')
+	}
+	return append(c.appendCapacity(append(dst, ']'), result.Capacity, transactionCapacity), '}'), nil
 }
 
 func (c *call) batchExecuteStatement(ctx context.Context, dst []byte) ([]byte, error) {

@@ -141,3 +141,9 @@ func TestExistsEqualsConditionCheck(t *testing.T) {
 		}
 	}
 }
+
+func TestTransactionSelectDistinguishesAnEmptyRowFromAMissingItem(t *testing.T) {
+	f := newAccountsFixture(t, "alice")
+	body := formatStatements("TransactStatements", "SELECT refunded FROM accounts WHERE id = 'alice'", "SELECT refunded FROM accounts WHERE id = 'absent'")
+	f.checkResult("ExecuteTransaction", body, `{"Responses":[{"Item":{}},{}]}`)
+}
