@@ -43,7 +43,9 @@ type Result struct {
 	// JSONSize is about the size of Items as JSON, if they were read.
 	JSONSize  int
 	NextToken string
-	Capacity  []table.ConsumedCapacity
+	// LastEvaluatedKey accompanies NextToken.
+	LastEvaluatedKey item.Item
+	Capacity         []table.ConsumedCapacity
 
 	// hasRun is true if a write's statements fitted their tables, now or in the attempt that is replayed.
 	hasRun bool
@@ -69,7 +71,11 @@ func (e *Executor) Execute(ctx context.Context, statement *Statement, options Op
 			return Result{}, err
 		}
 		selection.options = options
-		return selection.readPage(ctx)
+		result, err := selection.readPage(ctx)
+		if err == nil {
+			result.LastEvaluatedKey, err = selection.findLastEvaluatedKey(result.NextToken)
+		}
+		return result, err
 	})
 }
 

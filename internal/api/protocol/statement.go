@@ -38,7 +38,7 @@ func (c *call) executeStatement(ctx context.Context, dst []byte) ([]byte, error)
 	}
 	dst = appendItemsMember(append(growForItems(dst, result.JSONSize+len(result.Items)), '{'), "Items", result.Items)
 	if result.NextToken != "" {
-		dst = appendStringMember(dst, "NextToken", result.NextToken)
+		dst = appendItemMember(appendStringMember(dst, "NextToken", result.NextToken), "LastEvaluatedKey", result.LastEvaluatedKey)
 	}
 	return append(c.appendCapacity(dst, result.Capacity, singleCapacity), '}'), nil
 }

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"fmt"
+	"strings"
+	"testing"
 )
 
 // createHistoryTable creates a table with the key (owner, line), and lineCount items for each owner.
@@ -25,5 +27,34 @@ func (f *fixture) countPagedRows(statement string, limit int, continuationName s
 			return rowCount
 		}
 		tokenMember = fmt.Sprintf(`,"NextToken":%q`, page["NextToken"])
+	}
+}
+
+func TestEveryPageButTheLastHasALastEvaluatedKey(t *testing.T) {
+	f := newAccountsFixture(t)
+	var owners []string
+	for i := range 120 {
+		owners = append(owners, fmt.Sprint("o", i))
+	}
+	f.createHistoryTable("history", owners, 3)
+	allOwners := " WHERE owner IN ['" + strings.Join(owners[:40], "', '") + "'] OR owner IN ['" + strings.Join(owners[40:80], "', '") +
+		"'] OR owner IN ['" + strings.Join(owners[80:], "', '") + "']"
+	for _, test := range []struct {
+		where                string
+		limit, expectedCount int
+	}{
+		{"", 7, 360},
+		{" WHERE owner = 'o1'", 2, 3},
+		{allOwners, 3, 360},
+		{allOwners, 1000, 360}, // A page ends after 100 ranges.
+		{strings.ReplaceAll(allOwners, "]", "] AND line = 1"), 1000, 120},
+	} {
+		if count := f.countPagedRows("SELECT line FROM history"+test.where, test.limit, "LastEvaluatedKey"); count != test.expectedCount {
+			t.Errorf("%.40q with Limit %d gave %d rows, expected %d", test.where, test.limit, count, test.expectedCount)
+		}
+	}
+	key := f.requireSuccess("ExecuteStatement", `{"Statement":"SELECT note FROM history WHERE owner = 'o1'","Limit":2}`, "LastEvaluatedKey")
+	if expected := "map[line:map[N:1] owner:map[S:o1]]"; fmt.Sprint(key) != expected {
+		t.Errorf("LastEvaluatedKey is %v, expected %s", key, expected)
 	}
 }
