@@ -179,3 +179,11 @@ func TestLookupReturnsOnlyTheUpdatedAttributesOfALargeItem(t *testing.T) {
 		t.Errorf("the lookup has %d bytes of attributes, expected the %d that the write returned", len(fmt.Sprint(actual)), len(fmt.Sprint(expected)))
 	}
 }
+
+func TestSchemaCallRetriedByARNIsAReplay(t *testing.T) {
+	f := newAccountsFixture(t)
+	f.caller.IdempotencyKey = "cleanup"
+	expected := string(f.sendCall("DeleteTable", `{"TableName":"accounts"}`).Body)
+	f.checkResult("DeleteTable", `{"TableName":"`+accountsARN+`"}`, expected)
+	f.checkError("DeleteTable", `{"TableName":"payments"}`, tokenMismatch, "")
+}

@@ -64,7 +64,7 @@ const settleRetryDelay = 50 * time.Millisecond
 // first result, a refusal included, to every attempt. operation and request
 // identify the call. body may be evaluated several times.
 func changeSchema[Response any](ctx context.Context, c *Controller, caller Caller, operation string, request any, body func(*kv.Transaction) (*Response, error)) (*Response, error) {
-	fingerprint, err := fingerprintRequest(operation, request)
+	fingerprint, err := fingerprintRequest(caller.Account, operation, request)
 	if err != nil {
 		return nil, err
 	}
