@@ -9,6 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // This file turns statements about one item into write requests. It does no I/O.
@@ -79,7 +80,10 @@ func (s boundStatement) completeAction(action *table.Action) (err error) {
 		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
 	default:
 		action.Kind = table.ActionConditionCheck
-		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
+		action.Version2Condition, err = s.expressions.CompileCondition(append(conditions, expr.NewTerm(expr.Exists, firstKey))...)
+		if err != nil {
+			return err
+		}
 	}
 	action.Condition, err = s.expressions.CompileCondition(conditions...)
 	return err
@@ -90,7 +94,7 @@ type write struct {
 	statements     []boundStatement
 	isTransaction  bool
 	returnCapacity table.CapacityDetail
-	fingerprint    uint64
+	fingerprint    idempotency.RequestHash
 }
 
 func newWrite(tables []*catalog.Table, statements []*Statement, kind callKind, options Options) *write {

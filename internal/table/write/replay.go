@@ -72,16 +72,17 @@ func (a *attempt) addResultKey(c *attemptCall, encodedResult []byte) {
 	if !a.writer.capabilities.ExactConflictKeys || a.commit.ReservationID != 0 || a.dependencies != nil || callToken.Source == token.SourceGenerated {
 		return
 	}
-	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint, encodedResult))
+	key := a.arena.Retain(keys.AppendTokenResult(a.arena.Reserve(0), callToken.GetDigests(), callToken.Fingerprint.Hash, encodedResult))
 	if a.measureCommit()+2*kv.ConflictKeySize(key) <= kv.MaxTransactionSize {
 		a.resultKey, a.commit.ReadKeys, a.commit.WriteKeys = key, append(a.commit.ReadKeys, key), append(a.commit.WriteKeys, key)
 	}
 }
 
 // hasLostToDuplicate reports whether conflict shows that another attempt has
-// committed the token record of this one.
+// committed the token record of this one, and that no table has changed since.
 func (a *attempt) hasLostToDuplicate(conflict *kv.ConflictError) bool {
-	return a.resultKey != nil && containsKey(conflict.Keys, a.resultKey) && a.calls[0].hasTokenConflict(conflict)
+	hasConflict := func(key []byte) bool { return containsKey(conflict.Keys, key) }
+	return a.resultKey != nil && hasConflict(a.resultKey) && a.calls[0].hasTokenConflict(conflict) && !slices.ContainsFunc(a.descriptorKeys, hasConflict)
 }
 
 func (c *attemptCall) hasTokenConflict(conflict *kv.ConflictError) bool {
@@ -99,11 +100,19 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 		keyCount := len(c.tokenKeys.Lookup)
 		found, err := c.token.FindRecord(&c.tokenKeys, tokenValues[:keyCount])
 		tokenValues = tokenValues[keyCount:]
+		if err == nil && found != nil && found.PrecedesVersion3 {
+			err = a.checkRecordTables(ctx, c.call, found.Origin)
+			if err != nil && !errors.Is(err, token.ErrMismatch) {
+				return err
+			}
+		}
 		switch {
 		case errors.Is(err, token.ErrMismatch):
 			c.applyEvent(outcome.Answer, err)
 		case err != nil:
 			c.applyEvent(outcome.Stop, err)
+		case found == nil && c.mayMissVersion2Record():
+			c.applyEvent(outcome.Stop, c.request.Refusal)
 		case found != nil:
 			c.result, err = a.writer.loadResult(ctx, a.at.Version, found)
 			if err == nil {
@@ -125,13 +134,21 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 	return nil
 }
 
+// mayMissVersion2Record reports whether an earlier attempt may have a record under a digest that the
+// call cannot compute, because that covered actions which no longer fit the schema. Only a transaction
+// matters: whatever a single statement wrote has been deleted with its table.
+func (c *attemptCall) mayMissVersion2Record() bool {
+	return c.tokenKeys.HasVersion2Digest && c.request.Refusal != nil && c.request.Identity.IsRetry && len(c.request.Actions) > 1
+}
+
 // loadResult decodes a token's recorded result and reads what it refers to.
 func (w *Writer) loadResult(ctx context.Context, version kv.Version, found *token.Record) (writeResult, error) {
 	encoded := found.Result
 	if len(encoded) > 2 && encoded[0] == tagParts {
-		partKeys := make([][]byte, encoded[1])
+		// A restore moves a record and its parts to another time bucket, and changes no value.
+		partKeys, prefix := make([][]byte, encoded[1]), keys.ReplaceTokenBucket(encoded[2:], found.Key)
 		for i := range partKeys {
-			partKeys[i] = keys.TokenPart(encoded[2:], uint8(i))
+			partKeys[i] = keys.TokenPart(prefix, uint8(i))
 		}
 		parts, err := w.store.Get(ctx, version, partKeys)
 		if err != nil {
