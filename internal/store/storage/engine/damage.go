@@ -25,7 +25,8 @@ func IsDamage(err error) bool {
 	if code, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && code != syscall.ENOENT {
 		return false
 	}
-	return pebble.IsCorruptionError(err) || isMissingFile(err) || strings.Contains(err.Error(), "object size mismatch")
+	lacksFormatMarker := errors.Is(err, pebble.ErrDBNotPristine)
+	return pebble.IsCorruptionError(err) || isMissingFile(err) || lacksFormatMarker || strings.Contains(err.Error(), "object size mismatch")
 }
 
 // isUnreadable reports whether err is a fault of one file, unlike a lack of descriptors. A bad sector is EIO.

@@ -143,6 +143,10 @@ func (fs *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if category == compactionCategory {
 		return &compactionFile{File: file.File, fs: fs, directory: fs.PathDir(name)}, nil
 	}
+	if fileNumber := parseManifestName(fs.PathBase(name)); fileNumber != 0 {
+		watermarkPath := fs.PathJoin(fs.PathDir(name), manifestWatermarkFile)
+		return &manifestFile{retryingFile: file, watermarkPath: watermarkPath, written: manifestWatermark{FileNumber: fileNumber}}, nil
+	}
 	return file, nil
 }
 
@@ -209,7 +213,7 @@ type retryingFile struct {
 
 // isManifest includes the marker files, which name the current manifest.
 func isManifest(name string) bool {
-	return strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker.")
+	return strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, "marker.")
 }
 
 // filterError hides the errors of a manifest, after which Pebble's state in memory would be
