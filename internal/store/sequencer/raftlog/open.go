@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/beacon-ledger/lamina/internal/durable"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 )
 
@@ -52,6 +52,13 @@ func Open(fs vfs.FS, directory string) (*Log, Update, error) {
 	}
 	if damage != nil {
 		return nil, intact, damage
+	}
+	syncedFrame, err := durable.ReadWatermark[uint64](fs, l.getWatermarkPath())
+	if err != nil {
+		return nil, Update{}, err
+	}
+	if last.number < syncedFrame {
+		return nil, intact, fmt.Errorf("%w: it ends at frame %d, but %s shows that frame %d was synced", ErrCorrupt, last.number, l.getWatermarkPath(), syncedFrame)
 	}
 	if len(updates) == 0 {
 		return l, Update{}, nil
@@ -133,12 +140,7 @@ func (l *Log) listSegments() ([]uint64, error) {
 }
 
 func (l *Log) readSegment(number uint64) (frames []frame, salt uint64, err error) {
-	file, err := l.fs.Open(l.getPath(number))
-	if err != nil {
-		return nil, 0, err
-	}
-	content, err := io.ReadAll(file)
-	err = errors.Join(err, file.Close())
+	content, err := durable.ReadFile(l.fs, l.getPath(number))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -146,5 +148,9 @@ func (l *Log) readSegment(number uint64) (frames []frame, salt uint64, err error
 	if err != nil {
 		return nil, 0, err
 	}
-	return scanFrames(content, salt), salt, nil
+	frames = scanFrames(content, salt)
+	if len(frames) > 0 && len(content) < segmentSize { // createSegment syncs the full size before the first frame
+		err = fmt.Errorf("%w: the segment is truncated to %d bytes, expected at least %d", ErrCorrupt, len(content), segmentSize)
+	}
+	return frames, salt, err
 }
