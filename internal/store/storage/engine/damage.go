@@ -40,6 +40,7 @@ type File struct {
 	Span kv.Range
 	// Bytes estimates the size of that part.
 	Bytes int64
+	isRun bool
 }
 
 // ListFiles returns the current files.
@@ -47,12 +48,12 @@ func (db *DB) ListFiles() []File {
 	levels, _ := db.tree.SSTables() // without options it reads no file
 	var files []File
 	for _, table := range slices.Concat(levels...) {
-		files = append(files, File{db.fs.PathJoin(db.config.Directory, table.BackingSSTNum.String()+tableSuffix), getTableSpan(&table), int64(table.Size)})
+		files = append(files, File{db.fs.PathJoin(db.config.Directory, table.BackingSSTNum.String()+tableSuffix), getTableSpan(&table), int64(table.Size), false})
 	}
 	snapshot := db.AcquireSnapshot()
 	defer snapshot.Release()
 	for e := range snapshot.extents.iterateOverlapping(kv.Range{End: kv.MaxKey}) {
-		files = append(files, File{db.getRunPath(e.fileNumber), e.Range, e.size})
+		files = append(files, File{db.getRunPath(e.fileNumber), e.Range, e.size, true})
 	}
 	return files
 }
@@ -98,7 +99,7 @@ func (db *DB) LocateDamage(path string) (spanset.Set, error) {
 
 // findUnreadableKeys returns them with the error of their read.
 func (db *DB) findUnreadableKeys(file File) (kv.Range, error) {
-	if err := db.readMetadata(file.Path); err != nil {
+	if err := db.readMetadata(file); err != nil {
 		return file.Span, err
 	}
 	// A scan can read one block beyond file.Span, so one direction may fail alone.
@@ -122,8 +123,8 @@ func (db *DB) findUnreadableKeys(file File) (kv.Range, error) {
 }
 
 // readMetadata reads the blocks that a scan does not: the properties, the range clears and the filter.
-func (db *DB) readMetadata(path string) error {
-	reader, err := db.openTable(path)
+func (db *DB) readMetadata(file File) error {
+	reader, err := db.openFile(file)
 	if err != nil {
 		return err
 	}
@@ -144,6 +145,13 @@ func (db *DB) readMetadata(path string) error {
 	}
 	iterator.SeekPrefixGE(ownKeys.End, ownKeys.End, 0)
 	return errors.Join(iterator.Error(), iterator.Close())
+}
+
+func (db *DB) openFile(file File) (*sstable.Reader, error) {
+	if file.isRun {
+		return db.openRun(file.Path, file.Span)
+	}
+	return db.openTable(file.Path)
 }
 
 // scanFile returns the last key that it could read before an error, or nil.

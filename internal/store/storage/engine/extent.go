@@ -186,7 +186,6 @@ func (db *DB) loadExtents() error {
 		}
 		keys := kv.Range{Begin: bytes.Clone(value.Bytes()), End: bytes.Clone(iterator.Key()[len(extentKeyPrefix):])}
 		db.extents.addExtent(extent{keys, fileNumber, int64(size)})
-		db.lastFileNumber.Store(max(db.lastFileNumber.Load(), fileNumber))
 	}
 	if err := iterator.Close(); err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 func TestFlushOfAStoppingNodeWritesItsPartsConcurrently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := openTestDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && (strings.Contains(operation.Path, stagedTablePrefix) || strings.Contains(operation.Path, runDirectory+"/0")) {
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) {
 				time.Sleep(time.Second)
 			}
 			return nil

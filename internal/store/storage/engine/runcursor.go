@@ -1,6 +1,15 @@
 package engine
 
-import "github.com/beacon-ledger/lamina/internal/kv"
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
 
 // runCursor visits the rows of a snapshot's extents. The zero runCursor has none.
 type runCursor struct {
@@ -67,7 +76,7 @@ func (c *runCursor) openNextExtent() (isOpen bool) {
 	}
 	bounds, db := c.current.Intersect(c.remaining), c.base.db
 	c.remaining = skipSpan(c.remaining, bounds, c.isReverse)
-	file, err := db.openTableCursor(db.getRunPath(c.current.fileNumber), bounds, c.isReverse)
+	file, err := db.openExtentCursor(c.current, bounds, c.isReverse)
 	c.file = file
 	c.recordError(err)
 	return err == nil
@@ -86,4 +95,34 @@ func (c *runCursor) recordError(err error) {
 	}
 	c.err = err
 	c.base.db.config.OnReadFailure(c.base.db.getRunPath(c.current.fileNumber))
+}
+
+func (db *DB) openExtentCursor(e extent, bounds kv.Range, isReverse bool) (*tableCursor, error) {
+	reader, err := db.openRun(db.getRunPath(e.fileNumber), e.Range)
+	if err != nil {
+		return nil, err
+	}
+	return newTableCursor(reader, bounds, isReverse)
+}
+
+// openRun refuses a file whose first and last keys do not enclose extentKeys. It is another
+// file, in which the extent would read as empty. An unreadable block proves nothing, so that it costs only its own keys.
+func (db *DB) openRun(path string, extentKeys kv.Range) (*sstable.Reader, error) {
+	reader, err := db.openTable(path)
+	if err != nil {
+		return nil, err
+	}
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	first := iterator.First()
+	startsLater := first != nil && bytes.Compare(first.K.UserKey, extentKeys.Begin) > 0
+	last := iterator.Last()
+	endsEarlier := last != nil && bytes.Compare(kv.KeyAfter(last.K.UserKey), extentKeys.End) < 0
+	_ = iterator.Close() // it repeats the error of a read
+	if startsLater || endsEarlier {
+		return nil, errors.Join(fmt.Errorf("%w: %s holds other keys than its extent", pebble.ErrCorruption, path), reader.Close())
+	}
+	return reader, nil
 }
