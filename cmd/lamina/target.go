@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/store"
@@ -39,7 +40,7 @@ func (o *targetOptions) addFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&o.timeout, "timeout", 5*time.Second, "time to wait for the store to answer")
 }
 
-// runWithStore runs body once the store has answered.
+// runWithStore runs body once the store has answered, unless a restore is still filling it.
 func (o *targetOptions) runWithStore(command *cobra.Command, body func(context.Context, kv.Store) error) error {
 	return o.openTarget(command, func(ctx context.Context, target kv.Store) error {
 		if _, err := callWithTimeout(ctx, o.timeout, target.GetReadVersion); err != nil {
@@ -50,11 +51,13 @@ func (o *targetOptions) runWithStore(command *cobra.Command, body func(context.C
 			}
 			return describeUnavailability(err)
 		}
-		// body reports any other error in its own terms.
-		formatContext, cancel := context.WithTimeout(ctx, o.timeout)
+		checkContext, cancel := context.WithTimeout(ctx, o.timeout)
 		defer cancel()
-		if err := catalog.CheckFormat(formatContext, target); errors.Is(err, catalog.ErrNewerFormat) {
+		switch err := cmp.Or(catalog.CheckFormat(checkContext, target), restore.CheckComplete(checkContext, target)); {
+		case errors.Is(err, catalog.ErrNewerFormat) || errors.Is(err, restore.ErrIncomplete):
 			return err
+		case err != nil:
+			return describeUnavailability(err)
 		}
 		return body(ctx, target)
 	})

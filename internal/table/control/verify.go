@@ -17,7 +17,7 @@ import (
 // that is deleted meanwhile has no report.
 func (c *Controller) Verify(ctx context.Context, tableNames []string) ([]verify.Report, error) {
 	var tables []*catalog.Table
-	err := kv.RunTransaction(ctx, c.config.Store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+	err := verify.ReadWithTimeout(ctx, c.config.Store, func(ctx context.Context, transaction *kv.Transaction) (err error) {
 		if len(tableNames) == 0 {
 			tables, err = catalog.List(ctx, transaction, "", 0)
 			return err

@@ -31,8 +31,11 @@ type chunkPass struct {
 
 func (v *verifier) checkChunks(ctx context.Context, maxChunkCount int) error {
 	for remaining := kv.PrefixRange(keys.ChunkPrefix(v.table.ID)); !remaining.IsEmpty(); {
-		at, err := v.walker.Store.GetReadVersion(ctx)
-		pass := chunkPass{verifier: v, chunkRange: remaining, startVersion: at.Version, isReferenced: map[string]bool{}}
+		pass := chunkPass{verifier: v, chunkRange: remaining, isReferenced: map[string]bool{}}
+		err := ReadWithTimeout(ctx, v.walker.Store, func(_ context.Context, transaction *kv.Transaction) error {
+			pass.startVersion = transaction.At.Version
+			return nil
+		})
 		for err == nil && !remaining.IsEmpty() && len(pass.isReferenced) < maxChunkCount {
 			remaining, err = v.walker.VisitBatch(ctx, v.table, remaining, pass.listChunks)
 		}
@@ -108,7 +111,7 @@ func (p *chunkPass) reportOrphans(ctx context.Context) error {
 		}
 	}
 	for chunkKeys := range slices.Chunk(unreferenced, chunksPerRead) {
-		err := kv.RunTransaction(ctx, p.walker.Store, kv.PriorityBackground, func(transaction *kv.Transaction) error {
+		err := ReadWithTimeout(ctx, p.walker.Store, func(ctx context.Context, transaction *kv.Transaction) error {
 			contents, err := transaction.Get(ctx, chunkKeys...)
 			for i := 0; err == nil && i < len(contents); i++ {
 				if contents[i] != nil {
