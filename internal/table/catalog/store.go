@@ -92,6 +92,9 @@ func NewIDAllocator(ctx context.Context, transaction *kv.Transaction) (*IDAlloca
 	if lastID != nil {
 		allocator.lastID = *lastID
 	}
+	if err == nil {
+		allocator.lastID, err = skipUsedIDs(ctx, transaction, allocator.lastID)
+	}
 	return allocator, err
 }
 

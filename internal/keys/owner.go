@@ -1,0 +1,8 @@
+package keys
+
+// ListOwnedPrefixes returns the prefixes of the rows that a table, an index or a stream with id would take for its own.
+func ListOwnedPrefixes(id uint32) [][]byte {
+	return append(ListLoadPrefixes(id),
+		ItemPrefix(id), IndexPrefix(id), ChunkPrefix(id), DroppedChunksPrefix(id), ExpiryPrefix(id), IndexJobPrefix(id),
+		StreamPrefix(id), ShardEventPrefix(id), TableTags(id), TableStatistics(id))
+}

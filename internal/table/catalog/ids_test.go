@@ -1,0 +1,35 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// The counter is missing at first, and then below usedID, as on an outdated replica.
+func TestNoIDWithRowsIsAllocatedAfterTheCounterIsLost(t *testing.T) {
+	for _, usedID := range []uint32{1, 3, 40} {
+		for _, prefix := range [][]byte{keys.ItemPrefix(usedID), keys.IndexPrefix(usedID), keys.StreamPrefix(usedID), keys.ExpiryPrefix(usedID)} {
+			store := kvtest.NewModel()
+			err := kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+				transaction.Write(kv.Set(append(prefix, "row"...), nil))
+				return nil
+			})
+			for i := uint32(0); i < usedID && err == nil; i++ {
+				err = kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+					allocator, err := catalog.NewIDAllocator(t.Context(), transaction)
+					if err == nil && allocator.AllocateID() == usedID {
+						t.Errorf("id %d was allocated, although a row has the prefix %x", usedID, prefix)
+					}
+					return err
+				})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
