@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
+	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -80,7 +82,7 @@ func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Con
 		if len(nodes) == 0 {
 			return o.openDevDirectory(command.Context(), directory, logger, body)
 		}
-		cluster = clusterOptions{seeds: localcluster.ListAddresses(nodes), certificateDirectory: localcluster.GetCertificateDirectory(directory)}
+		return openClusterDirectory(command.Context(), directory, nodes, body)
 	} else if o.dataDirectory != "" {
 		return errors.New("--data-dir, --join and --fdb-cluster-file each select a store; set one of them, as a flag or a LAMINA_ variable")
 	}
@@ -90,6 +92,22 @@ func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Con
 	}
 	defer closeTarget()
 	return body(command.Context(), target)
+}
+
+func openClusterDirectory(ctx context.Context, directory string, nodes []localcluster.Node, body func(context.Context, kv.Store) error) error {
+	identity, err := pki.Load(localcluster.GetCertificateDirectory(directory))
+	if err != nil {
+		return err
+	}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if err := localcluster.CheckRunning(directory, nodes); err != nil {
+			return nil, err
+		}
+		return identity.Dial(ctx, address)
+	}
+	connection := store.Connect(dial, localcluster.ListAddresses(nodes), "")
+	defer connection.Close()
+	return body(ctx, connection)
 }
 
 func (o *targetOptions) openDevDirectory(ctx context.Context, directory string, logger *slog.Logger, body func(context.Context, kv.Store) error) error {
