@@ -8,6 +8,8 @@ Found by a model testing the store.
 
 **Fix.** The engine checks the manifest before Pebble opens it. The file alone cannot tell a truncation or an older copy from an interrupted append, so each sync also stores the manifest's number, length and checksum in `storage/watermark`. A manifest of an earlier release has no watermark at its first start. It must have its first two records and no valid record after an invalid one, which misses the loss of later records at its end.
 
-**Tests.** `engine/manifest_test.go` flips a bit and truncates at every offset, and removes or rolls back the markers.
+`lamina dev`, which has no replica to copy from, now exits with an error instead of waiting.
+
+**Tests.** `engine/manifest_test.go` flips a bit and truncates at every offset, and removes or rolls back the markers. `TestDevExitsIfItsStorageCannotOpen` covers the exit.
 
 **Cost.** One more small synced write for each flush, compaction and copied page; not measured. One new file.

@@ -31,6 +31,8 @@ const (
 	devCacheBytes = 256 << 20
 	// devAddressFile holds the address at which operators' commands reach a running `lamina dev`.
 	devAddressFile = "address"
+	// replayCheckInterval is the longest time between checks that the replay can still finish.
+	replayCheckInterval = 3 * time.Second
 )
 
 // devStore is a one-node store whose roles and client communicate in memory.
@@ -89,14 +91,19 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 
 // waitForReplay returns once the only replica answers a read. It refuses reads as
 // overloaded until its database is open, and then replays the commit log.
-func waitForReplay(ctx context.Context, backend kv.Store) error {
+func waitForReplay(ctx context.Context, connection *store.Connection) error {
 	for {
-		err := kv.RunTransaction(ctx, backend, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-			_, err := transaction.Get(ctx, []byte{0})
+		attemptContext, cancel := context.WithTimeout(ctx, replayCheckInterval)
+		err := kv.RunTransaction(attemptContext, connection, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			_, err := transaction.Get(attemptContext, []byte{0})
 			return err
 		})
-		if !errors.Is(err, kv.ErrOverloaded) || !wait.Sleep(ctx, locator.RetryInterval) {
+		cancel()
+		if (!errors.Is(err, kv.ErrOverloaded) && !errors.Is(err, kv.ErrUnavailable)) || !wait.Sleep(ctx, locator.RetryInterval) {
 			return err
+		}
+		if report, err := callWithTimeout(ctx, replayCheckInterval, connection.GetStatus); err == nil && len(report.Nodes) == 1 && report.Nodes[0].NeedsReset {
+			return errors.New("the store's files are damaged or outdated, and it has no other replica; restore a backup, or a copy of the whole --data-dir")
 		}
 	}
 }
