@@ -8,14 +8,17 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
+	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -39,7 +42,7 @@ func (o *targetOptions) addFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&o.timeout, "timeout", 5*time.Second, "time to wait for the store to answer")
 }
 
-// runWithStore runs body once the store has answered.
+// runWithStore runs body once the store has answered, unless a restore is still filling it.
 func (o *targetOptions) runWithStore(command *cobra.Command, body func(context.Context, kv.Store) error) error {
 	return o.openTarget(command, func(ctx context.Context, target kv.Store) error {
 		if _, err := callWithTimeout(ctx, o.timeout, target.GetReadVersion); err != nil {
@@ -50,11 +53,13 @@ func (o *targetOptions) runWithStore(command *cobra.Command, body func(context.C
 			}
 			return describeUnavailability(err)
 		}
-		// body reports any other error in its own terms.
-		formatContext, cancel := context.WithTimeout(ctx, o.timeout)
+		checkContext, cancel := context.WithTimeout(ctx, o.timeout)
 		defer cancel()
-		if err := catalog.CheckFormat(formatContext, target); errors.Is(err, catalog.ErrNewerFormat) {
+		switch err := cmp.Or(catalog.CheckFormat(checkContext, target), restore.CheckComplete(checkContext, target)); {
+		case errors.Is(err, catalog.ErrNewerFormat) || errors.Is(err, restore.ErrIncomplete):
 			return err
+		case err != nil:
+			return describeUnavailability(err)
 		}
 		return body(ctx, target)
 	})
@@ -77,7 +82,7 @@ func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Con
 		if len(nodes) == 0 {
 			return o.openDevDirectory(command.Context(), directory, logger, body)
 		}
-		cluster = clusterOptions{seeds: localcluster.ListAddresses(nodes), certificateDirectory: localcluster.GetCertificateDirectory(directory)}
+		return openClusterDirectory(command.Context(), directory, nodes, body)
 	} else if o.dataDirectory != "" {
 		return errors.New("--data-dir, --join and --fdb-cluster-file each select a store; set one of them, as a flag or a LAMINA_ variable")
 	}
@@ -87,6 +92,22 @@ func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Con
 	}
 	defer closeTarget()
 	return body(command.Context(), target)
+}
+
+func openClusterDirectory(ctx context.Context, directory string, nodes []localcluster.Node, body func(context.Context, kv.Store) error) error {
+	identity, err := pki.Load(localcluster.GetCertificateDirectory(directory))
+	if err != nil {
+		return err
+	}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if err := localcluster.CheckRunning(directory, nodes); err != nil {
+			return nil, err
+		}
+		return identity.Dial(ctx, address)
+	}
+	connection := store.Connect(dial, localcluster.ListAddresses(nodes), "")
+	defer connection.Close()
+	return body(ctx, connection)
 }
 
 func (o *targetOptions) openDevDirectory(ctx context.Context, directory string, logger *slog.Logger, body func(context.Context, kv.Store) error) error {
