@@ -53,7 +53,9 @@ func (c *Controller) waitBriefly(ctx context.Context, isReady func(*kv.Transacti
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
 		result, err := readSchema(ctx, c, func(transaction *kv.Transaction) (*bool, error) {
 			result, err := isReady(transaction)
 			return &result, err
@@ -117,7 +119,7 @@ func (c *Controller) UpdateContinuousBackups(ctx context.Context, caller Caller,
 	if err := c.checkBackupsConfigured(); err != nil && isEnabled {
 		return nil, err
 	}
-	_, err = changeSchema(ctx, c, caller, "UpdateContinuousBackups", request, func(transaction *kv.Transaction) (*schema.EmptyResponse, error) {
+	response, err := changeSchema(ctx, c, caller, "UpdateContinuousBackups", request, func(transaction *kv.Transaction) (*schema.ContinuousBackupsResponse, error) {
 		table, err := readBackupSource(ctx, transaction, tableName)
 		if err != nil {
 			return nil, err
@@ -135,20 +137,27 @@ func (c *Controller) UpdateContinuousBackups(ctx context.Context, caller Caller,
 		}
 		if !isEnabled {
 			setting.Delete(transaction)
-			return &schema.EmptyResponse{}, nil
+			return c.describeRecovery(nil, nil), nil
 		}
 		if err := checkSourceCreated(table); err != nil {
 			return nil, err
 		}
-		return &schema.EmptyResponse{}, setting.Write(transaction)
+		return c.describeRecovery(setting, nil), setting.Write(transaction)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if isEnabled {
-		c.waitForRestorable(ctx, tableName, nil)
-	}
-	return c.DescribeContinuousBackups(ctx, caller, &schema.TableRequest{TableName: &tableName})
+	// The change has committed, so a read that fails only leaves out the restorable times.
+	c.waitBriefly(ctx, func(transaction *kv.Transaction) (bool, error) {
+		current, err := c.readRecovery(ctx, transaction, tableName)
+		if err != nil {
+			return false, err
+		}
+		response = current
+		recovery := current.ContinuousBackupsDescription.PointInTimeRecoveryDescription
+		return recovery.RecoveryPeriodInDays == 0 || recovery.LatestRestorableDateTime != 0, nil
+	})
+	return response, nil
 }
 
 // DescribeContinuousBackups gives the first and last times to which a table can be restored. A gap may lie between them.
@@ -158,29 +167,40 @@ func (c *Controller) DescribeContinuousBackups(ctx context.Context, caller Calle
 		return nil, convertSchemaError(err)
 	}
 	return readSchema(ctx, c, func(transaction *kv.Transaction) (*schema.ContinuousBackupsResponse, error) {
-		table, err := readBackupSource(ctx, transaction, tableName)
-		if err != nil {
-			return nil, err
-		}
-		response := &schema.ContinuousBackupsResponse{}
-		description := &response.ContinuousBackupsDescription
-		recovery := &description.PointInTimeRecoveryDescription
-		description.ContinuousBackupsStatus, recovery.PointInTimeRecoveryStatus = "DISABLED", "DISABLED"
-		if c.config.Backups != nil {
-			description.ContinuousBackupsStatus = "ENABLED"
-		}
-		setting, err := backup.ReadSetting(ctx, transaction, table)
-		if setting == nil {
-			return response, err
-		}
-		recovery.PointInTimeRecoveryStatus, recovery.RecoveryPeriodInDays = "ENABLED", setting.PeriodDays
-		status, err := capture.ReadStatus(ctx, transaction)
-		if windows := setting.ListWindows(status); len(windows) > 0 {
-			recovery.EarliestRestorableDateTime = schema.EpochSeconds(windows[0].EarliestTime)
-			recovery.LatestRestorableDateTime = schema.EpochSeconds(windows[len(windows)-1].LatestTime)
-		}
-		return response, err
+		return c.readRecovery(ctx, transaction, tableName)
 	})
+}
+
+func (c *Controller) readRecovery(ctx context.Context, transaction *kv.Transaction, tableName string) (*schema.ContinuousBackupsResponse, error) {
+	table, err := readBackupSource(ctx, transaction, tableName)
+	if err != nil {
+		return nil, err
+	}
+	setting, err := backup.ReadSetting(ctx, transaction, table)
+	if setting == nil {
+		return c.describeRecovery(nil, nil), err
+	}
+	status, err := capture.ReadStatus(ctx, transaction)
+	return c.describeRecovery(setting, setting.ListWindows(status)), err
+}
+
+// describeRecovery describes a table without point-in-time recovery if setting is nil.
+func (c *Controller) describeRecovery(setting *backup.Setting, windows []archive.Window) *schema.ContinuousBackupsResponse {
+	response := &schema.ContinuousBackupsResponse{}
+	description := &response.ContinuousBackupsDescription
+	recovery := &description.PointInTimeRecoveryDescription
+	description.ContinuousBackupsStatus, recovery.PointInTimeRecoveryStatus = "DISABLED", "DISABLED"
+	if c.config.Backups != nil {
+		description.ContinuousBackupsStatus = "ENABLED"
+	}
+	if setting != nil {
+		recovery.PointInTimeRecoveryStatus, recovery.RecoveryPeriodInDays = "ENABLED", setting.PeriodDays
+	}
+	if len(windows) > 0 {
+		recovery.EarliestRestorableDateTime = schema.EpochSeconds(windows[0].EarliestTime)
+		recovery.LatestRestorableDateTime = schema.EpochSeconds(windows[len(windows)-1].LatestTime)
+	}
+	return response
 }
 
 // findRecoveryPoint returns the table that had tableName at the requested time, with its
