@@ -17,3 +17,22 @@ func TestRecoveryChangeSucceedsIfTheStoreStopsAfterItsCommit(t *testing.T) {
 		s.requireEqual(s.setRecovery("accounts", true), `{"PointInTimeRecoveryStatus":"ENABLED","RecoveryPeriodInDays":35}`)
 	})
 }
+
+func TestLatestTimeIsNeverThatOfAnEarlierTableWithTheName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		second, items := s.saveItems(3, "a")
+		s.call("DeleteTable", `{"TableName":"accounts"}`)
+		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "accounts")
+		s.call("DeleteTable", `{"TableName":"accounts"}`) // This only cancels the restore.
+		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "accounts")
+		s.requireItems("accounts", items)
+
+		s.putItems("accounts", 5, "b")
+		s.call("DeleteTable", `{"TableName":"accounts"}`)
+		s.requireRefusal("PointInTimeRecoveryUnavailableException", "RestoreTableToPointInTime", restoreToLatest, "accounts", "latest")
+		s.requireRefusal("PointInTimeRecoveryUnavailableException", "ExportTableToPointInTime", `{"TableArn":"accounts","S3Bucket":"exports"}`)
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "first", second)
+		s.requireItems("first", items)
+	})
+}

@@ -15,6 +15,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type Setting struct {
 	DeletedVersion kv.Version `json:",omitempty"`
 	// Deleted is the table's last descriptor.
 	Deleted *catalog.Table `json:",omitempty"`
+	// IsSuperseded means that a later table with TableName has been deleted too.
+	IsSuperseded bool `json:",omitempty"`
 }
 
 // commitSeconds after the second of its read version, a transaction has committed, or never will.
@@ -127,17 +130,29 @@ func IsBeingRestored(ctx context.Context, transaction *kv.Transaction, backupID 
 
 // RecordDeletion keeps a table restorable after transaction has deleted it, if its setting allows that.
 func RecordDeletion(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) error {
-	setting, err := ReadSetting(ctx, transaction, table)
-	if setting == nil {
-		return err
+	if table.IsCreating {
+		return nil // A cancelled restore or import has served no call, so it supersedes no table.
 	}
+	settings, err := ListSettings(ctx, transaction, table.Name)
+	for _, setting := range settings {
+		if setting.TableID == table.ID {
+			err = errors.Join(err, setting.markDeleted(ctx, transaction, table))
+		} else if !setting.IsSuperseded {
+			setting.IsSuperseded = true
+			err = errors.Join(err, setting.Write(transaction))
+		}
+	}
+	return err
+}
+
+func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) error {
 	status, err := capture.ReadStatus(ctx, transaction)
 	if err != nil {
 		return err
 	}
-	setting.DeletedAt, setting.Deleted = archive.GetSecond(status.GetLogTime()), trimDescriptor(table)
-	setting.DeletedVersion = transaction.At.Version
-	return setting.Write(transaction)
+	s.DeletedAt, s.Deleted = archive.GetSecond(status.GetLogTime()), trimDescriptor(table)
+	s.DeletedVersion = transaction.At.Version
+	return s.Write(transaction)
 }
 
 // trimDescriptor returns a copy of table without its large parts, which no operation needs.

@@ -218,6 +218,8 @@ func findRecoveryPoint(ctx context.Context, transaction *kv.Transaction, tableNa
 		return nil, nil, err
 	case len(settings) == 0, requested == nil && live != nil && settings[len(settings)-1].TableID != live.ID:
 		return nil, nil, apierror.Errorf(codeRecoveryUnavailable, "Point in time recovery is not enabled for table '%s'", tableName)
+	case requested == nil && settings[len(settings)-1].IsSuperseded:
+		return nil, nil, apierror.Errorf(codeRecoveryUnavailable, "Point in time recovery is not available for the last table named '%s'. A time selects an earlier table with that name", tableName)
 	case requested == nil:
 		settings = settings[len(settings)-1:]
 	}
