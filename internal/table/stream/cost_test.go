@@ -36,7 +36,7 @@ func TestCongestedNodeRefusesNoConsumerThatHasFallenBehind(t *testing.T) {
 	})
 }
 
-func TestPageIsExtendedOnlyAfterAQuicklyWrittenOne(t *testing.T) {
+func TestBacklogEncodesThePageSpan(t *testing.T) {
 	for backlog, expected := range map[uint8]bool{
 		0: false, encodeBacklog(0): true, encodeBacklog(minPacedPageSpan - 1): true, encodeBacklog(minPacedPageSpan): false,
 	} {
