@@ -180,6 +180,18 @@ func EncodeError(request *Request, err error, buffer []byte) Response {
 	}
 }
 
+// measureFailureItems bounds the JSON of the items that err returns for its failed conditions.
+func measureFailureItems(err error) (jsonSize int) {
+	refusal, isRefusal := errors.AsType[*table.Error](err)
+	if !isRefusal || (refusal.Item == nil && refusal.Reasons == nil) {
+		return 0
+	}
+	for _, reason := range refusal.Reasons {
+		jsonSize += reason.Item.MeasureJSON()
+	}
+	return min(jsonSize+refusal.Item.MeasureJSON(), MaxResponseBytes)
+}
+
 func appendFailure(dst []byte, f failure) []byte {
 	dst = appendStringMember(append(dst, '{'), "__type", f.namespace+"#"+string(f.Code))
 	messageName := "message" // Some SDK releases read only the service model's spelling.

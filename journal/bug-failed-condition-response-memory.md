@@ -1,0 +1,13 @@
+# The items of failed conditions were not charged
+
+Found by a model testing the store.
+
+**Symptom.** Sixty clients sent failing ConditionChecks with `ALL_OLD` on items with 17.5 MB of JSON each. The API node passed 3 GiB in seconds.
+
+**Cause.** Reads pay for their response's JSON before they build it. Writes did not.
+
+**Fix.** The items of a failed condition are charged first, and the response is allocated once. The same load reached 935 MiB. The `ReturnValues` of a successful write, and the old items in a PartiQL batch's response, are still not charged beforehand: the call may have committed by then, so it cannot be refused.
+
+**Test.** `TestItemsOfAFailedConditionAreCharged` in `internal/api/protocol`.
+
+**Cost.** On a node that is short of memory, such a call gets `ThrottlingException`, and its retry replays the recorded failure.
