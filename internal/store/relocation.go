@@ -107,11 +107,10 @@ func checkMove(config *Config, previous addressRecord) error {
 		previous = addressRecord{Address: addresses[config.Self.Name], Seeds: config.Seeds}
 	}
 	memberAddresses := slices.Sorted(maps.Values(addresses))
-	delete(addresses, config.Self.Name)
 	hasKnownSeed := slices.ContainsFunc(config.Seeds, func(seed string) bool {
 		return slices.Contains(previous.Seeds, seed) || slices.Contains(memberAddresses, seed)
 	})
-	if len(addresses) == 0 || (previous.Address == config.Self.Address && hasKnownSeed) || waitForKnownCluster(config) {
+	if len(addresses) == 0 || (previous.Address == config.Self.Address && (hasKnownSeed || len(config.Seeds) == 0)) || waitForKnownCluster(config) {
 		return nil
 	}
 	return fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is a running member of its cluster. "+
