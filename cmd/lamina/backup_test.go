@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -57,7 +59,12 @@ func TestOperatorRestoresATableWithoutRecovery(t *testing.T) {
 	server, endpoint := startDev(t, directory, location)
 	createAccount(t, endpoint)
 	creditAccount(t, endpoint)
-	callAPI(t, endpoint, "CreateBackup", "backup", `{"TableName":"accounts","BackupName":"saved"}`)
+	laminatest.WaitUntil(t, "the first snapshot, before which CreateBackup must be retried", func() error {
+		if response, _ := callAPI(t, endpoint, "CreateBackup", "backup", `{"TableName":"accounts","BackupName":"saved"}`); !strings.Contains(response, "200 OK") {
+			return errors.New(response)
+		}
+		return nil
+	})
 	var manifests []string
 	laminatest.WaitUntil(t, "the on-demand backup", func() error { return findFiles(&manifests, 1, backupDirectory, "manifests", "*[0-9a-f]") })
 	second := regexp.MustCompile(`table accounts at (\S+),`).FindStringSubmatch(runCommand(t, 0, "backup", "list", location))[1]

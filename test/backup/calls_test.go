@@ -199,22 +199,19 @@ func TestOnDemandBackupOutlivesRetentionAndTable(t *testing.T) {
 	})
 }
 
-func TestTableIsKeptUntilItsBackupHasAState(t *testing.T) {
+func TestBackupSurvivesTheImmediateDeletionOfItsTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSystem(t, backup.Options{IsOnDemand: true})
 		s.createTable("accounts")
 		s.putItems("accounts", 5, "a")
+		s.call("DeleteBackup", `{"BackupArn":%q}`, s.createBackup())
+		items, arn := s.scanItems("accounts", ""), s.createBackup()
 		s.location.isDown.Store(true)
-		arn := s.call("CreateBackup", `{"TableName":"accounts","BackupName":"backup"}`).get("BackupDetails.BackupArn")
-		s.requireRefusal("ResourceInUseException", "DeleteTable", `{"TableName":"accounts"}`)
-		s.requireRefusal("BackupInUseException", "RestoreTableFromBackup", restoreBackup, arn, "copy")
-		s.location.isDown.Store(false)
-		s.waitForValue("BackupDescription.BackupDetails.BackupStatus", "AVAILABLE", "DescribeBackup", `{"BackupArn":%q}`, arn)
-
-		s.location.isDown.Store(true)
-		arn = s.call("CreateBackup", `{"TableName":"accounts","BackupName":"cancelled"}`).get("BackupDetails.BackupArn")
-		s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
 		s.call("DeleteTable", `{"TableName":"accounts"}`)
+		s.requireRefusal("BackupInUseException", "RestoreTableFromBackup", restoreBackup, arn, "copy")
+		time.Sleep(20 * time.Second)
+		s.location.isDown.Store(false)
+		s.requireBackupItems(arn, items)
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
-	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
 
@@ -18,52 +17,6 @@ func (s *system) getStatus() *capture.Status {
 	status, err := capture.GetStatus(s.t.Context(), s.Admin)
 	requireNoError(s.t, err)
 	return status
-}
-
-func TestBackupFailsIfAnOutageLosesItsTime(t *testing.T) {
-	for name, isOnDemand := range map[string]bool{"running chain": false, "no chain": true} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				s, outage := startSystem(t, backup.Options{IsOnDemand: isOnDemand}), 30*time.Second
-				s.createTable("accounts")
-				if !isOnDemand {
-					s.waitForHealth(noProblems)
-					outage += wire.MaxHoldAge
-				}
-				s.location.isDown.Store(true)
-				arn := s.createBackup()
-				s.putItems("accounts", 5, "later")
-				time.Sleep(outage)
-				s.location.isDown.Store(false)
-				if !isOnDemand {
-					s.waitForHealth("has a gap since")
-					s.requireRefusal("ContinuousBackupsUnavailableException", "CreateBackup", `{"TableName":"accounts","BackupName":"backup"}`)
-				}
-				time.Sleep(15 * time.Second)
-				s.requireRefusal("could not save the time of the call", "DescribeBackup", `{"BackupArn":%q}`, arn)
-				s.call("DeleteTable", `{"TableName":"accounts"}`)
-			})
-		})
-	}
-}
-
-func TestBackupHasTheTimeOfASlowFirstSnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startSystem(t, backup.Options{IsOnDemand: true})
-		s.createTable("accounts")
-		s.location.readDelay.Store(int64(4 * time.Second))
-		arn := s.createBackup()
-		s.putItems("accounts", 1, "later")
-		writeTime := time.Now()
-		time.Sleep(20 * time.Second)
-		s.location.readDelay.Store(0)
-		s.waitForBackup(arn)
-		description := s.call("DescribeBackup", `{"BackupArn":%q}`, arn).get("BackupDescription")
-		s.requireEqual(description.get("SourceTableDetails.ItemCount"), "1")
-		if created := description.get("BackupDetails.BackupCreationDateTime").value.(float64); int64(created) <= writeTime.Unix() {
-			t.Errorf("a backup with the time %.0f has an item written at %d", created, writeTime.Unix())
-		}
-	})
 }
 
 func TestSharedLocationAlwaysNeedsASource(t *testing.T) {

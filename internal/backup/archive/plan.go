@@ -19,6 +19,8 @@ type Point struct {
 	Time Second
 	// MaxSnapshotTime, if it is not 0, excludes the later snapshots.
 	MaxSnapshotTime Second `json:",omitempty"`
+	// MaxSnapshotVersion, if it is not 0, excludes the snapshots with a later Version.
+	MaxSnapshotVersion kv.Version `json:",omitempty"`
 }
 
 // Damage has the ErrDamaged of each file that is known to be unreadable, by its name.
@@ -82,7 +84,7 @@ func findFiles(ctx context.Context, location blob.Location, point Point, damage 
 		if i > 0 && snapshots[i-1].Time >= point.Time && max(snapshots[i-1].Begin+1, snapshots[i-1].Version) <= snapshot.Begin {
 			end = min(end, snapshot.Begin) // It began after its predecessor was complete.
 		}
-		if snapshot.Time > maxTime {
+		if snapshot.Time > maxTime || (point.MaxSnapshotVersion != 0 && snapshot.Version > point.MaxSnapshotVersion) {
 			continue
 		}
 		base, err := readSnapshot(ctx, location, chain.ID, snapshot, damage)

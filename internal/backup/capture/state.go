@@ -136,6 +136,20 @@ func (s *Status) GetSavedVersion(chain archive.Chain) (version kv.Version, isFin
 	return max(chain.Version, chain.CloseVersion), true
 }
 
+// HasSaved reports whether the state at the LatestTime of window has every commit up to version.
+func (s *Status) HasSaved(window archive.Window, version kv.Version) bool {
+	savedVersion, _ := s.GetSavedVersion(window.Chain)
+	return window.LatestTime == window.Chain.LatestTime && savedVersion >= version
+}
+
+// FindLatestPoint returns the state at the end of windows if it has every commit up to version, or else nil.
+func (s *Status) FindLatestPoint(windows []archive.Window, version kv.Version) *archive.Point {
+	if len(windows) == 0 || !s.HasSaved(windows[len(windows)-1], version) {
+		return nil
+	}
+	return &archive.Point{Chain: windows[len(windows)-1].Chain, Time: windows[len(windows)-1].LatestTime}
+}
+
 // IsLatest reports whether point is where the running chain ends at present.
 func (s *Status) IsLatest(point archive.Point) bool {
 	return s.isRunningChain(point.Chain.ID) && point.Time == s.Chain.LatestTime

@@ -45,7 +45,7 @@ type Operation struct {
 	ID                 string
 	StartTime, EndTime time.Time
 	Source             *catalog.Table
-	// Point is the state that is read. It is nil if BackupID is set, and until the prepare phase of a backup.
+	// Point is the state that is read. It is nil if BackupID is set, or if release 0.2.0 had yet to choose that of a backup.
 	Point *archive.Point `json:",omitempty"`
 	// StartVersion is the read version of the transaction of Start.
 	StartVersion kv.Version `json:",omitempty"`
@@ -53,6 +53,8 @@ type Operation struct {
 	CompleteBefore kv.Version `json:",omitempty"`
 	// ExpiryTime is set only for a system backup.
 	ExpiryTime time.Time `json:"-"`
+	// IsIncomplete marks a system backup whose Point has yet to reach the deletion.
+	IsIncomplete bool `json:"-"`
 
 	// BackupName is that of a KindBackup.
 	BackupName string `json:",omitempty"`
@@ -77,24 +79,26 @@ type Operation struct {
 
 // NewOperation returns an operation that reads source. The caller completes it and calls Start.
 func NewOperation(transaction *kv.Transaction, kind Kind, source *catalog.Table) *Operation {
-	now := transaction.At.WallTime.UTC()
-	return &Operation{Kind: kind, ID: formatOperationID(now, rand.Uint32()), StartTime: now, Source: trimDescriptor(source)}
+	operation := &Operation{Kind: kind, Source: trimDescriptor(source)}
+	operation.SetStartTime(transaction.At.WallTime)
+	return operation
+}
+
+// SetStartTime also gives o a new ID, so it must precede Start.
+func (o *Operation) SetStartTime(startTime time.Time) {
+	o.ID, o.StartTime = formatOperationID(startTime, rand.Uint32()), startTime.UTC()
 }
 
 func formatOperationID(startTime time.Time, suffix uint32) string {
 	return fmt.Sprintf("%014d-%08x", startTime.UnixMilli(), suffix)
 }
 
-// GetBackupTime returns the time of the state that a KindBackup holds, or is expected to.
+// GetBackupTime returns the time of the state that a KindBackup holds.
 func (o *Operation) GetBackupTime() time.Time {
-	switch {
-	case o.IsSystemBackup():
+	if o.IsSystemBackup() || o.Point == nil {
 		return o.StartTime
-	case o.Point == nil:
-		return o.getRequestedTime().Time()
-	default:
-		return o.Point.Time.Time()
 	}
+	return o.Point.Time.Time()
 }
 
 // IsDone reports whether the operation has ended, with or without a Failure.
@@ -119,15 +123,13 @@ func (o *Operation) StartDeletion(transaction *kv.Transaction) error {
 	return o.startPhase(transaction, phaseFinish)
 }
 
-// getRequestedTime returns the first second after the call that started o.
-func (o *Operation) getRequestedTime() archive.Second { return archive.GetSecond(o.StartTime) + 1 }
-
 func (o *Operation) writePin(transaction *kv.Transaction) error {
 	pinned := pin{BackupID: o.BackupID}
 	if o.Point != nil {
 		pinned.Time = min(o.Point.Time, cmp.Or(o.Point.MaxSnapshotTime, o.Point.Time))
-	} else if o.Kind == KindBackup {
-		pinned.Time, pinned.AwaitedTableID = o.getRequestedTime(), o.Source.ID
+	}
+	if o.Kind == KindBackup && o.Phase == phasePrepare {
+		pinned.AwaitedTableID = o.Source.ID // findCompleteBefore needs the log after Point.
 	}
 	return catalog.WriteValue(transaction, keys.BackupPin(o.ID), pinned)
 }

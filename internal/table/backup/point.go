@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,76 +17,13 @@ import (
 
 const (
 	statusPollInterval = 100 * time.Millisecond
-	// A continuous backup that an on-demand backup needs starts within maxStartSeconds, unless its location fails.
-	maxStartSeconds = 10
 	// An operation waits up to maxLogWait for the log that follows its second.
 	maxLogWait = 5 * time.Second
 	// A transaction commits at most lifetimeVersions after its read version. Versions of the built-in store are microseconds.
 	lifetimeVersions = kv.Version(kv.TransactionLifetime / time.Microsecond)
 )
 
-var errTimeNotSaved = errors.New("the continuous backup could not save the time of the call")
-
-// waitForWindow returns the first window that reaches second.
-func (j *job) waitForWindow(ctx context.Context, second archive.Second) (*capture.Status, archive.Window, error) {
-	for {
-		status, err := capture.GetStatus(ctx, j.config.Store)
-		if err != nil {
-			return nil, archive.Window{}, err
-		}
-		for _, window := range status.ListWindows() {
-			if window.LatestTime >= second {
-				return status, window, nil
-			}
-		}
-		if !wait.Sleep(ctx, statusPollInterval) {
-			return nil, archive.Window{}, ctx.Err()
-		}
-	}
-}
-
-// waitForPoint fixes the state of an on-demand backup: that of the first second after the call.
-// Until then, the pin keeps the continuous backup running. Only if that one was starting at
-// the call does its first snapshot stand in, and the backup's time then changes with it.
-func (j *job) waitForPoint(ctx context.Context) error {
-	fence, err := j.config.Store.GetReadVersion(ctx)
-	if err != nil {
-		return err
-	}
-	requestedTime := j.operation.getRequestedTime()
-	status, window, err := j.waitForWindow(ctx, requestedTime)
-	if err != nil {
-		return err
-	}
-	wasStarting := window.EarliestTime == window.Chain.FirstTime && status.GapCause == "" && status.UnprotectedSince <= requestedTime+maxStartSeconds
-	if window.EarliestTime > requestedTime && !wasStarting {
-		return fmt.Errorf("%w, %v; it resumed at %v", errTimeNotSaved, requestedTime, window.EarliestTime)
-	}
-	// This cluster writes no file before it has a Point, so any file is that of the cluster that started the operation.
-	for _, prefix := range []string{j.operation.getFilePrefix(), manifestPrefix + j.operation.ID} {
-		if files, err := j.config.Location.List(ctx, prefix); err != nil {
-			return err
-		} else if len(files) > 0 {
-			return errChainGone
-		}
-	}
-	point := archive.Point{Chain: window.Chain, Time: max(requestedTime, window.EarliestTime)}
-	view, err := j.openPoint(ctx, point)
-	if err != nil {
-		return err
-	}
-	completeBefore, err := j.findCompleteBefore(ctx, view, point.Chain.ID, fence.Version)
-	if err != nil {
-		return err
-	}
-	return j.claim.Save(ctx, j.claim.State, func(transaction *kv.Transaction) error {
-		j.operation.Point, j.operation.CompleteBefore = &point, completeBefore
-		if err := j.operation.writePin(transaction); err != nil {
-			return err
-		}
-		return j.operation.write(transaction)
-	})
-}
+var errTimeNotSaved = errors.New("the cluster was upgraded or restored before the continuous backup had saved the time of the call")
 
 // findCompleteBefore returns a catalog.Ancestor.CompleteBefore for view, a state of the chain with chainID.
 // fence is any version after the commit of Operation.Start. The result depends on no clock.

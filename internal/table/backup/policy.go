@@ -16,6 +16,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,14 +37,16 @@ type Setting struct {
 	DeletedAt archive.Second `json:",omitempty"`
 	// DeletedVersion is the read version of the deletion. Release 0.2.0 left it 0.
 	DeletedVersion kv.Version `json:",omitempty"`
+	// MaxCommitVersion is at least the commit version of the deletion, and ChainID is the chain that was running at it.
+	MaxCommitVersion kv.Version `json:",omitempty"`
+	ChainID          string     `json:",omitempty"`
+	// SavedAt is a time of that chain whose state follows MaxCommitVersion. It is 0 until there is one.
+	SavedAt archive.Second `json:",omitempty"`
 	// Deleted is the table's last descriptor.
 	Deleted *catalog.Table `json:",omitempty"`
 	// IsSuperseded means that a later table with TableName has been deleted too.
 	IsSuperseded bool `json:",omitempty"`
 }
-
-// commitSeconds after the second of its read version, a transaction has committed, or never will.
-const commitSeconds = archive.Second(kv.TransactionLifetime/time.Second) + 2
 
 func (s *Setting) getPeriod() time.Duration { return time.Duration(s.PeriodDays) * 24 * time.Hour }
 
@@ -86,73 +89,48 @@ func (s *Setting) ListWindows(status *capture.Status) (windows []archive.Window)
 	return windows
 }
 
-// FindLatestPoint returns the table's newest restorable state, or nil. For a deleted table that is
-// the one just before the deletion, which need not be that of any whole second: operations
-// ignore range clears, so they read past the deletion, from a snapshot that precedes it.
-func (s *Setting) FindLatestPoint(status *capture.Status) *archive.Point {
-	for _, window := range slices.Backward(status.ListWindows()) {
-		switch _, isEmpty := s.limitWindow(window, status.Now); {
-		case isEmpty:
-		case s.DeletedAt == 0:
-			return &archive.Point{Chain: window.Chain, Time: window.LatestTime}
-		default:
-			return &archive.Point{Chain: window.Chain, Time: min(window.LatestTime, s.DeletedAt+commitSeconds), MaxSnapshotTime: s.DeletedAt}
-		}
-	}
-	return nil
-}
-
-// pin marks an unfinished operation.
+// pin marks an unfinished operation, or a CreateBackup that waits for the continuous backup.
 type pin struct {
 	// Time must stay restorable, unless it is 0.
 	Time archive.Second `json:",omitempty"`
-	// AwaitedTableID is the table of an on-demand backup that waits for the continuous backup to reach Time.
+	// AwaitedTableID is the table of an on-demand backup that needs the continuous backup to run.
 	AwaitedTableID uint32 `json:",omitempty"`
 	// BackupID is the on-demand backup that a restore reads.
 	BackupID string `json:",omitempty"`
+	// Version is the one that a waiting call needs to be saved. It is 0 for an operation.
+	Version kv.Version `json:",omitempty"`
+}
+
+// The pin of a waiting call lapses after captureRequestVersions, so a first snapshot continues between the call's attempts.
+const captureRequestVersions = kv.Version(10 * time.Minute / time.Microsecond)
+
+func buildCaptureRequestKey(tableID uint32) []byte {
+	return keys.BackupPin(fmt.Sprint("table-", tableID))
+}
+
+// RequestCapture has the continuous backup run for an on-demand backup of the table, until ClearCaptureRequest.
+func RequestCapture(transaction *kv.Transaction, tableID uint32) error {
+	request := pin{AwaitedTableID: tableID, Version: transaction.At.Version}
+	return catalog.WriteValue(transaction, buildCaptureRequestKey(tableID), request)
+}
+
+// ClearCaptureRequest reverses RequestCapture, unless a call after version has repeated it.
+func ClearCaptureRequest(ctx context.Context, transaction *kv.Transaction, tableID uint32, version kv.Version) error {
+	request, err := catalog.ReadValue[pin](ctx, transaction, buildCaptureRequestKey(tableID))
+	if request != nil && request.Version <= version {
+		transaction.Write(kv.Clear(buildCaptureRequestKey(tableID)))
+	}
+	return err
 }
 
 func listPins(ctx context.Context, transaction *kv.Transaction) ([]*pin, error) {
 	return catalog.ReadValues[pin](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.BackupPin(""))})
 }
 
-// IsAwaitingBackup reports whether an on-demand backup of the table has yet to fix the state that it will hold.
-func IsAwaitingBackup(ctx context.Context, transaction *kv.Transaction, tableID uint32) (bool, error) {
-	pins, err := listPins(ctx, transaction)
-	return slices.ContainsFunc(pins, func(p *pin) bool { return p.AwaitedTableID == tableID }), err
-}
-
 // IsBeingRestored reports whether a restore reads the on-demand backup.
 func IsBeingRestored(ctx context.Context, transaction *kv.Transaction, backupID string) (bool, error) {
 	pins, err := listPins(ctx, transaction)
 	return slices.ContainsFunc(pins, func(p *pin) bool { return p.BackupID == backupID }), err
-}
-
-// RecordDeletion keeps a table restorable after transaction has deleted it, if its setting allows that.
-func RecordDeletion(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) error {
-	if table.IsCreating {
-		return nil // A cancelled restore or import has served no call, so it supersedes no table.
-	}
-	settings, err := ListSettings(ctx, transaction, table.Name)
-	for _, setting := range settings {
-		if setting.TableID == table.ID {
-			err = errors.Join(err, setting.markDeleted(ctx, transaction, table))
-		} else if !setting.IsSuperseded {
-			setting.IsSuperseded = true
-			err = errors.Join(err, setting.Write(transaction))
-		}
-	}
-	return err
-}
-
-func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) error {
-	status, err := capture.ReadStatus(ctx, transaction)
-	if err != nil {
-		return err
-	}
-	s.DeletedAt, s.Deleted = archive.GetSecond(status.GetLogTime()), trimDescriptor(table)
-	s.DeletedVersion = transaction.At.Version
-	return s.Write(transaction)
 }
 
 // trimDescriptor returns a copy of table without its large parts, which no operation needs.
@@ -174,8 +152,10 @@ func trimDescriptor(table *catalog.Table) *catalog.Table {
 // from the continuous backup. It deletes the settings whose deleted tables have expired.
 func updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Policy, error) {
 	var policy capture.Policy
-	settings, err := ListSettings(ctx, transaction, "")
-	if err != nil {
+	settings, settingError := ListSettings(ctx, transaction, "")
+	pins, pinError := listPins(ctx, transaction)
+	status, statusError := capture.ReadStatus(ctx, transaction)
+	if err := errors.Join(settingError, pinError, statusError); err != nil {
 		return policy, err
 	}
 	for _, setting := range settings {
@@ -186,15 +166,22 @@ func updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Pol
 		case transaction.At.WallTime.Sub(setting.DeletedAt.Time()) > setting.getPeriod():
 			setting.Delete(transaction)
 		default:
-			policy.RequiredUntil = max(policy.RequiredUntil, setting.DeletedAt+commitSeconds)
+			isPending, err := setting.trackDeletion(transaction, status)
+			if err != nil {
+				return policy, err
+			}
+			policy.IsRequired, policy.RequiredUntil = policy.IsRequired || isPending, max(policy.RequiredUntil, setting.getSavedTime())
 		}
 	}
-	pins, err := listPins(ctx, transaction)
 	for _, p := range pins {
+		if p.Version != 0 && transaction.At.Version >= p.Version+captureRequestVersions {
+			transaction.Write(kv.Clear(buildCaptureRequestKey(p.AwaitedTableID)))
+			continue
+		}
 		policy.IsRequired = policy.IsRequired || p.AwaitedTableID != 0
 		if p.Time != 0 && (policy.PinnedTime == 0 || p.Time < policy.PinnedTime) {
 			policy.PinnedTime = p.Time
 		}
 	}
-	return policy, err
+	return policy, nil
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/jobs"
@@ -36,12 +37,7 @@ func (j *job) openView(ctx context.Context) (*archive.View, error) {
 		manifest, err := ReadManifest(ctx, location, j.operation.BackupID)
 		return archive.NewFileView(location, manifest.Files), err
 	}
-	return j.openPoint(ctx, *j.operation.Point)
-}
-
-func (j *job) openPoint(ctx context.Context, point archive.Point) (*archive.View, error) {
-	location := j.config.Location
-	view, err := archive.OpenView(ctx, location, point)
+	view, err := archive.OpenView(ctx, location, *j.operation.Point)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +48,7 @@ func (j *job) openPoint(ctx context.Context, point archive.Point) (*archive.View
 
 func (j *job) prepareOperation(ctx context.Context) error {
 	if j.operation.Kind == KindBackup && j.operation.Point == nil {
-		return j.waitForPoint(ctx)
+		return errTimeNotSaved
 	}
 	view, err := j.openView(ctx)
 	if err != nil {
@@ -78,7 +74,7 @@ func (j *job) prepareOperation(ctx context.Context) error {
 		load.SplitTable(ctx, j.config.Store, target, typicalCompressionRatio*items.ByteCount)
 	}
 	var completeBefore kv.Version
-	if j.operation.Kind == KindRestore && j.operation.Point != nil {
+	if j.operation.Kind != KindExport && j.operation.Point != nil {
 		fence, err := j.config.Store.GetReadVersion(ctx)
 		if err != nil {
 			return err
@@ -89,15 +85,19 @@ func (j *job) prepareOperation(ctx context.Context) error {
 		}
 	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
-		if err := operation.updateTargetAncestors(ctx, transaction, completeBefore); err != nil {
+		if err := operation.saveCompleteBefore(ctx, transaction, completeBefore); err != nil {
 			return err
 		}
 		operation.ItemSegmentCount, operation.ChunkSegmentCount = countSegments(items), countSegments(chunks)
-		return operation.startPhase(transaction, nextPhase)
+		return errors.Join(operation.startPhase(transaction, nextPhase), operation.writePin(transaction))
 	})
 }
 
-func (o *Operation) updateTargetAncestors(ctx context.Context, transaction *kv.Transaction, completeBefore kv.Version) error {
+func (o *Operation) saveCompleteBefore(ctx context.Context, transaction *kv.Transaction, completeBefore kv.Version) error {
+	if o.Kind == KindBackup {
+		o.CompleteBefore = completeBefore
+		return nil
+	}
 	if completeBefore == 0 {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -21,15 +20,18 @@ func ListSystemBackups(ctx context.Context, transaction *kv.Transaction, tableNa
 	}
 	var backups []*Operation
 	for _, setting := range settings {
-		point := setting.FindLatestPoint(status)
+		if setting.DeletedAt == 0 {
+			continue
+		}
+		point, isComplete := setting.FindLastPoint(status, transaction.At.Version)
 		// The running chain may have yet to reach the deletion.
-		if setting.DeletedAt == 0 || point == nil || (point.Time <= setting.DeletedAt && !status.IsLatest(*point)) {
+		if point == nil || (!isComplete && !status.IsLatest(*point)) {
 			continue
 		}
 		backups = append(backups, &Operation{
 			Kind: KindBackup, ID: formatOperationID(setting.DeletedAt.Time(), setting.TableID), BackupName: setting.TableName + "$DeletedTableBackup",
 			StartTime: setting.DeletedAt.Time(), ExpiryTime: setting.DeletedAt.Time().Add(setting.getPeriod()),
-			Source: setting.Deleted, Point: point, Phase: phaseDone,
+			Source: setting.Deleted, Point: point, Phase: phaseDone, IsIncomplete: !isComplete,
 		})
 	}
 	slices.SortFunc(backups, func(a, b *Operation) int { return strings.Compare(a.ID, b.ID) })
@@ -38,8 +40,3 @@ func ListSystemBackups(ctx context.Context, transaction *kv.Transaction, tableNa
 
 // IsSystemBackup reports whether o is from ListSystemBackups.
 func (o *Operation) IsSystemBackup() bool { return !o.ExpiryTime.IsZero() }
-
-// HasLastState reports whether the Point of a system backup follows the deletion, which preceded callTime.
-func (o *Operation) HasLastState(callTime archive.Second) bool {
-	return o.Point.Time >= min(callTime, o.Point.MaxSnapshotTime+commitSeconds)
-}

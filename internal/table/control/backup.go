@@ -10,12 +10,12 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 )
 
 // CreateBackup starts an on-demand backup, which has every write that was acknowledged before
-// the call. The call waits a few seconds for that state to be fixed, so that the backup has
-// no later write either, unless the continuous backup still needs its first snapshot.
+// the call, and none that is sent after it has returned.
 func (c *Controller) CreateBackup(ctx context.Context, caller Caller, request *schema.CreateBackupRequest) (*schema.CreateBackupResponse, error) {
 	tableName, err := request.ResolveTable(caller.Account)
 	if err == nil {
@@ -24,38 +24,62 @@ func (c *Controller) CreateBackup(ctx context.Context, caller Caller, request *s
 	if err != nil {
 		return nil, convertSchemaError(err)
 	}
-	response, err := changeSchema(ctx, c, caller, "CreateBackup", request, func(transaction *kv.Transaction) (*schema.CreateBackupResponse, error) {
-		table, err := readBackupSource(ctx, transaction, tableName)
-		if err == nil {
-			err = checkSourceCreated(table)
-		}
-		if err != nil {
+	finder := &backupFinder{tableName: tableName}
+	finder.requestCapture(ctx, c.config.Store)
+	return changeFromSource(ctx, c, caller, "CreateBackup", request, finder.findSource, func(transaction *kv.Transaction, source restoreSource) (*schema.CreateBackupResponse, error) {
+		if err := backup.ClearCaptureRequest(ctx, transaction, source.table.ID, finder.callVersion); err != nil {
 			return nil, err
 		}
-		status, err := capture.ReadStatus(ctx, transaction)
-		if err != nil {
-			return nil, err
-		}
-		if status.IsInGap() {
-			return nil, apierror.Errorf(codeBackupsUnavailable, "The continuous backup has a gap until its new snapshot is complete. See `lamina status`")
-		}
-		operation := backup.NewOperation(transaction, backup.KindBackup, table)
-		operation.BackupName, operation.StartTime = *request.BackupName, status.GetLogTime().UTC()
+		operation := backup.NewOperation(transaction, backup.KindBackup, source.table)
+		operation.SetStartTime(finder.callTime)
+		operation.BackupName, operation.Point = *request.BackupName, source.point
 		return &schema.CreateBackupResponse{BackupDetails: summarizeBackup(caller.Account, operation).BackupDetails}, operation.Start(transaction)
 	})
-	if err != nil {
-		return nil, err
-	}
-	c.config.Backups.RequestPoll()
-	c.waitBriefly(ctx, func(transaction *kv.Transaction) (bool, error) {
-		operation, err := readBackup(ctx, transaction, caller.Account, response.BackupDetails.BackupArn)
-		if err != nil {
-			return false, err
+}
+
+// backupFinder selects the state of an on-demand backup.
+type backupFinder struct {
+	tableName string
+	// tableID is that of the table that was active under tableName at callVersion, or 0.
+	tableID     uint32
+	callVersion kv.Version
+	callTime    time.Time
+}
+
+// requestCapture fixes callVersion, and starts the continuous backup if it runs only on demand.
+func (f *backupFinder) requestCapture(ctx context.Context, store kv.Store) {
+	// After a failure, findSource either refuses the table or returns a retryable error.
+	_ = kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		table, err := catalog.Read(ctx, transaction, f.tableName)
+		if err != nil || table.IsCreating {
+			return err
 		}
-		response.BackupDetails.BackupCreationDateTime = schema.NewEpochSeconds(operation.GetBackupTime())
-		return operation.Point != nil, nil
+		f.tableID, f.callVersion, f.callTime = table.ID, transaction.At.Version, transaction.At.WallTime
+		return backup.RequestCapture(transaction, table.ID)
 	})
-	return response, nil
+}
+
+// findSource is a sourceFinder.
+func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transaction) (restoreSource, error) {
+	table, err := readBackupSource(ctx, transaction, f.tableName)
+	if err == nil {
+		err = checkSourceCreated(table)
+	}
+	if err != nil {
+		return restoreSource{}, err
+	}
+	status, err := capture.ReadStatus(ctx, transaction)
+	if err != nil {
+		return restoreSource{}, err
+	}
+	if status.IsInGap() {
+		return restoreSource{}, apierror.Errorf(codeBackupsUnavailable, "The continuous backup has a gap until its new snapshot is complete. See `lamina status`")
+	}
+	point := status.FindLatestPoint(status.ListWindows(), f.callVersion)
+	if point == nil || table.ID != f.tableID {
+		return restoreSource{}, errBackupBehind
+	}
+	return restoreSource{table: table, point: point}, nil
 }
 
 // readBackup checks the ARN's table name too, since the caller's rights were checked against it.

@@ -32,21 +32,16 @@ func (c *Controller) ExportTableToPointInTime(ctx context.Context, caller Caller
 			return nil, apierror.Errorf(apierror.CodeValidation, "Invalid S3Prefix %v", err)
 		}
 	}
-	c.waitForRestorable(ctx, tableName, request.ExportTime)
+	finder := &recoveryFinder{tableName: tableName, requested: request.ExportTime, invalidTime: codeInvalidExportTime}
 	caller.Token.ClientToken = request.ClientToken
-	response, err := changeSchema(ctx, c, caller, "ExportTableToPointInTime", request, func(transaction *kv.Transaction) (*schema.ExportResponse, error) {
-		source, point, err := findRecoveryPoint(ctx, transaction, tableName, request.ExportTime, codeInvalidExportTime)
-		if err != nil {
-			return nil, err
-		}
-		operation := backup.NewOperation(transaction, backup.KindExport, source)
-		operation.Point, operation.Export = point, target
+	response, err := changeFromSource(ctx, c, caller, "ExportTableToPointInTime", request, finder.findSource, func(transaction *kv.Transaction, source restoreSource) (*schema.ExportResponse, error) {
+		operation := backup.NewOperation(transaction, backup.KindExport, source.table)
+		operation.Point, operation.Export = source.point, target
 		return describeExport(caller.Account, operation), operation.Start(transaction)
 	})
 	if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal && refusal.Code == apierror.CodeTokenMismatch {
 		return nil, apierror.Errorf(codeExportConflict, "The ClientToken was used for an export with other parameters")
 	}
-	c.config.Backups.RequestPoll()
 	return response, err
 }
 

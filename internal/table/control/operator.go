@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
@@ -17,6 +18,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
+
+// maxOperatorWait bounds the wait for the backup to save the latest writes. It covers a change of the coordinator.
+const maxOperatorWait = 30 * time.Second
 
 // OperatorRestore restores one table from the cluster's backup location, whatever its
 // recovery setting was. The API nodes do the work.
@@ -46,7 +50,7 @@ func (r OperatorRestore) Start(ctx context.Context) (target *catalog.Table, err 
 	}
 	var source restoreSource
 	if r.BackupID == "" {
-		source, err = r.findTable(ctx, r.waitForWindows(ctx, status))
+		source, err = r.findTable(ctx)
 	} else {
 		source, err = r.findBackup(ctx)
 	}
@@ -70,22 +74,34 @@ func (r OperatorRestore) findBackup(ctx context.Context) (restoreSource, error) 
 	return getBackupSource(manifest.BuildOperation(r.BackupID)), nil
 }
 
-// waitForWindows lets the backup reach the writes that were acknowledged before status was read.
-func (r OperatorRestore) waitForWindows(ctx context.Context, status *capture.Status) []archive.Window {
-	windows := status.ListWindows()
-	NewController(Config{Store: r.Store}).waitBriefly(ctx, func(transaction *kv.Transaction) (bool, error) {
-		current, err := capture.ReadStatus(ctx, transaction)
+// waitForWindows lets the backup reach the writes that were acknowledged before it was called. The latest time must have them.
+func (r OperatorRestore) waitForWindows(ctx context.Context) ([]archive.Window, error) {
+	at, err := r.Store.GetReadVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(maxOperatorWait); wait.Sleep(ctx, backupPollInterval); {
+		status, err := capture.GetStatus(ctx, r.Store)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
-		windows = current.ListWindows()
-		return !current.IsRunning() || (len(windows) > 0 && windows[len(windows)-1].LatestTime > archive.GetSecond(status.GetLogTime())), nil
-	})
-	return windows
+		windows := status.ListWindows()
+		if status.FindLatestPoint(windows, at.Version) != nil || (r.Time != 0 && (status.Chain == nil || r.Time <= status.Chain.LatestTime)) {
+			return windows, nil
+		}
+		if !status.IsRunning() || time.Now().After(deadline) {
+			return nil, fmt.Errorf("the backup lacks the latest writes, so choose --time among the cluster's restorable times, %v", windows)
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // findTable reads the table's descriptor from the backup.
-func (r OperatorRestore) findTable(ctx context.Context, windows []archive.Window) (source restoreSource, err error) {
+func (r OperatorRestore) findTable(ctx context.Context) (source restoreSource, err error) {
+	windows, err := r.waitForWindows(ctx)
+	if err != nil {
+		return source, err
+	}
 	for _, window := range slices.Backward(windows) {
 		second := cmp.Or(r.Time, window.LatestTime)
 		if source.point == nil && window.EarliestTime <= second && second <= window.LatestTime {

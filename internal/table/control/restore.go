@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -28,14 +27,8 @@ func (c *Controller) RestoreTableToPointInTime(ctx context.Context, caller Calle
 	if err := c.checkBackupsConfigured(); err != nil {
 		return nil, err
 	}
-	c.waitForRestorable(ctx, sourceName, request.RestoreDateTime)
-	return c.startRestore(ctx, caller, "RestoreTableToPointInTime", request, &request.RestoreTarget, func(transaction *kv.Transaction) (restoreSource, error) {
-		table, point, err := findRecoveryPoint(ctx, transaction, sourceName, request.RestoreDateTime, codeInvalidRestoreTime)
-		if err != nil {
-			return restoreSource{}, err
-		}
-		return restoreSource{table: table, point: point, time: point.Time.Time()}, nil
-	})
+	finder := &recoveryFinder{tableName: sourceName, requested: request.RestoreDateTime, invalidTime: codeInvalidRestoreTime}
+	return c.startRestore(ctx, caller, "RestoreTableToPointInTime", request, &request.RestoreTarget, finder.findSource)
 }
 
 // RestoreTableFromBackup creates a table, which is CREATING until it has the items of an on-demand or system backup.
@@ -43,21 +36,13 @@ func (c *Controller) RestoreTableFromBackup(ctx context.Context, caller Caller, 
 	if err := c.checkBackupsConfigured(); err != nil {
 		return nil, err
 	}
-	readSaved := func(transaction *kv.Transaction) (*backup.Operation, error) {
-		return readBackup(ctx, transaction, caller.Account, request.BackupArn)
-	}
-	callTime := archive.OpenEnd
-	// An error is left to startRestore, which first looks for the result of an earlier attempt.
-	if saved, err := readSchema(ctx, c, readSaved); err == nil && saved.IsSystemBackup() && !saved.HasLastState(callTime) {
-		callTime = cmp.Or(c.waitForRestorable(ctx, saved.Source.Name, nil), callTime)
-	}
-	return c.startRestore(ctx, caller, "RestoreTableFromBackup", request, &request.RestoreTarget, func(transaction *kv.Transaction) (restoreSource, error) {
-		saved, err := readSaved(transaction)
+	return c.startRestore(ctx, caller, "RestoreTableFromBackup", request, &request.RestoreTarget, func(ctx context.Context, transaction *kv.Transaction) (restoreSource, error) {
+		saved, err := readBackup(ctx, transaction, caller.Account, request.BackupArn)
 		if err == nil {
 			err = checkAvailable(saved, request.BackupArn)
 		}
-		if err == nil && saved.IsSystemBackup() && !saved.HasLastState(callTime) {
-			err = apierror.Errorf(codeBackupInUse, "Backup is being created: %s", request.BackupArn)
+		if err == nil && saved.IsIncomplete {
+			err = errBackupBehind
 		}
 		if err != nil {
 			return restoreSource{}, err
@@ -86,17 +71,13 @@ func getBackupSource(saved *backup.Operation) restoreSource {
 }
 
 func (c *Controller) startRestore(ctx context.Context, caller Caller, operationName string, request any, target *schema.RestoreTarget,
-	findSource func(*kv.Transaction) (restoreSource, error),
+	findSource sourceFinder,
 ) (*schema.TableChangeResponse, error) {
 	targetName, err := target.GetTargetName()
 	if err != nil {
 		return nil, convertSchemaError(err)
 	}
-	response, err := changeSchema(ctx, c, caller, operationName, request, func(transaction *kv.Transaction) (*schema.TableChangeResponse, error) {
-		source, err := findSource(transaction)
-		if err != nil {
-			return nil, err
-		}
+	response, err := changeFromSource(ctx, c, caller, operationName, request, findSource, func(transaction *kv.Transaction, source restoreSource) (*schema.TableChangeResponse, error) {
 		table, err := createRestoreTarget(ctx, transaction, target, source)
 		if err != nil {
 			return nil, err
@@ -104,7 +85,6 @@ func (c *Controller) startRestore(ctx context.Context, caller Caller, operationN
 		return &schema.TableChangeResponse{TableDescription: caller.Account.DescribeTable(table, nil)}, nil
 	})
 	if err == nil {
-		c.config.Backups.RequestPoll()
 		c.presplitTable(ctx, targetName)
 	}
 	return response, err

@@ -8,6 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/maintenance"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
@@ -137,7 +138,7 @@ func (c *Controller) DeleteTable(ctx context.Context, caller Caller, request *sc
 			err = schema.CheckDeletable(table)
 		}
 		if err == nil {
-			err = prepareDeletion(ctx, transaction, table)
+			err = backup.RecordDeletion(ctx, transaction, table)
 		}
 		if err != nil {
 			return nil, err

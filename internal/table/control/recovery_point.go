@@ -1,0 +1,109 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+)
+
+// recoveryFinder selects the state of a point-in-time restore or an export.
+type recoveryFinder struct {
+	tableName string
+	// requested is nil for the latest time of the table that has the name, or else of the last one that had it.
+	requested   *schema.EpochSeconds
+	invalidTime apierror.Code
+	// callVersion is that of the first read. It follows every write that was acknowledged before the call.
+	callVersion kv.Version
+}
+
+// findSource is a sourceFinder. The table has its present or last settings.
+func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transaction) (restoreSource, error) {
+	settings, err := backup.ListSettings(ctx, transaction, f.tableName)
+	if err != nil {
+		return restoreSource{}, err
+	}
+	f.callVersion = cmp.Or(f.callVersion, transaction.At.Version)
+	live, err := catalog.Read(ctx, transaction, f.tableName)
+	switch {
+	case live == nil && !errors.Is(err, catalog.ErrTableNotFound):
+		return restoreSource{}, err
+	case live == nil && len(settings) == 0:
+		_, err = readBackupSource(ctx, transaction, f.tableName)
+		return restoreSource{}, err
+	case len(settings) == 0, f.requested == nil && live != nil && settings[len(settings)-1].TableID != live.ID:
+		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable, "Point in time recovery is not enabled for table '%s'", f.tableName)
+	case f.requested == nil && settings[len(settings)-1].IsSuperseded:
+		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable,
+			"Point in time recovery is not available for the last table named '%s'. A time selects an earlier table with that name", f.tableName)
+	}
+	status, err := capture.ReadStatus(ctx, transaction)
+	if err != nil {
+		return restoreSource{}, err
+	}
+	findPoint := f.findRequestedPoint
+	if f.requested == nil {
+		findPoint = f.findLatestPoint
+	}
+	setting, point, err := findPoint(settings, status)
+	if err != nil {
+		return restoreSource{}, err
+	}
+	return restoreSource{table: cmp.Or(setting.Deleted, live), point: point, time: point.Time.Time()}, nil
+}
+
+// findLatestPoint never substitutes a state that lacks a commit up to callVersion.
+func (f *recoveryFinder) findLatestPoint(settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
+	setting := settings[len(settings)-1]
+	if setting.DeletedAt == 0 {
+		if point := status.FindLatestPoint(setting.ListWindows(status), f.callVersion); point != nil {
+			return setting, point, nil
+		}
+		return nil, nil, errBackupBehind
+	}
+	switch point, isComplete := setting.FindLastPoint(status, f.callVersion); {
+	case isComplete:
+		return setting, point, nil
+	case point != nil && status.IsLatest(*point):
+		return nil, nil, errBackupBehind
+	default:
+		return nil, nil, f.explainMissingTime("the moment of its deletion", setting.ListWindows(status))
+	}
+}
+
+func (f *recoveryFinder) findRequestedPoint(settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
+	second := archive.GetSecond(f.requested.GetTime())
+	var windows []archive.Window
+	for _, setting := range slices.Backward(settings) {
+		for _, window := range slices.Backward(setting.ListWindows(status)) {
+			if window.EarliestTime <= second && second <= window.LatestTime {
+				return setting, &archive.Point{Chain: window.Chain, Time: second, MaxSnapshotVersion: setting.DeletedVersion}, nil
+			}
+			windows = append(windows, window)
+		}
+	}
+	if status.Chain != nil && status.Chain.LatestTime < second && second <= archive.GetSecond(status.GetLogTime())+1 {
+		return nil, nil, errBackupBehind
+	}
+	return nil, nil, f.explainMissingTime(second.String(), windows)
+}
+
+func (f *recoveryFinder) explainMissingTime(description string, windows []archive.Window) error {
+	if len(windows) == 0 {
+		return apierror.Errorf(codeRecoveryUnavailable, "Table '%s' has no restorable time yet: the backup has no complete snapshot of it. See `lamina status`", f.tableName)
+	}
+	var intervals []string
+	for _, window := range windows {
+		intervals = append(intervals, window.String())
+	}
+	return apierror.Errorf(f.invalidTime, "Table '%s' is not restorable to %s. Its restorable times are %.1000s", f.tableName, description, strings.Join(intervals, ", and "))
+}
