@@ -8,7 +8,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -44,7 +43,9 @@ type Result struct {
 	// JSONSize is about the size of Items as JSON, if they were read.
 	JSONSize  int
 	NextToken string
-	Capacity  []table.ConsumedCapacity
+	// LastEvaluatedKey accompanies NextToken.
+	LastEvaluatedKey item.Item
+	Capacity         []table.ConsumedCapacity
 
 	// hasRun is true if a write's statements fitted their tables, now or in the attempt that is replayed.
 	hasRun bool
@@ -70,7 +71,11 @@ func (e *Executor) Execute(ctx context.Context, statement *Statement, options Op
 			return Result{}, err
 		}
 		selection.options = options
-		return selection.readPage(ctx)
+		result, err := selection.readPage(ctx)
+		if err == nil {
+			result.LastEvaluatedKey, err = selection.findLastEvaluatedKey(result.NextToken)
+		}
+		return result, err
 	})
 }
 
@@ -129,16 +134,13 @@ func (e *Executor) executeWrite(ctx context.Context, w *write, options Options) 
 	w.returnCapacity = options.ReturnCapacity
 	request := w.buildRequest()
 	request.Identity = options.Identity
-	switch {
-	case request.Refusal == nil:
+	if request.Refusal == nil {
 		request.Body = w.encode()
-	case !options.Identity.IsExplicit():
-		// The digest of an invocation id covers the actions, so an earlier attempt's record cannot be found.
-		return Result{}, outcome.Next(outcome.NewState(options.Identity.IsRetry), outcome.Stop).ExplainError(request.Refusal)
 	}
 	response, err := e.service.Write(ctx, request)
 	refusal, isRefused := errors.AsType[*table.Error](err)
-	result := Result{Capacity: response.Capacity, hasRun: request.Refusal == nil || !isRefused || refusal.Code == table.CodeConditionFailed}
+	hasRun := !isRefused || refusal.Code == table.CodeConditionFailed || (request.Refusal == nil && refusal.Code != table.CodeResourceNotFound)
+	result := Result{Capacity: response.Capacity, hasRun: hasRun}
 	if len(response.Attributes) > 0 {
 		result.Items = []item.Item{response.Attributes}
 	}
@@ -150,8 +152,9 @@ func (e *Executor) executeWrite(ctx context.Context, w *write, options Options) 
 //
 // Recent descriptors need no round trip, but a table may have been replaced or changed
 // since. The service checks every key and index against the current descriptor, so a
-// stale one can only cause a refusal, which writes nothing. Before a refusal is
-// reported, the descriptors are confirmed, and run is repeated if any has changed.
+// stale one can only cause a refusal, which writes nothing, or a plan that differs from
+// that of a SELECT's other pages. In both cases the descriptors are confirmed, and run is
+// repeated if any has changed.
 // A retry starts from the current ones, because its refusal would be recorded.
 func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, options Options, run func([]*catalog.Table) (Result, error)) (result Result, err error) {
 	recent, err := e.findTables(ctx, statements, options.Identity.IsRetry)
@@ -161,7 +164,7 @@ func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, o
 	hasRun := !slices.Contains(recent, nil)
 	if hasRun {
 		result, err = run(recent)
-		if !isSchemaRefusal(err) {
+		if isPaged := statements[0].Kind == Select && (result.NextToken != "" || options.NextToken != ""); !isPaged && !isSchemaRefusal(err) {
 			return result, err
 		}
 	}
@@ -172,7 +175,7 @@ func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, o
 	case statements[0].Kind == Select && slices.Contains(current, nil):
 		return Result{}, catalog.ErrTableNotFound
 	case hasRun && slices.Equal(current, recent):
-		return Result{}, err
+		return result, err
 	}
 	return run(current)
 }

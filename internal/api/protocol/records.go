@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"context"
-	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -30,15 +29,17 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// An iterator grants nothing: each page needs the right on its table. The service refuses an invalid iterator.
+	if tableName, isValid := stream.GetIteratorTableName(request.ShardIterator); isValid {
+		if err := c.checkRight(auth.Read, tableName); err != nil {
+			return nil, err
+		}
+	}
 	page, err := c.service.GetRecords(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
 	defer page.Release()
-	// An iterator grants nothing: each page needs the right on the table that it came from.
-	if err := c.checkRight(auth.Read, page.TableName); err != nil {
-		return nil, err
-	}
 	dst = append(dst, `{"Records":[`...)
 	encoder := newRecordEncoder(page, c.request.Region)
 	for index := range page.Records {
@@ -47,9 +48,6 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 			break
 		}
 		dst = encoder.appendRecord(appendSeparator(dst), &page.Records[index])
-		if index == stream.MaxPageRecords/2 { // A pooled buffer is too small for an extended page.
-			dst = slices.Grow(dst, min(len(dst)/index*len(page.Records), maxRecordsJSONSize))
-		}
 	}
 	dst = append(dst, ']')
 	if page.NextShardIterator != "" {

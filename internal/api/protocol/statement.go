@@ -38,7 +38,7 @@ func (c *call) executeStatement(ctx context.Context, dst []byte) ([]byte, error)
 	}
 	dst = appendItemsMember(append(growForItems(dst, result.JSONSize+len(result.Items)), '{'), "Items", result.Items)
 	if result.NextToken != "" {
-		dst = appendStringMember(dst, "NextToken", result.NextToken)
+		dst = appendItemMember(appendStringMember(dst, "NextToken", result.NextToken), "LastEvaluatedKey", result.LastEvaluatedKey)
 	}
 	return append(c.appendCapacity(dst, result.Capacity, singleCapacity), '}'), nil
 }
@@ -65,7 +65,15 @@ func (c *call) executeTransaction(ctx context.Context, dst []byte) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return c.appendTransactionItems(growForItems(dst, result.JSONSize), result.Items, result.Capacity), nil
+	dst = append(growForItems(dst, result.JSONSize), `{"Responses":[`...)
+	for _, row := range result.Items {
+		dst = append(appendSeparator(dst), '{')
+		if row != nil { // Unlike TransactGetItems, this call returns an item that has no selected attribute.
+			dst = item.AppendJSON(appendMemberName(dst, "Item"), row)
+		}
+		dst = append(dst, '}')
+	}
+	return append(c.appendCapacity(append(dst, ']'), result.Capacity, transactionCapacity), '}'), nil
 }
 
 func (c *call) batchExecuteStatement(ctx context.Context, dst []byte) ([]byte, error) {
