@@ -40,6 +40,8 @@ type Location interface {
 	Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// Write creates or replaces a file.
 	Write(ctx context.Context, name string, content []byte) error
+	// Replace is Write for a file that exists. It creates no directory, so it fails under an empty mount point.
+	Replace(ctx context.Context, name string, content []byte) error
 	// List returns the files whose names start with prefix, sorted by name.
 	List(ctx context.Context, prefix string) ([]File, error)
 	// ListRange is List for the names between after and before, both exclusive. An empty one is no bound.

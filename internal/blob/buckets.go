@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+
+	"github.com/beacon-ledger/lamina/internal/durable"
 )
 
 // Buckets maps the S3Bucket of an export or import call to a Location. Callers
 // reach only these, which the operator configured.
 type Buckets map[string]Location
 
-// OpenBuckets opens the Location of each NAME=URL in definitions.
+// OpenBuckets opens the Location of each NAME=URL in definitions. Only it creates the directory of a bucket.
 func OpenBuckets(ctx context.Context, definitions []string) (Buckets, error) {
 	buckets := Buckets{}
 	for index, definition := range definitions {
@@ -28,6 +30,7 @@ func OpenBuckets(ctx context.Context, definitions []string) (Buckets, error) {
 			return nil, fmt.Errorf("bucket %q: %w", name, err)
 		}
 		if opened, isDirectory := location.(*directory); isDirectory {
+			_ = durable.MakeDirectory(opened.fs, opened.root) // The node serves without it, and an export reports its absence.
 			opened.fs = confinedFS{opened.fs, opened.root}
 		}
 		buckets[name] = location

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +22,7 @@ type confinedFS struct {
 func useRoot[T any](f confinedFS, filePath string, use func(root *os.Root, name string) (T, error)) (result T, err error) {
 	root, err := os.OpenRoot(f.root)
 	if err != nil {
-		return result, err
+		return result, fmt.Errorf("the bucket's directory is unmounted or inaccessible: %s", err.Error()) // not os.ErrNotExist, which is a missing file
 	}
 	defer root.Close()
 	return use(root, f.getName(filePath))
@@ -65,10 +66,8 @@ func (f confinedFS) Stat(filePath string) (vfs.FileInfo, error) {
 	return f.FS.Stat(filePath)
 }
 
+// MkdirAll never creates root, whose absence may mean that its volume is unmounted.
 func (f confinedFS) MkdirAll(filePath string, mode os.FileMode) error {
-	if !f.isInside(filePath) {
-		return f.FS.MkdirAll(filePath, mode)
-	}
 	return f.changeRoot(filePath, func(root *os.Root, name string) error { return root.MkdirAll(name, mode) })
 }
 

@@ -63,10 +63,14 @@ func (d *directory) Open(ctx context.Context, name string, offset, length int64)
 }
 
 func (d *directory) Write(ctx context.Context, name string, content []byte) error {
+	if err := d.useFile(ctx, name, func(filePath string) error { return durable.MakeDirectory(d.fs, d.fs.PathDir(filePath)) }); err != nil {
+		return err
+	}
+	return d.Replace(ctx, name, content)
+}
+
+func (d *directory) Replace(ctx context.Context, name string, content []byte) error {
 	return d.useFile(ctx, name, func(filePath string) error {
-		if err := durable.MakeDirectory(d.fs, d.fs.PathDir(filePath)); err != nil {
-			return err
-		}
 		// Several nodes may write one name at the same time.
 		return durable.WriteFileVia(d.fs, filePath, fmt.Sprintf("%s.%x%s", filePath, rand.Uint64(), temporarySuffix), content)
 	})

@@ -60,6 +60,13 @@ func (l *faultyLocation) Write(ctx context.Context, name string, content []byte)
 	return l.Location.Write(ctx, name, content)
 }
 
+func (l *faultyLocation) Replace(ctx context.Context, name string, content []byte) error {
+	if l.isDown.Load() {
+		return errLocationDown
+	}
+	return l.Location.Replace(ctx, name, content)
+}
+
 // system is a one-node store and one API node.
 type system struct {
 	*storetest.Cluster

@@ -61,6 +61,10 @@ func (l *unreliableLocation) Write(ctx context.Context, name string, content []b
 	}
 }
 
+func (l *unreliableLocation) Replace(ctx context.Context, name string, content []byte) error {
+	return l.Write(ctx, name, content)
+}
+
 // rowDigest summarizes backed-up rows.
 type rowDigest struct {
 	count int

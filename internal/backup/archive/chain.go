@@ -90,6 +90,16 @@ func WriteCheckpoint(ctx context.Context, location blob.Location, checkpoint Che
 	return WriteDocument(ctx, location, checkpointDirectory+checkpoint.ID, checkpoint)
 }
 
+// ReplaceCheckpoint is WriteCheckpoint with blob.Location.Replace.
+func ReplaceCheckpoint(ctx context.Context, location blob.Location, checkpoint Checkpoint) error {
+	return storeDocument(ctx, location.Replace, checkpointDirectory+checkpoint.ID, checkpoint)
+}
+
+// RequireChain is blob.RequireMarker with the checkpoint of a chain.
+func RequireChain(location blob.Location, chainID string) blob.Location {
+	return blob.RequireMarker(location, checkpointDirectory+chainID)
+}
+
 // ReadCheckpoint is ReadDocument for the checkpoint of a chain.
 func ReadCheckpoint(ctx context.Context, location blob.Location, chainID string) (Checkpoint, error) {
 	checkpoint, err := ReadDocument[Checkpoint](ctx, location, checkpointDirectory+chainID)

@@ -18,11 +18,15 @@ const documentHeader = magic + " %d %016x"
 
 // WriteDocument stores value as JSON with a checksum.
 func WriteDocument(ctx context.Context, location blob.Location, name string, value any) error {
+	return storeDocument(ctx, location.Write, name, value)
+}
+
+func storeDocument(ctx context.Context, write func(context.Context, string, []byte) error, name string, value any) error {
 	body, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return location.Write(ctx, name, fmt.Appendf(nil, documentHeader+"\n%s", documentFormatVersion, xxh3.Hash(body), body))
+	return write(ctx, name, fmt.Appendf(nil, documentHeader+"\n%s", documentFormatVersion, xxh3.Hash(body), body))
 }
 
 // ReadDocument reverses WriteDocument. If the file is absent, the error matches

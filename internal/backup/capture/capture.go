@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,8 +62,6 @@ type Runner struct {
 	coordination *jobs.Pool[State]
 	snapshots    *jobs.Pool[snapshotPart]
 	merges       *jobs.Pool[archive.Merge]
-	// sharedChainID is the last chain that this node has found in its Location.
-	sharedChainID atomic.Value
 }
 
 // NewRunner returns a Runner. It starts no goroutine.

@@ -66,10 +66,11 @@ func (c *compactor) queueMerges(ctx context.Context, merges []archive.Merge) err
 }
 
 func (r *Runner) mergeFiles(ctx context.Context, claim *jobs.Claim[archive.Merge]) error {
-	if err := r.CheckSharedLocation(ctx, claim.State.GetOutput().ChainID); err != nil {
+	chainID := claim.State.GetOutput().ChainID
+	if err := r.CheckSharedLocation(ctx, chainID); err != nil {
 		return err
 	}
-	size, err := claim.State.Write(ctx, r.config.Location, admission.Pace)
+	size, err := claim.State.Write(ctx, archive.RequireChain(r.config.Location, chainID), admission.Pace)
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}

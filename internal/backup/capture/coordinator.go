@@ -136,7 +136,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
-	if err := c.writeCheckpoint(ctx, chain); err != nil {
+	if err := c.writeCheckpoint(ctx, archive.WriteCheckpoint, chain); err != nil {
 		return err
 	}
 	c.timeline = timeline{}
@@ -209,7 +209,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.writeCheckpoint(ctx, *next.Chain); err != nil {
+	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
 		return err
 	}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
@@ -260,8 +260,10 @@ func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	checkpoint, err := archive.ReadCheckpoint(ctx, c.config.Location, state.Chain.ID)
 	switch {
 	case errors.Is(err, blob.ErrNotFound):
-		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil || len(snapshots) > 0 {
-			return err // this round rewrites it, and the audit finds any other missing file
+		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil {
+			return err
+		} else if len(snapshots) > 0 {
+			return c.writeCheckpoint(ctx, archive.WriteCheckpoint, *state.Chain) // the audit finds any other missing file
 		}
 		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
 	case errors.Is(err, archive.ErrDamaged):
@@ -284,8 +286,8 @@ func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	return err
 }
 
-func (c *coordinator) writeCheckpoint(ctx context.Context, chain archive.Chain) error {
+func (c *coordinator) writeCheckpoint(ctx context.Context, write func(context.Context, blob.Location, archive.Checkpoint) error, chain archive.Chain) error {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	return archive.WriteCheckpoint(ctx, c.config.Location, archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles})
+	return write(ctx, c.config.Location, archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles})
 }

@@ -47,13 +47,9 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 // CheckSharedLocation keeps a node with another location, such as a local directory,
 // from working on a chain. Its error is never archive.ErrDamaged, as another node may succeed.
 func (r *Runner) CheckSharedLocation(ctx context.Context, chainID string) error {
-	if r.sharedChainID.Load() == chainID {
-		return nil
-	}
 	if _, err := archive.ReadCheckpoint(ctx, r.config.Location, chainID); err != nil {
 		return fmt.Errorf("--backup-url must be the same location on every API node, but this node cannot read the backup: %s", err.Error())
 	}
-	r.sharedChainID.Store(chainID)
 	return nil
 }
 
@@ -65,7 +61,7 @@ func (r *Runner) saveLog(ctx context.Context, task logTask) (logResult, error) {
 		if until < task.File.Until {
 			file.EndTime = file.Second
 		}
-		size, err := delta.Write(ctx, r.config.Location, file)
+		size, err := delta.Write(ctx, archive.RequireChain(r.config.Location, file.ChainID), file)
 		if err != nil {
 			return err
 		}

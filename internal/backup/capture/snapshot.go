@@ -103,7 +103,7 @@ func (c *coordinator) publishSnapshot(ctx context.Context, state *State) error {
 	if state.Chain.FirstTime == 0 {
 		state.Chain.FirstTime = snapshot.Time
 	}
-	return archive.WriteSnapshot(ctx, c.config.Location, state.Chain.ID, snapshot, files)
+	return archive.WriteSnapshot(ctx, archive.RequireChain(c.config.Location, state.Chain.ID), state.Chain.ID, snapshot, files)
 }
 
 // copyPart copies the next file of a part.
@@ -112,7 +112,7 @@ func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) 
 	if err := r.CheckSharedLocation(ctx, part.ChainID); err != nil {
 		return err
 	}
-	writer := archive.NewWriter(r.config.Location, archive.GetRangePrefix(part.ChainID, part.Begin))
+	writer := archive.NewWriter(archive.RequireChain(r.config.Location, part.ChainID), archive.GetRangePrefix(part.ChainID, part.Begin))
 	// On a slow store a file ends early, or a series of node failures could each discard all progress.
 	deadline := time.Now().Add(2 * archive.MaxFileBytes / pageBytes * part.getPageInterval())
 	for !part.Remaining.IsEmpty() && !writer.IsFull() && time.Now().Before(deadline) {

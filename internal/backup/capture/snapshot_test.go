@@ -40,7 +40,9 @@ func TestSlowSnapshotSavesItsProgressEarly(t *testing.T) {
 			t.Fatal(err)
 		}
 		runner := NewRunner(Config{Store: store, Location: blob.NewDirectory(vfs.NewMem(), "/backup"), Logger: slog.Default()})
-		runner.sharedChainID.Store("chain")
+		if err := archive.WriteCheckpoint(t.Context(), runner.config.Location, archive.Checkpoint{Chain: archive.Chain{ID: "chain"}}); err != nil {
+			t.Fatal(err)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 		defer cancel()
 		runner.snapshots.Run(ctx)

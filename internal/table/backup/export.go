@@ -27,6 +27,8 @@ type ExportTarget struct {
 	ClientToken string `json:",omitempty"`
 	// Encryption is the request's S3SseAlgorithm. Without one the bucket's default applies, which is unknown.
 	Encryption string `json:",omitempty"`
+	// MarkerName is the result of startExport. Release 0.2.0 wrote no marker.
+	MarkerName string `json:",omitempty"`
 }
 
 // Open returns the location of the files. Its error is meant for the caller of an API.
@@ -70,8 +72,8 @@ type exportWriter struct {
 	itemCount  int
 }
 
-func (j *job) newExportWriter() (*exportWriter, error) {
-	location, err := j.operation.Export.Open(j.config.Buckets)
+func (j *job) newExportWriter(ctx context.Context) (*exportWriter, error) {
+	location, err := j.openStartedExport(ctx)
 	w := &exportWriter{location: location, namePrefix: fmt.Sprintf("%sdata/%04d-", j.operation.getExportPrefix(), j.claim.State.Segment)}
 	w.compressor = gzip.NewWriter(&w.content)
 	return w, markBucketError(err)
@@ -110,14 +112,14 @@ func (w *exportWriter) flush(ctx context.Context, fileIndex int) (any, error) {
 // finishExport writes the manifests, the summary last, or removes the files of a failed export.
 func (j *job) finishExport(ctx context.Context, isKept bool) error {
 	operation, prefix := j.operation, j.operation.getExportPrefix()
-	location, err := operation.Export.Open(j.config.Buckets)
 	if !isKept {
 		// The bucket may be the cause of the failure. Files without a manifest are not an export.
-		if err == nil {
+		if location, err := operation.Export.Open(j.config.Buckets); err == nil {
 			_ = blob.DeleteAll(ctx, location, prefix)
 		}
 		return nil
 	}
+	location, err := j.openStartedExport(ctx)
 	if err != nil {
 		return markBucketError(err)
 	}

@@ -74,7 +74,7 @@ func (j *job) writeManifest(ctx context.Context) error {
 		BackupName: operation.BackupName, Time: operation.Point.Time, Source: operation.Point.Chain.Source, IsContinuous: !j.config.IsOnDemand,
 		Table: operation.Source, Usage: operation.Usage, Files: slices.Concat(itemFiles, chunkFiles),
 	}
-	return archive.WriteDocument(ctx, j.config.Location, manifestPrefix+operation.ID, manifest)
+	return archive.WriteDocument(ctx, j.getOutputLocation(), manifestPrefix+operation.ID, manifest)
 }
 
 // finishRestore activates the table, or deletes it after a failure, so that no partial table is ever usable.

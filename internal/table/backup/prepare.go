@@ -73,6 +73,12 @@ func (j *job) prepareOperation(ctx context.Context) error {
 		}
 		load.SplitTable(ctx, j.config.Store, target, typicalCompressionRatio*items.ByteCount)
 	}
+	var markerName string
+	if j.operation.Kind == KindExport {
+		if markerName, err = j.startExport(ctx); err != nil {
+			return markBucketError(err)
+		}
+	}
 	var completeBefore kv.Version
 	if j.operation.Kind != KindExport && j.operation.Point != nil {
 		fence, err := j.config.Store.GetReadVersion(ctx)
@@ -87,6 +93,9 @@ func (j *job) prepareOperation(ctx context.Context) error {
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
 		if err := operation.saveCompleteBefore(ctx, transaction, completeBefore); err != nil {
 			return err
+		}
+		if operation.Kind == KindExport {
+			operation.Export.MarkerName = markerName
 		}
 		operation.ItemSegmentCount, operation.ChunkSegmentCount = countSegments(items), countSegments(chunks)
 		return errors.Join(operation.startPhase(transaction, nextPhase), operation.writePin(transaction))

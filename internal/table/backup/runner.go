@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -104,6 +105,10 @@ func (r *Runner) Run(ctx context.Context) {
 
 // HandleCall serves Options.CallPeer.
 func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, err error) {
+	var call markerCall
+	if json.Unmarshal(message, &call) == nil && call.MarkerName != "" {
+		return r.handleMarkerCall(ctx, call)
+	}
 	return r.capture.HandleCall(ctx, message)
 }
 
@@ -147,6 +152,9 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 		return err
 	}
 	err = j.runPhase(ctx, status)
+	if errors.Is(err, archive.ErrDamaged) {
+		err = cmp.Or(j.checkLocation(ctx, status), err)
+	}
 	if !isPermanent(err) {
 		return err
 	}
@@ -176,11 +184,8 @@ func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 		if !status.HasChain(point.Chain.ID) {
 			return errChainGone
 		}
-		// Missing files are damage only if this node's location is the one that the backup is written to.
-		if status.Chain != nil {
-			if err := j.capture.CheckSharedLocation(ctx, status.Chain.ID); err != nil {
-				return err
-			}
+		if err := j.checkLocation(ctx, status); err != nil {
+			return err
 		}
 	}
 	if j.operation.isLoadingTarget() {
@@ -196,6 +201,19 @@ func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 	default:
 		return j.finishOperation(ctx, status)
 	}
+}
+
+// checkLocation fails unless this node's location is the one that the backup is written to. Only then are missing files damage.
+func (j *job) checkLocation(ctx context.Context, status *capture.Status) error {
+	if status.Chain == nil {
+		return nil
+	}
+	return j.capture.CheckSharedLocation(ctx, status.Chain.ID)
+}
+
+// getOutputLocation returns the backup's location for the writes of an operation that has a Point.
+func (j *job) getOutputLocation() blob.Location {
+	return archive.RequireChain(j.config.Location, j.operation.Point.Chain.ID)
 }
 
 // readOperation checks that the job still exists, which implies that the operation is in the job's phase.

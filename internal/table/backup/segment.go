@@ -99,7 +99,7 @@ func (j *job) getFileListPrefix(phase Phase) []byte {
 
 // newFileSink copies rows to archive files.
 func (j *job) newFileSink() sink {
-	writer := archive.NewWriter(j.config.Location, j.operation.getFilePrefix())
+	writer := archive.NewWriter(j.getOutputLocation(), j.operation.getFilePrefix())
 	return sink{
 		addRow: func(row *Row) error {
 			writer.AddRow(row.Key, row.Value)
@@ -136,7 +136,7 @@ func (j *job) copyItems(ctx context.Context) error {
 		// Decoding each item proves that the backup can be restored.
 		return j.copySegment(ctx, prefix, j.newFileSink())
 	}
-	writer, err := j.newExportWriter()
+	writer, err := j.newExportWriter(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,13 @@
+# Files were written under an empty mount point
+
+Found by a model testing the store.
+
+**How it showed.** While one API node had lost its mount, it wrote log files to its local disk, and their seconds could not be restored. An export was COMPLETED with 2,640 of 10,000 items in the bucket.
+
+**Cause.** A node checked its location once for each chain, and never for a bucket. Every write created the missing directories.
+
+**Fix.** After each write, the node must see a marker and then the file: the chain's checkpoint, or the export's `_started_ID`. Rewriting a checkpoint creates no directory. A bucket's directory is created only at the start, and most nodes that can read the bucket must see `_started_ID`.
+
+**Test.** `TestShortUnmountOnOneNodeLosesNoSecond` and `TestExportWritesNoDataUnderAnEmptyMountPoint` in `test/backup`.
+
+**Cost.** Two or three more reads for each file, and one call to each peer for each export; not measured. With two API nodes, an export waits while one has an empty mount point as its bucket. A single API node cannot tell that from an empty bucket.

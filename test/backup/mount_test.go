@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
+)
+
+// mountPoint is one node's path to a shared location. It is an empty local directory while isUnmounted is set.
+type mountPoint struct {
+	blob.Location
+	local       blob.Location
+	isUnmounted atomic.Bool
+	// unmountPrefix is a string. The next write of a name that starts with it sets isUnmounted first.
+	unmountPrefix atomic.Value
+}
+
+func mountLocation(location *faultyLocation, shared blob.Location) *mountPoint {
+	mount := &mountPoint{Location: shared, local: newLocation()}
+	location.Location = mount
+	return mount
+}
+
+func (m *mountPoint) getTarget(writtenName string) blob.Location {
+	if prefix, _ := m.unmountPrefix.Load().(string); prefix != "" && strings.HasPrefix(writtenName, prefix) {
+		m.unmountPrefix.Store("")
+		m.isUnmounted.Store(true)
+	}
+	if m.isUnmounted.Load() {
+		return m.local
+	}
+	return m.Location
+}
+
+func (m *mountPoint) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	return m.getTarget("").Open(ctx, name, offset, length)
+}
+
+func (m *mountPoint) Write(ctx context.Context, name string, content []byte) error {
+	return m.getTarget(name).Write(ctx, name, content)
+}
+
+func (m *mountPoint) Replace(ctx context.Context, name string, content []byte) error {
+	return m.getTarget(name).Replace(ctx, name, content)
+}
+
+func (m *mountPoint) List(ctx context.Context, prefix string) ([]blob.File, error) {
+	return m.ListRange(ctx, prefix, "", "")
+}
+
+func (m *mountPoint) ListRange(ctx context.Context, prefix, after, before string) ([]blob.File, error) {
+	return m.getTarget("").ListRange(ctx, prefix, after, before)
+}
+
+// newPeer returns a second API node with the locations of s. The caller starts both, s first.
+func (s *system) newPeer() *system {
+	peer := &system{
+		Cluster: s.Cluster, t: s.t, rights: s.rights, peerAddress: "second",
+		location: &faultyLocation{Location: s.location.Location}, exports: &faultyLocation{Location: s.exports.Location},
+	}
+	s.peerAddress = "first"
+	for caller, callee := range map[*system]*system{s: peer, peer: s} {
+		caller.options.CallPeer = func(ctx context.Context, _ string, message []byte) ([]byte, error) {
+			return callee.service.Backups.HandleCall(ctx, message)
+		}
+	}
+	return peer
+}
+
+// saveEachSecond adds one item in each of secondCount seconds, and returns the item count at each.
+func (s *system) saveEachSecond(secondCount int) map[archive.Second]int {
+	itemCounts := map[archive.Second]int{}
+	for itemCount := 1; itemCount <= secondCount; itemCount++ {
+		s.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"item-%d"}}}`, itemCount)
+		itemCounts[sleepToNextSecond()] = itemCount
+	}
+	return itemCounts
+}
+
+func (s *system) requireItemCounts(itemCounts map[archive.Second]int) {
+	s.t.Helper()
+	for second, expected := range itemCounts {
+		if reports := s.verifyBackup(restore.Selection{Time: second}); reports[0].ItemCount != int64(expected) {
+			s.t.Errorf("the backup of %v has %+v, expected %d items", second, reports, expected)
+		}
+	}
+}
+
+func TestShortUnmountOnOneNodeLosesNoSecond(t *testing.T) {
+	for _, testCase := range []struct {
+		nodeIndex int
+		prefix    string
+	}{{0, "logs/"}, {0, "checkpoints/"}, {1, "logs/"}} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startStore(t, 1, 0, backup.Options{})
+				nodes := []*system{s, s.newPeer()}
+				mount := mountLocation(nodes[testCase.nodeIndex].location, s.location.Location)
+				s.startAPINode()
+				s.createTable("accounts")
+				s.waitForHealth(noProblems)
+				nodes[1].startAPINode()
+				time.Sleep(5 * time.Second)
+				mount.unmountPrefix.Store(testCase.prefix)
+				itemCounts := s.saveEachSecond(6)
+				if wasUnmounted := mount.isUnmounted.Swap(false); !wasUnmounted {
+					t.Fatal("the node has written no such file")
+				}
+				time.Sleep(15 * time.Second)
+				s.requireItemCounts(itemCounts)
+			})
+		})
+	}
+}
+
+func TestExportWritesNoDataUnderAnEmptyMountPoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		peer := s.newPeer()
+		mount := mountLocation(peer.exports, s.exports.Location)
+		s.startAPINode()
+		peer.startAPINode()
+		s.createTable("accounts")
+		s.setRecovery("accounts", true)
+		_, items := s.saveItems(5, "a")
+		time.Sleep(5 * time.Second)
+		mount.isUnmounted.Store(true)
+		var arns []document
+		for _, node := range []*system{peer, s, peer} {
+			arns = append(arns, node.call("ExportTableToPointInTime", `{"TableArn":"accounts","S3Bucket":"exports"}`).get("ExportDescription.ExportArn"))
+		}
+		time.Sleep(10 * time.Second)
+		mount.isUnmounted.Store(false)
+		for _, arn := range arns {
+			if actual := s.readExport(arn); !slices.Equal(actual, items) {
+				t.Errorf("export %s has %d items, expected %d", arn, len(actual), len(items))
+			}
+		}
+	})
+}
+
+// A coordinator that was paused past its lease writes its old checkpoint when it resumes.
+func TestLateCheckpointHidesNoSavedCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		oldCheckpoints := readFiles(t, s.location, "checkpoints/")
+		s.saveEachSecond(10)
+		time.Sleep(time.Second)
+		s.killAPINode()
+		oldCheckpoints.writeTo(t, s.location)
+		s.requireItemCounts(map[archive.Second]int{0: 10})
+	})
+}
