@@ -49,7 +49,7 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 	if err != nil {
 		return Listing{}, err
 	}
-	files = slices.DeleteFunc(files, isMetadata)
+	files = slices.DeleteFunc(files, func(file blob.File) bool { return isMetadata(file) || isInHiddenDirectory(file.Name, prefix) })
 	if len(files) == 0 {
 		return Listing{}, Errorf("The bucket has no file whose name starts with S3KeyPrefix %q", prefix)
 	}
@@ -81,6 +81,19 @@ var markerName = regexp.MustCompile(`^_(SUCCESS|metadata|common_metadata|(starte
 func isMetadata(file blob.File) bool {
 	_, name := path.Split(file.Name)
 	return name == "" || name[0] == '.' || (name[0] == '_' && file.Size == 0) || markerName.MatchString(name)
+}
+
+// hiddenDirectoryName also matches the directories in which Hadoop, Hive and Spark keep partial output and logs.
+var hiddenDirectoryName = regexp.MustCompile(`^(\.|_tmp\.|_(temporary|spark_metadata)$)`)
+
+// isInHiddenDirectory ignores the directories that prefix names in full.
+func isInHiddenDirectory(name, prefix string) bool {
+	for end := strings.LastIndexByte(name, '/'); end > len(prefix); end = strings.LastIndexByte(name[:end], '/') {
+		if hiddenDirectoryName.MatchString(path.Base(name[:end])) {
+			return true
+		}
+	}
+	return false
 }
 
 // getPossibleRoot returns the ROOT of the export that the named file would be part of, or "".
