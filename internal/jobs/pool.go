@@ -61,6 +61,8 @@ type Config[State any] struct {
 	GetClass func(State) int
 	// IsUrgent selects the jobs of which a poll tries the one with the highest key first.
 	IsUrgent func(State) bool
+	// YieldsAfterFailure reports whether this node, after a failure, lets every other one poll first.
+	YieldsAfterFailure func() bool
 	// PermanentKey is that of a job with the zero State, which is created whenever it is absent.
 	PermanentKey []byte
 }
@@ -191,6 +193,9 @@ func (p *Pool[State]) claimJobs(ctx context.Context, running *sync.WaitGroup) er
 			p.addRunningCount(next.class, 1)
 			running.Go(func() {
 				hasSucceeded := p.runJob(ctx, claim, crashCount)
+				if !hasSucceeded && p.config.YieldsAfterFailure != nil && p.config.YieldsAfterFailure() {
+					wait.Sleep(ctx, retryDelay+2*pollInterval)
+				}
 				p.addRunningCount(next.class, -1)
 				if hasSucceeded {
 					p.RequestPoll()

@@ -162,3 +162,18 @@ func TestLateCheckpointHidesNoSavedCommit(t *testing.T) {
 		s.requireItemCounts(map[archive.Second]int{0: 10})
 	})
 }
+
+func TestLateMountAfterARestartLeavesNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.killAPINode()
+		time.Sleep(35 * time.Second)
+		mount := mountLocation(s.location, s.location.Location)
+		mount.isUnmounted.Store(true)
+		s.startAPINode()
+		itemCounts := s.saveEachSecond(3)
+		mount.isUnmounted.Store(false)
+		time.Sleep(10 * time.Second)
+		s.requireItemCounts(itemCounts)
+	})
+}

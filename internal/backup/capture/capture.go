@@ -69,6 +69,7 @@ func NewRunner(config Config) *Runner {
 	r := &Runner{config: config, metrics: newMetrics(config.Registerer)}
 	r.coordination = jobs.NewPool(jobs.Config[State]{
 		Store: config.Store, Prefix: keys.BackupCoordinator(), Concurrency: 1, Logger: config.Logger.With("job", "backup"), Work: r.runCoordinator,
+		YieldsAfterFailure: func() bool { return config.ListPeers != nil && len(config.ListPeers()) > 0 },
 	})
 	r.snapshots = jobs.NewPool(jobs.Config[snapshotPart]{
 		Store: config.Store, Prefix: keys.SnapshotJobPrefix(), Concurrency: 1, Logger: config.Logger.With("job", "backup snapshot"), Work: r.copyPart,

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			if state.Chain == nil && state.Failure == "" {
 				state.UnprotectedSince = archive.GetSecond(transaction.At.WallTime)
 			}
+			if errors.Is(roundError, errChainMissing) {
+				state.MissingSince = cmp.Or(state.MissingSince, transaction.At.Version)
+			}
 			state.Failure = fmt.Sprintf("%.*s", maxFailureLength, roundError)
 			return nil
 		})
@@ -91,7 +95,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	switch {
 	case errors.Is(err, errChainMissing):
 		at, versionError := c.config.Store.GetReadVersion(ctx)
-		if versionError != nil || convertVersions(at.Version-c.claim.State.Cursor) < missingChainDelay {
+		if versionError != nil || convertVersions(at.Version-cmp.Or(c.claim.State.MissingSince, at.Version)) < missingChainDelay {
 			return err
 		}
 	case !errors.Is(err, kv.ErrHistoryLost) && !errors.Is(err, errClockStepped) && !errors.Is(err, errChainDiverged):
@@ -150,7 +154,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 			return err
 		}
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
-		state.Cursor, state.CursorTime = at.Version, at.WallTime
+		state.Cursor, state.CursorTime, state.MissingSince = at.Version, at.WallTime, 0
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
 		}
@@ -186,7 +190,7 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 // checkpoint that covers them, and the checkpoint before the state.
 func (c *coordinator) extendChain(ctx context.Context) error {
 	next := c.claim.State
-	next.Chain = new(*next.Chain)
+	next.Chain, next.MissingSince = new(*next.Chain), 0
 	steps, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
 	if err != nil {
 		return err

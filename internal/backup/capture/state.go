@@ -44,6 +44,8 @@ type State struct {
 	GapCause string `json:",omitempty"`
 	// Failure is the error of the last round, if it failed.
 	Failure string `json:",omitempty"`
+	// MissingSince is the version since which no round has found Chain in the location, or 0.
+	MissingSince kv.Version `json:",omitempty"`
 	// PeerFailure names a live node that keeps failing its tasks.
 	PeerFailure string `json:",omitempty"`
 }
