@@ -4,16 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path"
 	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/control"
 )
 
 // ledgerPayment debits an account, and adds an entry whose id is the token.
@@ -126,4 +129,35 @@ func TestCreateBackupAbortsTheWritesInFlight(t *testing.T) {
 			t.Errorf("the commit returned %v, expected a conflict", err)
 		}
 	})
+}
+
+func TestBackupFromAnotherClusterReplacesNoTableWithItsID(t *testing.T) {
+	for name, isRestored := range map[string]bool{"restored cluster": true, "unrelated cluster": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := startSystem(t, backup.Options{})
+				source.waitForHealth(noProblems)
+				second := sleepToNextSecond()
+				source.createTable("accounts")
+				arn := source.createBackup()
+				source.waitForBackup(arn)
+				var s *system
+				if isRestored {
+					s = source.startRestoredSystem(restore.Selection{Time: second})
+				} else {
+					s = startStore(t, 1, 0, backup.Options{})
+					s.location = source.location
+					s.startAPINode()
+				}
+				s.waitForHealth(noProblems)
+				s.createTable("payments")
+				request := control.OperatorRestore{Store: s.Admin, Location: s.location, BackupID: path.Base(arn.String()), TargetName: "accounts"}
+				_, err := request.Start(t.Context())
+				requireNoError(t, err)
+				s.waitUntilActive("accounts")
+				s.call("TransactWriteItems", `{"ClientRequestToken":"order","TransactItems":[{"Put":{"TableName":"payments","Item":{"id":{"S":"a"}}}}]}`)
+				s.requireEqual(s.call("LookupToken", `{"Token":"order"}`).get("status"), "COMMITTED")
+			})
+		})
+	}
 }

@@ -58,7 +58,7 @@ func (m Manifest) BuildOperation(id string) *Operation {
 	source.RestoredFrom = nil // The ids of its ancestors may be those of other tables here.
 	return &Operation{
 		Kind: KindBackup, ID: id, StartTime: m.Time.Time(), EndTime: m.Time.Time(), Source: &source, BackupName: m.BackupName,
-		Point: &archive.Point{Chain: archive.Chain{Source: m.Source}, Time: m.Time}, Phase: phaseDone, Usage: m.Usage,
+		Point: &archive.Point{Chain: archive.Chain{Source: m.Source}, Time: m.Time}, Phase: phaseDone, Usage: m.Usage, IsForeign: true,
 	}
 }
 
@@ -78,7 +78,14 @@ func AdoptBackups(ctx context.Context, store kv.Store, location blob.Location, i
 		if err == nil && isFromSource(manifest) {
 			err = change(func(transaction *kv.Transaction) error {
 				transaction.Write(kv.ClearRange(kv.PrefixRange(keys.BackupOperationJobPrefix(id))))
-				return endOperation(ctx, transaction, manifest.BuildOperation(id))
+				// This transaction is never committed, so it only reads the next id.
+				allocator, err := catalog.NewIDAllocator(ctx, kv.NewTransaction(transaction.Store, transaction.At))
+				if err != nil {
+					return err
+				}
+				adopted := manifest.BuildOperation(id)
+				adopted.IsForeign = manifest.Table.ID >= allocator.AllocateID()
+				return endOperation(ctx, transaction, adopted)
 			})
 		}
 		// `lamina backup list` reports a damaged manifest, which must not block this restore.

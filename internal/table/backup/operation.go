@@ -51,6 +51,8 @@ type Operation struct {
 	StartVersion kv.Version `json:",omitempty"`
 	// CompleteBefore is catalog.Ancestor.CompleteBefore for the Point of a KindBackup.
 	CompleteBefore kv.Version `json:",omitempty"`
+	// IsForeign means that Source.ID is from another cluster, and may be that of an unrelated table here.
+	IsForeign bool `json:",omitempty"`
 	// ExpiryTime is set only for a system backup.
 	ExpiryTime time.Time `json:"-"`
 	// IsIncomplete marks a system backup whose Point has yet to reach the deletion.

@@ -71,7 +71,12 @@ func (r OperatorRestore) findBackup(ctx context.Context) (restoreSource, error) 
 	} else if err != nil {
 		return restoreSource{}, err
 	}
-	return getBackupSource(manifest.BuildOperation(r.BackupID)), nil
+	var known *backup.Operation
+	err = kv.RunTransaction(ctx, r.Store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		known, err = backup.ReadOperation(ctx, transaction, backup.KindBackup, r.BackupID)
+		return err
+	})
+	return getBackupSource(cmp.Or(known, manifest.BuildOperation(r.BackupID))), err
 }
 
 // waitForWindows lets the backup reach the writes that were acknowledged before it was called. The latest time must have them.

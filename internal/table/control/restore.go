@@ -60,10 +60,12 @@ type restoreSource struct {
 	backupID string
 	// completeBefore is that backup's Operation.CompleteBefore. With a point it is 0, and the restore's first job finds it.
 	completeBefore kv.Version
+	// isForeign is that backup's Operation.IsForeign.
+	isForeign bool
 }
 
 func getBackupSource(saved *backup.Operation) restoreSource {
-	source := restoreSource{table: saved.Source, time: saved.GetBackupTime(), backupID: saved.ID, completeBefore: saved.CompleteBefore}
+	source := restoreSource{table: saved.Source, time: saved.GetBackupTime(), backupID: saved.ID, completeBefore: saved.CompleteBefore, isForeign: saved.IsForeign}
 	if saved.IsSystemBackup() {
 		source.point = saved.Point
 	}
@@ -117,7 +119,9 @@ func createRestoreTarget(ctx context.Context, transaction *kv.Transaction, targe
 	if err := errors.Join(operation.Start(transaction), load.Start(transaction, table)); err != nil {
 		return nil, err
 	}
-	ancestors := source.table.ListAncestorsOfCopy(source.completeBefore)
-	table.RestoredFrom = &catalog.RestoreSource{TableName: source.table.Name, BackupID: source.backupID, Time: source.time, Ancestors: ancestors}
+	table.RestoredFrom = &catalog.RestoreSource{TableName: source.table.Name, BackupID: source.backupID, Time: source.time}
+	if !source.isForeign {
+		table.RestoredFrom.Ancestors = source.table.ListAncestorsOfCopy(source.completeBefore)
+	}
 	return table, catalog.Write(transaction, table)
 }
