@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -78,9 +77,24 @@ func (r *replica) encodeSuccessor(after kv.Version, record *storedRecord) ([]byt
 		return record.encoded, nil
 	}
 	if record.version > r.state.Recovery.getAcceptedLossVersion() {
-		return nil, fmt.Errorf("version %d is not in the commit order, which goes from %d to %d: this storage node has applied commits that the sequencer has lost; see docs/design/sequencer.md", after, record.previousVersion, record.version)
+		return nil, rpc.Refusef("version %d is not in the commit order, which goes from %d to %d: this storage node has applied commits that the sequencer has lost; see docs/design/sequencer.md", after, record.previousVersion, record.version)
+	}
+	topology, err := r.computeTopologyAt(record.version)
+	if err != nil {
+		return nil, err
 	}
 	decoded, _ := decodeRecord(record.encoded) // it was decoded when applied
-	decoded.PreviousVersion = after
+	decoded.PreviousVersion, decoded.Changes = after, []wire.Change{{Replace: topology}}
 	return decoded.Append(nil), nil
+}
+
+// computeTopologyAt replays r.history up to version.
+func (r *replica) computeTopologyAt(version kv.Version) (*wire.Topology, error) {
+	snapshot, _ := r.memory.Snapshot() // it cannot fail
+	base, err := decodeState(snapshot)
+	for i := 0; err == nil && i < len(r.history.records) && r.history.records[i].version <= version; i++ {
+		record, _ := decodeRecord(r.history.records[i].encoded) // it was decoded when applied
+		base.Topology = base.Topology.Apply(record.Changes)
+	}
+	return base.Topology, err
 }
