@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
