@@ -22,10 +22,10 @@ func TestRetrySeesThatAnotherNodeReplacedItsTable(t *testing.T) {
 	const payment = `{"ClientRequestToken":"order-1","TransactItems":[{"Put":{"TableName":"accounts","Item":` + aliceKey + `}}]}`
 	for _, hasSeenRecord := range []bool{true, false} {
 		runWithTwoNodes(t, func(_ *testing.T, schemaNode, staleNode *fixture) {
-			staleNode.requireSuccess("GetItem", `{`+aliceTarget+`}`)
+			staleNode.requireSuccess("DeleteItem", `{`+aliceTarget+`}`)
 			schemaNode.requireSuccess("TransactWriteItems", payment)
 			if hasSeenRecord {
-				staleNode.requireSuccess("GetItem", `{`+aliceTarget+`}`)
+				staleNode.requireSuccess("DeleteItem", `{`+aliceTarget+`}`)
 			}
 			schemaNode.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
 			schemaNode.requireSuccess("CreateTable", formatCreateTable("accounts"))
@@ -38,10 +38,10 @@ func TestPagedSelectUsesTheKeyOfATableThatAnotherNodeReplaced(t *testing.T) {
 	for _, owners := range [][]string{{"a", "b"}, {"b", "c"}, {"c", "d"}, {"d", "e"}} { // Their hashes have both orders.
 		partitions := "['" + strings.Join(owners, "', '") + "']"
 		runWithTwoNodes(t, func(t *testing.T, schemaNode, staleNode *fixture) {
-			staleNode.checkRows("SELECT * FROM accounts", ``)
+			staleNode.checkRows(insertAlice, ``)
 			schemaNode.requireSuccess("DeleteTable", `{"TableName":"accounts"}`)
 			schemaNode.createHistoryTable("accounts", owners, 3)
-			if count := staleNode.countPagedRows("SELECT * FROM accounts WHERE owner IN "+partitions, 4, "NextToken"); count != 6 {
+			if count := staleNode.countPagedRows("SELECT * FROM accounts WHERE owner IN "+partitions, 4, "NextToken", schemaNode); count != 6 {
 				t.Errorf("the partitions %s gave %d rows, expected 6", partitions, count)
 			}
 		})

@@ -19,9 +19,10 @@ func (f *fixture) createHistoryTable(name string, owners []string, lineCount int
 }
 
 // countPagedRows reads pages for as long as a response has the member continuationName.
-func (f *fixture) countPagedRows(statement string, limit int, continuationName string) (rowCount int) {
-	for tokenMember := ""; ; {
-		page := f.requireSuccess("ExecuteStatement", fmt.Sprintf(`{"Statement":%q,"Limit":%d%s}`, statement, limit, tokenMember)).(map[string]any)
+// Those after the first go to laterNode.
+func (f *fixture) countPagedRows(statement string, limit int, continuationName string, laterNode *fixture) (rowCount int) {
+	for node, tokenMember := f, ""; ; node = laterNode {
+		page := node.requireSuccess("ExecuteStatement", fmt.Sprintf(`{"Statement":%q,"Limit":%d%s}`, statement, limit, tokenMember)).(map[string]any)
 		rowCount += len(page["Items"].([]any))
 		if page[continuationName] == nil {
 			return rowCount
@@ -49,7 +50,7 @@ func TestEveryPageButTheLastHasALastEvaluatedKey(t *testing.T) {
 		{allOwners, 1000, 360}, // A page ends after 100 ranges.
 		{strings.ReplaceAll(allOwners, "]", "] AND line = 1"), 1000, 120},
 	} {
-		if count := f.countPagedRows("SELECT line FROM history"+test.where, test.limit, "LastEvaluatedKey"); count != test.expectedCount {
+		if count := f.countPagedRows("SELECT line FROM history"+test.where, test.limit, "LastEvaluatedKey", f); count != test.expectedCount {
 			t.Errorf("%.40q with Limit %d gave %d rows, expected %d", test.where, test.limit, count, test.expectedCount)
 		}
 	}
