@@ -183,7 +183,7 @@ func (e *Executor) runWithTables(ctx context.Context, statements []*Statement, o
 func isSchemaRefusal(err error) bool {
 	refusal, ok := errors.AsType[*table.Error](table.ConvertError(err))
 	isInvalid := func(reason table.CancellationReason) bool { return reason.Code == table.ReasonValidation }
-	return ok && (refusal.Code == table.CodeValidation || slices.ContainsFunc(refusal.Reasons, isInvalid))
+	return ok && (refusal.Code == table.CodeValidation || refusal.Code == table.CodeResourceNotFound || slices.ContainsFunc(refusal.Reasons, isInvalid))
 }
 
 // findTables returns the descriptor of each statement's table, or nil if there is none.

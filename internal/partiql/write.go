@@ -8,8 +8,10 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/bind"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	idempotency "github.com/beacon-ledger/lamina/internal/table/token"
+	tablewrite "github.com/beacon-ledger/lamina/internal/table/write"
 )
 
 // This file turns statements about one item into write requests. It does no I/O.
@@ -117,7 +119,9 @@ func (w *write) buildRequest() *table.WriteRequest {
 	if !w.isTransaction {
 		request.Operation, request.ReturnValues = operationsByKind[w.statements[0].Kind], w.statements[0].returning
 	}
-	if slices.ContainsFunc(w.statements, func(statement boundStatement) bool { return statement.keyNames == nil }) {
+	if w.isTransaction {
+		request.Refusal = w.checkTransaction()
+	} else if w.statements[0].keyNames == nil {
 		request.Refusal = catalog.ErrTableNotFound
 	}
 	for i, statement := range w.statements {
@@ -132,6 +136,25 @@ func (w *write) buildRequest() *table.WriteRequest {
 		}
 	}
 	return request
+}
+
+// checkTransaction returns the errors that cancel a transaction before any item is read.
+func (w *write) checkTransaction() error {
+	errs := make(tablewrite.ActionErrors, len(w.statements))
+	for i, statement := range w.statements {
+		switch key, _ := statement.splitKey(); {
+		case statement.keyNames == nil:
+			errs[i] = catalog.ErrTableNotFound
+		case key == nil && (statement.Kind == Update || statement.Kind == Delete):
+			errs[i] = bind.ErrKeyMismatch
+		default:
+			errs[i] = bind.ValidateUpdatedNames(statement.update.AttributeNames(), func(name string) bool { return slices.Contains(statement.keyNames, name) })
+		}
+	}
+	if errs.Unwrap() == nil {
+		return nil
+	}
+	return errs
 }
 
 const duplicateItemMessage = "Duplicate primary key exists in table"

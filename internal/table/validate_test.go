@@ -27,7 +27,7 @@ func TestInvalidWritesChangeNothing(t *testing.T) {
 			{put(key[:1]), "Missing the key payment_id", CodeTransactionCanceled},
 			{put(key.With("payer_id", toValue(1))), "Type mismatch for key payer_id", CodeTransactionCanceled},
 			{put(key.With("payer_id", toValue(""))), "cannot contain an empty string value. Key: payer_id", CodeValidation},
-			{put(key.With("payer_id", toValue(strings.Repeat("k", 2049)))), "Size of hashkey", CodeValidation},
+			{put(key.With("payer_id", toValue(strings.Repeat("k", 2049)))), "Size of hashkey", CodeTransactionCanceled},
 			{put(key.With("stage", toValue(1))), "Type mismatch for Index Key stage", CodeTransactionCanceled},
 			{put(key.With("stage", toValue(strings.Repeat("k", 2049)))), "Size limit exceeded for Index Key stage", CodeValidation},
 			{put(key.With("body", toValue(make([]byte, item.MaxSize)))), "Item size has exceeded", CodeValidation},

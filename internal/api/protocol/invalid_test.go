@@ -75,7 +75,7 @@ var invalidCalls = []struct{ operation, body, code, message string }{
 	{"ExecuteTransaction", `{}`, validation, "Value null at 'transactStatements'"},
 	{"ExecuteTransaction", formatStatements("TransactStatements", insertAlice, "SELECT * FROM accounts"), validation, "both read and write"},
 	{"ExecuteTransaction", formatStatements("TransactStatements", insertAlice, insertAlice), validation, "multiple operations on one item"},
-	{"ExecuteTransaction", formatStatements("TransactStatements", insertAlice, "DELETE FROM payments"), validation, "TransactStatements[1]: Where"},
+	{"ExecuteTransaction", formatStatements("TransactStatements", insertAlice, "DELETE FROM payments"), "TransactionCanceledException", "[None, ValidationError]"},
 
 	{"BatchWriteItem", `{}`, validation, "Value null at 'requestItems'"},
 	{"BatchWriteItem", `{"RequestItems":{}}`, validation, "greater than or equal to 1"},

@@ -147,3 +147,22 @@ func TestTransactionSelectDistinguishesAnEmptyRowFromAMissingItem(t *testing.T) 
 	body := formatStatements("TransactStatements", "SELECT refunded FROM accounts WHERE id = 'alice'", "SELECT refunded FROM accounts WHERE id = 'absent'")
 	f.checkResult("ExecuteTransaction", body, `{"Responses":[{"Item":{}},{}]}`)
 }
+
+func TestStatementThatDoesNotFitItsTableCancelsTheTransaction(t *testing.T) {
+	f := newAccountsFixture(t, "alice")
+	const missingTable, partialKey = "DELETE FROM absent WHERE id = 'a'", "DELETE FROM payments WHERE other = 'a'"
+	for reasons, statements := range map[string][]string{
+		"[None, ResourceNotFound]":                  {debitAlice, missingTable},
+		"[ValidationError, None, ResourceNotFound]": {partialKey, debitAlice, missingTable},
+		"[ValidationError, None]":                   {"UPDATE payments REMOVE id WHERE id = 'a'", debitAlice},
+		"[None, ValidationError]":                   {debitAlice, "DELETE FROM payments WHERE id = '" + strings.Repeat("k", 2049) + "'"},
+	} {
+		client := *f
+		client.caller.IdempotencyKey = reasons
+		for _, isRetry := range []bool{false, true, true} { // The third call replays the record of the second.
+			client.caller.IsRetry = isRetry
+			client.checkError("ExecuteTransaction", formatStatements("TransactStatements", statements...), "TransactionCanceledException", reasons)
+		}
+	}
+	f.checkBalance("alice", "100")
+}

@@ -72,9 +72,10 @@ type ReasonCode string
 
 // The cancellation reasons. Conflicts are retried, so they are never a reason.
 const (
-	ReasonNone            ReasonCode = "None"
-	ReasonConditionFailed ReasonCode = "ConditionalCheckFailed"
-	ReasonValidation      ReasonCode = "ValidationError"
+	ReasonNone             ReasonCode = "None"
+	ReasonConditionFailed  ReasonCode = "ConditionalCheckFailed"
+	ReasonValidation       ReasonCode = "ValidationError"
+	ReasonResourceNotFound ReasonCode = "ResourceNotFound"
 )
 
 // CancellationReason says how one action contributed to a cancellation.

@@ -2,18 +2,19 @@ package bind
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
-const (
-	keyMismatchMessage = "The provided key element does not match the schema"
-	notValidPrefix     = "One or more parameter values are not valid. "
-)
+const notValidPrefix = "One or more parameter values are not valid. "
 
-// KeyTypeError is a missing, extra or wrong-typed key attribute. It cancels a
+// ErrKeyMismatch means that a key does not have exactly the attributes of its table's key.
+var ErrKeyMismatch = &KeyTypeError{"The provided key element does not match the schema"}
+
+// KeyTypeError is a missing, extra, oversized or wrong-typed key attribute. It cancels a
 // transaction, where other invalid keys are a plain ValidationException.
 type KeyTypeError struct{ Message string }
 
@@ -48,16 +49,16 @@ func (p KeyPart) ValidateSize(name string, value item.Value) error {
 	case size <= p.maxSize:
 		return nil
 	case p.maxSize == record.MaxPartitionKeySize:
-		return item.InvalidParameterErrorf("Size of hashkey has exceeded the maximum size limit of%d bytes", p.maxSize)
+		return &KeyTypeError{fmt.Sprintf("%sSize of hashkey has exceeded the maximum size limit of%d bytes", item.InvalidParameterPrefix, p.maxSize)}
 	default:
-		return item.InvalidParameterErrorf("Aggregated size of all range keys has exceeded the size limit of %d bytes", p.maxSize)
+		return &KeyTypeError{fmt.Sprintf("%sAggregated size of all range keys has exceeded the size limit of %d bytes", item.InvalidParameterPrefix, p.maxSize)}
 	}
 }
 
 // ValidateKey checks that key holds exactly the table's key attributes.
 func ValidateKey(table *catalog.Table, key item.Item) error {
 	if len(key) != len(table.KeySchema.Partition)+len(table.KeySchema.Sort) {
-		return &KeyTypeError{keyMismatchMessage}
+		return ErrKeyMismatch
 	}
 	return ValidateKeyAttributes(table.KeySchema, key, false)
 }
@@ -73,7 +74,7 @@ func ValidateKeyAttributes(keySchema catalog.KeySchema, it item.Item, namesAttri
 					return err
 				}
 			case !namesAttribute:
-				return &KeyTypeError{keyMismatchMessage}
+				return ErrKeyMismatch
 			case !exists:
 				return &KeyTypeError{fmt.Sprintf("%sMissing the key %s in the item", item.InvalidParameterPrefix, attribute.Name)}
 			default:
@@ -81,6 +82,14 @@ func ValidateKeyAttributes(keySchema catalog.KeySchema, it item.Item, namesAttri
 					item.InvalidParameterPrefix, attribute.Name, attribute.Type, value.Type())}
 			}
 		}
+	}
+	return nil
+}
+
+// ValidateUpdatedNames checks that an update of the attributes names changes no key attribute.
+func ValidateUpdatedNames(names []string, isKey func(name string) bool) error {
+	if i := slices.IndexFunc(names, isKey); i >= 0 {
+		return item.InvalidParameterErrorf("Cannot update attribute %s. This attribute is part of the key", names[i])
 	}
 	return nil
 }

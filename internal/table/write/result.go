@@ -36,14 +36,18 @@ type writeResult struct {
 	collectionMetrics []CollectionMetrics
 }
 
-// actionFailure is a failed condition, or an invalid result if validationMessage is set.
+// actionFailure is a failed condition, a missing table, or an invalid result if validationMessage is set.
 type actionFailure struct {
 	actionIndex       int
 	validationMessage string
+	isTableMissing    bool
 	oldImage          record.Image // Only if the action asked for it.
 }
 
 func (f *actionFailure) getReason() apierror.CancellationReason {
+	if f.isTableMissing {
+		return apierror.CancellationReason{Code: apierror.ReasonResourceNotFound, Message: apierror.ErrTableNotFound.Message}
+	}
 	if f.validationMessage != "" {
 		return apierror.CancellationReason{Code: apierror.ReasonValidation, Message: f.validationMessage}
 	}
@@ -60,6 +64,15 @@ func newCancellationError(failures []actionFailure, actionCount int) error {
 
 // newRefusedResult returns the result of a write that failed with err before any item was read.
 func newRefusedResult(err error, request *Request, actionIndex int) writeResult {
+	if actionErrors, ok := errors.AsType[ActionErrors](err); ok {
+		var result writeResult
+		for i, err := range actionErrors {
+			if err != nil {
+				result.failures = append(result.failures, actionFailure{actionIndex: i, validationMessage: err.Error(), isTableMissing: errors.Is(err, catalog.ErrTableNotFound)})
+			}
+		}
+		return result
+	}
 	if typeError, ok := errors.AsType[*bind.KeyTypeError](err); ok && request.Operation == TransactWriteItems {
 		return writeResult{failures: []actionFailure{{actionIndex: actionIndex, validationMessage: typeError.Message}}}
 	}
@@ -142,7 +155,8 @@ const (
 	tagParts   = 10
 	tagRefusal = 11
 	// tagTrailer is the last field, and extends to the end.
-	tagTrailer = 12
+	tagTrailer      = 12
+	tagTableMissing = 13
 )
 
 func appendNumberField(dst []byte, tag byte, number int) []byte {
@@ -153,6 +167,9 @@ func (r *writeResult) appendEncoded(dst []byte) []byte {
 	for i := range r.failures {
 		failure := &r.failures[i]
 		dst = item.AppendName(appendNumberField(dst, tagFailure, failure.actionIndex), failure.validationMessage)
+		if failure.isTableMissing {
+			dst = append(dst, tagTableMissing)
+		}
 		if failure.oldImage.Exists() {
 			dst = record.AppendImage(append(dst, tagFailureImage), &failure.oldImage)
 		}
@@ -196,6 +213,8 @@ func decodeWriteResult(encoded []byte) (writeResult, error) {
 			result.failures = append(result.failures, actionFailure{actionIndex: reader.readNumber(), validationMessage: reader.readString()})
 		case tag == tagFailureImage && len(result.failures) > 0:
 			result.failures[len(result.failures)-1].oldImage, reader.rest, reader.err = record.DecodeImage(nil, reader.rest)
+		case tag == tagTableMissing && len(result.failures) > 0:
+			result.failures[len(result.failures)-1].isTableMissing = true
 		case tag == tagSizeMessage:
 			result.refusal = &apierror.Error{Code: apierror.CodeValidation, Message: reader.readString()}
 		case tag == tagRefusal:

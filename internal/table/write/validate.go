@@ -17,10 +17,8 @@ func validateAction(table *catalog.Table, operation Operation, action *Action) e
 	if err := bind.ValidateKey(table, action.Item); err != nil {
 		return err
 	}
-	for _, name := range action.Update.AttributeNames() {
-		if table.KeySchema.Contains(name) {
-			return item.InvalidParameterErrorf("Cannot update attribute %s. This attribute is part of the key", name)
-		}
+	if err := bind.ValidateUpdatedNames(action.Update.AttributeNames(), table.KeySchema.Contains); err != nil {
+		return err
 	}
 	// The request alone shows an empty index key, so it does not cancel a transaction.
 	if assigned := action.Update.ListEmptyAssignments(); assigned != nil {
