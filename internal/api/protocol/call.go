@@ -65,6 +65,11 @@ func (c *call) checkRight(right auth.Right, tableName string) error {
 		c.request.AccessKeyID, c.request.Operation, right, tableName)
 }
 
+// isReadOnly reports whether the key may write none of the tables that have been authorized.
+func (c *call) isReadOnly() bool {
+	return !slices.ContainsFunc(c.request.TableNames, func(tableName string) bool { return c.request.Rights.Allows(auth.Write, tableName) })
+}
+
 // checkAccess authorizes the use of p's resolved table.
 func (c *call) checkAccess(right auth.Right, p *parameters) error {
 	if p.accountID != AccountID {

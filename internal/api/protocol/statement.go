@@ -61,6 +61,7 @@ func (c *call) executeTransaction(ctx context.Context, dst []byte) ([]byte, erro
 			return nil, err
 		}
 	}
+	request.options.Identity.IsReadOnly = c.isReadOnly()
 	result, err := c.statements.ExecuteTransaction(ctx, statements, request.options)
 	if err != nil {
 		return nil, err

@@ -38,6 +38,8 @@ type Identity struct {
 	// index. The first has the call's IdempotencyKey, and each other a name that no call has.
 	IsInBatch  bool
 	BatchIndex uint8
+	// IsReadOnly is true if the client may write none of the call's tables. The other fields are then ignored.
+	IsReadOnly bool
 }
 
 // IsExplicit reports whether the application named the call.
@@ -51,6 +53,8 @@ const (
 	SourceExplicit   Source = 0
 	SourceInvocation Source = 1
 	SourceGenerated  Source = 2
+	// SourceReadOnly is a generated token that gets no record. Its call changes no item, so it can run again.
+	SourceReadOnly Source = 4
 )
 
 // Stored format: batchNamespace starts the digest input of a batch's later statements, in place of a Source.
@@ -80,6 +84,9 @@ func New(identity Identity, fingerprint Fingerprint) Token {
 	token := Token{Fingerprint: fingerprint, requestTime: identity.RequestTime}
 	var scratch [128]byte
 	switch {
+	case identity.IsReadOnly:
+		token.Source = SourceReadOnly
+		token.addRandomDigest()
 	case identity.IdempotencyKey != "" && identity.BatchIndex > 0:
 		token.addDigest(append(append(scratch[:0], batchNamespace, identity.BatchIndex), identity.IdempotencyKey...))
 	case identity.IsExplicit():
@@ -98,9 +105,7 @@ func New(identity Identity, fingerprint Fingerprint) Token {
 		token.version2Digest = computeDigest(append(append(input, identity.AccessKey...), identity.InvocationID...))
 	default:
 		token.Source = SourceGenerated
-		token.digestCount = 1
-		binary.BigEndian.PutUint64(token.digests[0][:], rand.Uint64())
-		binary.BigEndian.PutUint64(token.digests[0][8:], rand.Uint64())
+		token.addRandomDigest()
 	}
 	return token
 }
@@ -112,6 +117,12 @@ func computeDigest(input []byte) keys.TokenDigest {
 
 func (t *Token) addDigest(input []byte) {
 	t.digests[t.digestCount] = computeDigest(input)
+	t.digestCount++
+}
+
+func (t *Token) addRandomDigest() {
+	binary.BigEndian.PutUint64(t.digests[t.digestCount][:], rand.Uint64())
+	binary.BigEndian.PutUint64(t.digests[t.digestCount][8:], rand.Uint64())
 	t.digestCount++
 }
 

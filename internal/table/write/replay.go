@@ -23,6 +23,9 @@ const maxResultPartSize = kv.MaxValueSize - 1000
 // with 100 old images, is cut into parts, and the stored record holds tagParts, their
 // count and the key that they follow.
 func (a *attempt) appendRecordMutations(c *attemptCall) (encodedResult []byte) {
+	if c.token.Source == token.SourceReadOnly {
+		return nil
+	}
 	var tableIDs [4]uint32
 	header := c.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime, ReadVersion: a.at.Version, TableIDs: c.appendTableIDs(tableIDs[:0])})
 	value := a.arena.Retain(c.result.appendEncoded(header))
