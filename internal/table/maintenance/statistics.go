@@ -16,11 +16,13 @@ import (
 
 // Items are ordered by a hash of their partition key, so the start of a segment
 // is a random sample of whole partitions. A segment is read until it ends or its
-// sample has both minimum sizes.
+// sample has both minimum sizes. If that takes fewer than maxExactItemCount items in
+// all, reading continues, since segments are uneven and the table may be that small.
 const (
 	sampleSegmentCount  = 64
 	minSampleItems      = 400
 	minSamplePartitions = 16
+	maxExactItemCount   = sampleSegmentCount * minSampleItems
 )
 
 // The wait between two measurements of a table is minRefreshInterval plus the
@@ -49,23 +51,19 @@ func (r *Runner) refreshStatistics(ctx context.Context, at kv.ReadVersion, table
 }
 
 func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
-	// One read settles a small table.
-	sample := &segmentSample{chunkSize: r.ChunkSize, whole: usageTotals{}, last: usageTotals{}}
-	rest, err := r.VisitBatch(ctx, table, kv.PrefixRange(keys.ItemPrefix(table.ID)), sample.addBatch)
+	samples, err := r.sampleTable(ctx, table)
 	if err != nil {
 		return err
 	}
-	total, readBytes := usageTotals{}, sample.readBytes
-	if rest.IsEmpty() {
-		total.addScaled(sample.whole, 1)
-		total.addScaled(sample.last, 1)
-	}
-	for segment := 0; !rest.IsEmpty() && segment < sampleSegmentCount; segment++ {
-		segmentBytes, err := r.estimateSegment(ctx, table, segment, total)
-		if err != nil {
-			return err
+	total, readBytes := usageTotals{}, 0
+	for segment, sample := range samples {
+		readBytes += sample.readBytes
+		if sample.remaining.IsEmpty() {
+			total.addScaled(sample.whole, 1)
+			total.addScaled(sample.last, 1)
+		} else {
+			total.addScaled(sample.whole, 1/(sample.lastHash*sampleSegmentCount-float64(segment)))
 		}
-		readBytes += segmentBytes
 	}
 	return r.runCleanup(ctx, func(transaction *kv.Transaction) error {
 		if current, err := catalog.Read(ctx, transaction, table.Name); err != nil || current.ID != table.ID {
@@ -77,23 +75,35 @@ func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
 	})
 }
 
-// estimateSegment adds the usage of one segment to total.
-func (r *Runner) estimateSegment(ctx context.Context, table *catalog.Table, segment int, total usageTotals) (readBytes int, err error) {
-	sample := &segmentSample{chunkSize: r.ChunkSize, whole: usageTotals{}, last: usageTotals{}}
-	remaining := keys.SegmentRange(keys.ItemPrefix(table.ID), segment, sampleSegmentCount)
-	for !remaining.IsEmpty() && (sample.whole[table.ID].ItemCount < minSampleItems || sample.partitionCount <= minSamplePartitions) {
-		remaining, err = r.VisitBatch(ctx, table, remaining, sample.addBatch)
-		if err != nil {
-			return 0, err
+// sampleTable returns a sample of each segment, or a single one that has every item.
+func (r *Runner) sampleTable(ctx context.Context, table *catalog.Table) (samples []*segmentSample, err error) {
+	newSample := func(keyRange kv.Range) *segmentSample {
+		return &segmentSample{chunkSize: r.ChunkSize, whole: usageTotals{}, last: usageTotals{}, remaining: keyRange}
+	}
+	readBatch := func(sample *segmentSample) (itemCount int) {
+		previousCount := sample.itemCount
+		sample.remaining, err = r.VisitBatch(ctx, table, sample.remaining, sample.addBatch)
+		return sample.itemCount - previousCount
+	}
+	// One read settles a small table.
+	first := newSample(kv.PrefixRange(keys.ItemPrefix(table.ID)))
+	if readBatch(first); err != nil || first.remaining.IsEmpty() {
+		return []*segmentSample{first}, err
+	}
+	itemCount := 0
+	for segment := range sampleSegmentCount {
+		sample := newSample(keys.SegmentRange(keys.ItemPrefix(table.ID), segment, sampleSegmentCount))
+		for err == nil && !sample.remaining.IsEmpty() && (sample.whole[table.ID].ItemCount < minSampleItems || sample.partitionCount <= minSamplePartitions) {
+			itemCount += readBatch(sample)
+		}
+		samples = append(samples, sample)
+	}
+	for _, sample := range samples {
+		for err == nil && !sample.remaining.IsEmpty() && itemCount <= maxExactItemCount {
+			itemCount += readBatch(sample)
 		}
 	}
-	if remaining.IsEmpty() {
-		total.addScaled(sample.whole, 1)
-		total.addScaled(sample.last, 1)
-	} else {
-		total.addScaled(sample.whole, 1/(sample.lastHash*sampleSegmentCount-float64(segment)))
-	}
-	return sample.readBytes, nil
+	return samples, err
 }
 
 // usageTotals is keyed by the id of a table or index.
@@ -117,6 +127,8 @@ type segmentSample struct {
 	lastHash       float64
 	partitionCount int
 	readBytes      int
+	itemCount      int
+	remaining      kv.Range
 }
 
 func (s *segmentSample) addBatch(ctx context.Context, batch *walk.Batch) error {
@@ -134,6 +146,7 @@ func (s *segmentSample) addBatch(ctx context.Context, batch *walk.Batch) error {
 		}
 		size := items[i].Item.Size()
 		s.readBytes += size
+		s.itemCount++
 		s.last.add(table.ID, 1, float64(size))
 		for _, secondary := range table.Indexes {
 			if projected := index.Project(table, secondary, items[i].Item); projected != nil {
