@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
 )
 
 func (s *system) stepClockBack(step time.Duration) {
@@ -122,6 +124,33 @@ func TestRetryOfAPaymentThatRacedCreateBackupSucceedsOnlyIfItWasKept(t *testing.
 						t.Errorf("the retry of %s returned %s, but the restore has kept only %d payments", token, response.Body, keptCount)
 					}
 				}
+			})
+		})
+	}
+}
+
+func TestWrongClockLeavesTheEarlierTimesRestorable(t *testing.T) {
+	for _, offset := range []time.Duration{40 * 24 * time.Hour, -24 * time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startLedger(t)
+				s.putItems("entries", 2, "a")
+				entries := s.scanItems("entries", "")
+				s.call("DeleteTable", `{"TableName":"entries"}`)
+				second, items := s.saveItems(3, "a")
+				s.saveItems(5, "b")
+				s.Machines[0].SetClockOffset(offset)
+				time.Sleep(10 * time.Second)
+				skippedSecond := sleepToNextSecond()
+				s.Machines[0].SetClockOffset(0)
+				time.Sleep(15 * time.Second)
+
+				s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "skipped", skippedSecond-1)
+				s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+				s.call("RestoreTableToPointInTime", restoreToLatest, "entries", "entries")
+				s.requireItems("copy", items)
+				s.requireItems("entries", entries)
+				s.requireItemCounts(map[archive.Second]int{second: len(items)})
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +40,19 @@ type Chain struct {
 	// The log has been saved up to Version, which includes every commit before LatestTime.
 	LatestTime Second
 	Version    kv.Version
+	// SkipStart and SkipEnd bound the longest interval, of over a minute, that the store's clock has passed
+	// between two steps. Either the store was down, or the clock jumped.
+	SkipStart, SkipEnd Second `json:",omitempty"`
 	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
 	CloseVersion kv.Version `json:",omitempty"`
+}
+
+// HasSkipped reports whether second is strictly between SkipStart and SkipEnd.
+func (c Chain) HasSkipped(second Second) bool { return c.SkipStart < second && second < c.SkipEnd }
+
+// IsSkipRefutedBy reports whether other shows that the cluster ran in the skipped interval, so that the clock had jumped.
+func (c Chain) IsSkipRefutedBy(other Chain) bool {
+	return other.ID != c.ID && other.Source == c.Source && c.SkipStart < other.LatestTime && cmp.Or(other.FirstTime, other.LatestTime) < c.SkipEnd
 }
 
 // GetOwnerID returns the part of a Chain.Source that never changes in a cluster.
@@ -53,6 +65,9 @@ func GetOwnerID(source string) string {
 func NewChain(source string, at kv.ReadVersion) Chain {
 	return Chain{ID: fmt.Sprintf("%016x-%08x-%s", at.Version, rand.Uint32(), source), Source: source, LatestTime: GetSecond(at.WallTime), Version: at.Version}
 }
+
+// StartsAfter reports whether the chain began at version or later.
+func (c Chain) StartsAfter(version kv.Version) bool { return c.ID > fmt.Sprintf("%016x", version) }
 
 // chainIDPattern captures the source, which an id of format version 1 lacks.
 var chainIDPattern = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{8}(?:-([0-9a-f]{16}(?:-[0-9a-f]{8})?))?$`)

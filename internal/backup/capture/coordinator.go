@@ -205,6 +205,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if len(steps) > 0 {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
 	}
+	if chain := next.Chain; endTime-chain.LatestTime > max(chain.SkipEnd-chain.SkipStart, archive.Second(maxClockStep/time.Second)) {
+		chain.SkipStart, chain.SkipEnd = chain.LatestTime, endTime
+	}
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
 	next.Location, next.PeerFailure = c.config.Location.String(), c.dispatcher.describeFailingPeer()
 	isSnapshotComplete := next.Copying != nil && next.Copying.End != 0 && next.Copying.End <= next.Cursor
@@ -248,11 +251,8 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 // applyPolicy advances the horizon after a round without a failure.
 func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transaction, state *State) (Policy, error) {
 	policy, err := c.updatePolicy(ctx, transaction)
-	horizon := archive.GetSecond(transaction.At.WallTime.Add(-policy.Retention))
-	if policy.PinnedTime != 0 {
-		horizon = min(horizon, policy.PinnedTime)
-	}
-	state.Horizon, state.Retention, state.Failure = max(state.Horizon, horizon), policy.Retention, ""
+	state.updateHorizon(transaction.At.WallTime, policy)
+	state.Failure = ""
 	return policy, err
 }
 

@@ -30,6 +30,8 @@ type State struct {
 	// Horizon is the earliest time that has not expired.
 	Horizon   archive.Second `json:",omitempty"`
 	Retention time.Duration  `json:",omitempty"`
+	// HorizonTime is the wall time from which Horizon was last computed.
+	HorizonTime archive.Second `json:",omitempty"`
 
 	// Copying is the snapshot in progress, if any.
 	Copying *copyProgress `json:",omitempty"`
@@ -168,11 +170,11 @@ func (s *Status) ListWindows() (windows []archive.Window) {
 		earliestTime := max(chain.FirstTime, s.Horizon)
 		for _, loss := range s.Losses {
 			if loss.ChainID == chain.ID {
-				windows = append(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: loss.EarliestTime - 1})
+				windows = s.appendWindow(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: loss.EarliestTime - 1})
 				earliestTime = loss.LatestTime + 1
 			}
 		}
-		windows = append(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: chain.LatestTime})
+		windows = s.appendWindow(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: chain.LatestTime})
 	}
 	return slices.DeleteFunc(windows, func(window archive.Window) bool { return window.EarliestTime > window.LatestTime })
 }

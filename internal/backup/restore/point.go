@@ -56,6 +56,12 @@ func chooseState(chains []archive.FoundChain, selection Selection) (choice, erro
 	if len(candidates) == 0 {
 		return choice{}, errors.New("the location holds no backup with a complete snapshot for the requested time and source")
 	}
+	candidates = slices.DeleteFunc(candidates, func(chain archive.FoundChain) bool {
+		return chain.HasSkipped(selection.Time) && slices.ContainsFunc(chains, func(other archive.FoundChain) bool { return chain.IsSkipRefutedBy(other.Chain) })
+	})
+	if len(candidates) == 0 {
+		return choice{}, fmt.Errorf("the store's clock was wrong at %v, so the backup has no state of that time", selection.Time)
+	}
 	newest := candidates[len(candidates)-1]
 	// One owner has several sources after it has lost commits. Their histories differ.
 	hasOtherHistory := slices.ContainsFunc(candidates, func(chain archive.FoundChain) bool { return chain.Source != "" && chain.Source != newest.Source })

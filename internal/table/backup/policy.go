@@ -33,6 +33,8 @@ type Setting struct {
 	TableID    uint32
 	EnabledAt  archive.Second
 	PeriodDays int
+	// EnabledVersion is the read version of the call that enabled recovery. Release 0.2.0 left it 0.
+	EnabledVersion kv.Version `json:",omitempty"`
 	// DeletedAt precedes the commit of the table's deletion. It is 0 while the table exists.
 	DeletedAt archive.Second `json:",omitempty"`
 	// DeletedVersion is the read version of the deletion. Release 0.2.0 left it 0.
@@ -72,7 +74,11 @@ func ListSettings(ctx context.Context, transaction *kv.Transaction, tableName st
 
 // limitWindow returns the part of the backup's window that the table may use, which may be empty.
 func (s *Setting) limitWindow(window archive.Window, now time.Time) (limited archive.Window, isEmpty bool) {
-	window.EarliestTime = max(window.EarliestTime, s.EnabledAt, archive.GetSecond(now.Add(-s.getPeriod())))
+	// A later chain follows the call even if EnabledAt is from a clock that was ahead.
+	if s.EnabledVersion == 0 || !window.Chain.StartsAfter(s.EnabledVersion) {
+		window.EarliestTime = max(window.EarliestTime, s.EnabledAt)
+	}
+	window.EarliestTime = max(window.EarliestTime, archive.GetSecond(now.Add(-s.getPeriod())))
 	if s.DeletedAt != 0 {
 		window.LatestTime = min(window.LatestTime, s.DeletedAt)
 	}
@@ -82,7 +88,9 @@ func (s *Setting) limitWindow(window archive.Window, now time.Time) (limited arc
 // ListWindows returns the times to which the table can be restored, oldest first.
 func (s *Setting) ListWindows(status *capture.Status) (windows []archive.Window) {
 	for _, window := range status.ListWindows() {
-		if limited, isEmpty := s.limitWindow(window, status.Now); !isEmpty {
+		// A chain that ended before the call may have later times, from a clock that was ahead.
+		savedVersion, _ := status.GetSavedVersion(window.Chain)
+		if limited, isEmpty := s.limitWindow(window, status.Now); !isEmpty && savedVersion >= s.EnabledVersion {
 			windows = append(windows, limited)
 		}
 	}
@@ -163,7 +171,8 @@ func updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Pol
 		switch {
 		case setting.DeletedAt == 0:
 			policy.IsRequired = true
-		case transaction.At.WallTime.Sub(setting.DeletedAt.Time()) > setting.getPeriod():
+		case transaction.At.WallTime.Sub(setting.DeletedAt.Time()) > setting.getPeriod() &&
+			transaction.At.Version-setting.DeletedVersion > kv.Version(setting.getPeriod().Microseconds()): // A clock that is ahead does not advance the versions.
 			setting.Delete(transaction)
 		default:
 			isPending, err := setting.trackDeletion(transaction, status)

@@ -74,8 +74,13 @@ func (c *Controller) UpdateContinuousBackups(ctx context.Context, caller Caller,
 			return nil, err
 		}
 		if setting == nil {
+			status, err := capture.ReadStatus(ctx, transaction)
+			if err != nil {
+				return nil, err
+			}
 			// The current second may have begun while a restore or an import was still filling the table.
-			setting = &backup.Setting{TableName: tableName, TableID: table.ID, EnabledAt: archive.GetSecond(transaction.At.WallTime) + 1, PeriodDays: schema.MaxRecoveryPeriodDays}
+			setting = &backup.Setting{TableName: tableName, TableID: table.ID, EnabledAt: archive.GetSecond(status.GetLogTime()) + 1, PeriodDays: schema.MaxRecoveryPeriodDays}
+			setting.EnabledVersion = transaction.At.Version
 		}
 		if specification.RecoveryPeriodInDays != nil {
 			setting.PeriodDays = int(*specification.RecoveryPeriodInDays)

@@ -82,6 +82,9 @@ func (f *recoveryFinder) findLatestPoint(settings []*backup.Setting, status *cap
 
 func (f *recoveryFinder) findRequestedPoint(settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
 	second := archive.GetSecond(f.requested.GetTime())
+	if status.Chain != nil && status.Chain.LatestTime < second && second <= archive.GetSecond(status.GetLogTime())+1 {
+		return nil, nil, errBackupBehind
+	}
 	var windows []archive.Window
 	for _, setting := range slices.Backward(settings) {
 		for _, window := range slices.Backward(setting.ListWindows(status)) {
@@ -90,9 +93,6 @@ func (f *recoveryFinder) findRequestedPoint(settings []*backup.Setting, status *
 			}
 			windows = append(windows, window)
 		}
-	}
-	if status.Chain != nil && status.Chain.LatestTime < second && second <= archive.GetSecond(status.GetLogTime())+1 {
-		return nil, nil, errBackupBehind
 	}
 	return nil, nil, f.explainMissingTime(second.String(), windows)
 }
