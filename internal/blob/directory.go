@@ -23,54 +23,60 @@ const temporarySuffix = ".lamina-tmp"
 type directory struct {
 	fs   vfs.FS
 	root string
+	// callSlots has an element for each file system call in progress.
+	callSlots chan struct{}
 }
 
 // NewDirectory returns the files under root, which the first write creates.
-func NewDirectory(fs vfs.FS, root string) Location { return &directory{fs, root} }
+func NewDirectory(fs vfs.FS, root string) Location {
+	return &directory{fs, root, make(chan struct{}, maxBlockedCallCount)}
+}
 
 func (d *directory) String() string { return d.root }
 
-// useFile calls use with the path of a valid name, and describes its error.
-func (d *directory) useFile(ctx context.Context, name string, use func(filePath string) error) error {
-	if err := errors.Join(CheckName(name), ctx.Err()); err != nil {
+// useFile calls use, which moves byteCount bytes, with the path of a valid name, and describes its error.
+func (d *directory) useFile(ctx context.Context, name string, byteCount int, use func(filePath string) error) error {
+	if err := CheckName(name); err != nil {
 		return err
 	}
-	return describeError(d, name, use(d.fs.PathJoin(d.root, name)))
+	_, err := callFileSystem(ctx, d, byteCount, func() (struct{}, error) { return struct{}{}, use(d.fs.PathJoin(d.root, name)) })
+	return describeError(d, name, err)
 }
 
 func isAbsent(err error) bool {
 	return errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
 
-func (d *directory) Open(ctx context.Context, name string, offset, length int64) (reader io.ReadCloser, err error) {
+func (d *directory) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	if length <= 0 {
 		length = math.MaxInt64 - offset
 	}
-	err = d.useFile(ctx, name, func(filePath string) error {
-		file, err := d.fs.Open(filePath)
-		if isAbsent(err) {
-			return ErrNotFound
-		} else if err != nil {
-			return err
-		}
-		reader = struct {
-			io.Reader
-			io.Closer
-		}{io.NewSectionReader(file, offset, length), file}
-		return nil
-	})
-	return reader, err
+	if err := CheckName(name); err != nil {
+		return nil, err
+	}
+	file, err := callFileSystem(ctx, d, 0, func() (vfs.File, error) { return d.fs.Open(d.fs.PathJoin(d.root, name)) })
+	if isAbsent(err) {
+		err = ErrNotFound
+	}
+	if err != nil {
+		return nil, describeError(d, name, err)
+	}
+	limited := stallLimitedFile{ctx, d, file}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(limited, offset, length), limited}, nil
 }
 
 func (d *directory) Write(ctx context.Context, name string, content []byte) error {
-	if err := d.useFile(ctx, name, func(filePath string) error { return durable.MakeDirectory(d.fs, d.fs.PathDir(filePath)) }); err != nil {
+	if err := d.useFile(ctx, name, 0, func(filePath string) error { return durable.MakeDirectory(d.fs, d.fs.PathDir(filePath)) }); err != nil {
 		return err
 	}
 	return d.Replace(ctx, name, content)
 }
 
 func (d *directory) Replace(ctx context.Context, name string, content []byte) error {
-	return d.useFile(ctx, name, func(filePath string) error {
+	return d.useFile(ctx, name, len(content), func(filePath string) error {
 		// Several nodes may write one name at the same time.
 		return durable.WriteFileVia(d.fs, filePath, fmt.Sprintf("%s.%x%s", filePath, rand.Uint64(), temporarySuffix), content)
 	})
@@ -79,7 +85,7 @@ func (d *directory) Replace(ctx context.Context, name string, content []byte) er
 // Delete also removes the parent directories that it leaves empty, but for the top one,
 // which concurrent writes share.
 func (d *directory) Delete(ctx context.Context, name string) error {
-	return d.useFile(ctx, name, func(filePath string) error {
+	return d.useFile(ctx, name, 0, func(filePath string) error {
 		err := d.fs.Remove(filePath)
 		if isAbsent(err) {
 			return nil
@@ -107,11 +113,11 @@ func (d *directory) ListRange(ctx context.Context, prefix, after, before string)
 
 // appendFiles appends ListRange's files under parent, which is empty or ends with a slash.
 func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix, after, before string) ([]File, error) {
-	baseNames, err := d.fs.List(d.fs.PathJoin(d.root, parent))
+	baseNames, err := callFileSystem(ctx, d, 0, func() ([]string, error) { return d.fs.List(d.fs.PathJoin(d.root, parent)) })
 	if isAbsent(err) {
 		return files, nil
 	}
-	if err := errors.Join(err, ctx.Err()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for _, baseName := range baseNames {
@@ -120,7 +126,7 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 		if name+"0" <= after || !isBelowBound(name, before) || !strings.HasPrefix(name, prefix) || strings.HasSuffix(name, temporarySuffix) {
 			continue
 		}
-		information, err := d.fs.Stat(d.fs.PathJoin(d.root, name))
+		information, err := callFileSystem(ctx, d, 0, func() (vfs.FileInfo, error) { return d.fs.Stat(d.fs.PathJoin(d.root, name)) })
 		switch {
 		case isAbsent(err):
 			continue

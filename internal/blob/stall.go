@@ -1,0 +1,70 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxBlockedCallCount bounds the threads that a hung mount can hold.
+	maxBlockedCallCount = 256
+	// A call that moves data gets stallTimeout, and the time for its bytes at minBytesPerSecond.
+	minBytesPerSecond = 256 << 10
+)
+
+var errStalled = fmt.Errorf("the file system does not answer: %w", os.ErrDeadlineExceeded)
+
+// callFileSystem returns when call does, ctx ends, or the time for byteCount bytes has passed.
+// A system call cannot be cancelled, so call may still take effect later, and must share no variable with the caller.
+func callFileSystem[T any](ctx context.Context, d *directory, byteCount int, call func() (T, error)) (none T, err error) {
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	timer := time.NewTimer(stallTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second)
+	defer timer.Stop()
+	var result T
+	for slots, done := d.callSlots, make(chan error, 1); ; {
+		select {
+		case slots <- struct{}{}:
+			slots = nil
+			go func() {
+				var err error
+				result, err = call()
+				<-d.callSlots
+				done <- err
+			}()
+		case err := <-done:
+			return result, err
+		case <-ctx.Done():
+			return none, ctx.Err()
+		case <-timer.C:
+			return none, errStalled
+		}
+	}
+}
+
+// stallLimitedFile reads a file of a directory through callFileSystem.
+type stallLimitedFile struct {
+	ctx       context.Context
+	directory *directory
+	file      vfs.File
+}
+
+func (f stallLimitedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	content, err := callFileSystem(f.ctx, f.directory, len(buffer), func() ([]byte, error) {
+		content := make([]byte, len(buffer))
+		count, err := f.file.ReadAt(content, offset)
+		return content[:count], err
+	})
+	return copy(buffer, content), err
+}
+
+// Close does not wait, since it may block too. It loses no data.
+func (f stallLimitedFile) Close() error {
+	go func() { _ = f.file.Close() }()
+	return nil
+}
