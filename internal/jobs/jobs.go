@@ -184,9 +184,19 @@ func (c *Claim[State]) renewLease(ctx context.Context) {
 	}
 }
 
+// ProgressReader returns the store time of the last progress of the work that a job is part of.
+type ProgressReader[State any] func(context.Context, *kv.Transaction, State) (time.Duration, error)
+
 // recordFailure returns the store time for which the job has failed without progress.
-func (c *Claim[State]) recordFailure(ctx context.Context) (duration time.Duration, err error) {
+func (c *Claim[State]) recordFailure(ctx context.Context, readProgressTime ProgressReader[State]) (duration time.Duration, err error) {
 	err = c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+		if readProgressTime != nil {
+			if progressTime, err := readProgressTime(ctx, transaction, stored.State); err != nil {
+				return err
+			} else if progressTime > stored.FailingSince {
+				stored.FailingSince = 0
+			}
+		}
 		stored.FailingSince = cmp.Or(stored.FailingSince, transaction.At.StoreTime)
 		duration = transaction.At.StoreTime - stored.FailingSince
 		return catalog.WriteValue(transaction, c.Key, stored)

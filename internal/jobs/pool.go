@@ -57,6 +57,8 @@ type Config[State any] struct {
 	// owners have crashed, or Work has failed for maxFailureDuration with errors that are not
 	// the store's. Without it a job is retried for ever.
 	Fail func(ctx context.Context, claim *Claim[State], cause error) error
+	// ReadProgressTime lets the progress of related jobs count against maxFailureDuration, since a job may be queued behind them.
+	ReadProgressTime ProgressReader[State]
 	// GetClass divides the jobs into classes, each with its own Concurrency. A poll then reads all jobs.
 	GetClass func(State) int
 	// IsUrgent selects the jobs of which a poll tries the one with the highest key first.
@@ -263,7 +265,7 @@ func (p *Pool[State]) workWithinLimits(ctx context.Context, claim *Claim[State],
 	if cause == nil || p.config.Fail == nil || ctx.Err() != nil || IsStoreFailure(cause) {
 		return cause
 	}
-	duration, err := claim.recordFailure(ctx)
+	duration, err := claim.recordFailure(ctx, p.config.ReadProgressTime)
 	if err != nil || duration < maxFailureDuration {
 		return errors.Join(cause, err)
 	}

@@ -71,6 +71,8 @@ type Operation struct {
 	JobCount                            int `json:",omitempty"` // of Phase, unfinished
 	ChunkSegmentCount, ItemSegmentCount int `json:",omitempty"`
 	catalog.Usage
+	// ProgressTime is the store time at which a job last saved progress.
+	ProgressTime time.Duration `json:",omitempty"`
 	// Failure is not empty if the operation has failed, or is removing its output after that.
 	Failure string `json:",omitempty"`
 	// Damage is not empty while a file of a finished backup is missing or damaged.

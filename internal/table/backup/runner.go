@@ -87,7 +87,7 @@ func NewRunner(config Config) *Runner {
 	})
 	r.tasks = jobs.NewPool(jobs.Config[task]{
 		Store: config.Store, Prefix: keys.BackupOperationJobPrefix(""), Concurrency: jobsPerNode, HasPhases: true,
-		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask, Fail: r.failOperation,
+		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask, Fail: r.failOperation, ReadProgressTime: readProgressTime,
 	})
 	return r
 }
@@ -231,6 +231,27 @@ func (j *job) finishTask(ctx context.Context, change func(*kv.Transaction, *Oper
 		if err != nil {
 			return err
 		}
+		operation.ProgressTime = transaction.At.StoreTime
 		return change(transaction, operation)
 	})
+}
+
+// saveProgress stores the job's state, in one transaction with the writes of body.
+func (j *job) saveProgress(ctx context.Context, progress task, body func(*kv.Transaction) error) error {
+	return j.claim.Save(ctx, progress, func(transaction *kv.Transaction) error {
+		operation, err := j.readOperation(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		operation.ProgressTime = transaction.At.StoreTime
+		return errors.Join(body(transaction), operation.write(transaction))
+	})
+}
+
+func readProgressTime(ctx context.Context, transaction *kv.Transaction, state task) (time.Duration, error) {
+	operation, err := ReadOperation(ctx, transaction, state.Kind, state.ID)
+	if operation == nil {
+		return 0, err
+	}
+	return operation.ProgressTime, nil
 }

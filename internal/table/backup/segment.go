@@ -70,7 +70,7 @@ func (j *job) copySegment(ctx context.Context, prefix []byte, destination sink) 
 		if err != nil {
 			return err
 		}
-		return j.claim.Save(ctx, progress, listFile)
+		return j.saveProgress(ctx, progress, listFile)
 	})
 	if err != nil {
 		return err

@@ -87,6 +87,8 @@ type Record struct {
 	DuplicateKey []byte `json:",omitempty"`
 	// PendingJobCount is the number of unfinished jobs, which are all of Phase.
 	PendingJobCount int
+	// ProgressTime is the store time at which a job last saved progress.
+	ProgressTime time.Duration `json:",omitempty"`
 }
 
 // Progress is an amount of input.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
@@ -47,7 +48,7 @@ func NewRunner(config Config) *Runner {
 	r := &Runner{config: config, rowBuffers: sync.Pool{New: func() any { return new(bulk.Rows) }}}
 	r.Pool = jobs.NewPool(jobs.Config[jobState]{
 		Store: config.Store, Prefix: keys.ImportJobPrefix(""), Concurrency: maxConcurrentJobs, HasPhases: true,
-		Logger: config.Logger.With("job", "import"), Work: r.runJob, Fail: r.failImport,
+		Logger: config.Logger.With("job", "import"), Work: r.runJob, Fail: r.failImport, ReadProgressTime: readProgressTime,
 	})
 	return r
 }
@@ -176,6 +177,7 @@ func (j *job) changeRecord(ctx context.Context, change func(*kv.Transaction, *Re
 // change to the record. So the record counts each piece of work once.
 func (j *job) saveProgress(ctx context.Context, state jobState, isLast bool, change func(*kv.Transaction, *Record) error) error {
 	body := j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
+		stored.ProgressTime = transaction.At.StoreTime
 		if j.claim.IsFailing {
 			stored.Failure = nil
 		}
@@ -188,6 +190,14 @@ func (j *job) saveProgress(ctx context.Context, state jobState, isLast bool, cha
 		return j.claim.Finish(ctx, body)
 	}
 	return j.claim.Save(ctx, state, body)
+}
+
+func readProgressTime(ctx context.Context, transaction *kv.Transaction, state jobState) (time.Duration, error) {
+	stored, err := ReadRecord(ctx, transaction, state.ImportID)
+	if stored == nil {
+		return 0, err
+	}
+	return stored.ProgressTime, nil
 }
 
 // describeFailure returns what DescribeImport shows of cause.
