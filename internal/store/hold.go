@@ -18,9 +18,9 @@ const (
 	holdFile = "hold.json"
 	// The stored hold may trail the current one by holdSaveInterval, which only keeps more.
 	holdSaveInterval = 10 * time.Second
-	// A held log leaves holdReserveBytes free, or a fifth of a small disk. That is
-	// twice the space below which placement refuses commits.
-	holdReserveBytes = 4 << 30
+	// A held log leaves holdReserveBytes free, or 15% of a small disk. Below that the status
+	// reports the disk, and below two thirds of it placement refuses commits.
+	holdReserveBytes = 3 << 30
 )
 
 // logHold keeps this node's batches and order records past the trim version, for
@@ -81,7 +81,7 @@ func (h *logHold) limitTrim(trimVersion kv.Version) kv.Version {
 
 // limitBatchTrim is limitTrim while the commit log takes at most a fifth of the space available to it.
 func (h *logHold) limitBatchTrim(trimVersion kv.Version, report *wire.Report) kv.Version {
-	if 4*uint64(report.Log.RetainedBytes)+min(holdReserveBytes, report.DiskTotalBytes/5) > report.DiskFreeBytes {
+	if max(4*uint64(report.Log.RetainedBytes), min(holdReserveBytes, report.DiskTotalBytes*15/100)) > report.DiskFreeBytes {
 		return trimVersion
 	}
 	return h.limitTrim(trimVersion)
