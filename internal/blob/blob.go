@@ -49,6 +49,8 @@ type Location interface {
 	ListRange(ctx context.Context, prefix, after, before string) ([]File, error)
 	// Delete removes a file, if it exists.
 	Delete(ctx context.Context, name string) error
+	// DeletePartial removes what unfinished writes have left of the names that start with prefix and precede before, unless that is empty.
+	DeletePartial(ctx context.Context, prefix, before string) error
 	// String returns the URL, which holds no secret.
 	String() string
 }
@@ -117,8 +119,11 @@ func Read(ctx context.Context, location Location, name string, offset, length in
 // deleteConcurrency hides the latency of an S3 request.
 const deleteConcurrency = 16
 
-// DeleteAll removes the files whose names start with prefix.
+// DeleteAll removes the files whose names start with prefix, and their partial writes.
 func DeleteAll(ctx context.Context, location Location, prefix string) error {
+	if err := location.DeletePartial(ctx, prefix, ""); err != nil {
+		return err
+	}
 	files, err := location.List(ctx, prefix)
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (d *directory) Open(ctx context.Context, name string, offset, length int64)
 	if err != nil {
 		return nil, describeError(d, name, err)
 	}
-	limited := stallLimitedFile{ctx, d, file}
+	limited := &stallLimitedFile{ctx: ctx, directory: d, file: file}
 	return struct {
 		io.Reader
 		io.Closer
@@ -102,17 +102,30 @@ func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
 }
 
 func (d *directory) ListRange(ctx context.Context, prefix, after, before string) ([]File, error) {
+	return d.listFiles(ctx, prefix, after, before, false)
+}
+
+func (d *directory) DeletePartial(ctx context.Context, prefix, before string) error {
+	files, err := d.listFiles(ctx, prefix, "", before, true)
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = d.Delete(ctx, files[i].Name)
+	}
+	return err
+}
+
+// listFiles is ListRange for either the temporary files or the others.
+func (d *directory) listFiles(ctx context.Context, prefix, after, before string, isTemporary bool) ([]File, error) {
 	if err := CheckPrefix(prefix); err != nil {
 		return nil, err
 	}
 	parent, _ := path.Split(prefix)
-	files, err := d.appendFiles(ctx, nil, parent, prefix, after, before)
+	files, err := d.appendFiles(ctx, nil, parent, prefix, after, before, isTemporary)
 	sortFiles(files)
 	return files, describeError(d, prefix+"*", err)
 }
 
 // appendFiles appends ListRange's files under parent, which is empty or ends with a slash.
-func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix, after, before string) ([]File, error) {
+func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix, after, before string, isTemporary bool) ([]File, error) {
 	baseNames, err := callFileSystem(ctx, d, 0, func() ([]string, error) { return d.fs.List(d.fs.PathJoin(d.root, parent)) })
 	if isAbsent(err) {
 		return files, nil
@@ -123,7 +136,7 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 	for _, baseName := range baseNames {
 		name := parent + baseName
 		// As a directory, name has the files from name+"/" to name+"0".
-		if name+"0" <= after || !isBelowBound(name, before) || !strings.HasPrefix(name, prefix) || strings.HasSuffix(name, temporarySuffix) {
+		if name+"0" <= after || !isBelowBound(name, before) || !strings.HasPrefix(name, prefix) {
 			continue
 		}
 		information, err := callFileSystem(ctx, d, 0, func() (vfs.FileInfo, error) { return d.fs.Stat(d.fs.PathJoin(d.root, name)) })
@@ -132,8 +145,8 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 			continue
 		case err != nil:
 		case information.IsDir():
-			files, err = d.appendFiles(ctx, files, name+"/", prefix, after, before)
-		case name > after:
+			files, err = d.appendFiles(ctx, files, name+"/", prefix, after, before, isTemporary)
+		case name > after && strings.HasSuffix(name, temporarySuffix) == isTemporary:
 			files = append(files, File{name, information.Size()})
 		}
 		if err != nil {

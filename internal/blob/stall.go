@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,10 +53,18 @@ type stallLimitedFile struct {
 	ctx       context.Context
 	directory *directory
 	file      vfs.File
+	// mutex keeps file open during a read that has outlived its caller, and guards isClosed.
+	mutex    sync.Mutex
+	isClosed bool
 }
 
-func (f stallLimitedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+func (f *stallLimitedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	content, err := callFileSystem(f.ctx, f.directory, len(buffer), func() ([]byte, error) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if f.isClosed {
+			return nil, os.ErrClosed
+		}
 		content := make([]byte, len(buffer))
 		count, err := f.file.ReadAt(content, offset)
 		return content[:count], err
@@ -64,7 +73,12 @@ func (f stallLimitedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // Close does not wait, since it may block too. It loses no data.
-func (f stallLimitedFile) Close() error {
-	go func() { _ = f.file.Close() }()
+func (f *stallLimitedFile) Close() error {
+	go func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.isClosed = true
+		_ = f.file.Close()
+	}()
 	return nil
 }

@@ -64,6 +64,11 @@ func Add[State any](transaction *kv.Transaction, key []byte, state State) error 
 	return catalog.WriteValue(transaction, key, row[State]{State: state})
 }
 
+// AddDelayed is Add for a job that no node claims before delay has passed in store time.
+func AddDelayed[State any](transaction *kv.Transaction, key []byte, state State, delay time.Duration) error {
+	return catalog.WriteValue(transaction, key, row[State]{State: state, LeaseEnd: transaction.At.StoreTime + delay})
+}
+
 // Read returns the state of the job under key, or nil, and the store time at which its last lease ends.
 func Read[State any](ctx context.Context, transaction *kv.Transaction, key []byte) (state *State, leaseEnd time.Duration, err error) {
 	stored, err := catalog.ReadValue[row[State]](ctx, transaction, key)

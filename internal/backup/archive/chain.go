@@ -215,6 +215,9 @@ func readChain(ctx context.Context, location blob.Location, chainID string, snap
 func DeleteChain(ctx context.Context, location blob.Location, chain Chain) error {
 	chain.FirstTime = 0
 	err := WriteCheckpoint(ctx, location, Checkpoint{Chain: chain, Horizon: chain.LatestTime + 1})
+	if blob.IsFull(err) {
+		err = nil // Only the deletions can make space.
+	}
 	for _, directory := range []string{snapshotDirectory, rangeDirectory, logDirectory} {
 		if err == nil {
 			err = blob.DeleteAll(ctx, location, directory+chain.ID+"/")
@@ -223,5 +226,5 @@ func DeleteChain(ctx context.Context, location blob.Location, chain Chain) error
 	if err != nil {
 		return err
 	}
-	return location.Delete(ctx, checkpointDirectory+chain.ID)
+	return blob.DeleteAll(ctx, location, checkpointDirectory+chain.ID)
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 
@@ -108,7 +109,12 @@ func DeleteSnapshot(ctx context.Context, location blob.Location, chainID string,
 	for _, file := range logFiles {
 		names = append(names, file.FormatName())
 	}
-	if err := DeleteFiles(ctx, location, names); err != nil {
+	err = errors.Join(
+		DeleteFiles(ctx, location, names),
+		location.DeletePartial(ctx, rangeDirectory+chainID+"/", GetRangePrefix(chainID, successor.Begin)),
+		location.DeletePartial(ctx, logDirectory+chainID+"/", getLogNamePrefix(chainID, successor.Begin)+"."),
+	)
+	if err != nil {
 		return err
 	}
 	return location.Delete(ctx, snapshot.formatName(chainID))

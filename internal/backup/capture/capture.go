@@ -62,6 +62,8 @@ type Runner struct {
 	coordination *jobs.Pool[State]
 	snapshots    *jobs.Pool[snapshotPart]
 	merges       *jobs.Pool[archive.Merge]
+	// fullExpiryTime is when expireWhileFull last ran. Only the coordinator's job uses it.
+	fullExpiryTime time.Time
 }
 
 // NewRunner returns a Runner. It starts no goroutine.

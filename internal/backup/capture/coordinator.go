@@ -78,6 +78,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			state.Failure = fmt.Sprintf("%.*s", maxFailureLength, roundError)
 			return nil
 		})
+		if err == nil && blob.IsFull(roundError) {
+			err = r.expireWhileFull(ctx, claim)
+		}
 		if err != nil || time.Since(successTime) >= handoverDelay {
 			return errors.Join(roundError, err)
 		}

@@ -1,11 +1,15 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -67,7 +71,7 @@ func (a *auditor) maintainClosedChain(ctx context.Context, status *Status, chain
 		return nil
 	}
 	checkpoint.Horizon = status.Horizon
-	if err := archive.WriteCheckpoint(ctx, a.config.Location, checkpoint); err != nil {
+	if err := archive.WriteCheckpoint(ctx, a.config.Location, checkpoint); err != nil && !blob.IsFull(err) {
 		return err
 	}
 	return a.deleteSnapshots(ctx, chain.ID, expired)
@@ -89,4 +93,32 @@ func (a *auditor) deleteSnapshots(ctx context.Context, chainID string, snapshots
 		err = archive.DeleteSnapshot(ctx, a.config.Location, chainID, snapshots[i-1], snapshots[i])
 	}
 	return err
+}
+
+// fullExpiryInterval separates one node's expiry passes while the location is full.
+const fullExpiryInterval = 30 * time.Second
+
+// expireWhileFull advances the horizon and deletes what has expired. Both otherwise need a round that succeeds.
+func (r *Runner) expireWhileFull(ctx context.Context, claim *jobs.Claim[State]) error {
+	if time.Since(r.fullExpiryTime) < fullExpiryInterval {
+		return nil
+	}
+	r.fullExpiryTime = time.Now()
+	err := claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		policy, err := r.updatePolicy(ctx, transaction)
+		if state.Chain != nil {
+			// The last state that was saved stays restorable.
+			policy.PinnedTime = min(state.Chain.LatestTime, cmp.Or(policy.PinnedTime, archive.OpenEnd))
+		}
+		state.updateHorizon(transaction.At.WallTime, policy)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	status, err := GetStatus(ctx, r.config.Store)
+	if err != nil {
+		return err
+	}
+	return newAuditor(r, claim).auditAllChains(ctx, status)
 }

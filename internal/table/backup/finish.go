@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
@@ -42,8 +43,29 @@ func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err 
 		return err
 	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
+		if ownsFiles && !isKept && operation.EndTime.IsZero() {
+			// Its key is outside the operation's prefix, which a later deletion clears.
+			cleanup := task{Kind: operation.Kind, ID: operation.ID, IsCleanup: true}
+			if err := jobs.AddDelayed(transaction, keys.BackupOperationJobPrefix("cleanup-"+operation.ID), cleanup, cleanupDelay); err != nil {
+				return err
+			}
+		}
 		return endOperation(ctx, transaction, operation)
 	})
+}
+
+// cleanupDelay lets the cancelled jobs of an operation finish the writes that they had begun.
+const cleanupDelay = time.Minute
+
+// deleteLateFiles repeats the removal of the output of an operation that was cancelled or has failed.
+func (r *Runner) deleteLateFiles(ctx context.Context, claim *jobs.Claim[task]) error {
+	operation := Operation{Kind: claim.State.Kind, ID: claim.State.ID}
+	for _, prefix := range []string{manifestPrefix + operation.ID, getBackupPrefix(operation.ID), operation.getScratchPrefix()} {
+		if err := blob.DeleteAll(ctx, r.config.Location, prefix); err != nil {
+			return err
+		}
+	}
+	return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
 }
 
 func endOperation(ctx context.Context, transaction *kv.Transaction, operation *Operation) error {

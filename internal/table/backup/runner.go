@@ -70,6 +70,8 @@ type task struct {
 	Kind    Kind
 	ID      string
 	Segment int `json:",omitempty"`
+	// IsCleanup marks the job of deleteLateFiles, which outlives its operation.
+	IsCleanup bool `json:",omitempty"`
 	// Cursor is the first key of the segment that is not done. The other fields count what precedes it.
 	Cursor    []byte `json:",omitempty"`
 	FileCount int    `json:",omitempty"`
@@ -139,6 +141,9 @@ type job struct {
 }
 
 func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
+	if claim.State.IsCleanup {
+		return r.deleteLateFiles(ctx, claim)
+	}
 	j := &job{Runner: r, claim: claim}
 	var status *capture.Status
 	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
@@ -164,6 +169,9 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 // failOperation replaces the jobs of claim's operation by one that removes its output. If it
 // is that removal which has failed, the operation ends and its files remain.
 func (r *Runner) failOperation(ctx context.Context, claim *jobs.Claim[task], cause error) error {
+	if claim.State.IsCleanup {
+		return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
+	}
 	if errors.Is(cause, catalog.ErrTableNotFound) {
 		cause = errTargetDeleted
 	} else {

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
+)
+
+// hookedLocation fails a write if beforeWrite does, and otherwise completes it even after its context has ended.
+type hookedLocation struct {
+	blob.Location
+	beforeWrite func(name string) error
+}
+
+func (l hookedLocation) Write(ctx context.Context, name string, content []byte) error {
+	if err := l.beforeWrite(name); err != nil {
+		return err
+	}
+	return l.Location.Write(context.WithoutCancel(ctx), name, content)
+}
+
+func (l hookedLocation) Replace(ctx context.Context, name string, content []byte) error {
+	return l.Write(ctx, name, content)
+}
+
+func TestExpiryEmptiesAFullLocationOfWholeAndPartialFiles(t *testing.T) {
+	for _, becomesFull := range []bool{false, true} {
+		t.Run(fmt.Sprint("full ", becomesFull), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, fs := startStore(t, 1, 0, backup.Options{IsOnDemand: true, Retention: time.Minute}), vfs.NewMem()
+				var isFull atomic.Bool
+				s.location.Location = hookedLocation{blob.NewDirectory(fs, "/backup"), func(string) error {
+					if isFull.Load() {
+						return syscall.ENOSPC
+					}
+					return nil
+				}}
+				s.startAPINode()
+				s.createTable("accounts")
+				s.setRecovery("accounts", true)
+				s.saveItems(3, "a")
+				s.setRecovery("accounts", false)
+				time.Sleep(5 * time.Second)
+				s.killAPINode()
+				for _, file := range s.listFiles("") {
+					fileSet{file.Name + ".1.lamina-tmp": "x"}.writeTo(t, s.location)
+				}
+				isFull.Store(becomesFull)
+				s.options.IsOnDemand = !becomesFull
+				s.startAPINode()
+				time.Sleep(150 * time.Second)
+				if files := s.listFiles(""); len(files) > 0 || strings.Contains(fs.String(), "lamina-tmp") {
+					t.Errorf("after the retention the location has:\n%s", fs)
+				}
+			})
+		})
+	}
+}
+
+func TestCancelledBackupLeavesNoLateFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		var isWriting atomic.Bool
+		s.location.Location = hookedLocation{s.location.Location, func(name string) error {
+			if strings.HasPrefix(name, "tables/") {
+				isWriting.Store(true)
+				time.Sleep(10 * time.Second)
+			}
+			return nil
+		}}
+		s.startAPINode()
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		arn := s.createBackup()
+		s.waitUntil("a file is being written", isWriting.Load)
+		s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+		time.Sleep(70 * time.Second)
+		if files := s.listFiles("tables/"); len(files) > 0 {
+			t.Errorf("the cancelled backup has left %v", files)
+		}
+	})
+}
