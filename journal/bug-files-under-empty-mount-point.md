@@ -6,7 +6,7 @@ Found by a model testing the store.
 
 **Cause.** A node checked its location once for each chain, and never for a bucket. Every write created the missing directories.
 
-**Fix.** After each write, the node must see a marker and then the file: the chain's checkpoint, or the export's `_started_ID`. Rewriting a checkpoint creates no directory. A bucket's directory is created only at the start, and most nodes that can read the bucket must see `_started_ID`.
+**Fix.** After each write, the node must see a marker and then the file: the chain's checkpoint, or the file `_started_ID` of an export to a directory. Rewriting a checkpoint creates no directory. A bucket's directory is created only at the start, and most nodes that can read the bucket must see `_started_ID`.
 
 **Test.** `TestShortUnmountOnOneNodeLosesNoSecond` and `TestExportWritesNoDataUnderAnEmptyMountPoint` in `test/backup`.
 

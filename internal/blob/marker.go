@@ -9,6 +9,12 @@ import (
 // ErrWrongLocation means that a Location lacks a file that the shared one has. It does not match ErrNotFound.
 var ErrWrongLocation = errors.New("this node's location is unmounted, emptied or not the one that the other API nodes use")
 
+// IsS3 reports whether location is an S3 bucket, which has no mount point.
+func IsS3(location Location) bool {
+	_, isS3 := location.(*s3Location)
+	return isS3
+}
+
 // CheckMarker returns ErrWrongLocation unless location has the file markerName.
 func CheckMarker(ctx context.Context, location Location, markerName string) error {
 	_, err := Read(ctx, location, markerName, 0, 1)

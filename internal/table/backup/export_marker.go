@@ -24,10 +24,10 @@ type markerCall struct{ Bucket, MarkerName string }
 func (j *job) startExport(ctx context.Context) (markerName string, err error) {
 	markerName = j.operation.getExportPrefix() + "_started_" + rand.Text()
 	location, err := j.operation.Export.Open(j.config.Buckets)
-	if err == nil {
-		err = location.Write(ctx, markerName, nil)
+	if err != nil || blob.IsS3(location) {
+		return "", err // An S3 bucket needs no marker, and may allow no read.
 	}
-	if err != nil || j.config.CallPeer == nil {
+	if err := location.Write(ctx, markerName, nil); err != nil || j.config.CallPeer == nil {
 		return markerName, err
 	}
 	if err := j.confirmMarker(ctx, markerCall{j.operation.Export.Bucket, markerName}); err != nil {
