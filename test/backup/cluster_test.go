@@ -256,3 +256,21 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) {
 	case <-ctx.Done():
 	}
 }
+
+func TestConsumerMissesNoRecordAfterASecondRestoreOfOneBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startSystem(t, backup.Options{})
+		source.createTable("accounts")
+		source.waitForHealth(noProblems)
+		streamARN := source.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn")
+		selection := restore.Selection{Source: source.getStatus().Source}
+		known := source.startRestoredSystem(selection).call("DescribeStream", `{"StreamArn":%q}`, streamARN).get("StreamDescription.Shards")
+		lastID := known.get(fmt.Sprint(len(known.listElements())-1, ".ShardId"))
+
+		target := source.startRestoredSystem(selection)
+		target.putItems("accounts", 20, "a")
+		if records, _ := target.readStream(streamARN, fmt.Sprintf(`,"ExclusiveStartShardId":%q`, lastID)); len(records) != 20 {
+			t.Errorf("the shards after %s have %d records, expected 20", lastID, len(records))
+		}
+	})
+}

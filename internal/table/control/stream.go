@@ -103,8 +103,8 @@ func selectShards(ctx context.Context, transaction *kv.Transaction, descriptor *
 	if request.ExclusiveStartShardID == "" {
 		return numbers, nil
 	}
-	startNumber, err := stream.ParseShardNumber(request.ExclusiveStartShardID)
-	numbers.Begin = max(numbers.Begin, startNumber+1)
+	startNumber, err := descriptor.FindNumberAfter(ctx, transaction, request.ExclusiveStartShardID)
+	numbers.Begin = max(numbers.Begin, startNumber)
 	return numbers, err
 }
 
