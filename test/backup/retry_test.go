@@ -161,3 +161,19 @@ func TestBackupFromAnotherClusterReplacesNoTableWithItsID(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryOfAPaymentDuringCreateBackupSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLedger(t)
+		sleepToNextSecond()
+		time.Sleep(200 * time.Millisecond)
+		time.AfterFunc(300*time.Millisecond, func() { s.call("TransactWriteItems", ledgerPayment, "kept") })
+		arn := s.createBackup()
+		s.waitForBackup(arn)
+		s.call("DeleteTable", `{"TableName":"accounts"}`)
+		s.call("RestoreTableFromBackup", restoreBackup, arn, "accounts")
+		s.waitUntilActive("accounts")
+		s.call("TransactWriteItems", ledgerPayment, "kept")
+		s.requireBalance(99)
+	})
+}

@@ -157,7 +157,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 			return err
 		}
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
-		state.Cursor, state.CursorTime, state.MissingSince = at.Version, at.WallTime, 0
+		state.Cursor, state.CursorTime, state.MissingSince, state.HasEndTimes = at.Version, at.WallTime, 0, true
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
 		}
@@ -201,7 +201,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err := c.checkCheckpoint(ctx, &next); err != nil {
 		return err
 	}
-	saved, err := c.dispatcher.saveSteps(ctx, *next.Chain, next.Cursor, steps)
+	saved, err := c.dispatcher.saveSteps(ctx, &next, steps)
 	if err != nil {
 		return err
 	}
@@ -211,6 +211,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if chain := next.Chain; endTime-chain.LatestTime > max(chain.SkipEnd-chain.SkipStart, archive.Second(maxClockStep/time.Second)) {
 		chain.SkipStart, chain.SkipEnd = chain.LatestTime, endTime
 	}
+	next.HasEndTimes = next.HasEndTimes || saved.Version > next.Chain.Version
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
 	next.Location, next.PeerFailure = c.config.Location.String(), c.dispatcher.describeFailingPeer()
 	isSnapshotComplete := next.Copying != nil && next.Copying.End != 0 && next.Copying.End <= next.Cursor

@@ -81,8 +81,12 @@ func planTasks(chain archive.Chain, cursor kv.Version, steps []kv.Step, commitsP
 }
 
 // saveSteps returns once the changes of steps, which follow cursor, are in log files.
-func (d *dispatcher) saveSteps(ctx context.Context, chain archive.Chain, cursor kv.Version, steps []kv.Step) (logResult, error) {
-	tasks, commitCount := planTasks(chain, cursor, steps, targetTaskBytes/d.commitBytes)
+func (d *dispatcher) saveSteps(ctx context.Context, state *State, steps []kv.Step) (logResult, error) {
+	tasks, commitCount := planTasks(*state.Chain, state.Cursor, steps, targetTaskBytes/d.commitBytes)
+	if !state.HasEndTimes && len(tasks) > 0 {
+		// Release 0.2.0 restores its last seconds only if a later file has a name of its format. It does not read that file.
+		tasks[0].File.EndTime = 0
+	}
 	results := make([]logResult, len(tasks))
 	running, ctx := errgroup.WithContext(ctx)
 	running.SetLimit(tasksPerNode * (1 + len(d.listUsablePeers())))
@@ -95,7 +99,7 @@ func (d *dispatcher) saveSteps(ctx context.Context, chain archive.Chain, cursor 
 	if err := running.Wait(); err != nil {
 		return logResult{}, err
 	}
-	total := logResult{Version: chain.Version}
+	total := logResult{Version: state.Chain.Version}
 	for _, result := range results {
 		total = logResult{result.Version, total.ChangedBytes + result.ChangedBytes, total.FileBytes + result.FileBytes}
 	}

@@ -26,6 +26,8 @@ type State struct {
 	Cursor kv.Version `json:",omitempty"`
 	// CursorTime is the time that was assigned to that step.
 	CursorTime time.Time `json:",omitzero"`
+	// HasEndTimes is false while the last log file of Chain is from release 0.2.0, whose names have no EndTime.
+	HasEndTimes bool `json:",omitempty"`
 
 	// Horizon is the earliest time that has not expired.
 	Horizon   archive.Second `json:",omitempty"`
