@@ -75,7 +75,8 @@ func (j *job) prepareOperation(ctx context.Context) error {
 	}
 	var markerName string
 	if j.operation.Kind == KindExport {
-		if markerName, err = j.startExport(ctx); err != nil {
+		markerName, err = j.startExport(ctx)
+		if err != nil {
 			return markBucketError(err)
 		}
 	}

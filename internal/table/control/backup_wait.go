@@ -53,7 +53,8 @@ func changeFromSource[Response any](ctx context.Context, c *Controller, caller C
 ) (*Response, error) {
 	var findError error
 	c.waitBriefly(ctx, func(ctx context.Context, transaction *kv.Transaction) (bool, error) {
-		if _, findError = findSource(ctx, transaction); errors.Is(findError, errBackupBehind) {
+		_, findError = findSource(ctx, transaction)
+		if errors.Is(findError, errBackupBehind) {
 			return false, nil
 		}
 		return true, findError
@@ -61,7 +62,8 @@ func changeFromSource[Response any](ctx context.Context, c *Controller, caller C
 	// An error is left to changeSchema, which first looks for the result of an earlier attempt.
 	response, err := changeSchema(ctx, c, caller, operation, request, func(transaction *kv.Transaction) (*Response, error) {
 		var source restoreSource
-		if source, findError = findSource(ctx, transaction); findError != nil {
+		source, findError = findSource(ctx, transaction)
+		if findError != nil {
 			return nil, findError
 		}
 		return body(transaction, source)
