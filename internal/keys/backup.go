@@ -148,7 +148,7 @@ func GetItemTableID(key []byte) uint32 { return getOwnerID(key, classItem) }
 func GetEntryIndexID(key []byte) uint32 { return getOwnerID(key, classIndexEntry) }
 
 func getOwnerID(key []byte, class byte) uint32 {
-	if key[0] != class {
+	if len(key) == 0 || key[0] != class {
 		return 0
 	}
 	id, _ := binary.Uvarint(key[1:])
