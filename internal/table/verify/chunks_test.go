@@ -26,7 +26,7 @@ func TestChunkCheckGivesTheSameResultInSeveralPasses(t *testing.T) {
 			case 0:
 				mutations = append(mutations, kv.Set(key, (&record.Record{Image: image}).AppendHead(nil, table)))
 			case 1:
-				mutations = record.AppendDroppedChunks(mutations, table.ID, &image, &record.Image{}, 0, uint16(i))
+				mutations = record.AppendDroppedChunks(mutations, table.ID, &image, &record.Image{}, 0, new(uint16(i)))
 			}
 			transaction.Write(mutations...)
 		}
