@@ -64,6 +64,11 @@ func Add[State any](transaction *kv.Transaction, key []byte, state State) error 
 	return catalog.WriteValue(transaction, key, row[State]{State: state})
 }
 
+// AddDelayed is Add for a job that no node claims before delay has passed in store time.
+func AddDelayed[State any](transaction *kv.Transaction, key []byte, state State, delay time.Duration) error {
+	return catalog.WriteValue(transaction, key, row[State]{State: state, LeaseEnd: transaction.At.StoreTime + delay})
+}
+
 // Read returns the state of the job under key, or nil, and the store time at which its last lease ends.
 func Read[State any](ctx context.Context, transaction *kv.Transaction, key []byte) (state *State, leaseEnd time.Duration, err error) {
 	stored, err := catalog.ReadValue[row[State]](ctx, transaction, key)
@@ -184,9 +189,19 @@ func (c *Claim[State]) renewLease(ctx context.Context) {
 	}
 }
 
+// ProgressReader returns the store time of the last progress of the work that a job is part of.
+type ProgressReader[State any] func(context.Context, *kv.Transaction, State) (time.Duration, error)
+
 // recordFailure returns the store time for which the job has failed without progress.
-func (c *Claim[State]) recordFailure(ctx context.Context) (duration time.Duration, err error) {
+func (c *Claim[State]) recordFailure(ctx context.Context, readProgressTime ProgressReader[State]) (duration time.Duration, err error) {
 	err = c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+		if readProgressTime != nil {
+			if progressTime, err := readProgressTime(ctx, transaction, stored.State); err != nil {
+				return err
+			} else if progressTime > stored.FailingSince {
+				stored.FailingSince = 0
+			}
+		}
 		stored.FailingSince = cmp.Or(stored.FailingSince, transaction.At.StoreTime)
 		duration = transaction.At.StoreTime - stored.FailingSince
 		return catalog.WriteValue(transaction, c.Key, stored)

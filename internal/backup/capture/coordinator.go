@@ -78,6 +78,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			state.Failure = fmt.Sprintf("%.*s", maxFailureLength, roundError)
 			return nil
 		})
+		if err == nil && blob.IsFull(roundError) {
+			err = r.expireWhileFull(ctx, claim)
+		}
 		if err != nil || time.Since(successTime) >= handoverDelay {
 			return errors.Join(roundError, err)
 		}
@@ -154,7 +157,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 			return err
 		}
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
-		state.Cursor, state.CursorTime, state.MissingSince = at.Version, at.WallTime, 0
+		state.Cursor, state.CursorTime, state.MissingSince, state.HasEndTimes = at.Version, at.WallTime, 0, true
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
 		}
@@ -198,13 +201,17 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err := c.checkCheckpoint(ctx, &next); err != nil {
 		return err
 	}
-	saved, err := c.dispatcher.saveSteps(ctx, *next.Chain, next.Cursor, steps)
+	saved, err := c.dispatcher.saveSteps(ctx, &next, steps)
 	if err != nil {
 		return err
 	}
 	if len(steps) > 0 {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
 	}
+	if chain := next.Chain; endTime-chain.LatestTime > max(chain.SkipEnd-chain.SkipStart, archive.Second(maxClockStep/time.Second)) {
+		chain.SkipStart, chain.SkipEnd = chain.LatestTime, endTime
+	}
+	next.HasEndTimes = next.HasEndTimes || saved.Version > next.Chain.Version
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
 	next.Location, next.PeerFailure = c.config.Location.String(), c.dispatcher.describeFailingPeer()
 	isSnapshotComplete := next.Copying != nil && next.Copying.End != 0 && next.Copying.End <= next.Cursor
@@ -248,11 +255,8 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 // applyPolicy advances the horizon after a round without a failure.
 func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transaction, state *State) (Policy, error) {
 	policy, err := c.updatePolicy(ctx, transaction)
-	horizon := archive.GetSecond(transaction.At.WallTime.Add(-policy.Retention))
-	if policy.PinnedTime != 0 {
-		horizon = min(horizon, policy.PinnedTime)
-	}
-	state.Horizon, state.Retention, state.Failure = max(state.Horizon, horizon), policy.Retention, ""
+	state.updateHorizon(transaction.At.WallTime, policy)
+	state.Failure = ""
 	return policy, err
 }
 

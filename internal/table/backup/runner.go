@@ -70,6 +70,8 @@ type task struct {
 	Kind    Kind
 	ID      string
 	Segment int `json:",omitempty"`
+	// IsCleanup marks the job of deleteLateFiles, which outlives its operation.
+	IsCleanup bool `json:",omitempty"`
 	// Cursor is the first key of the segment that is not done. The other fields count what precedes it.
 	Cursor    []byte `json:",omitempty"`
 	FileCount int    `json:",omitempty"`
@@ -87,7 +89,7 @@ func NewRunner(config Config) *Runner {
 	})
 	r.tasks = jobs.NewPool(jobs.Config[task]{
 		Store: config.Store, Prefix: keys.BackupOperationJobPrefix(""), Concurrency: jobsPerNode, HasPhases: true,
-		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask, Fail: r.failOperation,
+		Logger: config.Logger.With("job", "backup, restore or export"), Work: r.runTask, Fail: r.failOperation, ReadProgressTime: readProgressTime,
 	})
 	return r
 }
@@ -139,6 +141,9 @@ type job struct {
 }
 
 func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
+	if claim.State.IsCleanup {
+		return r.deleteLateFiles(ctx, claim)
+	}
 	j := &job{Runner: r, claim: claim}
 	var status *capture.Status
 	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
@@ -164,6 +169,9 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 // failOperation replaces the jobs of claim's operation by one that removes its output. If it
 // is that removal which has failed, the operation ends and its files remain.
 func (r *Runner) failOperation(ctx context.Context, claim *jobs.Claim[task], cause error) error {
+	if claim.State.IsCleanup {
+		return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
+	}
 	if errors.Is(cause, catalog.ErrTableNotFound) {
 		cause = errTargetDeleted
 	} else {
@@ -231,6 +239,27 @@ func (j *job) finishTask(ctx context.Context, change func(*kv.Transaction, *Oper
 		if err != nil {
 			return err
 		}
+		operation.ProgressTime = transaction.At.StoreTime
 		return change(transaction, operation)
 	})
+}
+
+// saveProgress stores the job's state, in one transaction with the writes of body.
+func (j *job) saveProgress(ctx context.Context, progress task, body func(*kv.Transaction) error) error {
+	return j.claim.Save(ctx, progress, func(transaction *kv.Transaction) error {
+		operation, err := j.readOperation(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		operation.ProgressTime = transaction.At.StoreTime
+		return errors.Join(body(transaction), operation.write(transaction))
+	})
+}
+
+func readProgressTime(ctx context.Context, transaction *kv.Transaction, state task) (time.Duration, error) {
+	operation, err := ReadOperation(ctx, transaction, state.Kind, state.ID)
+	if operation == nil {
+		return 0, err
+	}
+	return operation.ProgressTime, nil
 }
