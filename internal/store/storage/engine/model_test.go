@@ -101,12 +101,16 @@ func (w *workload) checkReads(t *testing.T, base *Snapshot, expected model) {
 func TestRowsMatchModelThroughFlushesCopiesAndCrashes(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runModel(t, &workload{Rand: rand.New(rand.NewPCG(seed, 1))}) })
+			synctest.Test(t, func(t *testing.T) { runModel(t, &workload{Rand: rand.New(rand.NewPCG(seed, 1))}, false) })
 		})
 	}
 }
 
-func runModel(t *testing.T, w *workload) {
+func TestSingleTableFlushesMatchModel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { runModel(t, &workload{Rand: rand.New(rand.NewPCG(0, 1))}, true) })
+}
+
+func runModel(t *testing.T, w *workload, flushesSingleTables bool) {
 	disk := vfs.NewCrashableMem()
 	db, expected := openTestDB(t, disk), model{}
 	source, sourceRows := openTestDB(t, vfs.NewMem()), model{}
@@ -114,6 +118,7 @@ func runModel(t *testing.T, w *workload) {
 	defer func() { old.Release() }()
 	maxRunCount := 0
 	for range 250 {
+		db.SetSingleTableFlushes(flushesSingleTables)
 		switch choice := w.IntN(100); {
 		case choice < 70:
 			mutations := w.newMutations()
