@@ -8,6 +8,8 @@ Found by a model testing the store.
 
 **Fix.** The record with which a sequencer takes such a node across the gap now carries the whole topology. The node drops and copies ranges to match it.
 
-**Test.** `TestAcceptedDivergenceRestoresTheTopology`.
+The first version of that fix deleted the last copies of keys that the lost records had moved away from all their replicas. A node now keeps the rows that it gives up at the gap. Such keys are unavailable until `lamina accept-outdated` assigns them to it again. That is not automatic, because it gives up any write to them since the recovery.
 
-**Cost.** One new field in the protocol, never stored. If the lost records moved a range away from all its replicas, that range stays unavailable, and the nodes that had received it delete it.
+**Tests.** `TestAcceptedDivergenceRestoresTheTopology`, `TestRangesThatLostRecordsMovedFromAllReplicasCanBeAccepted`.
+
+**Cost.** Two new fields in the protocol, and one in storage's state. Kept rows that no range needs take disk space until the node gets their keys again.

@@ -33,6 +33,9 @@ func (c *cluster) planDiscard(request wire.DiscardRequest) (discarded []wire.Ran
 		if len(r.Replicas) == 0 || len(subtractIDs(r.Replicas, named)) > 0 || c.countCurrentCopies(r, slices.Concat(r.Replicas, r.Learners)) > 0 {
 			continue
 		}
+		if err := c.checkNoRetainedKeys(r); err != nil {
+			return nil, nil, err
+		}
 		discarded = append(discarded, c.describeRange(r))
 		if request.IsConfirmed {
 			changes = append(changes, wire.Change{Assign: &wire.KeyRange{Begin: r.Begin}})
@@ -63,6 +66,13 @@ func (c *cluster) planAcceptance(request wire.AcceptRequest) (response wire.Acce
 		return response, nil, rpc.Refusef("no store node is named %q", request.NodeName)
 	}
 	node := c.findNode(known.ID)
+	if ranges, restored := c.planRetainedKeys(node); len(ranges) > 0 {
+		if request.IsConfirmed {
+			changes = restored
+			c.recordEvent("an operator has accepted the rows that a node retained in a forced recovery", node.Name)
+		}
+		return wire.AcceptResponse{Ranges: ranges, HasMissingKeys: true}, changes, nil
+	}
 	// The node must apply the change from the commit log, also after a crash.
 	if !c.isCurrent(node) {
 		return response, nil, rpc.Refusef("the storage of node %q does not follow the commit order; start it on its existing directory, and wait a minute", node.Name)
@@ -76,6 +86,9 @@ func (c *cluster) planAcceptance(request wire.AcceptRequest) (response wire.Acce
 			if err := c.checkNotReplaying(c.findNode(id)); err != nil {
 				return response, nil, err
 			}
+		}
+		if err := c.checkNoRetainedKeys(r); err != nil {
+			return response, nil, err
 		}
 		response.Ranges = append(response.Ranges, c.describeRange(r))
 		missing := spanset.Set(node.getStorage().Missing).GetOverlapping(kv.Range{Begin: r.Begin, End: r.end})

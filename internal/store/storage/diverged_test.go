@@ -26,3 +26,16 @@ func TestNoCatchUpKeepsRowsFromBeforeAForcedRecoveryReadable(t *testing.T) {
 		}
 	}
 }
+
+func TestStateUnderAnotherNodeIDClaimsOnlyItsOwnRows(t *testing.T) {
+	n := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20)
+	n.nodeID, n.topology = 1, n.topology.Apply([]wire.Change{
+		{PutNode: &wire.Node{ID: 2}}, {Split: []byte("m")}, {Assign: &wire.KeyRange{Begin: []byte("m"), Replicas: []wire.NodeID{2}}},
+	})
+	requireNoError(t, n.flushBeforeClose())
+	state, err := loadState(n.database, 2)
+	requireNoError(t, err)
+	if len(state.spans.GetMaintained()) > 0 || !state.retained.ContainsKey([]byte("a")) || state.retained.ContainsKey([]byte("m")) {
+		t.Errorf("maintained keys %q and retained keys %q, expected none and those of node 1", state.spans.GetMaintained(), state.retained)
+	}
+}
