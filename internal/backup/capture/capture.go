@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,8 +62,6 @@ type Runner struct {
 	coordination *jobs.Pool[State]
 	snapshots    *jobs.Pool[snapshotPart]
 	merges       *jobs.Pool[archive.Merge]
-	// sharedChainID is the last chain that this node has found in its Location.
-	sharedChainID atomic.Value
 }
 
 // NewRunner returns a Runner. It starts no goroutine.
@@ -72,6 +69,7 @@ func NewRunner(config Config) *Runner {
 	r := &Runner{config: config, metrics: newMetrics(config.Registerer)}
 	r.coordination = jobs.NewPool(jobs.Config[State]{
 		Store: config.Store, Prefix: keys.BackupCoordinator(), Concurrency: 1, Logger: config.Logger.With("job", "backup"), Work: r.runCoordinator,
+		YieldsAfterFailure: func() bool { return config.ListPeers != nil && len(config.ListPeers()) > 0 },
 	})
 	r.snapshots = jobs.NewPool(jobs.Config[snapshotPart]{
 		Store: config.Store, Prefix: keys.SnapshotJobPrefix(), Concurrency: 1, Logger: config.Logger.With("job", "backup snapshot"), Work: r.copyPart,

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			if state.Chain == nil && state.Failure == "" {
 				state.UnprotectedSince = archive.GetSecond(transaction.At.WallTime)
 			}
+			if errors.Is(roundError, errChainMissing) {
+				state.MissingSince = cmp.Or(state.MissingSince, transaction.At.Version)
+			}
 			state.Failure = fmt.Sprintf("%.*s", maxFailureLength, roundError)
 			return nil
 		})
@@ -91,7 +95,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	switch {
 	case errors.Is(err, errChainMissing):
 		at, versionError := c.config.Store.GetReadVersion(ctx)
-		if versionError != nil || convertVersions(at.Version-c.claim.State.Cursor) < missingChainDelay {
+		if versionError != nil || convertVersions(at.Version-cmp.Or(c.claim.State.MissingSince, at.Version)) < missingChainDelay {
 			return err
 		}
 	case !errors.Is(err, kv.ErrHistoryLost) && !errors.Is(err, errClockStepped) && !errors.Is(err, errChainDiverged):
@@ -136,7 +140,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
-	if err := c.writeCheckpoint(ctx, chain); err != nil {
+	if err := c.writeCheckpoint(ctx, archive.WriteCheckpoint, chain); err != nil {
 		return err
 	}
 	c.timeline = timeline{}
@@ -150,7 +154,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 			return err
 		}
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
-		state.Cursor, state.CursorTime = at.Version, at.WallTime
+		state.Cursor, state.CursorTime, state.MissingSince = at.Version, at.WallTime, 0
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
 		}
@@ -186,7 +190,7 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 // checkpoint that covers them, and the checkpoint before the state.
 func (c *coordinator) extendChain(ctx context.Context) error {
 	next := c.claim.State
-	next.Chain = new(*next.Chain)
+	next.Chain, next.MissingSince = new(*next.Chain), 0
 	steps, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
 	if err != nil {
 		return err
@@ -209,7 +213,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.writeCheckpoint(ctx, *next.Chain); err != nil {
+	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
 		return err
 	}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
@@ -260,8 +264,10 @@ func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	checkpoint, err := archive.ReadCheckpoint(ctx, c.config.Location, state.Chain.ID)
 	switch {
 	case errors.Is(err, blob.ErrNotFound):
-		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil || len(snapshots) > 0 {
-			return err // this round rewrites it, and the audit finds any other missing file
+		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil {
+			return err
+		} else if len(snapshots) > 0 {
+			return c.writeCheckpoint(ctx, archive.WriteCheckpoint, *state.Chain) // the audit finds any other missing file
 		}
 		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
 	case errors.Is(err, archive.ErrDamaged):
@@ -284,8 +290,8 @@ func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	return err
 }
 
-func (c *coordinator) writeCheckpoint(ctx context.Context, chain archive.Chain) error {
+func (c *coordinator) writeCheckpoint(ctx context.Context, write func(context.Context, blob.Location, archive.Checkpoint) error, chain archive.Chain) error {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	return archive.WriteCheckpoint(ctx, c.config.Location, archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles})
+	return write(ctx, c.config.Location, archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles})
 }

@@ -18,11 +18,22 @@ import (
 // never evaluated again, since its other tables may still have their part of the write.
 func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin token.Origin) error {
 	isSuccess := c.result.refusal == nil && len(c.result.failures) == 0
-	if !isSuccess || origin.TableIDs == nil || slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
+	if !isSuccess || origin.TableIDs == nil {
+		return nil
+	}
+	// No commit validates a replay, and a.at may precede a schema call that has returned.
+	if a.freshAt.Version == 0 {
+		at, err := a.writer.store.GetReadVersion(ctx)
+		if err != nil {
+			return err
+		}
+		a.freshAt = at
+	}
+	if a.freshAt.MetadataVersion == c.metadataVersion && slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
 		return nil
 	}
 	// The cache hides a table that a restore is still filling.
-	transaction := kv.NewTransaction(a.writer.store, a.at)
+	transaction := kv.NewTransaction(a.writer.store, a.freshAt)
 	isChecked := map[string]bool{}
 	for i := range c.request.Actions {
 		tableName := c.request.Actions[i].TableName
@@ -41,6 +52,22 @@ func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin tok
 		}
 	}
 	return nil
+}
+
+// checkRecordTables returns token.ErrMismatch if origin has a table that c does not name. A client
+// can forge the hash of a record from before format version 3, and its rights cover only its own tables.
+func (a *attempt) checkRecordTables(ctx context.Context, c *call, origin token.Origin) error {
+	if origin.TableIDs == nil || slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
+		return nil
+	}
+	tables, err := catalog.List(ctx, kv.NewTransaction(a.writer.store, a.at), "", 0)
+	for _, table := range tables {
+		isNamed := slices.ContainsFunc(c.request.Actions, func(action Action) bool { return action.TableName == table.Name })
+		if !isNamed && slices.Contains(origin.TableIDs, table.ID) {
+			return token.ErrMismatch
+		}
+	}
+	return err
 }
 
 func newTableReplacedError(table *catalog.Table, writeTime time.Time) *apierror.Error {
