@@ -129,22 +129,35 @@ func TestRelocatedCopyIsAnIndependentCluster(t *testing.T) {
 }
 
 func TestOneNodeCanChangeItsAddress(t *testing.T) {
-	for name, nodeCount := range map[string]int{"alone": 1, "in a cluster": 3} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, nodeCount, func(t *testing.T, cluster *storetest.Cluster) {
-				machine := cluster.Machines[0]
-				machine.Shutdown()
-				machine.Address = machine.Name + ":7100"
-				cluster.Seeds = slices.Concat([]string{machine.Address}, cluster.Seeds[1:])
-				machine.Start()
-				time.Sleep(10 * time.Second)
-				if !machine.IsReady() {
-					t.Error("the node has not joined its cluster 10 s after its start")
-				}
-				expectKey(t, cluster.Connect("client", machine.Zone), "first", true)
-			})
-		})
-	}
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		machine := cluster.Machines[0]
+		machine.Shutdown()
+		machine.Address = machine.Name + ":7100"
+		cluster.Seeds = slices.Concat([]string{machine.Address}, cluster.Seeds[1:])
+		machine.Start()
+		time.Sleep(10 * time.Second)
+		if !machine.IsReady() {
+			t.Error("the node has not joined its cluster 10 s after its start")
+		}
+		expectKey(t, cluster.Connect("client", machine.Zone), "first", true)
+	})
+}
+
+func TestCopyOfASingleNodeStartsOnlyAfterRelocation(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, original *storetest.Cluster) {
+		copied := copyCluster(original)
+		if err := copied.startNodes(t); err == nil || !strings.Contains(err.Error(), "lamina relocate") {
+			t.Fatalf("error %v; expected a refusal that names `lamina relocate`", err)
+		}
+		crashMachines(original.Machines) // the simulated network has no TLS to keep the clusters apart
+		config := &copied.configs[0]
+		config.ClusterID = "copy"
+		if err := errors.Join(store.Relocate(config.FS, dataDirectory, config.ClusterID), copied.startNodes(t)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Second)
+		expectKey(t, copied.connect(t), "first", true)
+	})
 }
 
 func TestNodeWithAFullDiskStartsWithNewSeeds(t *testing.T) {
