@@ -62,3 +62,14 @@ func TestConcurrentInitializationsCreateOneCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestExistingClusterIsRecognizedWhileItsFirstNodeIsDown(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		cluster.Machines[0].Crash()
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		if err := cluster.Connect("client", "").InitializeAndWait(ctx, cluster.Seeds, 0); err != nil {
+			t.Error(err)
+		}
+	})
+}

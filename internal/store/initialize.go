@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
@@ -27,18 +29,14 @@ func Initialize(ctx context.Context, client *rpc.Client, addresses []string) err
 
 // InitializeAbove is Initialize for a cluster whose versions are all above firstVersion.
 func InitializeAbove(ctx context.Context, client *rpc.Client, addresses []string, firstVersion kv.Version) error {
-	var nodes []wire.Node
-	for _, address := range addresses {
-		description, err := waitForDescription(ctx, client, address)
-		switch {
-		case err != nil:
-			return fmt.Errorf("store node %s: %w", address, err)
-		case description.IsInitialized:
-			return ErrInitialized
-		case slices.ContainsFunc(nodes, func(node wire.Node) bool { return node.Name == description.Node.Name }):
-			return fmt.Errorf("two store nodes are named %q; give each its own --name", description.Node.Name)
+	nodes, err := describeEmptyNodes(ctx, client, addresses)
+	if err != nil {
+		return err
+	}
+	for index, node := range nodes {
+		if slices.ContainsFunc(nodes[:index], func(other wire.Node) bool { return other.Name == node.Name }) {
+			return fmt.Errorf("two store nodes are named %q; give each its own --name", node.Name)
 		}
-		nodes = append(nodes, description.Node)
 	}
 	request, err := planCluster(nodes)
 	if err != nil {
@@ -50,6 +48,26 @@ func InitializeAbove(ctx context.Context, client *rpc.Client, addresses []string
 		return ErrInitialized
 	}
 	return err
+}
+
+// describeEmptyNodes returns ErrInitialized as soon as any node reports a cluster, even if others are down.
+func describeEmptyNodes(ctx context.Context, client *rpc.Client, addresses []string) ([]wire.Node, error) {
+	nodes := make([]wire.Node, len(addresses))
+	calls, ctx := errgroup.WithContext(ctx)
+	for index, address := range addresses {
+		calls.Go(func() error {
+			description, err := waitForDescription(ctx, client, address)
+			if err != nil {
+				return fmt.Errorf("store node %s: %w", address, err)
+			}
+			if description.IsInitialized {
+				return ErrInitialized
+			}
+			nodes[index] = description.Node
+			return nil
+		})
+	}
+	return nodes, calls.Wait()
 }
 
 // waitForDescription retries until ctx ends, and then returns the last failure that ctx did not cause.
