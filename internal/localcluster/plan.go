@@ -70,7 +70,7 @@ func (o *Options) getSequencerCount(previous []Node) int {
 	switch {
 	case len(previous) > 0:
 		return len(slices.DeleteFunc(slices.Clone(previous), func(node Node) bool { return !slices.Contains(node.Roles, "sequencer") }))
-	case o.StoreNodeCount >= 6:
+	case o.StoreNodeCount >= 5:
 		return 5
 	default:
 		return min(o.StoreNodeCount, 3)

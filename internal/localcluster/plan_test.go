@@ -60,3 +60,12 @@ func TestRestartRefusesUnsafeNodeCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestFiveStoreNodesGetFiveVoters(t *testing.T) {
+	for nodeCount, expected := range map[int]int{1: 1, 4: 3, 5: 5, 6: 5} {
+		options, nodes := planFirstRun(t, nodeCount)
+		if actual := options.getSequencerCount(nodes); actual != expected {
+			t.Errorf("%d of %d nodes have the sequencer role, expected %d", actual, nodeCount, expected)
+		}
+	}
+}
