@@ -36,6 +36,21 @@ type simulatedCluster struct {
 	splitCount                                atomic.Int64
 	dropsReplies                              atomic.Bool
 	extraCommitDelay                          atomic.Int64
+	isFirstNodeCutOff                         atomic.Bool // Its reads of items then get no reply.
+}
+
+// simulatedNodeStore is one node's connection to the store of a simulatedCluster.
+type simulatedNodeStore struct {
+	*simulatedCluster
+	nodeIndex int
+}
+
+func (s simulatedNodeStore) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	if s.nodeIndex == 0 && s.isFirstNodeCutOff.Load() && slices.ContainsFunc(keys, func(key []byte) bool { return key[0] == keyClassOfItems }) {
+		<-ctx.Done()
+		return nil, kv.ErrUnavailable
+	}
+	return s.simulatedCluster.Get(ctx, version, keys)
 }
 
 func sleepAbout(delay time.Duration) { time.Sleep(delay*3/4 + rand.N(delay/2)) }
@@ -70,7 +85,11 @@ func (c *simulatedCluster) forward(ctx context.Context, address string, message 
 	c.forwardCount.Add(1)
 	sleepAbout(simulatedOneWayDelay)
 	defer sleepAbout(simulatedOneWayDelay)
-	reply, err := c.nodes[must(strconv.Atoi(address))].HandleForward(context.WithoutCancel(ctx), message)
+	ownerContext := context.WithoutCancel(ctx)
+	if c.isFirstNodeCutOff.Load() { // A sender does not wait for a call that it has cancelled.
+		ownerContext = ctx
+	}
+	reply, err := c.nodes[must(strconv.Atoi(address))].HandleForward(ownerContext, message)
 	if c.dropsReplies.Load() {
 		<-ctx.Done()
 	}
@@ -86,7 +105,7 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	cluster := &simulatedCluster{Model: kvtest.NewModel(), senderCount: nodeCount}
 	storePaymentDescriptors(t, cluster)
 	for i := range nodeCount {
-		cluster.nodes = append(cluster.nodes, NewService(Config{Store: cluster, PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite}))
+		cluster.nodes = append(cluster.nodes, NewService(Config{Store: simulatedNodeStore{cluster, i}, PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite}))
 	}
 	var tasks sync.WaitGroup
 	for _, node := range cluster.nodes {
