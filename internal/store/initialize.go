@@ -10,6 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -44,7 +45,10 @@ func InitializeAbove(ctx context.Context, client *rpc.Client, addresses []string
 		return err
 	}
 	request.Genesis[0].FirstVersion = firstVersion
-	_, err = wire.Bootstrap.Call(ctx, client, request.Voters[0].Address, request)
+	isCreated, err := wire.Bootstrap.Call(ctx, client, request.Voters[0].Address, request)
+	if err == nil && !isCreated {
+		return ErrInitialized
+	}
 	return err
 }
 
@@ -98,7 +102,8 @@ func chooseAcrossZones(candidates []wire.Node, count int) []wire.Node {
 }
 
 func (n *Node) isInitialized() bool {
-	return n.sequencer.HasState() || n.locator.GetTopology().Epoch > 0 || n.hasFiles(wire.RoleLog) || n.hasFiles(wire.RoleStorage)
+	return n.sequencer.HasState() || n.locator.GetGroupID() != 0 || n.sequencer.GetContactAddress() != "" ||
+		n.hasFiles(wire.RoleLog) || n.hasFiles(wire.RoleStorage)
 }
 
 // hasFiles keeps a node that was not a voter from joining a second cluster with the first one's data.
@@ -108,16 +113,20 @@ func (n *Node) hasFiles(role wire.Role) bool {
 }
 
 func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, error) {
-	return wire.NodeDescription{
-		Node:          n.config.Self,
-		IsInitialized: n.isInitialized(),
-		Sequencers:    slices.Concat(n.sequencer.GetMemberAddresses(), n.locator.GetVoters()),
-	}, nil
+	sequencers := slices.Concat(n.sequencer.GetMemberAddresses(), n.locator.GetVoters())
+	if address := n.sequencer.GetContactAddress(); len(sequencers) == 0 && address != "" {
+		sequencers = []string{address}
+	}
+	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers}, nil
 }
 
-func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (struct{}, error) {
+func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (isCreated bool, err error) {
 	if n.isInitialized() {
-		return struct{}{}, ErrInitialized
+		return false, nil
 	}
-	return struct{}{}, n.sequencer.Bootstrap(ctx, request)
+	err = n.sequencer.Bootstrap(ctx, request)
+	if errors.Is(err, sequencer.ErrHasState) {
+		return false, nil
+	}
+	return err == nil, err
 }

@@ -44,6 +44,8 @@ type State struct {
 	GapCause string `json:",omitempty"`
 	// Failure is the error of the last round, if it failed.
 	Failure string `json:",omitempty"`
+	// MissingSince is the version since which no round has found Chain in the location, or 0.
+	MissingSince kv.Version `json:",omitempty"`
 	// PeerFailure names a live node that keeps failing its tasks.
 	PeerFailure string `json:",omitempty"`
 }
@@ -134,6 +136,20 @@ func (s *Status) GetSavedVersion(chain archive.Chain) (version kv.Version, isFin
 		return s.Cursor, false
 	}
 	return max(chain.Version, chain.CloseVersion), true
+}
+
+// HasSaved reports whether the state at the LatestTime of window has every commit up to version.
+func (s *Status) HasSaved(window archive.Window, version kv.Version) bool {
+	savedVersion, _ := s.GetSavedVersion(window.Chain)
+	return window.LatestTime == window.Chain.LatestTime && savedVersion >= version
+}
+
+// FindLatestPoint returns the state at the end of windows if it has every commit up to version, or else nil.
+func (s *Status) FindLatestPoint(windows []archive.Window, version kv.Version) *archive.Point {
+	if len(windows) == 0 || !s.HasSaved(windows[len(windows)-1], version) {
+		return nil
+	}
+	return &archive.Point{Chain: windows[len(windows)-1].Chain, Time: windows[len(windows)-1].LatestTime}
 }
 
 // IsLatest reports whether point is where the running chain ends at present.
