@@ -8,6 +8,6 @@ Found by a model testing the store.
 
 **Fix.** A node that reopens with known damage writes each flush as one table that ends with the engine's highest key. No table encloses that one, so Pebble reads none.
 
-**Tests.** `TestWriteToDamagedKeysIsFlushedBeforeTheirRepair`, `TestSingleTableFlushesMatchModel`.
+**Tests.** `TestWriteToDamagedKeysIsFlushedBeforeTheirRepair`, `TestSingleTableFlushesMatchModel`. The original run was not repeated. With 79 corrupt tables under light load, in one run each, a node reopened three times before the fix and once after it, and was repaired both times.
 
 **Cost.** Until the repair ends, compactions of level 0 are larger; not measured.
