@@ -144,12 +144,18 @@ func (e *Executor) writeBatch(ctx context.Context, members []BatchMember, runnab
 	writes.Wait()
 	for _, member := range runnable {
 		if failsBatch(member.Err) {
-			hasOtherWrites := len(runnable) > 1
+			hasOtherWrites := slices.ContainsFunc(runnable, func(other *BatchMember) bool { return other != member && !wasRefusedUnwritten(other.Err) })
 			return nil, outcome.Next(outcome.NewState(hasOtherWrites), outcome.Stop).ExplainError(member.Err)
 		}
 		capacity = consumed.Merge(capacity, member.capacity)
 	}
 	return capacity, nil
+}
+
+// wasRefusedUnwritten reports whether err, which may be nil, is a retryable error of a statement that wrote nothing.
+func wasRefusedUnwritten(err error) bool {
+	refusal, isRefusal := errors.AsType[*table.Error](err)
+	return isRefusal && refusal.IsRetryable() && refusal.Code != table.CodeOutcomeUnknown
 }
 
 // failsBatch reports whether err, which may be nil, is not the final answer of one statement.

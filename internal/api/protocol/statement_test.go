@@ -166,3 +166,12 @@ func TestStatementThatDoesNotFitItsTableCancelsTheTransaction(t *testing.T) {
 	}
 	f.checkBalance("alice", "100")
 }
+
+func TestBatchThatWroteNothingIsThrottled(t *testing.T) {
+	store := kvtest.NewFaultStore(kvtest.NewModel())
+	f := newFixture(t, store)
+	f.caller.InvocationID = "call-1"
+	store.QueueFaults(kvtest.Overloaded, kvtest.Overloaded)
+	f.checkError("BatchExecuteStatement", formatStatements("Statements", insertAlice, strings.ReplaceAll(insertAlice, "alice", "bob")), "ThrottlingException", "")
+	f.checkRows("SELECT * FROM accounts", ``)
+}
