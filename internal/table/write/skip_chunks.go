@@ -2,33 +2,24 @@ package write
 
 import (
 	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
 // This file decides when a call can use a large item's head without its chunks.
 
-// skipUnusedChunks skips the chunks that a single call neither reads nor changes.
-// A group loads them all, since its calls see each other's changes.
-func (a *attempt) skipUnusedChunks() {
-	if a.dependencies != nil {
-		return
-	}
-	c := &a.calls[0]
-	for i, state := range c.states {
-		if !a.needsChunks(c.request, &c.request.Actions[i], state) {
-			state.current.SkipChunks()
-		}
-	}
+// evaluatesChunks reports whether action may compare or change the attributes in the chunks of image.
+func evaluatesChunks(action *Action, image *record.Image) bool {
+	return action.Kind == ActionPut || // It reuses unchanged chunks, and may change nothing.
+		image.MayBeChunked(action.Condition.AttributeNames()...) || image.MayBeChunked(action.Update.ReferencedNames()...)
 }
 
 func (a *attempt) needsChunks(request *Request, action *Action, state *itemState) bool {
 	image, chunkSize := &state.current.Image, a.writer.config.ChunkSize
 	switch {
-	case action.Kind == ActionPut, // It reuses unchanged chunks, and may change nothing.
+	case evaluatesChunks(action, image),
 		action.ReturnOldOnFailure, request.ReturnValues == ReturnAllOld, request.ReturnValues == ReturnAllNew,
 		chunkSize.IsFragmented(image),
-		!index.CanSkipChunks(state.Table, image, chunkSize),
-		image.MayBeChunked(action.Condition.AttributeNames()...),
-		image.MayBeChunked(action.Update.ReferencedNames()...):
+		!index.CanSkipChunks(state.Table, image, chunkSize):
 		return true
 	case action.Kind != ActionUpdate:
 		return false

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -45,11 +46,14 @@ type Writer struct {
 	capabilities  kv.Capabilities
 	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
+	// loadedChunks counts the bytes of chunks that groups hold.
+	loadedChunks *semaphore.Weighted
 }
 
 // NewWriter returns a Writer.
 func NewWriter(config Config) *Writer {
 	w := &Writer{config: config, store: config.Store, metrics: newWriteMetrics(config.Registerer), reservationSalt: rand.Uint64()}
+	w.loadedChunks = semaphore.NewWeighted(maxLoadedChunkSize)
 	w.capabilities = config.Store.GetCapabilities()
 	w.queues.writer, w.queues.queues = w, map[uint64]*queue{}
 	w.policy = pausePolicy{w}

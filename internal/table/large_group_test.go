@@ -1,0 +1,83 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+const largeHistorySize = 400_000
+
+// chunkCountingStore records the most chunks that one read asked for.
+type chunkCountingStore struct {
+	kv.Store
+	mutex         sync.Mutex
+	maxChunkCount int
+}
+
+func (s *chunkCountingStore) GetCapabilities() kv.Capabilities { return kv.Capabilities{} }
+
+func (s *chunkCountingStore) Get(ctx context.Context, version kv.Version, readKeys [][]byte) ([][]byte, error) {
+	if readKeys[0][0] == keys.ChunkPrefix(0)[0] {
+		s.mutex.Lock()
+		s.maxChunkCount = max(s.maxChunkCount, len(readKeys))
+		s.mutex.Unlock()
+	}
+	return s.Store.Get(ctx, version, readKeys)
+}
+
+func newLargeAccountsService(t *testing.T, accountCount int) (*Service, *chunkCountingStore) {
+	model := kvtest.NewModel()
+	storePaymentDescriptors(t, model)
+	service := NewService(Config{Store: model})
+	for i := range accountCount {
+		mustWrite(t, service, makeSingleWrite(Action{TableName: "accounts", Item: makeItem("account_id", formatID("large", i), "balance", 0, "history", make([]byte, largeHistorySize))}))
+	}
+	return service, &chunkCountingStore{Store: model}
+}
+
+func TestGroupReadsABoundedNumberOfChunks(t *testing.T) {
+	const accountCount = 50
+	for returnValues, maxSize := range map[ReturnValues]int{ReturnNone: 0, ReturnAllNew: 10 << 20} {
+		service, store := newLargeAccountsService(t, accountCount)
+		var requests []*WriteRequest
+		for i := range accountCount {
+			requests = append(requests, &WriteRequest{Operation: UpdateItem, Actions: []Action{makeCredit(formatID("large", i), 1)}, ReturnValues: returnValues})
+		}
+		for i, outcome := range writeAsGroup(t, Config{Store: store}, absentAccountDeletion, requests) {
+			must(0, outcome.err)
+			expected := makeItem("account_id", formatID("large", i), "balance", 1, "history", make([]byte, largeHistorySize))
+			requireEqual(t, "the item is whole", mustGetItem(t, service, "accounts", expected[:1]).Equal(expected), true)
+		}
+		if size := store.maxChunkCount * int(record.DefaultChunkSize); size > maxSize {
+			t.Errorf("a group with ReturnValues %d read %d bytes of chunks, expected at most %d", returnValues, size, maxSize)
+		}
+	}
+}
+
+func TestQueueOfALargeItemThrottlesByItsWork(t *testing.T) {
+	const callCount = 120
+	for condition, expectsThrottling := range map[string]bool{"attribute_exists(balance)": false, "attribute_exists(history)": true} {
+		service, store := newLargeAccountsService(t, 1)
+		var requests []*WriteRequest
+		for range callCount {
+			credit := makeCredit(formatID("large", 0), 1)
+			credit.Condition = compileCondition(condition)
+			requests = append(requests, makeSingleWrite(credit))
+		}
+		appliedCount := callCount
+		for _, outcome := range writeAsGroup(t, Config{Store: store}, absentAccountDeletion, requests) {
+			if refusal, isRefused := errors.AsType[*Error](outcome.err); isRefused && refusal.Code == CodeThrottling {
+				appliedCount--
+			}
+		}
+		requireEqual(t, "throttling with "+condition, appliedCount < callCount, expectsThrottling)
+		checkBalance(t, service, formatID("large", 0), appliedCount)
+	}
+}

@@ -1,0 +1,85 @@
+package write
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// This file decodes an attempt's items and reads their chunks. A group runs outside the
+// admission tickets of its calls, so it has bounds of its own.
+
+const (
+	// maxGroupChunkSize is the size of chunks, loaded or evaluated, from which a group takes no further call.
+	maxGroupChunkSize = 8 << 20
+	// maxQueueChunkSize bounds the chunks that are evaluated before a call, and so its wait.
+	maxQueueChunkSize = 4 * maxGroupChunkSize
+	// maxLoadedChunkSize bounds the chunks that all groups of a node hold. It exceeds those of any one group.
+	maxLoadedChunkSize = 128 << 20
+)
+
+// loadItems sets the current record of each item that will be evaluated. It removes the calls
+// that do not fit from a.calls, and throttles those that would wait too long.
+func (a *attempt) loadItems(ctx context.Context) error {
+	var unloaded []*record.Image
+	var callCount, loadedSize, evaluatedSize int
+	for i := range a.calls {
+		c := &a.calls[i]
+		if max(loadedSize, evaluatedSize) < maxGroupChunkSize {
+			callCount++
+		}
+		if evaluatedSize >= maxQueueChunkSize && c.needsEvaluation() && c.state.Doubt != outcome.OwnAttempt {
+			c.applyEvent(outcome.Stop, errQueueFull)
+		}
+		if a.decodeItems(c); !c.needsEvaluation() {
+			continue
+		}
+		for j, state := range c.states {
+			action, image := &c.request.Actions[j], &state.current.Image
+			if image.HasChunks() && evaluatesChunks(action, image) {
+				evaluatedSize += image.GetChunkedSize()
+			}
+			switch {
+			case i >= callCount || state.isLoading || !image.NeedsLoad():
+			case state.useCount == 1 && !a.needsChunks(c.request, action, state): // Calls that share an item see each other's changes.
+				image.SkipChunks()
+			default:
+				unloaded, state.isLoading = append(unloaded, image), true
+				loadedSize += image.GetChunkedSize()
+			}
+		}
+	}
+	a.calls = a.calls[:callCount]
+	if a.dependencies != nil && loadedSize > 0 {
+		if err := a.writer.reserveChunks(ctx, int64(loadedSize)); err != nil {
+			return err
+		}
+	}
+	return record.Load(ctx, a.writer.store, a.at.Version, unloaded...)
+}
+
+// reserveChunks holds size bytes of maxLoadedChunkSize until ctx, which is a group's, ends.
+func (w *Writer) reserveChunks(ctx context.Context, size int64) error {
+	if err := w.loadedChunks.Acquire(ctx, size); err != nil {
+		return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
+	}
+	context.AfterFunc(ctx, func() { w.loadedChunks.Release(size) })
+	return nil
+}
+
+// decodeItems decodes the heads that c needs, and ends c if one is corrupt.
+func (a *attempt) decodeItems(c *attemptCall) {
+	for _, state := range c.states {
+		if !c.needsEvaluation() || state.isDecoded {
+			continue
+		}
+		var err error
+		state.current, err = record.Decode(state.Table, state.Key, a.dependencies.getHead(state))
+		if state.isDecoded = err == nil; err != nil {
+			c.applyEvent(outcome.Stop, err)
+		}
+	}
+}
