@@ -6,8 +6,8 @@ Found by a model testing the store.
 
 **Cause.** A node checked its location once for each chain, and never for a bucket. Every write created the missing directories.
 
-**Fix.** After each write, the node must see a marker and then the file: the chain's checkpoint, or the file `_started_ID` of an export to a directory. Rewriting a checkpoint creates no directory. A bucket's directory is created only at the start, and most nodes that can read the bucket must see `_started_ID`.
+**Fix.** After each write, the node must see a marker and then the file: the chain's checkpoint, or the file `_started_ID` of an export to a directory. Rewriting a checkpoint creates no directory. A tester then showed that a new chain, and a bucket's directory at a node's start, were still created under the mount point. So only `lamina dev` creates that directory, the peers confirm a chain in an empty location, and most nodes that can read the bucket must see `_started_ID`.
 
 **Test.** `TestShortUnmountOnOneNodeLosesNoSecond` and `TestExportWritesNoDataUnderAnEmptyMountPoint` in `test/backup`.
 
-**Cost.** Two or three more reads for each file, and one call to each peer for each export; not measured. With two API nodes, an export waits while one has an empty mount point as its bucket. A single API node cannot tell that from an empty bucket.
+**Cost.** The operator creates a bucket's directory. Two or three more reads for each file in a directory (on slow S3 they made the backup fall behind, so it has none), and one call to each peer for each export; not measured. With two API nodes, an export waits while one has an empty mount point as its bucket. A single API node cannot tell that from an empty bucket.

@@ -36,6 +36,8 @@ type backupOptions struct {
 	retention   time.Duration
 	isOnDemand  bool
 	buckets     []string
+	// isLocal is set in `lamina dev`. Elsewhere, the absence of a bucket's directory may mean that its volume is unmounted.
+	isLocal bool
 	// clusterID is that of the certificates. In `lamina dev` it is the data directory's path, or empty without --backup-url.
 	clusterID string
 }
@@ -49,6 +51,7 @@ func (o *backupOptions) addFlags(flags *pflag.FlagSet) {
 
 // setLocalDefault gives a node with no --backup-url the location that a local data directory offers.
 func (o *backupOptions) setLocalDefault(dataDirectory string) {
+	o.isLocal = true
 	if o.locationURL == "" {
 		o.locationURL, o.isOnDemand = filepath.Join(dataDirectory, localBackupDirectory), true
 	}
@@ -80,6 +83,9 @@ func (o *backupOptions) configureService(ctx context.Context, config *table.Conf
 	config.Buckets, err = blob.OpenBuckets(ctx, o.buckets)
 	if err != nil {
 		return fmt.Errorf("--bucket: %w", err)
+	}
+	if o.isLocal {
+		config.Buckets.CreateDirectories()
 	}
 	connection, isBuiltIn := backend.(*store.Connection)
 	switch {

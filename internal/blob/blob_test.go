@@ -114,7 +114,12 @@ func openBucket(t *testing.T, locationURL string) blob.Buckets {
 }
 
 func TestDirectoryBucket(t *testing.T) {
-	checkLocation(t, openBucket(t, t.TempDir()+"/new/bucket")["files"])
+	buckets := openBucket(t, t.TempDir()+"/new/bucket")
+	if err := buckets["files"].Write(t.Context(), "a/b", nil); err == nil {
+		t.Error("a write has created the bucket's directory")
+	}
+	buckets.CreateDirectories()
+	checkLocation(t, buckets["files"])
 }
 
 func TestBucketFollowsNoLinkOutOfItsDirectory(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/beacon-ledger/lamina/internal/durable"
 )
 
@@ -13,7 +15,7 @@ import (
 // reach only these, which the operator configured.
 type Buckets map[string]Location
 
-// OpenBuckets opens the Location of each NAME=URL in definitions. Only it creates the directory of a bucket.
+// OpenBuckets opens the Location of each NAME=URL in definitions.
 func OpenBuckets(ctx context.Context, definitions []string) (Buckets, error) {
 	buckets := Buckets{}
 	for index, definition := range definitions {
@@ -30,12 +32,20 @@ func OpenBuckets(ctx context.Context, definitions []string) (Buckets, error) {
 			return nil, fmt.Errorf("bucket %q: %w", name, err)
 		}
 		if opened, isDirectory := location.(*directory); isDirectory {
-			_ = durable.MakeDirectory(opened.fs, opened.root) // The node serves without it, and an export reports its absence.
 			opened.fs = confinedFS{opened.fs, opened.root}
 		}
 		buckets[name] = location
 	}
 	return buckets, nil
+}
+
+// CreateDirectories creates the buckets that are directories, which no write does. An export reports one that is still absent.
+func (b Buckets) CreateDirectories() {
+	for _, location := range b {
+		if opened, isDirectory := location.(*directory); isDirectory {
+			_ = durable.MakeDirectory(vfs.Default, opened.root)
+		}
+	}
 }
 
 // Resolve returns the Location of a bucket. Its error is meant for the caller of an API.

@@ -25,7 +25,11 @@ func CheckMarker(ctx context.Context, location Location, markerName string) erro
 }
 
 // RequireMarker returns location with writes that succeed only if their file is then beside the file markerName.
+// An S3 bucket cannot change while a node runs, so its writes need no check.
 func RequireMarker(location Location, markerName string) Location {
+	if IsS3(location) {
+		return location
+	}
 	return markedLocation{location, markerName}
 }
 

@@ -155,3 +155,18 @@ func TestWrongClockLeavesTheEarlierTimesRestorable(t *testing.T) {
 		})
 	}
 }
+
+func TestDowntimeKeepsTheRecordOfAClockJump(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		second, items := s.saveItems(3, "a")
+		s.saveItems(5, "b")
+		// To the chain, the last step is the same as a downtime.
+		for _, offset := range []time.Duration{-2 * time.Minute, 0, 5 * time.Minute} {
+			s.Machines[0].SetClockOffset(offset)
+			time.Sleep(10 * time.Second)
+		}
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.requireItems("copy", items)
+	})
+}

@@ -55,6 +55,10 @@ func (m *mountPoint) Replace(ctx context.Context, name string, content []byte) e
 	return m.getTarget(name).Replace(ctx, name, content)
 }
 
+func (m *mountPoint) Delete(ctx context.Context, name string) error {
+	return m.getTarget("").Delete(ctx, name)
+}
+
 func (m *mountPoint) List(ctx context.Context, prefix string) ([]blob.File, error) {
 	return m.ListRange(ctx, prefix, "", "")
 }
@@ -175,5 +179,44 @@ func TestLateMountAfterARestartLeavesNoGap(t *testing.T) {
 		mount.isUnmounted.Store(false)
 		time.Sleep(10 * time.Second)
 		s.requireItemCounts(itemCounts)
+	})
+}
+
+func TestUnmountAroundARestartLeavesNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		mount := mountLocation(s.location, s.location.Location)
+		s.startAPINode()
+		s.createTable("accounts")
+		s.waitForHealth(noProblems)
+		mount.isUnmounted.Store(true)
+		s.waitForHealth("no longer holds")
+		s.killAPINode()
+		time.Sleep(35 * time.Second)
+		s.startAPINode()
+		itemCounts := s.saveEachSecond(3)
+		mount.isUnmounted.Store(false)
+		time.Sleep(10 * time.Second)
+		s.requireItemCounts(itemCounts)
+	})
+}
+
+func TestNoChainStartsUnderAnEmptyMountPoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{IsOnDemand: true})
+		peer := s.newPeer()
+		peer.options.IsOnDemand = true
+		mount := mountLocation(s.location, s.location.Location)
+		mount.isUnmounted.Store(true)
+		for _, node := range []*system{s, peer} {
+			node.startAPINode()
+			time.Sleep(5 * time.Second)
+		}
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		s.requireRefusal(backupBehind, "CreateBackup", backupRequest)
+		mount.isUnmounted.Store(false)
+		s.waitForHealth(noProblems)
+		s.requireBackupItems(s.createBackup(), s.scanItems("accounts", ""))
 	})
 }

@@ -40,7 +40,7 @@ type Chain struct {
 	// The log has been saved up to Version, which includes every commit before LatestTime.
 	LatestTime Second
 	Version    kv.Version
-	// SkipStart and SkipEnd bound the longest interval, of over a minute, that the store's clock has passed
+	// SkipStart and SkipEnd bound an interval, of over a minute, that the store's clock has passed
 	// between two steps. Either the store was down, or the clock jumped.
 	SkipStart, SkipEnd Second `json:",omitempty"`
 	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
@@ -113,6 +113,12 @@ func ReplaceCheckpoint(ctx context.Context, location blob.Location, checkpoint C
 // RequireChain is blob.RequireMarker with the checkpoint of a chain.
 func RequireChain(location blob.Location, chainID string) blob.Location {
 	return blob.RequireMarker(location, checkpointDirectory+chainID)
+}
+
+// HasSnapshotOf reports whether location has a snapshot from the cluster that source belongs to.
+func HasSnapshotOf(ctx context.Context, location blob.Location, source string) (bool, error) {
+	files, err := location.List(ctx, snapshotDirectory)
+	return slices.ContainsFunc(files, func(file blob.File) bool { return strings.Contains(file.Name, GetOwnerID(source)) }), err
 }
 
 // ReadCheckpoint is ReadDocument for the checkpoint of a chain.

@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +63,8 @@ type Runner struct {
 	coordination *jobs.Pool[State]
 	snapshots    *jobs.Pool[snapshotPart]
 	merges       *jobs.Pool[archive.Merge]
+	// sharedChainID is the last chain that this node has found in its Location.
+	sharedChainID atomic.Value
 	// fullExpiryTime is when expireWhileFull last ran. Only the coordinator's job uses it.
 	fullExpiryTime time.Time
 }

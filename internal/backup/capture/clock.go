@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -20,8 +21,7 @@ func (s *Status) GetLogTime() time.Time {
 // appendWindow appends window, without the times over which its chain's clock has jumped.
 func (s *Status) appendWindow(windows []archive.Window, window archive.Window) []archive.Window {
 	chain := window.Chain
-	hasJumped := slices.ContainsFunc(s.Chains, chain.IsSkipRefutedBy) || (s.Chain != nil && chain.IsSkipRefutedBy(*s.Chain))
-	if !hasJumped {
+	if !s.hasClockJumped(chain) {
 		return append(windows, window)
 	}
 	before, after := window, window
@@ -39,4 +39,21 @@ func (s *State) updateHorizon(now time.Time, policy Policy) {
 		s.Horizon = horizon
 	}
 	s.Retention, s.HorizonTime = policy.Retention, archive.GetSecond(now)
+}
+
+// hasClockJumped reports whether another chain refutes the skip of chain.
+func (s *Status) hasClockJumped(chain archive.Chain) bool {
+	return slices.ContainsFunc(s.Chains, chain.IsSkipRefutedBy) || (s.Chain != nil && chain.IsSkipRefutedBy(*s.Chain))
+}
+
+// recordSkip sets the skip of chain if its next round ends over maxClockStep later. It never replaces a known jump of the clock.
+func (c *coordinator) recordSkip(ctx context.Context, chain *archive.Chain, endTime archive.Second) error {
+	if endTime.Time().Sub(chain.LatestTime.Time()) <= maxClockStep {
+		return nil
+	}
+	status, err := GetStatus(ctx, c.config.Store)
+	if err == nil && !status.hasClockJumped(*chain) {
+		chain.SkipStart, chain.SkipEnd = chain.LatestTime, endTime
+	}
+	return err
 }

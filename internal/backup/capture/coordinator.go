@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +72,7 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 				state.UnprotectedSince = archive.GetSecond(transaction.At.WallTime)
 			}
 			if errors.Is(roundError, errChainMissing) {
-				state.MissingSince = cmp.Or(state.MissingSince, transaction.At.Version)
+				state.MissingSince, state.MissingUntil = state.getMissingSince(transaction.At.Version), transaction.At.Version
 			}
 			state.Failure = fmt.Sprintf("%.*s", maxFailureLength, roundError)
 			return nil
@@ -98,7 +97,7 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	switch {
 	case errors.Is(err, errChainMissing):
 		at, versionError := c.config.Store.GetReadVersion(ctx)
-		if versionError != nil || convertVersions(at.Version-cmp.Or(c.claim.State.MissingSince, at.Version)) < missingChainDelay {
+		if versionError != nil || convertVersions(at.Version-c.claim.State.getMissingSince(at.Version)) < missingChainDelay {
 			return err
 		}
 	case !errors.Is(err, kv.ErrHistoryLost) && !errors.Is(err, errClockStepped) && !errors.Is(err, errChainDiverged):
@@ -143,7 +142,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
-	if err := c.writeCheckpoint(ctx, archive.WriteCheckpoint, chain); err != nil {
+	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}
 	c.timeline = timeline{}
@@ -208,8 +207,8 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if len(steps) > 0 {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
 	}
-	if chain := next.Chain; endTime-chain.LatestTime > max(chain.SkipEnd-chain.SkipStart, archive.Second(maxClockStep/time.Second)) {
-		chain.SkipStart, chain.SkipEnd = chain.LatestTime, endTime
+	if err := c.recordSkip(ctx, next.Chain, endTime); err != nil {
+		return err
 	}
 	next.HasEndTimes = next.HasEndTimes || saved.Version > next.Chain.Version
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes

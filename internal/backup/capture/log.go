@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -17,6 +18,8 @@ type logTask struct {
 	Cursor kv.Version
 	// IsOptional means that an empty file is not needed: no other task starts at File.Until, or has File.Second.
 	IsOptional bool
+	// IsProbe only asks whether the node sees the checkpoint of File.ChainID.
+	IsProbe bool `json:",omitempty"`
 }
 
 type logResult struct {
@@ -34,7 +37,10 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 	if err := json.Unmarshal(message, &task); err != nil {
 		return nil, err
 	}
-	if err := r.CheckSharedLocation(ctx, task.File.ChainID); err != nil {
+	err = r.CheckSharedLocation(ctx, task.File.ChainID)
+	if task.IsProbe {
+		return json.Marshal(err == nil)
+	} else if err != nil {
 		return nil, err
 	}
 	result, err := r.saveLog(ctx, task)
@@ -47,9 +53,13 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 // CheckSharedLocation keeps a node with another location, such as a local directory,
 // from working on a chain. Its error is never archive.ErrDamaged, as another node may succeed.
 func (r *Runner) CheckSharedLocation(ctx context.Context, chainID string) error {
+	if blob.IsS3(r.config.Location) && r.sharedChainID.Load() == chainID {
+		return nil
+	}
 	if _, err := archive.ReadCheckpoint(ctx, r.config.Location, chainID); err != nil {
 		return fmt.Errorf("--backup-url must be the same location on every API node, but this node cannot read the backup: %s", err.Error())
 	}
+	r.sharedChainID.Store(chainID)
 	return nil
 }
 

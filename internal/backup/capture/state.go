@@ -48,10 +48,18 @@ type State struct {
 	GapCause string `json:",omitempty"`
 	// Failure is the error of the last round, if it failed.
 	Failure string `json:",omitempty"`
-	// MissingSince is the version since which no round has found Chain in the location, or 0.
-	MissingSince kv.Version `json:",omitempty"`
+	// The rounds from the version MissingSince to MissingUntil have not found Chain in the location. MissingSince is 0 after a success.
+	MissingSince, MissingUntil kv.Version `json:",omitempty"`
 	// PeerFailure names a live node that keeps failing its tasks.
 	PeerFailure string `json:",omitempty"`
+}
+
+// getMissingSince returns MissingSince for a round at version. A long time without any round, as in a restart, starts it anew.
+func (s *State) getMissingSince(version kv.Version) kv.Version {
+	if s.MissingSince == 0 || convertVersions(version-s.MissingUntil) > missingChainDelay/3 {
+		return version
+	}
+	return s.MissingSince
 }
 
 type copyProgress struct {

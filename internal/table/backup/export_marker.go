@@ -5,16 +5,9 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 )
-
-// markerCallTimeout bounds the wait for a peer's view of an export's marker.
-const markerCallTimeout = 3 * time.Second
 
 // markerCall asks a peer whether its bucket has a file.
 type markerCall struct{ Bucket, MarkerName string }
@@ -27,40 +20,13 @@ func (j *job) startExport(ctx context.Context) (markerName string, err error) {
 	if err != nil || blob.IsS3(location) {
 		return "", err // An S3 bucket needs no marker, and may allow no read.
 	}
-	if err := location.Write(ctx, markerName, nil); err != nil || j.config.CallPeer == nil {
-		return markerName, err
+	if err := location.Write(ctx, markerName, nil); err != nil {
+		return "", err
 	}
-	if err := j.confirmMarker(ctx, markerCall{j.operation.Export.Bucket, markerName}); err != nil {
+	if err := j.capture.ConfirmWithPeers(ctx, location, markerCall{j.operation.Export.Bucket, markerName}); err != nil {
 		return "", errors.Join(err, location.Delete(ctx, markerName))
 	}
 	return markerName, nil
-}
-
-// confirmMarker requires most of the API nodes that can read the bucket to see the marker,
-// because an empty mount point looks like an empty bucket.
-func (j *job) confirmMarker(ctx context.Context, call markerCall) error {
-	ctx, cancel := context.WithTimeout(ctx, markerCallTimeout)
-	defer cancel()
-	message, _ := json.Marshal(call) // markerCall has no field that can fail
-	var presentCount, absentCount atomic.Int64
-	var calls sync.WaitGroup
-	for _, address := range j.config.ListPeers() {
-		calls.Go(func() {
-			var isPresent bool
-			switch reply, err := j.config.CallPeer(ctx, address, message); {
-			case err != nil || json.Unmarshal(reply, &isPresent) != nil:
-			case isPresent:
-				presentCount.Add(1)
-			default:
-				absentCount.Add(1)
-			}
-		})
-	}
-	calls.Wait()
-	if absentCount.Load() > presentCount.Load() {
-		return fmt.Errorf("bucket %q must be the same location on every API node, but %d of them lack %s", call.Bucket, absentCount.Load(), call.MarkerName)
-	}
-	return nil
 }
 
 // handleMarkerCall fails unless this node could have written the marker itself.
