@@ -87,7 +87,8 @@ func (r *Runner) sampleTable(ctx context.Context, table *catalog.Table) (samples
 	}
 	// One read settles a small table.
 	first := newSample(kv.PrefixRange(keys.ItemPrefix(table.ID)))
-	if readBatch(first); err != nil || first.remaining.IsEmpty() {
+	readBatch(first)
+	if err != nil || first.remaining.IsEmpty() {
 		return []*segmentSample{first}, err
 	}
 	itemCount := 0

@@ -34,7 +34,8 @@ func (a *attempt) loadItems(ctx context.Context) error {
 		if evaluatedSize >= maxQueueChunkSize && c.needsEvaluation() && c.state.Doubt != outcome.OwnAttempt {
 			c.applyEvent(outcome.Stop, errQueueFull)
 		}
-		if a.decodeItems(c); !c.needsEvaluation() {
+		a.decodeItems(c)
+		if !c.needsEvaluation() {
 			continue
 		}
 		for j, state := range c.states {
@@ -78,7 +79,8 @@ func (a *attempt) decodeItems(c *attemptCall) {
 		}
 		var err error
 		state.current, err = record.Decode(state.Table, state.Key, a.dependencies.getHead(state))
-		if state.isDecoded = err == nil; err != nil {
+		state.isDecoded = err == nil
+		if err != nil {
 			c.applyEvent(outcome.Stop, err)
 		}
 	}
