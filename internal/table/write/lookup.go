@@ -138,6 +138,16 @@ func (r *TokenResult) describeTables(ctx context.Context, transaction *kv.Transa
 	}
 	if len(r.TableNames) < len(origin.TableIDs) {
 		r.TableNames = nil
+		// A deleted table's name is not stored, so any table that was created after it may have taken that name.
+		if r.Status == TokenCommitted && slices.ContainsFunc(origin.TableIDs, func(id uint32) bool { return mayBeReplaced(id, tables) }) {
+			r.Status = TokenTableReplaced
+		}
 	}
 	return err
+}
+
+// mayBeReplaced reports whether tables lacks the one with tableID, and has a later one.
+func mayBeReplaced(tableID uint32, tables []*catalog.Table) bool {
+	return !slices.ContainsFunc(tables, func(table *catalog.Table) bool { return table.ID == tableID }) &&
+		slices.ContainsFunc(tables, func(table *catalog.Table) bool { return table.ID > tableID })
 }
