@@ -6,7 +6,7 @@
 
 **Cause.** Groups and queues were bounded by their count of actions, whatever those cost. A group took seconds, so its calls timed out while it ran.
 
-**Fix.** A group evaluates about 8 MiB of chunked attributes, and a call with 32 MiB of such work before it is throttled. The same load then had 1,946 successes in 15 s, at a capacity of 136 a second, and no unknown outcome.
+**Fix.** A group evaluates about 8 MiB of chunked attributes, and a call that adds to 32 MiB of such work is throttled. The same load then had 1,946 successes in 15 s, at a capacity of 136 a second, and no unknown outcome.
 
 **Test.** `TestQueueOfALargeItemThrottlesByItsWork`.
 

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 
@@ -79,5 +80,16 @@ func TestQueueOfALargeItemThrottlesByItsWork(t *testing.T) {
 		}
 		requireEqual(t, "throttling with "+condition, appliedCount < callCount, expectsThrottling)
 		checkBalance(t, service, formatID("large", 0), appliedCount)
+	}
+}
+
+func TestSmallCallIsNotThrottledBehindLargeOnes(t *testing.T) {
+	_, store := newLargeAccountsService(t, 1)
+	large := makeCredit(formatID("large", 0), 1)
+	large.Condition = compileCondition("attribute_exists(history)")
+	requests := append(slices.Repeat([]*WriteRequest{makeSingleWrite(large)}, 100), makeSingleWrite(makeCredit("small", 1)))
+	outcomes := writeAsGroup(t, Config{Store: store}, absentAccountDeletion, requests)
+	if err := outcomes[len(outcomes)-1].err; err != nil {
+		t.Errorf("the small call returned %v, expected a success", err)
 	}
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// maxGroupChunkSize is the size of chunks, loaded or evaluated, from which a group takes no further call.
 	maxGroupChunkSize = 8 << 20
-	// maxQueueChunkSize bounds the chunks that are evaluated before a call, and so its wait.
+	// maxQueueChunkSize bounds the chunks that are evaluated before a call that evaluates more, and so the wait of every call.
 	maxQueueChunkSize = 4 * maxGroupChunkSize
 	// maxLoadedChunkSize bounds the chunks that all groups of a node hold. It exceeds those of any one group.
 	maxLoadedChunkSize = 128 << 20
@@ -31,18 +31,18 @@ func (a *attempt) loadItems(ctx context.Context) error {
 		if max(loadedSize, evaluatedSize) < maxGroupChunkSize {
 			callCount++
 		}
-		if evaluatedSize >= maxQueueChunkSize && c.needsEvaluation() && c.state.Doubt != outcome.OwnAttempt {
-			c.applyEvent(outcome.Stop, errQueueFull)
-		}
 		a.decodeItems(c)
 		if !c.needsEvaluation() {
 			continue
 		}
+		size := c.measureEvaluatedChunks()
+		if size > 0 && evaluatedSize >= maxQueueChunkSize && c.state.Doubt != outcome.OwnAttempt {
+			c.applyEvent(outcome.Stop, errQueueFull)
+			continue
+		}
+		evaluatedSize += size
 		for j, state := range c.states {
 			action, image := &c.request.Actions[j], &state.current.Image
-			if image.HasChunks() && evaluatesChunks(action, image) {
-				evaluatedSize += image.GetChunkedSize()
-			}
 			switch {
 			case i >= callCount || state.isLoading || !image.NeedsLoad():
 			case state.useCount == 1 && !a.needsChunks(c.request, action, state): // Calls that share an item see each other's changes.
@@ -60,6 +60,15 @@ func (a *attempt) loadItems(ctx context.Context) error {
 		}
 	}
 	return record.Load(ctx, a.writer.store, a.at.Version, unloaded...)
+}
+
+func (c *attemptCall) measureEvaluatedChunks() (size int) {
+	for i, state := range c.states {
+		if evaluatesChunks(&c.request.Actions[i], &state.current.Image) {
+			size += state.current.GetChunkedSize()
+		}
+	}
+	return size
 }
 
 // reserveChunks holds size bytes of maxLoadedChunkSize until ctx, which is a group's, ends.
