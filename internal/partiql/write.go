@@ -82,13 +82,29 @@ func (s boundStatement) completeAction(action *table.Action) (err error) {
 		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
 	default:
 		action.Kind = table.ActionConditionCheck
-		action.Version2Condition, err = s.expressions.CompileCondition(append(conditions, expr.NewTerm(expr.Exists, firstKey))...)
+		withItem := slices.Concat(conditions, []*expr.Term{expr.NewTerm(expr.Exists, firstKey)})
+		if !testsForAbsence(conditions, false) {
+			conditions = withItem
+			break
+		}
+		action.Version2Condition, err = s.expressions.CompileCondition(withItem...)
 		if err != nil {
 			return err
 		}
 	}
 	action.Condition, err = s.expressions.CompileCondition(conditions...)
 	return err
+}
+
+// testsForAbsence reports whether any of terms, or of their operands, asks that an attribute be missing.
+// Only then can EXISTS hold for a missing item, which would otherwise pass any inequality.
+func testsForAbsence(terms []*expr.Term, isNegated bool) bool {
+	return slices.ContainsFunc(terms, func(term *expr.Term) bool {
+		if term.Operator == expr.Exists || term.Operator == expr.NotExists {
+			return (term.Operator == expr.Exists) == isNegated
+		}
+		return testsForAbsence(term.Operands, isNegated != (term.Operator == expr.Not))
+	})
 }
 
 // write is the statements of one store transaction.

@@ -175,3 +175,17 @@ func TestBatchThatWroteNothingIsThrottled(t *testing.T) {
 	f.checkError("BatchExecuteStatement", formatStatements("Statements", insertAlice, strings.ReplaceAll(insertAlice, "alice", "bob")), "ThrottlingException", "")
 	f.checkRows("SELECT * FROM accounts", ``)
 }
+
+func TestExistsNeedsItsItemUnlessItTestsForAbsence(t *testing.T) {
+	f := newAccountsFixture(t)
+	const cancelled = "TransactionCanceledException"
+	for where, expected := range map[string]string{
+		"stage <> 'CLOSED'": cancelled, "NOT stage = 'CLOSED'": cancelled, "stage IS NOT MISSING OR stage <> 'CLOSED'": cancelled,
+		"stage IS MISSING OR stage = 'OPEN'": "", "NOT attribute_exists(stage)": "",
+	} {
+		response := f.sendCall("ExecuteTransaction", formatStatements("TransactStatements", "EXISTS(SELECT * FROM accounts WHERE id = 'absent' AND ("+where+"))"))
+		if response.ErrorCode != expected {
+			t.Errorf("%s returned %s, expected the error %q", where, response.Body, expected)
+		}
+	}
+}
