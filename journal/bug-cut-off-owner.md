@@ -6,8 +6,8 @@
 
 **Cause.** The probe of an owner only took a read version, so the node passed it. After a timeout there, the sender forwarded to it again.
 
-**Fix.** After such a timeout, the probe also reads the call's item keys and token shards. The owner stays suspended until it can read them. An owner that is merely slow still passes, and keys that the sender cannot read either are dropped from the probe. In the same run, none of 6,336 hot writes failed.
+**Fix.** After such a timeout, or the call's own, the probe also reads the call's item keys and token shards. The owner stays suspended until it can read them. An owner that is merely slow still passes, and keys that the sender cannot read either are dropped from the probe. In the same run, none of 6,336 hot writes failed.
 
-**Test.** `TestOwnerThatCannotReadItsItemsLosesItsQueues`.
+**Test.** `TestOwnerThatCannotReadItsItemsLosesItsQueues` and `TestCallWithAShortTimeoutExposesACutOffOwner`.
 
 **Cost.** The first calls after the partition wait about 2 s. The probe message has keys.

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,5 +41,30 @@ func TestOwnerThatCannotReadItsItemsLosesItsQueues(t *testing.T) {
 		cluster.isFirstNodeCutOff.Store(false)
 		time.Sleep(time.Second)
 		requireEqual(t, "whether it owns queues afterwards", isFirstNodeAnOwner(), true)
+	})
+}
+
+func TestCallWithAShortTimeoutExposesACutOffOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 1)
+		router := &fixedRouter{queueID: 2}
+		sender := NewService(Config{Store: cluster, PeerAddress: "sender", Forward: cluster.forward, router: router})
+		must(0, sender.peers.Refresh(t.Context()))
+		for sender.peers.FindOwner(router.queueID) == nil {
+			router.queueID++
+		}
+		var probes sync.WaitGroup
+		probes.Go(func() { sender.peers.ProbePeers(t.Context(), sender.config.Logger, sender.SendProbe) })
+		t.Cleanup(probes.Wait)
+		cluster.isFirstNodeCutOff.Store(true)
+		request := makeOrdinaryUpdate("hot", 1)
+		request.Body = []byte("hot")
+		cluster.requests.Store("hot", request)
+		for _, expectsSuccess := range []bool{false, true} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := sender.Write(ctx, request)
+			cancel()
+			requireEqual(t, "success", err == nil, expectsSuccess)
+		}
 	})
 }
