@@ -25,7 +25,8 @@ var applyOnce = sync.OnceValue(func() error {
 	runtime.KeepAlive(make([]byte, 16<<20))
 	runtime.GC()
 	process, err := procfs.Self()
-	if err = errors.Join(err, Apply(true)); err == nil {
+	err = errors.Join(err, Apply(true))
+	if err == nil {
 		statusAfterApply, err = process.NewStatus()
 	}
 	return err

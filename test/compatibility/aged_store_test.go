@@ -6,6 +6,12 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
+func (s agedStore) GetCapabilities() kv.Capabilities {
+	capabilities := s.Connection.GetCapabilities()
+	capabilities.FreshReader = s
+	return capabilities
+}
+
 func (s agedStore) GetFresh(ctx context.Context, keys [][]byte) ([][]byte, kv.ReadVersion, error) {
 	values, at, err := s.Connection.GetFresh(ctx, keys)
 	at.StoreTime += storeAge
