@@ -3,16 +3,9 @@ package sequencer
 import (
 	"testing"
 	"time"
-)
 
-// expectKnownIssue marks an expected failure. It fails once the issue no longer shows.
-func expectKnownIssue(t *testing.T, isShown bool, description string) {
-	t.Helper()
-	if !isShown {
-		t.Fatalf("the known issue %q no longer shows; assert the correct behavior instead", description)
-	}
-	t.Skip("expected failure: " + description)
-}
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
 
 func TestRestartBesideADownVoterElectsALeader(t *testing.T) {
 	t.Parallel()
@@ -25,7 +18,7 @@ func TestRestartBesideADownVoterElectsALeader(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		hasLeader = c.findLeader() != nil
 	})
-	expectKnownIssue(t, !hasLeader, "two running voters of three elect no leader after one has restarted")
+	laminatest.LogExpectedFailure(t, !hasLeader, "two running voters of three elect no leader after one has restarted")
 }
 
 func TestNodeRolledBackToItsRecoveryDoesNotElectItself(t *testing.T) {
@@ -48,5 +41,5 @@ func TestNodeRolledBackToItsRecoveryDoesNotElectItself(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		isElected = survivor.view.Load().isElected
 	})
-	expectKnownIssue(t, isElected, "a directory that is rolled back to its forced recovery starts a second group")
+	laminatest.LogExpectedFailure(t, isElected, "a directory that is rolled back to its forced recovery starts a second group")
 }
