@@ -15,7 +15,7 @@ func defineCopyCall[Input, Output any](method func(*table.Service, context.Conte
 	execute := defined.execute
 	defined.isWrite, defined.execute = true, func(c *call, ctx context.Context, dst []byte) ([]byte, error) {
 		var input Input
-		if err := c.unmarshalBody(&input); err != nil {
+		if err := c.unmarshalBodyWithLists(ctx, &input); err != nil {
 			return nil, err
 		}
 		tableName, err := getAdministered(&input, c.getCaller().Account)

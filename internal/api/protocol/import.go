@@ -11,7 +11,7 @@ import (
 // importTable needs the rights of the calls that it replaces: CreateTable and BatchWriteItem.
 func (c *call) importTable(ctx context.Context, dst []byte) ([]byte, error) {
 	var input schema.ImportTableRequest
-	if err := c.unmarshalBody(&input); err != nil {
+	if err := c.unmarshalBodyWithLists(ctx, &input); err != nil {
 		return nil, err
 	}
 	caller := c.getCaller()

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
@@ -24,7 +26,7 @@ const maxSchemaRequestBytes = 512 << 10
 func defineSchemaCall[Input, Output any](method func(*table.Service, context.Context, table.Caller, *Input) (*Output, error), right auth.Right) operation {
 	return operation{isWrite: right == auth.Admin || right == auth.Export, execute: func(c *call, ctx context.Context, dst []byte) ([]byte, error) {
 		var input Input
-		if err := c.unmarshalBody(&input); err != nil {
+		if err := c.unmarshalBodyWithLists(ctx, &input); err != nil {
 			return nil, err
 		}
 		caller := c.getCaller()
@@ -87,6 +89,18 @@ func resolveInputTable(account schema.Account, input any) (tableName string, err
 
 func (c *call) getCaller() table.Caller {
 	return table.Caller{Account: schema.Account{Region: c.request.Region, ID: AccountID}, Token: c.getIdentity()}
+}
+
+// schemaElementCost is the memory that decoding and validating a list's element takes, however short its text is.
+const schemaElementCost = 256
+
+// unmarshalBodyWithLists is unmarshalBody for an input that may have lists.
+func (c *call) unmarshalBodyWithLists(ctx context.Context, input any) error {
+	body := c.request.Body[:min(len(c.request.Body), maxSchemaRequestBytes)]
+	if err := admission.Prepay(ctx, schemaElementCost*bytes.Count(body, []byte(","))); err != nil {
+		return err
+	}
+	return c.unmarshalBody(input)
 }
 
 func (c *call) unmarshalBody(input any) error {

@@ -25,12 +25,14 @@ type constraints struct {
 }
 
 func (c *constraints) addViolation(value any, path, rule string) {
-	c.violations.Add(fmt.Sprint(value), path, "Member must "+rule)
+	if len(c.violations) < maxReportedViolations {
+		c.violations.Add(fmt.Sprint(value), path, "Member must "+rule)
+	}
 }
 
 // checkPresent returns isPresent, so that checks of the member's content can follow.
 func (c *constraints) checkPresent(path string, isPresent bool) bool {
-	if !isPresent {
+	if !isPresent && len(c.violations) < maxReportedViolations {
 		c.violations.AddMissing(path)
 	}
 	return isPresent
@@ -73,7 +75,7 @@ func (c *constraints) checkEnum(path, value string, allowed ...string) {
 }
 
 func (c *constraints) getError() error {
-	return c.violations[:min(len(c.violations), maxReportedViolations)].Err()
+	return c.violations.Err()
 }
 
 // formatMemberPrefix returns the path prefix of the members of a list's element.
