@@ -38,6 +38,8 @@ type File struct {
 type Location interface {
 	// Open reads a file from offset to its end, or at most length bytes if length is positive.
 	Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+	// CheckExists returns ErrNotFound unless a file exists. It reads no content.
+	CheckExists(ctx context.Context, name string) error
 	// Write creates or replaces a file. After an error it may still read content, and take effect.
 	Write(ctx context.Context, name string, content []byte) error
 	// Replace is Write for a file that exists. It creates no directory, so it fails under an empty mount point.

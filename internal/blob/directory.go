@@ -68,6 +68,16 @@ func (d *directory) Open(ctx context.Context, name string, offset, length int64)
 	}{io.NewSectionReader(limited, offset, length), limited}, nil
 }
 
+func (d *directory) CheckExists(ctx context.Context, name string) error {
+	return d.useFile(ctx, name, 0, func(filePath string) error {
+		_, err := d.fs.Stat(filePath)
+		if isAbsent(err) {
+			return ErrNotFound
+		}
+		return err
+	})
+}
+
 func (d *directory) Write(ctx context.Context, name string, content []byte) error {
 	if err := d.useFile(ctx, name, 0, func(filePath string) error { return durable.MakeDirectory(d.fs, d.fs.PathDir(filePath)) }); err != nil {
 		return err

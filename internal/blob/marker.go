@@ -17,7 +17,7 @@ func IsS3(location Location) bool {
 
 // CheckMarker returns ErrWrongLocation unless location has the file markerName.
 func CheckMarker(ctx context.Context, location Location, markerName string) error {
-	_, err := Read(ctx, location, markerName, 0, 1)
+	err := location.CheckExists(ctx, markerName)
 	if errors.Is(err, ErrNotFound) {
 		return fmt.Errorf("%w: %s", ErrWrongLocation, err.Error())
 	}

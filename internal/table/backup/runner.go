@@ -192,8 +192,11 @@ func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 		if !status.HasChain(point.Chain.ID) {
 			return errChainGone
 		}
-		if err := j.checkLocation(ctx, status); err != nil {
-			return err
+		// The prepare phase copies no rows, and runTask checks the location if a file is missing.
+		if j.operation.Phase != phasePrepare {
+			if err := j.checkLocation(ctx, status); err != nil {
+				return err
+			}
 		}
 	}
 	if j.operation.isLoadingTarget() {
