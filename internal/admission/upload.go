@@ -12,7 +12,7 @@ import (
 // A signature covers the body, so a body takes memory before its sender is known. This file
 // keeps senders that have never authenticated from taking the memory of other calls.
 
-// uploadBudget bounds the cost of the untrusted uploads of one size class.
+// uploadBudget bounds the body bytes of the untrusted uploads of one size class.
 type uploadBudget struct {
 	*semaphore.Weighted
 	maxBytes int64
@@ -22,10 +22,11 @@ func newUploadBudget(maxBytes int64) uploadBudget {
 	return uploadBudget{semaphore.NewWeighted(maxBytes), maxBytes}
 }
 
-// uploadBudgets together stay below the half of MaxBulkBytes that new calls may fill.
+// uploadBudgets are separate from the memory of bulk calls, so that an upload delays none of them.
 type uploadBudgets struct {
 	moderate, large uploadBudget
 	waitingCount    atomic.Int32
+	bodyBytes       atomic.Int64 // The sum over all uploads.
 }
 
 // untrustedUpload holds heldBytes of budget, which is nil while the upload is small.
@@ -33,34 +34,46 @@ type untrustedUpload struct {
 	isActive  bool
 	budget    *uploadBudget
 	heldBytes int64
+	bodyBytes int64 // Exceeds heldBytes if the body is larger than the whole budget.
 }
 
-func (u *untrustedUpload) releaseBudget() {
+func (u *untrustedUpload) releaseBudget(budgets *uploadBudgets) {
 	if u.budget != nil {
+		budgets.bodyBytes.Add(-u.bodyBytes)
 		u.budget.Release(u.heldBytes)
 	}
-	u.budget, u.heldBytes = nil, 0
+	u.budget, u.heldBytes, u.bodyBytes = nil, 0, 0
 }
 
 // SetUntrustedUpload says whether t is receiving a body on a connection that has never
-// authenticated. Its costs meanwhile also count against the budget of such uploads.
+// authenticated. Until FinishUpload, it then holds only the body's length, in the budget of such uploads.
 func (t *Ticket) SetUntrustedUpload(isActive bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.upload.releaseBudget()
 	t.upload.isActive = isActive
 }
 
-// reserveUpload covers a total cost. Like reserve, it waits only when it enters a class.
+// FinishUpload waits until the cost of a completely received body is admitted.
+// The upload's budget covers the body meanwhile.
+func (t *Ticket) FinishUpload() error {
+	t.SetUntrustedUpload(false)
+	err := t.reserve(t.spent.Load(), 0)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.upload.releaseBudget(&t.gate.uploads)
+	return err
+}
+
+// reserveUpload covers a body of total bytes. Like reserve, it waits only when it enters a class.
 func (t *Ticket) reserveUpload(total int64) (isAdmitted bool) {
 	budgets, upload := &t.gate.uploads, &t.upload
 	budget := &budgets.moderate
 	if total > maxModerateCost || upload.budget == &budgets.large {
 		budget = &budgets.large
 	}
-	total = min(total, budget.maxBytes)
+	bodyBytes := max(total, upload.bodyBytes)
+	total = min(bodyBytes, budget.maxBytes)
 	if budget == upload.budget {
-		total = max(total, upload.heldBytes)
 		isAdmitted = total == upload.heldBytes || budget.TryAcquire(total-upload.heldBytes)
 	} else {
 		eventloop.Detach(t)
@@ -70,11 +83,12 @@ func (t *Ticket) reserveUpload(total int64) (isAdmitted bool) {
 		defer budgets.waitingCount.Add(-1)
 		isAdmitted = budget.Acquire(ctx, total) == nil
 		if isAdmitted {
-			upload.releaseBudget()
+			upload.releaseBudget(budgets)
 		}
 	}
 	if isAdmitted {
-		upload.budget, upload.heldBytes = budget, total
+		budgets.bodyBytes.Add(bodyBytes - upload.bodyBytes)
+		upload.budget, upload.heldBytes, upload.bodyBytes = budget, total, bodyBytes
 	}
 	return isAdmitted
 }

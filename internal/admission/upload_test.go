@@ -36,3 +36,22 @@ func TestUntrustedUploadsLeaveMemoryForOtherCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestUntrustedUploadsHoldOnlyTheirLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{})
+		var ticket *Ticket
+		for index, length := range []int{16 << 20, 16 << 20, 16 << 20, 16 << 20, 400_000} {
+			ticket = new(Ticket)
+			ticket.Open(gate, Caller{}, nil)
+			defer ticket.Release()
+			ticket.SetUntrustedUpload(true)
+			if err := Prepay(ticket, RequestByteCost*length); err != nil {
+				t.Fatalf("upload %d of %d bytes: %v", index, length, err)
+			}
+		}
+		if err := ticket.FinishUpload(); err != nil || gate.heldBytes != RequestByteCost*400_000 {
+			t.Errorf("FinishUpload returned %v with heldBytes %d, expected only the cost of the received body", err, gate.heldBytes)
+		}
+	})
+}

@@ -135,10 +135,10 @@ func TestUploadsOfUnauthenticatedConnectionsShareAQuarterOfTheMemory(t *testing.
 	holder := new(admission.Ticket)
 	holder.Open(server.gate, admission.Caller{}, nil)
 	holder.SetUntrustedUpload(true)
-	requireSuccess(t, admission.Reserve(holder, admission.DefaultMaxBulkBytes/4))
+	requireSuccess(t, admission.Reserve(holder, admission.RequestByteCost*admission.DefaultMaxBulkBytes/4))
 	defer holder.Release()
 	server.httpClient.Transport.(*http.Transport).MaxConnsPerHost = 1
-	body := strings.Repeat(" ", 200_000)
+	body := strings.Repeat(" ", 600_000)
 	server.sendCall(body).requireContent(t, 400, "ThrottlingException")
 	server.sendCall("{}").requireContent(t, 200, "{}")
 	server.sendCall(body).requireContent(t, 200, body)

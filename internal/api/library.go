@@ -211,6 +211,9 @@ func (r libraryRequest) receiveBody(c *connection) ([]byte, error) {
 	if err == nil && len(c.received.data) < length {
 		err = protocol.NewUnreadableRequestError("the body is shorter than Content-Length")
 	}
+	if err == nil {
+		err = c.ticket.FinishUpload()
+	}
 	c.startTime = time.Now() // The transfer has its own timeout.
 	return c.received.data, err
 }
