@@ -11,3 +11,5 @@ Found by a model testing the store.
 **Test.** `TestParsersLimitTheirDepth` in `internal/api/protocol`.
 
 **Cost.** Deeper requests are refused. Every body is scanned once more before it is decoded.
+
+**What the first fix broke.** A model testing the store found that PartiQL counted `NOT (` as two levels, and so refused 160 of them. Negations now have their own count, as in expressions. `TestNegationAndItsParenthesesAreOneLevel` shows it.

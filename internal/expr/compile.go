@@ -138,7 +138,7 @@ func (e *Expressions) setExpression(parameter kind, parsed *template, values []i
 	case kindKeyCondition:
 		e.KeyCondition, err = appendKeyTerms(make([]KeyTerm, 0, len(parsed.attributeNames)), parsed.condition, values)
 	case kindFilter:
-		e.Filter, err = newCondition(parsed, values)
+		e.Filter = newFilter(parsed, values)
 	case kindProjection:
 		e.Projection = &Projection{parsed}
 	}

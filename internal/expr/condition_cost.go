@@ -12,16 +12,25 @@ const (
 	maxScannedConstantBytes = 2 << 20
 )
 
-func newCondition(parsed *template, values []item.Value) (*Condition, error) {
-	byteCount := 0
-	for _, slot := range parsed.scannedSlots {
+func (t *template) countScannedBytes(values []item.Value) (byteCount int) {
+	for _, slot := range t.scannedSlots {
 		byteCount += values[slot].Size()
-		if byteCount > maxScannedConstantBytes {
-			return nil, item.ValidationErrorf("The values that a condition searches, measures or compares with other values, "+
-				"counted at each use, exceed %d bytes", maxScannedConstantBytes)
-		}
 	}
-	return &Condition{parsed, values, parsed.stepCount + byteCount/scannedBytesPerStep}, nil
+	return byteCount
+}
+
+// newFilter has no limit on scanned constants: a filter delays no write, and its steps end its page.
+func newFilter(parsed *template, values []item.Value) *Condition {
+	return &Condition{parsed, values, parsed.stepCount + parsed.countScannedBytes(values)/scannedBytesPerStep}
+}
+
+// newCondition returns the condition of a write.
+func newCondition(parsed *template, values []item.Value) (*Condition, error) {
+	if parsed.countScannedBytes(values) > maxScannedConstantBytes {
+		return nil, item.ValidationErrorf("The values that a condition searches, measures or compares with other values, "+
+			"counted at each use, exceed %d bytes", maxScannedConstantBytes)
+	}
+	return newFilter(parsed, values), nil
 }
 
 // addScannedOperands records the first operand of n if evaluating n may read all of it.

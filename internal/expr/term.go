@@ -107,8 +107,17 @@ func (t *Term) ToKeyTerm() (term KeyTerm, ok bool) {
 	return term, err == nil
 }
 
-// CompileCondition returns the conjunction of terms, or nil if there is none.
+// CompileCondition is CompileFilter with the limits of a write's condition.
 func (c *Cache) CompileCondition(terms ...*Term) (*Condition, error) {
+	filter, err := c.CompileFilter(terms...)
+	if filter == nil {
+		return nil, err
+	}
+	return newCondition(filter.template, filter.values)
+}
+
+// CompileFilter returns the conjunction of terms, or nil if there is none.
+func (c *Cache) CompileFilter(terms ...*Term) (*Condition, error) {
 	if len(terms) == 0 {
 		return nil, nil
 	}
@@ -116,7 +125,7 @@ func (c *Cache) CompileCondition(terms ...*Term) (*Condition, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newCondition(compiled, values)
+	return newFilter(compiled, values), nil
 }
 
 // CompileUpdate returns the update that consists of actions.

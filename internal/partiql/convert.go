@@ -46,7 +46,7 @@ func (c *converter) convertStatement(written *statementSyntax) *Statement {
 		s.where = listOperands(c.convertCondition(written.where), expr.And)
 	}
 	if c.err == nil {
-		_, c.err = c.expressions.CompileCondition(s.where...)
+		_, c.err = c.expressions.CompileFilter(s.where...)
 	}
 	switch s.Kind {
 	case Select, Exists:

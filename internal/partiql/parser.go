@@ -55,6 +55,7 @@ type parser struct {
 	tokens         []token // Those not consumed yet; never empty.
 	parameterCount int
 	depth          int
+	negationDepth  int
 	err            error
 }
 

@@ -110,9 +110,13 @@ func (p *parser) parseRightSide(left *syntax, parseOperand func() *syntax) *synt
 
 // parseNegation is part of every recursion in the grammar, so it limits the depth.
 func (p *parser) parseNegation() *syntax {
-	p.depth++
-	defer func() { p.depth-- }()
-	if p.depth > expr.MaxNestingDepth {
+	depth := &p.depth
+	if p.peekToken().is("NOT") {
+		depth = &p.negationDepth // NOT and the parentheses of its operand are one level.
+	}
+	*depth++
+	defer func() { *depth-- }()
+	if *depth > expr.MaxNestingDepth {
 		p.reportError(item.ValidationErrorf("The statement is nested more than %d levels deep", expr.MaxNestingDepth))
 	}
 	if p.peekToken().is("NOT") {

@@ -159,7 +159,7 @@ func (s *selection) getItems(ctx context.Context, ranges []keyRange) (result Res
 func (s *selection) compileFilter(ctx context.Context, conjuncts []*expr.Term) (filter *expr.Condition, err error) {
 	if !slices.Equal(conjuncts, s.filterTerms) {
 		s.filterTerms = conjuncts
-		s.filter, err = s.statement.expressions.CompileCondition(conjuncts...)
+		s.filter, err = s.statement.expressions.CompileFilter(conjuncts...)
 	}
 	return s.filter, cmp.Or(err, ctx.Err(), admission.Spend(ctx, s.filter.CountSteps()))
 }
@@ -198,7 +198,7 @@ func (s *selection) queryItems(ctx context.Context, ranges []keyRange, isDescend
 }
 
 func (s *selection) scanItems(ctx context.Context) (Result, error) {
-	filter, err := s.statement.expressions.CompileCondition(s.statement.where...)
+	filter, err := s.statement.expressions.CompileFilter(s.statement.where...)
 	if err != nil {
 		return Result{}, err
 	}
