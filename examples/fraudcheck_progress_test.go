@@ -1,11 +1,13 @@
 package examples
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
 	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -19,9 +21,13 @@ import (
 )
 
 func (f *fixture) replaceStream() {
-	for _, specification := range []types.StreamSpecification{
-		{StreamEnabled: aws.Bool(false)}, {StreamEnabled: aws.Bool(true), StreamViewType: types.StreamViewTypeNewAndOldImages},
-	} {
+	f.setStreamViews("", types.StreamViewTypeNewAndOldImages)
+}
+
+// setStreamViews enables a stream for each of views in turn. An empty view disables the stream.
+func (f *fixture) setStreamViews(views ...types.StreamViewType) {
+	for _, view := range views {
+		specification := types.StreamSpecification{StreamEnabled: aws.Bool(view != ""), StreamViewType: view}
 		_, err := f.tables.UpdateTable(f.t.Context(), &dynamodb.UpdateTableInput{TableName: aws.String("payments"), StreamSpecification: &specification})
 		laminatest.RequireNoError(f.t, err)
 	}
@@ -34,13 +40,17 @@ func (f *fixture) startPollingConsumer() *exec.Cmd {
 		hasPolled.CompareAndSwap(false, operation == "GetRecords")
 		return false
 	}).URL)
-	laminatest.WaitUntil(f.t, "the consumer's first page", func() error {
-		if !hasPolled.Load() {
-			return errors.New("GetRecords was not called")
+	f.waitForCall("GetRecords", &hasPolled)
+	return consumer
+}
+
+func (f *fixture) waitForCall(operation string, wasCalled *atomic.Bool) {
+	laminatest.WaitUntil(f.t, "the consumer's call", func() error {
+		if !wasCalled.Load() {
+			return fmt.Errorf("%s was not called", operation)
 		}
 		return nil
 	})
-	return consumer
 }
 
 // putTrimmedPayment writes the only record of the stream's only shard, and waits until it is trimmed.
@@ -109,4 +119,73 @@ func TestConsumerResumesFromCheckpointsWithoutProgressItem(t *testing.T) {
 	f.putItem("payments", buildPaymentItem("p3", 1))
 	f.startConsumer(f.url)
 	laminatest.RequireEqual(t, "verdict count", len(f.waitForVerdict("payer", "p3")), 3)
+}
+
+func (f *fixture) waitForProgress(attributeName string, expected any) {
+	laminatest.WaitUntil(f.t, "the progress item", func() error {
+		if items := f.queryItems("fraud_checkpoints", nil, "stream_label", "PROGRESS"); len(items) == 0 || items[0][attributeName] != expected {
+			return fmt.Errorf("got %v, expected %s = %v", items, attributeName, expected)
+		}
+		return nil
+	})
+}
+
+func TestConsumerRestartsAfterItsFinishedStreamExpired(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "1s")
+	laminatest.RequireNoError(t, f.startPollingConsumer().Process.Kill())
+	f.setStreamViews("")
+	f.putItem("fraud_checkpoints", document{"stream_label": "PROGRESS", "shard_id": "PROGRESS", "current_label": path.Base(*f.streamARN), "is_finished": true})
+	laminatest.WaitUntil(t, "the stream's expiry", func() error {
+		output, err := f.streams.ListStreams(t.Context(), &dynamodbstreams.ListStreamsInput{TableName: aws.String("payments")})
+		if err == nil && len(output.Streams) > 0 {
+			return errors.New("the stream is listed")
+		}
+		return err
+	})
+	f.setStreamViews(types.StreamViewTypeNewAndOldImages)
+	f.startPollingConsumer()
+}
+
+func TestConsumerStoresTheEndOfAStreamWithoutSuccessor(t *testing.T) {
+	f := newFixture(t)
+	f.startPollingConsumer()
+	f.setStreamViews("")
+	f.waitForProgress("is_finished", true)
+}
+
+func TestConsumerSkipsAnotherViewTypeOnlyIfTheStreamIsEmpty(t *testing.T) {
+	f := newFixture(t)
+	laminatest.RequireNoError(t, f.startPollingConsumer().Process.Kill())
+	f.setStreamViews("", types.StreamViewTypeKeysOnly)
+	f.replaceStream()
+	f.putItem("payments", buildPaymentItem("p1", 1))
+	f.setStreamViews("", types.StreamViewTypeKeysOnly)
+	f.putItem("payments", buildPaymentItem("p2", 1))
+	f.replaceStream()
+	if output, err := f.newConsumerCommand(f.url).CombinedOutput(); err == nil || !strings.Contains(string(output), "KEYS_ONLY") {
+		t.Fatalf("the consumer ended with %v and output %q, expected a view type error", err, output)
+	}
+	laminatest.RequireEqual(t, "verdict count", len(f.queryItems("fraud_verdicts", nil, "payer_id", "payer")), 1)
+}
+
+func TestConsumerStartsIfTrimmingPassesItsFirstStartPosition(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "1s")
+	var hasSearched atomic.Bool
+	trimming, finishTrimming := context.WithCancel(t.Context())
+	defer finishTrimming()
+	var hasPolled atomic.Bool
+	consumer := f.startConsumer(laminatest.StartLossyProxy(t, f.url, func(operation string, _ http.Header) bool {
+		if operation == "ListStreams" {
+			hasSearched.Store(true)
+			<-trimming.Done()
+		}
+		hasPolled.CompareAndSwap(false, operation == "GetRecords")
+		return false
+	}).URL)
+	f.waitForCall("ListStreams", &hasSearched)
+	f.putTrimmedPayment()
+	finishTrimming()
+	f.waitForCall("GetRecords", &hasPolled)
+	laminatest.RequireNoError(t, consumer.Process.Kill())
+	f.startPollingConsumer()
 }

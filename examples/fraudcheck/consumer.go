@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -34,6 +35,12 @@ type consumer struct {
 	streamLabel string
 	// startPositions is the stream's progress.StartPositions.
 	startPositions map[string]string
+	// isFinished is the stream's progress.IsFinished.
+	isFinished bool
+	// firstRunLabel is the stream at which this process started, if it found no stored progress.
+	firstRunLabel string
+	// readShardIDs is the set of shards from which this process has received a page.
+	readShardIDs sync.Map
 }
 
 // consumeStream runs one goroutine for each shard, until the stream or ctx ends or records
@@ -80,7 +87,8 @@ func (c *consumer) listShards(ctx context.Context) (shards []types.Shard, isDisa
 			return nil, false, err
 		}
 		stream := output.StreamDescription
-		if stream.StreamViewType != types.StreamViewTypeNewAndOldImages {
+		// A disabled stream with another view type is harmless if it has no record.
+		if stream.StreamStatus != types.StreamStatusDisabled && stream.StreamViewType != types.StreamViewTypeNewAndOldImages {
 			return nil, false, fmt.Errorf("stream %s has %s: %w", *stream.StreamLabel, stream.StreamViewType, errNoSuitableStream)
 		}
 		shards = append(shards, stream.Shards...)
@@ -136,17 +144,12 @@ func (c *consumer) consumeShard(ctx context.Context, shard types.Shard) error {
 	if err != nil || position == shardEnd {
 		return err
 	}
-	start, err := c.openShard(ctx, shard, position)
-	if err != nil {
-		return err
-	}
-	// Only a missing iterator ends a shard. An empty page does not.
-	for iterator := start.ShardIterator; iterator != nil; {
-		page, err := c.streams.GetRecords(ctx, &dynamodbstreams.GetRecordsInput{ShardIterator: iterator})
-		if err != nil {
-			return err
-		}
+	page, position, err := c.readFirstPage(ctx, shard, position)
+	for err == nil {
 		for _, record := range page.Records {
+			if view := record.Dynamodb.StreamViewType; view != types.StreamViewTypeNewAndOldImages {
+				return fmt.Errorf("stream %s has %s: %w", c.streamLabel, view, errNoSuitableStream)
+			}
 			writes, err := c.checkPayment(ctx, record)
 			if err != nil {
 				return err
@@ -156,12 +159,16 @@ func (c *consumer) consumeShard(ctx context.Context, shard types.Shard) error {
 			}
 			position = *record.Dynamodb.SequenceNumber
 		}
-		iterator = page.NextShardIterator
-		if iterator != nil && len(page.Records) == 0 {
+		// Only a missing iterator ends a shard. An empty page does not.
+		if page.NextShardIterator == nil {
+			return c.advanceCheckpoint(ctx, shardID, position, shardEnd)
+		}
+		if len(page.Records) == 0 {
 			sleepFor(ctx, pollInterval)
 		}
+		page, err = c.streams.GetRecords(ctx, &dynamodbstreams.GetRecordsInput{ShardIterator: page.NextShardIterator})
 	}
-	return c.advanceCheckpoint(ctx, shardID, position, shardEnd)
+	return err
 }
 
 // retryOperation repeats operation until it succeeds, ctx ends or it fails for good.

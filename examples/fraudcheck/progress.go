@@ -10,12 +10,16 @@ import (
 	"github.com/aws/aws-sdk-go-v2/feature/dynamodb/attributevalue"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	tabletypes "github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams/types"
 	"github.com/aws/smithy-go"
+	"golang.org/x/sync/errgroup"
 )
 
 // progressKey is both keys of the progress item in checkpointTable.
 const progressKey = "PROGRESS"
+
+const maxConcurrentSearches = 16
 
 // progress is stored before a stream's first record is read, so a restart knows what it has missed.
 type progress struct {
@@ -23,6 +27,8 @@ type progress struct {
 	Label string `dynamodbav:"current_label"`
 	// StartPositions replaces shardStart, by shard id, where records were trimmed before the first run.
 	StartPositions map[string]string `dynamodbav:"start_positions"`
+	// IsFinished means that the stream was read to its end, so its expiry loses nothing.
+	IsFinished bool `dynamodbav:"is_finished"`
 }
 
 // loadProgress returns the zero value before the first run.
@@ -62,6 +68,7 @@ func (c *consumer) initializeProgress(ctx context.Context, latest types.Stream) 
 	first.Label, err = c.findNewestCheckpointLabel(ctx)
 	if err == nil && first.Label == "" {
 		c.streamARN, first.Label = latest.StreamArn, *latest.StreamLabel
+		c.firstRunLabel = first.Label
 		first.StartPositions, err = c.findStartPositions(ctx)
 	}
 	if err != nil {
@@ -76,6 +83,7 @@ func (c *consumer) findStartPositions(ctx context.Context) (map[string]string, e
 		return nil, err
 	}
 	positions, isListed := map[string]string{}, map[string]bool{}
+	var oldestShards []types.Shard
 	for _, shard := range shards {
 		isListed[*shard.ShardId] = true
 		if isListed[aws.ToString(shard.ParentShardId)] {
@@ -84,12 +92,53 @@ func (c *consumer) findStartPositions(ctx context.Context) (map[string]string, e
 		if shard.ParentShardId != nil {
 			positions[*shard.ParentShardId] = shardEnd
 		}
-		positions[*shard.ShardId], err = c.findTrimHorizon(ctx, shard)
-		if err != nil {
-			return nil, err
+		oldestShards = append(oldestShards, shard)
+	}
+	horizons := make([]string, len(oldestShards))
+	searches, ctx := errgroup.WithContext(ctx)
+	searches.SetLimit(maxConcurrentSearches)
+	for index, shard := range oldestShards {
+		searches.Go(func() (err error) {
+			horizons[index], err = c.findTrimHorizon(ctx, shard)
+			return err
+		})
+	}
+	err = searches.Wait()
+	for index, shard := range oldestShards {
+		positions[*shard.ShardId] = horizons[index]
+	}
+	return positions, err
+}
+
+// advanceToTrimHorizon replaces a checkpoint that is trimmed.
+func (c *consumer) advanceToTrimHorizon(ctx context.Context, shard types.Shard, previous string) (string, error) {
+	horizon, err := c.findTrimHorizon(ctx, shard)
+	if err != nil {
+		return "", err
+	}
+	return horizon, c.advanceCheckpoint(ctx, *shard.ShardId, previous, horizon)
+}
+
+// readFirstPage returns the page after position, and the position that it used. A first run starts
+// at the trim horizon, which can move before the shard's first page is read. It then searches again.
+func (c *consumer) readFirstPage(ctx context.Context, shard types.Shard, position string) (page *dynamodbstreams.GetRecordsOutput, _ string, err error) {
+	_, wasRead := c.readShardIDs.Load(*shard.ShardId)
+	followsHorizon := !wasRead && c.streamLabel == c.firstRunLabel && c.startPositions[*shard.ShardId] != ""
+	for err == nil {
+		var start *dynamodbstreams.GetShardIteratorOutput
+		start, err = c.openShard(ctx, shard, position)
+		if err == nil {
+			page, err = c.streams.GetRecords(ctx, &dynamodbstreams.GetRecordsInput{ShardIterator: start.ShardIterator})
+		}
+		if err == nil {
+			c.readShardIDs.Store(*shard.ShardId, true)
+			break
+		}
+		if followsHorizon && isTrimmed(err) {
+			position, err = c.advanceToTrimHorizon(ctx, shard, position)
 		}
 	}
-	return positions, nil
+	return page, position, err
 }
 
 // findTrimHorizon returns the position that precedes the shard's retained records. TRIM_HORIZON cannot be

@@ -20,7 +20,7 @@ func (c *consumer) consumeStreams(ctx context.Context) error {
 		if err := retryOperation(ctx, func() error { return c.selectStream(ctx) }); err != nil {
 			return err
 		}
-		if err := c.consumeStream(ctx); err != nil {
+		if err := c.finishStream(ctx); err != nil {
 			return err
 		}
 		slog.Warn("the stream was disabled: payments made before the next one is enabled have no record", "stream", c.streamLabel)
@@ -30,10 +30,24 @@ func (c *consumer) consumeStreams(ctx context.Context) error {
 	}
 }
 
+// finishStream reads the rest of c's stream, and stores that it has ended.
+func (c *consumer) finishStream(ctx context.Context) error {
+	if c.isFinished {
+		return nil
+	}
+	if err := c.consumeStream(ctx); err != nil {
+		return err
+	}
+	return retryOperation(ctx, func() error {
+		return c.advanceProgress(ctx, c.streamLabel, progress{Label: c.streamLabel, IsFinished: true})
+	})
+}
+
 // selectStream points c at the stream that the progress item names.
 func (c *consumer) selectStream(ctx context.Context) error {
 	current, err := c.loadProgress(ctx)
-	if err != nil {
+	c.streamLabel, c.startPositions, c.isFinished = current.Label, current.StartPositions, current.IsFinished
+	if err != nil || c.isFinished {
 		return err
 	}
 	streams, err := c.listStreams(ctx)
@@ -44,7 +58,7 @@ func (c *consumer) selectStream(ctx context.Context) error {
 	if index < 0 {
 		return fmt.Errorf("stream %s: %w", current.Label, errRecordsTrimmed)
 	}
-	c.streamARN, c.streamLabel, c.startPositions = streams[index].StreamArn, current.Label, current.StartPositions
+	c.streamARN = streams[index].StreamArn
 	return nil
 }
 
