@@ -16,7 +16,7 @@ import (
 var tokenExplanations = map[table.TokenStatus]string{
 	table.TokenCommitted: "the write was applied.",
 	table.TokenRejected:  "the write changed nothing, and a retry with this token gets the same error.",
-	table.TokenTableReplaced: "the write was applied, but one of its tables has since been replaced by a restored one that may lack it.\n" +
+	table.TokenTableReplaced: "the write was applied, but one of its tables has since been deleted, and a later table with its name may lack the write.\n" +
 		"Read the item to be sure.",
 	table.TokenNotFound: "no write with this token has committed in the last ten minutes.\n" +
 		"An older write may have committed, and one that is in flight may yet. Read the item to be sure.",
