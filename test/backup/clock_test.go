@@ -170,3 +170,18 @@ func TestDowntimeKeepsTheRecordOfAClockJump(t *testing.T) {
 		s.requireItems("copy", items)
 	})
 }
+
+func TestClockThatIsCorrectedInTwoStepsLeavesTheEarlierTimesRestorable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(90 * time.Second) // The first chain then has times of both steps.
+		second, items := s.saveItems(3, "a")
+		s.saveItems(5, "b")
+		for _, offset := range []time.Duration{-150 * time.Second, -75 * time.Second, 0} {
+			s.Machines[0].SetClockOffset(offset)
+			time.Sleep(10 * time.Second)
+		}
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.requireItems("copy", items)
+	})
+}

@@ -46,14 +46,22 @@ func (s *Status) hasClockJumped(chain archive.Chain) bool {
 	return slices.ContainsFunc(s.Chains, chain.IsSkipRefutedBy) || (s.Chain != nil && chain.IsSkipRefutedBy(*s.Chain))
 }
 
-// recordSkip sets the skip of chain if its next round ends over maxClockStep later. It never replaces a known jump of the clock.
+// recordSkip sets the skip of chain if its next round ends over maxClockStep later. It never replaces a known jump of the clock,
+// but extends it over a second one.
 func (c *coordinator) recordSkip(ctx context.Context, chain *archive.Chain, endTime archive.Second) error {
 	if endTime.Time().Sub(chain.LatestTime.Time()) <= maxClockStep {
 		return nil
 	}
 	status, err := GetStatus(ctx, c.config.Store)
-	if err == nil && !status.hasClockJumped(*chain) {
-		chain.SkipStart, chain.SkipEnd = chain.LatestTime, endTime
+	if err != nil {
+		return err
 	}
-	return err
+	next := *chain
+	next.SkipStart, next.SkipEnd = chain.LatestTime, endTime
+	if !status.hasClockJumped(*chain) {
+		*chain = next
+	} else if status.hasClockJumped(next) {
+		chain.SkipEnd = endTime
+	}
+	return nil
 }
