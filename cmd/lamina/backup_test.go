@@ -60,8 +60,12 @@ func TestOperatorRestoresATableWithoutRecovery(t *testing.T) {
 	createAccount(t, endpoint)
 	creditAccount(t, endpoint)
 	laminatest.WaitUntil(t, "the first snapshot, before which CreateBackup must be retried", func() error {
-		if response, _ := callAPI(t, endpoint, "CreateBackup", "backup", `{"TableName":"accounts","BackupName":"saved"}`); !strings.Contains(response, "200 OK") {
+		response, _ := callAPI(t, endpoint, "CreateBackup", "backup", `{"TableName":"accounts","BackupName":"saved"}`)
+		if strings.HasPrefix(response, "503 ") || strings.Contains(response, "#OutcomeUnknown") {
 			return errors.New(response)
+		}
+		if !strings.HasPrefix(response, "200 ") {
+			t.Fatalf("CreateBackup returned %s", response)
 		}
 		return nil
 	})
