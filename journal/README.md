@@ -108,6 +108,7 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 | [Reaching full size](many-machines.md) | Of 0.1.0 |
 | [What saturates a full cluster of 4-core machines](saturation-on-four-cores.md) | Of 0.1.0; its wait for spread ranges was removed |
 | [The cost of 0.3.0](cost-0.3.0.md) | Current |
+| [The cost of the later fixes](cost-of-fixes.md) | Current |
 | [Two overloads of new tables at full size](full-size-0.3.0.md) | Current |
 | [The built-in store against FoundationDB](foundationdb-comparison.md) | Current |
 

@@ -1,0 +1,14 @@
+# The cost of the fixes after 81334e1
+
+These include SHA-256 fingerprints and the leader's check of each batch's holders. The commits ran alternately on 32 AMD EPYC cores:
+
+```sh
+test/measure/cost ./lamina ./lamina http 3 6 --accounts 200000 --rate 40000 --warmup 5s --duration 10s
+```
+
+| Commit | Payments per server CPU-second | Write p99, ms |
+|---|---|---|
+| 81334e1 | 768, 872, 863 | 17.4, 14.1, 14.3 |
+| ee681e2 | 836, 838, 819 | 14.8, 14.3, 15.1 |
+
+The median is 3% lower, within the earlier commit's range. The host was busier during the first run. No fix was measured alone.
