@@ -130,19 +130,53 @@ func (f *fixture) waitForProgress(attributeName string, expected any) {
 	})
 }
 
-func TestConsumerRestartsAfterItsFinishedStreamExpired(t *testing.T) {
-	f := newFixture(t, "--stream-retention", "1s")
-	laminatest.RequireNoError(t, f.startPollingConsumer().Process.Kill())
+// expireFinishedStream disables the stream, stores the progress of a consumer that read it to its end, and waits for its expiry.
+func (f *fixture) expireFinishedStream() {
+	laminatest.RequireNoError(f.t, f.startPollingConsumer().Process.Kill())
 	f.setStreamViews("")
 	f.putItem("fraud_checkpoints", document{"stream_label": "PROGRESS", "shard_id": "PROGRESS", "current_label": path.Base(*f.streamARN), "is_finished": true})
-	laminatest.WaitUntil(t, "the stream's expiry", func() error {
-		output, err := f.streams.ListStreams(t.Context(), &dynamodbstreams.ListStreamsInput{TableName: aws.String("payments")})
+	f.waitForStreamExpiry()
+}
+
+func (f *fixture) waitForStreamExpiry() {
+	laminatest.WaitUntil(f.t, "the stream's expiry", func() error {
+		output, err := f.streams.ListStreams(f.t.Context(), &dynamodbstreams.ListStreamsInput{TableName: aws.String("payments")})
 		if err == nil && len(output.Streams) > 0 {
 			return errors.New("the stream is listed")
 		}
 		return err
 	})
+}
+
+func TestConsumerRestartsAfterItsFinishedStreamExpired(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "1s")
+	f.expireFinishedStream()
+	var listCount atomic.Int64
+	var hasCheckedStreams, hasPolled atomic.Bool
+	f.startConsumer(laminatest.StartLossyProxy(t, f.url, func(operation string, _ http.Header) bool {
+		hasCheckedStreams.CompareAndSwap(false, operation == "ListStreams" && listCount.Add(1) == 2)
+		hasPolled.CompareAndSwap(false, operation == "GetRecords")
+		return false
+	}).URL)
+	f.waitForCall("ListStreams", &hasCheckedStreams)
 	f.setStreamViews(types.StreamViewTypeNewAndOldImages)
+	f.waitForCall("GetRecords", &hasPolled)
+}
+
+func TestConsumerFailsIfAStreamExpiredBetweenTwoRuns(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "1s")
+	f.expireFinishedStream()
+	f.setStreamViews(types.StreamViewTypeNewAndOldImages)
+	f.putItem("payments", buildPaymentItem("expired", 1))
+	f.setStreamViews("")
+	f.waitForStreamExpiry()
+	f.setStreamViews(types.StreamViewTypeNewAndOldImages)
+	f.requireRetentionError()
+
+	// This is the documented way to resume.
+	output, err := f.tables.DescribeTable(t.Context(), &dynamodb.DescribeTableInput{TableName: aws.String("payments")})
+	laminatest.RequireNoError(t, err)
+	f.putItem("fraud_checkpoints", document{"stream_label": "PROGRESS", "shard_id": "PROGRESS", "current_label": *output.Table.LatestStreamLabel})
 	f.startPollingConsumer()
 }
 

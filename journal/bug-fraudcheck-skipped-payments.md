@@ -14,6 +14,6 @@ Found by a model testing the store.
 
 **What the first fix broke.** A model testing the store found three ways in which the consumer could never start again. Each has a test in the same file.
 
-- A stream's end was stored only once it had a successor, so its expiry looked like lost records. The progress item now marks it as finished. The cost: a consumer that is stopped between two streams cannot detect a whole stream that expired meanwhile, since no call lists it.
+- A stream's end was stored only once it had a successor, so its expiry looked like lost records. The progress item now marks it as finished. That [hid a whole expired stream](bug-fraudcheck-misses-expired-stream.md).
 - An empty, disabled stream with another view type was an error. Now only its records are.
 - A first run searched its shards serially, and trimming meanwhile invalidated positions that it then stored. It now searches 16 at a time, and again if a shard's position is trimmed before its first page. A restart never searches again, so a first run that is killed before those pages may need the documented reset.

@@ -37,6 +37,8 @@ type consumer struct {
 	startPositions map[string]string
 	// isFinished is the stream's progress.IsFinished.
 	isFinished bool
+	// lastContiguousTime is when this process last verified that no stream after a finished one had expired.
+	lastContiguousTime time.Time
 	// firstRunLabel is the stream at which this process started, if it found no stored progress.
 	firstRunLabel string
 	// readShardIDs is the set of shards from which this process has received a page.

@@ -2,14 +2,21 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	tabletypes "github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams/types"
 )
+
+// maxStreamCheckAge must be below the stream retention: no stream can be enabled and expire within it.
+const maxStreamCheckAge = time.Minute
 
 var errNoSuitableStream = fmt.Errorf("table payments needs a stream with StreamViewType %s", types.StreamViewTypeNewAndOldImages)
 
@@ -63,18 +70,53 @@ func (c *consumer) selectStream(ctx context.Context) error {
 }
 
 // advanceToNextStream waits for the successor of c's stream, and stores it in the progress item.
+// No call lists an expired stream, so it fails if one may have existed between the two.
 func (c *consumer) advanceToNextStream(ctx context.Context) error {
 	for ; ; sleepFor(ctx, discoveryInterval) {
-		streams, err := c.listStreams(ctx)
+		checkTime := time.Now().Round(0) // The monotonic clock stops while the machine is suspended.
+		nextLabel, isContiguous, err := c.findNextStream(ctx)
 		if err != nil {
 			return err
 		}
-		for _, stream := range slices.Backward(streams) {
-			if *stream.StreamLabel > c.streamLabel {
-				return c.advanceProgress(ctx, c.streamLabel, progress{Label: *stream.StreamLabel})
-			}
+		if isContiguous {
+			c.lastContiguousTime = checkTime
+		}
+		if nextLabel == "" {
+			continue
+		}
+		if isContiguous || time.Since(c.lastContiguousTime) < maxStreamCheckAge {
+			return c.advanceProgress(ctx, c.streamLabel, progress{Label: nextLabel})
+		}
+		current, err := c.loadProgress(ctx)
+		if err != nil || current.Label != c.streamLabel { // Another instance has advanced it.
+			return err
+		}
+		return fmt.Errorf("streams between %s and %s may have expired unread: %w", c.streamLabel, nextLabel, errRecordsTrimmed)
+	}
+}
+
+// findNextStream returns the label of the oldest listed stream after c's, or "".
+// isContiguous means that no stream after c's has expired.
+func (c *consumer) findNextStream(ctx context.Context) (nextLabel string, isContiguous bool, err error) {
+	streams, err := c.listStreams(ctx)
+	if err != nil {
+		return "", false, err
+	}
+	for _, stream := range streams {
+		if *stream.StreamLabel > c.streamLabel {
+			nextLabel = *stream.StreamLabel
+		} else if *stream.StreamLabel == c.streamLabel {
+			return nextLabel, true, nil // Streams expire in the order of their labels.
 		}
 	}
+	if nextLabel != "" {
+		return nextLabel, false, nil
+	}
+	output, err := c.tables.DescribeTable(ctx, &dynamodb.DescribeTableInput{TableName: aws.String("payments")})
+	if _, isDeleted := errors.AsType[*tabletypes.ResourceNotFoundException](err); isDeleted {
+		return "", false, nil
+	}
+	return "", err == nil && aws.ToString(output.Table.LatestStreamLabel) == c.streamLabel, err
 }
 
 // listStreams returns the table's readable streams, newest first.
