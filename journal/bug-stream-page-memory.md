@@ -1,13 +1,22 @@
-# Stream pages take more memory than they are charged
+# Stream pages took more memory than they were charged
 
-**State.** Open; no fix has been tried.
+Found by a model testing the clients.
 
-**Found by** a model testing the clients.
+**Symptom.** 512 readers of a backlog of items with 200 small attributes took an API node to 1,941 to 2,488 MiB. Readers of plain items also passed 2 GiB in some runs.
 
-**How it showed.** 512 readers of a backlog of items with 200 small attributes took an API node to 2,105 to 2,488 MiB in four runs. One run without extended pages reached 1,900 MiB. Plain items passed 2 GiB in 3 of 9 runs with new iterators, for an unknown reason.
+**Causes.**
 
-**Cause.** From reading: `spendOnRows` charges by stored bytes, but the old image is stored as a difference, and each attribute of both images is decoded and encoded.
+- A page was charged by its stored bytes, but each attribute of both images is decoded and encoded.
+- Every GetRecords and Scan took a pooled response buffer of up to 4 MiB before it waited for admission. A heap profile showed 600 MB of such buffers beside 195 MB of admitted calls.
+- A page with no predicted backlog, or of recent records, read 1 MiB before it was admitted. The scan of an `AT_TIMESTAMP` seek was never charged.
 
-**Fix to try.** Charge for attributes and JSON size before the page is decoded.
+**Fix.** A page is charged for its attributes before it is decoded, and waits again if that memory is missing. Attributes in chunks are charged once they are loaded. JSON beyond 2 MiB is charged as it is written, and a refusal ends the page early. The large buffer is taken when encoding starts. Without a reservation, a page or a seek reads at most 128 KiB.
 
-**Test.** `test/known-issues/stream_page_memory.py` is expected to fail.
+| Peak with 512 readers, single runs | Before | After |
+|---|---|---|
+| 200 attributes | 2,096 MiB, 981 pages | 1,081 MiB, 1,502 pages |
+| One string of the same size, new iterators | 1,772 MiB, 3,453 pages | 393 MiB, 5,615 pages |
+
+**Tests.** `stream_cost_test.go` in `internal/api/protocol`, and `TestPageHoldsNoLargeBufferBeforeItsAdmission` in `internal/api`.
+
+**Cost.** A page above 128 KiB that follows no full page takes one more store round trip. A long seek is a bulk call, so it can be delayed or throttled.

@@ -143,3 +143,24 @@ func TestUploadsOfUnauthenticatedConnectionsShareAQuarterOfTheMemory(t *testing.
 	server.sendCall("{}").requireContent(t, 200, "{}")
 	server.sendCall(body).requireContent(t, 200, body)
 }
+
+// capacityHandler answers with a large page, and records the largest buffer that a call was given.
+type capacityHandler struct{ maxCapacity atomic.Int64 }
+
+func (h *capacityHandler) Handle(_ context.Context, _ *protocol.Request, buffer []byte) protocol.Response {
+	h.maxCapacity.Store(max(h.maxCapacity.Load(), int64(cap(buffer))))
+	return protocol.Response{Status: http.StatusOK, Body: append(buffer, make([]byte, 1<<20)...)}
+}
+
+func TestPageHoldsNoLargeBufferBeforeItsAdmission(t *testing.T) {
+	handler := new(capacityHandler)
+	server := startServer(t, Config{Handler: handler})
+	for range 10 {
+		for _, target := range []string{"DynamoDB_20120810.Scan", "DynamoDBStreams_20120810.GetRecords"} {
+			server.sendCall("{}", "X-Amz-Target", target).requireContent(t, 200, "")
+		}
+	}
+	if capacity := handler.maxCapacity.Load(); capacity > admission.SmallCallCost {
+		t.Errorf("a call started with a buffer of %d bytes, expected at most %d", capacity, admission.SmallCallCost)
+	}
+}

@@ -19,36 +19,14 @@ const (
 	// A body is read in steps that double between these sizes, and each is charged when it has arrived.
 	minBodyReadBytes = 8 << 10
 	maxBodyReadBytes = 256 << 10
-
-	maxPooledBufferBytes = 4 << 20
 )
 
 // buffer is pooled memory for a request or response body.
-type buffer struct {
-	data []byte
-	pool *sync.Pool
-}
+type buffer struct{ data []byte }
 
-// Responses with many items have their own pool. Otherwise every buffer would grow to their size.
-var (
-	smallBuffers = sync.Pool{New: func() any { return new(buffer) }}
-	largeBuffers = sync.Pool{New: smallBuffers.New}
-)
+var smallBuffers = sync.Pool{New: func() any { return new(buffer) }}
 
-func acquireBuffer() *buffer { return acquirePooledBuffer(&smallBuffers) }
-
-func acquireResponseBuffer(operation string) *buffer {
-	if operation == "GetRecords" || operation == "Scan" {
-		return acquirePooledBuffer(&largeBuffers)
-	}
-	return acquireBuffer()
-}
-
-func acquirePooledBuffer(pool *sync.Pool) *buffer {
-	b := pool.Get().(*buffer)
-	b.pool = pool
-	return b
-}
+func acquireBuffer() *buffer { return smallBuffers.Get().(*buffer) }
 
 // release returns b, which may be nil, to the pool for its size. Otherwise every small buffer would
 // in time grow to the size of a large body, and be held by a small call.
@@ -57,12 +35,11 @@ func (b *buffer) release() {
 		return
 	}
 	if cap(b.data) > admission.SmallCallCost {
-		b.pool = &largeBuffers
+		protocol.ReleaseLargeBuffer(b.data)
+		return
 	}
-	if cap(b.data) <= maxPooledBufferBytes {
-		b.data = b.data[:0]
-		b.pool.Put(b)
-	}
+	b.data = b.data[:0]
+	smallBuffers.Put(b)
 }
 
 // readBody fills b with all of source, up to protocol.MaxRequestBytes, at the cost of ticket.

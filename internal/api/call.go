@@ -78,7 +78,7 @@ func (c *connection) startCall(source requestSource) {
 	if request.MayWrite() {
 		request.InvocationID, request.IsRetry = string(c.getField(fieldInvocationID)), isRetryAttempt(c.getField(fieldAttempt))
 	}
-	c.output = acquireResponseBuffer(request.Operation)
+	c.output = acquireBuffer()
 }
 
 // isRetryAttempt reads an amz-sdk-request header such as "attempt=2; max=4".

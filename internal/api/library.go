@@ -199,11 +199,11 @@ func (r libraryRequest) receiveBody(c *connection) ([]byte, error) {
 	if err := admission.Reserve(c.ticket, admission.RequestByteCost*length); err != nil || source == nil {
 		return nil, err
 	}
-	pool := &smallBuffers
 	if length > admission.SmallCallCost {
-		pool = &largeBuffers
+		c.received = &buffer{data: protocol.AcquireLargeBuffer()}
+	} else {
+		c.received = acquireBuffer()
 	}
-	c.received = acquirePooledBuffer(pool)
 	c.received.data = slices.Grow(c.received.data, max(length, 0)+minBodyReadBytes)
 	c.setTransferring(length < 0 || length > maxPlainBodyBytes)
 	err := c.received.readBody(c.ticket, source)

@@ -3,14 +3,22 @@ package protocol
 import (
 	"context"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
-// maxRecordsJSONSize ends a page whose records are far larger as JSON than by their size.
-const maxRecordsJSONSize = 8 << 20
+const (
+	// maxRecordsJSONSize ends a page whose records are far larger as JSON than by their size.
+	maxRecordsJSONSize = 8 << 20
+	// A page's cost covers about prepaidRecordsJSONSize. Further JSON is charged in steps, and a refusal ends the page.
+	prepaidRecordsJSONSize = 2 << 20
+	recordsJSONStep        = 1 << 20
+	// recordEnvelopeSize is about the JSON size of a record without its key and images.
+	recordEnvelopeSize = 350
+)
 
 func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	var request schema.GetRecordsRequest
@@ -40,10 +48,20 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer page.Release()
-	dst = append(dst, `{"Records":[`...)
-	encoder := newRecordEncoder(page, c.request.Region)
+	estimatedSize := 0
 	for index := range page.Records {
-		if len(dst) >= maxRecordsJSONSize {
+		estimatedSize += recordEnvelopeSize + page.Records[index].SizeBytes
+	}
+	dst = append(choosePageBuffer(dst, estimatedSize), `{"Records":[`...)
+	encoder := newRecordEncoder(page, c.request.Region)
+	chargedSize := prepaidRecordsJSONSize
+	for index := range page.Records {
+		if len(dst) >= chargedSize && len(dst) < maxRecordsJSONSize {
+			if step := len(dst) - chargedSize + recordsJSONStep; admission.Spend(ctx, step) == nil {
+				chargedSize += step
+			}
+		}
+		if len(dst) >= min(chargedSize, maxRecordsJSONSize) {
 			page.Truncate(index)
 			break
 		}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"math/bits"
 	"time"
+	"unsafe"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -17,6 +19,10 @@ const (
 	minPacedPageSpan = 32 * versionsPerMillisecond
 	// recordByteCost covers the two images of a record, and their JSON.
 	recordByteCost = 2 * admission.ReturnedByteCost
+	// attributeCost covers an item.Attribute in an arena that grows by doubling.
+	attributeCost = 2 * int(unsafe.Sizeof(item.Attribute{}))
+	// firstReadBytes is the byte limit of a read that has no reservation.
+	firstReadBytes = 128 << 10
 	// maxPageDelay is below the wait after which a bulk call is refused, so pacing never refuses a page.
 	maxPageDelay = time.Second
 )
@@ -49,10 +55,51 @@ func (c *cursor) hasBacklogWithin(maxSpan kv.Version) bool {
 	return c.Backlog > 0 && c.Backlog < encodeBacklog(maxSpan)
 }
 
-func spendOnRows(ctx context.Context, rows []kv.Row) error {
-	cost := 0
-	for _, row := range rows {
-		cost += recordByteCost * len(row.Value)
+// readAdmittedRows reads up to maxPageBytes, after a reservation of byteCost for each. Most reads are
+// short, so unless expectsFullPage is set, it first tries one of firstReadBytes with no reservation.
+func (l *shardLog) readAdmittedRows(ctx context.Context, begin Position, rowLimit, byteCost int, expectsFullPage bool) (kv.RangeResult, error) {
+	if !expectsFullPage {
+		result, err := l.readRows(ctx, begin, rowLimit, firstReadBytes)
+		if err != nil || !result.More || len(result.Rows) == rowLimit {
+			return result, err
+		}
 	}
-	return admission.Spend(ctx, cost)
+	if err := admission.ReserveOrWait(ctx, byteCost*maxPageBytes, 0); err != nil {
+		return kv.RangeResult{}, err
+	}
+	return l.readRows(ctx, begin, rowLimit, maxPageBytes)
+}
+
+// spendOnRows charges for decoding rows, and returns the cost.
+func spendOnRows(ctx context.Context, rows []kv.Row) (cost int, err error) {
+	for _, row := range rows {
+		cost += max(recordByteCost*len(row.Value), attributeCost*estimateAttributeCount(row))
+	}
+	if err := admission.ReserveOrWait(ctx, cost, sumValueBytes(rows)); err != nil {
+		return 0, err
+	}
+	return cost, admission.Spend(ctx, cost)
+}
+
+// estimateAttributeCount omits chunks, and assumes that an old image has as many attributes as the new one.
+func estimateAttributeCount(row kv.Row) int {
+	header, data, _ := decodeHeader(row.Value) // decodeRow reports the errors.
+	count, _, _ := decodeUvarint(data)
+	return bits.OnesCount8(header.layout) * int(min(count, uint64(len(data))))
+}
+
+// spendOnAttributes charges for the attributes of records that spentCost does not cover.
+func spendOnAttributes(ctx context.Context, records []Record, spentCost int) error {
+	count := 0
+	for i := range records {
+		count += len(records[i].NewImage) + len(records[i].OldImage)
+	}
+	return admission.Spend(ctx, max(attributeCost*count-spentCost, 0))
+}
+
+func sumValueBytes(rows []kv.Row) (byteCount int) {
+	for _, row := range rows {
+		byteCount += len(row.Value)
+	}
+	return byteCount
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -167,8 +168,12 @@ func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position,
 			highVersion = middleVersion
 		}
 	}
-	for {
-		result, err := l.readRows(ctx, low, MaxPageRecords, maxPageBytes)
+	admission.LimitDelay(ctx, maxPageDelay)
+	for isContinued := false; ; isContinued = true {
+		result, err := l.readAdmittedRows(ctx, low, MaxPageRecords, 1, isContinued)
+		if err == nil {
+			err = admission.Spend(ctx, sumValueBytes(result.Rows))
+		}
 		if err != nil {
 			return low, err
 		}

@@ -76,11 +76,7 @@ func (b *rowBuffer) getPageRows(ctx context.Context, limit int) []kv.Row {
 }
 
 func (b *rowBuffer) needsRead(limit int) bool {
-	byteCount := 0
-	for _, row := range b.rows {
-		byteCount += len(row.Value)
-	}
-	return b.pending == nil && len(b.rows) < pagesPerRead*limit && byteCount < maxPageBytes
+	return b.pending == nil && len(b.rows) < pagesPerRead*limit && sumValueBytes(b.rows) < maxPageBytes
 }
 
 type readAhead struct {
