@@ -66,6 +66,11 @@ func TestMistakeInAnotherSectionKeepsRightRemoved(t *testing.T) {
 		"no header, CRLF":                 strings.ReplaceAll(reduced+nextKey, "\n", "\r\n"),
 		"no header, secret first":         reduced + secret + nextID,
 		"no header, rights first":         reduced + "write = ['*']\nadmin = ['payments']\n" + nextID + secret,
+		"byte order mark at the start":    "\ufeff" + reduced + "[[key]]\nwirte = []\n",
+		"quoted header":                   strings.Replace(reduced, "[[key]]", `[["key"]]`, 1) + "[[key]]\nwirte = []\n",
+		"stray bracket after the header":  strings.Replace(reduced, "]]\n", "]]\n[\n", 1),
+		"stray bracket in a list, CRLF":   strings.ReplaceAll(strings.Replace(reduced, "[\n", "[\n[\n", 1), "\n", "\r\n"),
+		"stray bracket, added right":      strings.Replace(reduced, "]]\n", "]]\n[\n", 1) + "admin = ['payments']\n",
 		"invalid copy before the section": identity + "wirte = ['other']\n" + reduced,
 	} {
 		if _, err := ParseCredentials([]byte(content)); err == nil {
