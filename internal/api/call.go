@@ -106,6 +106,7 @@ func (c *connection) executeCall() (err error) {
 	}
 	request.Body, err = c.receiveBody(c)
 	if err != nil {
+		c.authenticateRefusedUpload(err, key, &signature)
 		return err
 	}
 	// Only a completely received call starts, so slow senders cannot take the slots of small calls.

@@ -194,9 +194,13 @@ func (r libraryRequest) receiveBody(c *connection) ([]byte, error) {
 	if length > protocol.MaxRequestBytes {
 		return nil, protocol.ErrRequestTooLarge
 	}
-	c.ticket.SetUntrustedUpload(c.lastCallTime.Load() == 0)
+	isUntrusted := c.lastCallTime.Load() == 0
+	c.ticket.SetUntrustedUpload(isUntrusted)
 	defer c.ticket.SetUntrustedUpload(false)
 	if err := admission.Reserve(c.ticket, admission.RequestByteCost*length); err != nil || source == nil {
+		if isUntrusted && source != nil {
+			err = c.digestRefusedUpload(err, source, length)
+		}
 		return nil, err
 	}
 	if length > admission.SmallCallCost {
