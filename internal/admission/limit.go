@@ -188,6 +188,17 @@ func UseTable(ctx context.Context, use TableUse) error {
 	return nil
 }
 
+// IsTableRefused reports whether UseTable has refused the call of ctx a use of tableName.
+func IsTableRefused(ctx context.Context, tableName string) bool {
+	ticket := findTicket(ctx)
+	if ticket == nil {
+		return false
+	}
+	ticket.mutex.Lock()
+	defer ticket.mutex.Unlock()
+	return slices.ContainsFunc(ticket.refusedTables, func(use TableUse) bool { return use.Table == tableName })
+}
+
 // ChargeUnits counts the request units of a use against its limit.
 func ChargeUnits(ctx context.Context, use TableUse, units float64) {
 	if use.MaxUnitsPerSecond == 0 {
