@@ -62,8 +62,12 @@ func Delete(transaction *kv.Transaction, table *Table) {
 	transaction.Write(kv.Clear(keys.TableDescriptor(table.Name)), kv.Clear(keys.TableTags(table.ID)), kv.Clear(keys.TableStatistics(table.ID)))
 }
 
+// reservedDescriptorBytes is what bucket counts, which never shrink, leave for shard splits and schema changes.
+const reservedDescriptorBytes = 16 << 10
+
 // RaiseBucketCounts changes a descriptor in its own transaction. It calls raise on
-// a private copy, possibly several times, and commits only if raise returns true.
+// a private copy, possibly several times, and commits only if raise returns true and
+// reservedDescriptorBytes remain.
 //
 // raise may only increase Index.BucketCounts. The table's writes in flight are not
 // aborted, because a bucket below an earlier count is below every later count.
@@ -72,6 +76,9 @@ func RaiseBucketCounts(ctx context.Context, store kv.Store, tableName string, ra
 	return kv.RunTransaction(ctx, store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
 		table, err := Read(ctx, transaction, tableName)
 		if err != nil || !raise(table) {
+			return err
+		}
+		if encoded, err := EncodeValue(table); err != nil || len(encoded) > kv.MaxValueSize-reservedDescriptorBytes {
 			return err
 		}
 		transaction.Request.ChangesMetadata = true
