@@ -1,11 +1,13 @@
-# The status misses a stopped consumer while another reads
+# The status missed a stopped consumer while another read (partly fixed)
 
-**State.** Open.
+**Symptom.** Two consumers read one stream, and one stopped. Over a minute later the status still said "caught up", with no warning.
 
-**Symptom.** Two consumers read one stream, and one stops. Over a minute later the status still says "caught up", with no warning.
+**Cause.** API nodes recorded the last read for each table, not for each consumer.
 
-**Cause.** API nodes record the lag and the last read for each table, not for each consumer.
+**Fix.** They also count pages for each access key and table. The status warns of a key that has read for over a minute and now reads on no node. A shorter read is taken for an operator's, and removing a retired key clears its warning.
 
-**Fix to try.** Record both for each access key, and warn about a key that has stopped reading. Consumers that share a key would still count as one, and a retired key would need a way to clear its warning.
+**Still open.** Consumers that share a key count as one. A request has no other identity. Following chains of iterators would not help: a consumer that stops and a second instance that is retired on purpose send the same calls.
 
-**Test.** `TestStoppedConsumerIsReportedWhileAnotherReads` in `internal/status`, an expected failure.
+**Tests.** `TestStoppedConsumerIsReportedByItsAccessKey` in `internal/status`. `TestStoppedConsumerIsReportedWhileAnotherReads` has one key, and is an expected failure.
+
+**Cost.** One more series for each key that reads a stream, and an optional member in the status's JSON.

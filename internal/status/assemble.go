@@ -35,16 +35,17 @@ const (
 const (
 	actionStartStore = "Start the store nodes that do not answer, on their existing directories; that loses nothing. " +
 		"If their disks are gone, follow the runbook in docs/operate/operations.md."
-	actionNoLeader  = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`. If this one has held data, check instead that its volumes are mounted."
-	actionReachable = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
-	actionReadFails = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
-	actionUpgrade   = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
-	actionStartAPI  = "Restart or replace it; it has no state. A node that was removed leaves this list after some minutes."
-	actionOpenPort  = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
-	actionRefused   = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
-	actionFailed    = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."
-	actionStopped   = "Restart the consumer before the stream's retention passes, or disable the stream if nothing needs it."
-	actionLagging   = "Give the consumer more workers, and let it call again at once after a full page."
+	actionNoLeader   = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`. If this one has held data, check instead that its volumes are mounted."
+	actionReachable  = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
+	actionReadFails  = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
+	actionUpgrade    = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
+	actionStartAPI   = "Restart or replace it; it has no state. A node that was removed leaves this list after some minutes."
+	actionOpenPort   = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
+	actionRefused    = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
+	actionFailed     = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."
+	actionStopped    = "Restart the consumer before the stream's retention passes, or disable the stream if nothing needs it."
+	actionStoppedKey = "Restart the consumer before the stream's retention passes, or remove its access key if it is retired."
+	actionLagging    = "Give the consumer more workers, and let it call again at once after a full page."
 )
 
 func (r *Report) addProblem(action, format string, arguments ...any) {
@@ -324,6 +325,9 @@ func (r *Report) addTables(current *schema, activities []*activity) {
 		case consumer.isLagging():
 			r.addWarning(actionLagging, "a consumer of %s is %s behind", table.Name, formatSeconds(consumer.LagSeconds))
 		}
+		if consumer := table.Consumer; consumer != nil && !consumer.isStopped() && len(consumer.StoppedAccessKeys) > 0 {
+			r.addWarning(actionStoppedKey, "the consumer of %s with access key %s has stopped", table.Name, joinNames(consumer.StoppedAccessKeys))
+		}
 	}
 }
 
@@ -343,7 +347,7 @@ func describeConsumer(tableName string, activities []*activity) *Consumer {
 		return nil
 	}
 	idleTime := slices.MinFunc(nodes, func(a, b consumerActivity) int { return cmp.Compare(a.IdleTime, b.IdleTime) }).IdleTime
-	consumer := &Consumer{IdleSeconds: idleTime.Seconds()}
+	consumer := &Consumer{IdleSeconds: idleTime.Seconds(), StoppedAccessKeys: listStoppedKeys(tableName, activities)}
 	for _, node := range nodes {
 		if node.IdleTime <= idleTime+consumerWindow {
 			consumer.LagSeconds = max(consumer.LagSeconds, node.LagSeconds)

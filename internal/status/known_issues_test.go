@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
+// The two consumers have the same access key.
 func TestStoppedConsumerIsReportedWhileAnotherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{Cluster: storetest.Start(t, storetest.Options{NodeCount: 1}), t: t}

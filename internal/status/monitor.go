@@ -68,6 +68,7 @@ type consumerActivity struct {
 type activity struct {
 	Calls     map[callKind]calls          `json:"calls"`
 	Consumers map[string]consumerActivity `json:"consumers"`
+	Readers   []readerActivity            `json:"readers"`
 	// These are rates per second. TableCalls is keyed by name, and IndexWrites by id.
 	TableCalls    map[string]float64 `json:"table_calls"`
 	IndexWrites   map[uint32]float64 `json:"index_writes"`
@@ -87,10 +88,11 @@ type LoadSource interface {
 
 // sample holds a node's counters at one time.
 type sample struct {
-	time         time.Time
-	calls        map[callKind]*calls
-	lagsByTable  map[string]histogram
-	callsByTable map[string]float64
+	time          time.Time
+	calls         map[callKind]*calls
+	lagsByTable   map[string]histogram
+	callsByTable  map[string]float64
+	pagesByReader map[streamReader]float64
 	// These cover only the time since the previous sample.
 	indexWriteRates    map[uint32]float64
 	groupedWriteCounts map[hotkey.Partition]int
@@ -109,11 +111,12 @@ type Monitor struct {
 	mutex     sync.Mutex
 	window    []sample
 	lastPages map[string]lastPage
+	readers   readIntervals
 }
 
 // NewMonitor returns a Monitor of the API server's and the table layer's metrics in gatherer.
 func NewMonitor(gatherer prometheus.Gatherer, source LoadSource) *Monitor {
-	monitor := &Monitor{gatherer: gatherer, source: source, lastPages: map[string]lastPage{}}
+	monitor := &Monitor{gatherer: gatherer, source: source, lastPages: map[string]lastPage{}, readers: readIntervals{}}
 	monitor.window = []sample{monitor.takeSample()}
 	return monitor
 }
@@ -133,6 +136,7 @@ func (m *Monitor) takeSample() sample {
 
 func gatherSample(gatherer prometheus.Gatherer) sample {
 	current := sample{time: time.Now(), calls: map[callKind]*calls{}, lagsByTable: map[string]histogram{}, callsByTable: map[string]float64{}}
+	current.pagesByReader = map[streamReader]float64{}
 	for _, kind := range []callKind{readCall, writeCall, otherCall} {
 		current.calls[kind] = &calls{Durations: histogram{}}
 	}
@@ -159,6 +163,8 @@ func (s *sample) addSeries(name string, series *dto.Metric) {
 		}
 	case tableMetric:
 		s.callsByTable[getLabel(series, "table")] += series.GetCounter().GetValue()
+	case readerMetric:
+		s.pagesByReader[streamReader{getLabel(series, "table"), getLabel(series, "access_key")}] = series.GetCounter().GetValue()
 	case lagMetric:
 		lags := histogram{}
 		lags.addSeries(series.GetHistogram())
@@ -180,6 +186,7 @@ func (m *Monitor) addSample(current sample) {
 	defer m.mutex.Unlock()
 	previous := m.window[len(m.window)-1]
 	m.window = append(m.window[max(0, len(m.window)+1-windowSampleCount):], current)
+	m.readers.addSample(&previous, &current)
 	for tableName, lags := range current.lagsByTable {
 		recentLags := lags.getRates(previous.lagsByTable[tableName], 1)
 		if len(recentLags) > 0 {
@@ -197,7 +204,7 @@ func (m *Monitor) measureActivity() *activity {
 	defer m.mutex.Unlock()
 	first, last := m.window[0], m.window[len(m.window)-1]
 	seconds := max(last.time.Sub(first.time), sampleInterval).Seconds()
-	result := &activity{Calls: map[callKind]calls{}, Consumers: map[string]consumerActivity{}}
+	result := &activity{Calls: map[callKind]calls{}, Consumers: map[string]consumerActivity{}, Readers: m.readers.listActivities()}
 	for kind, counts := range last.calls {
 		earlier := first.calls[kind]
 		result.Calls[kind] = calls{

@@ -129,12 +129,14 @@ type HotItem struct {
 	StoreOperations float64 `json:"store_operations"`
 }
 
-// Consumer describes all the readers of one stream, which a server cannot tell apart.
+// Consumer describes all the readers of one stream, which a server can tell apart only by their access keys.
 type Consumer struct {
 	// IdleSeconds is the time since the last GetRecords call.
 	IdleSeconds float64 `json:"idle_seconds"`
 	// LagSeconds is the highest age of a page's first record, at that time.
 	LagSeconds float64 `json:"lag_seconds"`
+	// StoppedAccessKeys read the stream for over a minute, but not in the last one.
+	StoppedAccessKeys []string `json:"stopped_access_keys,omitempty"`
 }
 
 // NamedRange is a key range.

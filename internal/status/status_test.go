@@ -43,6 +43,7 @@ type testAPINode struct {
 	reporter   *Reporter
 	collector  *Collector
 	handler    *protocol.Handler
+	registry   *prometheus.Registry
 	durations  *prometheus.HistogramVec
 	errors     *prometheus.CounterVec
 	tableCalls *prometheus.CounterVec
@@ -71,7 +72,7 @@ func (c *testCluster) startAPINode(name string) *testAPINode {
 	service := table.NewService(table.Config{Store: connection, Registerer: registry, PeerAddress: address, Identity: hotkey.Identity{Name: name, Zone: "zone-0"},
 		Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, io.EOF }})
 	node := &testAPINode{
-		host: c.Network.NewHost(name), reporter: NewReporter(name, "zone-0", "v1.2.4"), handler: protocol.NewHandler(service),
+		host: c.Network.NewHost(name), reporter: NewReporter(name, "zone-0", "v1.2.4"), handler: protocol.NewHandler(service), registry: registry,
 		durations:  promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{Name: durationMetric, NativeHistogramBucketFactor: 1.1}, []string{"operation"}),
 		errors:     promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: errorMetric}, []string{"operation", "code"}),
 		tableCalls: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: tableMetric}, []string{"table"}),

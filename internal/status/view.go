@@ -182,6 +182,8 @@ func describeConsumers(table *Table) (text string, hasProblem bool) {
 		return "none seen", false
 	case consumer.isStopped():
 		return "stopped " + formatAge(consumer.IdleSeconds), true
+	case len(consumer.StoppedAccessKeys) > 0:
+		return joinNames(consumer.StoppedAccessKeys) + " stopped, others read", true
 	case consumer.LagSeconds == 0:
 		return "caught up, last read " + formatAge(consumer.IdleSeconds), false
 	default:
