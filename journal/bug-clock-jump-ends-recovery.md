@@ -6,7 +6,7 @@ Found by a model testing the store.
 
 **Cause.** The horizon, and the expiry of a deleted table's setting, followed the wall time and could not be undone. A chain also claimed every second over which its clock had jumped.
 
-**Fix.** The horizon falls again when the clock steps back. A setting expires only when its version is old enough, and its start is compared by version too. A chain does not restore a skipped interval in which another chain ran. It records one skip. At first that was the longest, and a tester showed that a downtime replaced the jump; now a refuted skip stays. Another tester showed that a refuted downtime then hid the correction, so a second refuted skip extends the first. `lamina backup list` still shows the skipped interval.
+**Fix.** The horizon falls again when the clock steps back. A setting expires only when its version is old enough, and its start is compared by version too. A chain does not restore a skipped interval in which another chain ran. Three versions of that record each missed a case, and [one rule](bug-short-clock-step-restores-later-data.md) has replaced them.
 
 **Test.** `TestWrongClockLeavesTheEarlierTimesRestorable`, `TestDowntimeKeepsTheRecordOfAClockJump` and `TestClockThatIsCorrectedInTwoStepsLeavesTheEarlierTimesRestorable` in `test/backup`.
 

@@ -36,6 +36,9 @@ func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
 				s.stepClockBack(testCase.step)
 				s.putItems("entries", 1, "a") // The API node gets a later read version.
 				s.call("TransactWriteItems", ledgerPayment, "undone")
+				if !testCase.usesBackup {
+					s.Machines[0].SetClockOffset(0) // No restore may name a second that the clock has passed twice.
+				}
 				time.Sleep(testCase.delay)
 				s.call("DeleteTable", `{"TableName":"accounts"}`)
 				if testCase.usesBackup {

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,19 +39,14 @@ type Chain struct {
 	// The log has been saved up to Version, which includes every commit before LatestTime.
 	LatestTime Second
 	Version    kv.Version
-	// SkipStart and SkipEnd bound an interval, of over a minute, that the store's clock has passed
-	// between two steps. Either the store was down, or the clock jumped.
-	SkipStart, SkipEnd Second `json:",omitempty"`
+	// StartTime is the second in which the chain began. It is 0 in a chain that release 0.2.0 has closed.
+	StartTime Second `json:",omitempty"`
+	// Skips has the seconds that the store's clock has passed between two steps. Either the store was down, or the clock jumped.
+	Skips []Interval `json:",omitempty"`
+	// Repeats has the seconds at which the log and the store's clock have disagreed, after the clock stepped back.
+	Repeats []Interval `json:",omitempty"`
 	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
 	CloseVersion kv.Version `json:",omitempty"`
-}
-
-// HasSkipped reports whether second is strictly between SkipStart and SkipEnd.
-func (c Chain) HasSkipped(second Second) bool { return c.SkipStart < second && second < c.SkipEnd }
-
-// IsSkipRefutedBy reports whether other shows that the cluster ran in the skipped interval, so that the clock had jumped.
-func (c Chain) IsSkipRefutedBy(other Chain) bool {
-	return other.ID != c.ID && other.Source == c.Source && c.SkipStart < other.LatestTime && cmp.Or(other.FirstTime, other.LatestTime) < c.SkipEnd
 }
 
 // GetOwnerID returns the part of a Chain.Source that never changes in a cluster.
@@ -63,7 +57,8 @@ func GetOwnerID(source string) string {
 
 // NewChain returns a chain that starts at the given version. The ids of one cluster's chains sort by age.
 func NewChain(source string, at kv.ReadVersion) Chain {
-	return Chain{ID: fmt.Sprintf("%016x-%08x-%s", at.Version, rand.Uint32(), source), Source: source, LatestTime: GetSecond(at.WallTime), Version: at.Version}
+	now := GetSecond(at.WallTime)
+	return Chain{ID: fmt.Sprintf("%016x-%08x-%s", at.Version, rand.Uint32(), source), Source: source, StartTime: now, LatestTime: now, Version: at.Version}
 }
 
 // StartsAfter reports whether the chain began at version or later.
@@ -140,6 +135,14 @@ type FoundChain struct {
 	CheckpointDamage error
 }
 
+// GetChains returns the Chain of each of found.
+func GetChains(found []FoundChain) (chains []Chain) {
+	for _, chain := range found {
+		chains = append(chains, chain.Chain)
+	}
+	return chains
+}
+
 // FindChains returns the chains in location, in the order of their ids. It ignores the files
 // that no backup wrote, and fails only if the location does.
 func FindChains(ctx context.Context, location blob.Location) ([]FoundChain, error) {
@@ -201,6 +204,9 @@ func readChain(ctx context.Context, location blob.Location, chainID string, snap
 			chain.LatestTime = max(chain.LatestTime, snapshot.Time)
 		}
 		chain.Version = max(chain.Version, snapshot.Begin, snapshot.Version)
+	}
+	if chain.CheckpointDamage != nil {
+		chain.StartTime = chain.FirstTime
 	}
 	files, err := listLogFiles(ctx, location, chainID, chain.Version, math.MaxInt64)
 	tail := traceLog(files, chain.Version, math.MaxInt64, nil)

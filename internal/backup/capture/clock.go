@@ -1,11 +1,17 @@
 package capture
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+)
+
+const (
+	// minSkip is above the pause of a change of the leader.
+	minSkip = 5 * time.Second
+	// A step back of up to clockTolerance is within the accuracy of synchronized clocks, and makes no second ambiguous.
+	clockTolerance = 100 * time.Millisecond
 )
 
 // GetLogTime returns a time by which the log has every commit so far. It is Now, unless the clock has stepped back.
@@ -18,15 +24,25 @@ func (s *Status) GetLogTime() time.Time {
 	return s.Now.Add(min(max(0, lag), maxClockStep))
 }
 
-// appendWindow appends window, without the times over which its chain's clock has jumped.
-func (s *Status) appendWindow(windows []archive.Window, window archive.Window) []archive.Window {
-	chain := window.Chain
-	if !s.hasClockJumped(chain) {
-		return append(windows, window)
+// IsPending reports whether the store's clock has reached second, or is about to, but the running chain has yet to follow it there.
+func (s *Status) IsPending(second archive.Second) bool {
+	if s.Chain == nil {
+		return false
 	}
-	before, after := window, window
-	before.LatestTime, after.EarliestTime = min(window.LatestTime, chain.SkipStart), max(window.EarliestTime, chain.SkipEnd)
-	return append(windows, before, after)
+	logTime, cursorWallTime := s.GetLogTime(), s.Now.Add(-convertVersions(s.version-s.Cursor))
+	isRepeating := logTime.Sub(s.Now) > time.Second && archive.GetSecond(cursorWallTime) < second && second <= archive.GetSecond(s.Now)+1
+	return isRepeating || (s.Chain.LatestTime < second && second <= archive.GetSecond(logTime)+1)
+}
+
+// ExcludeAmbiguousTimes is archive.ExcludeAmbiguousTimes for the cluster's chains.
+func (s *Status) ExcludeAmbiguousTimes(windows []archive.Window) []archive.Window {
+	var chains []archive.Chain
+	for _, chain := range slices.Concat(s.closedChains, []*archive.Chain{s.Chain}) {
+		if chain != nil {
+			chains = append(chains, *chain)
+		}
+	}
+	return archive.ExcludeAmbiguousTimes(windows, chains)
 }
 
 // updateHorizon lowers the horizon only if the clock has stepped back. The files are then still there; see hasExpired.
@@ -41,27 +57,18 @@ func (s *State) updateHorizon(now time.Time, policy Policy) {
 	s.Retention, s.HorizonTime = policy.Retention, archive.GetSecond(now)
 }
 
-// hasClockJumped reports whether another chain refutes the skip of chain.
-func (s *Status) hasClockJumped(chain archive.Chain) bool {
-	return slices.ContainsFunc(s.Chains, chain.IsSkipRefutedBy) || (s.Chain != nil && chain.IsSkipRefutedBy(*s.Chain))
-}
-
-// recordSkip sets the skip of chain if its next round ends over maxClockStep later. It never replaces a known jump of the clock,
-// but extends it over a second one.
-func (c *coordinator) recordSkip(ctx context.Context, chain *archive.Chain, endTime archive.Second) error {
-	if endTime.Time().Sub(chain.LatestTime.Time()) <= maxClockStep {
-		return nil
+// recordClock adds to s.Chain what the clock did between two steps. previousTime and assignedTime are
+// their results of AssignTime, and wallTime is the store's own time of the second one.
+func (s *State) recordClock(previousTime, assignedTime, wallTime time.Time) {
+	passed := archive.Interval{EarliestTime: archive.GetSecond(previousTime) + 1, LatestTime: archive.GetSecond(assignedTime)}
+	if assignedTime.Sub(previousTime) > minSkip {
+		s.Chain.AddSkip(passed)
 	}
-	status, err := GetStatus(ctx, c.config.Store)
-	if err != nil {
-		return err
+	if assignedTime.Sub(wallTime) <= clockTolerance || archive.GetSecond(wallTime) == passed.LatestTime {
+		return
 	}
-	next := *chain
-	next.SkipStart, next.SkipEnd = chain.LatestTime, endTime
-	if !status.hasClockJumped(*chain) {
-		*chain = next
-	} else if status.hasClockJumped(next) {
-		chain.SkipEnd = endTime
+	s.Chain.AddRepeat(archive.GetSecond(wallTime)+1, s.Horizon) // The clock is about to pass it again.
+	for second := passed.EarliestTime; second <= passed.LatestTime; second++ {
+		s.Chain.AddRepeat(second, s.Horizon) // The log has passed it before the clock.
 	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -193,6 +194,7 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 func (c *coordinator) extendChain(ctx context.Context) error {
 	next := c.claim.State
 	next.Chain, next.MissingSince = new(*next.Chain), 0
+	next.Chain.StartTime = cmp.Or(next.Chain.StartTime, next.Chain.FirstTime, next.Chain.LatestTime) // Release 0.2.0 left it 0.
 	steps, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
 	if err != nil {
 		return err
@@ -206,9 +208,6 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	}
 	if len(steps) > 0 {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
-	}
-	if err := c.recordSkip(ctx, next.Chain, endTime); err != nil {
-		return err
 	}
 	next.HasEndTimes = next.HasEndTimes || saved.Version > next.Chain.Version
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestExpiredChainIsKeptUntilTheRunningOneHasASnapshot(t *testing.T) {
 		archive.WriteCheckpoint(t.Context(), location, archive.Checkpoint{Chain: closed}),
 		newAuditor(&Runner{config: Config{Location: location}}, nil).deleteExpiredFiles(t.Context(), status, nil),
 	)
-	if checkpoint, readError := archive.ReadCheckpoint(t.Context(), location, closed.ID); err != nil || checkpoint.Chain != closed {
+	if checkpoint, readError := archive.ReadCheckpoint(t.Context(), location, closed.ID); err != nil || !reflect.DeepEqual(checkpoint.Chain, closed) {
 		t.Errorf("the checkpoint is %+v, error %v; expected the unchanged chain", checkpoint, errors.Join(err, readError))
 	}
 }

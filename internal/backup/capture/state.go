@@ -156,7 +156,7 @@ func (s *Status) HasSaved(window archive.Window, version kv.Version) bool {
 	return window.LatestTime == window.Chain.LatestTime && savedVersion >= version
 }
 
-// FindLatestPoint returns the state at the end of windows if it has every commit up to version, or else nil.
+// FindLatestPoint returns the state at the end of windows, a part of ListSavedWindows, if it has every commit up to version, or else nil.
 func (s *Status) FindLatestPoint(windows []archive.Window, version kv.Version) *archive.Point {
 	if len(windows) == 0 || !s.HasSaved(windows[len(windows)-1], version) {
 		return nil
@@ -174,17 +174,20 @@ func (s *Status) IsInGap() bool {
 	return s.findOpenLoss() != nil || (s.Chain != nil && s.Chain.FirstTime == 0 && s.GapCause != "")
 }
 
-// ListWindows returns the restorable times, oldest first.
-func (s *Status) ListWindows() (windows []archive.Window) {
+// ListWindows returns the times that a restore may name, oldest first.
+func (s *Status) ListWindows() []archive.Window { return s.ExcludeAmbiguousTimes(s.ListSavedWindows()) }
+
+// ListSavedWindows is ListWindows with the ambiguous times, for a caller that selects a state by its version.
+func (s *Status) ListSavedWindows() (windows []archive.Window) {
 	for _, chain := range s.Chains {
 		earliestTime := max(chain.FirstTime, s.Horizon)
 		for _, loss := range s.Losses {
 			if loss.ChainID == chain.ID {
-				windows = s.appendWindow(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: loss.EarliestTime - 1})
+				windows = append(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: loss.EarliestTime - 1})
 				earliestTime = loss.LatestTime + 1
 			}
 		}
-		windows = s.appendWindow(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: chain.LatestTime})
+		windows = append(windows, archive.Window{Chain: chain, EarliestTime: earliestTime, LatestTime: chain.LatestTime})
 	}
 	return slices.DeleteFunc(windows, func(window archive.Window) bool { return window.EarliestTime > window.LatestTime })
 }

@@ -44,7 +44,7 @@ func AssignTime(previous, step kv.Step) time.Time {
 }
 
 // takeWholeSeconds waits until a second after the chain's latest time has ended. It returns
-// the steps after the cursor that precede endTime.
+// the steps after the cursor that precede endTime, and records the clock's jumps in state.Chain.
 func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (steps []kv.Step, endTime archive.Second, err error) {
 	last := kv.Step{Version: state.Cursor, WallTime: state.CursorTime}
 	for {
@@ -60,7 +60,9 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 			if last.WallTime.Sub(step.WallTime) > maxClockStep {
 				return nil, 0, fmt.Errorf("%w from %v to %v", errClockStepped, last.WallTime.UTC(), step.WallTime.UTC())
 			}
-			step.WallTime = AssignTime(last, step)
+			assignedTime := AssignTime(last, step)
+			state.recordClock(last.WallTime, assignedTime, step.WallTime)
+			step.WallTime = assignedTime
 			t.steps, last = append(t.steps, step), step
 		}
 		isCaughtUp := convertVersions(last.Version-previousVersion) < stepDelay

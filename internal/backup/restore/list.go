@@ -72,7 +72,7 @@ func (l *Listing) addChains(ctx context.Context, inspector *archive.Inspector) e
 		if err != nil {
 			return err
 		}
-		l.Windows = slices.Concat(report.Windows, l.Windows)
+		l.Windows = slices.Concat(archive.ExcludeAmbiguousTimes(report.Windows, archive.GetChains(chains)), l.Windows)
 		for _, loss := range report.Losses {
 			l.Problems = append(l.Problems, fmt.Sprintf("source %s has lost %s", getSource(chain.Chain), loss.Describe(chain.Chain)))
 		}

@@ -57,10 +57,11 @@ func chooseState(chains []archive.FoundChain, selection Selection) (choice, erro
 		return choice{}, errors.New("the location holds no backup with a complete snapshot for the requested time and source")
 	}
 	candidates = slices.DeleteFunc(candidates, func(chain archive.FoundChain) bool {
-		return chain.HasSkipped(selection.Time) && slices.ContainsFunc(chains, func(other archive.FoundChain) bool { return chain.IsSkipRefutedBy(other.Chain) })
+		selected := []archive.Window{{Chain: chain.Chain, EarliestTime: selection.Time, LatestTime: selection.Time}}
+		return selection.Time != 0 && len(archive.ExcludeAmbiguousTimes(selected, archive.GetChains(chains))) == 0
 	})
 	if len(candidates) == 0 {
-		return choice{}, fmt.Errorf("the store's clock was wrong at %v, so the backup has no state of that time", selection.Time)
+		return choice{}, fmt.Errorf("the store's clock skipped or repeated %v, so the backup has no single state of that time", selection.Time)
 	}
 	newest := candidates[len(candidates)-1]
 	// One owner has several sources after it has lost commits. Their histories differ.

@@ -70,7 +70,7 @@ func (s *Setting) trackDeletion(transaction *kv.Transaction, status *capture.Sta
 // has all of the table's writes up to version. It need not be the state of any whole second: operations
 // ignore range clears, so they read past the deletion, from a snapshot that precedes it.
 func (s *Setting) FindLastPoint(status *capture.Status, version kv.Version) (point *archive.Point, isComplete bool) {
-	for _, window := range slices.Backward(status.ListWindows()) {
+	for _, window := range slices.Backward(status.ListSavedWindows()) {
 		if _, isEmpty := s.limitWindow(window, status.Now); isEmpty || (s.MaxCommitVersion != 0 && window.Chain.ID != s.ChainID) {
 			continue
 		}

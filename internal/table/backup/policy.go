@@ -86,8 +86,13 @@ func (s *Setting) limitWindow(window archive.Window, now time.Time) (limited arc
 }
 
 // ListWindows returns the times to which the table can be restored, oldest first.
-func (s *Setting) ListWindows(status *capture.Status) (windows []archive.Window) {
-	for _, window := range status.ListWindows() {
+func (s *Setting) ListWindows(status *capture.Status) []archive.Window {
+	return status.ExcludeAmbiguousTimes(s.ListSavedWindows(status))
+}
+
+// ListSavedWindows returns the table's part of capture.Status.ListSavedWindows.
+func (s *Setting) ListSavedWindows(status *capture.Status) (windows []archive.Window) {
+	for _, window := range status.ListSavedWindows() {
 		// A chain that ended before the call may have later times, from a clock that was ahead.
 		savedVersion, _ := status.GetSavedVersion(window.Chain)
 		if limited, isEmpty := s.limitWindow(window, status.Now); !isEmpty && savedVersion >= s.EnabledVersion {

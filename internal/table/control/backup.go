@@ -75,7 +75,7 @@ func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transacti
 	if status.IsInGap() {
 		return restoreSource{}, apierror.Errorf(codeBackupsUnavailable, "The continuous backup has a gap until its new snapshot is complete. See `lamina status`")
 	}
-	point := status.FindLatestPoint(status.ListWindows(), f.callVersion)
+	point := status.FindLatestPoint(status.ListSavedWindows(), f.callVersion)
 	if point == nil || table.ID != f.tableID {
 		return restoreSource{}, errBackupBehind
 	}

@@ -79,8 +79,8 @@ func (r OperatorRestore) findBackup(ctx context.Context) (restoreSource, error) 
 	return getBackupSource(cmp.Or(known, manifest.BuildOperation(r.BackupID))), err
 }
 
-// waitForWindows lets the backup reach the writes that were acknowledged before it was called. The latest time must have them.
-func (r OperatorRestore) waitForWindows(ctx context.Context) ([]archive.Window, error) {
+// waitForPoint lets the backup reach r.Time, or else the writes that were acknowledged before it was called.
+func (r OperatorRestore) waitForPoint(ctx context.Context) (*archive.Point, error) {
 	at, err := r.Store.GetReadVersion(ctx)
 	if err != nil {
 		return nil, err
@@ -91,8 +91,16 @@ func (r OperatorRestore) waitForWindows(ctx context.Context) ([]archive.Window, 
 			return nil, err
 		}
 		windows := status.ListWindows()
-		if status.FindLatestPoint(windows, at.Version) != nil || (r.Time != 0 && (status.Chain == nil || r.Time <= status.Chain.LatestTime)) {
-			return windows, nil
+		if r.Time != 0 && !status.IsPending(r.Time) {
+			for _, window := range slices.Backward(windows) {
+				if window.EarliestTime <= r.Time && r.Time <= window.LatestTime {
+					return &archive.Point{Chain: window.Chain, Time: r.Time}, nil
+				}
+			}
+			return nil, fmt.Errorf("the time is not among the cluster's restorable times, %v", windows)
+		}
+		if point := status.FindLatestPoint(status.ListSavedWindows(), at.Version); point != nil && r.Time == 0 {
+			return point, nil
 		}
 		if !status.IsRunning() || time.Now().After(deadline) {
 			return nil, fmt.Errorf("the backup lacks the latest writes, so choose --time among the cluster's restorable times, %v", windows)
@@ -103,19 +111,11 @@ func (r OperatorRestore) waitForWindows(ctx context.Context) ([]archive.Window, 
 
 // findTable reads the table's descriptor from the backup.
 func (r OperatorRestore) findTable(ctx context.Context) (source restoreSource, err error) {
-	windows, err := r.waitForWindows(ctx)
+	source.point, err = r.waitForPoint(ctx)
 	if err != nil {
 		return source, err
 	}
-	for _, window := range slices.Backward(windows) {
-		second := cmp.Or(r.Time, window.LatestTime)
-		if source.point == nil && window.EarliestTime <= second && second <= window.LatestTime {
-			source.point, source.time = &archive.Point{Chain: window.Chain, Time: second}, second.Time()
-		}
-	}
-	if source.point == nil {
-		return source, fmt.Errorf("the time is not among the cluster's restorable times, %v", windows)
-	}
+	source.time = source.point.Time.Time()
 	view, err := archive.OpenView(ctx, r.Location, *source.point)
 	if err != nil {
 		return source, err

@@ -65,7 +65,7 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 func (f *recoveryFinder) findLatestPoint(settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
 	setting := settings[len(settings)-1]
 	if setting.DeletedAt == 0 {
-		if point := status.FindLatestPoint(setting.ListWindows(status), f.callVersion); point != nil {
+		if point := status.FindLatestPoint(setting.ListSavedWindows(status), f.callVersion); point != nil {
 			return setting, point, nil
 		}
 		return nil, nil, errBackupBehind
@@ -82,7 +82,7 @@ func (f *recoveryFinder) findLatestPoint(settings []*backup.Setting, status *cap
 
 func (f *recoveryFinder) findRequestedPoint(settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
 	second := archive.GetSecond(f.requested.GetTime())
-	if status.Chain != nil && status.Chain.LatestTime < second && second <= archive.GetSecond(status.GetLogTime())+1 {
+	if status.IsPending(second) {
 		return nil, nil, errBackupBehind
 	}
 	var windows []archive.Window

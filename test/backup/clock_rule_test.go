@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/control"
+)
+
+// Each second has one more item than the last. Every second at which the clock was right is either exact or refused, by every reader.
+func TestNoClockFaultRestoresTheStateOfAnotherSecond(t *testing.T) {
+	const secondsBefore, secondsPerOffset, secondsAfter = 70, 6, 80
+	for _, testCase := range []struct {
+		offsets         []time.Duration
+		maxRefusedCount int
+	}{
+		{[]time.Duration{-62 * time.Second}, 8},
+		{[]time.Duration{-70 * time.Second, -40 * time.Second}, 16},
+		{[]time.Duration{-30 * time.Second}, 8},
+		{[]time.Duration{30 * time.Second}, 62},
+		{[]time.Duration{65 * time.Second}, 8},
+	} {
+		t.Run(fmt.Sprint(testCase.offsets), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, itemCounts, itemCount := startRecoverableSystem(t), map[archive.Second]int{}, 0
+				writeItems := func(secondCount int, offset time.Duration) {
+					time.Sleep(100 * time.Millisecond)
+					s.Machines[0].SetClockOffset(offset)
+					for i := range secondCount {
+						itemCount++
+						s.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"item-%d"}}}`, itemCount)
+						// The store takes up to a second to follow a correction.
+						if second := sleepToNextSecond(); offset == 0 && i > 0 {
+							itemCounts[second] = itemCount
+						}
+					}
+				}
+				writeItems(secondsBefore, 0)
+				for _, offset := range testCase.offsets {
+					writeItems(secondsPerOffset, offset)
+				}
+				writeItems(secondsAfter, 0)
+				time.Sleep(3 * time.Second)
+
+				listed, reported, refusedCount := s.listWindows(), s.getStatus().ListWindows(), 0
+				for second, expected := range itemCounts {
+					plan, err := s.tryPlan(restore.Selection{Time: second})
+					if hasTime(listed, second) != (err == nil) || hasTime(reported, second) != (err == nil) {
+						t.Fatalf("the plan for %v has the error %v, but the list has %v, and the status %v", second, err, listed, reported)
+					}
+					if err != nil {
+						refusedCount++
+						s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "refused", second)
+					} else if actual := s.countPlannedItems(plan); actual != expected {
+						t.Errorf("the backup of %v has %d items, expected %d", second, actual, expected)
+					}
+				}
+				if refusedCount > testCase.maxRefusedCount {
+					t.Errorf("%d seconds are refused, expected at most %d; the windows are %v", refusedCount, testCase.maxRefusedCount, listed)
+				}
+			})
+		})
+	}
+}
+
+func (s *system) countPlannedItems(plan *restore.Plan) (itemCount int) {
+	view, err := archive.OpenView(s.t.Context(), s.location, plan.Point)
+	requireNoError(s.t, err)
+	requireNoError(s.t, view.Scan(s.t.Context(), kv.Range{End: kv.MaxKey}, func(key, _ []byte) error {
+		if keys.GetItemTableID(key) != 0 {
+			itemCount++
+		}
+		return nil
+	}))
+	return itemCount
+}
+
+func TestPresentSecondIsRefusedWhileTheClockRepeatsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.Machines[0].SetClockOffset(20 * time.Second)
+		time.Sleep(30 * time.Second)
+		s.Machines[0].SetClockOffset(0)
+		time.Sleep(2 * time.Second)
+		s.putItems("accounts", 3, "a")
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", sleepToNextSecond())
+		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "copy")
+		s.requireItems("copy", s.scanItems("accounts", ""))
+	})
+}
+
+func TestOperatorRestoreRefusesTheLatestTimeInAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		second, items := s.saveItems(3, "a")
+		time.Sleep(3 * time.Second)
+		s.location.isDown.Store(true)
+		s.putItems("accounts", 5, "b")
+		s.stepClockBack(time.Hour) // This ends the chain.
+		request := control.OperatorRestore{Store: s.Admin, Location: s.location.Location, SourceName: "accounts", TargetName: "copy"}
+		if _, err := request.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "the backup lacks the latest writes") {
+			t.Fatalf("the restore without a time returned the error %v, expected a refusal", err)
+		}
+		request.Time = second
+		_, err := request.Start(t.Context())
+		requireNoError(t, err)
+		s.Machines[0].SetClockOffset(0)
+		s.location.isDown.Store(false)
+		s.requireItems("copy", items)
+	})
+}
