@@ -1,11 +1,15 @@
-# A restored table loses its settings
+# A restored table lost its `lamina:` tags
 
-**State.** Open.
+**Found by** a review of the promises.
 
-**Symptom.** A restored table has no stream, Time to Live, deletion protection, point-in-time recovery or tags. That includes `lamina:require-token`.
+**How it showed.** A restored table had no tags. Without `lamina:require-token` it accepted writes that a retry can repeat, and without `lamina:audit-writes` it left them out of the audit log.
 
-**Cause.** A restore takes only the keys, indexes and capacity from its source.
+**Cause.** A restore took only the keys, indexes and capacity from its source.
 
-**Fix to try.** Store the settings with each backup, and apply the `lamina:` tags in the commit that makes the table `ACTIVE`. Copy the others only on request: Time to Live would delete restored items that have expired since the backup.
+**Fix.** Every restore of a table writes the `lamina:` tags in the commit that creates it. An on-demand backup, its manifest and the record of a deletion store them, and `lamina backup restore-table` reads them from the backup.
 
-**Test.** `TestRestoredTableKeepsItsSettings` in `test/backup`, an expected failure.
+The stream, Time to Live, deletion protection, recovery setting and other tags are still not restored. DynamoDB documents the same, and programs rely on it: enabling Time to Live fails if it is already on.
+
+**Test.** `TestEveryRestoreKeepsTheReservedTags` in `test/backup`.
+
+**Cost.** Optional members in three records. Release 0.2.0 stored none, so a restore from its backups has the tags only while the source table exists.

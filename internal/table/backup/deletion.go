@@ -38,6 +38,10 @@ func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, 
 	if err != nil {
 		return err
 	}
+	s.DeletedTags, err = ReadReservedTags(ctx, transaction, table.ID)
+	if err != nil {
+		return err
+	}
 	s.DeletedAt, s.Deleted = archive.GetSecond(status.GetLogTime()), trimDescriptor(table)
 	s.DeletedVersion, s.MaxCommitVersion = transaction.At.Version, transaction.At.Version+lifetimeVersions
 	if status.Chain != nil {

@@ -94,7 +94,7 @@ func (j *job) writeManifest(ctx context.Context) error {
 	operation := j.operation
 	manifest := Manifest{
 		BackupName: operation.BackupName, Time: operation.Point.Time, Source: operation.Point.Chain.Source, IsContinuous: !j.config.IsOnDemand,
-		Table: operation.Source, Usage: operation.Usage, Files: slices.Concat(itemFiles, chunkFiles),
+		Table: operation.Source, Tags: operation.Tags, Usage: operation.Usage, Files: slices.Concat(itemFiles, chunkFiles),
 	}
 	return archive.WriteDocument(ctx, j.getOutputLocation(), manifestPrefix+operation.ID, manifest)
 }

@@ -23,6 +23,7 @@ type Manifest struct {
 	// IsContinuous means that the cluster always keeps a chain beside this backup.
 	IsContinuous bool `json:",omitempty"`
 	Table        *catalog.Table
+	Tags         ReservedTags `json:",omitzero"`
 	catalog.Usage
 	// Files holds the items, and then the chunks, under the source table's keys.
 	Files []archive.File
@@ -57,7 +58,7 @@ func (m Manifest) BuildOperation(id string) *Operation {
 	source := *m.Table
 	source.RestoredFrom = nil // The ids of its ancestors may be those of other tables here.
 	return &Operation{
-		Kind: KindBackup, ID: id, StartTime: m.Time.Time(), EndTime: m.Time.Time(), Source: &source, BackupName: m.BackupName,
+		Kind: KindBackup, ID: id, StartTime: m.Time.Time(), EndTime: m.Time.Time(), Source: &source, Tags: m.Tags, BackupName: m.BackupName,
 		Point: &archive.Point{Chain: archive.Chain{Source: m.Source}, Time: m.Time}, Phase: phaseDone, Usage: m.Usage, IsForeign: true,
 	}
 }

@@ -60,6 +60,8 @@ type Operation struct {
 
 	// BackupName is that of a KindBackup.
 	BackupName string `json:",omitempty"`
+	// Tags are those that the source of a KindBackup had at the call.
+	Tags ReservedTags `json:",omitzero"`
 	// BackupID is the on-demand backup that a KindRestore reads, if any.
 	BackupID   string `json:",omitempty"`
 	TargetName string `json:",omitempty"`

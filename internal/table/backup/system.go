@@ -31,7 +31,7 @@ func ListSystemBackups(ctx context.Context, transaction *kv.Transaction, tableNa
 		backups = append(backups, &Operation{
 			Kind: KindBackup, ID: formatOperationID(setting.DeletedAt.Time(), setting.TableID), BackupName: setting.TableName + "$DeletedTableBackup",
 			StartTime: setting.DeletedAt.Time(), ExpiryTime: setting.DeletedAt.Time().Add(setting.getPeriod()),
-			Source: setting.Deleted, Point: point, Phase: phaseDone, IsIncomplete: !isComplete,
+			Source: setting.Deleted, Tags: setting.DeletedTags, Point: point, Phase: phaseDone, IsIncomplete: !isComplete,
 		})
 	}
 	slices.SortFunc(backups, func(a, b *Operation) int { return strings.Compare(a.ID, b.ID) })

@@ -32,7 +32,7 @@ func (c *Controller) CreateBackup(ctx context.Context, caller Caller, request *s
 		}
 		operation := backup.NewOperation(transaction, backup.KindBackup, source.table)
 		operation.SetStartTime(finder.callTime)
-		operation.BackupName, operation.Point = *request.BackupName, source.point
+		operation.BackupName, operation.Point, operation.Tags = *request.BackupName, source.point, source.tags
 		return &schema.CreateBackupResponse{BackupDetails: summarizeBackup(caller.Account, operation).BackupDetails}, operation.Start(transaction)
 	})
 }
@@ -79,7 +79,8 @@ func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transacti
 	if point == nil || table.ID != f.tableID {
 		return restoreSource{}, errBackupBehind
 	}
-	return restoreSource{table: table, point: point}, nil
+	tags, err := backup.ReadReservedTags(ctx, transaction, table.ID)
+	return restoreSource{table: table, tags: tags, point: point}, err
 }
 
 // readBackup checks the ARN's table name too, since the caller's rights were checked against it.

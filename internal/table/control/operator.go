@@ -109,7 +109,7 @@ func (r OperatorRestore) waitForPoint(ctx context.Context) (*archive.Point, erro
 	return nil, ctx.Err()
 }
 
-// findTable reads the table's descriptor from the backup.
+// findTable reads the table's descriptor and tags from the backup.
 func (r OperatorRestore) findTable(ctx context.Context) (source restoreSource, err error) {
 	source.point, err = r.waitForPoint(ctx)
 	if err != nil {
@@ -121,15 +121,25 @@ func (r OperatorRestore) findTable(ctx context.Context) (source restoreSource, e
 		return source, err
 	}
 	view.Scratch = r.Scratch
-	key := keys.TableDescriptor(r.SourceName)
-	err = view.Scan(ctx, kv.Range{Begin: key, End: kv.KeyAfter(key)}, func(_, value []byte) (err error) {
-		source.table, err = catalog.DecodeValue[catalog.Table](value)
+	source.table, err = readSavedValue[catalog.Table](ctx, view, keys.TableDescriptor(r.SourceName))
+	if err != nil {
+		return source, err
+	}
+	if source.table == nil || source.table.IsCreating {
+		return source, fmt.Errorf("no table named %q was active at %v; choose a time at which it was", r.SourceName, source.point.Time)
+	}
+	tags, err := readSavedValue[map[string]string](ctx, view, keys.TableTags(source.table.ID))
+	source.tags = backup.SelectReservedTags(tags)
+	return source, err
+}
+
+// readSavedValue is catalog.ReadValue for a state of the backup.
+func readSavedValue[Value any](ctx context.Context, view *archive.View, key []byte) (value *Value, err error) {
+	err = view.Scan(ctx, kv.Range{Begin: key, End: kv.KeyAfter(key)}, func(_, encoded []byte) (err error) {
+		value, err = catalog.DecodeValue[Value](encoded)
 		return err
 	})
-	if err == nil && (source.table == nil || source.table.IsCreating) {
-		err = fmt.Errorf("no table named %q was active at %v; choose a time at which it was", r.SourceName, source.point.Time)
-	}
-	return source, err
+	return value, err
 }
 
 // WaitUntilActive returns when the restore into target has ended, with the cause of its failure.

@@ -58,7 +58,7 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return restoreSource{}, err
 	}
-	return restoreSource{table: cmp.Or(setting.Deleted, live), point: point, time: point.Time.Time()}, nil
+	return restoreSource{table: cmp.Or(setting.Deleted, live), tags: setting.DeletedTags, point: point, time: point.Time.Time()}, nil
 }
 
 // findLatestPoint never substitutes a state that lacks a commit up to callVersion.

@@ -54,7 +54,9 @@ func (c *Controller) RestoreTableFromBackup(ctx context.Context, caller Caller, 
 // restoreSource is the state of a table that a restore copies.
 type restoreSource struct {
 	table *catalog.Table
-	time  time.Time
+	// tags is nil for the table's present ones.
+	tags backup.ReservedTags
+	time time.Time
 	// point is nil if the state is in the files of the backup with backupID.
 	point    *archive.Point
 	backupID string
@@ -65,7 +67,7 @@ type restoreSource struct {
 }
 
 func getBackupSource(saved *backup.Operation) restoreSource {
-	source := restoreSource{table: saved.Source, time: saved.GetBackupTime(), backupID: saved.ID, completeBefore: saved.CompleteBefore, isForeign: saved.IsForeign}
+	source := restoreSource{table: saved.Source, tags: saved.Tags, time: saved.GetBackupTime(), backupID: saved.ID, completeBefore: saved.CompleteBefore, isForeign: saved.IsForeign}
 	if saved.IsSystemBackup() {
 		source.point = saved.Point
 	}
@@ -112,6 +114,9 @@ func createRestoreTarget(ctx context.Context, transaction *kv.Transaction, targe
 	for _, index := range table.Indexes {
 		index.ID = ids.AllocateID()
 	}
+	if err := copyReservedTags(ctx, transaction, source, table.ID); err != nil {
+		return nil, err
+	}
 	operation.TargetName, operation.TargetID, operation.Point = table.Name, table.ID, source.point
 	if source.point == nil {
 		operation.BackupID = source.backupID
@@ -124,4 +129,15 @@ func createRestoreTarget(ctx context.Context, transaction *kv.Transaction, targe
 		table.RestoredFrom.Ancestors = source.table.ListAncestorsOfCopy(source.completeBefore)
 	}
 	return table, catalog.Write(transaction, table)
+}
+
+func copyReservedTags(ctx context.Context, transaction *kv.Transaction, source restoreSource, targetID uint32) (err error) {
+	tags := source.tags
+	if tags == nil && !source.isForeign {
+		tags, err = backup.ReadReservedTags(ctx, transaction, source.table.ID)
+	}
+	if err != nil || len(tags) == 0 {
+		return err
+	}
+	return catalog.WriteValue(transaction, keys.TableTags(targetID), tags)
 }
