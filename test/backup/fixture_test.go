@@ -76,6 +76,8 @@ type system struct {
 	options     backup.Options
 	rights      *auth.Rights
 	peerAddress string
+	// idempotencyKey is the header of every call, unless it is empty.
+	idempotencyKey string
 
 	service     *table.Service
 	handler     *protocol.Handler
@@ -160,7 +162,7 @@ func (s *system) send(operation, format string, arguments ...any) (protocol.Resp
 	defer cancel()
 	response := s.handler.Handle(ctx, &protocol.Request{
 		Operation: operation, Body: fmt.Appendf(nil, format, arguments...), AccessKeyID: "test", Region: "us-east-1", Rights: s.rights,
-		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount.Add(1)), Time: time.Now(),
+		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount.Add(1)), Time: time.Now(), IdempotencyKey: s.idempotencyKey,
 	}, nil)
 	var body document
 	requireNoError(s.t, errors.Join(response.InternalError, json.Unmarshal(response.Body, &body.value)))

@@ -36,3 +36,23 @@ func TestLatestTimeIsNeverThatOfAnEarlierTableWithTheName(t *testing.T) {
 		s.requireItems("first", items)
 	})
 }
+
+func TestRecoveryChangeReplaysItsFirstResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.createTable("accounts")
+		responses := map[string]string{}
+		for _, key := range []string{"enable", "enable", "disable", "enable", "enable again", "disable", "enable"} {
+			s.idempotencyKey = key
+			response := s.setRecovery("accounts", key != "disable")
+			if responses[key] == "" {
+				responses[key] = response.String()
+			}
+			s.requireEqual(response, responses[key])
+			if hasTimes := response.get("LatestRestorableDateTime").value != nil; hasTimes != (key != "disable") {
+				t.Errorf("the response for the key %q is %s", key, response)
+			}
+			time.Sleep(3 * time.Second)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -97,17 +98,47 @@ func (c *Controller) UpdateContinuousBackups(ctx context.Context, caller Caller,
 	if err != nil {
 		return nil, err
 	}
-	// The change has committed, so a read that fails only leaves out the restorable times.
+	if response.ContinuousBackupsDescription.ContinuousBackupsStatus == "" { // Release 0.2.0 recorded an empty response.
+		response = c.describeRecovery(nil, nil)
+		if isEnabled {
+			response = c.describeRecovery(&backup.Setting{PeriodDays: int(*cmp.Or(specification.RecoveryPeriodInDays, new(int64(0))))}, nil)
+		}
+	}
+	if !isEnabled {
+		return response, nil
+	}
+	return c.recordFinalResponse(ctx, caller, request, c.addRestorableTimes(ctx, tableName, response)), nil
+}
+
+// addRestorableTimes waits for the times of the setting in enabled. It returns enabled if that setting has changed, or a read fails.
+func (c *Controller) addRestorableTimes(ctx context.Context, tableName string, enabled *schema.ContinuousBackupsResponse) *schema.ContinuousBackupsResponse {
+	response, periodDays := enabled, enabled.ContinuousBackupsDescription.PointInTimeRecoveryDescription.RecoveryPeriodInDays
 	c.waitBriefly(ctx, func(ctx context.Context, transaction *kv.Transaction) (bool, error) {
 		current, err := c.readRecovery(ctx, transaction, tableName)
 		if err != nil {
 			return false, err
 		}
-		response = current
 		recovery := current.ContinuousBackupsDescription.PointInTimeRecoveryDescription
-		return recovery.RecoveryPeriodInDays == 0 || recovery.LatestRestorableDateTime != 0, nil
+		if recovery.RecoveryPeriodInDays == 0 || recovery.RecoveryPeriodInDays != cmp.Or(periodDays, recovery.RecoveryPeriodInDays) {
+			return true, nil
+		}
+		response = current
+		return recovery.LatestRestorableDateTime != 0, nil
 	})
-	return response, nil
+	return response
+}
+
+// recordFinalResponse returns the first response that it was given for the caller's Idempotency-Key, so that a replay has the same
+// times. Only that key lets a client see two responses. The change has committed, so after a failure it returns response.
+func (c *Controller) recordFinalResponse(ctx context.Context, caller Caller, request any, response *schema.ContinuousBackupsResponse) *schema.ContinuousBackupsResponse {
+	if caller.Token.IdempotencyKey == "" {
+		return response
+	}
+	caller.Token.IdempotencyKey += "\x00final" // No header has this byte.
+	ctx, cancel := context.WithTimeout(ctx, commitReserve/2)
+	defer cancel()
+	recorded, _ := changeSchema(ctx, c, caller, "UpdateContinuousBackups", request, func(*kv.Transaction) (*schema.ContinuousBackupsResponse, error) { return response, nil })
+	return cmp.Or(recorded, response)
 }
 
 // DescribeContinuousBackups gives the first and last times to which a table can be restored. A gap may lie between them.
