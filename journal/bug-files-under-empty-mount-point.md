@@ -10,4 +10,4 @@ Found by a model testing the store.
 
 **Test.** `TestShortUnmountOnOneNodeLosesNoSecond` and `TestExportWritesNoDataUnderAnEmptyMountPoint` in `test/backup`.
 
-**Cost.** The operator creates a bucket's directory. Two `stat` calls for each file in a directory (as reads they made a slow location fall behind, so S3 has none), and one call to each peer for each export; not measured. With two API nodes, an export waits while one has an empty mount point as its bucket. A single API node cannot tell that from an empty bucket.
+**Cost.** The operator creates a bucket's directory. Two `stat` calls for each file in a directory (as reads they made a slow location fall behind, so S3 has none), and one call to each peer for each export; not measured. With two API nodes, an export waits while one has an empty mount point as its bucket. A single API node cannot tell that from an empty bucket; for the backup, [it now can](bug-single-node-backs-up-under-mount-point.md).

@@ -34,6 +34,24 @@ func NewDirectory(fs vfs.FS, root string) Location {
 
 func (d *directory) String() string { return d.root }
 
+func (d *directory) FindMountPoint(ctx context.Context) (string, error) {
+	return callFileSystem(ctx, d, 0, func() (mountPoint string, err error) {
+		var deviceID vfs.DeviceID
+		for current, previous := d.root, ""; current != previous; current, previous = d.fs.PathDir(current), current {
+			switch information, err := d.fs.Stat(current); {
+			case isAbsent(err):
+			case err != nil:
+				return "", err
+			case mountPoint != "" && information.DeviceID() != deviceID:
+				return mountPoint, nil
+			default:
+				mountPoint, deviceID = current, information.DeviceID()
+			}
+		}
+		return mountPoint, nil
+	})
+}
+
 // useFile calls use, which moves byteCount bytes, with the path of a valid name, and describes its error.
 func (d *directory) useFile(ctx context.Context, name string, byteCount int, use func(filePath string) error) error {
 	if err := CheckName(name); err != nil {

@@ -22,6 +22,8 @@ type mountPoint struct {
 	blob.Location
 	local       blob.Location
 	isUnmounted atomic.Bool
+	// isSameDevice means that nothing but its files tells local from the shared location.
+	isSameDevice bool
 	// unmountPrefix is a string. The next write of a name that starts with it sets isUnmounted first.
 	unmountPrefix atomic.Value
 }
@@ -65,6 +67,17 @@ func (m *mountPoint) List(ctx context.Context, prefix string) ([]blob.File, erro
 
 func (m *mountPoint) ListRange(ctx context.Context, prefix, after, before string) ([]blob.File, error) {
 	return m.getTarget("").ListRange(ctx, prefix, after, before)
+}
+
+func (m *mountPoint) CheckExists(ctx context.Context, name string) error {
+	return m.getTarget("").CheckExists(ctx, name)
+}
+
+func (m *mountPoint) FindMountPoint(context.Context) (string, error) {
+	if m.isUnmounted.Load() && !m.isSameDevice {
+		return "/", nil
+	}
+	return m.String(), nil
 }
 
 // newPeer returns a second API node with the locations of s. The caller starts both, s first.
@@ -218,5 +231,48 @@ func TestNoChainStartsUnderAnEmptyMountPoint(t *testing.T) {
 		mount.isUnmounted.Store(false)
 		s.waitForHealth(noProblems)
 		s.requireBackupItems(s.createBackup(), s.scanItems("accounts", ""))
+	})
+}
+
+func TestSingleNodeWritesNoBackupUnderItsMountPoint(t *testing.T) {
+	for name, isOnDemand := range map[string]bool{"running chain": false, "no chain": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startStore(t, 1, 0, backup.Options{IsOnDemand: isOnDemand})
+				mount := mountLocation(s.location, s.location.Location)
+				s.startAPINode()
+				s.createTable("accounts")
+				s.waitForBackup(s.createBackup())
+				time.Sleep(3 * time.Second)
+				mount.isUnmounted.Store(true)
+				itemCounts := s.saveEachSecond(3)
+				time.Sleep(time.Minute)
+				s.requireRefusal(backupBehind, "CreateBackup", backupRequest)
+				s.waitForHealth("no volume is mounted at /backup")
+				if files := readFiles(t, mount.local, ""); len(files) > 0 {
+					t.Errorf("%d files are under the mount point", len(files))
+				}
+				mount.isUnmounted.Store(false)
+				s.waitForHealth(noProblems)
+				if !isOnDemand {
+					s.requireItemCounts(itemCounts)
+				}
+				s.putItems("accounts", 4, "a")
+				s.requireBackupItems(s.createBackup(), s.scanItems("accounts", ""))
+			})
+		})
+	}
+}
+
+func TestOperatorCanGiveUpAnUnmountedVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		mount := mountLocation(s.location, s.location.Location)
+		s.startAPINode()
+		s.waitForHealth(noProblems)
+		mount.isUnmounted.Store(true)
+		s.waitForHealth("create the directory /backup/checkpoints")
+		fileSet{"checkpoints/file": ""}.writeTo(t, mount.local)
+		s.waitForHealth(onlyPastLoss)
 	})
 }

@@ -76,8 +76,11 @@ type Checkpoint struct {
 	DamagedFiles []string `json:",omitempty"`
 }
 
+// CheckpointDirectoryName is a directory that no deletion removes from a location that is a directory.
+const CheckpointDirectoryName = "checkpoints"
+
 const (
-	checkpointDirectory = "checkpoints/"
+	checkpointDirectory = CheckpointDirectoryName + "/"
 	snapshotDirectory   = "snapshots/"
 	rangeDirectory      = "ranges/"
 	logDirectory        = "logs/"

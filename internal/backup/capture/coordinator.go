@@ -132,6 +132,10 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 
 // startChain replaces the chain, if there is one, by a new one that starts now.
 func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
+	// This precedes the new hold, so that the chain can continue if its volume returns.
+	if err := c.checkMounted(ctx, &c.claim.State); err != nil {
+		return err
+	}
 	at, err := c.config.Store.GetReadVersion(ctx)
 	if err != nil {
 		return err
@@ -146,8 +150,13 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}
+	mountPoint, err := c.config.Location.FindMountPoint(ctx)
+	if err != nil {
+		return err
+	}
 	c.timeline = timeline{}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		state.MountPoint = mountPoint
 		if state.Chain == nil {
 			state.UnprotectedSince, state.GapCause = now, ""
 		} else if state.Chain.FirstTime != 0 {
@@ -217,6 +226,11 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		if err := c.publishSnapshot(ctx, &next); err != nil {
 			return err
 		}
+	}
+	// The next write fails if the volume has been unmounted before this.
+	next.MountPoint, err = c.config.Location.FindMountPoint(ctx)
+	if err != nil {
+		return err
 	}
 	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
 		return err

@@ -1,0 +1,29 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
+)
+
+// checkMounted fails if the location has never held a backup, and is no longer on the volume that state records.
+// Its path then leads to the file system below the mount point. An emptied location is still on its volume.
+func (r *Runner) checkMounted(ctx context.Context, state *State) error {
+	location := r.config.Location
+	if state.Location != location.String() {
+		return nil
+	}
+	// Both mount points are prefixes of the location's path.
+	mountPoint, err := location.FindMountPoint(ctx)
+	if err != nil || len(mountPoint) >= len(state.MountPoint) {
+		return err
+	}
+	if err := location.CheckExists(ctx, archive.CheckpointDirectoryName); !errors.Is(err, blob.ErrNotFound) {
+		return err
+	}
+	return fmt.Errorf("%w: no volume is mounted at %s; mount it, or create the directory %s/%s to back up without it",
+		errChainMissing, state.MountPoint, location, archive.CheckpointDirectoryName)
+}

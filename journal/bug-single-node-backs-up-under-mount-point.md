@@ -1,0 +1,15 @@
+# A single API node backed up under its mount point
+
+**Found by** a model testing the backup.
+
+**How it showed.** With its volume unmounted for over 30 s, or with no chain running, the only API node started a chain on its local disk. CreateBackup succeeded, and the next mount hid its files.
+
+**Cause.** An unmounted volume looked like an emptied location, and only peers could contradict that.
+
+**Fix.** The coordinator stores the location's mount point. If the path is later on a file system that is mounted higher up, no chain starts there, and the status names the mount point. The old chain continues if the volume returns within the log's hold. An emptied location still starts a new chain.
+
+**Test.** `TestSingleNodeWritesNoBackupUnderItsMountPoint` and `TestOperatorCanGiveUpAnUnmountedVolume` in `test/backup`; `TestFindMountPoint` in `internal/blob`.
+
+**Cost.** A `stat` call for each element of the path in each round; not measured. An operator who gives up the volume but keeps its path creates the directory `checkpoints` there.
+
+**Limits.** A volume that was never mounted, or a bind mount from the same device, is not recognized. Nor is one whose mount point hides an earlier backup.
