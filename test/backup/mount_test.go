@@ -276,3 +276,66 @@ func TestOperatorCanGiveUpAnUnmountedVolume(t *testing.T) {
 		s.waitForHealth(onlyPastLoss)
 	})
 }
+
+// No chain runs. The first node is the coordinator, and has an empty directory while the second has the files.
+func TestUnmountedNodeNeitherFailsNorHidesAnOnDemandBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{IsOnDemand: true})
+		peer := s.newPeer()
+		peer.options.IsOnDemand = true
+		mount := mountLocation(s.location, s.location.Location)
+		mount.isSameDevice = true
+		for _, node := range []*system{s, peer} {
+			node.startAPINode()
+			time.Sleep(5 * time.Second)
+		}
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		arn := s.createBackup()
+		s.waitForBackup(arn)
+		s.waitUntil("the chain has closed", func() bool { return s.getStatus().Chain == nil })
+		mount.isUnmounted.Store(true)
+		for index := range 4 {
+			s.call("RestoreTableFromBackup", restoreBackup, arn, fmt.Sprint("copy-", index))
+			s.requireItems(fmt.Sprint("copy-", index), s.scanItems("accounts", ""))
+			time.Sleep(8 * time.Second)
+		}
+		if losses := s.getStatus().Losses; len(losses) > 0 {
+			t.Errorf("the audit has recorded the losses %v", losses)
+		}
+		s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+		s.waitUntil("the manifest is deleted", func() bool { return len(peer.listFiles("manifests/")) == 0 })
+	})
+}
+
+func TestBackupInProgressOutlastsAnUnmountAfterItsChainClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{IsOnDemand: true})
+		mount := mountLocation(s.location, s.location.Location)
+		var isWritable atomic.Bool
+		s.location.Location = gatedBackupFiles{mount, &isWritable}
+		s.startAPINode()
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		arn := s.createBackup()
+		s.waitUntil("the chain has closed", func() bool { return s.getStatus().Chain == nil })
+		mount.isUnmounted.Store(true)
+		time.Sleep(30 * time.Second)
+		isWritable.Store(true)
+		mount.isUnmounted.Store(false)
+		s.requireBackupItems(arn, s.scanItems("accounts", ""))
+	})
+}
+
+// gatedBackupFiles refuses the files of on-demand backups until isWritable is set.
+type gatedBackupFiles struct {
+	blob.Location
+	isWritable *atomic.Bool
+}
+
+func (l gatedBackupFiles) Write(ctx context.Context, name string, content []byte) error {
+	if strings.HasPrefix(name, "tables/") && !l.isWritable.Load() {
+		return errLocationDown
+	}
+	return l.Location.Write(ctx, name, content)
+}

@@ -98,6 +98,9 @@ func IsChainDataFile(name string) bool {
 	return strings.HasPrefix(name, rangeDirectory) || strings.HasPrefix(name, logDirectory)
 }
 
+// GetCheckpointName returns the name of the checkpoint file of a chain.
+func GetCheckpointName(chainID string) string { return checkpointDirectory + chainID }
+
 // WriteCheckpoint publishes how far a chain has been saved.
 func WriteCheckpoint(ctx context.Context, location blob.Location, checkpoint Checkpoint) error {
 	return WriteDocument(ctx, location, checkpointDirectory+checkpoint.ID, checkpoint)

@@ -47,7 +47,7 @@ type Config struct {
 	// UpdatePolicy is called in the transactions that act on its result, and may write in them.
 	UpdatePolicy func(context.Context, *kv.Transaction) (Policy, error)
 	// AuditTableBackups is called in each audit of all chains. It describes the damaged on-demand backups, or returns "".
-	AuditTableBackups func(context.Context, *archive.Inspector) (string, error)
+	AuditTableBackups func(context.Context, *Status, *archive.Inspector) (string, error)
 	// ListPeers returns the addresses of the other live nodes.
 	ListPeers func() []string
 	// CallPeer passes message to HandleCall on the node at address.

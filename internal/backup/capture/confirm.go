@@ -19,9 +19,18 @@ const confirmationTimeout = 3 * time.Second
 // ConfirmWithPeers requires most of the API nodes that answer to see a file that this node has written to
 // location, because an empty mount point looks like an empty directory. A peer replies to call with a boolean.
 func (r *Runner) ConfirmWithPeers(ctx context.Context, location blob.Location, call any) error {
+	presentCount, absentCount, err := r.pollPeers(ctx, call)
+	if absentCount > presentCount {
+		return fmt.Errorf("%s must be the same location on every API node, but %d of them lack a file that this one has written", location, absentCount)
+	}
+	return err
+}
+
+// pollPeers counts the peers that reply true to call, and those that reply false.
+func (r *Runner) pollPeers(ctx context.Context, call any) (trueCount, falseCount int64, err error) {
 	message, err := json.Marshal(call)
 	if err != nil || r.config.CallPeer == nil {
-		return err
+		return 0, 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -40,10 +49,7 @@ func (r *Runner) ConfirmWithPeers(ctx context.Context, location blob.Location, c
 		})
 	}
 	calls.Wait()
-	if absentCount.Load() > presentCount.Load() {
-		return fmt.Errorf("%s must be the same location on every API node, but %d of them lack a file that this one has written", location, absentCount.Load())
-	}
-	return nil
+	return presentCount.Load(), absentCount.Load(), nil
 }
 
 // createChain writes the first checkpoint of chain, unless this node's location may be an empty mount point.

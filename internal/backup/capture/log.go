@@ -20,6 +20,8 @@ type logTask struct {
 	IsOptional bool
 	// IsProbe only asks whether the node sees the checkpoint of File.ChainID.
 	IsProbe bool `json:",omitempty"`
+	// ProbedName, if it is not empty, only asks whether the node sees that file.
+	ProbedName string `json:",omitempty"`
 }
 
 type logResult struct {
@@ -36,6 +38,9 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 	var task logTask
 	if err := json.Unmarshal(message, &task); err != nil {
 		return nil, err
+	}
+	if task.ProbedName != "" {
+		return json.Marshal(r.config.Location.CheckExists(ctx, task.ProbedName) == nil)
 	}
 	err = r.CheckSharedLocation(ctx, task.File.ChainID)
 	if task.IsProbe {

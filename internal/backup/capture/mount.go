@@ -27,3 +27,26 @@ func (r *Runner) checkMounted(ctx context.Context, state *State) error {
 	return fmt.Errorf("%w: no volume is mounted at %s; mount it, or create the directory %s/%s to back up without it",
 		errChainMissing, state.MountPoint, location, archive.CheckpointDirectoryName)
 }
+
+// CheckLocation fails unless this node's location is the one that the cluster backs up to. Only then are missing files damage.
+// While no chain runs, the evidence is markerName, a file that the cluster has written and that may really have been lost.
+func (r *Runner) CheckLocation(ctx context.Context, status *Status, markerName string) error {
+	if status.Chain != nil {
+		return r.CheckSharedLocation(ctx, status.Chain.ID)
+	}
+	if blob.IsS3(r.config.Location) {
+		return nil
+	}
+	markerError := blob.CheckMarker(ctx, r.config.Location, markerName)
+	if !errors.Is(markerError, blob.ErrWrongLocation) {
+		return markerError
+	}
+	if err := r.checkMounted(ctx, &status.State); err != nil {
+		return err
+	}
+	presentCount, _, err := r.pollPeers(ctx, logTask{ProbedName: markerName})
+	if presentCount > 0 {
+		return markerError
+	}
+	return err
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -28,7 +29,7 @@ func listCompleteBackups(ctx context.Context, store kv.Store) ([]Operation, erro
 }
 
 // auditBackups is capture.Config.AuditTableBackups. It updates each backup's Damage.
-func (r *Runner) auditBackups(ctx context.Context, inspector *archive.Inspector) (summary string, err error) {
+func (r *Runner) auditBackups(ctx context.Context, status *capture.Status, inspector *archive.Inspector) (summary string, err error) {
 	backups, err := listCompleteBackups(ctx, r.config.Store)
 	lostCount := 0
 	for i := 0; i < len(backups) && err == nil; i++ {
@@ -37,6 +38,9 @@ func (r *Runner) auditBackups(ctx context.Context, inspector *archive.Inspector)
 		if errors.Is(err, archive.ErrDamaged) {
 			damage, lostCount, err = fmt.Sprintf("%.*s", maxFailureLength, err), lostCount+1, nil
 			summary = fmt.Sprintf("%d of %d on-demand backups cannot be restored, such as %s of table %s: %s", lostCount, len(backups), saved.BackupName, saved.Source.Name, damage)
+		}
+		if damage != "" && saved.Damage == "" {
+			err = r.capture.CheckLocation(ctx, status, manifestPrefix+saved.ID)
 		}
 		if err == nil && damage != saved.Damage {
 			err = r.saveDamage(ctx, saved.ID, damage)

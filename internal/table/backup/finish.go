@@ -31,10 +31,7 @@ func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err 
 	case j.operation.Kind == KindBackup && isKept:
 		err = j.writeManifest(ctx)
 	case j.operation.Kind == KindBackup:
-		err = location.Delete(ctx, manifestPrefix+j.operation.ID)
-		if err == nil {
-			err = blob.DeleteAll(ctx, location, j.operation.getFilePrefix())
-		}
+		err = j.deleteBackupFiles(ctx, status)
 	}
 	if err == nil && ownsFiles {
 		err = blob.DeleteAll(ctx, location, j.operation.getScratchPrefix())
@@ -52,6 +49,18 @@ func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err 
 		}
 		return endOperation(ctx, transaction, operation)
 	})
+}
+
+// deleteBackupFiles checks the location first, since a deletion under an empty mount point succeeds too.
+func (j *job) deleteBackupFiles(ctx context.Context, status *capture.Status) error {
+	manifestName := manifestPrefix + j.operation.ID
+	if err := j.capture.CheckLocation(ctx, status, manifestName); err != nil {
+		return err
+	}
+	if err := j.config.Location.Delete(ctx, manifestName); err != nil {
+		return err
+	}
+	return blob.DeleteAll(ctx, j.config.Location, j.operation.getFilePrefix())
 }
 
 // cleanupDelay lets the cancelled jobs of an operation finish the writes that they had begun.

@@ -214,12 +214,12 @@ func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 	}
 }
 
-// checkLocation fails unless this node's location is the one that the backup is written to. Only then are missing files damage.
+// checkLocation is capture.Runner.CheckLocation for the files that the operation reads.
 func (j *job) checkLocation(ctx context.Context, status *capture.Status) error {
-	if status.Chain == nil {
-		return nil
+	if j.operation.Point == nil {
+		return j.capture.CheckLocation(ctx, status, manifestPrefix+j.operation.BackupID)
 	}
-	return j.capture.CheckSharedLocation(ctx, status.Chain.ID)
+	return j.capture.CheckLocation(ctx, status, archive.GetCheckpointName(j.operation.Point.Chain.ID))
 }
 
 // getOutputLocation returns the backup's location for the writes of an operation that has a Point.
