@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,4 +153,43 @@ func TestRestoredClusterNeverFillsAnInheritedBackup(t *testing.T) {
 			target.requireRefusal("BackupNotFoundException", "DescribeBackup", `{"BackupArn":%q}`, arn)
 		}
 	})
+}
+
+func TestRetrySucceedsWhileTheBackupStaysBehind(t *testing.T) {
+	for operation, request := range map[string]string{
+		"CreateBackup":              backupRequest,
+		"RestoreTableToPointInTime": fmt.Sprintf(restoreToLatest, "accounts", "copy"),
+	} {
+		t.Run(operation, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				s.saveItems(3, "a")
+				s.location.readDelay.Store(int64(6 * time.Second)) // Each round reads the checkpoint.
+				time.Sleep(15 * time.Second)
+				s.putItems("accounts", 5, "b")
+				items := s.scanItems("accounts", "")
+
+				s.idempotencyKey = "key"
+				s.requireRefusal(backupBehind, operation, "%s", request)
+				response, body := s.send(operation, "%s", request)
+				for attemptCount := 2; attemptCount < 20 && response.Status == http.StatusServiceUnavailable; attemptCount++ {
+					response, body = s.send(operation, "%s", request)
+				}
+				if response.Status != http.StatusOK {
+					t.Fatalf("the last attempt returned %s", response.Body)
+				}
+				s.idempotencyKey = "another key"
+				s.requireRefusal(backupBehind, operation, "%s", strings.Replace(request, "copy", "other", 1))
+
+				s.idempotencyKey = ""
+				s.putItems("accounts", 6, "later")
+				s.location.readDelay.Store(0)
+				if operation == "CreateBackup" {
+					s.requireBackupItems(body.get("BackupDetails.BackupArn"), items)
+				} else {
+					s.requireItems("copy", items)
+				}
+			})
+		})
+	}
 }

@@ -103,7 +103,7 @@ func (s *Setting) ListSavedWindows(status *capture.Status) (windows []archive.Wi
 	return windows
 }
 
-// pin marks an unfinished operation, or a CreateBackup that waits for the continuous backup.
+// pin marks an unfinished operation, or the calls that wait for the continuous backup.
 type pin struct {
 	// Time must stay restorable, unless it is 0.
 	Time archive.Second `json:",omitempty"`
@@ -113,6 +113,9 @@ type pin struct {
 	BackupID string `json:",omitempty"`
 	// Version is the one that a waiting call needs to be saved. It is 0 for an operation.
 	Version kv.Version `json:",omitempty"`
+	// RefusedCalls, oldest first, are those on the table with RefusedTableID. Their pin keeps nothing.
+	RefusedTableID uint32        `json:",omitempty"`
+	RefusedCalls   []RefusedCall `json:",omitempty"`
 }
 
 // The pin of a waiting call lapses after captureRequestVersions, so a first snapshot continues between the call's attempts.
@@ -190,7 +193,11 @@ func updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Pol
 	}
 	for _, p := range pins {
 		if p.Version != 0 && transaction.At.Version >= p.Version+captureRequestVersions {
-			transaction.Write(kv.Clear(buildCaptureRequestKey(p.AwaitedTableID)))
+			key := buildCaptureRequestKey(p.AwaitedTableID)
+			if p.RefusedTableID != 0 {
+				key = buildRefusedCallsKey(p.RefusedTableID)
+			}
+			transaction.Write(kv.Clear(key))
 			continue
 		}
 		policy.IsRequired = policy.IsRequired || p.AwaitedTableID != 0

@@ -60,7 +60,7 @@ func (f *backupFinder) requestCapture(ctx context.Context, store kv.Store) {
 }
 
 // findSource is a sourceFinder.
-func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transaction) (restoreSource, error) {
+func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transaction, attempt *firstAttempt) (restoreSource, error) {
 	table, err := readBackupSource(ctx, transaction, f.tableName)
 	if err == nil {
 		err = checkSourceCreated(table)
@@ -75,8 +75,15 @@ func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transacti
 	if status.IsInGap() {
 		return restoreSource{}, apierror.Errorf(codeBackupsUnavailable, "The continuous backup has a gap until its new snapshot is complete. See `lamina status`")
 	}
-	point := status.FindLatestPoint(status.ListSavedWindows(), f.callVersion)
-	if point == nil || table.ID != f.tableID {
+	if table.ID != f.tableID {
+		return restoreSource{}, errBackupBehind
+	}
+	version, err := attempt.readVersion(ctx, transaction, table.ID, f.callVersion)
+	if err != nil {
+		return restoreSource{}, err
+	}
+	point := status.FindLatestPoint(status.ListSavedWindows(), version)
+	if point == nil {
 		return restoreSource{}, errBackupBehind
 	}
 	tags, err := backup.ReadReservedTags(ctx, transaction, table.ID)

@@ -44,25 +44,34 @@ func (c *Controller) waitBriefly(ctx context.Context, isReady func(context.Conte
 }
 
 // sourceFinder returns the state that a call copies, or errBackupBehind until that is saved. It writes nothing.
-type sourceFinder func(context.Context, *kv.Transaction) (restoreSource, error)
+type sourceFinder func(context.Context, *kv.Transaction, *firstAttempt) (restoreSource, error)
 
 // changeFromSource is changeSchema for a call that copies a state of the backup. It waits for
 // findSource before the commit, so that no call succeeds while its state is still open.
 func changeFromSource[Response any](ctx context.Context, c *Controller, caller Caller, operation string, request any,
 	findSource sourceFinder, body func(*kv.Transaction, restoreSource) (*Response, error),
 ) (*Response, error) {
+	attempt, err := newFirstAttempt(caller, operation, request)
+	if err != nil {
+		return nil, err
+	}
 	var findError error
+	isFound := false
 	c.waitBriefly(ctx, func(ctx context.Context, transaction *kv.Transaction) (bool, error) {
-		_, findError = findSource(ctx, transaction)
+		_, findError = findSource(ctx, transaction, attempt)
+		isFound = findError == nil
 		if errors.Is(findError, errBackupBehind) {
 			return false, nil
 		}
 		return true, findError
 	})
+	if !isFound {
+		attempt.saveVersion(ctx, c.config.Store)
+	}
 	// An error is left to changeSchema, which first looks for the result of an earlier attempt.
 	response, err := changeSchema(ctx, c, caller, operation, request, func(transaction *kv.Transaction) (*Response, error) {
 		var source restoreSource
-		source, findError = findSource(ctx, transaction)
+		source, findError = findSource(ctx, transaction, attempt)
 		if findError != nil {
 			return nil, findError
 		}

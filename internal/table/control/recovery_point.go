@@ -27,7 +27,7 @@ type recoveryFinder struct {
 }
 
 // findSource is a sourceFinder. The table has its present or last settings.
-func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transaction) (restoreSource, error) {
+func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transaction, attempt *firstAttempt) (restoreSource, error) {
 	settings, err := backup.ListSettings(ctx, transaction, f.tableName)
 	if err != nil {
 		return restoreSource{}, err
@@ -50,33 +50,45 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return restoreSource{}, err
 	}
-	findPoint := f.findRequestedPoint
-	if f.requested == nil {
-		findPoint = f.findLatestPoint
+	var setting *backup.Setting
+	var point *archive.Point
+	switch last := settings[len(settings)-1]; {
+	case f.requested != nil:
+		setting, point, err = f.findRequestedPoint(settings, status)
+	case last.DeletedAt == 0:
+		setting = last
+		point, err = f.findLivePoint(ctx, transaction, attempt, setting, status)
+	default:
+		setting = last
+		point, err = f.findDeletedPoint(setting, status)
 	}
-	setting, point, err := findPoint(settings, status)
 	if err != nil {
 		return restoreSource{}, err
 	}
 	return restoreSource{table: cmp.Or(setting.Deleted, live), tags: setting.DeletedTags, point: point, time: point.Time.Time()}, nil
 }
 
-// findLatestPoint never substitutes a state that lacks a commit up to callVersion.
-func (f *recoveryFinder) findLatestPoint(settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
-	setting := settings[len(settings)-1]
-	if setting.DeletedAt == 0 {
-		if point := status.FindLatestPoint(setting.ListSavedWindows(status), f.callVersion); point != nil {
-			return setting, point, nil
-		}
-		return nil, nil, errBackupBehind
+// findLivePoint never substitutes a state that lacks a commit from before the call's first attempt.
+func (f *recoveryFinder) findLivePoint(ctx context.Context, transaction *kv.Transaction, attempt *firstAttempt, setting *backup.Setting, status *capture.Status) (*archive.Point, error) {
+	version, err := attempt.readVersion(ctx, transaction, setting.TableID, f.callVersion)
+	if err != nil {
+		return nil, err
 	}
+	if point := status.FindLatestPoint(setting.ListSavedWindows(status), version); point != nil {
+		return point, nil
+	}
+	return nil, errBackupBehind
+}
+
+// findDeletedPoint never substitutes a state that lacks a commit up to callVersion.
+func (f *recoveryFinder) findDeletedPoint(setting *backup.Setting, status *capture.Status) (*archive.Point, error) {
 	switch point, isComplete := setting.FindLastPoint(status, f.callVersion); {
 	case isComplete:
-		return setting, point, nil
+		return point, nil
 	case point != nil && status.IsLatest(*point):
-		return nil, nil, errBackupBehind
+		return nil, errBackupBehind
 	default:
-		return nil, nil, f.explainMissingTime("the moment of its deletion", setting.ListWindows(status))
+		return nil, f.explainMissingTime("the moment of its deletion", setting.ListWindows(status))
 	}
 }
 

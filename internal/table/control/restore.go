@@ -36,7 +36,7 @@ func (c *Controller) RestoreTableFromBackup(ctx context.Context, caller Caller, 
 	if err := c.checkBackupsConfigured(); err != nil {
 		return nil, err
 	}
-	return c.startRestore(ctx, caller, "RestoreTableFromBackup", request, &request.RestoreTarget, func(ctx context.Context, transaction *kv.Transaction) (restoreSource, error) {
+	return c.startRestore(ctx, caller, "RestoreTableFromBackup", request, &request.RestoreTarget, func(ctx context.Context, transaction *kv.Transaction, _ *firstAttempt) (restoreSource, error) {
 		saved, err := readBackup(ctx, transaction, caller.Account, request.BackupArn)
 		if err == nil {
 			err = checkAvailable(saved, request.BackupArn)
