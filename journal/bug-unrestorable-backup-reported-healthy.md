@@ -8,6 +8,6 @@
 
 **Fix.** The cluster [audits the files](backup-audit.md), reports the lost times and takes a new snapshot. `lamina backup snapshot` starts one on demand.
 
-**Tests.** `TestLostLogFileIsReportedAndHealed`, `TestEveryReportAgreesWithTheFiles`. The latter deletes all files and rolls them back; it does not change the URL.
+**Tests.** `TestLostLogFileIsReportedAndHealed`, `TestEveryReportAgreesWithTheFiles`. The latter deletes all files and rolls them back. `TestBackupThatMovesToANewURLReportsItsMissingSecondsUntilTheyAreCopied` changes the URL.
 
 **Limit.** The audit reads 1 MiB/s, so it checks only a sample of a large backup for flipped bits.

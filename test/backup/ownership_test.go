@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/blob"
@@ -136,4 +138,56 @@ func TestRelocatedCopyKeepsTheBackupFilesOfTheOriginal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoredClusterListsOnlyTheBackupsInItsLocationAsAvailable(t *testing.T) {
+	for expected, isShared := range map[string]bool{"AVAILABLE": true, "DELETED": false} {
+		t.Run(expected, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := startSystem(t, backup.Options{})
+				source.createTable("accounts")
+				source.waitForBackup(source.createBackup())
+				time.Sleep(3 * time.Second)
+				source.killAPINode()
+				plan := source.planRestore(restore.Selection{})
+				target := startStore(t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+				_, err := plan.Restore(t.Context(), target.Admin, ignoreProgress)
+				requireNoError(t, err)
+				if isShared {
+					target.location = source.location
+				}
+				target.startAPINode()
+				target.requireEqual(target.call("ListBackups", `{}`).get("BackupSummaries.0.BackupStatus"), expected)
+			})
+		})
+	}
+}
+
+// This follows the documented steps. The first copy lacks the seconds until the restart, and the second adds them.
+func TestBackupThatMovesToANewURLReportsItsMissingSecondsUntilTheyAreCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.saveItems(2, "a")
+		time.Sleep(3 * time.Second)
+		oldLocation, newLocation := s.location, &faultyLocation{Location: blob.NewDirectory(vfs.NewMem(), "/moved")}
+		readFiles(t, oldLocation, "").writeTo(t, newLocation)
+		second, items := s.saveItems(4, "b")
+		time.Sleep(3 * time.Second)
+		s.killAPINode()
+		s.location = newLocation
+		s.startAPINode()
+
+		s.waitForHealth(onlyPastLoss)
+		if hasTime(s.listWindows(), second) {
+			t.Errorf("the list has %v, whose files were not copied", second)
+		}
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "latest")
+		s.requireItems("latest", items)
+
+		readFiles(t, oldLocation, "").writeTo(t, newLocation)
+		s.waitForHealth(noProblems)
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.requireItems("copy", items)
+	})
 }

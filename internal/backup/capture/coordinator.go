@@ -56,6 +56,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 	defer auditing.Wait()
 	defer cancel()
 	c := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r), auditor: newAuditor(r, claim)}
+	if claim.State.Location == "" {
+		c.auditor.requestFullAudit() // A restored cluster may lack the files of the backups that it has inherited.
+	}
 	auditing.Go(func() { c.auditor.runAudits(ctx) })
 	for successTime := time.Now(); ctx.Err() == nil; {
 		roundError := c.runRound(ctx)

@@ -159,8 +159,24 @@ func describeBackup(account schema.Account, operation *backup.Operation) *schema
 	return response
 }
 
+// waitForFirstAudit gives a restored or copied cluster the time to find out whether its location has the backups that it has inherited.
+func (c *Controller) waitForFirstAudit(ctx context.Context) {
+	if c.config.Backups == nil {
+		return
+	}
+	c.waitBriefly(ctx, func(ctx context.Context, transaction *kv.Transaction) (bool, error) {
+		oldest, err := backup.ListOperations(ctx, transaction, backup.KindBackup, "", 1)
+		if len(oldest) == 0 || oldest[0].Point == nil {
+			return true, err
+		}
+		status, err := capture.ReadStatus(ctx, transaction)
+		return status.IsAudited || status.IsOwnChain(oldest[0].Point.Chain), err
+	})
+}
+
 // DescribeBackup describes an on-demand backup, or returns the cause of its failure as an error.
 func (c *Controller) DescribeBackup(ctx context.Context, caller Caller, request *schema.BackupRequest) (*schema.BackupResponse, error) {
+	c.waitForFirstAudit(ctx)
 	return readSchema(ctx, c, func(transaction *kv.Transaction) (*schema.BackupResponse, error) {
 		operation, err := readBackup(ctx, transaction, caller.Account, request.BackupArn)
 		if err == nil && (operation.Failure != "" || operation.Damage != "") {
@@ -226,6 +242,7 @@ func (c *Controller) ListBackups(ctx context.Context, caller Caller, request *sc
 	if err != nil {
 		return nil, convertSchemaError(err)
 	}
+	c.waitForFirstAudit(ctx)
 	isIncluded := func(operation *backup.Operation) bool {
 		return !operation.IsDeleted && request.Includes(summarizeBackup(caller.Account, operation).BackupDetails)
 	}
