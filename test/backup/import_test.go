@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -11,7 +12,11 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/bulk"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/verify"
 )
 
@@ -86,5 +91,38 @@ func TestEverySecondOfALoadRestoresTheWholeTableOrNone(t *testing.T) {
 			}
 			target.killAPINode()
 		}
+	})
+}
+
+// A cluster restore leaves an unfinished import with rows but no sort. The files may have changed since, so that a row is not written again.
+func TestRestoreLacksTheRowsThatARestartedImportDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.putItems("accounts", 1, "discarded")
+		fileSet{"input/items.json": `{"Item":{"id":{"S":"imported"},"kind":{"S":"a"}}}`}.writeTo(t, s.exports)
+		s.exports.isDown.Store(true)
+		s.call("ImportTable", importTable, "input/", "NONE", "imported")
+		s.call("TagResource", `{"ResourceArn":%q,"Tags":%s}`, tableARNPrefix+"imported", reservedTags)
+		requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			source, sourceError := catalog.Read(t.Context(), transaction, "accounts")
+			target, targetError := catalog.Read(t.Context(), transaction, "imported")
+			if err := errors.Join(sourceError, targetError); err != nil {
+				return err
+			}
+			items, err := transaction.GetRange(t.Context(), kv.RangeRead{Range: kv.PrefixRange(keys.ItemPrefix(source.ID))})
+			for _, row := range items.Rows {
+				transaction.Write(kv.Set(append(keys.ItemPrefix(target.ID), row.Key[len(keys.ItemPrefix(source.ID)):]...), row.Value))
+			}
+			bulk.ClearSort(transaction, target.ID)
+			return err
+		}))
+		time.Sleep(3 * time.Second)
+		s.exports.isDown.Store(false)
+		s.requireTags("imported", reservedTags)
+		expected := []string{`{"id":{"S":"imported"},"kind":{"S":"a"}}`}
+		s.requireItems("imported", expected)
+		s.setRecovery("imported", true)
+		s.call("RestoreTableToPointInTime", restoreToLatest, "imported", "copy")
+		s.requireItems("copy", expected)
 	})
 }

@@ -116,6 +116,27 @@ func (r *Record) startLoad(transaction *kv.Transaction, table *catalog.Table) er
 	return errors.Join(load.Start(transaction, table), r.startPhase(transaction, phaseLoad))
 }
 
+// restartLoad gives the table new ids. The files may have changed, and the readers of a table's backup
+// ignore range clears, so under the old ids they would see the rows that are not written again.
+func (r *Record) restartLoad(ctx context.Context, transaction *kv.Transaction) error {
+	table, tableError := load.ReadCreatingTable(ctx, transaction, r.TableName, r.TableID)
+	tags, tagError := transaction.Get(ctx, keys.TableTags(r.TableID))
+	ids, idError := catalog.NewIDAllocator(ctx, transaction)
+	if err := errors.Join(tableError, tagError, idError); err != nil {
+		return err
+	}
+	maintenance.DropTable(transaction, table)
+	table.ID = ids.AllocateID()
+	for _, index := range table.Indexes {
+		index.ID = ids.AllocateID()
+	}
+	if tags[0] != nil {
+		transaction.Write(kv.Set(keys.TableTags(table.ID), tags[0]))
+	}
+	r.TableID = table.ID
+	return errors.Join(r.startLoad(transaction, table), catalog.Write(transaction, table))
+}
+
 // ReadRecord returns the import with the given id, or nil.
 func ReadRecord(ctx context.Context, transaction *kv.Transaction, id string) (*Record, error) {
 	return catalog.ReadValue[Record](ctx, transaction, keys.ImportRecord(id))

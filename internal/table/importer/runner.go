@@ -119,11 +119,7 @@ func (j *job) work(ctx context.Context) error {
 		return err
 	}
 	return j.claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
-		table, err := load.ReadCreatingTable(ctx, transaction, stored.TableName, stored.TableID)
-		if err != nil {
-			return err
-		}
-		return stored.startLoad(transaction, table)
+		return stored.restartLoad(ctx, transaction)
 	}))
 }
 
