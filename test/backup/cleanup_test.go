@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // hookedLocation fails a write if beforeWrite does, and otherwise completes it even after its context has ended.
@@ -88,5 +90,46 @@ func TestCancelledBackupLeavesNoLateFile(t *testing.T) {
 		if files := s.listFiles("tables/"); len(files) > 0 {
 			t.Errorf("the cancelled backup has left %v", files)
 		}
+	})
+}
+
+// slowSnapshotListing delays one listing of snapshots, for as long as an audit of a large backup can take.
+type slowSnapshotListing struct {
+	blob.Location
+	isSlow *atomic.Bool
+}
+
+func (l slowSnapshotListing) List(ctx context.Context, prefix string) ([]blob.File, error) {
+	if strings.HasPrefix(prefix, "snapshots/") && l.isSlow.Swap(false) {
+		wait.Sleep(ctx, wire.MaxHoldAge+time.Minute)
+	}
+	return l.Location.List(ctx, prefix)
+}
+
+func TestBackupResumesDuringTheExpiryOfAFullLocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		var isFull, isSlow, wasRefused atomic.Bool
+		s.location.Location = slowSnapshotListing{hookedLocation{s.location.Location, func(string) error {
+			if !isFull.Load() {
+				return nil
+			}
+			if !wasRefused.Swap(true) {
+				isSlow.Store(true)
+			}
+			return syscall.ENOSPC
+		}}, &isSlow}
+		s.startAPINode()
+		s.createTable("accounts")
+		s.waitForHealth(noProblems)
+		time.Sleep(3 * time.Second)
+		isFull.Store(true)
+		itemCounts := s.saveEachSecond(10)
+		if !wasRefused.Load() || isSlow.Load() {
+			t.Fatal("no expiry has started")
+		}
+		isFull.Store(false)
+		time.Sleep(10 * time.Second)
+		s.requireItemCounts(itemCounts)
 	})
 }

@@ -46,6 +46,8 @@ type coordinator struct {
 	damagedFiles []string
 	// horizonUpdateTime is when the horizon last advanced while there was no chain.
 	horizonUpdateTime time.Time
+	// hasStartedExpiry limits a claim to one expireWhileFull, so that another node gets its turn.
+	hasStartedExpiry bool
 }
 
 // runCoordinator returns when its rounds have failed for handoverDelay, since the cause
@@ -82,9 +84,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			return nil
 		})
 		if err == nil && blob.IsFull(roundError) {
-			err = r.expireWhileFull(ctx, claim)
+			err = c.expireWhileFull(ctx)
 		}
-		if err != nil || time.Since(successTime) >= handoverDelay {
+		if err != nil || (time.Since(successTime) >= handoverDelay && !c.auditor.isExpiring.Load()) {
 			return errors.Join(roundError, err)
 		}
 		wait.Sleep(ctx, retryDelay)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/blob"
-	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -98,14 +97,15 @@ func (a *auditor) deleteSnapshots(ctx context.Context, chainID string, snapshots
 // fullExpiryInterval separates one node's expiry passes while the location is full.
 const fullExpiryInterval = 30 * time.Second
 
-// expireWhileFull advances the horizon and deletes what has expired. Both otherwise need a round that succeeds.
-func (r *Runner) expireWhileFull(ctx context.Context, claim *jobs.Claim[State]) error {
-	if time.Since(r.fullExpiryTime) < fullExpiryInterval {
+// expireWhileFull advances the horizon and has the auditor delete what has expired. Both otherwise need a round that succeeds.
+// It does not wait for the audit, which can take longer than the store holds its log.
+func (c *coordinator) expireWhileFull(ctx context.Context) error {
+	if c.hasStartedExpiry || time.Since(c.fullExpiryTime) < fullExpiryInterval {
 		return nil
 	}
-	r.fullExpiryTime = time.Now()
-	err := claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
-		policy, err := r.updatePolicy(ctx, transaction)
+	c.hasStartedExpiry, c.fullExpiryTime = true, time.Now()
+	err := c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		policy, err := c.updatePolicy(ctx, transaction)
 		if state.Chain != nil {
 			// The last state that was saved stays restorable.
 			policy.PinnedTime = min(state.Chain.LatestTime, cmp.Or(policy.PinnedTime, archive.OpenEnd))
@@ -113,12 +113,9 @@ func (r *Runner) expireWhileFull(ctx context.Context, claim *jobs.Claim[State]) 
 		state.updateHorizon(transaction.At.WallTime, policy)
 		return err
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		c.auditor.isExpiring.Store(true)
+		c.auditor.requestFullAudit()
 	}
-	status, err := GetStatus(ctx, r.config.Store)
-	if err != nil {
-		return err
-	}
-	return newAuditor(r, claim).auditAllChains(ctx, status)
+	return err
 }
