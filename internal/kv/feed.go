@@ -24,6 +24,10 @@ type ChangeFeed interface {
 	// ListSteps returns the next steps after a step's version, if there are any yet.
 	ListSteps(ctx context.Context, after Version) ([]Step, error)
 
+	// IsForcedRecovery reports whether an operator's recovery may have lost commits between two consecutive steps.
+	// The store's rows may still have their writes.
+	IsForcedRecovery(ctx context.Context, previous, next Version) (bool, error)
+
 	// ReadChanges calls visit, in order, for each step in (after, until] that has
 	// commits. The mutations are as applied: none has a versionstamp or a
 	// correction left to fill in. visit may keep their keys and values.

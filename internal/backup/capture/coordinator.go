@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -214,6 +215,10 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	if err := c.checkCheckpoint(ctx, &next); err != nil {
+		return err
+	}
+	// This follows checkCheckpoint, whose errChainDiverged also changes the source.
+	if err := checkRecoveries(ctx, c.config.Feed, next.Cursor, slices.Concat(steps, c.timeline.steps[:1])); err != nil {
 		return err
 	}
 	saved, err := c.dispatcher.saveSteps(ctx, &next, steps)

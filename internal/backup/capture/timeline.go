@@ -80,3 +80,16 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 	steps, t.steps = t.steps[:count], slices.Clone(t.steps[count:])
 	return steps, endTime, nil
 }
+
+// checkRecoveries returns kv.ErrHistoryLost if one of steps, which follow the version previous, is that of a forced recovery.
+func checkRecoveries(ctx context.Context, feed kv.ChangeFeed, previous kv.Version, steps []kv.Step) error {
+	for _, step := range steps {
+		if isRecovery, err := feed.IsForcedRecovery(ctx, previous, step.Version); err != nil {
+			return err
+		} else if isRecovery {
+			return fmt.Errorf("%w: an operator forced a recovery after version %d", kv.ErrHistoryLost, previous)
+		}
+		previous = step.Version
+	}
+	return nil
+}
