@@ -17,7 +17,10 @@ const (
 	minBytesPerSecond = 256 << 10
 )
 
-var errStalled = fmt.Errorf("the file system does not answer: %w", os.ErrDeadlineExceeded)
+var (
+	errStalled = fmt.Errorf("the file system does not answer: %w", os.ErrDeadlineExceeded)
+	errNoSlot  = fmt.Errorf("%d earlier calls are still blocked, so restart this node if the volume has been mounted anew: %w", maxBlockedCallCount, errStalled)
+)
 
 // callFileSystem returns when call does, ctx ends, or the time for byteCount bytes has passed.
 // A system call cannot be cancelled, so call may still take effect later, and must share no variable with the caller.
@@ -43,6 +46,9 @@ func callFileSystem[T any](ctx context.Context, d *directory, byteCount int, cal
 		case <-ctx.Done():
 			return none, ctx.Err()
 		case <-timer.C:
+			if slots != nil {
+				return none, errNoSlot
+			}
 			return none, errStalled
 		}
 	}
