@@ -44,8 +44,9 @@ type Setting struct {
 	ChainID          string     `json:",omitempty"`
 	// SavedAt is a time of that chain whose state follows MaxCommitVersion. It is 0 until there is one.
 	SavedAt archive.Second `json:",omitempty"`
-	// Deleted is the table's last descriptor.
-	Deleted *catalog.Table `json:",omitempty"`
+	// Deleted is the table's last descriptor, and DeletedTags its last reserved tags.
+	Deleted     *catalog.Table `json:",omitempty"`
+	DeletedTags ReservedTags   `json:",omitzero"`
 	// IsSuperseded means that a later table with TableName has been deleted too.
 	IsSuperseded bool `json:",omitempty"`
 }
@@ -86,8 +87,13 @@ func (s *Setting) limitWindow(window archive.Window, now time.Time) (limited arc
 }
 
 // ListWindows returns the times to which the table can be restored, oldest first.
-func (s *Setting) ListWindows(status *capture.Status) (windows []archive.Window) {
-	for _, window := range status.ListWindows() {
+func (s *Setting) ListWindows(status *capture.Status) []archive.Window {
+	return status.ExcludeAmbiguousTimes(s.ListSavedWindows(status))
+}
+
+// ListSavedWindows returns the table's part of capture.Status.ListSavedWindows.
+func (s *Setting) ListSavedWindows(status *capture.Status) (windows []archive.Window) {
+	for _, window := range status.ListSavedWindows() {
 		// A chain that ended before the call may have later times, from a clock that was ahead.
 		savedVersion, _ := status.GetSavedVersion(window.Chain)
 		if limited, isEmpty := s.limitWindow(window, status.Now); !isEmpty && savedVersion >= s.EnabledVersion {
@@ -97,7 +103,7 @@ func (s *Setting) ListWindows(status *capture.Status) (windows []archive.Window)
 	return windows
 }
 
-// pin marks an unfinished operation, or a CreateBackup that waits for the continuous backup.
+// pin marks an unfinished operation, or the calls that wait for the continuous backup.
 type pin struct {
 	// Time must stay restorable, unless it is 0.
 	Time archive.Second `json:",omitempty"`
@@ -107,6 +113,9 @@ type pin struct {
 	BackupID string `json:",omitempty"`
 	// Version is the one that a waiting call needs to be saved. It is 0 for an operation.
 	Version kv.Version `json:",omitempty"`
+	// RefusedCalls, oldest first, are those on the table with RefusedTableID. Their pin keeps nothing.
+	RefusedTableID uint32        `json:",omitempty"`
+	RefusedCalls   []RefusedCall `json:",omitempty"`
 }
 
 // The pin of a waiting call lapses after captureRequestVersions, so a first snapshot continues between the call's attempts.
@@ -184,7 +193,11 @@ func updatePolicy(ctx context.Context, transaction *kv.Transaction) (capture.Pol
 	}
 	for _, p := range pins {
 		if p.Version != 0 && transaction.At.Version >= p.Version+captureRequestVersions {
-			transaction.Write(kv.Clear(buildCaptureRequestKey(p.AwaitedTableID)))
+			key := buildCaptureRequestKey(p.AwaitedTableID)
+			if p.RefusedTableID != 0 {
+				key = buildRefusedCallsKey(p.RefusedTableID)
+			}
+			transaction.Write(kv.Clear(key))
 			continue
 		}
 		policy.IsRequired = policy.IsRequired || p.AwaitedTableID != 0

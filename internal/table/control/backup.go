@@ -32,7 +32,7 @@ func (c *Controller) CreateBackup(ctx context.Context, caller Caller, request *s
 		}
 		operation := backup.NewOperation(transaction, backup.KindBackup, source.table)
 		operation.SetStartTime(finder.callTime)
-		operation.BackupName, operation.Point = *request.BackupName, source.point
+		operation.BackupName, operation.Point, operation.Tags = *request.BackupName, source.point, source.tags
 		return &schema.CreateBackupResponse{BackupDetails: summarizeBackup(caller.Account, operation).BackupDetails}, operation.Start(transaction)
 	})
 }
@@ -60,7 +60,7 @@ func (f *backupFinder) requestCapture(ctx context.Context, store kv.Store) {
 }
 
 // findSource is a sourceFinder.
-func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transaction) (restoreSource, error) {
+func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transaction, attempt *firstAttempt) (restoreSource, error) {
 	table, err := readBackupSource(ctx, transaction, f.tableName)
 	if err == nil {
 		err = checkSourceCreated(table)
@@ -75,11 +75,19 @@ func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transacti
 	if status.IsInGap() {
 		return restoreSource{}, apierror.Errorf(codeBackupsUnavailable, "The continuous backup has a gap until its new snapshot is complete. See `lamina status`")
 	}
-	point := status.FindLatestPoint(status.ListWindows(), f.callVersion)
-	if point == nil || table.ID != f.tableID {
+	if table.ID != f.tableID {
 		return restoreSource{}, errBackupBehind
 	}
-	return restoreSource{table: table, point: point}, nil
+	version, err := attempt.readVersion(ctx, transaction, table.ID, f.callVersion)
+	if err != nil {
+		return restoreSource{}, err
+	}
+	point := status.FindLatestPoint(status.ListSavedWindows(), version)
+	if point == nil {
+		return restoreSource{}, errBackupBehind
+	}
+	tags, err := backup.ReadReservedTags(ctx, transaction, table.ID)
+	return restoreSource{table: table, tags: tags, point: point}, err
 }
 
 // readBackup checks the ARN's table name too, since the caller's rights were checked against it.
@@ -151,8 +159,24 @@ func describeBackup(account schema.Account, operation *backup.Operation) *schema
 	return response
 }
 
+// waitForFirstAudit gives a restored or copied cluster the time to find out whether its location has the backups that it has inherited.
+func (c *Controller) waitForFirstAudit(ctx context.Context) {
+	if c.config.Backups == nil {
+		return
+	}
+	c.waitBriefly(ctx, func(ctx context.Context, transaction *kv.Transaction) (bool, error) {
+		oldest, err := backup.ListOperations(ctx, transaction, backup.KindBackup, "", 1)
+		if len(oldest) == 0 || oldest[0].Point == nil {
+			return true, err
+		}
+		status, err := capture.ReadStatus(ctx, transaction)
+		return status.IsAudited || status.IsOwnChain(oldest[0].Point.Chain), err
+	})
+}
+
 // DescribeBackup describes an on-demand backup, or returns the cause of its failure as an error.
 func (c *Controller) DescribeBackup(ctx context.Context, caller Caller, request *schema.BackupRequest) (*schema.BackupResponse, error) {
+	c.waitForFirstAudit(ctx)
 	return readSchema(ctx, c, func(transaction *kv.Transaction) (*schema.BackupResponse, error) {
 		operation, err := readBackup(ctx, transaction, caller.Account, request.BackupArn)
 		if err == nil && (operation.Failure != "" || operation.Damage != "") {
@@ -218,6 +242,7 @@ func (c *Controller) ListBackups(ctx context.Context, caller Caller, request *sc
 	if err != nil {
 		return nil, convertSchemaError(err)
 	}
+	c.waitForFirstAudit(ctx)
 	isIncluded := func(operation *backup.Operation) bool {
 		return !operation.IsDeleted && request.Includes(summarizeBackup(caller.Account, operation).BackupDetails)
 	}
