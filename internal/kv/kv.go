@@ -37,8 +37,8 @@ type ReadVersion struct {
 	MetadataVersion Version
 	// WallTime is the calendar time near Version. It may jump in either direction.
 	WallTime time.Time
-	// WallTimeLag is 0 unless the Store has too few clocks to outvote a wrong one. WallTime
-	// is then the earliest of them, and WallTime plus WallTimeLag the latest.
+	// WallTimeLag is 0 unless the Store cannot rule out that its clock is fast. WallTime is then
+	// only a lower bound, which clients may disagree on, and WallTime plus WallTimeLag is the clock.
 	WallTimeLag time.Duration
 	// StoreTime is a persistent elapsed time. It never decreases as Version
 	// increases, and may stall. Between any two versions it gains at most one

@@ -70,11 +70,6 @@ func pollCluster(ctx context.Context, logger *slog.Logger, poll func(context.Con
 	defer ticker.Stop()
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
 		pollContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
 		err := poll(pollContext)
 		cancel()
@@ -82,6 +77,11 @@ func pollCluster(ctx context.Context, logger *slog.Logger, poll func(context.Con
 			logLimiter.Do(func() {
 				logger.Warn("cannot update a clock; check the FoundationDB cluster's status", "error", err)
 			})
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
 		}
 	}
 }

@@ -3,7 +3,6 @@
 package fdb
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
@@ -26,29 +25,6 @@ func TestCachedStateExpiresWhenUnseenStepCanTakeEffect(t *testing.T) {
 		expected := cached.clock.getStoreTime(version) == unseen.getStoreTime(version)
 		if actual := cached.isValidAt(clusterVersion{version: version}); actual != expected {
 			t.Fatalf("isValidAt(%d) = %t, expected %t", version, actual, expected)
-		}
-	}
-}
-
-func TestStoppedMachinesOnlyDelayWallTime(t *testing.T) {
-	const storeTime = time.Minute
-	for _, test := range []struct {
-		liveSeconds, stoppedSeconds []int64
-		expected, expectedLag       int64
-	}{
-		{[]int64{900}, []int64{100}, 100, 800},
-		{[]int64{100, 900}, []int64{900, 900}, 100, 800},
-		{[]int64{100, 101, 900}, []int64{900, 900}, 101, 0},
-		{[]int64{100, 101, 102}, []int64{1, 1, 1}, 101, 0},
-	} {
-		estimates := map[string]clockEstimate{}
-		for sampleStoreTime, seconds := range map[time.Duration][]int64{storeTime: test.liveSeconds, 0: test.stoppedSeconds} {
-			for _, second := range seconds {
-				estimates[strconv.Itoa(len(estimates))] = clockEstimate{clockSample{storeTime: sampleStoreTime}, time.Unix(second, 0)}
-			}
-		}
-		if actual, lag := selectWallTime(estimates, storeTime); actual.Unix() != test.expected || int64(lag.Seconds()) != test.expectedLag {
-			t.Errorf("selectWallTime returned %v and %v for %+v", actual, lag, test)
 		}
 	}
 }

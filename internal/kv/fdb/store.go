@@ -10,6 +10,7 @@
 //
 //	FE 'c'  format version, versionstamp, previous and next store time (8 bytes each)
 //	FE 'm'  format version, versionstamp of the last metadata change
+//	FE 'n'  the cluster's current wall time, encoded like FE 'w'
 //	FE 'v'  no value; the write conflict key of commits without mutations
 //	FE 'w' machine name  format version, versionstamp, wall time in µs and store time (8 bytes each)
 package fdb
@@ -26,6 +27,7 @@ import (
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb/wallclock"
 )
 
 const (
@@ -35,6 +37,7 @@ const (
 
 	clockKey        = "\xfec"
 	metadataKey     = "\xfem"
+	currentTimeKey  = "\xfen"
 	validationKey   = "\xfev"
 	sampleKeyPrefix = "\xfew"
 )
@@ -69,8 +72,9 @@ type Store struct {
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
 	state atomic.Pointer[state]
-	// wallTime is nil until the first read version.
-	wallTime atomic.Pointer[wallTimeView]
+	// wallTime may be used once wallTimeReady is closed.
+	wallTime      atomic.Pointer[wallclock.View]
+	wallTimeReady chan struct{}
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -80,7 +84,7 @@ type Store struct {
 // toward kv.MaxKeySize, so only an empty one gives the full contract.
 func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallClock, logger *slog.Logger) *Store {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{database: database, keyPrefix: keyPrefix, wallClock: wallClock, cancel: cancel}
+	s := &Store{database: database, keyPrefix: keyPrefix, wallClock: wallClock, wallTimeReady: make(chan struct{}), cancel: cancel}
 	s.idleTransactions = make(chan foundationdb.Transaction, maxIdleTransactions)
 	s.versions.queue = make(chan *versionBatch, 1)
 	for range versionRequestsInFlight {

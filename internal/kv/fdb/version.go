@@ -5,6 +5,7 @@ package fdb
 import (
 	"context"
 	"sync"
+	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
@@ -34,6 +35,20 @@ func (s *Store) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error
 }
 
 func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	select {
+	case <-s.wallTimeReady:
+	case <-ctx.Done():
+		return kv.ReadVersion{}, translateError(ctx.Err(), kv.ErrUnavailable)
+	}
+	at, err := s.fetchStoreVersion(ctx)
+	if err == nil {
+		at.WallTime, at.WallTimeLag = s.wallTime.Load().GetWallTime(time.Now(), at.StoreTime)
+	}
+	return at, err
+}
+
+// fetchStoreVersion returns a new read version without its wall time.
+func (s *Store) fetchStoreVersion(ctx context.Context) (kv.ReadVersion, error) {
 	at, err := s.fetchClusterVersion(ctx)
 	if err != nil {
 		return kv.ReadVersion{}, err
@@ -45,16 +60,7 @@ func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 			return kv.ReadVersion{}, err
 		}
 	}
-	result := kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}
-	view := s.wallTime.Load()
-	if view == nil {
-		view, err = s.loadWallTime(ctx, result)
-		if err != nil {
-			return kv.ReadVersion{}, err
-		}
-	}
-	result.WallTime, result.WallTimeLag = view.getWallTime(result.StoreTime), view.lag
-	return result, nil
+	return kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}, nil
 }
 
 // clusterVersion is what FoundationDB returns for one read version request.

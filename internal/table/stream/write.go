@@ -59,7 +59,8 @@ type Change struct {
 // which the store's clock allows the commit, so that a skewed node cannot
 // disorder the log by more than kv.TransactionLifetime.
 func GetChangeTime(at kv.ReadVersion) time.Time {
-	return at.WallTime.Add(min(max(time.Since(at.WallTime), 0), kv.TransactionLifetime))
+	storeClock := at.WallTime.Add(at.WallTimeLag)
+	return storeClock.Add(min(max(time.Since(storeClock), 0), kv.TransactionLifetime))
 }
 
 // AppendMutations appends the writes that record change in the table's stream,
