@@ -12,11 +12,15 @@ import (
 )
 
 // openFoundationDB returns the store that the cluster file at path names, and a
-// function that closes it.
-func openFoundationDB(path string, logger *slog.Logger) (kv.Store, func(), error) {
+// function that closes it. Only an API node contributes to the store's clocks.
+func openFoundationDB(path string, isAPINode bool, logger *slog.Logger) (kv.Store, func(), error) {
 	database, err := fdb.OpenDatabase(path)
 	if err != nil {
 		return nil, nil, err
+	}
+	if !isAPINode {
+		store := fdb.NewCommandStore(database, nil)
+		return store, store.Close, nil
 	}
 	hostname, err := os.Hostname()
 	if err != nil {

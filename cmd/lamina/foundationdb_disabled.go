@@ -9,7 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-func openFoundationDB(string, *slog.Logger) (kv.Store, func(), error) {
+func openFoundationDB(string, bool, *slog.Logger) (kv.Store, func(), error) {
 	return nil, nil, errors.New("--fdb-cluster-file needs a build with FoundationDB support: " +
 		"run `go build -tags fdb ./cmd/lamina` (see docs/operate/foundationdb.md)")
 }

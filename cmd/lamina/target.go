@@ -86,7 +86,7 @@ func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Con
 	} else if o.dataDirectory != "" {
 		return errors.New("--data-dir, --join and --fdb-cluster-file each select a store; set one of them, as a flag or a LAMINA_ variable")
 	}
-	target, closeTarget, err := o.backend.openStore(&cluster, "", logger)
+	target, closeTarget, err := o.backend.openStore(&cluster, "", false, logger)
 	if err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ type Store struct {
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
 	state atomic.Pointer[state]
-	// wallTime may be used once wallTimeReady is closed.
+	// wallTime may be used once wallTimeReady is closed. A command's store has neither.
 	wallTime      atomic.Pointer[wallclock.View]
 	wallTimeReady chan struct{}
 
@@ -80,16 +80,12 @@ type Store struct {
 	goroutines sync.WaitGroup
 }
 
-// NewStore returns a client of the data under keyPrefix. The prefix counts
-// toward kv.MaxKeySize, so only an empty one gives the full contract.
+// NewStore returns an API node's client of the data under keyPrefix. It advances store
+// time and publishes samples of wallClock. The prefix counts toward kv.MaxKeySize, so only
+// an empty one gives the full contract.
 func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallClock, logger *slog.Logger) *Store {
-	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{database: database, keyPrefix: keyPrefix, wallClock: wallClock, wallTimeReady: make(chan struct{}), cancel: cancel}
-	s.idleTransactions = make(chan foundationdb.Transaction, maxIdleTransactions)
-	s.versions.queue = make(chan *versionBatch, 1)
-	for range versionRequestsInFlight {
-		s.goroutines.Go(func() { s.versions.serveBatches(ctx, s.fetchReadVersion) })
-	}
+	s, ctx := startClient(database, keyPrefix)
+	s.wallClock, s.wallTimeReady = wallClock, make(chan struct{})
 	s.goroutines.Go(func() {
 		baseline := clockBaseline{0, time.Now(), minClockStep}
 		pollCluster(ctx, logger.With("clock", "store time"), func(ctx context.Context) error { return s.advanceClock(ctx, &baseline) })
@@ -99,6 +95,25 @@ func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallCl
 		pollCluster(ctx, logger.With("clock", "wall time"), func(ctx context.Context) error { return s.exchangeClockSamples(ctx, &lastPublishTime) })
 	})
 	return s
+}
+
+// NewCommandStore returns a client for an operator's command. It changes neither of the
+// cluster's clocks, and its wall time is its own machine's.
+func NewCommandStore(database foundationdb.Database, keyPrefix []byte) *Store {
+	s, _ := startClient(database, keyPrefix)
+	return s
+}
+
+// startClient also returns a context that Close ends.
+func startClient(database foundationdb.Database, keyPrefix []byte) (*Store, context.Context) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{database: database, keyPrefix: keyPrefix, cancel: cancel}
+	s.idleTransactions = make(chan foundationdb.Transaction, maxIdleTransactions)
+	s.versions.queue = make(chan *versionBatch, 1)
+	for range versionRequestsInFlight {
+		s.goroutines.Go(func() { s.versions.serveBatches(ctx, s.fetchReadVersion) })
+	}
+	return s, ctx
 }
 
 // GetCapabilities implements kv.Store.

@@ -35,6 +35,11 @@ func (s *Store) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error
 }
 
 func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	if s.wallTimeReady == nil {
+		at, err := s.fetchStoreVersion(ctx)
+		at.WallTime = time.Now().Round(0)
+		return at, err
+	}
 	select {
 	case <-s.wallTimeReady:
 	case <-ctx.Done():

@@ -79,3 +79,19 @@ func TestWallTimeIgnoresClockJumpOnLastRunningMachine(t *testing.T) {
 		t.Fatalf("the first wall time after a restart is %v, expected about %v", first.WallTime, time.Now())
 	}
 }
+
+func TestCommandStoreWritesNoClock(t *testing.T) {
+	t.Parallel()
+	database, keyPrefix := teststore.CreateKeySpace(t)
+	store := fdb.NewCommandStore(database, keyPrefix)
+	defer store.Close()
+	// An API node's store on other keys writes both clocks several times meanwhile.
+	for apiStore := teststore.Open(t); getReadVersion(t, apiStore).StoreTime < 2*time.Second; time.Sleep(10 * time.Millisecond) {
+		getReadVersion(t, store)
+	}
+	adapterKeys := kv.Range{Begin: kv.MaxKey, End: []byte{0xFF}}
+	results, err := store.GetRanges(t.Context(), getReadVersion(t, store).Version, []kv.RangeRead{{Range: adapterKeys}})
+	if err != nil || len(results[0].Rows) > 0 {
+		t.Errorf("GetRanges returned %v and %v, expected no row", results, err)
+	}
+}

@@ -50,6 +50,17 @@ func OpenClients(t testing.TB, clientCount int) []kv.Store {
 // NewClientFactory returns a function that opens clients of one initially empty store.
 func NewClientFactory(t testing.TB) func(fdb.WallClock) *fdb.Store {
 	t.Helper()
+	database, keyPrefix := CreateKeySpace(t)
+	return func(wallClock fdb.WallClock) *fdb.Store {
+		store := fdb.NewStore(database, keyPrefix, wallClock, slog.New(slog.NewTextHandler(t.Output(), nil)))
+		t.Cleanup(store.Close)
+		return store
+	}
+}
+
+// CreateKeySpace returns the test cluster and an unused key prefix, which is cleared after the test.
+func CreateKeySpace(t testing.TB) (foundationdb.Database, []byte) {
+	t.Helper()
 	database, err := openDatabase()
 	if err != nil {
 		t.Fatal(err)
@@ -64,9 +75,5 @@ func NewClientFactory(t testing.TB) func(fdb.WallClock) *fdb.Store {
 			t.Errorf("clear key prefix %x: %v", keyPrefix, err)
 		}
 	})
-	return func(wallClock fdb.WallClock) *fdb.Store {
-		store := fdb.NewStore(database, keyPrefix, wallClock, slog.New(slog.NewTextHandler(t.Output(), nil)))
-		t.Cleanup(store.Close)
-		return store
-	}
+	return database, keyPrefix
 }
