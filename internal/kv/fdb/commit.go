@@ -19,7 +19,7 @@ func (s *Store) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versi
 		return kv.Versionstamp{}, err
 	}
 	if request.Priority == kv.PriorityBackground {
-		if err := s.runRead(ctx, awaitBatchAdmission); err != nil {
+		if _, err := runVersionRequest(ctx, s, s.batchVersionLimiter, awaitBatchAdmission); err != nil {
 			return kv.Versionstamp{}, err
 		}
 	}
@@ -51,12 +51,11 @@ func (s *Store) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versi
 
 // awaitBatchAdmission requests a read version only to wait for it: FoundationDB
 // applies priorities to read versions, never to commits.
-func awaitBatchAdmission(transaction foundationdb.Transaction) error {
+func awaitBatchAdmission(transaction foundationdb.Transaction) (version int64, err error) {
 	if err := transaction.Options().SetPriorityBatch(); err != nil {
-		return err
+		return 0, err
 	}
-	_, err := transaction.GetReadVersion().Get()
-	return err
+	return transaction.GetReadVersion().Get()
 }
 
 func (s *Store) addRequest(transaction foundationdb.Transaction, request *kv.CommitRequest) error {

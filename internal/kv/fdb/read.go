@@ -9,6 +9,7 @@ import (
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb/inflight"
 )
 
 const readRetryDelay = 10 * time.Millisecond
@@ -30,8 +31,13 @@ func (s *Store) runRead(ctx context.Context, body func(foundationdb.Transaction)
 	}
 }
 
-// Get implements kv.Store. It requests all keys before it waits for any.
+// Get implements kv.Store.
 func (s *Store) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	return inflight.Run(ctx, s.readLimiter, len(keys), func() ([][]byte, error) { return s.readKeys(ctx, version, keys) })
+}
+
+// readKeys requests all keys before it waits for any.
+func (s *Store) readKeys(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	futures := make([]foundationdb.FutureByteSlice, len(keys))
 	err := s.runRead(ctx, func(transaction foundationdb.Transaction) (err error) {
@@ -53,8 +59,13 @@ func (s *Store) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][
 	return values, nil
 }
 
-// GetRanges implements kv.Store. It starts all scans before it waits for any.
+// GetRanges implements kv.Store.
 func (s *Store) GetRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
+	return inflight.Run(ctx, s.readLimiter, rangeReadWeight*len(reads), func() ([]kv.RangeResult, error) { return s.readRanges(ctx, version, reads) })
+}
+
+// readRanges starts all scans before it waits for any.
+func (s *Store) readRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
 	results := make([]kv.RangeResult, len(reads))
 	iterators := make([]*foundationdb.RangeIterator, len(reads))
 	err := s.runRead(ctx, func(transaction foundationdb.Transaction) (err error) {

@@ -40,7 +40,7 @@ func (s *state) isValidAt(at clusterVersion) bool {
 
 // loadState reads the adapter's keys at a version and caches the newest result.
 func (s *Store) loadState(ctx context.Context, at clusterVersion) (*state, error) {
-	values, err := s.Get(ctx, at.version, [][]byte{[]byte(metadataKey), []byte(clockKey)})
+	values, err := s.readKeys(ctx, at.version, [][]byte{[]byte(metadataKey), []byte(clockKey)})
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ import (
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb/inflight"
 	"github.com/beacon-ledger/lamina/internal/kv/fdb/wallclock"
 )
 
@@ -69,6 +70,8 @@ type Store struct {
 
 	idleTransactions chan foundationdb.Transaction
 
+	readLimiter, versionLimiter, batchVersionLimiter *inflight.Limiter
+
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
 	state atomic.Pointer[state]
@@ -76,6 +79,8 @@ type Store struct {
 	wallTime      atomic.Pointer[wallclock.View]
 	wallTimeReady chan struct{}
 
+	// ctx ends with Close.
+	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -84,15 +89,15 @@ type Store struct {
 // time and publishes samples of wallClock. The prefix counts toward kv.MaxKeySize, so only
 // an empty one gives the full contract.
 func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallClock, logger *slog.Logger) *Store {
-	s, ctx := startClient(database, keyPrefix)
+	s := startClient(database, keyPrefix)
 	s.wallClock, s.wallTimeReady = wallClock, make(chan struct{})
 	s.goroutines.Go(func() {
 		baseline := clockBaseline{0, time.Now(), minClockStep}
-		pollCluster(ctx, logger.With("clock", "store time"), func(ctx context.Context) error { return s.advanceClock(ctx, &baseline) })
+		pollCluster(s.ctx, logger.With("clock", "store time"), func(ctx context.Context) error { return s.advanceClock(ctx, &baseline) })
 	})
 	s.goroutines.Go(func() {
 		var lastPublishTime time.Time
-		pollCluster(ctx, logger.With("clock", "wall time"), func(ctx context.Context) error { return s.exchangeClockSamples(ctx, &lastPublishTime) })
+		pollCluster(s.ctx, logger.With("clock", "wall time"), func(ctx context.Context) error { return s.exchangeClockSamples(ctx, &lastPublishTime) })
 	})
 	return s
 }
@@ -100,20 +105,20 @@ func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallCl
 // NewCommandStore returns a client for an operator's command. It changes neither of the
 // cluster's clocks, and its wall time is its own machine's.
 func NewCommandStore(database foundationdb.Database, keyPrefix []byte) *Store {
-	s, _ := startClient(database, keyPrefix)
-	return s
+	return startClient(database, keyPrefix)
 }
 
-// startClient also returns a context that Close ends.
-func startClient(database foundationdb.Database, keyPrefix []byte) (*Store, context.Context) {
+func startClient(database foundationdb.Database, keyPrefix []byte) *Store {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{database: database, keyPrefix: keyPrefix, cancel: cancel}
+	s := &Store{database: database, keyPrefix: keyPrefix, ctx: ctx, cancel: cancel}
+	s.readLimiter = inflight.NewLimiter(maxReadWeight)
+	s.versionLimiter, s.batchVersionLimiter = inflight.NewLimiter(maxVersionRequests), inflight.NewLimiter(maxBatchVersionRequests)
 	s.idleTransactions = make(chan foundationdb.Transaction, maxIdleTransactions)
 	s.versions.queue = make(chan *versionBatch, 1)
 	for range versionRequestsInFlight {
 		s.goroutines.Go(func() { s.versions.serveBatches(ctx, s.fetchReadVersion) })
 	}
-	return s, ctx
+	return s
 }
 
 // GetCapabilities implements kv.Store.
@@ -149,12 +154,16 @@ func (s *Store) runAttempt(ctx context.Context, body func(foundationdb.Transacti
 	if err := transaction.Options().SetReadYourWritesDisable(); err != nil {
 		return err
 	}
-	stopCancellation := context.AfterFunc(ctx, transaction.Cancel)
+	cancelled := make(chan struct{})
+	stopCancellation := context.AfterFunc(ctx, func() {
+		transaction.Cancel()
+		close(cancelled)
+	})
 	err = body(transaction)
-	// A Cancel that has started could reach the transaction's next user.
-	if stopCancellation() {
-		s.releaseTransaction(transaction)
+	if !stopCancellation() {
+		<-cancelled // Otherwise Cancel could reach the transaction's next user.
 	}
+	s.releaseTransaction(transaction)
 	return err
 }
 

@@ -75,18 +75,16 @@ type clusterVersion struct {
 	metadataStamp []byte
 }
 
-func (s *Store) fetchClusterVersion(ctx context.Context) (at clusterVersion, err error) {
-	err = s.runRead(ctx, func(transaction foundationdb.Transaction) error {
+func (s *Store) fetchClusterVersion(ctx context.Context) (clusterVersion, error) {
+	return runVersionRequest(ctx, s, s.versionLimiter, func(transaction foundationdb.Transaction) (clusterVersion, error) {
 		stampFuture := transaction.Snapshot().Get(foundationdb.Key(clusterMetadataKey))
 		version, err := transaction.GetReadVersion().Get()
 		if err != nil {
-			return err
+			return clusterVersion{}, err
 		}
-		at.version = kv.Version(version)
-		at.metadataStamp, err = stampFuture.Get()
-		return err
+		metadataStamp, err := stampFuture.Get()
+		return clusterVersion{kv.Version(version), metadataStamp}, err
 	})
-	return at, err
 }
 
 // versionBatch is one shared request. Its result is set before done is closed.

@@ -43,7 +43,7 @@ func (s *Store) loadWallTime(ctx context.Context) (*wallclock.View, kv.Version, 
 	if err != nil {
 		return nil, 0, err
 	}
-	results, err := s.GetRanges(ctx, at.Version, []kv.RangeRead{
+	results, err := s.readRanges(ctx, at.Version, []kv.RangeRead{
 		{Range: kv.PrefixRange([]byte(sampleKeyPrefix))}, {Range: kv.PrefixRange([]byte(currentTimeKey))},
 	})
 	if err != nil {
