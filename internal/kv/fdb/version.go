@@ -5,6 +5,7 @@ package fdb
 import (
 	"context"
 	"sync"
+	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
@@ -34,6 +35,25 @@ func (s *Store) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error
 }
 
 func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
+	if s.wallTimeReady == nil {
+		at, err := s.fetchStoreVersion(ctx)
+		at.WallTime = time.Now().Round(0)
+		return at, err
+	}
+	select {
+	case <-s.wallTimeReady:
+	case <-ctx.Done():
+		return kv.ReadVersion{}, translateError(ctx.Err(), kv.ErrUnavailable)
+	}
+	at, err := s.fetchStoreVersion(ctx)
+	if err == nil {
+		at.WallTime, at.WallTimeLag = s.wallTime.Load().GetWallTime(time.Now(), at.StoreTime)
+	}
+	return at, err
+}
+
+// fetchStoreVersion returns a new read version without its wall time.
+func (s *Store) fetchStoreVersion(ctx context.Context) (kv.ReadVersion, error) {
 	at, err := s.fetchClusterVersion(ctx)
 	if err != nil {
 		return kv.ReadVersion{}, err
@@ -45,16 +65,7 @@ func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 			return kv.ReadVersion{}, err
 		}
 	}
-	result := kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}
-	view := s.wallTime.Load()
-	if view == nil {
-		view, err = s.loadWallTime(ctx, result)
-		if err != nil {
-			return kv.ReadVersion{}, err
-		}
-	}
-	result.WallTime, result.WallTimeLag = view.getWallTime(result.StoreTime), view.lag
-	return result, nil
+	return kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}, nil
 }
 
 // clusterVersion is what FoundationDB returns for one read version request.
@@ -64,18 +75,16 @@ type clusterVersion struct {
 	metadataStamp []byte
 }
 
-func (s *Store) fetchClusterVersion(ctx context.Context) (at clusterVersion, err error) {
-	err = s.runRead(ctx, func(transaction foundationdb.Transaction) error {
+func (s *Store) fetchClusterVersion(ctx context.Context) (clusterVersion, error) {
+	return runVersionRequest(ctx, s, s.versionLimiter, func(transaction foundationdb.Transaction) (clusterVersion, error) {
 		stampFuture := transaction.Snapshot().Get(foundationdb.Key(clusterMetadataKey))
 		version, err := transaction.GetReadVersion().Get()
 		if err != nil {
-			return err
+			return clusterVersion{}, err
 		}
-		at.version = kv.Version(version)
-		at.metadataStamp, err = stampFuture.Get()
-		return err
+		metadataStamp, err := stampFuture.Get()
+		return clusterVersion{kv.Version(version), metadataStamp}, err
 	})
-	return at, err
 }
 
 // versionBatch is one shared request. Its result is set before done is closed.
