@@ -74,13 +74,13 @@ func (c *cluster) restartAllNodes() {
 	})
 }
 
-// measureOutage returns the time from the load's first retryable error to its last. The
-// final scans start all at once, so a busy machine may throttle one.
+// measureOutage returns the time from the first retryable error to the last. It ignores
+// throttling after the load: the final scans start all at once, so a busy machine may throttle one.
 func measureOutage(recorded *history.History) time.Duration {
 	var times []time.Duration
 	for _, attempt := range recorded.Attempts {
-		isRetryable := attempt.Status == 0 || attempt.Status >= http.StatusInternalServerError || attempt.ErrorCode == "ThrottlingException"
-		if isRetryable && attempt.InvokeTime <= recorded.LoadEnd {
+		isThrottled := attempt.ErrorCode == "ThrottlingException" && attempt.InvokeTime <= recorded.LoadEnd
+		if isThrottled || attempt.Status == 0 || attempt.Status >= http.StatusInternalServerError {
 			times = append(times, attempt.ReturnTime)
 		}
 	}
