@@ -34,10 +34,14 @@ func newRecoverCommand() *cobra.Command {
 			}
 			command.Printf("Last term:      %d\nLast version:   %d\nLast wall time: %s\n",
 				summary.LastTerm, summary.LastVersion, summary.LastWallTime.UTC().Format(time.RFC3339Nano))
+			for _, voter := range summary.FormerVoters {
+				command.Printf("Former voter:   %s at %s\n", voter.Name, voter.Address)
+			}
 			if options.IsDryRun {
 				command.Println("Dry run: the node was not recovered.")
 			} else {
-				command.Println("This node is now the only voter. Start the store nodes, then the API nodes, and run `lamina verify`.")
+				command.Println("This node is now the only voter. It waits for each former voter, so start a lost one under its name on an empty directory.\n" +
+					"Start the store nodes, then the API nodes, and run `lamina verify`.")
 			}
 			return nil
 		},

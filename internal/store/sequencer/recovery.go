@@ -27,6 +27,9 @@ const (
 type recoveryPoint struct {
 	Version                kv.Version `json:"version"`
 	AcceptsDivergedStorage bool       `json:"accepts_diverged_storage"`
+	// FormerVoters must all answer before the recovered node votes alone, and one of them becomes the second
+	// voter. A directory that is rolled back to the recovery therefore finds a later log, or waits.
+	FormerVoters membership.Set `json:"former_voters,omitempty"`
 }
 
 func (p recoveryPoint) getAcceptedLossVersion() kv.Version {
@@ -56,6 +59,25 @@ type RecoverySummary struct {
 	// Commits after LastVersion, which was assigned at LastWallTime, are lost.
 	LastVersion  kv.Version
 	LastWallTime time.Time
+	// FormerVoters must all run, on any directory, before the recovered node votes.
+	FormerVoters membership.Set
+}
+
+// listFormerVoters returns the other voters of last. If nodeName is alone since an earlier recovery, it returns those of that one.
+func listFormerVoters(last *state, nodeName string) membership.Set {
+	var others membership.Set
+	for _, voter := range last.Configuration.Voters {
+		if voter.Name != nodeName {
+			others = append(others, membership.Member{Name: voter.Name, Address: voter.Address})
+		}
+	}
+	switch {
+	case last.TargetVoterCount == 1:
+		return nil
+	case len(others) == 0:
+		return last.Recovery.FormerVoters
+	}
+	return others
 }
 
 // ForceRecovery makes the stopped node that owns directory the only voter, and
@@ -94,7 +116,7 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 			addEntry(entry.GetData())
 		}
 	}
-	summary = RecoverySummary{last.Term, last.Version, time.UnixMicro(last.WallTimeMicros)}
+	summary = RecoverySummary{last.Term, last.Version, time.UnixMicro(last.WallTimeMicros), listFormerVoters(&last, options.NodeName)}
 	members := membership.Set(last.Configuration.GetMembers())
 	ownIndex := members.FindName(options.NodeName)
 	switch {
@@ -113,7 +135,7 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 	base.Configuration = membership.Configuration{Voters: membership.Set{members[ownIndex]}}
 	base.Configuration.Voters[0].RaftID = generateID()
 	base.IsReceived = false
-	base.Recovery = recoveryPoint{record.Version, options.AcceptsDivergedStorage}
+	base.Recovery = recoveryPoint{record.Version, options.AcceptsDivergedStorage, summary.FormerVoters}
 	hardState := raftlog.HardState{Term: base.Term, Commit: base.Index + uint64(len(entries))}
 	return summary, log.Write(&raftlog.Update{HardState: hardState, Snapshot: base.buildSnapshot(), IsReset: true, Entries: entries})
 }

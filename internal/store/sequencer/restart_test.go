@@ -293,7 +293,7 @@ func TestForceRecovery(t *testing.T) {
 	for _, acceptsDiverged := range []bool{false, true} {
 		runCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 			kept := c.commitUpdate("key")
-			lost, formerLeader, _, survivor := c.loseAcknowledgement()
+			lost, formerLeader, lostVoter, survivor := c.loseAcknowledgement()
 			c.crashNodes(c.nodes...)
 			options := RecoveryOptions{NodeName: survivor.Name, Now: time.Now(), AcceptsDivergedStorage: acceptsDiverged}
 			if _, err := ForceRecovery(c.nodes[3].disk, testDirectory, options); err == nil {
@@ -303,7 +303,8 @@ func TestForceRecovery(t *testing.T) {
 			if err != nil || summary.LastVersion < kept.response.Version || summary.LastVersion >= lost.response.Version {
 				t.Fatalf("summary %+v, error %v", summary, err)
 			}
-			c.startNodes(survivor, formerLeader, c.nodes[3])
+			lostVoter.disk = vfs.NewCrashableMem()
+			c.startNodes(c.nodes...)
 			if version := c.waitForLeader().GetState().Version; version <= lost.response.State.Version+wire.VersionsIn(time.Second) {
 				t.Errorf("version %d is not well past the lost version %d", version, lost.response.State.Version)
 			}

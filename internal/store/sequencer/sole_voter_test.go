@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,5 +87,58 @@ func TestNodeRolledBackToItsBootstrapDoesNotElectItself(t *testing.T) {
 		c.crashNodes(node)
 		node.disk = oldDisk
 		c.expectSafeRestart(node, batch)
+	})
+}
+
+// recoverLeader stops all nodes, and returns the leader after its forced recovery.
+func (c *testCluster) recoverLeader() *testNode {
+	c.commitUpdate("key")
+	survivor := c.findLeader()
+	c.crashNodes(c.nodes...)
+	for range 2 { // a repeated recovery keeps the former voters
+		options := RecoveryOptions{NodeName: survivor.Name, Now: time.Now()}
+		if summary, err := ForceRecovery(survivor.disk, testDirectory, options); err != nil || len(summary.FormerVoters) != 2 {
+			c.t.Fatalf("summary %+v and error %v; expected 2 former voters", summary, err)
+		}
+	}
+	return survivor
+}
+
+func TestNodeRolledBackToItsRecoveryDoesNotElectItself(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(_ *testing.T, c *testCluster) {
+		survivor := c.recoverLeader()
+		oldDisk := survivor.copyDisk()
+		c.startNodes(c.nodes...)
+		c.waitUntilHealthy()
+		batch := c.commitUpdate("key")
+		c.crashNodes(survivor)
+		survivor.disk = oldDisk
+		c.expectSafeRestart(survivor, batch)
+	})
+}
+
+func TestSecondVoterAfterARecoveryIsAFormerVoter(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 2, func(t *testing.T, c *testCluster) {
+		survivor := c.recoverLeader()
+		formerVoters := slices.DeleteFunc(slices.Clone(c.nodes[:3]), func(node *testNode) bool { return node == survivor })
+		for _, node := range formerVoters {
+			node.disk = vfs.NewCrashableMem()
+			node.syncDelay.Store(int64(time.Second)) // it answers the cold start, but stores no log before its crash
+		}
+		c.startNodes(c.nodes...)
+		c.waitUntil("an election", 10*time.Second, func() bool { return survivor.view.Load().isElected })
+		c.crashNodes(formerVoters...)
+		time.Sleep(30 * time.Second)
+		if voters := survivor.GetState().VoterNames; len(voters) != 1 {
+			t.Fatalf("voters %v without a former voter; expected only %s", voters, survivor.Name)
+		}
+		formerVoters[0].syncDelay.Store(0)
+		c.startNodes(formerVoters[0])
+		c.waitUntil("3 voters", time.Minute, func() bool {
+			leader := c.findLeader()
+			return leader != nil && leader.GetState().ActiveVoterCount == 3
+		})
 	})
 }

@@ -35,7 +35,7 @@ type Report struct {
 
 	// IsSuperseded means that another node has led since, so the group has more voters.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
-	// BootstrapVoters must all report, since any of them may have a later log.
+	// BootstrapVoters must all report, since any of them may have a later log. After a forced recovery they are the former voters.
 	BootstrapVoters Set `json:"bootstrap_voters,omitempty"`
 }
 
@@ -75,6 +75,8 @@ type ColdStart struct {
 	IsSafe bool
 	// HasLiveQuorum means that the running voters can elect a leader without a cold start.
 	HasLiveQuorum bool
+	// MissingBootstrapVoters names the BootstrapVoters of the most advanced log that have not reported.
+	MissingBootstrapVoters []string
 }
 
 // PlanColdStart evaluates one round of reports for the node with name. Its own
@@ -99,9 +101,12 @@ func PlanColdStart(name string, reports []Report) ColdStart {
 	plan.HasLiveQuorum = applied.HasQuorum(func(voter Member) bool {
 		return slices.ContainsFunc(reports, func(report Report) bool { return report.RaftID == voter.RaftID })
 	})
-	plan.IsSafe = !newest.IsSuperseded && !slices.ContainsFunc(newest.BootstrapVoters, func(voter Member) bool {
-		return !slices.ContainsFunc(reports, func(report Report) bool { return report.Name == voter.Name })
-	})
+	for _, voter := range newest.BootstrapVoters {
+		if !slices.ContainsFunc(reports, func(report Report) bool { return report.Name == voter.Name }) {
+			plan.MissingBootstrapVoters = append(plan.MissingBootstrapVoters, voter.Name)
+		}
+	}
+	plan.IsSafe = !newest.IsSuperseded && len(plan.MissingBootstrapVoters) == 0
 	for _, configuration := range newest.Configurations {
 		for _, voters := range configuration.GetVoterSets() {
 			plan.addVoterSet(voters, reports, newest.RegisteredDirectoryIDs)
