@@ -1,13 +1,13 @@
-# A copy of a one-node cluster joins the original
-
-**State.** Open; no fix has been tried.
+# A copy of a one-node cluster joined the original
 
 **Found by** a model testing the store.
 
-**How it showed.** A copy at another address, with the original in `--join`, read the original's value and wrote to its commit log.
+**Symptom.** A copy at another address, with the original in `--join`, read the original's value and wrote to its commit log.
 
-**Cause.** From reading: `checkMove` accepts a move if a seed is a running member. For a sole member, that proves a copy.
+**Cause.** `checkMove` accepted a move if any seed was a running member. A member with the node's own name proves a copy, not a move.
 
-**Fix to try.** Refuse a changed address if the directory names no other member.
+**Fix.** Only a member with another name confirms a move.
 
-**Test.** `test/known-issues/single_node_copy_joins_original.py` is expected to fail.
+**Test.** `TestCopyOfASingleNodeDoesNotJoinItsOriginal`.
+
+**Cost.** None.

@@ -160,6 +160,16 @@ func TestCopyOfASingleNodeStartsOnlyAfterRelocation(t *testing.T) {
 	})
 }
 
+func TestCopyOfASingleNodeDoesNotJoinItsOriginal(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, original *storetest.Cluster) {
+		copied := copyCluster(original)
+		copied.configs[0].Seeds = original.Seeds
+		if err := copied.startNodes(t); err == nil || !strings.Contains(err.Error(), "lamina relocate") {
+			t.Errorf("error %v; expected a refusal that names `lamina relocate`", err)
+		}
+	})
+}
+
 func TestNodeWithAFullDiskStartsWithNewSeeds(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
 		machine := cluster.Machines[0]

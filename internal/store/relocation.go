@@ -28,7 +28,7 @@ import (
 // the original's addresses. A node would connect to them and pass them on to its
 // clients. A copy differs from the original only in where it runs, so a node whose
 // address has changed, or whose seeds are neither earlier seeds nor members, serves
-// nothing until a seed that has not moved knows the cluster.
+// nothing until a seed that has not moved, and has another name, knows the cluster.
 // In a copy there is no such seed. Relocate gives a copy its own
 // cluster id, after which TLS refuses every connection to the original.
 
@@ -113,13 +113,14 @@ func checkMove(config *Config, previous addressRecord) error {
 	if len(addresses) == 0 || (previous.Address == config.Self.Address && (hasKnownSeed || len(config.Seeds) == 0)) || waitForKnownCluster(config) {
 		return nil
 	}
-	return fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is a running member of its cluster. "+
+	return fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is another running member of its cluster. "+
 		"If only this node has moved, name such a member in --join. If it is no copy and has not moved, add one of %v to --join. "+
 		"To run a copy of a cluster, or to move all its nodes, see `lamina relocate --help`",
 		config.Directory, previous.Address, previous.Seeds, config.Seeds, memberAddresses)
 }
 
 // waitForKnownCluster reports whether one of the seeds names sequencers within confirmationTimeout.
+// A seed with this node's name does not count: it is the original of a copy.
 func waitForKnownCluster(config *Config) bool {
 	client := rpc.NewClient(config.Dial)
 	defer client.Close()
@@ -129,7 +130,8 @@ func waitForKnownCluster(config *Config) bool {
 	for _, seed := range config.Seeds {
 		calls.Go(func() {
 			for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, locator.RetryInterval) {
-				if description, err := wire.DescribeNode.Call(ctx, client, seed, struct{}{}); err == nil && len(description.Sequencers) > 0 {
+				description, err := wire.DescribeNode.Call(ctx, client, seed, struct{}{})
+				if err == nil && len(description.Sequencers) > 0 && description.Node.Name != config.Self.Name {
 					cancel()
 				}
 			}
