@@ -8,7 +8,7 @@ Found by a model testing the store.
 
 **Fix.** A segment with frames that is below its preallocated size is corrupt. A single voter also writes the number of each synced frame to `sequencer/watermark` before it acknowledges, and refuses a log that ends earlier. Other voters get lost frames from their peers.
 
-The watermark is not synced, which would add a sync to each commit. After a power loss it may be old, and then only the size check covers the newest frames.
+The watermark was at first [not synced](bug-damaged-frame-after-power-loss.md).
 
 **Tests.** `TestTruncatedSegmentIsCorrupt`, `TestOnlyCopyDetectsAnyLossOfItsLastFrame`.
 

@@ -11,7 +11,7 @@ import (
 
 func (l *Log) getWatermarkPath() string { return l.fs.PathJoin(l.directory, "watermark") }
 
-// storeWatermark records that l.lastFrame is durable. The file is not synced, since any earlier value is true as well.
+// storeWatermark records that l.lastFrame is durable. Its sync must follow that of the frame, or a power loss could leave it ahead of the log.
 func (l *Log) storeWatermark() error {
 	if l.watermarkFile == nil {
 		file, err := l.fs.OpenReadWrite(l.getWatermarkPath(), vfs.WriteCategoryUnspecified)
@@ -19,8 +19,14 @@ func (l *Log) storeWatermark() error {
 			return err
 		}
 		l.watermarkFile = file
+		if err := l.syncDirectory(l.directory); err != nil {
+			return err
+		}
 	}
-	return durable.WriteWatermark(l.watermarkFile, l.lastFrame)
+	if err := durable.WriteWatermark(l.watermarkFile, l.lastFrame); err != nil {
+		return err
+	}
+	return l.watermarkFile.SyncData()
 }
 
 func (l *Log) removeWatermark() error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/durable"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // writeFrames returns a closed Log with three frames, and the content of its segment after each.
@@ -80,5 +81,28 @@ func TestNewLogRemovesTheWatermark(t *testing.T) {
 	writeError := errors.Join(log.Write(&Update{Snapshot: buildSnapshot(1), IsReset: true}), log.Close())
 	if _, _, err := Open(log.fs, testDirectory); err != nil || writeError != nil {
 		t.Errorf("errors %v and %v", writeError, err)
+	}
+}
+
+func TestOnlyCopyDetectsADamagedLastFrameAfterPowerLoss(t *testing.T) {
+	loop := eventloop.NewPortable()
+	defer loop.Close()
+	disk, result := eventloop.NewDisk(loop), make(chan error, 1)
+	defer disk.Close()
+	fs := vfs.NewCrashableMem()
+	log := New(fs, testDirectory)
+	for _, update := range []*Update{
+		{Snapshot: buildSnapshot(1), IsReset: true, IsOnlyCopy: true},
+		{Entries: []*raftpb.Entry{{Index: new(uint64(2)), Data: []byte("record")}}, IsOnlyCopy: true},
+	} {
+		log.StartWrite(disk, update, func(err error) { result <- err })
+		laminatest.RequireNoError(t, <-result)
+	}
+	crashed := New(fs.CrashClone(vfs.CrashCloneCfg{}), testDirectory)
+	content, err := durable.ReadFile(crashed.fs, crashed.getPath(1))
+	laminatest.RequireNoError(t, errors.Join(err, log.Close()))
+	damaged := bytes.Replace(content, []byte("record"), []byte("Record"), 1) // one flipped bit
+	if err := reopenWithFile(t, crashed, crashed.getPath(1), damaged); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("error %v with a flipped bit in the last synced frame; expected ErrCorrupt", err)
 	}
 }
