@@ -6,7 +6,7 @@ Found by a model testing the store.
 
 **Cause.** Pebble takes any invalid record for the end of the manifest, and deletes the tables that it then does not know. Without its marker file it starts a new database and deletes all of them.
 
-**Fix.** The engine checks the manifest before Pebble opens it. The file alone cannot tell a truncation or an older copy from an interrupted append, so each sync also stores the manifest's number, length and checksum in `storage/watermark`. A manifest of an earlier release has no watermark at its first start. It must have its first two records and no valid record after an invalid one, which misses the loss of later records at its end.
+**Fix.** The engine checks the manifest before Pebble opens it. The file alone cannot tell a truncation or an older copy from an interrupted append, so each sync also stores the manifest's number, length and checksum in `storage/watermark`. A manifest of an earlier release has no watermark at its first start. It must have its first two records and no valid record after an invalid one, and [its tables show](bug-truncated-manifest-before-upgrade.md) the loss of later records at its end.
 
 `lamina dev`, which has no replica to copy from, now exits with an error instead of waiting.
 

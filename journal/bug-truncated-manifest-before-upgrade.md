@@ -1,11 +1,15 @@
-# A truncated manifest of an earlier release opens
+# A truncated manifest of an earlier release opened
 
-**State.** Open. It remains from [the damaged manifest](bug-damaged-manifest.md).
+**Found by** a model testing the fix of [the damaged manifest](bug-damaged-manifest.md).
 
-**Symptom.** A manifest of 0.1.0 or 0.2.0 that lost its last records before the first start of 0.3.0 opens without an error, and without the tables that those records added.
+**Symptom.** A manifest of 0.1.0 or 0.2.0 that lost its last records before the first start of 0.3.0 opened without an error, and Pebble deleted the tables that those records had added.
 
 **Cause.** Those releases store no watermark, so the truncation looks like an interrupted append.
 
-**Fix to try.** When there is no watermark, keep the tables that the manifest does not name until the node has confirmed that the commit log covers everything after its durable version. Report damage if it does not.
+**Fix.** The tables tell the two apart. Each flush has a table with the node's state, and Pebble deletes that table's staged original only after the manifest's sync. Without a watermark file, a table that the manifest does not list, with a later version than the listed state and no staged original, is damage. Nothing is deleted then. A lost compaction either misses its inputs, which Pebble reports, or changes no row.
 
-**Test.** `TestTruncatedManifestIsDamageWithoutAWatermark` in `internal/store/storage/engine`, an expected failure. It removes the watermark of a current database.
+**Limit.** If a power loss also undoes the deletion of that flush's staged tables, and only the last record is lost, the files equal those of an interrupted flush. The node then opens at the previous flush, and needs the commit log or a replica for the rest. It answers no newer read without them.
+
+**Tests.** `engine/unlisted_test.go`. `TestTruncatedManifestIsDamageWithoutAWatermark` replaces an expected failure whose flushes all stored the same state, which a node's flushes of new rows never do.
+
+**Cost.** One more read-only open at the first start. An intact directory is reported as damaged if the earlier release was stopped during a flush and again during its next open, between its deletion of the staged table and Pebble's deletion of the other link. The error names the table, and deleting that file lets the node start.
