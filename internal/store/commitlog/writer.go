@@ -109,7 +109,7 @@ func (l *Log) finishGroup(err error) {
 	for i := range group {
 		l.writer.queuedBytes.Add(-int64(len(group[i].encoded)))
 		reply := group[i].reply
-		response := (&wire.AppendResponse{Holder: l.config.ID, Routing: group[i].routing}).Encode()
+		response := new(l.buildResponse(&group[i])).Encode()
 		switch {
 		case err != nil:
 			reply.Fail(err)
@@ -122,12 +122,16 @@ func (l *Log) finishGroup(err error) {
 	clear(group)
 }
 
+func (l *Log) buildResponse(synced *pendingAppend) wire.AppendResponse {
+	return wire.AppendResponse{Holder: l.config.ID, Routing: synced.routing, RegisteredEpoch: l.config.RegisteredEpoch}
+}
+
 // notifyLeader reports the synced batches whose submissions wait on the leader.
 func (l *Log) notifyLeader(group []pendingAppend) {
 	var notices []byte
 	for i := range group {
 		if group[i].notifiesLeader {
-			notice := wire.DurableNotice{ID: group[i].batch.ID, AppendResponse: wire.AppendResponse{Holder: l.config.ID, Routing: group[i].routing}}
+			notice := wire.DurableNotice{ID: group[i].batch.ID, AppendResponse: l.buildResponse(&group[i])}
 			notices = notice.Append(notices)
 		}
 	}

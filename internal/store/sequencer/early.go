@@ -52,9 +52,9 @@ func (e *earlyBatches) updateBatch(id wire.BatchID, topology *wire.Topology, upd
 	delete(e.current, id)
 	delete(e.previous, id)
 	request := &batch.submitted.request
-	request.Holders, request.Routing = nil, batch.routing
+	request.Holders, request.HolderEpochs, request.Routing = nil, nil, batch.routing
 	for _, holder := range batch.holders {
-		request.Holders = append(request.Holders, holder.ID)
+		request.Holders, request.HolderEpochs = append(request.Holders, holder.ID), append(request.HolderEpochs, holder.RegisteredEpoch)
 	}
 	return batch.submitted
 }
@@ -88,7 +88,7 @@ func (s *Sequencer) handleNotices(payload []byte, _ rpc.Reply) {
 	topology := s.view.Load().state.Topology
 	for _, notice := range notices {
 		holder := topology.FindNode(notice.Holder)
-		if holder == nil {
+		if holder == nil || notice.RegisteredEpoch < holder.RegisteredEpoch {
 			continue
 		}
 		ready := s.earlyBatches.updateBatch(notice.ID, topology, func(batch *earlyBatch) {

@@ -141,16 +141,26 @@ func (d *decoder) readRouting() Routing { return Routing{Epoch(d.readUint()), d.
 type AppendResponse struct {
 	Holder  NodeID
 	Routing Routing // zero if the request had no push targets
+	// RegisteredEpoch is that of the process that answers. See Topology.SelectCurrentHolders.
+	RegisteredEpoch Epoch
 }
 
 // Encode returns the binary form of r.
 func (r *AppendResponse) Encode() []byte {
-	return appendRouting(appendUint(make([]byte, 0, 32), r.Holder), r.Routing)
+	return r.appendFields(make([]byte, 0, 32))
+}
+
+func (r *AppendResponse) appendFields(buffer []byte) []byte {
+	return appendUint(appendRouting(appendUint(buffer, r.Holder), r.Routing), r.RegisteredEpoch)
+}
+
+func (d *decoder) readAppendResponse() AppendResponse {
+	return AppendResponse{NodeID(d.readUint()), d.readRouting(), Epoch(d.readUint())}
 }
 
 // DecodeAppendResponse reverses AppendResponse.Encode.
 func DecodeAppendResponse(input []byte) (AppendResponse, error) {
 	d := decoder{input: input}
-	response := AppendResponse{NodeID(d.readUint()), d.readRouting()}
+	response := d.readAppendResponse()
 	return response, d.finish()
 }

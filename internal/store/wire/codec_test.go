@@ -97,12 +97,12 @@ func listCodecCases() map[string]codecCase {
 		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, func(b *Batch) []byte { return b.Append(nil) }, DecodeBatch),
 		"HandoffChunk": newCodecCase(&HandoffChunk{Spans: []kv.Range{{Begin: low, End: high}}, Steps: []HandoffStep{{7, encodeMutation(&stamped), []Change{{Split: low}}}}},
 			func(c **HandoffChunk) []byte { return encodeHandoffChunk(*c) }, DecodeHandoffChunk),
-		"DurableNotices": newCodecCase([]DurableNotice{{BatchID{1, 2}, AppendResponse{7, routing}}}, newListEncoder((*DurableNotice).Append), DecodeDurableNotices),
-		"AppendResponse": newCodecCase(AppendResponse{Holder: 7, Routing: routing}, (*AppendResponse).Encode, DecodeAppendResponse),
+		"DurableNotices": newCodecCase([]DurableNotice{{BatchID{1, 2}, AppendResponse{7, routing, 8}}}, newListEncoder((*DurableNotice).Append), DecodeDurableNotices),
+		"AppendResponse": newCodecCase(AppendResponse{Holder: 7, Routing: routing, RegisteredEpoch: 8}, (*AppendResponse).Encode, DecodeAppendResponse),
 		"Slices":         newCodecCase(slices, encodeSlices, DecodeSlices),
 		"PullRequest": newCodecCase(PullRequest{Holder: 9, IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
 			(*PullRequest).Encode, DecodePullRequest),
-		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
+		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, HolderEpochs: []Epoch{5, 6}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
 			ReadVersion: 10, ReservationID: 11, ChangesMetadata: true, Reads: Conflicts{}.Append(low, nil), Writes: Conflicts{}.Append(low, high),
 		}}}, newEncoder((*SubmitRequest).Append), DecodeSubmitRequest),
 		"SubmitResponse": newCodecCase(SubmitResponse{Outcome: OutcomeUnknown, State: state, Version: 7, Committed: Bitmap{8}, Aborts: []Abort{{9, []int{0, 200}}}},

@@ -26,6 +26,21 @@ func (t *Topology) AcceptsHolders(ids []NodeID) bool {
 	return len(holders) > 0 && t.IsSafePlacement(holders, t.GetMinBatchCopies())
 }
 
+// SelectCurrentHolders appends to current those of request.Holders whose copy was confirmed by the registered process.
+// A process that another has superseded has the same node id, but nobody reads its disk.
+func (t *Topology) SelectCurrentHolders(current []NodeID, request *SubmitRequest) []NodeID {
+	for index, id := range request.Holders {
+		var epoch Epoch
+		if index < len(request.HolderEpochs) {
+			epoch = request.HolderEpochs[index]
+		}
+		if node := t.FindNode(id); node != nil && epoch >= node.RegisteredEpoch {
+			current = append(current, id)
+		}
+	}
+	return current
+}
+
 // DurableNotice tells the leader that a holder has synced the batch with ID.
 type DurableNotice struct {
 	ID BatchID
@@ -34,7 +49,7 @@ type DurableNotice struct {
 
 // Append adds n to an encoded list of notices.
 func (n *DurableNotice) Append(buffer []byte) []byte {
-	return appendRouting(appendUint(appendBatchID(buffer, n.ID), n.Holder), n.Routing)
+	return n.appendFields(appendBatchID(buffer, n.ID))
 }
 
 // DecodeDurableNotices decodes a list built with DurableNotice.Append.
@@ -42,7 +57,7 @@ func DecodeDurableNotices(input []byte) ([]DurableNotice, error) {
 	d := decoder{input: input}
 	var notices []DurableNotice
 	for d.hasMore() {
-		notices = append(notices, DurableNotice{d.readBatchID(), AppendResponse{NodeID(d.readUint()), d.readRouting()}})
+		notices = append(notices, DurableNotice{d.readBatchID(), d.readAppendResponse()})
 	}
 	return notices, d.finish()
 }

@@ -60,7 +60,9 @@ type SubmitRequest struct {
 	ID      BatchID
 	Expiry  kv.Version
 	Holders []NodeID // empty if the batch has no mutations
-	Routing Routing
+	// HolderEpochs has the AppendResponse.RegisteredEpoch of each of Holders.
+	HolderEpochs []Epoch
+	Routing      Routing
 	// Written covers every key that the batch can change, in a conflict set or not.
 	Written      PrefixHashes
 	Transactions []Transaction
@@ -69,7 +71,7 @@ type SubmitRequest struct {
 // Append adds the binary form of r to buffer.
 func (r *SubmitRequest) Append(buffer []byte) []byte {
 	buffer = appendUint(appendBatchID(buffer, r.ID), r.Expiry)
-	buffer = appendRouting(appendUints(buffer, r.Holders), r.Routing)
+	buffer = appendRouting(appendUints(appendUints(buffer, r.Holders), r.HolderEpochs), r.Routing)
 	buffer = appendUint(appendBytes(buffer, r.Written), len(r.Transactions))
 	for i := range r.Transactions {
 		t := &r.Transactions[i]
@@ -82,7 +84,8 @@ func (r *SubmitRequest) Append(buffer []byte) []byte {
 // DecodeSubmitRequest reverses SubmitRequest.Append.
 func DecodeSubmitRequest(input []byte) (SubmitRequest, error) {
 	d := decoder{input: input}
-	request := SubmitRequest{ID: d.readBatchID(), Expiry: d.readVersion(), Holders: readUints[NodeID](&d), Routing: d.readRouting(), Written: d.readBytes()}
+	request := SubmitRequest{ID: d.readBatchID(), Expiry: d.readVersion(), Holders: readUints[NodeID](&d), HolderEpochs: readUints[Epoch](&d)}
+	request.Routing, request.Written = d.readRouting(), d.readBytes()
 	request.Transactions = make([]Transaction, d.readCount())
 	for i := range request.Transactions {
 		request.Transactions[i] = Transaction{d.readVersion(), d.readUint(), d.readBool(), d.readConflicts(), d.readConflicts(), d.readAdds()}
