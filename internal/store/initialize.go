@@ -135,7 +135,7 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 	if address := n.sequencer.GetContactAddress(); len(sequencers) == 0 && address != "" {
 		sequencers = []string{address}
 	}
-	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers}, nil
+	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID()}, nil
 }
 
 func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (isCreated bool, err error) {

@@ -147,7 +147,7 @@ func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.O
 	for _, address := range voters {
 		var response wire.ReadOrderResponse
 		err := f.callNode(ctx, address, func(ctx context.Context) (err error) {
-			response, err = wire.ReadOrder.Call(ctx, f.transport, address, wire.ReadOrderRequest{After: after, Until: until})
+			response, err = wire.ReadOrder.Call(ctx, f.transport, address, wire.ReadOrderRequest{After: after, Until: until, GroupID: f.locator.GetGroupID()})
 			return err
 		})
 		switch {

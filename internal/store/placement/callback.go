@@ -19,8 +19,8 @@ const (
 	confirmationTimeout  = downTimeout
 )
 
-// confirmAddress returns nil if the process with node.ProcessID answers at node.Address.
-func confirmAddress(ctx context.Context, client *rpc.Client, node *wire.Node) error {
+// confirmAddress returns nil if the process with node.ProcessID answers at node.Address, and follows this group.
+func (c *Controller) confirmAddress(ctx context.Context, client *rpc.Client, node *wire.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	description, err := wire.DescribeNode.Call(ctx, client, node.Address, struct{}{})
@@ -31,14 +31,14 @@ func confirmAddress(ctx context.Context, client *rpc.Client, node *wire.Node) er
 		return fmt.Errorf("the advertised address %s of node %q leads to another process, named %q; give each process its own name and address",
 			node.Address, node.Name, description.Node.Name)
 	}
-	return nil
+	return wire.CheckCallerGroup(description.GroupID, c.config.Sequencer.GetState().GroupID)
 }
 
 // confirmRegistrant uses a new connection, because an open one may lead to the address's previous owner.
 func (c *Controller) confirmRegistrant(ctx context.Context, node *wire.Node) error {
 	client := c.config.Client.NewSibling()
 	defer client.Close()
-	if err := confirmAddress(ctx, client, node); err != nil {
+	if err := c.confirmAddress(ctx, client, node); err != nil {
 		return rpc.Refusef("%v", err) // the node waits before it costs the leader another handshake
 	}
 	return nil
@@ -56,6 +56,9 @@ func (c *Controller) confirmReporter(ctx context.Context, report *wire.Report) e
 	var state *nodeState
 	var unconfirmed *wire.Node
 	err := c.useCluster(func(current *cluster) error {
+		if err := wire.CheckCallerGroup(report.GroupID, current.GroupID); err != nil {
+			return err
+		}
 		state = current.findNode(report.Node)
 		if state != nil && current.hasLostAddress(state) {
 			return errSuperseded // its exit closes the connections that still lead to it
@@ -69,7 +72,7 @@ func (c *Controller) confirmReporter(ctx context.Context, report *wire.Report) e
 	if unconfirmed == nil {
 		return err
 	}
-	if err := confirmAddress(ctx, c.config.Client, unconfirmed); err != nil {
+	if err := c.confirmAddress(ctx, c.config.Client, unconfirmed); err != nil {
 		return err
 	}
 	return c.useCluster(func(current *cluster) error {

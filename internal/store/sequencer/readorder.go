@@ -20,6 +20,10 @@ func (s *Sequencer) readOrder(ctx context.Context, request wire.ReadOrderRequest
 			finish(errNoLeader)
 			return
 		}
+		if err := wire.CheckCallerGroup(request.GroupID, r.state.GroupID); err != nil {
+			finish(err)
+			return
+		}
 		following := r.history.getRecordsAfter(request.After)
 		records = append(records, following[:min(len(following), maxReadOrderRecordCount)]...)
 		isLost = request.After < r.history.baseVersion || (len(records) > 0 && records[0].previousVersion != request.After)

@@ -25,6 +25,10 @@ func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 	request, err := wire.DecodeSubscribeRequest(payload)
 	if err == nil {
 		err = s.queueTask(func(r *replica) {
+			if err := wire.CheckCallerGroup(request.GroupID, r.state.GroupID); err != nil {
+				reply.Fail(err)
+				return
+			}
 			added := &subscription{reply: reply, after: request.After, endTick: r.tickCount + subscriptionTicks}
 			if !r.serveSubscription(added) {
 				r.subscriptions = append(r.subscriptions, added)

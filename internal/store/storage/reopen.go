@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -107,7 +106,7 @@ func (s *Storage) findResetPosition(ctx context.Context) *wire.OrderPosition {
 	}
 	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
 	defer cancel()
-	position, err := locator.CallLeader(ctx, s.config.Locator, wire.GetOrderPosition, struct{}{})
+	position, err := s.config.Locator.FetchLeaderPosition(ctx)
 	if err != nil || !s.isReplaced(position.Topology) {
 		return nil
 	}

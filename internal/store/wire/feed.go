@@ -17,8 +17,9 @@ const (
 
 // ReadOrderRequest asks for the first of the order records in (After, Until].
 type ReadOrderRequest struct {
-	After kv.Version `json:"after"`
-	Until kv.Version `json:"until"`
+	After   kv.Version `json:"after"`
+	Until   kv.Version `json:"until"`
+	GroupID uint64     `json:"group_id,omitempty"`
 }
 
 // ReadOrderResponse has no records if the sequencer has applied none after the requested one.

@@ -84,16 +84,17 @@ const (
 
 // SubscribeRequest asks for the committed order records that follow After.
 type SubscribeRequest struct {
-	After kv.Version
+	After   kv.Version
+	GroupID uint64
 }
 
 // Encode returns the binary form of r.
-func (r SubscribeRequest) Encode() []byte { return appendUint(nil, r.After) }
+func (r SubscribeRequest) Encode() []byte { return appendUint(appendUint(nil, r.After), r.GroupID) }
 
 // DecodeSubscribeRequest reverses SubscribeRequest.Encode.
 func DecodeSubscribeRequest(input []byte) (SubscribeRequest, error) {
 	d := decoder{input: input}
-	request := SubscribeRequest{d.readVersion()}
+	request := SubscribeRequest{d.readVersion(), d.readUint()}
 	return request, d.finish()
 }
 
