@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +45,27 @@ func TestAcceptedDivergenceRestoresTheTopology(t *testing.T) {
 		waitUntilSettled(t, cluster)
 		drainUntilRemoved(t, cluster, cluster.Machines[5].Name)
 		expectOldAndNewKeys(t, cluster, keys)
+	})
+}
+
+func TestRetainedRowsSurviveADiskError(t *testing.T) {
+	runLoadedCluster(t, storetest.Options{NodeCount: 6, StorageNodeCount: 3}, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		loseRangeMoves(t, cluster, keys, cluster.Machines[3:6])
+		time.Sleep(time.Minute)
+		keeper := cluster.Machines[6]
+		var hasFailed atomic.Bool
+		keeper.Disk.InjectErrors(func(operation storetest.Operation, name string) bool {
+			return operation == storetest.OperationSync && path.Ext(name) == ".sst" && !hasFailed.Swap(true)
+		})
+		time.Sleep(wire.FlushInterval + 10*time.Second)
+		if !hasFailed.Load() {
+			t.Fatal("no flush has failed")
+		}
+		if _, err := locator.CallLeader(t.Context(), cluster.Admin.Locator, wire.AcceptOutdated, wire.AcceptRequest{NodeName: keeper.Name, IsConfirmed: true}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Second)
+		expectReadableKeys(t, cluster, keys...)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -81,7 +82,7 @@ func (s *Storage) detectRemoval(ctx context.Context, fail context.CancelCauseFun
 		switch {
 		case topology.Epoch <= appliedEpoch || len(topology.GetSpans(s.config.ID)) > 0:
 			removalEpoch = 0
-		case appliedEpoch < removalEpoch:
+		case appliedEpoch < removalEpoch && !s.mayHaveLastRows(ctx):
 			fail(errRemoved)
 		default:
 			removalEpoch = topology.Epoch
@@ -101,7 +102,7 @@ func (s *Storage) waitForResetPosition(ctx context.Context) *wire.OrderPosition 
 
 // findResetPosition returns the leader's position if the node may erase its directory there, or nil.
 func (s *Storage) findResetPosition(ctx context.Context) *wire.OrderPosition {
-	if !s.isReplaced(s.config.Locator.GetTopology()) {
+	if !s.isReplaced(s.config.Locator.GetTopology()) || s.mayHaveLastRows(ctx) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
@@ -111,6 +112,17 @@ func (s *Storage) findResetPosition(ctx context.Context) *wire.OrderPosition {
 		return nil
 	}
 	return &position
+}
+
+// mayHaveLastRows reports whether the node has retained rows since a forced recovery, and a range may still need them.
+func (s *Storage) mayHaveLastRows(ctx context.Context) bool {
+	if !s.hasRetainedRows.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
+	defer cancel()
+	status, err := locator.CallLeader(ctx, s.config.Locator, wire.GetStatus, struct{}{})
+	return err != nil || status.UnavailableRangeCount+status.UnknownRangeCount > 0
 }
 
 // isReplaced reports whether the node is a member of no range, and each range that it has
