@@ -64,6 +64,7 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 			}
 		}
 		// Even an unchanged node is put again: its log may be empty, and that makes storage flush.
+		node.BatchLossVersion = known.BatchLossVersion
 		if known.HasRole(wire.RoleLog) {
 			node.BatchLossVersion = c.getBatchLossVersion(known, node.DirectoryID)
 		}
