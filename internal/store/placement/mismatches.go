@@ -9,7 +9,7 @@ import (
 
 const (
 	actionOutvoted = "It copies those keys again by itself, but may have answered reads wrongly before. Run `lamina verify`, audit your data, and check its disk and memory. Its restart ends this warning."
-	actionDisputed = "Run `lamina verify --replicas-only`, which names the nodes. Add a third replica if there are only two, or erase the node that you know to be wrong."
+	actionDisputed = "Run `lamina verify --replicas-only`, which names the nodes. Copy their data directories, and erase the nodes that you know to be wrong."
 )
 
 // addReplicaMismatches adds the findings of the nodes' comparisons of replicas.

@@ -34,12 +34,17 @@ type Mismatch struct {
 	Groups [][]string
 	// Outvoted names the replicas that differ from a majority, and now copy the keys again.
 	Outvoted []string
+	// Copied names the replicas that have no vote, since they have copied the keys after all replicas were last equal.
+	Copied []string
 }
 
 func (m Mismatch) String() string {
 	text := fmt.Sprintf("replicas %v differ in the key prefixes from %s at version %d", m.Groups, formatSpan(m.Range), m.Version)
 	if len(m.Outvoted) > 0 {
 		text += fmt.Sprintf("; the outvoted replicas %v copy these keys again", m.Outvoted)
+	}
+	if len(m.Outvoted) == 0 && len(m.Copied) > 0 {
+		text += fmt.Sprintf("; the replicas %v have no vote, because they have copied these keys from another", m.Copied)
 	}
 	return text
 }
@@ -134,7 +139,7 @@ func (c *comparison) comparePage(ctx context.Context, span kv.Range) (result Com
 	if err != nil {
 		return result, nil, err
 	}
-	mismatch, groupIndexes := Mismatch{Range: request.Span, Version: version}, map[rowDigest]int{}
+	mismatch, groupIndexes, voteCounts := Mismatch{Range: request.Span, Version: version}, map[rowDigest]int{}, map[rowDigest]int{}
 	for i, digest := range digests {
 		mismatch.Range = mismatch.Intersect(kv.Range{End: digest.End})
 		result.RowCount, result.ByteCount = digest.RowCount, digest.ByteCount
@@ -143,13 +148,21 @@ func (c *comparison) comparePage(ctx context.Context, span kv.Range) (result Com
 		}
 		names := &mismatch.Groups[groupIndexes[digest.rowDigest]]
 		*names = append(*names, nodes[i].Name)
+		if digest.IsCopied {
+			mismatch.Copied = append(mismatch.Copied, nodes[i].Name)
+		} else {
+			voteCounts[digest.rowDigest]++
+		}
 	}
 	if len(mismatch.Groups) <= 1 {
+		for i, node := range nodes {
+			if digests[i].IsCopied {
+				_, _ = methodConfirm.Call(ctx, c.client, node.Address, mismatch.Range) // the next comparison repeats a failed call
+			}
+		}
 		return result, mismatch.End, nil
 	}
-	isMajority := func(digest pageDigest) bool {
-		return 2*len(mismatch.Groups[groupIndexes[digest.rowDigest]]) > len(nodes)
-	}
+	isMajority := func(digest pageDigest) bool { return 2*voteCounts[digest.rowDigest] > len(nodes) }
 	if majorityIndex := slices.IndexFunc(digests, isMajority); majorityIndex >= 0 {
 		mismatch.End = digests[majorityIndex].End // a replica with the same rows up to there has the same digest
 		for i, node := range nodes {

@@ -27,6 +27,12 @@ func (h *harness) startReplicas(ids ...wire.NodeID) (nodes []*testNode) {
 	}
 	h.changeTopology(newAssignChange("", append([]wire.NodeID{1}, ids...)))
 	h.runIdleTicks(time.Second)
+	c := &comparison{ // gives the copies their votes
+		client: h.client, locator: nodes[0].config.Locator, pageBytes: scrubPageBytes,
+		getVersion: func(context.Context) (kv.Version, error) { return h.getPosition().Version, nil },
+	}
+	_, err := c.compareSpan(h.t.Context(), allKeys)
+	requireNoError(h.t, err)
 	h.loadRows()
 	return nodes
 }
@@ -91,6 +97,27 @@ func TestScrubRebuildsAnOutvotedReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWrongReplicaAndItsCopyDoNotOutvoteTheRightOne(t *testing.T) {
+	runScenario(t, func(h *harness, right *testNode) {
+		h.startReplicas(2)[0].restartWithOtherRows(kv.Clear(getRowKey(1500)))
+		h.changeTopology(wire.Change{PutNode: &wire.Node{ID: thirdStorageID, Name: getHostName(thirdStorageID), Address: getAddress(thirdStorageID)}})
+		copied := h.startNode(thirdStorageID, vfs.NewMem())
+		h.network.Block(getHostName(thirdStorageID), getHostName(1))
+		h.changeTopology(wire.Change{PutNode: &wire.Node{ID: 1, Name: getHostName(1), Address: getAddress(1), IsDown: true}},
+			newAssignChange("", []wire.NodeID{1, 2, thirdStorageID}))
+		h.runIdleTicks(10 * time.Second)
+		h.network.Heal()
+		h.changeTopology(wire.Change{PutNode: &wire.Node{ID: 1, Name: getHostName(1), Address: getAddress(1)}})
+		copied.stop()
+		h.startNode(thirdStorageID, copied.config.FS)
+		h.runIdleTicks(time.Second)
+		if mismatches := h.compareReplicas(); len(mismatches) != 1 || len(mismatches[0].Groups[0]) != 1 || len(mismatches[0].Outvoted) > 0 {
+			t.Errorf("mismatches %v, expected that node 1 differs from the others and is not outvoted", mismatches)
+		}
+		right.expectStatus(h.runIdleTicks(10*time.Second), string(getRowKey(1500)), wire.ReadValue)
+	})
 }
 
 func TestRowsOfAnEarlierReleaseAreComparedFasterUntilOnePassIsComplete(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	methodDigest rpc.JSONMethod[digestRequest, pageDigest] = 96
 	// methodOutvote tells a replica that a majority of the replicas has other rows in a span.
 	methodOutvote rpc.JSONMethod[kv.Range, struct{}] = 99
+	// methodConfirm tells a replica that all replicas have the same rows in a span.
+	methodConfirm rpc.JSONMethod[kv.Range, struct{}] = 100
 
 	// A node computes digests on 1 / digestThreadDivisor of its threads.
 	digestThreadDivisor = 2
@@ -37,6 +39,8 @@ type digestRequest struct {
 type pageDigest struct {
 	End []byte
 	rowDigest
+	// IsCopied means that some of the keys are in appliedState.copied, so the rows may repeat a fault of their source.
+	IsCopied bool `json:",omitempty"`
 }
 
 // rowDigest is equal for equal rows.
@@ -64,6 +68,14 @@ func (s *Storage) handleDigest(ctx context.Context, request digestRequest) (page
 
 func (s *Storage) handleOutvote(ctx context.Context, span kv.Range) (struct{}, error) {
 	return struct{}{}, sendWithinLifetime(ctx, s.outvotedSpans, span)
+}
+
+func (s *Storage) handleConfirm(ctx context.Context, span kv.Range) (struct{}, error) {
+	return struct{}{}, sendWithinLifetime(ctx, s.confirmedSpans, span)
+}
+
+func (a *applier) recordConfirmed(span kv.Range) {
+	a.copied, a.isSnapshotStale = a.copied.SubtractSpans(spanset.Set{span}), true
 }
 
 // recordOutvoted takes keys on which a majority of the replicas differs from this one, and leaves them to the copier.
@@ -131,5 +143,6 @@ func (a *applier) computeDigest(request digestRequest, digest *pageDigest) error
 			runtime.Gosched()
 		}
 	}
+	digest.IsCopied = len(at.copied.GetOverlapping(kv.Range{Begin: request.Span.Begin, End: digest.End})) > 0
 	return iterator.GetError()
 }

@@ -42,6 +42,9 @@ func (a *applier) runTurns(ctx context.Context) error {
 		case damaged := <-a.repairer.searched:
 			a.turnLock.Lock()
 			a.finishDamageSearch(ctx, damaged)
+		case span := <-a.role.confirmedSpans:
+			a.turnLock.Lock()
+			a.recordConfirmed(span)
 		case span := <-a.role.outvotedSpans:
 			a.turnLock.Lock()
 			a.recordOutvoted(span)
