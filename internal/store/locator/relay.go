@@ -11,8 +11,12 @@ import (
 
 // This file reaches the leader through a follower while the direct link is cut.
 
-// relayDelay exceeds the time in which the followers give up a leader that has failed.
-const relayDelay = 600 * time.Millisecond
+const (
+	// relayDelay exceeds the time in which the followers give up a leader that has failed.
+	relayDelay = 600 * time.Millisecond
+	// relayTimeout is the time without a relayed probe after which another follower replaces the relay.
+	relayTimeout = 200 * time.Millisecond
+)
 
 // leaderRoute is what the probes have shown about the link to the current leader.
 type leaderRoute struct {
@@ -20,6 +24,8 @@ type leaderRoute struct {
 	probeTime time.Time
 	// relay is a follower of the leader, or "" while calls go directly.
 	relay string
+	// relayTime is when the leader last answered a probe through relay.
+	relayTime time.Time
 }
 
 // ServeRelay forwards the calls of other processes to the leader, through client. This
@@ -48,15 +54,29 @@ func (l *Locator) ServeRelay(server *rpc.Server, client *rpc.Client) {
 }
 
 // updateRoute records that voter has answered a probe, and named leader.
+// If a relay is needed, it probes the leader through voter, which may hear from the leader without reaching it.
 func (l *Locator) updateRoute(voter, leader string) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case voter == l.leader:
+	if voter == l.leader {
 		l.route = leaderRoute{}
-	case leader == l.leader && !l.servesRelay && !l.route.probeTime.IsZero() && time.Since(l.route.probeTime) >= relayDelay:
-		l.route.relay = voter
 	}
+	needsRelay := l.needsRelayLocked(leader)
+	l.mu.Unlock()
+	if !needsRelay {
+		return
+	}
+	request := wire.RelayRequest{Leader: leader, Method: wire.MethodGetTerm}
+	l.client.Start(voter, wire.MethodRelay, request.Encode(), func(_ []byte, err error) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if err == nil && l.needsRelayLocked(leader) && (voter == l.route.relay || time.Since(l.route.relayTime) >= relayTimeout) {
+			l.route.relay, l.route.relayTime = voter, time.Now()
+		}
+	})
+}
+
+func (l *Locator) needsRelayLocked(leader string) bool {
+	return leader == l.leader && !l.servesRelay && !l.route.probeTime.IsZero() && time.Since(l.route.probeTime) >= relayDelay
 }
 
 func (l *Locator) getRelay() string {
