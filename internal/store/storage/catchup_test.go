@@ -108,6 +108,19 @@ func TestSourceThatLostAndRegainedARangeSendsNoChangesOfIt(t *testing.T) {
 	})
 }
 
+func TestCatchUpCopiesInFullIfTheSourceWithHistoryIsUnreachable(t *testing.T) {
+	runAbsence(t, func(a *absence) {
+		a.commitMutations(parseSet("a=2"))
+		a.addThirdNode() // it gains the range later, and so lacks its history
+		a.changeTopology(newAssignChange("", []wire.NodeID{1, 2, thirdID}))
+		a.runIdleTicks(2 * time.Second)
+		a.network.Block(getHostName(2), getHostName(1))
+		second := a.startAfterTrim()
+		a.runIdleTicks(2 * copyTimeout)
+		second.expectCatchUp(true, "a=2", "b=1", "x=1")
+	})
+}
+
 func TestKeysStayStaleWhileNoReplicaHasThem(t *testing.T) {
 	runAbsence(t, func(a *absence) {
 		a.commitMutations(parseSet("a=2"))
