@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,6 +83,21 @@ func TestChangesMakeTheRowsOfAnyEarlierVersionCurrent(t *testing.T) {
 		}
 		rows.Base.Release()
 		db.close()
+	}
+}
+
+type linklessFS struct{ vfs.FS }
+
+func (linklessFS) Link(string, string) error { return syscall.EOPNOTSUPP }
+
+func TestFlushKeepsItsHistoryWithoutHardLinks(t *testing.T) {
+	db, sets, changed := openTestDB(t, linklessFS{vfs.NewMem()}), newSets(1, 0, 0, 5), model{}
+	requireNoError(t, db.Flush(newCompleteLayer(10, sets...), []byte("state")))
+	rows := Rows{Base: db.AcquireSnapshot()}
+	defer rows.Base.Release()
+	requireNoError(t, applyChanges(&rows, changed, 10, 1<<20))
+	if expected := (model{}).apply(sets...); !maps.Equal(changed, expected) {
+		t.Errorf("the history has %d rows, expected %d", len(changed), len(expected))
 	}
 }
 
