@@ -8,6 +8,13 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
+func TestDevExitsWithoutItsSequencerDirectory(t *testing.T) {
+	t.Parallel()
+	directory := createDevStore(t, 0)
+	laminatest.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "sequencer")))
+	requireContains(t, runCommand(t, 1, "dev", "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--data-dir", directory), "sequencer directory is missing")
+}
+
 func TestDevExitsIfItsStorageCannotOpen(t *testing.T) {
 	t.Parallel()
 	directory := createDevStore(t, 0)

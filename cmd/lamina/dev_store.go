@@ -80,6 +80,9 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 	addresses := []string{devNodeName}
 	connection := store.Connect(dial, addresses, devNodeName)
 	defer connection.Close()
+	if err := checkSequencerState(ctx, connection); err != nil {
+		return err
+	}
 	if err := connection.InitializeAndWait(ctx, addresses, s.firstVersion); err != nil {
 		return err
 	}
@@ -87,6 +90,15 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 		return err
 	}
 	return body(ctx, connection)
+}
+
+// checkSequencerState returns an error if the node has files of a store, but no readable state of its only voter.
+func checkSequencerState(ctx context.Context, connection *store.Connection) error {
+	description, err := wire.DescribeNode.Call(ctx, connection.Transport, devNodeName, struct{}{})
+	if err == nil && description.IsInitialized && len(description.Sequencers) == 0 {
+		return errors.New("the store's sequencer directory is missing or damaged, and it has no other copy; restore a backup, or a copy of the whole --data-dir")
+	}
+	return err
 }
 
 // waitForReplay returns once the only replica answers a read. It refuses reads as
