@@ -10,4 +10,4 @@
 
 **Tests.** `TestReplacementAtAReusedAddressAppliesOnlyItsOwnSlices`, `TestCloneWithTheOriginalConfigurationLeavesTheOriginalRunning`, `TestStorageNodesReturnFromUnmountedVolumes`.
 
-**Limit.** If all replicas of a range are rebuilt on unmounted volumes, one after another, the real volumes are outdated.
+**Limit.** If all replicas of a range are rebuilt on unmounted volumes, one after another, the real volumes are outdated. That loses nothing and gives no wrong answer: if all return at once, calls fail until the volumes are unmounted again (`TestOutdatedVolumesOfAllReplicasAnswerNoRead`). Refusing an empty directory would prevent it, but a replaced disk must rejoin unattended.
