@@ -12,4 +12,4 @@
 
 **Cost.** A fault between a copy and the next comparison, at most a day later, may need an operator, and the wrong replica serves reads until then. The two cases cannot be told apart: a copy also agrees with a right source. One more method, and one more field in storage's state.
 
-**Limit.** Releases up to 0.2.0 recorded no copies, so theirs vote. Treating all their rows as copies would turn off the repair of [the rows that those releases could drop](bug-excise-drops-rows.md).
+**Still open.** Releases up to 0.2.0 recorded no copies, so theirs vote. Treating all their rows as copies would turn off the repair of [the rows that those releases could drop](bug-excise-drops-rows.md). `TestCopyMadeByAnEarlierReleaseDoesNotOutvoteTheRightReplica` is an expected failure.
