@@ -123,6 +123,7 @@ func callAPI(t *testing.T, endpoint, operation, token, body string) (response, r
 	t.Helper()
 	response, header := sendRequest(t, http.MethodPost, endpoint, body, http.Header{
 		"X-Amz-Target":    {"DynamoDB_20120810." + operation},
+		"X-Amz-Date":      {time.Now().UTC().Format("20060102T150405Z")},
 		"Idempotency-Key": {token},
 		"Authorization":   {"AWS4-HMAC-SHA256 Credential=test/20270101/us-east-1/dynamodb/aws4_request, SignedHeaders=host;x-amz-target, Signature=" + strings.Repeat("0", 64)},
 	})

@@ -36,9 +36,3 @@ func TestAttemptDelayedUntilItsFutureDateAppliesOnce(t *testing.T) {
 		runDelayedCredit(t, makeDatedCredit(time.Now().Add(token.MaxLifetime)), 0)
 	})
 }
-
-func TestDelayedAttemptWithoutADateAppliesOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		runDelayedCredit(t, makeDatedCredit(time.Time{}), 0)
-	})
-}

@@ -139,6 +139,7 @@ func sendAttempt(url, operation, invocationID, body string, output any) error {
 	}
 	request.Header.Set("Authorization", "AWS4-HMAC-SHA256 Credential=any/20270108/us-east-1/dynamodb/aws4_request, SignedHeaders=host, Signature=0")
 	request.Header.Set("X-Amz-Target", "DynamoDB_20120810."+operation)
+	request.Header.Set("X-Amz-Date", time.Now().UTC().Format("20060102T150405Z"))
 	request.Header.Set("Amz-Sdk-Invocation-Id", invocationID)
 	response, err := httpClient.Do(request)
 	if err != nil {

@@ -51,6 +51,7 @@ func (c *call) getIdentity() token.Identity {
 		AccessKey:      request.AccessKeyID,
 		IsRetry:        request.IsRetry,
 		RequestTime:    request.Time,
+		IsUndated:      request.IsUndated,
 	}
 }
 

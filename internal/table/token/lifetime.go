@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -60,10 +61,16 @@ func (e *StaleError) Error() string { return "token: " + e.Message }
 // Is makes e match kv.ErrUnavailable.
 func (e *StaleError) Is(target error) bool { return target == kv.ErrUnavailable }
 
-// Admit returns a *StaleError if no attempt may read at the given version. The first
-// success fixes the call's deadline in store time. A request with no date gets only
-// that deadline.
+var errUndated = item.ValidationErrorf("A write with an idempotency token needs an X-Amz-Date header with the current UTC time, as YYYYMMDDTHHMMSSZ. " +
+	"Without it, a delayed attempt could apply after its token has expired")
+
+// Admit returns an error if no attempt may read at the given version. The first success fixes
+// the call's deadline in store time. A generated token has no other attempt in the network,
+// so it needs no date.
 func (t *Token) Admit(at kv.ReadVersion) error {
+	if t.isUndated && (t.Source == SourceExplicit || t.Source == SourceInvocation) {
+		return errUndated
+	}
 	if t.deadline == 0 {
 		// The earliest clock may be that of a machine that has stopped, or was frozen.
 		now := at.WallTime.Add(at.WallTimeLag)

@@ -34,6 +34,8 @@ type Identity struct {
 	IsRetry bool
 	// RequestTime is the X-Amz-Date header: the client's clock when it sent this attempt.
 	RequestTime time.Time
+	// IsUndated is true for a client's request with no RequestTime. A call that the node itself makes has neither.
+	IsUndated bool
 	// IsInBatch is true for a statement of BatchExecuteStatement, and BatchIndex is its
 	// index. The first has the call's IdempotencyKey, and each other a name that no call has.
 	IsInBatch  bool
@@ -71,6 +73,7 @@ type Token struct {
 	Source         Source
 
 	requestTime time.Time
+	isUndated   bool
 	// deadline is the last store time at which an attempt may read, or 0 before Admit.
 	deadline time.Duration
 }
@@ -81,7 +84,7 @@ const maxDigestCount = 2
 // bits, so its digest also covers the fingerprint. It omits the access key, which an SDK
 // resolves again for each attempt.
 func New(identity Identity, fingerprint Fingerprint) Token {
-	token := Token{Fingerprint: fingerprint, requestTime: identity.RequestTime}
+	token := Token{Fingerprint: fingerprint, requestTime: identity.RequestTime, isUndated: identity.IsUndated}
 	var scratch [128]byte
 	switch {
 	case identity.IsReadOnly:
