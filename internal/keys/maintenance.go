@@ -16,6 +16,7 @@ const (
 	maintenanceJob           = 'j'
 	maintenanceRetention     = 'r'
 	maintenanceLoadSample    = 's'
+	maintenanceTokenClock    = 't'
 )
 
 // JobPrefix returns the prefix of all background jobs.
@@ -57,4 +58,9 @@ func StreamRetention(retention time.Duration) []byte {
 // LoadSample returns the key of the load sample of the stream record at position.
 func LoadSample(position [StreamPositionSize]byte) []byte {
 	return append([]byte{classMaintenance, maintenanceLoadSample}, position[:]...)
+}
+
+// TokenRetention returns the key of the wall times of the tokens' time buckets.
+func TokenRetention() []byte {
+	return []byte{classMaintenance, maintenanceTokenClock}
 }

@@ -283,7 +283,7 @@ func TestChunksOutliveTheirLastReferenceAndNothingLeaks(t *testing.T) {
 			time.AfterFunc(retention-time.Second, checkOldestImage)
 			time.Sleep(2*max(retention, token.MaxLifetime) + 10*time.Minute)
 			requireEqual(t, "retention announcements", countRows(model, keys.StreamRetention(retention)), 1)
-			permanentCount := countRows(model, keys.LastID()) + countRows(model, keys.Checkpoint(0)[:2]) + countRows(model, keys.IndexJobPrefix(0)) + 1
+			permanentCount := countRows(model, keys.LastID()) + countRows(model, keys.Checkpoint(0)[:2]) + countRows(model, keys.IndexJobPrefix(0)) + countRows(model, keys.TokenRetention()) + 1
 			requireEqual(t, "row count", countRows(model, nil), permanentCount)
 			requireEqual(t, "checkpoints are bounded", permanentCount < 11*int(token.MaxLifetime/time.Minute), true)
 		})

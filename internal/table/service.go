@@ -177,7 +177,7 @@ func (s *Service) Run(ctx context.Context) {
 		s.repeatTask(ctx, "remove metrics of deleted tables", tableMetricsInterval, s.removeDeletedTableMetrics)
 	})
 	tasks.Go(func() {
-		s.repeatTask(ctx, "find token records of version 1", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
+		s.repeatTask(ctx, "find the time buckets of token records", tokenProbeInterval, func(ctx context.Context) error { return s.tokens.Probe(ctx, s.config.Store) })
 	})
 	if len(s.config.Buckets) > 0 || s.Backups != nil {
 		tasks.Go(func() { s.merger.Run(ctx) })

@@ -115,6 +115,9 @@ func applySchemaChange[Response any](ctx context.Context, c *Controller, transac
 	if err := callToken.Admit(transaction.At); err != nil {
 		return nil, err
 	}
+	if err := c.config.Tokens.LoadRetention(ctx, transaction.Store, transaction.At); err != nil {
+		return nil, err
+	}
 	tokenKeys := c.config.Tokens.GetKeys(callToken, new(keys.Arena), transaction.At)
 	values, err := transaction.Store.Get(ctx, transaction.At.Version, tokenKeys.Lookup)
 	if err != nil {

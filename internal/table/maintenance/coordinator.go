@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
@@ -26,6 +27,7 @@ func (r *Runner) runCoordinator(ctx context.Context) {
 		{"split_shards", shortLoadWindow, (&loadMonitor{runner: r}).splitShards},
 		{"roll_over_shards", getCheckInterval(r.ShardMaxAge), r.rollOverShards},
 		{"reclaim_space", getCheckInterval(r.StreamRetention), r.reclaimSpace},
+		{"update_token_retention", token.RetentionUpdateInterval, r.updateTokenRetention},
 		{"expire_tokens", 30 * time.Second, r.expireTokens},
 		{"schedule_sweeps", time.Second, r.scheduleSweeps},
 		{"refresh_statistics", 10 * time.Second, r.refreshStatistics},

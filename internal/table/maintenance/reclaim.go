@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	// referenceLifetime is the store time after which no stored result or shard
-	// iterator is usable.
-	referenceLifetime = max(token.MaxLifetime, stream.IteratorLifetime) + time.Minute
+	// referenceMargin is added to the store time after which no stored result or shard iterator is usable.
+	referenceMargin = time.Minute
 
 	// tokenClearDelay spreads the expiry of one time bucket over about two minutes.
 	tokenClearDelay = 500 * time.Millisecond
@@ -69,7 +68,7 @@ func (r *Runner) reclaimSpace(ctx context.Context, _ kv.ReadVersion, tables []*c
 }
 
 // advanceCheckpoints adds a checkpoint and deletes the obsolete ones. It returns
-// versions older than the stream retention and referenceLifetime, or 0 for none.
+// versions older than the stream retention and than every usable result and iterator, or 0 for none.
 func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transaction) (streamHorizon, referenceHorizon kv.Version, err error) {
 	now := transaction.At.StoreTime
 	_, retention, err := r.readAnnouncements(ctx, transaction)
@@ -80,6 +79,11 @@ func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return 0, 0, err
 	}
+	tokenRetention, err := token.ReadRetention(ctx, r.Store, transaction.At.Version)
+	if err != nil {
+		return 0, 0, err
+	}
+	referenceLifetime := max(tokenRetention.GetMaxRecordAge(transaction.At), stream.IteratorLifetime) + referenceMargin
 	forReferences, err := findCheckpoint(ctx, transaction, now-referenceLifetime)
 	if err != nil {
 		return 0, 0, err
@@ -144,16 +148,24 @@ func clearDroppedChunks(transaction *kv.Transaction, entries []kv.Row) error {
 	return nil
 }
 
+func (r *Runner) updateTokenRetention(ctx context.Context, _ kv.ReadVersion, _ []*catalog.Table) error {
+	return r.runCleanup(ctx, func(transaction *kv.Transaction) error { return token.UpdateRetention(ctx, transaction) })
+}
+
 // expireTokens clears the expired time buckets of one token shard after another.
 // The remaining tokens are the cursor.
 func (r *Runner) expireTokens(ctx context.Context, at kv.ReadVersion, _ []*catalog.Table) error {
-	expired := make([]kv.Range, keys.TokenShardCount)
-	for shard := range expired {
-		expired[shard] = token.GetExpiredRange(uint8(shard), at.StoreTime)
+	retention, err := token.ReadRetention(ctx, r.Store, at.Version)
+	if err != nil {
+		return err
 	}
-	shards, err := r.findNonEmptyRanges(ctx, at, expired)
-	for i := 0; i < len(shards) && err == nil; i++ {
-		err = r.commitCleanup(ctx, kv.ClearRange(expired[shards[i]]).WithoutConflict())
+	var expired []kv.Range
+	for shard := range keys.TokenShardCount {
+		expired = retention.AppendExpiredRanges(expired, uint8(shard), at)
+	}
+	indexes, err := r.findNonEmptyRanges(ctx, at, expired)
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		err = r.commitCleanup(ctx, kv.ClearRange(expired[indexes[i]]).WithoutConflict())
 		if err == nil && !wait.Sleep(ctx, tokenClearDelay) {
 			err = ctx.Err()
 		}

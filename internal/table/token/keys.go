@@ -16,7 +16,7 @@ const (
 	numbersPerBucket = uint32(BucketSpan / version1Span)
 )
 
-// maxBucketCount is the most buckets that a lookup reads: two of each numbering.
+// maxBucketCount is the most buckets that a lookup reads, besides retained ones: two of each numbering.
 const maxBucketCount = 4
 
 // This does not compile unless BucketSpan is a multiple of version1Span.
@@ -59,7 +59,10 @@ func appendBucketNumbers(numbers []uint32, storeTime time.Duration, includesVers
 // GetKeys returns the keys for an attempt whose read version has storeTime.
 // includesVersion1 may be false once GetVersion1Range has been found empty.
 func (t *Token) GetKeys(arena *keys.Arena, storeTime time.Duration, includesVersion1 bool) Keys {
-	numbers := appendBucketNumbers(make([]uint32, 0, maxBucketCount), storeTime, includesVersion1)
+	return t.getKeysInBuckets(arena, appendBucketNumbers(make([]uint32, 0, maxBucketCount), storeTime, includesVersion1))
+}
+
+func (t *Token) getKeysInBuckets(arena *keys.Arena, numbers []uint32) Keys {
 	list := make([][]byte, 0, (len(numbers)+1)*t.digestCount)
 	for _, number := range numbers {
 		for _, digest := range t.GetDigests() {
@@ -81,7 +84,7 @@ func GetVersion1Range(shard uint8, storeTime time.Duration) kv.Range {
 	return kv.Range{Begin: keys.TokensBefore(shard, current-numbersPerBucket+1).End, End: keys.TokensBefore(shard, current).End}
 }
 
-// GetExpiredRange returns the keys of a shard that no lookup reads from storeTime on.
+// GetExpiredRange returns the keys of a shard that have expired by storeTime.
 func GetExpiredRange(shard uint8, storeTime time.Duration) kv.Range {
 	return keys.TokensBefore(shard, getBucketNumber(storeTime)-numbersPerBucket)
 }

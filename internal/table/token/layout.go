@@ -11,16 +11,22 @@ import (
 
 // Layout knows whether lookups must also read the keys of earlier formats: the time buckets of
 // version 1, and the digests that invocation ids had up to version 2. They must until Probe has
-// found that no such record is left, so no call waits for it.
-type Layout struct{ isVersion1Absent, isVersion2Absent atomic.Bool }
+// found that no such record is left, so no call waits for it. It also knows the retained buckets.
+type Layout struct {
+	isVersion1Absent, isVersion2Absent atomic.Bool
+	retention                          atomic.Pointer[loadedRetention]
+}
 
 // GetKeys returns the keys for an attempt that reads at the given version.
 func (l *Layout) GetKeys(callToken *Token, arena *keys.Arena, at kv.ReadVersion) Keys {
-	includesVersion1 := !l.isVersion1Absent.Load()
-	tokenKeys := callToken.GetKeys(arena, at.StoreTime, includesVersion1)
+	numbers := appendBucketNumbers(make([]uint32, 0, maxBucketCount), at.StoreTime, !l.isVersion1Absent.Load())
+	if loaded := l.retention.Load(); loaded != nil {
+		numbers = loaded.appendRetainedNumbers(numbers, at)
+	}
+	tokenKeys := callToken.getKeysInBuckets(arena, numbers)
 	tokenKeys.HasVersion2Digest = callToken.Source == SourceInvocation && !l.isVersion2Absent.Load()
 	if tokenKeys.HasVersion2Digest { // Nothing writes these keys, so they need no conflict key.
-		for _, number := range appendBucketNumbers(make([]uint32, 0, maxBucketCount), at.StoreTime, includesVersion1) {
+		for _, number := range numbers {
 			tokenKeys.Lookup = append(tokenKeys.Lookup, arena.Retain(keys.AppendToken(arena.Reserve(0), callToken.version2Digest, number)))
 		}
 	}
@@ -49,12 +55,12 @@ func MarkUpgrade(ctx context.Context, transaction *kv.Transaction, storedDataFor
 	return err
 }
 
-// Probe looks for records of each earlier format, unless it has found none before.
+// Probe reads the Retention, and looks for records of each earlier format, unless it has found none before.
 func (l *Layout) Probe(ctx context.Context, store kv.Store) error {
-	if l.isVersion1Absent.Load() && l.isVersion2Absent.Load() {
-		return nil
-	}
 	at, err := store.GetReadVersion(ctx)
+	if err == nil {
+		err = l.reloadRetention(ctx, store, at)
+	}
 	if err == nil && !l.isVersion1Absent.Load() {
 		err = l.probeVersion1(ctx, store, at)
 	}

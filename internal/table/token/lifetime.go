@@ -42,7 +42,7 @@ const (
 	// BucketSpan is the store time that one time bucket covers. It is part of the
 	// stored format, and must not be derived from the constants above.
 	BucketSpan = 44 * time.Minute
-	// MaxLifetime is the store time after which no lookup finds a record.
+	// MaxLifetime is the store time after which no lookup finds a record, unless its bucket is retained; see retention.go.
 	MaxLifetime = 2 * BucketSpan
 )
 
@@ -72,8 +72,7 @@ func (t *Token) Admit(at kv.ReadVersion) error {
 		return errUndated
 	}
 	if t.deadline == 0 {
-		// The earliest clock may be that of a machine that has stopped, or was frozen.
-		now := at.WallTime.Add(at.WallTimeLag)
+		now := getLatestWallTime(at)
 		if !t.requestTime.IsZero() && now.Sub(t.requestTime).Abs() > maxRequestAge {
 			return &StaleError{fmt.Sprintf("The request's X-Amz-Date, %s, is more than %.0f minutes from the store's clock, %s. The request was delayed, or a clock is wrong.",
 				t.requestTime.UTC().Format(time.RFC3339), MaxClockSkew.Minutes(), now.UTC().Format(time.RFC3339))}
@@ -85,3 +84,6 @@ func (t *Token) Admit(at kv.ReadVersion) error {
 	}
 	return nil
 }
+
+// getLatestWallTime ignores the earliest clock, which may be that of a machine that has stopped, or was frozen.
+func getLatestWallTime(at kv.ReadVersion) time.Time { return at.WallTime.Add(at.WallTimeLag) }

@@ -82,6 +82,9 @@ func (w *Writer) LookupToken(ctx context.Context, clientToken string) (TokenResu
 }
 
 func (w *Writer) readRecord(ctx context.Context, transaction *kv.Transaction, callToken token.Token) (*token.Record, error) {
+	if err := w.config.Tokens.LoadRetention(ctx, w.store, transaction.At); err != nil {
+		return nil, err
+	}
 	tokenKeys := w.config.Tokens.GetKeys(&callToken, new(keys.Arena), transaction.At)
 	values, err := transaction.Get(ctx, tokenKeys.Lookup...)
 	if err != nil {
