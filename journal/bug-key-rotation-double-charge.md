@@ -8,7 +8,7 @@
 
 **Fix.** The digest covers only the id and the request's fingerprint. Rights are checked on every attempt, so a replay grants nothing.
 
-A new digest would itself charge twice across the upgrade, so a lookup also reads the old one. The transaction that raises the table data's version stores a marker among the token records. It expires with the newest old record, and a restore moves it with them, so no clock has to be compared. A node stops reading the old digest once the marker is gone. One case remains: a call that 0.2.0 recorded, and whose retry has another key as well, since the old digest cannot be computed without the old key.
+A new digest would itself charge twice across the upgrade, so a lookup also reads the old one. The transaction that raises the table data's version stores a marker among the token records. It expires with the newest old record, and a restore moves it with them, so no clock has to be compared. A node stops reading the old digest once the marker is gone. A call that 0.2.0 recorded, and whose retry has another key as well, needed [another fix](bug-key-rotation-during-upgrade.md).
 
 **Tests.** `TestTokenScope` and `TestTokenSources` expected the second charge, and now expect a replay. `TestVersion2DigestIsReadUntilTheRecordsBeforeTheUpgradeExpire` covers the marker. `test/compatibility` retries the writes of 0.1.0 and 0.2.0, now also after a restore.
 

@@ -14,5 +14,8 @@ type identityHandler struct {
 
 func (h identityHandler) Handle(ctx context.Context, request *protocol.Request, buffer []byte) protocol.Response {
 	request.IsUndated = request.Time.IsZero()
+	if credentials := h.server.credentials; credentials != nil {
+		request.Credentials = credentials.current.Load()
+	}
 	return h.next.Handle(ctx, request, buffer)
 }

@@ -42,12 +42,18 @@ type client struct {
 }
 
 func newHandlerClient(t *testing.T, service *table.Service) client {
+	return newHandlerClientAs(t, service, protocol.Request{AccessKeyID: accessKeyID})
+}
+
+// newHandlerClientAs returns a client whose requests have the access key, credentials and IsRetry of caller.
+func newHandlerClientAs(t *testing.T, service *table.Service, caller protocol.Request) client {
 	handler := protocol.NewHandler(service)
 	return client{t, func(request call, body []byte) (int, []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 		defer cancel()
 		response := handler.Handle(ctx, &protocol.Request{
-			Operation: request.Operation, Body: body, AccessKeyID: accessKeyID, Region: region, Rights: auth.GrantAll(),
+			Operation: request.Operation, Body: body, AccessKeyID: caller.AccessKeyID, Region: region, Rights: auth.GrantAll(),
+			Credentials: caller.Credentials, IsRetry: caller.IsRetry,
 			IdempotencyKey: request.IdempotencyKey, InvocationID: request.InvocationID,
 		}, nil)
 		if response.InternalError != nil {

@@ -45,7 +45,7 @@ func (c *call) release() {
 
 func (c *call) getIdentity() token.Identity {
 	request := c.request
-	return token.Identity{
+	identity := token.Identity{
 		IdempotencyKey: request.IdempotencyKey,
 		InvocationID:   request.InvocationID,
 		AccessKey:      request.AccessKeyID,
@@ -53,6 +53,10 @@ func (c *call) getIdentity() token.Identity {
 		RequestTime:    request.Time,
 		IsUndated:      request.IsUndated,
 	}
+	if request.IsRetry && request.Credentials != nil {
+		identity.ListAccessKeys = func() []string { return request.Credentials.ListKeyIDs(request.TableNames) }
+	}
+	return identity
 }
 
 func (c *call) checkRight(right auth.Right, tableName string) error {

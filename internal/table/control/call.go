@@ -75,7 +75,7 @@ func changeSchema[Response any](ctx context.Context, c *Controller, caller Calle
 			*name = "\xffschema" + *name
 		}
 	}
-	callToken := token.New(identity, fingerprint)
+	callToken := c.config.Tokens.NewToken(identity, fingerprint)
 	// Deleting a table frees space, so a full disk must not refuse it.
 	priority := kv.PriorityDefault
 	if operation == operationDeleteTable {

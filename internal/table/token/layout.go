@@ -17,6 +17,24 @@ type Layout struct {
 	retention                          atomic.Pointer[loadedRetention]
 }
 
+// NewToken is New for a call that an earlier release may have recorded. That release's digest of an
+// invocation id covered the access key, which an SDK resolves again for each attempt.
+func (l *Layout) NewToken(identity Identity, fingerprint Fingerprint) Token {
+	token := New(identity, fingerprint)
+	if token.Source != SourceInvocation || l.isVersion2Absent.Load() {
+		return token
+	}
+	token.addVersion2Digest(identity.AccessKey, identity.InvocationID)
+	if identity.ListAccessKeys != nil {
+		for _, accessKey := range identity.ListAccessKeys() {
+			if accessKey != identity.AccessKey {
+				token.addVersion2Digest(accessKey, identity.InvocationID)
+			}
+		}
+	}
+	return token
+}
+
 // GetKeys returns the keys for an attempt that reads at the given version.
 func (l *Layout) GetKeys(callToken *Token, arena *keys.Arena, at kv.ReadVersion) Keys {
 	numbers := appendBucketNumbers(make([]uint32, 0, maxBucketCount), at.StoreTime, !l.isVersion1Absent.Load())
@@ -27,7 +45,9 @@ func (l *Layout) GetKeys(callToken *Token, arena *keys.Arena, at kv.ReadVersion)
 	tokenKeys.HasVersion2Digest = callToken.Source == SourceInvocation && !l.isVersion2Absent.Load()
 	if tokenKeys.HasVersion2Digest { // Nothing writes these keys, so they need no conflict key.
 		for _, number := range numbers {
-			tokenKeys.Lookup = append(tokenKeys.Lookup, arena.Retain(keys.AppendToken(arena.Reserve(0), callToken.version2Digest, number)))
+			for _, digest := range callToken.version2Digests {
+				tokenKeys.Lookup = append(tokenKeys.Lookup, arena.Retain(keys.AppendToken(arena.Reserve(0), digest, number)))
+			}
 		}
 	}
 	return tokenKeys

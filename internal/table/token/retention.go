@@ -59,7 +59,7 @@ func ReadRetention(ctx context.Context, store kv.Store, version kv.Version) (ret
 		return nil, err
 	}
 	value := values[0]
-	if len(value)%bucketSampleSize != 1 || value[0] != formatVersion {
+	if len(value)%bucketSampleSize != 1 || value[0] > formatVersion {
 		return nil, keys.LocateError(corruption.ErrCorrupt, keys.TokenRetention())
 	}
 	for sample := range slices.Chunk(value[1:], bucketSampleSize) {

@@ -30,6 +30,8 @@ type Identity struct {
 	InvocationID string
 	// AccessKey serves only to find an invocation id's record of format version 1 or 2.
 	AccessKey string
+	// ListAccessKeys, unless nil, returns the keys that an earlier attempt may have had, for the same purpose.
+	ListAccessKeys func() []string
 	// IsRetry is true if the amz-sdk-request header has an attempt above 1.
 	IsRetry bool
 	// RequestTime is the X-Amz-Date header: the client's clock when it sent this attempt.
@@ -67,10 +69,11 @@ type Token struct {
 	// digests[:digestCount] name the call. Only an explicit token can have two.
 	digests     [maxDigestCount]keys.TokenDigest
 	digestCount int
-	// version2Digest is an invocation id's digest in format versions 1 and 2. It is only read.
-	version2Digest keys.TokenDigest
-	Fingerprint    Fingerprint
-	Source         Source
+	// version2Digests holds an invocation id's digest in format versions 1 and 2, for each access
+	// key that an attempt may have had. Only Layout.NewToken sets them, and they are only read.
+	version2Digests []keys.TokenDigest
+	Fingerprint     Fingerprint
+	Source          Source
 
 	requestTime time.Time
 	isUndated   bool
@@ -104,13 +107,18 @@ func New(identity Identity, fingerprint Fingerprint) Token {
 		token.Source = SourceInvocation
 		prefix := append(scratch[:0], byte(SourceInvocation))
 		token.addDigest(append(append(prefix, fingerprint.Hash[:]...), identity.InvocationID...))
-		input := binary.AppendUvarint(binary.BigEndian.AppendUint64(prefix, fingerprint.Version2Hash), uint64(len(identity.AccessKey)))
-		token.version2Digest = computeDigest(append(append(input, identity.AccessKey...), identity.InvocationID...))
 	default:
 		token.Source = SourceGenerated
 		token.addRandomDigest()
 	}
 	return token
+}
+
+func (t *Token) addVersion2Digest(accessKey, invocationID string) {
+	var scratch [128]byte
+	input := binary.BigEndian.AppendUint64(append(scratch[:0], byte(SourceInvocation)), t.Fingerprint.Version2Hash)
+	input = append(binary.AppendUvarint(input, uint64(len(accessKey))), accessKey...)
+	t.version2Digests = append(t.version2Digests, computeDigest(append(input, invocationID...)))
 }
 
 func computeDigest(input []byte) keys.TokenDigest {
@@ -134,17 +142,21 @@ func (t *Token) GetDigests() []keys.TokenDigest { return t.digests[:t.digestCoun
 
 // A token travels between API nodes as
 //
-//	source, digest count, version 2 hash (8), deadline (8), request hash (16), version 2 digest (16), digest (16)*
-const forwardedHeaderSize = 50
+//	source, digest count, version 2 hash (8), deadline (8), request hash (16), version 2 digest count (4),
+//	digest (16)*, version 2 digest (16)*
+const forwardedHeaderSize = 38
 
 // AppendForwarded appends an admitted token for Decode on another node.
 func (t *Token) AppendForwarded(dst []byte) []byte {
 	dst = append(dst, byte(t.Source), byte(t.digestCount))
 	dst = binary.BigEndian.AppendUint64(dst, t.Fingerprint.Version2Hash)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(t.deadline))
-	dst = append(append(dst, t.Fingerprint.Hash[:]...), t.version2Digest[:]...)
+	dst = binary.BigEndian.AppendUint32(append(dst, t.Fingerprint.Hash[:]...), uint32(len(t.version2Digests)))
 	for i := range t.digestCount {
 		dst = append(dst, t.digests[i][:]...)
+	}
+	for _, digest := range t.version2Digests {
+		dst = append(dst, digest[:]...)
 	}
 	return dst
 }
@@ -156,18 +168,22 @@ func DecodeForwarded(message []byte) (token Token, rest []byte, ok bool) {
 		return token, nil, false
 	}
 	token = Token{
-		Source:         Source(message[0]),
-		digestCount:    int(message[1]),
-		Fingerprint:    Fingerprint{Hash: RequestHash(message[18:]), Version2Hash: binary.BigEndian.Uint64(message[2:])},
-		version2Digest: keys.TokenDigest(message[34:]),
-		deadline:       time.Duration(binary.BigEndian.Uint64(message[10:])),
+		Source:      Source(message[0]),
+		digestCount: int(message[1]),
+		Fingerprint: Fingerprint{Hash: RequestHash(message[18:]), Version2Hash: binary.BigEndian.Uint64(message[2:])},
+		deadline:    time.Duration(binary.BigEndian.Uint64(message[10:])),
 	}
 	rest = message[forwardedHeaderSize:]
-	if token.deadline <= 0 || token.digestCount == 0 || token.digestCount > maxDigestCount || len(rest) < token.digestCount*len(keys.TokenDigest{}) {
+	version2Count := int(binary.BigEndian.Uint32(message[34:]))
+	if token.deadline <= 0 || token.digestCount == 0 || token.digestCount > maxDigestCount || len(rest) < (token.digestCount+version2Count)*len(keys.TokenDigest{}) {
 		return Token{}, nil, false
 	}
 	for i := range token.digestCount {
 		rest = rest[copy(token.digests[i][:], rest):]
+	}
+	token.version2Digests = make([]keys.TokenDigest, version2Count)
+	for i := range token.version2Digests {
+		rest = rest[copy(token.version2Digests[i][:], rest):]
 	}
 	return token, rest, true
 }
