@@ -101,12 +101,16 @@ func (w *Writer) adoptVersion2Token(ctx context.Context, c *call, fingerprint to
 	version2Token := token.New(identity, fingerprint)
 	err := kv.RunTransaction(ctx, w.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		record, err := w.readRecord(ctx, transaction, version2Token)
-		if err == nil && record != nil && record.PrecedesVersion3 {
+		isAdopted := err == nil && record != nil && record.PrecedesVersion3
+		if errors.Is(err, token.ErrMismatch) {
+			isAdopted, err = c.isIncomparable(ctx, transaction, record)
+		}
+		if isAdopted {
 			c.token = version2Token
 		}
 		return err
 	})
-	if err != nil && !errors.Is(err, token.ErrMismatch) {
+	if err != nil {
 		c.applyEvent(outcome.Stop, err)
 	}
 }

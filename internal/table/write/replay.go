@@ -111,12 +111,22 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 		}
 		switch {
 		case errors.Is(err, token.ErrMismatch):
-			c.applyEvent(outcome.Answer, err)
+			answer, err := a.explainMismatch(ctx, c.call, found)
+			if err != nil {
+				return err
+			}
+			c.applyEvent(outcome.Answer, answer)
 		case err != nil:
 			c.applyEvent(outcome.Stop, err)
-		case found == nil && c.mayMissVersion2Record():
-			c.applyEvent(outcome.Stop, c.request.Refusal)
-		case found != nil:
+		case found == nil:
+			mayMissRecord, err := a.mayMissVersion2Record(ctx, c)
+			if err != nil {
+				return err
+			}
+			if mayMissRecord {
+				c.applyEvent(outcome.Stop, c.request.Refusal)
+			}
+		default:
 			c.result, err = a.writer.loadResult(ctx, a.at.Version, found)
 			if err == nil {
 				err = a.refuseIfTableReplaced(ctx, c.call, found.Origin)
@@ -135,13 +145,6 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 		}
 	}
 	return nil
-}
-
-// mayMissVersion2Record reports whether an earlier attempt may have a record under a digest that the
-// call cannot compute, because that covered actions which no longer fit the schema. Only a transaction
-// matters: whatever a single statement wrote has been deleted with its table.
-func (c *attemptCall) mayMissVersion2Record() bool {
-	return c.tokenKeys.HasVersion2Digest && c.request.Refusal != nil && c.request.Identity.IsRetry && len(c.request.Actions) > 1
 }
 
 // loadResult decodes a token's recorded result and reads what it refers to.
