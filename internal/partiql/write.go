@@ -83,7 +83,7 @@ func (s boundStatement) completeAction(action *table.Action) (err error) {
 	default:
 		action.Kind = table.ActionConditionCheck
 		withItem := slices.Concat(conditions, []*expr.Term{expr.NewTerm(expr.Exists, firstKey)})
-		if !testsForAbsence(conditions, false) {
+		if !followsFromAbsence(expr.NewTerm(expr.And, conditions...), true) {
 			conditions = withItem
 			break
 		}
@@ -96,15 +96,19 @@ func (s boundStatement) completeAction(action *table.Action) (err error) {
 	return err
 }
 
-// testsForAbsence reports whether any of terms, or of their operands, asks that an attribute be missing.
-// Only then can EXISTS hold for a missing item, which would otherwise pass any inequality.
-func testsForAbsence(terms []*expr.Term, isNegated bool) bool {
-	return slices.ContainsFunc(terms, func(term *expr.Term) bool {
-		if term.Operator == expr.Exists || term.Operator == expr.NotExists {
-			return (term.Operator == expr.Exists) == isNegated
-		}
-		return testsForAbsence(term.Operands, isNegated != (term.Operator == expr.Not))
-	})
+// followsFromAbsence reports whether term has the value expected for a missing item through its tests for
+// missing attributes alone. Only then can EXISTS hold for that item, which would otherwise pass any inequality.
+func followsFromAbsence(term *expr.Term, expected bool) bool {
+	switch term.Operator {
+	case expr.Exists, expr.NotExists:
+		return (term.Operator == expr.NotExists) == expected
+	case expr.Not:
+		return followsFromAbsence(term.Operands[0], !expected)
+	case expr.And, expr.Or:
+		needsAll := (term.Operator == expr.And) == expected
+		return needsAll != slices.ContainsFunc(term.Operands, func(operand *expr.Term) bool { return followsFromAbsence(operand, expected) != needsAll })
+	}
+	return false
 }
 
 // write is the statements of one store transaction.

@@ -182,6 +182,9 @@ func TestExistsNeedsItsItemUnlessItTestsForAbsence(t *testing.T) {
 	for where, expected := range map[string]string{
 		"stage <> 'CLOSED'": cancelled, "NOT stage = 'CLOSED'": cancelled, "stage IS NOT MISSING OR stage <> 'CLOSED'": cancelled,
 		"stage IS MISSING OR stage = 'OPEN'": "", "NOT attribute_exists(stage)": "",
+		"stage <> 'CLOSED' AND frozen IS MISSING": cancelled, "NOT (stage = 'CLOSED' OR frozen IS NOT MISSING)": cancelled,
+		"(stage <> 'CLOSED' AND frozen IS MISSING) OR stage = 'OPEN'": cancelled, "stage <> 'CLOSED' OR frozen IS MISSING": "",
+		"stage IS MISSING AND frozen IS MISSING": "", "NOT (stage = 'CLOSED' AND frozen IS NOT MISSING)": "",
 	} {
 		response := f.sendCall("ExecuteTransaction", formatStatements("TransactStatements", "EXISTS(SELECT * FROM accounts WHERE id = 'absent' AND ("+where+"))"))
 		if response.ErrorCode != expected {
