@@ -130,6 +130,16 @@ func (c *converter) convertComparison(comparator expr.Operator, left, right *syn
 	return alternatives
 }
 
+// isConditionComparison reports whether alternatives is an OR that convertComparison built. No
+// written one has the same term in two places.
+func isConditionComparison(alternatives *expr.Term) bool {
+	if len(alternatives.Operands) != 2 || alternatives.Operands[0].Operator != expr.And || alternatives.Operands[1].Operator != expr.And {
+		return false
+	}
+	test, negated := alternatives.Operands[0].Operands[0], alternatives.Operands[1].Operands[0]
+	return negated.Operator == expr.Not && negated.Operands[0] == test
+}
+
 func negateUnless(isKept bool, test *expr.Term) *expr.Term {
 	if isKept {
 		return test

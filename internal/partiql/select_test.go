@@ -189,3 +189,22 @@ func TestSelectRefusals(t *testing.T) {
 	_, err = f.executor.Execute(f.ctx, mustParse(t, "SELECT p FROM rows"), Options{NextToken: first.NextToken})
 	checkRefusal(t, "another statement's token", err, "does not match request")
 }
+
+func TestSelectComparesAPathWithAConditionOnTheSortKey(t *testing.T) {
+	f := newFixture(t)
+	for sort, value := range map[string]bool{"a": false, "ab": true, "b": false, "ba": true} {
+		if _, err := f.executor.Execute(f.ctx, mustParse(t, fmt.Sprintf("UPDATE rows SET ok = %v WHERE p = 'a' AND s = '%s'", value, sort)), Options{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for condition, expected := range map[string][]string{
+		"ok = (s <> 'a')":             {"a/a", "a/ab", "a/ba"},
+		"ok = (s >= 'b')":             {"a/a", "a/ba"},
+		"s > 'a' AND ok = (s <> 'b')": {"a/ab", "a/b", "a/ba"},
+		"(s <> 'b') = (s <> 'c')":     {"a/a", "a/ab", "a/ba"},
+	} {
+		if actual, err := f.readPages(mustParse(t, "SELECT p, s FROM rows WHERE p = 'a' AND "+condition), 2); err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("%s returned %v and error %v, expected %v", condition, actual, err, expected)
+		}
+	}
+}
