@@ -6,7 +6,7 @@
 
 **Cause.** The decision came from the descriptor of the call's first, possibly stale, read version. A queue then bound the new descriptor and committed, and nothing decided again.
 
-**Fix.** The call's last binding decides too, and an owner reports its own in the reply. A call that ends with `OutcomeUnknown` before its queue answers still has only the first.
+**Fix.** The call's last binding decides too, and an owner reports its own in the reply. A call that ends before its queue answers needed [another fix](bug-unknown-outcome-not-audited.md).
 
 **Test.** `TestQueuedWriteIsAuditedByTheDescriptorThatCommits`.
 

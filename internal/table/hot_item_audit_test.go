@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,29 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
+// commitObserver calls afterCommit once a call's commit has succeeded, before its reply.
+type commitObserver struct {
+	kv.Store
+	afterCommit func()
+}
+
+func (s commitObserver) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	stamp, err := s.Store.Commit(ctx, request)
+	if err == nil && request.CallCount > 0 {
+		s.afterCommit()
+	}
+	return stamp, err
+}
+
 func TestQueuedWriteIsAuditedByTheDescriptorThatCommits(t *testing.T) {
+	checkQueuedWriteIsAudited(t, false)
+}
+
+func TestQueuedWriteWithAnUnknownOutcomeIsAudited(t *testing.T) {
+	checkQueuedWriteIsAudited(t, true)
+}
+
+func checkQueuedWriteIsAudited(t *testing.T, endsBeforeReply bool) {
 	const queueCount = 8
 	forwardCount := 0
 	for queueID := range uint64(queueCount) {
@@ -21,12 +44,21 @@ func TestQueuedWriteIsAuditedByTheDescriptorThatCommits(t *testing.T) {
 			f, model := newModelPaymentFixture(t)
 			request := makeSingleWrite(Action{TableName: "accounts", Item: makeItem("account_id", "hot")})
 			request.Body = []byte("body")
-			owner := NewService(Config{Store: model, PeerAddress: "owner", DecodeWrite: func(WriteOperation, []byte) (*WriteRequest, error) { return request, nil }})
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			afterCommit := func() {
+				if endsBeforeReply {
+					cancel()
+					time.Sleep(time.Millisecond)
+				}
+			}
+			owner := NewService(Config{Store: commitObserver{model, afterCommit}, PeerAddress: "owner", DecodeWrite: func(WriteOperation, []byte) (*WriteRequest, error) { return request, nil }})
 			forward := func(ctx context.Context, _ string, message []byte) ([]byte, error) {
 				forwardCount++
-				return owner.HandleForward(ctx, message)
+				reply, err := owner.HandleForward(context.WithoutCancel(ctx), message)
+				return reply, errors.Join(err, ctx.Err())
 			}
-			sender := NewService(Config{Store: f.faults, PeerAddress: "sender", Forward: forward, router: fixedRouter{2 + queueID}})
+			sender := NewService(Config{Store: commitObserver{f.faults, afterCommit}, PeerAddress: "sender", Forward: forward, router: fixedRouter{2 + queueID}})
 			must(0, owner.peers.Refresh(t.Context()))
 			must(0, sender.peers.Refresh(t.Context()))
 			must(0, kv.RunTransaction(t.Context(), model, kv.PriorityDefault, func(transaction *kv.Transaction) error {
@@ -38,8 +70,14 @@ func TestQueuedWriteIsAuditedByTheDescriptorThatCommits(t *testing.T) {
 
 			ticket := new(admission.Ticket)
 			ticket.Open(admission.NewGate(admission.Config{}), admission.Caller{}, nil)
-			must(0, ticket.Start(t.Context(), time.Now(), false))
-			must(sender.Write(ticket, request))
+			must(0, ticket.Start(ctx, time.Now(), false))
+			if _, err := sender.Write(ticket, request); endsBeforeReply {
+				_ = requireErrorCode(t, err, CodeOutcomeUnknown)
+				time.Sleep(time.Second)
+			} else {
+				must(0, err)
+			}
+			requireEqual(t, "the write has committed", mustGetItem(t, f.otherNode, "accounts", request.Actions[0].Item) != nil, true)
 			uses := ticket.Finish(false, admission.OutcomeSuccess, 0, time.Now())
 			requireEqual(t, "IsAudited", slices.ContainsFunc(uses, func(use admission.TableUse) bool { return use.IsAudited }), true)
 			ticket.Release()

@@ -63,6 +63,8 @@ type member struct {
 	// initialFailureCount is call.failureCount on arrival.
 	initialFailureCount int
 	status              atomic.Uint32
+	// isAudited is call.wasAudited, for a caller that leaves early.
+	isAudited atomic.Bool
 	// done is closed when the queue no longer uses call.
 	done chan struct{}
 }
@@ -117,7 +119,7 @@ func (s *queueSet) executeCall(ctx context.Context, c *call) {
 		if m.status.Swap(memberGone) == memberExposed {
 			c.applyEvent(outcome.NoReply, nil)
 		}
-		c.wasQueued = true
+		c.wasQueued, c.wasAudited = true, c.wasAudited || m.isAudited.Load()
 		c.applyEvent(outcome.Stop, ctx.Err())
 	}
 }
