@@ -1,13 +1,13 @@
-# A batch job delays another table's payments
-
-**State.** Open; no fix has been tried.
+# A batch job delayed another table's payments
 
 **Found by** a model testing tables.
 
-**How it showed.** Transfers among three hot accounts went from a p99 of 34 ms to 2.5 s beside a job whose transactions conflict on large items of another table.
+**Symptom.** Transfers among three hot accounts went from a p99 of 31 ms to 2.7 s beside a job whose transactions conflict on large items of another table.
 
-**Cause.** Every call with two comparably contended items goes to one queue for all tables.
+**Cause.** Every call with two comparably contended items went to one queue for all tables.
 
-**Fix to try.** Separate that queue by tables and cost. On FoundationDB, `pausePolicy` must still be able to name its competitor.
+**Fix.** Each table has such a queue, and a call joins that of the lowest table id among its hot items. One node still owns them all. On FoundationDB a starving group cannot name its competitor's queue, so it names its own tables, and that node pauses each shared queue that uses one. The same load had a p99 of 72 ms (one run each, on a busy machine).
 
-**Test.** `test/known-issues/shared_queue_couples_tables.py` is expected to fail.
+**Tests.** `TestSharedQueueOfOneTableDoesNotWaitForAnother`, `TestSharedQueuesOfSeveralTablesDoNotStarveEachOther`, `TestPauseReachesEachOtherSharedQueueThatUsesTheTable`.
+
+**Cost.** Calls that share a hot item but start with different tables are now in two queues, whose groups conflict. Calls with several hot items of one table still share a queue, whatever they cost.

@@ -23,7 +23,7 @@ const (
 const (
 	setCount    = 1 << 13
 	slotsPerSet = 4
-	// SharedQueueID is the queue of calls with several comparably hot items.
+	// SharedQueueID routes a call with several comparably hot items; see GetSharedQueueID.
 	SharedQueueID = 1
 )
 

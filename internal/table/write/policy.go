@@ -18,8 +18,10 @@ type fairnessPolicy interface {
 	waitForTurn(q *queue, first *call)
 	// chooseGroupSize returns how many of a queue's first members the next group takes.
 	chooseGroupSize(members []*member) int
+	// observeGroup precedes the commit of a group.
+	observeGroup(q *queue, a *attempt)
 	// handleConflict follows the abort of a group that took duration.
-	handleConflict(ctx context.Context, queueID uint64, first *call, conflict *kv.ConflictError, duration time.Duration)
+	handleConflict(ctx context.Context, queueID uint64, a *attempt, conflict *kv.ConflictError, duration time.Duration)
 }
 
 // reservationPolicy is for a store with reservations, where groups that share items
@@ -42,7 +44,9 @@ func (reservationPolicy) chooseGroupSize(members []*member) int {
 	return len(members)
 }
 
-func (reservationPolicy) handleConflict(context.Context, uint64, *call, *kv.ConflictError, time.Duration) {
+func (reservationPolicy) observeGroup(*queue, *attempt) {}
+
+func (reservationPolicy) handleConflict(context.Context, uint64, *attempt, *kv.ConflictError, time.Duration) {
 }
 
 // pausePolicy is for a store without reservations, where of two busy queues that share
@@ -66,13 +70,29 @@ func (pausePolicy) chooseGroupSize(members []*member) int {
 	return max(1, len(members)>>max(0, members[0].call.memberConflictCount-1))
 }
 
-func (p pausePolicy) handleConflict(ctx context.Context, queueID uint64, first *call, conflict *kv.ConflictError, duration time.Duration) {
-	if first.state.IsFinal() || first.failureCount < kv.ReservationThreshold {
+func (p pausePolicy) observeGroup(q *queue, a *attempt) {
+	if hotkey.IsSharedQueue(q.id) {
+		p.writer.queues.setAliasIDs(q, a.listSharedQueueIDs())
+	}
+}
+
+// listSharedQueueIDs returns the id of the shared queue of each of the attempt's tables.
+func (a *attempt) listSharedQueueIDs() (queueIDs []uint64) {
+	for i := range a.states {
+		if queueID := hotkey.GetSharedQueueID(a.states[i].Table.ID); !slices.Contains(queueIDs, queueID) {
+			queueIDs = append(queueIDs, queueID)
+		}
+	}
+	return queueIDs
+}
+
+func (p pausePolicy) handleConflict(ctx context.Context, queueID uint64, a *attempt, conflict *kv.ConflictError, duration time.Duration) {
+	if first := a.calls[0].call; first.state.IsFinal() || first.failureCount < kv.ReservationThreshold {
 		return
 	}
 	// One attempt may still lose to a group in flight, so the pause covers two.
 	pause := min(2*duration, maxQueuePause)
-	competitorIDs := []uint64{hotkey.SharedQueueID}
+	competitorIDs := a.listSharedQueueIDs()
 	for _, key := range conflict.Keys[:min(len(conflict.Keys), maxPausedQueues)] {
 		competitorIDs = append(competitorIDs, bind.HashItemKey(key))
 	}
@@ -80,8 +100,8 @@ func (p pausePolicy) handleConflict(ctx context.Context, queueID uint64, first *
 	for _, competitorID := range competitorIDs {
 		if owner := p.writer.config.Peers.FindOwner(competitorID); owner != nil {
 			messages.Go(func() { p.writer.forwardPause(ctx, competitorID, pause, owner) })
-		} else if competitorID != queueID {
-			p.writer.queues.pauseQueue(competitorID, pause)
+		} else {
+			p.writer.queues.pauseQueue(competitorID, queueID, pause)
 		}
 	}
 	messages.Wait()

@@ -34,7 +34,7 @@ type queueSet struct {
 	queues map[uint64]*queue
 }
 
-// queue holds the calls of one contended item, or of hotkey.SharedQueueID.
+// queue holds the calls of one contended item, or is a table's shared queue.
 type queue struct {
 	id uint64
 	// ctx ends when the last call has left. Groups run under it, not under the deadline of
@@ -49,6 +49,8 @@ type queue struct {
 	weight, memberCount int
 	arrivalCount        uint64
 	pausedUntil         time.Time
+	// aliasIDs holds the shared queue id of each table of a shared queue's latest group, under pausePolicy.
+	aliasIDs []uint64
 }
 
 // member is a call's stay in a queue. The queue works on its own copy of the call, so
@@ -176,13 +178,22 @@ func (s *queueSet) appendArrivals(waiting []*member, q *queue) []*member {
 	return waiting
 }
 
-// pauseQueue asks a busy queue to start no group for duration.
-func (s *queueSet) pauseQueue(queueID uint64, duration time.Duration) {
+// pauseQueue asks a busy queue, and each that has queueID as an alias, to start no group for
+// duration. It skips the queue requesterID.
+func (s *queueSet) pauseQueue(queueID, requesterID uint64, duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if q := s.queues[queueID]; q != nil {
-		q.pausedUntil = time.Now().Add(duration)
+	for id, q := range s.queues {
+		if id != requesterID && (id == queueID || slices.Contains(q.aliasIDs, queueID)) {
+			q.pausedUntil = time.Now().Add(duration)
+		}
 	}
+}
+
+func (s *queueSet) setAliasIDs(q *queue, aliasIDs []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.aliasIDs = aliasIDs
 }
 
 func (s *queueSet) getPauseEnd(q *queue) time.Time {

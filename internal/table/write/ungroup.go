@@ -88,8 +88,8 @@ func (c *call) computeShapeID(queueID uint64) (shapeID uint64) {
 			for _, name := range action.Update.AttributeNames() {
 				shapeID = xxh3.HashStringSeed(name, shapeID)
 			}
-		case queueID != hotkey.SharedQueueID:
-		// In the shared queue, any item may be a hot one, except that a put is usually an insertion.
+		case !hotkey.IsSharedQueue(queueID):
+		// In a shared queue, any item may be a hot one, except that a put is usually an insertion.
 		case isAdd:
 			shapeID = 1
 		case action.Kind != ActionPut:
