@@ -6,7 +6,7 @@ Found by a model testing the store.
 
 **Cause.** Reads pay for their response's JSON before they build it. Writes did not.
 
-**Fix.** The items of a failed condition are charged first, and the response is allocated once. The same load reached 935 MiB. The `ReturnValues` of a successful write, and the old items in a PartiQL batch's response, are still not charged beforehand: the call may have committed by then, so it cannot be refused.
+**Fix.** The items of a failed condition are charged first, and the response is allocated once. The same load reached 935 MiB. `ReturnValues` needed [another fix](bug-return-values-not-charged.md).
 
 **Test.** `TestItemsOfAFailedConditionAreCharged` in `internal/api/protocol`.
 

@@ -1,11 +1,13 @@
-# The ReturnValues of a successful write are not charged beforehand
+# The ReturnValues of a successful write were not charged
 
-**State.** Open. It remains from [the items of failed conditions](bug-failed-condition-response-memory.md).
+**Found by** a model testing the store. It remained from [the items of failed conditions](bug-failed-condition-response-memory.md).
 
-**Symptom.** A DeleteItem with `ALL_OLD` builds a response of 1.35 MB on a node that has 0.75 MiB left for bulk calls. A failed condition with the same item is throttled. Many such calls together could exhaust an API node's memory.
+**Symptom.** 200 clients updated items that have 17.5 MB of JSON, with `ALL_NEW`. The API node passed 3 GiB, whether each had its own item or all had one.
 
-**Cause.** The response is built after the commit, when the call can no longer be refused.
+**Cause.** The response was built after the commit, when the call could no longer be refused.
 
-**Fix to try.** Charge the JSON size of the returned item to the call's admission ticket after the write is evaluated and before it commits. Do the same for the old items of a PartiQL batch.
+**Fix.** A write pays for the JSON of its result between its evaluation and its commit, and can be throttled there. That includes the old items of a PartiQL batch. A replay or a hot item's write learns its result only afterwards, so it pays then, and gets `OutcomeUnknown` if it is refused. Both loads reached 1,010 MiB or less (one run each).
 
-**Test.** `TestReturnValuesOfASuccessfulWriteAreCharged` in `internal/api/protocol`, an expected failure.
+**Test.** `TestReturnValuesOfASuccessfulWriteAreCharged`.
+
+**Cost.** A write that returns over 64 KiB is a bulk call, as such a read is. On a node that is short of memory, its committed result can take a retry.

@@ -82,3 +82,20 @@ func (c *call) chargeUsage(ctx context.Context) {
 		admission.ChargeUnits(ctx, bind.DescribeUse(table, nil, true), tableUnits)
 	}
 }
+
+// chargeReturnedItems pays for the JSON of the items in c.result, except what an earlier attempt has
+// paid. The caller of Write pays for those of a failed condition, unless they are part of a batch's response.
+func (c *call) chargeReturnedItems(ctx context.Context) error {
+	jsonSize := c.result.getAttributes(c.request).MeasureJSON()
+	if c.request.Identity.IsInBatch && c.result.failures != nil {
+		jsonSize += c.result.failures[0].oldImage.Item.MeasureJSON()
+	}
+	if jsonSize-c.chargedJSONSize <= admission.SmallCallCost {
+		return nil
+	}
+	err := admission.Prepay(ctx, jsonSize-c.chargedJSONSize)
+	if err == nil {
+		c.chargedJSONSize = jsonSize
+	}
+	return err
+}
