@@ -34,6 +34,9 @@ func (s ChunkSize) FitsInHead(it item.Item) bool { return it.EncodedSize() <= s.
 // Releases 0.1.0 and 0.2.0 could store such an image.
 func (s ChunkSize) IsFragmented(m *Image) bool { return m.GetChunkCount() > 20*item.MaxSize/int(s) }
 
+// MustCompact reports whether two lists of m's chunks might not fit in a stream record.
+func (m *Image) MustCompact() bool { return m.GetChunkCount() > maxChunksPerEntry }
+
 // getInlineBudget returns the bytes of non-key attributes in a chunked item's head.
 func (s ChunkSize) getInlineBudget() int { return int(s) / 16 }
 
