@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -20,6 +21,8 @@ type chunkCountingStore struct {
 	kv.Store
 	mutex         sync.Mutex
 	maxChunkCount int
+	// groupChunkCount counts all that groups read. In these tests, only a group's context has a deadline.
+	groupChunkCount int
 }
 
 func (s *chunkCountingStore) GetCapabilities() kv.Capabilities { return kv.Capabilities{} }
@@ -28,6 +31,9 @@ func (s *chunkCountingStore) Get(ctx context.Context, version kv.Version, readKe
 	if readKeys[0][0] == keys.ChunkPrefix(0)[0] {
 		s.mutex.Lock()
 		s.maxChunkCount = max(s.maxChunkCount, len(readKeys))
+		if _, isGroup := ctx.Deadline(); isGroup {
+			s.groupChunkCount += len(readKeys)
+		}
 		s.mutex.Unlock()
 	}
 	return s.Store.Get(ctx, version, readKeys)
@@ -92,4 +98,46 @@ func TestSmallCallIsNotThrottledBehindLargeOnes(t *testing.T) {
 	if err := outcomes[len(outcomes)-1].err; err != nil {
 		t.Errorf("the small call returned %v, expected a success", err)
 	}
+}
+
+func TestGroupLeavesTheReplayOfALargeResultToItsCaller(t *testing.T) {
+	const accountCount = 5
+	service, store := newLargeAccountsService(t, accountCount)
+	requests := []*WriteRequest{makeSingleWrite(makeCredit("small", 1))}
+	for i := range accountCount {
+		request := &WriteRequest{Operation: UpdateItem, Actions: []Action{makeCredit(formatID("large", i), 1)}, ReturnValues: ReturnAllNew}
+		request.Identity.ClientToken = formatID("credit", i)
+		mustWrite(t, service, request)
+		requests = append(requests, request)
+	}
+	for i, outcome := range writeAsGroup(t, Config{Store: store}, absentAccountDeletion, requests)[1:] {
+		must(0, outcome.err)
+		expected := makeItem("account_id", formatID("large", i), "balance", 1, "history", make([]byte, largeHistorySize))
+		requireEqual(t, "the response is a replay with the whole item", outcome.response.IsReplay && outcome.response.Attributes.Equal(expected), true)
+	}
+	checkBalance(t, service, "small", 1)
+	requireEqual(t, "count of chunks that groups read", store.groupChunkCount, 0)
+}
+
+func TestOwnerLeavesTheReplayOfALargeResultToItsSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t, 3)
+		mustWrite(t, cluster.nodes[0], makeSingleWrite(Action{TableName: "accounts", Item: makeItem("account_id", "hot", "history", make([]byte, largeHistorySize))}))
+		for count := range 2 { // The second round has the same tokens.
+			var calls sync.WaitGroup
+			for i := range 30 {
+				request := &WriteRequest{Operation: UpdateItem, Actions: []Action{makeCredit("hot", 1)}, ReturnValues: ReturnAllNew, Body: []byte(formatID("credit", i))}
+				request.Identity.ClientToken = string(request.Body)
+				cluster.requests.Store(string(request.Body), request)
+				calls.Go(func() {
+					response := must(cluster.nodes[i%3].Write(t.Context(), request))
+					if response.Attributes.Size() < largeHistorySize || (count > 0 && !response.IsReplay) {
+						t.Errorf("round %d returned %d bytes and IsReplay %v", count, response.Attributes.Size(), response.IsReplay)
+					}
+				})
+			}
+			calls.Wait()
+		}
+		checkBalance(t, cluster.nodes[0], "hot", 30)
+	})
 }

@@ -126,6 +126,8 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 			if mayMissRecord {
 				c.applyEvent(outcome.Stop, c.request.Refusal)
 			}
+		case a.dependencies != nil && refersToOtherRows(found):
+			c.leaveQueue()
 		default:
 			c.result, err = a.writer.loadResult(ctx, a.at.Version, found)
 			if err == nil {
@@ -144,7 +146,30 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 			}
 		}
 	}
+	if a.dependencies != nil {
+		a.calls = slices.DeleteFunc(a.calls, func(c attemptCall) bool { return c.state.Phase == outcome.Ungrouped })
+	}
 	return nil
+}
+
+// refersToOtherRows reports whether loadResult would read parts or chunks, which can be megabytes.
+func refersToOtherRows(found *token.Record) bool {
+	if len(found.Result) > 0 && found.Result[0] == tagParts {
+		return true
+	}
+	result, err := decodeWriteResult(found.Result)
+	return err == nil && result.appendUnloadedImages(nil) != nil
+}
+
+var errLargeReplay = errors.New("write: the sender of a forwarded call must read its recorded result")
+
+// leaveQueue makes the node that received the call run it alone, under its admission ticket.
+func (c *call) leaveQueue() {
+	if c.isForwarded {
+		c.applyEvent(outcome.Stop, errLargeReplay)
+	} else {
+		c.applyEvent(outcome.Ungroup, nil)
+	}
 }
 
 // loadResult decodes a token's recorded result and reads what it refers to.
