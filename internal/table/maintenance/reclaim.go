@@ -46,7 +46,7 @@ func (r *Runner) reclaimSpace(ctx context.Context, _ kv.ReadVersion, tables []*c
 		return err
 	}
 	hasStream := map[uint32]bool{}
-	for _, descriptor := range streams {
+	for _, descriptor := range slices.Backward(streams) { // A table's streams expire oldest first.
 		hasStream[descriptor.TableID] = true
 		err = errors.Join(err, r.runCleanup(ctx, func(transaction *kv.Transaction) error {
 			return descriptor.Trim(ctx, transaction, streamHorizon)

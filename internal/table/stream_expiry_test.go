@@ -1,0 +1,49 @@
+package table
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+)
+
+// A consumer that still finds a stream can then conclude that no later one has expired.
+func TestStreamsOfATableExpireOldestFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := kvtest.NewModel()
+		store := kvtest.NewFaultStore(model)
+		node := newOrdersNode(t, Config{Store: store, StreamRetention: time.Minute})
+		for range 3 {
+			node.createTable(bothImagesMember)
+			requireEqual(t, "DeleteTable error", node.deleteTable(), nil)
+		}
+		descriptors := kv.PrefixRange(keys.StreamDescriptorPrefix("orders"))
+		var expected, actual []string
+		for _, row := range slices.Backward(model.ListRows(descriptors)) { // The newest has the lowest key.
+			expected = append(expected, string(row.Key))
+		}
+		var mutex sync.Mutex
+		store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, mutation := range request.Mutations {
+				if descriptors.Contains(mutation.Key) && mutation.Value == nil {
+					actual = append(actual, string(mutation.Key))
+				}
+			}
+			return kvtest.NoFault
+		})
+		stop := node.start()
+		time.Sleep(5 * time.Minute)
+		stop()
+		if len(expected) != 3 || !slices.Equal(actual, expected) {
+			t.Errorf("the streams expired in the order %x, expected %x", actual, expected)
+		}
+	})
+}
