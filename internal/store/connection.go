@@ -56,6 +56,15 @@ func (c *Connection) GetFirstVersion(ctx context.Context) (kv.Version, error) {
 	return c.Locator.GetTopology().FirstVersion, nil
 }
 
+// IsFilled reports whether MarkFilled has been called, as of the newest known topology. Call GetFirstVersion first.
+func (c *Connection) IsFilled() bool { return c.Locator.GetTopology().IsFilled }
+
+// MarkFilled records, apart from any range, that a cluster with a first version has all its data.
+func (c *Connection) MarkFilled(ctx context.Context) error {
+	_, err := locator.CallLeader(ctx, c.Locator, wire.MarkFilled, struct{}{})
+	return err
+}
+
 // GetStatus returns the leader's view of the cluster.
 func (c *Connection) GetStatus(ctx context.Context) (wire.ClusterStatus, error) {
 	return locator.CallLeader(ctx, c.Locator, wire.GetStatus, struct{}{})

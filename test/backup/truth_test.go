@@ -118,6 +118,8 @@ func (r *damageRun) injectFault() {
 type modelCluster struct{ kv.Store }
 
 func (modelCluster) GetFirstVersion(context.Context) (kv.Version, error) { return 1 << 50, nil }
+func (modelCluster) MarkFilled(context.Context) error                    { return nil }
+func (modelCluster) IsFilled() bool                                      { return false }
 
 // countRestoredItems restores plan, and returns the size of the first table.
 func countRestoredItems(ctx context.Context, plan *restore.Plan) (itemCount int, err error) {

@@ -36,6 +36,9 @@ type Cluster interface {
 	kv.Store
 	// GetFirstVersion returns 0 unless the cluster was created for a restore.
 	GetFirstVersion(ctx context.Context) (kv.Version, error)
+	// MarkFilled makes IsFilled true, even if an operator later gives up the range with the Progress.
+	MarkFilled(ctx context.Context) error
+	IsFilled() bool
 }
 
 // Progress describes the restore that created a cluster.
@@ -68,14 +71,17 @@ func CheckComplete(ctx context.Context, store kv.Store) error {
 	if !isCluster {
 		return nil
 	}
-	if firstVersion, err := cluster.GetFirstVersion(ctx); firstVersion == 0 {
+	if firstVersion, err := cluster.GetFirstVersion(ctx); firstVersion == 0 || cluster.IsFilled() {
 		return err
 	}
 	progress, err := ReadProgress(ctx, cluster)
-	if err == nil && (progress == nil || !progress.IsComplete) {
+	if err != nil {
+		return err
+	}
+	if progress == nil || !progress.IsComplete {
 		return ErrIncomplete
 	}
-	return err
+	return cluster.MarkFilled(ctx)
 }
 
 // ReadProgress returns nil if no restore has started in store.
@@ -146,6 +152,8 @@ func (p *Plan) startRestore(ctx context.Context, cluster Cluster) error {
 	parts := append(p.divideRange(kv.Range{End: tokenKeys.Begin}), p.divideRange(kv.Range{Begin: tokenKeys.End, End: kv.MaxKey})...)
 	err = jobs.RunTransaction(ctx, cluster, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
 		switch progress, err := catalog.ReadValue[Progress](ctx, transaction, keys.RestoreProgress()); {
+		case err == nil && cluster.IsFilled() && (progress == nil || !progress.IsComplete):
+			return errors.New("the cluster has finished a restore and may have newer writes; a restore needs store nodes with empty data directories")
 		case progress == nil && err == nil:
 			tokenParts := p.divideRange(tokenKeys)
 			return queueParts(transaction, &Progress{Point: p.Point, TokenParts: tokenParts, PartCount: len(parts) + len(tokenParts)}, parts)
