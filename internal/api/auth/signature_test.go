@@ -25,12 +25,15 @@ type signedRequest struct {
 	now     time.Time
 }
 
-func signRequest(t testing.TB, body string) *signedRequest {
+func signRequest(t testing.TB, body string, tokenHeaders ...string) *signedRequest {
 	request, err := http.NewRequest(http.MethodPost, "http://localhost:8000/", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	request.Header.Set("X-Amz-Target", "DynamoDB_20120810.GetItem")
+	for _, name := range tokenHeaders {
+		request.Header.Set(name, "token")
+	}
 	request.Header["X-Repeated"] = []string{"a   b", "c"}
 	digest := sha256.Sum256([]byte(body))
 	credentials := aws.Credentials{AccessKeyID: "KEY", SecretAccessKey: testSecret}
@@ -99,6 +102,17 @@ func TestVerify(t *testing.T) {
 			testCase.change(request)
 			checkError(t, request.verifySignature(), testCase.expectedError)
 		})
+	}
+}
+
+func TestSignedTokenCannotBePaddedWithUnicodeSpace(t *testing.T) {
+	for _, name := range []string{"Idempotency-Key", "Amz-Sdk-Invocation-Id"} {
+		request := signRequest(t, `{}`, name)
+		checkError(t, request.verifySignature(), "")
+		for _, padded := range []string{"token\u00a0", "\u2003token"} {
+			request.headers.Set(name, padded)
+			checkError(t, request.verifySignature(), "must not start or end with white space")
+		}
 	}
 }
 
