@@ -99,7 +99,8 @@ func (n *simulatedNode) acceptConnections(ctx context.Context) {
 			case queued := <-n.backlog:
 				n.useCore(0)
 				backlogTime := time.Since(queued.startTime)
-				if isAccepted = backlogTime <= maxBacklogTime; isAccepted {
+				isAccepted = backlogTime <= maxBacklogTime
+				if isAccepted {
 					n.tasks.Go(func() { n.serveConnection(ctx, queued, backlogTime) })
 				} else {
 					close(queued.result)
