@@ -194,16 +194,20 @@ func (r libraryRequest) receiveBody(c *connection) ([]byte, error) {
 	if length > protocol.MaxRequestBytes {
 		return nil, protocol.ErrRequestTooLarge
 	}
-	c.ticket.SetUntrustedUpload(c.lastCallTime.Load() == 0)
+	isUntrusted := c.lastCallTime.Load() == 0
+	c.ticket.SetUntrustedUpload(isUntrusted)
 	defer c.ticket.SetUntrustedUpload(false)
 	if err := admission.Reserve(c.ticket, admission.RequestByteCost*length); err != nil || source == nil {
+		if isUntrusted && source != nil {
+			err = c.digestRefusedUpload(err, source, length)
+		}
 		return nil, err
 	}
-	pool := &smallBuffers
 	if length > admission.SmallCallCost {
-		pool = &largeBuffers
+		c.received = &buffer{data: protocol.AcquireLargeBuffer()}
+	} else {
+		c.received = acquireBuffer()
 	}
-	c.received = acquirePooledBuffer(pool)
 	c.received.data = slices.Grow(c.received.data, max(length, 0)+minBodyReadBytes)
 	c.setTransferring(length < 0 || length > maxPlainBodyBytes)
 	err := c.received.readBody(c.ticket, source)

@@ -10,6 +10,7 @@
 //
 //	FE 'c'  format version, versionstamp, previous and next store time (8 bytes each)
 //	FE 'm'  format version, versionstamp of the last metadata change
+//	FE 'n'  the cluster's current wall time, encoded like FE 'w'
 //	FE 'v'  no value; the write conflict key of commits without mutations
 //	FE 'w' machine name  format version, versionstamp, wall time in µs and store time (8 bytes each)
 package fdb
@@ -26,6 +27,8 @@ import (
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb/inflight"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb/wallclock"
 )
 
 const (
@@ -35,6 +38,7 @@ const (
 
 	clockKey        = "\xfec"
 	metadataKey     = "\xfem"
+	currentTimeKey  = "\xfen"
 	validationKey   = "\xfev"
 	sampleKeyPrefix = "\xfew"
 )
@@ -66,34 +70,54 @@ type Store struct {
 
 	idleTransactions chan foundationdb.Transaction
 
+	readLimiter, versionLimiter, batchVersionLimiter *inflight.Limiter
+
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
 	state atomic.Pointer[state]
-	// wallTime is nil until the first read version.
-	wallTime atomic.Pointer[wallTimeView]
+	// wallTime may be used once wallTimeReady is closed. A command's store has neither.
+	wallTime      atomic.Pointer[wallclock.View]
+	wallTimeReady chan struct{}
 
+	// ctx ends with Close.
+	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
-// NewStore returns a client of the data under keyPrefix. The prefix counts
-// toward kv.MaxKeySize, so only an empty one gives the full contract.
+// NewStore returns an API node's client of the data under keyPrefix. It advances store
+// time and publishes samples of wallClock. The prefix counts toward kv.MaxKeySize, so only
+// an empty one gives the full contract.
 func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallClock, logger *slog.Logger) *Store {
+	s := startClient(database, keyPrefix)
+	s.wallClock, s.wallTimeReady = wallClock, make(chan struct{})
+	s.goroutines.Go(func() {
+		baseline := clockBaseline{0, time.Now(), minClockStep}
+		pollCluster(s.ctx, logger.With("clock", "store time"), func(ctx context.Context) error { return s.advanceClock(ctx, &baseline) })
+	})
+	s.goroutines.Go(func() {
+		var lastPublishTime time.Time
+		pollCluster(s.ctx, logger.With("clock", "wall time"), func(ctx context.Context) error { return s.exchangeClockSamples(ctx, &lastPublishTime) })
+	})
+	return s
+}
+
+// NewCommandStore returns a client for an operator's command. It changes neither of the
+// cluster's clocks, and its wall time is its own machine's.
+func NewCommandStore(database foundationdb.Database, keyPrefix []byte) *Store {
+	return startClient(database, keyPrefix)
+}
+
+func startClient(database foundationdb.Database, keyPrefix []byte) *Store {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{database: database, keyPrefix: keyPrefix, wallClock: wallClock, cancel: cancel}
+	s := &Store{database: database, keyPrefix: keyPrefix, ctx: ctx, cancel: cancel}
+	s.readLimiter = inflight.NewLimiter(maxReadWeight)
+	s.versionLimiter, s.batchVersionLimiter = inflight.NewLimiter(maxVersionRequests), inflight.NewLimiter(maxBatchVersionRequests)
 	s.idleTransactions = make(chan foundationdb.Transaction, maxIdleTransactions)
 	s.versions.queue = make(chan *versionBatch, 1)
 	for range versionRequestsInFlight {
 		s.goroutines.Go(func() { s.versions.serveBatches(ctx, s.fetchReadVersion) })
 	}
-	s.goroutines.Go(func() {
-		baseline := clockBaseline{0, time.Now(), minClockStep}
-		pollCluster(ctx, logger.With("clock", "store time"), func(ctx context.Context) error { return s.advanceClock(ctx, &baseline) })
-	})
-	s.goroutines.Go(func() {
-		var lastPublishTime time.Time
-		pollCluster(ctx, logger.With("clock", "wall time"), func(ctx context.Context) error { return s.exchangeClockSamples(ctx, &lastPublishTime) })
-	})
 	return s
 }
 
@@ -130,12 +154,16 @@ func (s *Store) runAttempt(ctx context.Context, body func(foundationdb.Transacti
 	if err := transaction.Options().SetReadYourWritesDisable(); err != nil {
 		return err
 	}
-	stopCancellation := context.AfterFunc(ctx, transaction.Cancel)
+	cancelled := make(chan struct{})
+	stopCancellation := context.AfterFunc(ctx, func() {
+		transaction.Cancel()
+		close(cancelled)
+	})
 	err = body(transaction)
-	// A Cancel that has started could reach the transaction's next user.
-	if stopCancellation() {
-		s.releaseTransaction(transaction)
+	if !stopCancellation() {
+		<-cancelled // Otherwise Cancel could reach the transaction's next user.
 	}
+	s.releaseTransaction(transaction)
 	return err
 }
 

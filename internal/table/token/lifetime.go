@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -41,7 +42,7 @@ const (
 	// BucketSpan is the store time that one time bucket covers. It is part of the
 	// stored format, and must not be derived from the constants above.
 	BucketSpan = 44 * time.Minute
-	// MaxLifetime is the store time after which no lookup finds a record.
+	// MaxLifetime is the store time after which no lookup finds a record, unless its bucket is retained; see retention.go.
 	MaxLifetime = 2 * BucketSpan
 )
 
@@ -60,13 +61,18 @@ func (e *StaleError) Error() string { return "token: " + e.Message }
 // Is makes e match kv.ErrUnavailable.
 func (e *StaleError) Is(target error) bool { return target == kv.ErrUnavailable }
 
-// Admit returns a *StaleError if no attempt may read at the given version. The first
-// success fixes the call's deadline in store time. A request with no date gets only
-// that deadline.
+var errUndated = item.ValidationErrorf("A write with an idempotency token needs an X-Amz-Date header with the current UTC time, as YYYYMMDDTHHMMSSZ. " +
+	"Without it, a delayed attempt could apply after its token has expired")
+
+// Admit returns an error if no attempt may read at the given version. The first success fixes
+// the call's deadline in store time. A generated token has no other attempt in the network,
+// so it needs no date.
 func (t *Token) Admit(at kv.ReadVersion) error {
+	if t.isUndated && (t.Source == SourceExplicit || t.Source == SourceInvocation) {
+		return errUndated
+	}
 	if t.deadline == 0 {
-		// The earliest clock may be that of a machine that has stopped, or was frozen.
-		now := at.WallTime.Add(at.WallTimeLag)
+		now := getLatestWallTime(at)
 		if !t.requestTime.IsZero() && now.Sub(t.requestTime).Abs() > maxRequestAge {
 			return &StaleError{fmt.Sprintf("The request's X-Amz-Date, %s, is more than %.0f minutes from the store's clock, %s. The request was delayed, or a clock is wrong.",
 				t.requestTime.UTC().Format(time.RFC3339), MaxClockSkew.Minutes(), now.UTC().Format(time.RFC3339))}
@@ -78,3 +84,6 @@ func (t *Token) Admit(at kv.ReadVersion) error {
 	}
 	return nil
 }
+
+// getLatestWallTime ignores the earliest clock, which may be that of a machine that has stopped, or was frozen.
+func getLatestWallTime(at kv.ReadVersion) time.Time { return at.WallTime.Add(at.WallTimeLag) }

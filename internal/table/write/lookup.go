@@ -82,6 +82,9 @@ func (w *Writer) LookupToken(ctx context.Context, clientToken string) (TokenResu
 }
 
 func (w *Writer) readRecord(ctx context.Context, transaction *kv.Transaction, callToken token.Token) (*token.Record, error) {
+	if err := w.config.Tokens.LoadRetention(ctx, w.store, transaction.At); err != nil {
+		return nil, err
+	}
 	tokenKeys := w.config.Tokens.GetKeys(&callToken, new(keys.Arena), transaction.At)
 	values, err := transaction.Get(ctx, tokenKeys.Lookup...)
 	if err != nil {
@@ -98,12 +101,16 @@ func (w *Writer) adoptVersion2Token(ctx context.Context, c *call, fingerprint to
 	version2Token := token.New(identity, fingerprint)
 	err := kv.RunTransaction(ctx, w.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		record, err := w.readRecord(ctx, transaction, version2Token)
-		if err == nil && record != nil && record.PrecedesVersion3 {
+		isAdopted := err == nil && record != nil && record.PrecedesVersion3
+		if errors.Is(err, token.ErrMismatch) {
+			isAdopted, err = c.isIncomparable(ctx, transaction, record)
+		}
+		if isAdopted {
 			c.token = version2Token
 		}
 		return err
 	})
-	if err != nil && !errors.Is(err, token.ErrMismatch) {
+	if err != nil {
 		c.applyEvent(outcome.Stop, err)
 	}
 }
