@@ -56,6 +56,27 @@ func TestStoreTimeWithManyClients(t *testing.T) {
 	t.Logf("store time is %v after %v", previous.StoreTime, time.Since(startTime))
 }
 
+func TestReadVersionIsFetchedAgainIfItExpires(t *testing.T) {
+	t.Parallel()
+	database, keyPrefix := teststore.CreateKeySpace(t)
+	store := fdb.NewCommandStore(database, keyPrefix)
+	defer store.Close()
+	// Another client's version, so that store has no cached state.
+	expiredVersion := getReadVersion(t, teststore.Open(t)).Version
+	for {
+		_, err := store.Get(t.Context(), expiredVersion, [][]byte{{1}})
+		if errors.Is(err, kv.ErrVersionTooOld) {
+			break
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	if at, err := store.ResolveVersionFrom(t.Context(), expiredVersion); err != nil || at.Version <= expiredVersion {
+		t.Errorf("ResolveVersionFrom returned version %d and %v, expected a new version", at.Version, err)
+	}
+}
+
 // Small mutations have the highest share of FoundationDB's per-entry overhead.
 func TestRequestSizeBoundsFoundationDBSize(t *testing.T) {
 	store := teststore.Open(t)

@@ -4,6 +4,7 @@ package fdb
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -54,18 +55,28 @@ func (s *Store) fetchReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 
 // fetchStoreVersion returns a new read version without its wall time.
 func (s *Store) fetchStoreVersion(ctx context.Context) (kv.ReadVersion, error) {
-	at, err := s.fetchClusterVersion(ctx)
-	if err != nil {
-		return kv.ReadVersion{}, err
-	}
-	current := s.state.Load()
-	if current == nil || !current.isValidAt(at) {
-		current, err = s.loadState(ctx, at)
+	return s.resolveVersion(ctx, s.fetchClusterVersion)
+}
+
+// resolveVersion adds the adapter's state to a version from fetch. It fetches another if the
+// version expires first, as it does while the storage servers of that state are down.
+func (s *Store) resolveVersion(ctx context.Context, fetch func(context.Context) (clusterVersion, error)) (kv.ReadVersion, error) {
+	for {
+		at, err := fetch(ctx)
 		if err != nil {
 			return kv.ReadVersion{}, err
 		}
+		current := s.state.Load()
+		if current == nil || !current.isValidAt(at) {
+			current, err = s.loadState(ctx, at)
+		}
+		if err == nil {
+			return kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}, nil
+		}
+		if !errors.Is(err, kv.ErrVersionTooOld) {
+			return kv.ReadVersion{}, err
+		}
 	}
-	return kv.ReadVersion{Version: at.version, MetadataVersion: current.metadataVersion, StoreTime: current.clock.getStoreTime(at.version)}, nil
 }
 
 // clusterVersion is what FoundationDB returns for one read version request.
