@@ -23,6 +23,10 @@ const (
 	headerSize = 1 + kv.VersionstampSize
 )
 
+// errDataReplaced is permanent, because the process caches tables and streams by ids that
+// the new data may assign again.
+var errDataReplaced = fmt.Errorf("%w: store time went back, so FoundationDB's data was cleared or restored; restart this process", kv.ErrUnavailable)
+
 // state is an immutable copy of the adapter's own keys.
 type state struct {
 	loadedAt        clusterVersion
@@ -54,6 +58,10 @@ func (s *Store) loadState(ctx context.Context, at clusterVersion) (*state, error
 	}
 	if clock != nil {
 		loaded.clock = decodeClockStep(clock)
+	}
+	if loaded.clock.next < at.knownStoreTime {
+		s.isDataReplaced.Store(true)
+		return nil, errDataReplaced
 	}
 	if cached := s.state.Load(); cached == nil || cached.loadedAt.version < at.version {
 		s.state.CompareAndSwap(cached, loaded)

@@ -75,6 +75,8 @@ type Store struct {
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
 	state atomic.Pointer[state]
+	// isDataReplaced makes every request for a version return errDataReplaced.
+	isDataReplaced atomic.Bool
 	// wallTime may be used once wallTimeReady is closed. A command's store has neither.
 	wallTime      atomic.Pointer[wallclock.View]
 	wallTimeReady chan struct{}

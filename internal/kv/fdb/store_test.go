@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
+
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/fdb"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
@@ -74,6 +76,35 @@ func TestReadVersionIsFetchedAgainIfItExpires(t *testing.T) {
 	}
 	if at, err := store.ResolveVersionFrom(t.Context(), expiredVersion); err != nil || at.Version <= expiredVersion {
 		t.Errorf("ResolveVersionFrom returned version %d and %v, expected a new version", at.Version, err)
+	}
+}
+
+func TestStoreRefusesCallsOnceItsDataIsReplaced(t *testing.T) {
+	t.Parallel()
+	database, keyPrefix := teststore.CreateKeySpace(t)
+	store := fdb.NewStore(database, keyPrefix, fdb.WallClock{Now: time.Now}, slog.New(slog.DiscardHandler))
+	defer store.Close()
+	for getReadVersion(t, store).StoreTime < time.Second {
+		time.Sleep(10 * time.Millisecond)
+	}
+	_, err := database.Transact(func(transaction foundationdb.Transaction) (any, error) {
+		transaction.ClearRange(foundationdb.KeyRange{Begin: foundationdb.Key(keyPrefix), End: foundationdb.Key(kv.PrefixEnd(keyPrefix))})
+		return nil, nil
+	})
+	for err == nil {
+		var at kv.ReadVersion
+		if at, err = store.GetReadVersion(t.Context()); err == nil && at.StoreTime < time.Second {
+			t.Fatalf("store time went back to %v", at.StoreTime)
+		}
+	}
+	// The refusal outlasts the store time that a new node makes up.
+	replacement := fdb.NewStore(database, keyPrefix, fdb.WallClock{Now: time.Now}, slog.New(slog.DiscardHandler))
+	defer replacement.Close()
+	for getReadVersion(t, replacement).StoreTime < 3*time.Second {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if _, err := store.GetRecentReadVersion(t.Context()); !errors.Is(err, kv.ErrUnavailable) {
+		t.Errorf("GetRecentReadVersion returned %v, expected kv.ErrUnavailable", err)
 	}
 }
 

@@ -84,9 +84,18 @@ type clusterVersion struct {
 	version kv.Version
 	// metadataStamp is the value of clusterMetadataKey at version.
 	metadataStamp []byte
+	// knownStoreTime is the last step that this client had seen before the request.
+	knownStoreTime time.Duration
 }
 
 func (s *Store) fetchClusterVersion(ctx context.Context) (clusterVersion, error) {
+	if s.isDataReplaced.Load() {
+		return clusterVersion{}, errDataReplaced
+	}
+	var knownStoreTime time.Duration
+	if cached := s.state.Load(); cached != nil {
+		knownStoreTime = cached.clock.next
+	}
 	return runVersionRequest(ctx, s, s.versionLimiter, func(transaction foundationdb.Transaction) (clusterVersion, error) {
 		stampFuture := transaction.Snapshot().Get(foundationdb.Key(clusterMetadataKey))
 		version, err := transaction.GetReadVersion().Get()
@@ -94,7 +103,7 @@ func (s *Store) fetchClusterVersion(ctx context.Context) (clusterVersion, error)
 			return clusterVersion{}, err
 		}
 		metadataStamp, err := stampFuture.Get()
-		return clusterVersion{kv.Version(version), metadataStamp}, err
+		return clusterVersion{kv.Version(version), metadataStamp, knownStoreTime}, err
 	})
 }
 
