@@ -22,6 +22,8 @@ type mountPoint struct {
 	blob.Location
 	local       blob.Location
 	isUnmounted atomic.Bool
+	// isSameDevice means that nothing but its files tells local from the shared location.
+	isSameDevice bool
 	// unmountPrefix is a string. The next write of a name that starts with it sets isUnmounted first.
 	unmountPrefix atomic.Value
 }
@@ -65,6 +67,17 @@ func (m *mountPoint) List(ctx context.Context, prefix string) ([]blob.File, erro
 
 func (m *mountPoint) ListRange(ctx context.Context, prefix, after, before string) ([]blob.File, error) {
 	return m.getTarget("").ListRange(ctx, prefix, after, before)
+}
+
+func (m *mountPoint) CheckExists(ctx context.Context, name string) error {
+	return m.getTarget("").CheckExists(ctx, name)
+}
+
+func (m *mountPoint) FindMountPoint(context.Context) (string, error) {
+	if m.isUnmounted.Load() && !m.isSameDevice {
+		return "/", nil
+	}
+	return m.String(), nil
 }
 
 // newPeer returns a second API node with the locations of s. The caller starts both, s first.
@@ -219,4 +232,110 @@ func TestNoChainStartsUnderAnEmptyMountPoint(t *testing.T) {
 		s.waitForHealth(noProblems)
 		s.requireBackupItems(s.createBackup(), s.scanItems("accounts", ""))
 	})
+}
+
+func TestSingleNodeWritesNoBackupUnderItsMountPoint(t *testing.T) {
+	for name, isOnDemand := range map[string]bool{"running chain": false, "no chain": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startStore(t, 1, 0, backup.Options{IsOnDemand: isOnDemand})
+				mount := mountLocation(s.location, s.location.Location)
+				s.startAPINode()
+				s.createTable("accounts")
+				s.waitForBackup(s.createBackup())
+				time.Sleep(3 * time.Second)
+				mount.isUnmounted.Store(true)
+				itemCounts := s.saveEachSecond(3)
+				time.Sleep(time.Minute)
+				s.requireRefusal(backupBehind, "CreateBackup", backupRequest)
+				s.waitForHealth("no volume is mounted at /backup")
+				if files := readFiles(t, mount.local, ""); len(files) > 0 {
+					t.Errorf("%d files are under the mount point", len(files))
+				}
+				mount.isUnmounted.Store(false)
+				s.waitForHealth(noProblems)
+				if !isOnDemand {
+					s.requireItemCounts(itemCounts)
+				}
+				s.putItems("accounts", 4, "a")
+				s.requireBackupItems(s.createBackup(), s.scanItems("accounts", ""))
+			})
+		})
+	}
+}
+
+func TestOperatorCanGiveUpAnUnmountedVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		mount := mountLocation(s.location, s.location.Location)
+		s.startAPINode()
+		s.waitForHealth(noProblems)
+		mount.isUnmounted.Store(true)
+		s.waitForHealth("create the directory /backup/checkpoints")
+		fileSet{"checkpoints/file": ""}.writeTo(t, mount.local)
+		s.waitForHealth(onlyPastLoss)
+	})
+}
+
+// No chain runs. The first node is the coordinator, and has an empty directory while the second has the files.
+func TestUnmountedNodeNeitherFailsNorHidesAnOnDemandBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{IsOnDemand: true})
+		peer := s.newPeer()
+		peer.options.IsOnDemand = true
+		mount := mountLocation(s.location, s.location.Location)
+		mount.isSameDevice = true
+		for _, node := range []*system{s, peer} {
+			node.startAPINode()
+			time.Sleep(5 * time.Second)
+		}
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		arn := s.createBackup()
+		s.waitForBackup(arn)
+		s.waitUntil("the chain has closed", func() bool { return s.getStatus().Chain == nil })
+		mount.isUnmounted.Store(true)
+		for index := range 4 {
+			s.call("RestoreTableFromBackup", restoreBackup, arn, fmt.Sprint("copy-", index))
+			s.requireItems(fmt.Sprint("copy-", index), s.scanItems("accounts", ""))
+			time.Sleep(8 * time.Second)
+		}
+		if losses := s.getStatus().Losses; len(losses) > 0 {
+			t.Errorf("the audit has recorded the losses %v", losses)
+		}
+		s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+		s.waitUntil("the manifest is deleted", func() bool { return len(peer.listFiles("manifests/")) == 0 })
+	})
+}
+
+func TestBackupInProgressOutlastsAnUnmountAfterItsChainClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{IsOnDemand: true})
+		mount := mountLocation(s.location, s.location.Location)
+		var isWritable atomic.Bool
+		s.location.Location = gatedBackupFiles{mount, &isWritable}
+		s.startAPINode()
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		arn := s.createBackup()
+		s.waitUntil("the chain has closed", func() bool { return s.getStatus().Chain == nil })
+		mount.isUnmounted.Store(true)
+		time.Sleep(30 * time.Second)
+		isWritable.Store(true)
+		mount.isUnmounted.Store(false)
+		s.requireBackupItems(arn, s.scanItems("accounts", ""))
+	})
+}
+
+// gatedBackupFiles refuses the files of on-demand backups until isWritable is set.
+type gatedBackupFiles struct {
+	blob.Location
+	isWritable *atomic.Bool
+}
+
+func (l gatedBackupFiles) Write(ctx context.Context, name string, content []byte) error {
+	if strings.HasPrefix(name, "tables/") && !l.isWritable.Load() {
+		return errLocationDown
+	}
+	return l.Location.Write(ctx, name, content)
 }

@@ -1,9 +1,11 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +47,8 @@ type coordinator struct {
 	damagedFiles []string
 	// horizonUpdateTime is when the horizon last advanced while there was no chain.
 	horizonUpdateTime time.Time
+	// hasStartedExpiry limits a claim to one expireWhileFull, so that another node gets its turn.
+	hasStartedExpiry bool
 }
 
 // runCoordinator returns when its rounds have failed for handoverDelay, since the cause
@@ -55,6 +59,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 	defer auditing.Wait()
 	defer cancel()
 	c := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r), auditor: newAuditor(r, claim)}
+	if claim.State.Location == "" {
+		c.auditor.requestFullAudit() // A restored cluster may lack the files of the backups that it has inherited.
+	}
 	auditing.Go(func() { c.auditor.runAudits(ctx) })
 	for successTime := time.Now(); ctx.Err() == nil; {
 		roundError := c.runRound(ctx)
@@ -78,9 +85,9 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			return nil
 		})
 		if err == nil && blob.IsFull(roundError) {
-			err = r.expireWhileFull(ctx, claim)
+			err = c.expireWhileFull(ctx)
 		}
-		if err != nil || time.Since(successTime) >= handoverDelay {
+		if err != nil || (time.Since(successTime) >= handoverDelay && !c.auditor.isExpiring.Load()) {
 			return errors.Join(roundError, err)
 		}
 		wait.Sleep(ctx, retryDelay)
@@ -131,6 +138,10 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 
 // startChain replaces the chain, if there is one, by a new one that starts now.
 func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
+	// This precedes the new hold, so that the chain can continue if its volume returns.
+	if err := c.checkMounted(ctx, &c.claim.State); err != nil {
+		return err
+	}
 	at, err := c.config.Store.GetReadVersion(ctx)
 	if err != nil {
 		return err
@@ -145,8 +156,13 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}
+	mountPoint, err := c.config.Location.FindMountPoint(ctx)
+	if err != nil {
+		return err
+	}
 	c.timeline = timeline{}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		state.MountPoint = mountPoint
 		if state.Chain == nil {
 			state.UnprotectedSince, state.GapCause = now, ""
 		} else if state.Chain.FirstTime != 0 {
@@ -193,11 +209,16 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 func (c *coordinator) extendChain(ctx context.Context) error {
 	next := c.claim.State
 	next.Chain, next.MissingSince = new(*next.Chain), 0
+	next.Chain.StartTime = cmp.Or(next.Chain.StartTime, next.Chain.FirstTime, next.Chain.LatestTime) // Release 0.2.0 left it 0.
 	steps, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
 	if err != nil {
 		return err
 	}
 	if err := c.checkCheckpoint(ctx, &next); err != nil {
+		return err
+	}
+	// This follows checkCheckpoint, whose errChainDiverged also changes the source.
+	if err := checkRecoveries(ctx, c.config.Feed, next.Cursor, slices.Concat(steps, c.timeline.steps[:1])); err != nil {
 		return err
 	}
 	saved, err := c.dispatcher.saveSteps(ctx, &next, steps)
@@ -207,9 +228,6 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if len(steps) > 0 {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
 	}
-	if err := c.recordSkip(ctx, next.Chain, endTime); err != nil {
-		return err
-	}
 	next.HasEndTimes = next.HasEndTimes || saved.Version > next.Chain.Version
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
 	next.Location, next.PeerFailure = c.config.Location.String(), c.dispatcher.describeFailingPeer()
@@ -218,6 +236,11 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		if err := c.publishSnapshot(ctx, &next); err != nil {
 			return err
 		}
+	}
+	// The next write fails if the volume has been unmounted before this.
+	next.MountPoint, err = c.config.Location.FindMountPoint(ctx)
+	if err != nil {
+		return err
 	}
 	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
 		return err

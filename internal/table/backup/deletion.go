@@ -38,6 +38,10 @@ func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, 
 	if err != nil {
 		return err
 	}
+	s.DeletedTags, err = ReadReservedTags(ctx, transaction, table.ID)
+	if err != nil {
+		return err
+	}
 	s.DeletedAt, s.Deleted = archive.GetSecond(status.GetLogTime()), trimDescriptor(table)
 	s.DeletedVersion, s.MaxCommitVersion = transaction.At.Version, transaction.At.Version+lifetimeVersions
 	if status.Chain != nil {
@@ -70,7 +74,7 @@ func (s *Setting) trackDeletion(transaction *kv.Transaction, status *capture.Sta
 // has all of the table's writes up to version. It need not be the state of any whole second: operations
 // ignore range clears, so they read past the deletion, from a snapshot that precedes it.
 func (s *Setting) FindLastPoint(status *capture.Status, version kv.Version) (point *archive.Point, isComplete bool) {
-	for _, window := range slices.Backward(status.ListWindows()) {
+	for _, window := range slices.Backward(status.ListSavedWindows()) {
 		if _, isEmpty := s.limitWindow(window, status.Now); isEmpty || (s.MaxCommitVersion != 0 && window.Chain.ID != s.ChainID) {
 			continue
 		}

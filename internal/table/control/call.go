@@ -75,7 +75,7 @@ func changeSchema[Response any](ctx context.Context, c *Controller, caller Calle
 			*name = "\xffschema" + *name
 		}
 	}
-	callToken := token.New(identity, fingerprint)
+	callToken := c.config.Tokens.NewToken(identity, fingerprint)
 	// Deleting a table frees space, so a full disk must not refuse it.
 	priority := kv.PriorityDefault
 	if operation == operationDeleteTable {
@@ -113,6 +113,9 @@ func isRetryable(err error) bool {
 // body and records its outcome.
 func applySchemaChange[Response any](ctx context.Context, c *Controller, transaction *kv.Transaction, callToken *token.Token, body func(*kv.Transaction) (*Response, error)) (*schemaOutcome[Response], error) {
 	if err := callToken.Admit(transaction.At); err != nil {
+		return nil, err
+	}
+	if err := c.config.Tokens.LoadRetention(ctx, transaction.Store, transaction.At); err != nil {
 		return nil, err
 	}
 	tokenKeys := c.config.Tokens.GetKeys(callToken, new(keys.Arena), transaction.At)

@@ -1,0 +1,52 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/blob"
+)
+
+// checkMounted fails if the location has never held a backup, and is no longer on the volume that state records.
+// Its path then leads to the file system below the mount point. An emptied location is still on its volume.
+func (r *Runner) checkMounted(ctx context.Context, state *State) error {
+	location := r.config.Location
+	if state.Location != location.String() {
+		return nil
+	}
+	// Both mount points are prefixes of the location's path.
+	mountPoint, err := location.FindMountPoint(ctx)
+	if err != nil || len(mountPoint) >= len(state.MountPoint) {
+		return err
+	}
+	if err := location.CheckExists(ctx, archive.CheckpointDirectoryName); !errors.Is(err, blob.ErrNotFound) {
+		return err
+	}
+	return fmt.Errorf("%w: no volume is mounted at %s; mount it, or create the directory %s/%s to back up without it",
+		errChainMissing, state.MountPoint, location, archive.CheckpointDirectoryName)
+}
+
+// CheckLocation fails unless this node's location is the one that the cluster backs up to. Only then are missing files damage.
+// While no chain runs, the evidence is markerName, a file that the cluster has written and that may really have been lost.
+func (r *Runner) CheckLocation(ctx context.Context, status *Status, markerName string) error {
+	if status.Chain != nil {
+		return r.CheckSharedLocation(ctx, status.Chain.ID)
+	}
+	if blob.IsS3(r.config.Location) {
+		return nil
+	}
+	markerError := blob.CheckMarker(ctx, r.config.Location, markerName)
+	if !errors.Is(markerError, blob.ErrWrongLocation) {
+		return markerError
+	}
+	if err := r.checkMounted(ctx, &status.State); err != nil {
+		return err
+	}
+	presentCount, _, err := r.pollPeers(ctx, logTask{ProbedName: markerName})
+	if presentCount > 0 {
+		return markerError
+	}
+	return err
+}
