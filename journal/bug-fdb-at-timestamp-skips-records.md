@@ -1,13 +1,13 @@
-# On FoundationDB, `AT_TIMESTAMP` skips records after an outage (open)
+# On FoundationDB, `AT_TIMESTAMP` skipped records after an outage
 
-**Found by** a model testing the store.
+Found by a model testing the store.
 
-**State.** Open. No fix was attempted.
+**Symptom.** One of two API machines was replaced across a 40 s outage of FoundationDB. Iterators then omitted up to 50 of 71 records, with no error and with every clock correct.
 
-**Symptom.** One of two API machines was replaced across a 40 s outage of FoundationDB. Iterators then omitted up to 50 of 71 records, with no error and with every clock correct. `TRIM_HORIZON` returned all. It showed in 3 of 3 runs of 0.2.0.
+**Cause.** Records were dated by the earliest [sample](foundationdb-adapter.md#wall-time), here the dead machine's. The surviving node advanced it by its monotonic clock, and the new one by store time, which omits the outage. The iterator's binary search assumes at most 5 s of disorder.
 
-**Cause.** With fewer than three live machines, [wall time](foundationdb-adapter.md#wall-time) is the earliest sample, here the dead machine's. The surviving node advances it by its monotonic clock, and the new one by store time, which omits the outage. They disagree until the sample expires after 10 minutes, but the iterator's binary search assumes at most 5 s of disorder.
+**Fix.** Records are dated by the current time, as writes are admitted. A sample that is behind the local clock counts toward it only once the client has seen it change. A sample that changed between distant polls cannot set a known clock back, since it may predate the outage. On real processes, no record was skipped.
 
-**Possible fix.** Stamp stream records from live clocks.
+**Test.** `TestClientsAgreeAfterOutageAndReplacement`, `TestChangeTimeIncludesWallTimeLag`.
 
-**Test.** None.
+**Cost.** A node that starts and finds a recent sample over 3 s behind its clock waits up to 3 s for it to change.

@@ -1,13 +1,11 @@
-# On FoundationDB, `lamina verify` publishes its machine's clock (open)
+# On FoundationDB, `lamina verify` published its machine's clock
 
-**Found by** a model testing the store.
+Found by a model testing the store.
 
-**State.** Open. No fix was attempted.
+**Symptom.** Beside one API node, `lamina verify` ran on a machine whose clock was an hour ahead. Every write got `ServiceUnavailable` until 10 s after it exited. With no API node, the command advanced store time.
 
-**Symptom.** Beside one API node, `lamina verify` ran on a machine whose clock was an hour ahead. Every write got `ServiceUnavailable` until 10 s after it exited. With no API node, the command advanced store time. It showed in 4 of 4 runs of 0.2.0.
+**Cause.** Operator commands opened the store as an API node does, which always started to publish [clock samples](foundationdb-adapter.md#wall-time) and to advance store time.
 
-**Cause.** Operator commands open the store as an API node does, which always starts to publish [clock samples](foundationdb-adapter.md#wall-time) and to advance store time.
+**Fix.** Commands use `NewCommandStore`, which does neither. It can still commit, because `lamina bench` loads data through it. On real processes, no write was refused and no key changed.
 
-**Possible fix.** A read-only store for these commands.
-
-**Test.** None.
+**Test.** `TestCommandStoreWritesNoClock`, on FoundationDB.

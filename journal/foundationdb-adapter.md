@@ -51,7 +51,9 @@ clock deleted items early. FoundationDB offers no clock of its own.
 | The median by machine, or the earliest recent clock if fewer than three are live (chosen) | With clocks an hour off in seven arrangements, no client's wall time was ahead. |
 
 A reader treats a sample as a lower bound and advances it by its own monotonic clock, so a delay can only
-make wall time late. Each node adds ten small range reads and one commit a second, off the request path.
+make wall time late. Each node polls ten times and commits once a second, off the request path.
+That bound suits expiry only: [stream records](bug-fdb-at-timestamp-skips-records.md) and the
+[check of a write's date](bug-fdb-clock-samples-stop-writes.md) use the machines that are seen to run.
 
 ## Read versions
 
