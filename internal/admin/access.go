@@ -47,7 +47,8 @@ func getPresentedToken(request *http.Request) string {
 // restrictAccess applies the package's access rules before handler.
 func restrictAccess(tokenFile string, handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if tokenFile == "" && !loopback.IsHost(request.Host) {
+		// A browser always sends Host, so a request without one is not from a rebound page.
+		if tokenFile == "" && request.Host != "" && !loopback.IsHost(request.Host) {
 			http.Error(writer, "the Host header must be localhost or a loopback address", http.StatusForbidden)
 			return
 		}
