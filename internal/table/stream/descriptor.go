@@ -27,6 +27,8 @@ type Descriptor struct {
 	KeySchema catalog.KeySchema
 	View      catalog.StreamView
 	CreatedAt time.Time
+	// RestoredAt is the first store time of the last restored cluster in which the stream was enabled, or 0. It is set before that cluster serves.
+	RestoredAt time.Duration `json:",omitempty"`
 
 	// OpenShards is ordered by Start, and empty once the stream is disabled.
 	OpenShards []ShardIdentity
@@ -161,6 +163,7 @@ func CloseRestoredShards(ctx context.Context, transaction *kv.Transaction, table
 	if err != nil || descriptor.NewestShard.OpenedAt >= startTime {
 		return err
 	}
+	descriptor.RestoredAt = startTime
 	descriptor.NewestShard.Number += restoredShardNumberGap
 	return descriptor.replaceShards(transaction, func(shard ShardIdentity) ([]uint16, bool) { return []uint16{shard.Start}, true })
 }

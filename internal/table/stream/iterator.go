@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -19,7 +21,7 @@ const IteratorLifetime = 15 * time.Minute
 var (
 	// ErrInvalidIterator means that no node issued the iterator.
 	ErrInvalidIterator = errors.New("stream: invalid shard iterator")
-	// ErrExpiredIterator means that the iterator is older than IteratorLifetime.
+	// ErrExpiredIterator means that the iterator is older than IteratorLifetime, or from before a restore of the cluster.
 	ErrExpiredIterator = errors.New("stream: expired shard iterator")
 	// ErrTrimmed means that a row at or after the requested position was trimmed.
 	ErrTrimmed = errors.New("stream: position is beyond the trim horizon")
@@ -48,7 +50,7 @@ type IteratorStart struct {
 
 const iteratorFormatVersion = 2
 
-// cursor is the fixed-size part of a shard iterator. The table name follows it.
+// cursor is the fixed-size part of a shard iterator. The result of formatIteratorScope follows it.
 type cursor struct {
 	FormatVersion uint8
 	StreamID      uint32
@@ -66,12 +68,26 @@ type cursor struct {
 	IssuedAt time.Duration
 }
 
-func (c *cursor) formatIterator(tableName string) string {
-	encoded, _ := binary.Append(make([]byte, 0, 128), binary.BigEndian, c) // A fixed-size struct always encodes.
-	return base64.RawURLEncoding.EncodeToString(append(encoded, tableName...))
+// formatIteratorScope returns the table name, followed in a restored stream by "/" and RestoredAt.
+// Two restores of one backup have about equal store times, so IssuedAt does not separate their iterators.
+func (d *Descriptor) formatIteratorScope() string {
+	if d.RestoredAt == 0 {
+		return d.TableName
+	}
+	return d.TableName + "/" + strconv.FormatInt(int64(d.RestoredAt), 16)
 }
 
-func parseIterator(iterator string) (parsed cursor, tableName string, err error) {
+func getScopeTableName(scope string) string {
+	tableName, _, _ := strings.Cut(scope, "/")
+	return tableName
+}
+
+func (c *cursor) formatIterator(scope string) string {
+	encoded, _ := binary.Append(make([]byte, 0, 128), binary.BigEndian, c) // A fixed-size struct always encodes.
+	return base64.RawURLEncoding.EncodeToString(append(encoded, scope...))
+}
+
+func parseIterator(iterator string) (parsed cursor, scope string, err error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(iterator)
 	if err != nil {
 		return parsed, "", ErrInvalidIterator
@@ -85,8 +101,8 @@ func parseIterator(iterator string) (parsed cursor, tableName string, err error)
 
 // GetIteratorTableName returns the only table whose records GetRecords can return for iterator.
 func GetIteratorTableName(iterator string) (tableName string, isValid bool) {
-	_, tableName, err := parseIterator(iterator)
-	return tableName, err == nil
+	_, scope, err := parseIterator(iterator)
+	return getScopeTableName(scope), err == nil
 }
 
 // CreateIterator returns an iterator over shard that begins at start.
@@ -114,7 +130,7 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return "", err
 	}
-	return result.formatIterator(d.TableName), nil
+	return result.formatIterator(d.formatIteratorScope()), nil
 }
 
 // shardLog is the part of a log that belongs to one shard, at one version.

@@ -41,7 +41,8 @@ type Page struct {
 	// Lag is the age of the first record, or 0 if there is none.
 	Lag time.Duration
 	// next is the position after Records.
-	next cursor
+	next          cursor
+	iteratorScope string
 	// isFull is true if the page reached its record limit, MaxPageRecords or maxPageBytes.
 	isFull bool
 	// decoder holds the memory of Records until Release puts it in pool.

@@ -1,0 +1,15 @@
+# An iterator of one restore continued on another
+
+**Found by** a model reading the code.
+
+**Symptom.** A cluster was restored, and then restored again to a later time. An iterator of the first copy returned an empty page on the second, which had 20 records before its position.
+
+**Cause.** Iterators expired only by their age in store time, and both copies start at the backup's version plus the elapsed time.
+
+**Fix.** A restore stores its first store time in each enabled stream, and an iterator must repeat it.
+
+**Test.** `TestIteratorOfOneRestoreExpiresOnAnother` in `test/backup`.
+
+**Cost.** An optional member in a stream's descriptor, and a suffix on a restored stream's iterators. Other iterators are unchanged.
+
+**Limit.** A consumer that finished a shard on the first copy must reopen it, since the second may have more of its records. The store cannot know what a consumer has finished.
