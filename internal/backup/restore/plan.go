@@ -46,7 +46,9 @@ func NewPlan(ctx context.Context, config Config, selection Selection) (*Plan, er
 	}
 	plan := &Plan{Point: archive.Point{Chain: chosen.chain.Chain, Time: chosen.time}, config: config, chosen: chosen, isLocationShared: countOwners(chains) > 1}
 	err = plan.findFiles(ctx)
-	if errors.Is(err, archive.ErrDamaged) {
+	if errors.Is(err, archive.ErrDamaged) && chosen.time < chosen.chain.Horizon {
+		err = appendWindows(ctx, config.Location, fmt.Errorf("%v cannot be restored: it is beyond the retention, and has expired", chosen.time))
+	} else if errors.Is(err, archive.ErrDamaged) {
 		err = appendWindows(ctx, config.Location, fmt.Errorf("%v cannot be restored: %w", chosen.time, err))
 	}
 	if err != nil {
