@@ -23,6 +23,8 @@ type chunkCountingStore struct {
 	maxChunkCount int
 	// groupChunkCount counts all that groups read. In these tests, only a group's context has a deadline.
 	groupChunkCount int
+	// maxGroupValueSize is the size of the largest value that a group read.
+	maxGroupValueSize int
 }
 
 func (s *chunkCountingStore) GetCapabilities() kv.Capabilities { return kv.Capabilities{} }
@@ -36,7 +38,15 @@ func (s *chunkCountingStore) Get(ctx context.Context, version kv.Version, readKe
 		}
 		s.mutex.Unlock()
 	}
-	return s.Store.Get(ctx, version, readKeys)
+	values, err := s.Store.Get(ctx, version, readKeys)
+	if _, isGroup := ctx.Deadline(); isGroup {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, value := range values {
+			s.maxGroupValueSize = max(s.maxGroupValueSize, len(value))
+		}
+	}
+	return values, err
 }
 
 func newLargeAccountsService(t *testing.T, accountCount int) (*Service, *chunkCountingStore) {
@@ -117,6 +127,31 @@ func TestGroupLeavesTheReplayOfALargeResultToItsCaller(t *testing.T) {
 	}
 	checkBalance(t, service, "small", 1)
 	requireEqual(t, "count of chunks that groups read", store.groupChunkCount, 0)
+}
+
+// The attributes of UPDATED_NEW are stored in the result itself, whatever their size.
+func TestGroupReadsNoLargeTokenRecord(t *testing.T) {
+	const accountCount = 5
+	service, store := newLargeAccountsService(t, 0)
+	requests, history := []*WriteRequest{makeSingleWrite(makeCredit("small", 1))}, make([]byte, 90_000)
+	for i := range accountCount {
+		key := makeItem("account_id", formatID("large", i))
+		mustWrite(t, service, makeSingleWrite(Action{TableName: "accounts", Item: makeItem("account_id", formatID("large", i), "history", history)}))
+		request := &WriteRequest{
+			Operation: UpdateItem, ReturnValues: ReturnUpdatedNew,
+			Actions: []Action{{Kind: ActionUpdate, TableName: "accounts", Item: key, Update: compileUpdate("SET archived = history")}},
+		}
+		request.Identity.ClientToken = formatID("archive", i)
+		mustWrite(t, service, request)
+		requests = append(requests, request)
+	}
+	for _, outcome := range writeAsGroup(t, Config{Store: store}, absentAccountDeletion, requests)[1:] {
+		must(0, outcome.err)
+		requireEqual(t, "the response is a replay with the attribute", outcome.response.IsReplay && outcome.response.Attributes.Equal(makeItem("archived", history)), true)
+	}
+	if store.maxGroupValueSize > int(record.DefaultChunkSize) {
+		t.Errorf("a group read a value of %d bytes, expected at most %d", store.maxGroupValueSize, record.DefaultChunkSize)
+	}
 }
 
 func TestOwnerLeavesTheReplayOfALargeResultToItsSender(t *testing.T) {

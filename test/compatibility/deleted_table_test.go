@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -39,5 +40,34 @@ func TestCommittedStatementOfAnEarlierReleaseIsNotReportedAsFailedAfterItsTableI
 		api.requireSuccess("CreateTable", `{"TableName":"accounts",%s,"KeySchema":[{"AttributeName":"owner","KeyType":"HASH"}],
 			"AttributeDefinitions":[{"AttributeName":"owner","AttributeType":"S"}]}`, onDemand)
 		checkRetries()
+	})
+}
+
+// An earlier attempt under the old key would have a record under another digest, so the node cannot tell these retries from replays.
+func TestRetriedTransactionIsNotAppliedAfterATableOfAnEarlierReleaseGetsAnotherKey(t *testing.T) {
+	runForEachRelease(t, []string{"0.2.0"}, "statements", func(t *testing.T, directory string, recorded transcript) {
+		backend := loadRows(t, filepath.Join(directory, "statements.txt.gz"), recorded)
+		laminatest.RequireNoError(t, catalog.ClaimFormat(t.Context(), backend))
+		service := table.NewService(table.Config{Store: backend})
+		api, retries := newHandlerClient(t, service), newHandlerClientAs(t, service, protocol.Request{AccessKeyID: accessKeyID, IsRetry: true})
+		createInvoices := func(keyName string) {
+			api.requireSuccess("CreateTable", `{"TableName":"invoices",%s,"KeySchema":[{"AttributeName":%[2]q,"KeyType":"HASH"}],
+				"AttributeDefinitions":[{"AttributeName":%[2]q,"AttributeType":"S"}]}`, onDemand, keyName)
+		}
+		const debit = `{"Statement":"UPDATE accounts SET balance = balance - 1 WHERE id = 'payer'"}`
+		checkRetry := func(invocationID, tokenMember string, expectedStatus int) {
+			t.Helper()
+			request := newCall("ExecuteTransaction", `{%s"TransactStatements":[%s,{"Statement":"DELETE FROM invoices WHERE id = 'a' AND owner = 'b'"}]}`, tokenMember, debit)
+			request.InvocationID = invocationID
+			if result := retries.sendCall(request); result.Status != expectedStatus {
+				t.Errorf("the retry %q got status %d and %v, expected status %d", invocationID, result.Status, result.Response, expectedStatus)
+			}
+		}
+		createInvoices("id")
+		checkRetry("before-the-deletion", "", http.StatusOK)
+		api.requireSuccess("DeleteTable", `{"TableName":"invoices"}`)
+		createInvoices("owner")
+		checkRetry("after-the-deletion", "", http.StatusInternalServerError)
+		checkRetry("with-a-token", `"ClientRequestToken":"new",`, http.StatusOK)
 	})
 }

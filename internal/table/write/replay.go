@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +19,13 @@ import (
 // can name 100 tables.
 const maxResultPartSize = kv.MaxValueSize - 1000
 
+// maxInlineResultSize is about that of an item's head. A group reads the records of all
+// its calls at once, and leaves a result with parts to the call's own node.
+const maxInlineResultSize = 12 << 10
+
 // appendRecordMutations appends the writes that record call.result under the call's token,
-// and returns the encoded result. A result that exceeds one value, such as a cancellation
-// with 100 old images, is cut into parts, and the stored record holds tagParts, their
+// and returns the encoded result. A result above maxInlineResultSize, such as a cancellation
+// with many old images, is cut into parts, and the stored record holds tagParts, their
 // count and the key that they follow.
 func (a *attempt) appendRecordMutations(c *attemptCall) (encodedResult []byte) {
 	if c.token.Source == token.SourceReadOnly {
@@ -31,7 +36,8 @@ func (a *attempt) appendRecordMutations(c *attemptCall) (encodedResult []byte) {
 	value := a.arena.Retain(c.result.appendEncoded(header))
 	encodedResult = value[len(header):]
 	recordKeys := c.tokenKeys.GetRecordKeys()
-	if len(encodedResult) > maxResultPartSize {
+	// The store corrects the result of an add, whose item has no chunks, in the record itself.
+	if len(encodedResult) > maxResultPartSize || (len(encodedResult) > maxInlineResultSize && c.result.trailer == nil) {
 		var partCount uint8
 		for part := range slices.Chunk(encodedResult, maxResultPartSize) {
 			a.commit.Mutations = append(a.commit.Mutations, kv.Set(keys.TokenPart(recordKeys[0], partCount), part).WithoutConflict())
@@ -124,7 +130,7 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 				return err
 			}
 			if mayMissRecord {
-				c.applyEvent(outcome.Stop, c.request.Refusal)
+				c.applyEvent(outcome.Stop, cmp.Or(c.request.Refusal, errVersion2RecordUnknown))
 			}
 		case a.dependencies != nil && refersToOtherRows(found):
 			c.leaveQueue()
