@@ -93,7 +93,8 @@ func TestStoreRefusesCallsOnceItsDataIsReplaced(t *testing.T) {
 	})
 	for err == nil {
 		var at kv.ReadVersion
-		if at, err = store.GetReadVersion(t.Context()); err == nil && at.StoreTime < time.Second {
+		at, err = store.GetReadVersion(t.Context())
+		if err == nil && at.StoreTime < time.Second {
 			t.Fatalf("store time went back to %v", at.StoreTime)
 		}
 	}
