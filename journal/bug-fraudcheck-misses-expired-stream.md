@@ -10,4 +10,4 @@ Found by a model reading [an earlier fix](bug-fraudcheck-skipped-payments.md).
 
 **Test.** `TestConsumerFailsIfAStreamExpiredBetweenTwoRuns` in `examples`.
 
-**Cost.** The protocol shows the same listing whether or not a stream lay between the two. So a consumer that was stopped while its finished stream expired and the next was enabled also exits when it missed nothing. One write to its progress item resumes it.
+**Cost.** The protocol shows the same listing whether or not a stream lay between the two. So a consumer that was stopped while its finished stream expired and the next was enabled also exits when it missed nothing. One write to its progress item resumes it. That case was part of `TestConsumerRestartsAfterItsFinishedStreamExpired`, and is now the expected failure `TestConsumerThatMissedNothingContinuesWithTheNextStream`.
