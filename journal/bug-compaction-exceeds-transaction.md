@@ -8,4 +8,4 @@
 
 **Fix.** If a transaction does not fit, only the items with over 4,096 chunks are compacted, since their lists might not fit in a stream record. A later write compacts the others. About 25 items that are each that fragmented must still be written separately once.
 
-**Test.** `TestTransactionOnManyFragmentedItemsCommits`.
+**Test.** `TestTransactionOnManyFragmentedItemsCommits`. The remaining case is the expected failure `TestTransactionOnManyItemsThatMustBeCompactedCommits`.

@@ -12,4 +12,4 @@
 
 **Cost.** A `stat` call for each element of the path in each round; not measured. An operator who gives up the volume but keeps its path creates the directory `checkpoints` there.
 
-**Limits.** A volume that was never mounted, or a bind mount from the same device, is not recognized. Nor is one whose mount point hides an earlier backup.
+**Limits.** A volume that was never mounted, or a bind mount from the same device, is not recognized. Nor is one whose mount point hides an earlier backup. The first looks like a location on the local disk, which is legal; `TestSingleNodeWritesNoBackupBeforeItsVolumeIsFirstMounted` is its expected failure.

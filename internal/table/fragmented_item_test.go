@@ -114,24 +114,31 @@ func TestUndeletableItemDoesNotStopTimeToLive(t *testing.T) {
 	})
 }
 
+const fragmentedOrderCount = 30
+
+// storeFragmentedOrders stores orders with body in chunks of chunkSize, and returns a transaction that adds a note to each.
+func storeFragmentedOrders(node *ordersNode, chunkSize record.ChunkSize) (request *WriteRequest, body []byte) {
+	table, body := node.readDescriptor(), generateBytes(rand.New(rand.NewPCG(1, 1)), 400_000)
+	request = &WriteRequest{Operation: TransactWriteItems}
+	for i := range fragmentedOrderCount {
+		order := makeItem("id", formatID("order", i), "body", body)
+		key, _ := record.AppendKey(nil, table, order)
+		image, mutations := chunkSize.BuildImage(nil, table, key, &record.Image{}, order)
+		node.writeRows(append(mutations, kv.Set(key, (&record.Record{Image: image}).AppendHead(nil, table)))...)
+		request.Actions = append(request.Actions, Action{Kind: ActionUpdate, TableName: "orders", Item: makeItem("id", formatID("order", i)), Update: compileUpdate("SET note = :0", "paid")})
+	}
+	return request, body
+}
+
 func TestTransactionOnManyFragmentedItemsCommits(t *testing.T) {
-	const itemCount = 30
 	for _, chunkSize := range []record.ChunkSize{500, 100} { // The second gives each item 4,000 chunks.
 		synctest.Test(t, func(t *testing.T) {
 			node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
 			arn := node.createTable(bothImagesMember).LatestStreamArn
-			table, body := node.readDescriptor(), generateBytes(rand.New(rand.NewPCG(1, 1)), 400_000)
-			request := &WriteRequest{Operation: TransactWriteItems}
-			for i := range itemCount {
-				order := makeItem("id", formatID("order", i), "body", body)
-				key, _ := record.AppendKey(nil, table, order)
-				image, mutations := chunkSize.BuildImage(nil, table, key, &record.Image{}, order)
-				node.writeRows(append(mutations, kv.Set(key, (&record.Record{Image: image}).AppendHead(nil, table)))...)
-				request.Actions = append(request.Actions, Action{Kind: ActionUpdate, TableName: "orders", Item: makeItem("id", formatID("order", i)), Update: compileUpdate("SET note = :0", "paid")})
-			}
+			request, body := storeFragmentedOrders(node, chunkSize)
 			mustWrite(t, node.Service, request)
 			records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
-			requireEqual(t, "record count", len(records), itemCount)
+			requireEqual(t, "record count", len(records), fragmentedOrderCount)
 			expected := makeItem("id", formatID("order", 0), "body", body, "note", "paid")
 			requireEqual(t, "the item is whole", mustGetItem(t, node.Service, "orders", request.Actions[0].Item).Equal(expected), true)
 			node.requireNoDamage()
