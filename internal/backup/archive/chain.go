@@ -152,10 +152,19 @@ func GetChains(found []FoundChain) (chains []Chain) {
 // FindChains returns the chains in location, in the order of their ids. It ignores the files
 // that no backup wrote, and fails only if the location does.
 func FindChains(ctx context.Context, location blob.Location) ([]FoundChain, error) {
+	return FindChainsOfSource(ctx, location, "")
+}
+
+// FindChainsOfSource is FindChains without the chains whose ids name another source, unless source is empty.
+func FindChainsOfSource(ctx context.Context, location blob.Location, source string) ([]FoundChain, error) {
 	snapshotsByChain, err := listChains(ctx, location)
 	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(snapshotsByChain, func(chainID string, _ []Snapshot) bool {
+		chainSource := chainIDPattern.FindStringSubmatch(chainID)[1]
+		return source != "" && chainSource != "" && chainSource != source
+	})
 	chainIDs, chains := slices.Sorted(maps.Keys(snapshotsByChain)), make([]FoundChain, len(snapshotsByChain))
 	return chains, forEachIndex(ctx, len(chains), func(ctx context.Context, index int) (err error) {
 		chains[index], err = readChain(ctx, location, chainIDs[index], snapshotsByChain[chainIDs[index]])

@@ -142,6 +142,10 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err := c.checkMounted(ctx, &c.claim.State); err != nil {
 		return err
 	}
+	hasOtherHistory, err := c.findOtherHistory(ctx)
+	if err != nil {
+		return err
+	}
 	at, err := c.config.Store.GetReadVersion(ctx)
 	if err != nil {
 		return err
@@ -149,7 +153,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	c.config.Feed.HoldChanges(at.Version)
 	now := archive.GetSecond(at.WallTime)
 	source := c.claim.State.Source
-	if errors.Is(gapCause, errChainDiverged) {
+	if hasOtherHistory || errors.Is(gapCause, errChainDiverged) {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)

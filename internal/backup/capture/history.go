@@ -1,0 +1,32 @@
+package capture
+
+import (
+	"context"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+)
+
+// findOtherHistory reports whether the location has commits under this cluster's source that the cluster
+// has no record of saving, as after a start from older data directories. Unlike checkCheckpoint, it needs
+// neither a running chain nor the store's log.
+func (c *coordinator) findOtherHistory(ctx context.Context) (bool, error) {
+	status, err := GetStatus(ctx, c.config.Store)
+	if err != nil {
+		return false, err
+	}
+	found, err := archive.FindChainsOfSource(ctx, c.config.Location, status.Source)
+	knownChains := append(slices.Clone(status.closedChains), status.Chain)
+	return slices.ContainsFunc(found, func(chain archive.FoundChain) bool {
+		if chain.Source != status.Source || chain.FirstTime == 0 || chain.LatestTime < status.Horizon {
+			return false
+		}
+		index := slices.IndexFunc(knownChains, func(known *archive.Chain) bool { return known != nil && known.ID == chain.ID })
+		if index < 0 {
+			return true
+		}
+		// A round that ended before it saved its state has added at most MaxRoundSeconds with commits.
+		known := knownChains[index]
+		return chain.Version > known.Version && chain.LatestTime > known.LatestTime+archive.MaxRoundSeconds
+	}), err
+}
