@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // Three nodes are rebuilt in turn under their mount points, and then all return to their volumes at once.
@@ -41,4 +42,27 @@ func TestOutdatedVolumesOfAllReplicasAnswerNoRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nodes on outdated directories skip to the newest version and flush it, without the rows of any range.
+func TestOutdatedDirectoriesOfAllReplicasKeepTheCommitLog(t *testing.T) {
+	runLoadedCluster(t, threeStorageNodes, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		machines := cluster.Machines[3:]
+		var otherDisks []*storetest.Disk
+		for _, machine := range machines {
+			otherDisks = append(otherDisks, machine.Disk.CloneAfterPowerLoss(nil))
+		}
+		cloneVersion := cluster.GetStatus().Version
+		writeKey(t, cluster.Admin, "new")
+		waitForStatus(t, cluster, "the trim version passes the clones", func(status wire.ClusterStatus) bool { return status.TrimVersion > cloneVersion })
+		for _, duration := range []time.Duration{longOutage, idleFlushInterval} {
+			crashMachines(machines)
+			for index, machine := range machines {
+				machine.Disk, otherDisks[index] = otherDisks[index], machine.Disk
+			}
+			startMachines(machines)
+			time.Sleep(duration)
+		}
+		expectReadableKeys(t, cluster, append(keys, "new")...)
+	})
 }

@@ -31,11 +31,23 @@ func (p *planner) getTrimVersion() kv.Version {
 
 // getTrimLimit returns the highest version up to which a member does not need the commit log.
 func (c *cluster) getTrimLimit(node *nodeState) kv.Version {
+	if slices.ContainsFunc(node.memberOf, c.isIncompleteOnAllReplicas) {
+		return c.TrimVersion
+	}
 	limit := max(c.TrimVersion, node.getDurableVersion())
 	if c.getAbsence(node) > maxReplayLag {
 		limit = max(limit, c.getReplicatedVersion(node))
 	}
 	return limit
+}
+
+// isIncompleteOnAllReplicas reports whether every replica of a replicated range lacks some of its rows, as on
+// outdated directories. Their flushes then store no write of r, and a disk that returns needs the commit log.
+func (c *cluster) isIncompleteOnAllReplicas(r *rangeState) bool {
+	return c.Topology.ReplicationFactor > 1 && len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool {
+		storage := c.findNode(id).getStorage()
+		return storage == nil || !r.isIncompleteOn(storage)
+	})
 }
 
 // getDurableVersion returns 0 unless the node has reported a usable database.
