@@ -55,6 +55,10 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 	if known := c.Topology.FindNodeByName(node.Name); known != nil {
 		state := c.findNode(known.ID)
 		state.hasCaughtUp = false
+		if known.ProcessID == node.ProcessID && !c.hasLostAddress(state) {
+			// The request may be a delayed duplicate, whose response the process never reads.
+			node.RegisteredEpoch = known.RegisteredEpoch
+		}
 		for _, role := range known.Roles {
 			if !node.HasRole(role) && c.needsRole(state, role) {
 				if c.isLeaderNew() {
