@@ -20,6 +20,8 @@ type clusterCopy struct {
 	original *storetest.Cluster
 	configs  []store.Config
 	seeds    []string
+	// closeFunctions has an element for each of configs, which is nil unless that node has started.
+	closeFunctions []func() error
 }
 
 func copyCluster(original *storetest.Cluster) *clusterCopy {
@@ -42,13 +44,15 @@ func copyCluster(original *storetest.Cluster) *clusterCopy {
 // startNodes opens all nodes at the same time, and returns their errors.
 func (c *clusterCopy) startNodes(t *testing.T) error {
 	results := make(chan error)
+	c.closeFunctions = make([]func() error, len(c.configs))
+	t.Cleanup(c.stopNodes)
 	for i, config := range c.configs {
 		host := c.original.Network.NewHost("copy-of-" + config.Self.Name)
 		config.Listener, config.Dial = host.Listen(c.seeds[i]), host.Dial
 		go func() {
 			node, err := store.Open(config)
 			if err == nil {
-				t.Cleanup(func() { _ = node.Close() })
+				c.closeFunctions[i] = node.Close
 			}
 			results <- err
 		}()
@@ -58,6 +62,15 @@ func (c *clusterCopy) startNodes(t *testing.T) error {
 		failures = append(failures, <-results)
 	}
 	return errors.Join(failures...)
+}
+
+func (c *clusterCopy) stopNodes() {
+	for _, closeNode := range c.closeFunctions {
+		if closeNode != nil {
+			_ = closeNode()
+		}
+	}
+	c.closeFunctions = nil
 }
 
 func (c *clusterCopy) connect(t *testing.T) *store.Connection {
@@ -166,6 +179,23 @@ func TestCopyOfASingleNodeDoesNotJoinItsOriginal(t *testing.T) {
 		copied.configs[0].Seeds = original.Seeds
 		if err := copied.startNodes(t); err == nil || !strings.Contains(err.Error(), "lamina relocate") {
 			t.Errorf("error %v; expected a refusal that names `lamina relocate`", err)
+		}
+	})
+}
+
+// Each copy is a clone that waits for its name, since the other originals confirm its move.
+func TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
+		copied := copyCluster(original)
+		for i := range copied.configs {
+			copied.configs[i].Seeds = original.Seeds
+		}
+		for startCount := range 2 {
+			t.Logf("start %d: error %v", startCount, copied.startNodes(t))
+			if _, err := findKey(t, copied.connect(t), "first"); err == nil {
+				t.Errorf("a client of the copy read a key after %d restarts, which only the original can serve", startCount)
+			}
+			copied.stopNodes()
 		}
 	})
 }

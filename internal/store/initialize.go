@@ -135,6 +135,9 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 	if address := n.sequencer.GetContactAddress(); len(sequencers) == 0 && address != "" {
 		sequencers = []string{address}
 	}
+	if n.mayBeCopy.Load() {
+		sequencers = []string{n.config.Self.Address} // it answers only while it is a voter
+	}
 	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID()}, nil
 }
 

@@ -29,15 +29,16 @@ import (
 // clients. A copy differs from the original only in where it runs, so a node whose
 // address has changed, or whose seeds are neither earlier seeds nor members, serves
 // nothing until a seed that has not moved, and has another name, knows the cluster.
-// In a copy there is no such seed. Relocate gives a copy its own
-// cluster id, after which TLS refuses every connection to the original.
+// In a copy there is no such seed, unless it names the original. So until a moved node
+// has registered, it names no sequencer but itself.
+// Relocate gives a copy its own cluster id, after which TLS refuses every connection to the original.
 
 const (
 	addressesFile       = "addresses.json"
 	confirmationTimeout = 5 * time.Second
 )
 
-// addressRecord is the content of addressesFile, written at each start.
+// addressRecord is the content of addressesFile, written at each start, or when a moved node has registered.
 type addressRecord struct {
 	Address string   `json:"address"`
 	Seeds   []string `json:"seeds"`
@@ -75,33 +76,40 @@ func readAddressRecord(fs vfs.FS, path string) (addressRecord, error) {
 }
 
 // claimAddress records where the node runs, unless its directory may be a copy.
-func claimAddress(config *Config) error {
-	path := config.FS.PathJoin(config.Directory, addressesFile)
-	previous, err := readAddressRecord(config.FS, path)
+// If hasMoved, the caller must call recordAddress once the node has registered.
+func claimAddress(config *Config) (hasMoved bool, err error) {
+	previous, err := readAddressRecord(config.FS, config.FS.PathJoin(config.Directory, addressesFile))
 	if err != nil {
-		return err
+		return false, err
 	}
 	if previous.Address == config.Self.Address && slices.Equal(previous.Seeds, config.Seeds) {
-		return nil
+		return false, nil
 	}
 	if previous.RelocatedClusterID != config.ClusterID {
-		if err := checkMove(config, previous); err != nil {
-			return err
+		if hasMoved, err := checkMove(config, previous); hasMoved || err != nil {
+			return hasMoved, err
 		}
 	}
-	err = writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
-	if err != nil && previous.RelocatedClusterID == "" {
-		// Only a running node frees space on a full disk. The next start repeats the check.
+	if err := recordAddress(config); err != nil && previous.RelocatedClusterID != "" {
+		return false, err
+	}
+	return false, nil
+}
+
+// recordAddress logs its error. Only a running node frees space on a full disk, and the next start repeats the check.
+func recordAddress(config *Config) error {
+	path := config.FS.PathJoin(config.Directory, addressesFile)
+	err := writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
+	if err != nil {
 		config.Logger.Warn("recording the node's address and seeds failed", "path", path, "error", err)
-		return nil
 	}
 	return err
 }
 
-func checkMove(config *Config, previous addressRecord) error {
+func checkMove(config *Config, previous addressRecord) (hasMoved bool, err error) {
 	addresses, err := sequencer.ReadAddresses(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleSequencer)))
 	if err != nil {
-		return fmt.Errorf("open sequencer: %w", err)
+		return false, fmt.Errorf("open sequencer: %w", err)
 	}
 	if previous.Address == "" {
 		previous = addressRecord{Address: addresses[config.Self.Name], Seeds: config.Seeds}
@@ -110,10 +118,17 @@ func checkMove(config *Config, previous addressRecord) error {
 	hasKnownSeed := slices.ContainsFunc(config.Seeds, func(seed string) bool {
 		return slices.Contains(previous.Seeds, seed) || slices.Contains(memberAddresses, seed)
 	})
-	if len(addresses) == 0 || (previous.Address == config.Self.Address && (hasKnownSeed || len(config.Seeds) == 0)) || waitForKnownCluster(config) {
-		return nil
+	if len(addresses) == 0 {
+		groupID, err := readGroupID(config) // 0 unless the directory has joined a cluster
+		return groupID != 0 && previous.Address != "" && previous.Address != config.Self.Address, err
 	}
-	return fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is another running member of its cluster. "+
+	if previous.Address == config.Self.Address && (hasKnownSeed || len(config.Seeds) == 0) {
+		return false, nil
+	}
+	if waitForKnownCluster(config) {
+		return true, nil
+	}
+	return false, fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is another running member of its cluster. "+
 		"If only this node has moved, name such a member in --join. If it is no copy and has not moved, add one of %v to --join. "+
 		"To run a copy of a cluster, or to move all its nodes, see `lamina relocate --help`",
 		config.Directory, previous.Address, previous.Seeds, config.Seeds, memberAddresses)

@@ -1,0 +1,15 @@
+# A copy of a cluster led its API nodes to the original
+
+**Found by** a model reviewing [the fix for one node](bug-single-node-copy-joins-original.md), on real processes.
+
+**Symptom.** Copies of three nodes kept the original's `--join`. An API node that named only the copies read and overwrote the original's items.
+
+**Cause.** The other originals confirmed each copy's move. The copies then waited as clones, but named the original's voters to their clients.
+
+**Fix.** A moved node names no sequencer but itself, and does not record its new address, until it has registered.
+
+**Test.** `TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal`.
+
+**Cost.** A moved node that restarts before it has registered needs a running member again.
+
+**Limit.** Such a copy cannot be told from a node that has moved. It takes over its name if the original node goes down, and then leads its clients to the original cluster.
