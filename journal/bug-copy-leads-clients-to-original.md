@@ -12,4 +12,4 @@
 
 **Cost.** A moved node that restarts before it has registered needs a running member again.
 
-**Limit.** Such a copy cannot be told from a node that has moved. It takes over its name if the original node goes down, and then leads its clients to the original cluster.
+**Still open.** Such a copy takes over its name if the original node goes down, and then leads its clients to the original cluster. Once the original is down, the copy cannot be told from a node that has moved. `TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal` is expected to fail.
