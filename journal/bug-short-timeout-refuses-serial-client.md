@@ -11,3 +11,5 @@ Found by a model reading the code.
 **Test.** `TestPacingRefusesNoSerialClientAtAnyRequestTimeout` in `internal/admission`.
 
 **Cost.** Below a timeout of 5 s, very large calls are paced less.
+
+**A second case**, found by a model testing this fix. A stream page or seek skips pacing after 1 s, but that limit was ignored if the call's wait was shorter. With a timeout of 2 s, 3 of 17 seeks were throttled. The limit is now at most two thirds of the wait, which leaves the default unchanged. The test is `TestPacingRefusesNoCallWithALimitedDelayAtAnyRequestTimeout`.

@@ -23,7 +23,7 @@ const (
 	attributeCost = 2 * int(unsafe.Sizeof(item.Attribute{}))
 	// firstReadBytes is the byte limit of a read that has no reservation.
 	firstReadBytes = 128 << 10
-	// maxPageDelay is below the wait after which a bulk call is refused, so pacing never refuses a page.
+	// maxPageDelay is the wait after which a page skips pacing, so pacing never refuses a page.
 	maxPageDelay = time.Second
 )
 
