@@ -116,6 +116,17 @@ func TestSignedTokenCannotBePaddedWithUnicodeSpace(t *testing.T) {
 	}
 }
 
+func TestInnerUnicodeSpaceMayBeSignedAsASpace(t *testing.T) {
+	for value, expectedError := range map[string]string{
+		"a\u00a0b,c": "", "a\u202f\t\u3000b,c": "", "a\u200bb,c": "does not match the signature", "a\u00a0b\u00a0c": "does not match the signature",
+	} {
+		request := signRequest(t, `{}`)
+		request.headers.Del("X-Repeated")
+		request.headers.Set("X-Repeated", value)
+		checkError(t, request.verifySignature(), expectedError)
+	}
+}
+
 func checkError(t *testing.T, err error, expected string) {
 	t.Helper()
 	if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
