@@ -124,3 +124,20 @@ func TestFullStreamReadsAreAdmittedBeforeTheyStart(t *testing.T) {
 		}
 	})
 }
+
+func TestSeekInAQuietShardIsASmallCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, kvtest.NewModel())
+		startSeconds := time.Now().Unix()
+		for index := range 100 {
+			f.requireSuccess("PutItem", fmt.Sprintf(`{"TableName":"accounts","Item":{"id":{"S":"%d"},"note":{"S":"%s"}}}`, index, strings.Repeat("x", 2000)))
+			time.Sleep(40 * time.Millisecond)
+		}
+		_, iteratorBody, _ := f.openStream()
+		for elapsedSeconds := range 5 {
+			body := strings.Replace(iteratorBody, `"TRIM_HORIZON"`, fmt.Sprintf(`"AT_TIMESTAMP","Timestamp":%d`, startSeconds+int64(elapsedSeconds)), 1)
+			code, _ := f.sendBesideResponse(t, 0, time.Hour, "GetShardIterator", body)
+			laminatest.RequireEqual(t, fmt.Sprintf("error code of a seek to second %d with no free memory", elapsedSeconds), code, "")
+		}
+	})
+}

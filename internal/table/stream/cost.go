@@ -23,6 +23,8 @@ const (
 	attributeCost = 2 * int(unsafe.Sizeof(item.Attribute{}))
 	// firstReadBytes is the byte limit of a read that has no reservation.
 	firstReadBytes = 128 << 10
+	// freeSeekReadCount such reads cover the scan of a seek in a shard that gets up to 100 kB a second.
+	freeSeekReadCount = 4
 	// maxPageDelay is the wait after which a page skips pacing, so pacing never refuses a page.
 	maxPageDelay = time.Second
 )
@@ -68,6 +70,19 @@ func (l *shardLog) readAdmittedRows(ctx context.Context, begin Position, rowLimi
 		return kv.RangeResult{}, err
 	}
 	return l.readRows(ctx, begin, rowLimit, maxPageBytes)
+}
+
+// readSeekRows reads the next rows of a seek that has made readCount reads. A seek retains
+// no rows, so its first reads are short and have no cost. A longer scan is bulk work.
+func (l *shardLog) readSeekRows(ctx context.Context, begin Position, readCount int) (kv.RangeResult, error) {
+	if readCount < freeSeekReadCount {
+		return l.readRows(ctx, begin, MaxPageRecords, firstReadBytes)
+	}
+	result, err := l.readAdmittedRows(ctx, begin, MaxPageRecords, 1, true)
+	if err == nil {
+		err = admission.Spend(ctx, sumValueBytes(result.Rows))
+	}
+	return result, err
 }
 
 // spendOnRows charges for decoding rows, and returns the cost.

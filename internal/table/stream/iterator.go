@@ -185,11 +185,8 @@ func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position,
 		}
 	}
 	admission.LimitDelay(ctx, maxPageDelay)
-	for isContinued := false; ; isContinued = true {
-		result, err := l.readAdmittedRows(ctx, low, MaxPageRecords, 1, isContinued)
-		if err == nil {
-			err = admission.Spend(ctx, sumValueBytes(result.Rows))
-		}
+	for readCount := 0; ; readCount++ {
+		result, err := l.readSeekRows(ctx, low, readCount)
 		if err != nil {
 			return low, err
 		}
