@@ -38,6 +38,10 @@ type ChangeFeed interface {
 	// It does not wait, so the caller repeats it.
 	HoldChanges(version Version)
 
+	// CountOutvotedSpans returns a count that rises whenever a replica turns out to have had
+	// wrong rows, which reads may have returned. It falls when that replica's node restarts.
+	CountOutvotedSpans(ctx context.Context) (int64, error)
+
 	// ListBoundaries returns ascending keys that divide the data into parts of bounded size.
 	ListBoundaries() [][]byte
 }

@@ -76,6 +76,8 @@ type system struct {
 	options     backup.Options
 	rights      *auth.Rights
 	peerAddress string
+	// zone is that of the next API node, which prefers the replicas in it.
+	zone string
 	// idempotencyKey is the header of every call, unless it is empty.
 	idempotencyKey string
 
@@ -97,7 +99,7 @@ func startStore(t *testing.T, nodeCount int, firstVersion kv.Version, options ba
 }
 
 func (s *system) startAPINode() {
-	connection, options := s.Connect(fmt.Sprintf("api-%d", s.callCount.Load()), ""), s.options
+	connection, options := s.Connect(fmt.Sprintf("api-%d", s.callCount.Load()), s.zone), s.options
 	options.Location, options.Feed = s.location, connection.Feed
 	s.service = table.NewService(table.Config{
 		Store: connection, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},

@@ -47,6 +47,8 @@ type coordinator struct {
 	damagedFiles []string
 	// horizonUpdateTime is when the horizon last advanced while there was no chain.
 	horizonUpdateTime time.Time
+	// outvoteCheckTime is when updateOutvotedSpanCount last asked the store.
+	outvoteCheckTime time.Time
 	// hasStartedExpiry limits a claim to one expireWhileFull, so that another node gets its turn.
 	hasStartedExpiry bool
 }
@@ -249,7 +251,11 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
 		return err
 	}
+	c.updateOutvotedSpanCount(ctx, &next)
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		if next.OutvotedSpanCount > state.OutvotedSpanCount {
+			RequestSnapshot(transaction) // The newest one may have that replica's rows.
+		}
 		*state = next
 		if isSnapshotComplete {
 			transaction.Write(kv.ClearRange(kv.PrefixRange(keys.SnapshotFilePrefix())))

@@ -28,6 +28,8 @@ const (
 	// Nothing expires without a newer snapshot, so one is also due by age.
 	minSnapshotInterval = 10 * time.Minute
 	maxSnapshotInterval = 24 * time.Hour
+
+	outvoteCheckInterval = 10 * time.Second
 )
 
 // snapshotPart is the job that copies one key range.
@@ -45,6 +47,17 @@ func (s *State) isCopyingUrgently() bool { return s.Copying != nil && s.Copying.
 // RequestSnapshot has the running chain start an urgent snapshot. It replaces a routine one that is in progress, and follows an urgent one.
 func RequestSnapshot(transaction *kv.Transaction) {
 	transaction.Write(kv.Set(keys.SnapshotRequest(), []byte{}))
+}
+
+// updateOutvotedSpanCount leaves state unchanged if the store does not answer, since the log must not wait for it.
+func (c *coordinator) updateOutvotedSpanCount(ctx context.Context, state *State) {
+	if time.Since(c.outvoteCheckTime) < outvoteCheckInterval {
+		return
+	}
+	c.outvoteCheckTime = time.Now()
+	if spanCount, err := c.config.Feed.CountOutvotedSpans(ctx); err == nil {
+		state.OutvotedSpanCount = spanCount
+	}
 }
 
 // scheduleSnapshot queues the parts. Their jobs start after transaction commits, so every page is newer than the log's end.

@@ -1,0 +1,19 @@
+package feed
+
+import (
+	"context"
+
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// CountOutvotedSpans implements kv.ChangeFeed.
+func (f *Feed) CountOutvotedSpans(ctx context.Context) (spanCount int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := locator.CallLeader(ctx, f.locator, wire.GetStatus, struct{}{})
+	for _, node := range status.Nodes {
+		spanCount += node.OutvotedSpanCount
+	}
+	return spanCount, err
+}
