@@ -10,4 +10,4 @@
 
 **Tests.** `TestSharedQueueOfOneTableDoesNotWaitForAnother`, `TestSharedQueuesOfSeveralTablesDoNotStarveEachOther`, `TestPauseReachesEachOtherSharedQueueThatUsesTheTable`.
 
-**Cost.** Calls that share a hot item but start with different tables are now in two queues, whose groups conflict. Calls with several hot items of one table still share a queue, whatever they cost.
+**Cost.** Calls that shared a hot item but started with different tables were in two queues, until [a later fix](bug-shared-queues-conflict-across-tables.md). Calls with several hot items of one table still share a queue, whatever they cost.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,6 +57,34 @@ func TestSharedQueueOfOneTableDoesNotWaitForAnother(t *testing.T) {
 		calls.Wait()
 		requireEqual(t, "count of calls that wait for the commit to ledgers", queuedCount, 1)
 		checkBalance(t, service, "a", 1)
+	})
+}
+
+func TestCallsThatConnectTablesShareOneQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := kvtest.NewModel()
+		for _, name := range []string{"accounts", "fees", "ledgers"} {
+			storeDescriptor(t, model, name, makeKeySchema(1, "account_id:S"))
+		}
+		store, isReleased := kvtest.NewFaultStore(model), make(chan struct{})
+		var commitCount atomic.Int32
+		store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
+			if request.CallCount > 0 {
+				commitCount.Add(1)
+				<-isReleased
+			}
+			return kvtest.NoFault
+		})
+		service := NewService(Config{Store: store, router: allHotRouter{}})
+		var calls sync.WaitGroup
+		for _, tableNames := range [][2]string{{"accounts", "fees"}, {"fees", "ledgers"}, {"ledgers", "ledgers"}} {
+			calls.Go(func() { must(service.Write(t.Context(), makeTransfer(tableNames[0], "a", tableNames[1], "b"))) })
+			time.Sleep(time.Millisecond)
+		}
+		blockedCount := commitCount.Load()
+		close(isReleased)
+		calls.Wait()
+		requireEqual(t, "count of concurrent commits", blockedCount, 1)
 	})
 }
 

@@ -44,6 +44,8 @@ type Writer struct {
 	groupedWrites hotkey.WriteCounter
 	policy        fairnessPolicy
 	capabilities  kv.Capabilities
+	// connectedTables chooses among the shared queues.
+	connectedTables hotkey.ConnectedTables
 	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
 	// loadedChunks counts the bytes of chunks that groups hold.
