@@ -78,13 +78,14 @@ func (c *consumer) advanceToNextStream(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		isContiguous = isContiguous || time.Since(c.lastContiguousTime) < maxStreamCheckAge
 		if isContiguous {
 			c.lastContiguousTime = checkTime
 		}
 		if nextLabel == "" {
 			continue
 		}
-		if isContiguous || time.Since(c.lastContiguousTime) < maxStreamCheckAge {
+		if isContiguous {
 			return c.advanceProgress(ctx, c.streamLabel, progress{Label: nextLabel})
 		}
 		current, err := c.loadProgress(ctx)
