@@ -6,10 +6,10 @@
 
 **Cause.** The other originals confirmed each copy's move. The copies then waited as clones, but named the original's voters to their clients.
 
-**Fix.** A moved node names no sequencer but itself, and does not record its new address, until it has registered.
+**Fix.** A moved node refuses to start if a node with its name answers at its previous address. Otherwise it names no sequencer but itself, and does not record its new address, until it has registered.
 
-**Test.** `TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal`.
+**Tests.** `TestCopyWithTheOriginalSeedsRefusesToStart`, `TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal`.
 
-**Cost.** A moved node that restarts before it has registered needs a running member again.
+**Cost.** The first start after a move can take 1 s longer. A moved node that restarts before it has registered needs a running member again.
 
-**Still open.** Such a copy takes over its name if the original node goes down, and then leads its clients to the original cluster. Once the original is down, the copy cannot be told from a node that has moved. `TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal` is expected to fail.
+**Still open.** Such a copy takes over its name if it starts while the original node is down, and then leads its clients to the original cluster. It then cannot be told from a node that has moved. `TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal` is expected to fail.

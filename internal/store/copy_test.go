@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 const dataDirectory = "/data"
@@ -183,12 +184,27 @@ func TestCopyOfASingleNodeDoesNotJoinItsOriginal(t *testing.T) {
 	})
 }
 
-// Each copy is a clone that waits for its name, since the other originals confirm its move.
-func TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
+func TestCopyWithTheOriginalSeedsRefusesToStart(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, original *storetest.Cluster) {
+		original.AddMachineWithRoles("zone-2", []wire.Role{wire.RoleStorage}) // never a voter
+		waitUntilSettled(t, original)
 		copied := copyCluster(original)
 		for i := range copied.configs {
 			copied.configs[i].Seeds = original.Seeds
+		}
+		if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "lamina relocate") != len(copied.configs) {
+			t.Errorf("error %v; expected every node to refuse its directory and name `lamina relocate`", err)
+		}
+	})
+}
+
+// Each copy is a clone that waits for its name: it cannot reach its own original, and the others confirm its move.
+func TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
+		copied := copyCluster(original)
+		for i, machine := range original.Machines {
+			copied.configs[i].Seeds = original.Seeds
+			original.Network.Block("copy-of-"+machine.Name, machine.Host)
 		}
 		for startCount := range 2 {
 			t.Logf("start %d: error %v", startCount, copied.startNodes(t))

@@ -46,8 +46,8 @@ func TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal(t *testing.T) {
 		for i := range copied.configs {
 			copied.configs[i].Seeds = original.Seeds
 		}
-		t.Logf("starting the copy: error %v", copied.startNodes(t))
 		original.Machines[0].Crash()
+		t.Logf("starting the copy: error %v", copied.startNodes(t))
 		time.Sleep(10 * time.Second)
 		_, err := findKey(t, copied.connect(t), "first")
 		laminatest.LogExpectedFailure(t, err == nil, "a copy has replaced a node that is down, and leads its client to the original")

@@ -29,13 +29,14 @@ import (
 // clients. A copy differs from the original only in where it runs, so a node whose
 // address has changed, or whose seeds are neither earlier seeds nor members, serves
 // nothing until a seed that has not moved, and has another name, knows the cluster.
-// In a copy there is no such seed, unless it names the original. So until a moved node
-// has registered, it names no sequencer but itself.
+// In a copy there is no such seed, unless it names the original. So a moved node refuses to
+// start while its previous address answers, and names no sequencer but itself until it has registered.
 // Relocate gives a copy its own cluster id, after which TLS refuses every connection to the original.
 
 const (
 	addressesFile       = "addresses.json"
 	confirmationTimeout = 5 * time.Second
+	originalTimeout     = time.Second
 )
 
 // addressRecord is the content of addressesFile, written at each start, or when a moved node has registered.
@@ -114,13 +115,18 @@ func checkMove(config *Config, previous addressRecord) (hasMoved bool, err error
 	if previous.Address == "" {
 		previous = addressRecord{Address: addresses[config.Self.Name], Seeds: config.Seeds}
 	}
+	hasNewAddress := previous.Address != "" && previous.Address != config.Self.Address
+	if hasNewAddress && isOriginalRunning(config, previous.Address) {
+		return false, fmt.Errorf("data directory %s is a copy: node %q still runs at its previous address %q. "+
+			"To move that node, stop it first. To run a copy of a cluster, see `lamina relocate --help`", config.Directory, config.Self.Name, previous.Address)
+	}
 	memberAddresses := slices.Sorted(maps.Values(addresses))
 	hasKnownSeed := slices.ContainsFunc(config.Seeds, func(seed string) bool {
 		return slices.Contains(previous.Seeds, seed) || slices.Contains(memberAddresses, seed)
 	})
 	if len(addresses) == 0 {
 		groupID, err := readGroupID(config) // 0 unless the directory has joined a cluster
-		return groupID != 0 && previous.Address != "" && previous.Address != config.Self.Address, err
+		return groupID != 0 && hasNewAddress, err
 	}
 	if previous.Address == config.Self.Address && (hasKnownSeed || len(config.Seeds) == 0) {
 		return false, nil
@@ -132,6 +138,16 @@ func checkMove(config *Config, previous addressRecord) (hasMoved bool, err error
 		"If only this node has moved, name such a member in --join. If it is no copy and has not moved, add one of %v to --join. "+
 		"To run a copy of a cluster, or to move all its nodes, see `lamina relocate --help`",
 		config.Directory, previous.Address, previous.Seeds, config.Seeds, memberAddresses)
+}
+
+// isOriginalRunning reports whether a node with this node's name answers at address within originalTimeout.
+func isOriginalRunning(config *Config, address string) bool {
+	client := rpc.NewClient(config.Dial)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), originalTimeout)
+	defer cancel()
+	description, err := wire.DescribeNode.Call(ctx, client, address, struct{}{})
+	return err == nil && description.Node.Name == config.Self.Name
 }
 
 // waitForKnownCluster reports whether one of the seeds names sequencers within confirmationTimeout.
