@@ -1,15 +1,18 @@
-# The simulation stopped drawing faults that it had failed (open)
+# The simulation stopped drawing faults that it had failed
 
 **Found by** a model [reviewing the changed tests](audit-0.2.0.md) of 0.2.0.
 
-**State.** Open, and partly fixed.
-
-**Symptom.** The simulation no longer drew the loss of a zone with three of five log nodes (seeds 3621 and 5251), unmounted volumes at any timing (nine seeds), or clock shifts under 1.5 s apart. `TestUpgradeUnderLoad` ignores the retryable errors after its load.
+**Symptom.** The simulation no longer drew the loss of a zone with three of five log nodes (seeds 3621 and 5251), unmounted volumes at any timing (nine seeds), or clock shifts under 1.5 s apart. `TestUpgradeUnderLoad` ignored the retryable errors after its load.
 
 **Cause.** The tests were narrowed after they failed.
 
-**Fix.** Clocks now shift with no wait, since [stale samples](bug-stale-clock-samples.md) are fixed. One node's unmounted or late-mounted volume is drawn like any other disk loss.
+**Fix.** All are drawn again.
 
-**Still open.** A tolerated round still draws no zone whose loss leaves fewer than three of five or more nodes; the status [reports that layout](bug-status-overstates-tolerance.md). All storage volumes are unmounted together only if nothing would come to depend on the temporary disks. `TestUpgradeUnderLoad` still ignores those errors, where only throttling needs that.
+- Clocks shift with no wait, since [stale samples](bug-stale-clock-samples.md) are fixed.
+- An oversized zone is outside the guarantees, and the status [warns of it](bug-status-overstates-tolerance.md). Its loss may stop writes. The history must still keep every promise, and commits must resume after the repair.
+- One node's unmounted volume is drawn like any other disk loss. All volumes are unmounted also where the cluster can rebuild itself on the empty directories, and then return one at a time, as the runbook says. Six of the first 24 seeds of that [lost writes](bug-outdated-directories-trim-the-log.md), which is fixed.
+- `TestUpgradeUnderLoad` counts the errors after its load, apart from throttling.
 
-**Test.** `TestRandomFaults` draws the restored faults. None covers the open cases.
+**Tests.** `TestLossOfAnOversizedZone`, `TestAllVolumesUnmounted`, and `TestRandomFaults` from seed 14 on, so that its default seeds keep their faults.
+
+**Limit.** No volumes are unmounted that way while a disk has undetected corruption, or in a cluster of several nodes with one copy of the data. Either may lose the only copy.

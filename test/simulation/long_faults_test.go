@@ -144,6 +144,9 @@ func (r *randomRun) stopAllStorage(duration time.Duration) {
 	faults := []machineFault{r.crashMachine, r.crashMachine, func(machine *storetest.Machine) func() { return r.pauseHost(machine.Host) }}
 	if r.canUnmountAllStorage() {
 		faults = append(faults, r.unmountDisk, r.unmountDisk)
+	} else if r.exceedsTolerance && (r.mayLoseDisk() || len(r.members) == 1) && r.drawChance(40) {
+		r.unmountAllStorage(duration)
+		return
 	}
 	fault := drawElement(r, faults)
 	for _, machine := range r.members {
@@ -160,7 +163,7 @@ func (r *randomRun) stopAllStorage(duration time.Duration) {
 }
 
 // canUnmountAllStorage reports whether nothing would come to depend on the temporary
-// disks, whose removal would then exceed the tolerated faults. An empty node is of use if
+// disks, whose removal at once would exceed the tolerated faults. An empty node is of use if
 // it has another role, has no replica to wait for, or can replay the log from its start.
 func (r *randomRun) canUnmountAllStorage() bool {
 	status := r.GetStatus()

@@ -49,6 +49,9 @@ type randomRun struct {
 	// hasLatentCorruption forbids further disk losses: a corrupt block counts as
 	// a failure until something reads it, and the status cannot show it.
 	hasLatentCorruption bool
+	// exceedsTolerance adds two faults that may stop the service: the loss of
+	// an oversized zone, and unmounted volumes whose temporary disks come into use.
+	exceedsTolerance bool
 }
 
 type diskImage struct {
@@ -57,7 +60,7 @@ type diskImage struct {
 }
 
 func runSeed(t *testing.T, seed uint64) {
-	r := &randomRun{random: rand.New(rand.NewPCG(seed, 2)), diskImages: map[*storetest.Machine][]diskImage{}}
+	r := &randomRun{random: rand.New(rand.NewPCG(seed, 2)), diskImages: map[*storetest.Machine][]diskImage{}, exceedsTolerance: seed >= fixedSeedCount}
 	options := storetest.Options{
 		NodeCount: []int{1, 3, 6, 3, 6, 12, 3, 6, 5, 7}[seed%10], Seed: seed,
 		SyncLatency: r.drawDuration(200*time.Microsecond, 10*time.Millisecond),
@@ -194,18 +197,27 @@ func (r *randomRun) injectShortFaults() {
 }
 
 // injectToleratedFaults fails as many nodes as the cluster tolerates, or one
-// zone, disks included. Commits must resume before any repair.
+// zone, disks included. Commits must resume before any repair, unless the zone is oversized.
 func (r *randomRun) injectToleratedFaults() {
 	first, second := r.drawMachine(40), r.drawMachine(0)
-	targets := []*storetest.Machine{first}
-	zone := slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool { return machine.Zone != first.Zone })
+	targets, zone := []*storetest.Machine{first}, r.listZoneMembers(first.Zone)
 	// Rejoins can make the zones so uneven that too few log nodes remain for three copies.
 	isZoneTolerated := len(r.members) < 5 || len(r.members)-len(zone) >= 3
-	if r.drawChance(30) && isZoneTolerated {
-		targets = zone
+	isTolerated := true
+	if r.drawChance(30) && (isZoneTolerated || r.exceedsTolerance) {
+		targets, isTolerated = zone, isZoneTolerated
 	} else if r.options.NodeCount >= 5 && second != first {
 		targets = append(targets, second)
 	}
+	r.failMachines(targets, isTolerated)
+}
+
+func (r *randomRun) listZoneMembers(zone string) []*storetest.Machine {
+	return slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool { return machine.Zone != zone })
+}
+
+// failMachines fails and repairs targets. If isTolerated, commits must resume in between.
+func (r *randomRun) failMachines(targets []*storetest.Machine, isTolerated bool) {
 	faults := r.listTransientFaults()
 	if r.drawChance(60) && !r.hasLatentCorruption {
 		faults = append(r.listDiskLosses(), r.destroyMachine)
@@ -218,7 +230,11 @@ func (r *randomRun) injectToleratedFaults() {
 		}
 	}
 	if r.drawChance(75) { // otherwise the nodes return before their failure is detected
-		r.waitForCommits("commits resume during tolerated faults")
+		if isTolerated {
+			r.waitForCommits("commits resume during tolerated faults")
+		} else {
+			time.Sleep(r.drawDuration(time.Second, resumeTimeout))
+		}
 		time.Sleep(r.drawDuration(100*time.Millisecond, 8*time.Second))
 	}
 	r.runRepairs(repairs, time.Second)
