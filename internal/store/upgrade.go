@@ -71,7 +71,8 @@ func prepareDirectory(config *Config) (hasMoved bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if hasMoved, err = claimAddress(config); err != nil {
+	hasMoved, err = claimAddress(config)
+	if err != nil {
 		return false, err
 	}
 	if err := raiseDirectoryVersion(config.FS, config.Directory); err != nil {
