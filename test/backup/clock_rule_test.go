@@ -96,6 +96,37 @@ func TestPresentSecondIsRefusedWhileTheClockRepeatsIt(t *testing.T) {
 	})
 }
 
+func TestNoTimeFromBeforeAClockCorrectionIsTheLatest(t *testing.T) {
+	for _, offset := range []time.Duration{30 * time.Second, 2 * time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				s.Machines[0].SetClockOffset(offset)
+				time.Sleep(offset + 5*time.Second)
+				futureSecond := archive.GetSecond(s.getStatus().Now) - 2
+				s.Machines[0].SetClockOffset(0)
+				time.Sleep(3 * time.Second)
+				writeTime := archive.GetSecond(time.Now())
+				s.putItems("accounts", 3, "a")
+				time.Sleep(8 * time.Second)
+
+				description := s.call("DescribeContinuousBackups", `{"TableName":"accounts"}`).get("ContinuousBackupsDescription.PointInTimeRecoveryDescription")
+				if latest := archive.Second(description.get("LatestRestorableDateTime").value.(float64)); latest > writeTime {
+					t.Errorf("LatestRestorableDateTime is %v, although no time has the writes of %v", latest, writeTime)
+				}
+				s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", futureSecond)
+				if health := s.describeHealth(); !strings.Contains(health, "no restore can name the present time") {
+					t.Errorf("the status is %s, expected a warning of the clock", health)
+				}
+				s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "copy")
+				s.requireItems("copy", s.scanItems("accounts", ""))
+				time.Sleep(offset + 30*time.Second)
+				s.waitForHealth(noProblems)
+			})
+		})
+	}
+}
+
 func TestOperatorRestoreRefusesTheLatestTimeInAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)
@@ -109,9 +140,13 @@ func TestOperatorRestoreRefusesTheLatestTimeInAGap(t *testing.T) {
 			t.Fatalf("the restore without a time returned the error %v, expected a refusal", err)
 		}
 		request.Time = second
+		if _, err := request.Start(t.Context()); err == nil {
+			t.Fatalf("the restore to %v succeeded, although that is in the store's future", second)
+		}
+		s.Machines[0].SetClockOffset(0)
+		time.Sleep(2 * time.Second)
 		_, err := request.Start(t.Context())
 		requireNoError(t, err)
-		s.Machines[0].SetClockOffset(0)
 		s.location.isDown.Store(false)
 		s.requireItems("copy", items)
 	})

@@ -12,6 +12,8 @@ const (
 	minSkip = 5 * time.Second
 	// A step back of up to clockTolerance is within the accuracy of synchronized clocks, and makes no second ambiguous.
 	clockTolerance = 100 * time.Millisecond
+	// ambiguityWarningSeconds is above the number of seconds that a step back of up to a second makes ambiguous.
+	ambiguityWarningSeconds = 3
 )
 
 // GetLogTime returns a time by which the log has every commit so far. It is Now, unless the clock has stepped back.
@@ -29,12 +31,25 @@ func (s *Status) IsPending(second archive.Second) bool {
 	if s.Chain == nil {
 		return false
 	}
-	logTime, cursorWallTime := s.GetLogTime(), s.Now.Add(-convertVersions(s.version-s.Cursor))
-	isRepeating := logTime.Sub(s.Now) > time.Second && archive.GetSecond(cursorWallTime) < second && second <= archive.GetSecond(s.Now)+1
-	return isRepeating || (s.Chain.LatestTime < second && second <= archive.GetSecond(logTime)+1)
+	isBeingRecorded := s.getLastRecordedSecond() < second && second <= archive.GetSecond(s.Now)+1
+	return isBeingRecorded || (s.Chain.LatestTime < second && second <= archive.GetSecond(s.GetLogTime())+1)
 }
 
-// ExcludeAmbiguousTimes is archive.ExcludeAmbiguousTimes for the cluster's chains.
+// getLastRecordedSecond returns the second up to which the chains record every pass of the store's clock.
+// It is below a chain's LatestTime only after a step back. The clock is then about to pass the later seconds again.
+func (s *Status) getLastRecordedSecond() archive.Second {
+	switch {
+	case s.Chain == nil:
+		return archive.GetSecond(s.Now.Add(clockTolerance))
+	case s.GetLogTime().Sub(s.Now) > clockTolerance:
+		return archive.GetSecond(s.Now.Add(-convertVersions(s.version - s.Cursor)))
+	default:
+		return min(s.Chain.LatestTime, archive.GetSecond(s.Now.Add(clockTolerance)))
+	}
+}
+
+// ExcludeAmbiguousTimes is archive.ExcludeAmbiguousTimes for the cluster's chains. It also excludes the seconds
+// after getLastRecordedSecond, whose saved state lacks the writes that were acknowledged since the clock stepped back.
 func (s *Status) ExcludeAmbiguousTimes(windows []archive.Window) []archive.Window {
 	var chains []archive.Chain
 	for _, chain := range slices.Concat(s.closedChains, []*archive.Chain{s.Chain}) {
@@ -42,7 +57,19 @@ func (s *Status) ExcludeAmbiguousTimes(windows []archive.Window) []archive.Windo
 			chains = append(chains, *chain)
 		}
 	}
-	return archive.ExcludeAmbiguousTimes(windows, chains)
+	var recorded []archive.Window
+	for _, window := range windows {
+		if window.LatestTime = min(window.LatestTime, s.getLastRecordedSecond()); window.EarliestTime <= window.LatestTime {
+			recorded = append(recorded, window)
+		}
+	}
+	return archive.ExcludeAmbiguousTimes(recorded, chains)
+}
+
+// isPresentAmbiguous reports whether no restore may name one of the last seconds of s.Chain, which must not be nil.
+func (s *Status) isPresentAmbiguous() bool {
+	recent := archive.Window{Chain: *s.Chain, EarliestTime: s.Chain.LatestTime - ambiguityWarningSeconds, LatestTime: s.Chain.LatestTime}
+	return len(s.ExcludeAmbiguousTimes([]archive.Window{recent})) == 0
 }
 
 // updateHorizon lowers the horizon only if the clock has stepped back. The files are then still there; see hasExpired.

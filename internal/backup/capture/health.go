@@ -93,6 +93,12 @@ func (s *Status) findProblem() health.Problem {
 		return health.Problem{Message: fmt.Sprintf("the backup is %v behind", s.GetLag().Round(time.Second)), Action: checkLocation}
 	case s.PeerFailure != "":
 		return health.Problem{Message: s.PeerFailure, Action: checkLocation, IsWarning: true}
+	case s.isPresentAmbiguous():
+		return health.Problem{
+			Message:   "the store's clock stepped back, so no restore can name the present time",
+			Action:    "Correct the store nodes' clocks if they are behind, or else wait. A restore to the latest state works meanwhile.",
+			IsWarning: true,
+		}
 	default:
 		return health.Problem{}
 	}
