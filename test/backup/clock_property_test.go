@@ -131,3 +131,27 @@ func TestRandomClockStepsNeverRestoreAWrongState(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallClockStepsCostOnlyTheirOwnSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, random := startClockRun(t), rand.New(rand.NewPCG(1, 0))
+		var offset time.Duration
+		var distantSeconds []archive.Second
+		for range 80 {
+			offset -= time.Duration(500+random.IntN(500)) * time.Millisecond
+			r.Machines[0].SetClockOffset(offset)
+			// The store follows within a second, and the log catches up within two more.
+			r.runTicks(time.Duration(5000+random.IntN(1000)) * time.Millisecond)
+			distantSeconds = append(distantSeconds, archive.GetSecond(r.tickTimes[len(r.tickTimes)-1]))
+			r.runTicks(1500 * time.Millisecond)
+		}
+		r.runTicks(3 * time.Second)
+		r.checkAllSeconds()
+		windows := r.getStatus().ListWindows()
+		for _, second := range distantSeconds {
+			if !hasTime(windows, second) {
+				t.Errorf("%v is not restorable, although no step was near it", second)
+			}
+		}
+	})
+}

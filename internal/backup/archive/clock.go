@@ -2,17 +2,54 @@ package archive
 
 import (
 	"cmp"
+	"encoding/json"
+	"fmt"
 	"slices"
 )
 
-// maxIntervalCount bounds Chain.Skips and Chain.Repeats.
-const maxIntervalCount = 32
+const (
+	// maxIntervalCount bounds Chain.Skips.
+	maxIntervalCount = 32
+	// maxRepeatCount bounds Chain.Repeats, which must fit into one value of the store. It allows a step every 13 minutes for 35 days.
+	maxRepeatCount = 4096
+)
 
 // Interval is the seconds from EarliestTime to LatestTime, with both ends. It is empty if they are in reverse order.
 type Interval struct{ EarliestTime, LatestTime Second }
 
 func (i Interval) overlaps(other Interval) bool {
 	return max(i.EarliestTime, other.EarliestTime) <= min(i.LatestTime, other.LatestTime)
+}
+
+// IntervalList is sorted. Stored format: a JSON array of the ends of its intervals, each as the difference from the previous end.
+type IntervalList []Interval
+
+// MarshalJSON implements json.Marshaler.
+func (l IntervalList) MarshalJSON() ([]byte, error) {
+	differences, previous := make([]Second, 0, 2*len(l)), Second(0)
+	for _, interval := range l {
+		differences = append(differences, interval.EarliestTime-previous, interval.LatestTime-interval.EarliestTime)
+		previous = interval.LatestTime
+	}
+	return json.Marshal(differences)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *IntervalList) UnmarshalJSON(encoded []byte) error {
+	var differences []Second
+	if err := json.Unmarshal(encoded, &differences); err != nil {
+		return err
+	}
+	if len(differences)%2 != 0 {
+		return fmt.Errorf("a list of intervals has %d ends, expected an even count", len(differences))
+	}
+	*l = nil
+	var previous Second
+	for pair := range slices.Chunk(differences, 2) {
+		interval := Interval{previous + pair[0], previous + pair[0] + pair[1]}
+		*l, previous = append(*l, interval), interval.LatestTime
+	}
+	return nil
 }
 
 // addInterval returns a sorted copy of intervals with added, in which none overlap or are adjacent.
@@ -49,21 +86,31 @@ func (c *Chain) AddSkip(skip Interval) {
 	}
 }
 
-// AddRepeat extends c.Repeats. Above maxIntervalCount it drops the first if that precedes horizon, or else joins the nearest two.
+// AddRepeat extends c.Repeats. Above maxRepeatCount it joins the first two if the seconds between them
+// precede horizon, or else the nearest two. It drops none, because a step of the clock can lower horizon again.
 func (c *Chain) AddRepeat(second, horizon Second) {
-	c.Repeats = addInterval(c.Repeats, Interval{second, second})
-	if len(c.Repeats) <= maxIntervalCount {
+	added := Interval{second, second}
+	if slices.ContainsFunc(c.Repeats, added.overlaps) {
 		return
 	}
-	if c.Repeats[0].LatestTime < horizon {
-		c.Repeats = c.Repeats[1:]
+	c.Repeats = addInterval(c.Repeats, added)
+	if len(c.Repeats) <= maxRepeatCount {
 		return
 	}
-	distances := make([]Interval, maxIntervalCount)
+	distances := make([]Interval, maxRepeatCount)
 	for i := range distances {
 		distances[i] = Interval{c.Repeats[i].LatestTime, c.Repeats[i+1].EarliestTime}
 	}
-	c.Repeats = addInterval(c.Repeats, slices.MinFunc(distances, compareLengths))
+	joined := distances[0]
+	if joined.LatestTime > horizon {
+		joined = slices.MinFunc(distances, compareLengths)
+	}
+	c.Repeats = addInterval(c.Repeats, joined)
+}
+
+// HasFullRepeats reports whether another repeat would exclude seconds from horizon on that the clock has passed only once.
+func (c Chain) HasFullRepeats(horizon Second) bool {
+	return len(c.Repeats) >= maxRepeatCount && c.Repeats[1].EarliestTime > horizon
 }
 
 func compareLengths(a, b Interval) int {

@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 func TestExcludeAmbiguousTimes(t *testing.T) {
@@ -33,14 +36,40 @@ func TestFullClockRecordsKeepEveryRepeatAndTheLongestSkip(t *testing.T) {
 	chain.AddSkip(longest)
 	for second := Second(1000); second < 2000; second += 10 {
 		chain.AddSkip(Interval{second, second + 5})
+	}
+	const lastSecond = 1000 + 10*(maxRepeatCount+100)
+	for second := Second(1000); second < lastSecond; second += 10 {
 		chain.AddRepeat(second, 0)
 	}
-	if len(chain.Skips) != maxIntervalCount || chain.Skips[0] != longest || len(chain.Repeats) != maxIntervalCount {
-		t.Errorf("the skips are %v and the repeats %v, expected %d of each", chain.Skips, chain.Repeats, maxIntervalCount)
+	if len(chain.Skips) != maxIntervalCount || chain.Skips[0] != longest || len(chain.Repeats) != maxRepeatCount || !chain.HasFullRepeats(0) {
+		t.Errorf("the skips are %v, with %d repeats; expected %d and %d", chain.Skips, len(chain.Repeats), maxIntervalCount, maxRepeatCount)
 	}
-	for second := Second(1000); second < 2000; second += 10 {
+	for second := Second(1000); second < lastSecond; second += 10 {
 		if !slices.ContainsFunc(chain.Repeats, Interval{second, second}.overlaps) {
 			t.Errorf("the repeats lack %d", second)
 		}
+	}
+}
+
+func TestPeriodicClockStepsCostOnlyTheirOwnSeconds(t *testing.T) {
+	const firstSecond, period, retention = 1_800_000_000, 15 * 60, 35 * 24 * 60 * 60
+	chain := Chain{ID: "1", StartTime: firstSecond}
+	for chain.LatestTime = firstSecond; chain.LatestTime < firstSecond+2*retention; chain.LatestTime += period {
+		chain.AddRepeat(chain.LatestTime, chain.LatestTime-retention)
+	}
+	encoded, err := json.Marshal(chain)
+	var decoded Chain
+	if err != nil || len(encoded) > kv.MaxValueSize/3 || json.Unmarshal(encoded, &decoded) != nil || !slices.Equal(decoded.Repeats, chain.Repeats) {
+		t.Fatalf("the chain has %d bytes and the error %v, and %d of %d repeats after decoding", len(encoded), err, len(decoded.Repeats), len(chain.Repeats))
+	}
+	horizon, secondCount := chain.LatestTime-retention, Second(0)
+	for _, window := range ExcludeAmbiguousTimes([]Window{{decoded, horizon, chain.LatestTime - 1}}, nil) {
+		secondCount += window.LatestTime - window.EarliestTime + 1
+	}
+	if expected := Second(retention - retention/period); secondCount != expected || chain.HasFullRepeats(horizon) {
+		t.Errorf("%d seconds are restorable, expected %d; HasFullRepeats is %v", secondCount, expected, chain.HasFullRepeats(horizon))
+	}
+	if encoded, err := json.Marshal(Point{Chain: chain}); err != nil || len(encoded) > 1000 {
+		t.Errorf("a point has %d bytes and the error %v, expected no repeats in it", len(encoded), err)
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -21,6 +22,13 @@ type Point struct {
 	MaxSnapshotTime Second `json:",omitempty"`
 	// MaxSnapshotVersion, if it is not 0, excludes the snapshots with a later Version.
 	MaxSnapshotVersion kv.Version `json:",omitempty"`
+}
+
+// MarshalJSON omits the chain's records of the clock, which can be large, and which only the choice of a point needs.
+func (p Point) MarshalJSON() ([]byte, error) {
+	type plainPoint Point
+	p.Chain.Skips, p.Chain.Repeats = nil, nil
+	return json.Marshal(plainPoint(p))
 }
 
 // Damage has the ErrDamaged of each file that is known to be unreadable, by its name.

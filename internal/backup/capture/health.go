@@ -99,6 +99,12 @@ func (s *Status) findProblem() health.Problem {
 			Action:    "Correct the store nodes' clocks if they are behind, or else wait. A restore to the latest state works meanwhile.",
 			IsWarning: true,
 		}
+	case s.Chain.HasFullRepeats(s.Horizon):
+		return health.Problem{
+			Message:   fmt.Sprintf("the store's clock has stepped back at least %d times, so the times between the nearest steps cannot be restored", len(s.Chain.Repeats)),
+			Action:    "Make the store nodes' time synchronization slew the clock, not step it.",
+			IsWarning: true,
+		}
 	default:
 		return health.Problem{}
 	}
