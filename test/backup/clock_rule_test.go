@@ -127,6 +127,25 @@ func TestNoTimeFromBeforeAClockCorrectionIsTheLatest(t *testing.T) {
 	}
 }
 
+func TestSecondThatWasUnsavedAtAClockStepIsNotRestoredFromItsNextPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.saveItems(3, "a")
+		s.location.isDown.Store(true)
+		time.Sleep(10 * time.Second)
+		second := sleepToNextSecond()
+		time.Sleep(2 * time.Second)
+		s.stepClockBack(90 * time.Second)
+		s.putItems("accounts", 5, "b")
+		s.location.isDown.Store(false)
+		time.Sleep(2 * time.Minute)
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		if windows := s.listWindows(); hasTime(windows, second) || !hasTime(windows, second+10) {
+			t.Errorf("the list has %v, expected %v and not %v", windows, second+10, second)
+		}
+	})
+}
+
 func TestOperatorRestoreRefusesTheLatestTimeInAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)

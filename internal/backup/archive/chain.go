@@ -44,6 +44,7 @@ type Chain struct {
 	// Skips has the seconds that the store's clock has passed between two steps. Either the store was down, or the clock jumped.
 	Skips []Interval `json:",omitempty"`
 	// Repeats has the seconds at which the log and the store's clock have disagreed, after the clock stepped back.
+	// It also has those that the clock passed just before a step back that started this chain, and that no chain saved.
 	Repeats IntervalList `json:",omitempty"`
 	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
 	CloseVersion kv.Version `json:",omitempty"`

@@ -113,6 +113,11 @@ func (c Chain) HasFullRepeats(horizon Second) bool {
 	return len(c.Repeats) >= maxRepeatCount && c.Repeats[1].EarliestTime > horizon
 }
 
+// ListUnsavedTimes returns the seconds after c.LatestTime, up to lastSecond, that are not in c.Skips.
+func (c Chain) ListUnsavedTimes(lastSecond Second) IntervalList {
+	return subtractIntervals(Interval{c.LatestTime + 1, lastSecond}, c.Skips)
+}
+
 func compareLengths(a, b Interval) int {
 	return cmp.Compare(a.LatestTime-a.EarliestTime, b.LatestTime-b.EarliestTime)
 }

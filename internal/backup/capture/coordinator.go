@@ -103,13 +103,14 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	}
 	c.config.Feed.HoldChanges(c.claim.State.Cursor)
 	err := c.extendChain(ctx)
+	_, isClockStep := errors.AsType[*clockStepError](err)
 	switch {
 	case errors.Is(err, errChainMissing):
 		at, versionError := c.config.Store.GetReadVersion(ctx)
 		if versionError != nil || convertVersions(at.Version-c.claim.State.getMissingSince(at.Version)) < missingChainDelay {
 			return err
 		}
-	case !errors.Is(err, kv.ErrHistoryLost) && !errors.Is(err, errClockStepped) && !errors.Is(err, errChainDiverged):
+	case !errors.Is(err, kv.ErrHistoryLost) && !isClockStep && !errors.Is(err, errChainDiverged):
 		return err
 	}
 	return c.startChain(ctx, err)
@@ -159,6 +160,9 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
+	if step, ok := errors.AsType[*clockStepError](gapCause); ok {
+		chain.Repeats = step.unsavedTimes // The previous chain does not show that the clock has passed them.
+	}
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}

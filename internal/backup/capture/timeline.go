@@ -2,7 +2,6 @@ package capture
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,7 +20,16 @@ const (
 	maxClockStep = time.Minute
 )
 
-var errClockStepped = errors.New("the store's clock stepped back")
+// clockStepError ends a chain whose clock stepped back by more than maxClockStep.
+type clockStepError struct {
+	previousTime, wallTime time.Time
+	// unsavedTimes has the seconds that the clock had passed after the chain's LatestTime.
+	unsavedTimes archive.IntervalList
+}
+
+func (e *clockStepError) Error() string {
+	return fmt.Sprintf("the store's clock stepped back from %v to %v", e.previousTime.UTC(), e.wallTime.UTC())
+}
 
 // timeline assigns the steps of the commit order to seconds. Its zero value is empty.
 //
@@ -58,7 +66,7 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 		previousVersion := last.Version
 		for _, step := range listed {
 			if last.WallTime.Sub(step.WallTime) > maxClockStep {
-				return nil, 0, fmt.Errorf("%w from %v to %v", errClockStepped, last.WallTime.UTC(), step.WallTime.UTC())
+				return nil, 0, &clockStepError{last.WallTime, step.WallTime, state.Chain.ListUnsavedTimes(archive.GetSecond(last.WallTime))}
 			}
 			assignedTime := AssignTime(last, step)
 			state.recordClock(last.WallTime, assignedTime, step.WallTime)
