@@ -8,6 +8,6 @@
 
 **Fix.** It uses that read only while the setting is the recorded one. With an `Idempotency-Key` it then records the response with its times, so a replay is identical. The empty record of 0.2.0 is completed from the request.
 
-**Test.** `TestRecoveryChangeReplaysItsFirstResponse` in `test/backup`. No test replays a record of 0.2.0.
+**Test.** `TestRecoveryChangeReplaysItsFirstResponse` and `TestRecoveryChangeReplaysAnEmptyRecordedResponse` in `test/backup`.
 
 **Cost.** A second commit for a call that enables recovery under an `Idempotency-Key`. If that commit fails, the call still succeeds, and a replay can have later times.
