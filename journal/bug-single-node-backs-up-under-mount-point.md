@@ -8,7 +8,9 @@
 
 **Fix.** The coordinator stores the location's mount point. If the path is later on a file system that is mounted higher up, no chain starts there, and the status names the mount point. The old chain continues if the volume returns within the log's hold. An emptied location still starts a new chain.
 
-**Test.** `TestSingleNodeWritesNoBackupUnderItsMountPoint` and `TestOperatorCanGiveUpAnUnmountedVolume` in `test/backup`; `TestFindMountPoint` in `internal/blob`.
+At first only a chain stored it, so with `--backup-on-demand` the first CreateBackup after an unmount still succeeded on the local disk, as a model reviewing the fix showed. An idle coordinator now stores it too, once for each location.
+
+**Test.** `TestFirstOnDemandBackupIsRefusedAfterAnUnmount`, `TestSingleNodeWritesNoBackupUnderItsMountPoint` and `TestOperatorCanGiveUpAnUnmountedVolume` in `test/backup`; `TestFindMountPoint` in `internal/blob`.
 
 **Cost.** A `stat` call for each element of the path in each round; not measured. An operator who gives up the volume but keeps its path creates the directory `checkpoints` there.
 

@@ -264,6 +264,25 @@ func TestSingleNodeWritesNoBackupUnderItsMountPoint(t *testing.T) {
 	}
 }
 
+func TestFirstOnDemandBackupIsRefusedAfterAnUnmount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{IsOnDemand: true})
+		mount := mountLocation(s.location, s.location.Location)
+		s.startAPINode()
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		time.Sleep(5 * time.Second)
+		mount.isUnmounted.Store(true)
+		s.requireRefusal(backupBehind, "CreateBackup", backupRequest)
+		if files := readFiles(t, mount.local, ""); len(files) > 0 {
+			t.Errorf("%d files are under the mount point", len(files))
+		}
+		mount.isUnmounted.Store(false)
+		s.waitForHealth(noProblems)
+		s.requireBackupItems(s.createBackup(), s.scanItems("accounts", ""))
+	})
+}
+
 func TestOperatorCanGiveUpAnUnmountedVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startStore(t, 1, 0, backup.Options{})

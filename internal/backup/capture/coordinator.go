@@ -128,6 +128,9 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 	if policy.IsRequired {
 		return c.startChain(ctx, nil)
 	}
+	if err := c.recordMountPoint(ctx); err != nil {
+		return err
+	}
 	wait.Sleep(ctx, time.Second/2)
 	if state := c.claim.State; state.Failure == "" && (state.Horizon == 0 || time.Since(c.horizonUpdateTime) < horizonInterval) {
 		return nil
@@ -172,7 +175,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	}
 	c.timeline = timeline{}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
-		state.MountPoint = mountPoint
+		state.MountPoint, state.MountedLocation = mountPoint, c.config.Location.String()
 		if state.Chain == nil {
 			state.UnprotectedSince, state.GapCause = now, ""
 		} else if state.Chain.FirstTime != 0 {
@@ -248,6 +251,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		}
 	}
 	// The next write fails if the volume has been unmounted before this.
+	next.MountedLocation = next.Location
 	next.MountPoint, err = c.config.Location.FindMountPoint(ctx)
 	if err != nil {
 		return err

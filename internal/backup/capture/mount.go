@@ -7,13 +7,30 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
+
+// recordMountPoint lets checkMounted protect a location in which no chain has started yet.
+func (c *coordinator) recordMountPoint(ctx context.Context) error {
+	location := c.config.Location
+	if c.claim.State.MountedLocation == location.String() {
+		return nil
+	}
+	mountPoint, err := location.FindMountPoint(ctx)
+	if err != nil {
+		return err
+	}
+	return c.claim.Change(ctx, func(_ *kv.Transaction, state *State) error {
+		state.MountPoint, state.MountedLocation = mountPoint, location.String()
+		return nil
+	})
+}
 
 // checkMounted fails if the location has never held a backup, and is no longer on the volume that state records.
 // Its path then leads to the file system below the mount point. An emptied location is still on its volume.
 func (r *Runner) checkMounted(ctx context.Context, state *State) error {
 	location := r.config.Location
-	if state.Location != location.String() {
+	if state.MountedLocation != location.String() {
 		return nil
 	}
 	// Both mount points are prefixes of the location's path.
