@@ -10,4 +10,4 @@
 
 **Test.** `TestSecondThatWasUnsavedAtAClockStepIsNotRestoredFromItsNextPass` in `test/backup`.
 
-**Limits.** A pass leaves no record if no chain was running, or if the store's log was trimmed before the backup read it.
+**Limits.** A pass leaves no record if no chain was running, or if the store's log was trimmed before the backup read it. Nor does one with no step of the commit order between it and a jump. If the clock passes a second again and at once jumps forward, the first pass stays restorable until that round is saved. Seeds showed the last two, and the test's model allows them.

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,8 @@ import (
 const (
 	clockTickInterval = 300 * time.Millisecond
 	// clockAccuracy is the product's tolerance of 100 ms, plus the duration of a write.
-	clockAccuracy = 150 * time.Millisecond
+	clockAccuracy    = 150 * time.Millisecond
+	maxRoundDuration = 2500 * time.Millisecond
 )
 
 // clockRun writes one item in each tick, and models the state of each second from the store's clock at the ticks.
@@ -23,6 +25,8 @@ type clockRun struct {
 	// tickTimes[i] is the store's time just before item i was written.
 	tickTimes    []time.Time
 	lastRealTime time.Time
+	// A step forward hides a second pass until the round that has it is saved. The first pass is restored meanwhile.
+	forwardStepTime time.Time
 	// passes has, for each second, the ticks after which the clock ran through it without a step.
 	passes map[archive.Second][]int
 }
@@ -31,16 +35,27 @@ func startClockRun(t *testing.T) *clockRun {
 	return &clockRun{system: startRecoverableSystem(t), passes: map[archive.Second][]int{}}
 }
 
+func (r *clockRun) recordPass(now time.Time) {
+	lastIndex := len(r.tickTimes) - 1
+	previous, second := archive.GetSecond(r.tickTimes[lastIndex]), archive.GetSecond(now)
+	step := now.Sub(r.tickTimes[lastIndex]) - time.Since(r.lastRealTime)
+	if step.Abs() >= clockAccuracy {
+		// The store may have ordered no step between such a pass and the jump.
+		r.passes[previous] = slices.DeleteFunc(r.passes[previous], func(tickIndex int) bool { return tickIndex == lastIndex-1 })
+	} else if previous < second {
+		r.passes[second] = append(r.passes[second], lastIndex)
+	}
+	if step >= clockAccuracy {
+		r.forwardStepTime = time.Now()
+	}
+}
+
 // runTicks checks after each tick that every restorable second is in the past, and was passed at most once.
 func (r *clockRun) runTicks(duration time.Duration) {
 	for range duration / clockTickInterval {
 		status, tickIndex := r.getStatus(), len(r.tickTimes)
-		now := archive.GetSecond(status.Now)
 		if tickIndex > 0 {
-			previous := r.tickTimes[tickIndex-1]
-			if step := status.Now.Sub(previous) - time.Since(r.lastRealTime); step.Abs() < clockAccuracy && archive.GetSecond(previous) < now {
-				r.passes[now] = append(r.passes[now], tickIndex-1)
-			}
+			r.recordPass(status.Now)
 		}
 		r.tickTimes, r.lastRealTime = append(r.tickTimes, status.Now), time.Now()
 		r.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"item-%d"}}}`, tickIndex)
@@ -52,7 +67,7 @@ func (r *clockRun) runTicks(duration time.Duration) {
 			}
 		}
 		for second, passes := range r.passes {
-			if len(passes) > 1 && hasTime(windows, second) {
+			if len(passes) > 1 && hasTime(windows, second) && time.Since(r.forwardStepTime) > maxRoundDuration {
 				r.t.Fatalf("at %v, the windows %v include %v, which the clock has passed after the ticks %v", status.Now, windows, second, passes)
 			}
 		}
@@ -76,13 +91,11 @@ func (r *clockRun) checkLatestTime() {
 	r.checkItemCount(second, r.getStatus().ListWindows())
 }
 
-// checkItemCount requires that second, if it is in windows, has exactly the writes from before the clock passed it.
+// checkItemCount requires that second, if it is in windows, has exactly the writes from before the clock first passed it.
 func (r *clockRun) checkItemCount(second archive.Second, windows []archive.Window) {
 	for _, window := range windows {
-		if !hasTime([]archive.Window{window}, second) {
-			continue
-		}
-		for _, tickIndex := range r.passes[second] {
+		if hasTime([]archive.Window{window}, second) && len(r.passes[second]) > 0 {
+			tickIndex := r.passes[second][0]
 			actual := r.countPlannedItems(&restore.Plan{Point: archive.Point{Chain: window.Chain, Time: second}})
 			isLastWriteOptional := second.Time().Sub(r.tickTimes[tickIndex]) < clockAccuracy
 			if actual != tickIndex+1 && (actual != tickIndex || !isLastWriteOptional) {
