@@ -170,3 +170,27 @@ func TestOperatorRestoreRefusesTheLatestTimeInAGap(t *testing.T) {
 		s.requireItems("copy", items)
 	})
 }
+
+func TestLostCheckpointLeavesARepeatedSecondRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		earlierSecond, items := s.saveItems(3, "a")
+		time.Sleep(30 * time.Second)
+		repeatedSecond := sleepToNextSecond() - 5
+		s.stepClockBack(20 * time.Second)
+		s.putItems("accounts", 5, "b")
+		time.Sleep(time.Minute)
+		s.killAPINode()
+		s.removeFiles("checkpoints/")
+		if _, err := s.tryPlan(restore.Selection{Time: repeatedSecond}); err == nil || !strings.Contains(err.Error(), "skipped or repeated") {
+			t.Errorf("the plan for %v has the error %v, expected a refusal", repeatedSecond, err)
+		}
+		if actual := s.countPlannedItems(s.planRestore(restore.Selection{Time: earlierSecond})); actual != len(items) {
+			t.Errorf("the backup of %v has %d items, expected %d", earlierSecond, actual, len(items))
+		}
+		requireNoError(t, archive.DeleteChain(t.Context(), s.location, *s.getStatus().Chain))
+		if files := s.listFiles(""); len(files) > 0 {
+			t.Errorf("the deleted chain has left %v", files)
+		}
+	})
+}

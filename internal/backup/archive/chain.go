@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,7 @@ const (
 	snapshotDirectory   = "snapshots/"
 	rangeDirectory      = "ranges/"
 	logDirectory        = "logs/"
+	clockDirectory      = "clocks/"
 
 	// requestConcurrency hides the latency of independent requests.
 	requestConcurrency = 32
@@ -110,6 +112,13 @@ func WriteCheckpoint(ctx context.Context, location blob.Location, checkpoint Che
 // ReplaceCheckpoint is WriteCheckpoint with blob.Location.Replace.
 func ReplaceCheckpoint(ctx context.Context, location blob.Location, checkpoint Checkpoint) error {
 	return storeDocument(ctx, location.Replace, checkpointDirectory+checkpoint.ID, checkpoint)
+}
+
+func getClockRecordName(chainID string) string { return clockDirectory + chainID + "/record" }
+
+// WriteClockRecord stores a copy of chain, so that its Skips and Repeats outlast a loss of its checkpoint.
+func WriteClockRecord(ctx context.Context, location blob.Location, chain Chain) error {
+	return WriteDocument(ctx, RequireChain(location, chain.ID), getClockRecordName(chain.ID), chain)
 }
 
 // RequireChain is blob.RequireMarker with the checkpoint of a chain.
@@ -222,7 +231,12 @@ func readChain(ctx context.Context, location blob.Location, chainID string, snap
 		chain.Version = max(chain.Version, snapshot.Begin, snapshot.Version)
 	}
 	if chain.CheckpointDamage != nil {
-		chain.StartTime = chain.FirstTime
+		// A chain without skips and repeats has no such record.
+		record, err := ReadDocument[Chain](ctx, location, getClockRecordName(chainID))
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return chain, err
+		}
+		chain.StartTime, chain.Skips, chain.Repeats = cmp.Or(record.StartTime, chain.FirstTime), record.Skips, record.Repeats
 	}
 	files, err := listLogFiles(ctx, location, chainID, chain.Version, math.MaxInt64)
 	tail := traceLog(files, chain.Version, math.MaxInt64, nil)
@@ -246,7 +260,7 @@ func DeleteChain(ctx context.Context, location blob.Location, chain Chain) error
 	if blob.IsFull(err) {
 		err = nil // Only the deletions can make space.
 	}
-	for _, directory := range []string{snapshotDirectory, rangeDirectory, logDirectory} {
+	for _, directory := range []string{snapshotDirectory, rangeDirectory, logDirectory, clockDirectory} {
 		if err == nil {
 			err = blob.DeleteAll(ctx, location, directory+chain.ID+"/")
 		}

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -59,7 +60,8 @@ func (s *Status) ExcludeAmbiguousTimes(windows []archive.Window) []archive.Windo
 	}
 	var recorded []archive.Window
 	for _, window := range windows {
-		if window.LatestTime = min(window.LatestTime, s.getLastRecordedSecond()); window.EarliestTime <= window.LatestTime {
+		window.LatestTime = min(window.LatestTime, s.getLastRecordedSecond())
+		if window.EarliestTime <= window.LatestTime {
 			recorded = append(recorded, window)
 		}
 	}
@@ -98,4 +100,21 @@ func (s *State) recordClock(previousTime, assignedTime, wallTime time.Time) {
 	for second := passed.EarliestTime; second <= passed.LatestTime; second++ {
 		s.Chain.AddRepeat(second, s.Horizon) // The log has passed it before the clock.
 	}
+}
+
+// saveClockRecord calls archive.WriteClockRecord if the skips or repeats of chain have changed.
+func (c *coordinator) saveClockRecord(ctx context.Context, chain archive.Chain) error {
+	if c.clockRecord.ID != chain.ID {
+		c.clockRecord = archive.Chain{}
+	}
+	if slices.Equal(c.clockRecord.Skips, chain.Skips) && slices.Equal(c.clockRecord.Repeats, chain.Repeats) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	if err := archive.WriteClockRecord(ctx, c.config.Location, chain); err != nil {
+		return err
+	}
+	c.clockRecord = chain
+	return nil
 }

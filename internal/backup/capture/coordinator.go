@@ -45,6 +45,8 @@ type coordinator struct {
 	auditor    *auditor
 	// damagedFiles is Findings.DamagedFiles at the end of the last round.
 	damagedFiles []string
+	// clockRecord is the chain that saveClockRecord has last written.
+	clockRecord archive.Chain
 	// horizonUpdateTime is when the horizon last advanced while there was no chain.
 	horizonUpdateTime time.Time
 	// outvoteCheckTime is when updateOutvotedSpanCount last asked the store.
@@ -257,6 +259,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
+		return err
+	}
+	if err := c.saveClockRecord(ctx, *next.Chain); err != nil {
 		return err
 	}
 	c.updateOutvotedSpanCount(ctx, &next)
