@@ -32,7 +32,7 @@ func signRequest(t testing.TB, body string, tokenHeaders ...string) *signedReque
 	}
 	request.Header.Set("X-Amz-Target", "DynamoDB_20120810.GetItem")
 	for _, name := range tokenHeaders {
-		request.Header.Set(name, "token")
+		request.Header.Set(name, "order,17")
 	}
 	request.Header["X-Repeated"] = []string{"a   b", "c"}
 	digest := sha256.Sum256([]byte(body))
@@ -109,10 +109,20 @@ func TestSignedTokenCannotBePaddedWithUnicodeSpace(t *testing.T) {
 	for _, name := range []string{"Idempotency-Key", "Amz-Sdk-Invocation-Id"} {
 		request := signRequest(t, `{}`, name)
 		checkError(t, request.verifySignature(), "")
-		for _, padded := range []string{"token\u00a0", "\u2003token"} {
+		for _, padded := range []string{"order,17\u00a0", "\u2003order,17"} {
 			request.headers.Set(name, padded)
 			checkError(t, request.verifySignature(), "must not start or end with white space")
 		}
+	}
+}
+
+func TestSignedTokenCannotBeSplitAtAComma(t *testing.T) {
+	for _, name := range []string{"Idempotency-Key", "Amz-Sdk-Invocation-Id"} {
+		request := signRequest(t, `{}`, name)
+		checkError(t, request.verifySignature(), "")
+		request.headers.Set(name, "order")
+		request.headers.Add(name, "17")
+		checkError(t, request.verifySignature(), "must be sent only once")
 	}
 }
 
