@@ -6,7 +6,7 @@
 
 **Cause.** The response was built after the commit, when the call could no longer be refused.
 
-**Fix.** A write pays for the JSON of its result between its evaluation and its commit, and can be throttled there. That includes the old items of a PartiQL batch. A replay or a hot item's write learns its result only afterwards, so it pays then, and gets `OutcomeUnknown` if it is refused. Both loads reached 1,010 MiB or less (one run each).
+**Fix.** A write pays for the JSON of its result between its evaluation and its commit, and can be throttled there. That includes the old items of a PartiQL batch. A replay or a hot item's write learns its result only afterwards, so it pays then, and gets `OutcomeUnknown` if it is refused [for lack of memory](bug-committed-result-paced.md). Both loads reached 1,010 MiB or less (one run each).
 
 **Test.** `TestReturnValuesOfASuccessfulWriteAreCharged`.
 

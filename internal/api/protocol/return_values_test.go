@@ -46,3 +46,35 @@ func TestReturnValuesOfASuccessfulWriteAreCharged(t *testing.T) {
 		})
 	}
 }
+
+func TestResultOfACommittedWriteIsNotPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, kvtest.NewModel())
+		f.requireSuccess("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"alice"},"amounts":{"L":[`+repeatElement(`{"N":"1e125"}`, 1000)+`]}}}`)
+		body := `{` + aliceTarget + `,` + addOne + `,"ReturnValues":"ALL_NEW"}`
+		f.caller.IdempotencyKey = "key"
+		f.requireSuccess("UpdateItem", body)
+
+		gate := admission.NewGate(admission.Config{MeasureCPULoad: func() admission.CPULoad { return admission.CPULoad{IsSaturated: true} }})
+		go gate.Run(t.Context())
+		time.Sleep(time.Second)
+		const callCount = 300 // Their results take 10 s at the rate of a congested node.
+		errorCodes := make(chan string, callCount)
+		for range callCount {
+			go func() {
+				ticket, request := new(admission.Ticket), f.caller
+				ticket.Open(gate, admission.Caller{}, nil)
+				defer ticket.Release()
+				_ = ticket.Start(t.Context(), time.Now(), true) // A slot is free.
+				request.Operation, request.Body = "UpdateItem", []byte(body)
+				errorCodes <- f.handler.Handle(ticket, &request, nil).ErrorCode
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		for range callCount {
+			if code := <-errorCodes; code != "" {
+				t.Errorf("a replay failed with %s", code)
+			}
+		}
+	})
+}

@@ -93,6 +93,9 @@ func (c *call) chargeReturnedItems(ctx context.Context) error {
 	if jsonSize-c.chargedJSONSize <= admission.SmallCallCost {
 		return nil
 	}
+	if c.state.IsFinal() {
+		admission.SkipPacing(ctx) // The write has committed, so only a lack of memory may refuse its result.
+	}
 	err := admission.Prepay(ctx, jsonSize-c.chargedJSONSize)
 	if err == nil {
 		c.chargedJSONSize = jsonSize
