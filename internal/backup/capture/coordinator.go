@@ -47,6 +47,8 @@ type coordinator struct {
 	damagedFiles []string
 	// horizonUpdateTime is when the horizon last advanced while there was no chain.
 	horizonUpdateTime time.Time
+	// outvoteCheckTime is when updateOutvotedSpanCount last asked the store.
+	outvoteCheckTime time.Time
 	// hasStartedExpiry limits a claim to one expireWhileFull, so that another node gets its turn.
 	hasStartedExpiry bool
 }
@@ -142,6 +144,10 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err := c.checkMounted(ctx, &c.claim.State); err != nil {
 		return err
 	}
+	hasOtherHistory, err := c.findOtherHistory(ctx)
+	if err != nil {
+		return err
+	}
 	at, err := c.config.Store.GetReadVersion(ctx)
 	if err != nil {
 		return err
@@ -149,7 +155,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	c.config.Feed.HoldChanges(at.Version)
 	now := archive.GetSecond(at.WallTime)
 	source := c.claim.State.Source
-	if errors.Is(gapCause, errChainDiverged) {
+	if hasOtherHistory || errors.Is(gapCause, errChainDiverged) {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
@@ -245,7 +251,11 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
 		return err
 	}
+	c.updateOutvotedSpanCount(ctx, &next)
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		if next.OutvotedSpanCount > state.OutvotedSpanCount {
+			RequestSnapshot(transaction) // The newest one may have that replica's rows.
+		}
 		*state = next
 		if isSnapshotComplete {
 			transaction.Write(kv.ClearRange(kv.PrefixRange(keys.SnapshotFilePrefix())))
