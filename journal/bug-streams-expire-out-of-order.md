@@ -6,6 +6,6 @@
 
 **Cause.** Descriptors are listed newest first, and each is trimmed in its own transaction.
 
-**Fix.** They are trimmed oldest first.
+**Fix.** They are trimmed oldest first. A review showed that a newer stream still expired if the older one's transaction failed, so a failure now postpones the table's later disabled streams too.
 
-**Test.** `TestStreamsOfATableExpireOldestFirst`.
+**Tests.** `TestStreamsOfATableExpireOldestFirst` and `TestNoStreamExpiresBeforeAnOlderOneWhoseTrimFails`.

@@ -15,6 +15,15 @@ import (
 
 // A consumer that still finds a stream can then conclude that no later one has expired.
 func TestStreamsOfATableExpireOldestFirst(t *testing.T) {
+	checkStreamExpiryOrder(t, 0)
+}
+
+func TestNoStreamExpiresBeforeAnOlderOneWhoseTrimFails(t *testing.T) {
+	checkStreamExpiryOrder(t, 3*time.Minute)
+}
+
+// checkStreamExpiryOrder refuses the deletion of the oldest stream for the first faultDuration.
+func checkStreamExpiryOrder(t *testing.T, faultDuration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		model := kvtest.NewModel()
 		store := kvtest.NewFaultStore(model)
@@ -29,11 +38,15 @@ func TestStreamsOfATableExpireOldestFirst(t *testing.T) {
 			expected = append(expected, string(row.Key))
 		}
 		var mutex sync.Mutex
+		faultEnd := time.Now().Add(faultDuration)
 		store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, mutation := range request.Mutations {
 				if descriptors.Contains(mutation.Key) && mutation.Value == nil {
+					if string(mutation.Key) == expected[0] && time.Now().Before(faultEnd) {
+						return kvtest.Overloaded
+					}
 					actual = append(actual, string(mutation.Key))
 				}
 			}

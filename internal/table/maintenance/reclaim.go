@@ -45,12 +45,18 @@ func (r *Runner) reclaimSpace(ctx context.Context, _ kv.ReadVersion, tables []*c
 	if err != nil {
 		return err
 	}
-	hasStream := map[uint32]bool{}
+	hasStream, hasTrimFailed := map[uint32]bool{}, map[string]bool{}
 	for _, descriptor := range slices.Backward(streams) { // A table's streams expire oldest first.
 		hasStream[descriptor.TableID] = true
-		err = errors.Join(err, r.runCleanup(ctx, func(transaction *kv.Transaction) error {
+		if hasTrimFailed[descriptor.TableName] && !descriptor.IsEnabled() {
+			continue
+		}
+		trimError := r.runCleanup(ctx, func(transaction *kv.Transaction) error {
 			return descriptor.Trim(ctx, transaction, streamHorizon)
-		}))
+		})
+		if trimError != nil {
+			err, hasTrimFailed[descriptor.TableName] = errors.Join(err, trimError), true
+		}
 	}
 	if err != nil || referenceHorizon == 0 {
 		return err
