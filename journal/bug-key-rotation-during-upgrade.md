@@ -14,4 +14,4 @@
 
 **Tests.** `TestRetriesOfEarlierReleasesReplayUnderAnotherAccessKey`, on the rows of 0.1.0 and 0.2.0. `TestRetryOfAnEarlierReleaseReplaysAfterItsAccessKeyIsRemoved` is expected to fail.
 
-**Cost.** For 44 to 88 minutes after the upgrade, a retry with only an invocation id reads two more store keys for each such access key. A forwarded write carries those digests.
+**Cost.** For 44 to 88 minutes after the upgrade, a retry with only an invocation id reads two more store keys for each such access key. A forwarded write carries those digests. With 1,000 such keys, a reviewer measured 15 times the store CPU for a retry. Admission control does not charge these reads, because it would then throttle the retries that the upgrade has caused.
