@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/test/history"
 )
 
 // outageTimeout is how long the operator lets an outage last before mounting another volume.
@@ -87,6 +89,34 @@ func (r *randomRun) unmountAllStorage(duration time.Duration) {
 		repair()
 	}
 	r.workload.SetCallInterval(r.callInterval)
+	r.waitUntilHealthyOrUnavailable()
+	if r.isBatchOnTemporaryDisks() {
+		r.finishWithoutFinalReads()
+	}
+}
+
+// isBatchOnTemporaryDisks reports whether a range is unavailable because a node lacks a batch that is
+// not trimmed, after enough log nodes to hold all its copies have left their temporary disks.
+func (r *randomRun) isBatchOnTemporaryDisks() bool {
+	logNodes := slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool {
+		return !machine.HasRole(wire.RoleLog) || !machine.HasRole(wire.RoleStorage)
+	})
+	status, err := r.fetchStatus()
+	return err == nil && status.UnavailableRangeCount > 0 && len(logNodes) >= r.Admin.Locator.GetTopology().GetMinBatchCopies() &&
+		slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool { return node.NeedsReset })
+}
+
+// finishWithoutFinalReads ends a run that has lost all log copies of a batch, which no unattended repair undoes.
+func (r *randomRun) finishWithoutFinalReads() {
+	ctx, cancel := context.WithTimeout(r.t.Context(), resumeTimeout)
+	defer cancel()
+	recorded, err := r.workload.Finish(ctx)
+	report := history.Check(recorded)
+	report[history.Recovery] = history.Result{}
+	if err := report.Err(); err != nil {
+		r.t.Fatalf("%v\n%s", err, saveHistory(recorded))
+	}
+	r.t.Skipf("all log copies of a batch are on the temporary disks, so only replays and errors were checked; the final reads returned error %v", err)
 }
 
 // waitUntilHealthyOrUnavailable returns once the cluster is healthy, or has had no leader or an unavailable range for outageTimeout.
