@@ -6,7 +6,7 @@
 
 **Cause.** That row was the only record of the completion, and `lamina discard-ranges` can give it up.
 
-**Fix.** The first process that sees a complete restore, so any API node before it serves, also records that in the topology. From then on the check needs no row, and a restore does not start again.
+**Fix.** `lamina restore` also records the completion in the topology. If it is interrupted before that, any API node does so before it serves. From then on the check needs no row, and a restore does not start again.
 
 **Test.** `TestRestoreStaysCompleteWithoutItsProgressRow`.
 

@@ -22,7 +22,6 @@ func TestRestoreStaysCompleteWithoutItsProgressRow(t *testing.T) {
 		target := startStore(t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
 		_, err := plan.Restore(t.Context(), target.Admin, ignoreProgress)
 		requireNoError(t, err)
-		requireNoError(t, restore.CheckComplete(t.Context(), target.Admin)) // as each API node does at its start
 
 		// This is what `lamina discard-ranges` does to the row.
 		requireNoError(t, kv.RunTransaction(t.Context(), target.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {

@@ -126,7 +126,7 @@ func (p *Plan) Restore(ctx context.Context, cluster Cluster, report func(*Progre
 		}
 		report(progress)
 		if progress.IsComplete {
-			return progress, nil
+			return progress, cluster.MarkFilled(ctx)
 		}
 		if progress.JobCount > 0 {
 			continue
