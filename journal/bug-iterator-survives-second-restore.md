@@ -12,4 +12,9 @@
 
 **Cost.** An optional member in a stream's descriptor, and a suffix on a restored stream's iterators. Other iterators are unchanged.
 
-**Limit.** A consumer that finished a shard on the first copy must reopen it, since the second may have more of its records. The store cannot know what a consumer has finished.
+**Limit.** A consumer that finished a shard on the first copy must reopen it, since the second may have more of its records. The store cannot know what a consumer has finished. Checkpoints in the cluster's own tables are restored with the records, so only a consumer that keeps them elsewhere is affected. `TestConsumerMissesNoRecordAfterASecondRestoreToALaterTime` is expected to fail: its consumer misses 20 of 25 records.
+
+**Attempt.** Each restore gave its shards new ids. The consumer then missed nothing, but got the other 5 records twice, and the first restore would likewise repeat the whole retention for every consumer. It was not kept. Two other designs were not built:
+
+- Moving only the added records to a new shard needs the time of the first restore, which the backup does not record. After a rehearsal it would also repeat them for the source's consumers.
+- Never ending a restored shard keeps it unfinished, but its child could then not wait for it, and an item's records would lose their order.
