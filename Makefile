@@ -10,7 +10,7 @@ SEED_COUNT ?= 10000
 
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: test lint race race-real-time race-simulated cross faults known-issues sdk browser deploy fdb seeds nightly release
+.PHONY: test lint race race-real-time race-simulated cross faults sdk browser deploy fdb seeds nightly release
 .NOTPARALLEL: # the fault tests use fixed ports
 
 test:
@@ -55,10 +55,6 @@ cross:
 
 faults:
 	LAMINA_TEST_FAULTS=full go test -count 1 -timeout 80m -parallel $(FAULT_PARALLELISM) ./test/faults
-
-known-issues:
-	go build -o bin/lamina ./cmd/lamina
-	test/known-issues/run bin/lamina
 
 sdk:
 	go test -tags sdk -count 1 -timeout 20m ./test/sdk
