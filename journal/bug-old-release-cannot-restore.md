@@ -12,4 +12,4 @@ Found by a model testing the store.
 
 **Cost.** One optional member in the coordinator's state.
 
-**Limit.** The commits of the last second or two before the stop are saved by the new release, in its format. 0.2.0 refuses those seconds, and calls the backup damaged; the second before them restored in a run with real nodes. With the clients stopped 4 s before the nodes, it restored every write. Closing this would need a writer of the old format, and the released message cannot change, so the upgrade procedure says what to do.
+**Limit.** The commits of the last second or two before the stop are saved by the new release, in its format. 0.2.0 refuses those seconds, and calls the backup damaged; the second before them restored in a run with real nodes. With the clients stopped 4 s before the nodes, it restored every write. Closing this would need a writer of the old format, and the released message cannot change, so the upgrade procedure says what to do. `TestLastCommitsBeforeAnUpgradeAreSavedInTheEarlierFormat` is expected to fail.
