@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bufio"
 	"fmt"
+	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -14,6 +16,20 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
+// singleConnectionClient sends every request on one connection. An http.Transport
+// replaces a connection if its writing goroutine finishes 50 ms after the response.
+type singleConnectionClient struct {
+	connection net.Conn
+	reader     *bufio.Reader
+}
+
+func (c singleConnectionClient) Do(request *http.Request) (*http.Response, error) {
+	if err := request.Write(c.connection); err != nil {
+		return nil, err
+	}
+	return http.ReadResponse(c.reader, request)
+}
+
 // startBesideUntrustedUploads fills a node's budget of untrusted uploads. It returns a function
 // that makes one attempt of a 600 kB call, always on the same connection.
 func startBesideUntrustedUploads(t *testing.T, secret string) (sendAttempt func() error) {
@@ -25,9 +41,11 @@ func startBesideUntrustedUploads(t *testing.T, secret string) (sendAttempt func(
 	holder.SetUntrustedUpload(true)
 	requireSuccess(t, admission.Reserve(holder, admission.RequestByteCost*admission.DefaultMaxBulkBytes/4))
 	t.Cleanup(holder.Release)
-	server.httpClient.Transport.(*http.Transport).MaxConnsPerHost = 1
+	connection, err := net.Dial("tcp", server.address)
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
 	config := server.getSDKConfig("KEY", secret)
-	config.RetryMaxAttempts = 1
+	config.RetryMaxAttempts, config.HTTPClient = 1, singleConnectionClient{connection, bufio.NewReader(connection)}
 	client := dynamodb.NewFromConfig(config)
 	return func() error {
 		_, err := client.ExecuteStatement(t.Context(), &dynamodb.ExecuteStatementInput{Statement: aws.String(strings.Repeat(" ", 600_000))})
