@@ -8,7 +8,7 @@ Found by a model testing the store.
 
 **Fix.** A dead machine's sample [no longer counts](bug-fdb-at-timestamp-skips-records.md). Clients also publish the current time, and of two clocks the one that continues it applies. The earlier clock is never chosen if it is over 10 s behind that time, advanced by store time, so a frozen machine still admits no late request. Accepting a date near either clock was rejected for that reason. On real processes, both cases then refused no write.
 
-**Still open.** A wrong clock that has run alone stays in force when one correct machine joins. So can a slow one after an outage longer than its error. The samples are then the same as when a wrong machine joins a correct one, so no rule on them serves both. Correcting or stopping that machine ends it, and so does a third one.
+**Still open.** A wrong clock that has run alone ([for 10 minutes](bug-fdb-current-time-steps-back.md), if it is slow) stays in force when one correct machine joins. So can a slow one if both nodes restart after an outage longer than its error. The samples are then the same as when a wrong machine joins a correct one, so no rule on them serves both. Correcting that clock ends it, and so does a third machine.
 
 **Test.** `internal/kv/fdb/wallclock`. `TestWrongClockThatRanAloneStaysInForce` is expected to fail.
 

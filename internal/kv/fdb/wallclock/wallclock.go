@@ -3,7 +3,7 @@
 //
 // It selects two times. The lower bound decides when items expire, so it may be late
 // but must not follow one fast clock. The current time dates stream records and admits
-// writes, so all clients must agree on it, and it must not fall behind store time.
+// writes, so all clients must agree on it, and it must not step back.
 package wallclock
 
 import (
@@ -33,6 +33,12 @@ const (
 	// maxClockRegression is how far the current time may fall behind the published one while
 	// another clock has not. It exceeds the delay of a sample on a slow cluster.
 	maxClockRegression = 10 * time.Second
+	// maxSlewOffset is the largest error that the current time loses by running at half speed. A larger
+	// one refuses correctly dated writes, so the current time steps back instead.
+	maxSlewOffset = 15 * time.Minute
+
+	// publishedTimeKey indexes the estimate of Poll.PublishedTime. No machine's key is empty.
+	publishedTimeKey = ""
 )
 
 // Sample states that a clock had reached WallTime by a version with StoreTime.
@@ -83,6 +89,9 @@ type View struct {
 	firstPollTime           time.Time
 	estimates               map[string]estimate
 	lowerBound, currentTime time.Time
+	// isHoldover means that this is the only running clock, and a stopped machine's is ahead of it.
+	// Either may be wrong, so the published time continues until that machine's sample expires.
+	isHoldover bool
 }
 
 // NewView returns the view after poll. previous is nil for a client's first poll.
@@ -97,7 +106,7 @@ func NewView(previous *View, poll Poll) *View {
 			view.ExpiredKeys = append(view.ExpiredKeys, key)
 			continue
 		}
-		clock := estimateClock(previous, poll, key)
+		clock := estimateClock(previous, poll, key, sample)
 		view.estimates[key] = clock
 		allTimes = append(allTimes, clock.lowerBound)
 		if age > maxLiveSampleAge {
@@ -114,8 +123,12 @@ func NewView(previous *View, poll Poll) *View {
 			currentTimes = append(currentTimes, poll.LocalTime)
 		}
 	}
-	view.currentTime = selectCurrentTime(currentTimes, poll)
+	if poll.PublishedTime != nil {
+		view.estimates[publishedTimeKey] = estimateClock(previous, poll, publishedTimeKey, *poll.PublishedTime)
+	}
+	view.currentTime = selectCurrentTime(currentTimes, view.estimates[publishedTimeKey].lowerBound)
 	view.lowerBound = slices.MinFunc([]time.Time{selectLowerBound(allTimes, liveTimes), view.currentTime}, time.Time.Compare)
+	view.isHoldover = len(currentTimes) == 1 && slices.MaxFunc(allTimes, time.Time.Compare).Sub(poll.LocalTime) > maxAgreementOffset
 	view.IsReady = hasAgreement
 	if previous != nil {
 		view.firstPollTime = previous.firstPollTime
@@ -124,8 +137,7 @@ func NewView(previous *View, poll Poll) *View {
 	return view
 }
 
-func estimateClock(previous *View, poll Poll, key string) estimate {
-	sample := poll.Samples[key]
+func estimateClock(previous *View, poll Poll, key string, sample Sample) estimate {
 	result := estimate{sample: sample, lowerBound: sample.getLowerBound(poll.StoreTime)}
 	if previous == nil {
 		return result
@@ -155,16 +167,14 @@ func selectLowerBound(allTimes, liveTimes []time.Time) time.Time {
 // selectCurrentTime returns the lower median of times. Of two clocks, it returns the one
 // that continues the published time. So a clock that jumps ahead refuses no writes, and one
 // that is set back or was frozen admits no request whose token's record may have expired.
-func selectCurrentTime(times []time.Time, poll Poll) time.Time {
+// published is zero if there is none.
+func selectCurrentTime(times []time.Time, published time.Time) time.Time {
 	if len(times) >= minMedianClockCount {
 		return getLowerMedian(times)
 	}
 	earlier, later := slices.MinFunc(times, time.Time.Compare), slices.MaxFunc(times, time.Time.Compare)
-	if poll.PublishedTime != nil {
-		published := poll.PublishedTime.getLowerBound(poll.StoreTime)
-		if published.Sub(earlier) <= min(maxClockRegression, later.Sub(published)) {
-			return earlier
-		}
+	if !published.IsZero() && published.Sub(earlier) <= min(maxClockRegression, later.Sub(published)) {
+		return earlier
 	}
 	return later
 }
@@ -174,16 +184,39 @@ func getLowerMedian(times []time.Time) time.Time {
 	return times[(len(times)-1)/2]
 }
 
+// getMinTime returns the earliest current time to publish at a version with storeTime, or the zero
+// time if any is allowed. It depends on store time only, so clients agree on it after an outage.
+func (v *View) getMinTime(storeTime time.Duration) time.Time {
+	published := v.poll.PublishedTime
+	switch {
+	case published == nil:
+		return time.Time{}
+	case v.isHoldover:
+		return published.WallTime.Add(storeTime - published.StoreTime)
+	case published.WallTime.Sub(v.currentTime) <= maxSlewOffset:
+		return published.WallTime.Add((storeTime - published.StoreTime) / 2)
+	default:
+		return time.Time{}
+	}
+}
+
 // GetWallTime returns the lower bound at a version with storeTime, and how far it is behind
 // the current time. now is a monotonic reading. If this machine was frozen and its monotonic
 // clock stopped, only store time shows how long that lasted.
 func (v *View) GetWallTime(now time.Time, storeTime time.Duration) (lowerBound time.Time, lag time.Duration) {
 	elapsed := max(now.Sub(v.poll.EndTime), storeTime-v.poll.StoreTime-maxStoreTimeGain)
-	return v.lowerBound.Add(elapsed), v.currentTime.Sub(v.lowerBound)
+	lowerBound = v.lowerBound.Add(elapsed)
+	currentTime := getLaterTime(v.currentTime.Add(elapsed), v.getMinTime(storeTime).Add(-maxStoreTimeGain))
+	return lowerBound, currentTime.Sub(lowerBound)
 }
 
 // GetSamples returns this machine's clock and the current time, for the poll's version.
 func (v *View) GetSamples() (local, current Sample) {
 	pollDuration := v.poll.EndTime.Sub(v.poll.StartTime)
-	return Sample{v.poll.LocalTime.Add(-pollDuration), v.poll.StoreTime}, Sample{v.currentTime.Add(-pollDuration), v.poll.StoreTime}
+	currentTime := getLaterTime(v.currentTime.Add(-pollDuration), v.getMinTime(v.poll.StoreTime))
+	return Sample{v.poll.LocalTime.Add(-pollDuration), v.poll.StoreTime}, Sample{currentTime, v.poll.StoreTime}
+}
+
+func getLaterTime(first, second time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{first, second}, time.Time.Compare)
 }

@@ -212,3 +212,43 @@ func TestStoppedMachinesOnlyDelayWallTime(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartBesideSlowClockKeepsCurrentTime(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-8 * time.Second, -time.Minute, -time.Hour} {
+		for _, downtime := range []time.Duration{15 * time.Second, maxSampleAge - time.Minute} {
+			t.Run(fmt.Sprint(clockOffset, " ", downtime), func(t *testing.T) {
+				c := newCluster(t, 0, clockOffset)
+				correct := c.clients[0]
+				correct.isStopped, correct.view = true, nil
+				c.requireCorrectTime(downtime)
+				correct.isStopped = false
+				c.requireCorrectTime(time.Minute)
+			})
+		}
+	}
+}
+
+func TestCurrentTimeConvergesAfterFastClockStops(t *testing.T) {
+	for _, clockOffset := range []time.Duration{time.Minute, time.Hour} {
+		c := newCluster(t, clockOffset, 0)
+		c.clients[0].isStopped = true
+		c.advanceTime(maxSampleAge+2*time.Minute+5*time.Second, nil)
+		c.requireCorrectTime(time.Minute)
+
+		// Two clocks end the wait for the stopped machine.
+		c = newCluster(t, clockOffset, 0)
+		c.clients[0].isStopped = true
+		c.advanceTime(time.Minute, nil)
+		c.startClient(0)
+		c.advanceTime(2*time.Minute+5*time.Second, nil)
+		c.requireCorrectTime(time.Minute)
+	}
+}
+
+func TestOutageDoesNotSelectSlowClock(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-8 * time.Second, -time.Minute, -time.Hour} {
+		c := newCluster(t, 0, clockOffset)
+		c.now = c.now.Add(2 * time.Hour)
+		c.requireCorrectTime(time.Minute)
+	}
+}
