@@ -6,7 +6,7 @@ Found by a model testing the store.
 
 **Cause.** A restore rewinds the id counters, so a new stream got the id of one that the node had cached. Store time also went back.
 
-**Fix.** A client that reads a store time below one it had already seen refuses all calls, writes no clock, and logs that it needs a restart. A node that is cut off from the clear until store time has passed its old value would not notice, so the manual also says to stop the nodes first.
+**Fix.** A client that reads a store time below one it had already seen refuses all calls, stops writing clocks, and logs that it needs a restart. A node that is cut off from the clear until store time has passed its old value would not notice, so the manual also says to stop the nodes first.
 
 **Test.** `TestStoreRefusesCallsOnceItsDataIsReplaced`, on FoundationDB. With the nodes stopped, a restore into a new cluster replayed its tokens and continued its stream in order.
 

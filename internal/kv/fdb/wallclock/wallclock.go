@@ -96,13 +96,17 @@ type View struct {
 
 // NewView returns the view after poll. previous is nil for a client's first poll.
 func NewView(previous *View, poll Poll) *View {
+	// A sample with a store time after the poll's is from data that was cleared or restored.
+	if poll.PublishedTime != nil && poll.PublishedTime.StoreTime > poll.StoreTime {
+		poll.PublishedTime = nil
+	}
 	view := &View{IsComplete: true, poll: poll, firstPollTime: poll.EndTime, estimates: map[string]estimate{}}
 	hasAgreement := true
 	// Each of these holds the times of a subset of the one before.
 	allTimes, liveTimes, currentTimes := []time.Time{poll.LocalTime}, []time.Time{poll.LocalTime}, []time.Time{poll.LocalTime}
 	for key, sample := range poll.Samples {
 		age := poll.StoreTime - sample.StoreTime
-		if age > maxSampleAge {
+		if age < 0 || age > maxSampleAge {
 			view.ExpiredKeys = append(view.ExpiredKeys, key)
 			continue
 		}

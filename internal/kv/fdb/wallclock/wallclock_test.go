@@ -252,3 +252,14 @@ func TestOutageDoesNotSelectSlowClock(t *testing.T) {
 		c.requireCorrectTime(time.Minute)
 	}
 }
+
+// A client can commit one more sample after the data is cleared, which restarts store time.
+func TestSamplesFromBeforeClearAreDiscarded(t *testing.T) {
+	c := newCluster(t, -time.Hour)
+	c.clients[0].isStopped, c.storeTime = true, 0
+	client := c.startClient(0)
+	c.requireCorrectTime(2 * PublishInterval)
+	if lowerBound, _ := client.view.GetWallTime(c.now, c.storeTime); !lowerBound.Equal(c.now) || len(c.samples) != 1 {
+		t.Errorf("the lower bound has offset %v with samples %v, expected 0 and one sample", lowerBound.Sub(c.now), c.samples)
+	}
+}
