@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -41,7 +42,7 @@ func (o *devOptions) run(ctx context.Context) error {
 	logger := o.process.startProcess(devNodeName, devNodeName)
 	defer o.process.stopProcess()
 	defer o.serve.closeLoops()
-	if err := o.serve.startLoops(); err != nil {
+	if err := o.serve.startLoops(eventloop.New); err != nil {
 		return err
 	}
 	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, reporter: o.process.reporter}

@@ -67,8 +67,14 @@ type Loop struct {
 }
 
 // New starts a Loop with the operating system's poller. It must not run in a synctest bubble.
-func New() (*Loop, error) {
-	poller, err := newSystemPoller()
+func New() (*Loop, error) { return startSystemLoop(true) }
+
+// NewParking is like New, but the Loop never keeps a processor while it sleeps. It suits a
+// process whose goroutines block in C code, which can occupy the remaining processors.
+func NewParking() (*Loop, error) { return startSystemLoop(false) }
+
+func startSystemLoop(mayHoldProcessor bool) (*Loop, error) {
+	poller, err := newSystemPoller(mayHoldProcessor)
 	if err != nil {
 		return nil, fmt.Errorf("start the event loop: %w", err)
 	}

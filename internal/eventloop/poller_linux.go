@@ -39,7 +39,7 @@ type epollPoller struct {
 	parkingTimeout   time.Duration
 	parksForRequests bool
 
-	// processorCount is 0 if the kernel lacks epoll_pwait2 (before Linux 5.11), so that the loop always parks.
+	// processorCount is 0 if the loop always parks: after NewParking, or if the kernel lacks epoll_pwait2 (before Linux 5.11).
 	processorCount  int32
 	shortSleepCount int
 	hasRequests     atomic.Bool
@@ -50,7 +50,7 @@ type epollPoller struct {
 	isClosed bool
 }
 
-func newSystemPoller() (poller, error) {
+func newSystemPoller(mayHoldProcessor bool) (poller, error) {
 	p := &epollPoller{events: make([]unix.EpollEvent, 0, 2*maxEventCount)}
 	p.parkingCallback = p.pollWhileParking
 	var errs [5]error
@@ -73,7 +73,7 @@ func newSystemPoller() (poller, error) {
 		p.close()
 		return nil, err
 	}
-	if errno := p.waitForMainEvents(0); errno == 0 || errno == unix.EINTR {
+	if errno := p.waitForMainEvents(0); mayHoldProcessor && (errno == 0 || errno == unix.EINTR) {
 		p.processorCount = int32(runtime.GOMAXPROCS(0))
 	}
 	return p, nil

@@ -2,4 +2,4 @@
 
 package eventloop
 
-func newSystemPoller() (poller, error) { return newPortablePoller(), nil }
+func newSystemPoller(bool) (poller, error) { return newPortablePoller(), nil }
