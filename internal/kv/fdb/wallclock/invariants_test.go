@@ -85,7 +85,8 @@ func runRandomFaults(t *testing.T, seed uint64, profile faultProfile) {
 		// The shortest duration lets a stopped machine's sample age beyond maxLiveSampleAge.
 		duration := pickRandom(random, []time.Duration{15 * time.Second, 15 * time.Second, time.Minute, 4 * time.Minute})
 		isRunning := func(client *simulatedClient) bool { return !client.isStopped }
-		if downtime += duration; slices.ContainsFunc(c.clients[1:], isRunning) {
+		downtime += duration
+		if slices.ContainsFunc(c.clients[1:], isRunning) {
 			downtime = 0
 		} else if downtime > profile.maxDowntime || c.clients[0].isStopped {
 			c.clients[1].isStopped, downtime, event = false, 0, event+", start 1"
