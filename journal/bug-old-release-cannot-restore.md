@@ -4,12 +4,12 @@ Found by a model testing the store.
 
 **How it showed.** The documented way back, 0.2.0's `lamina restore --time` with a time just before the upgrade, reported a missing log file.
 
-**Cause.** 0.2.0 needs a later log file to know that it has all earlier ones, and ignores the names of the new format.
+**Cause.** The new release saves the commits of the last second or two before the stop, and used its own format. 0.2.0 also needs a later log file to know that it has all earlier ones, and ignores the names of the new format.
 
-**Fix.** The first log file after the upgrade has a name of the old format. 0.2.0 reads only that name.
+**Fix.** The log files have format 1, in name and content, until 2 s after the new release takes over the chain. A first fix gave only the first file a name of that format, which left 0.2.0 without its last commits. With real nodes, 0.2.0 now verifies all 296 items that it acknowledged.
 
-**Test.** `TestFirstLogFileAfterAnUpgradeHasTheEarlierNameFormat` in `test/backup`.
+**Tests.** `TestLastCommitsBeforeAnUpgradeAreSavedInTheEarlierFormat` in `test/backup`. `TestFormatIsPinned` compares the written bytes with a file of format 1.
 
-**Cost.** One optional member in the coordinator's state.
+**Cost.** One optional member in the coordinator's state, and a few log files that are never merged. 0.2.0 can now also restore the first seconds after the upgrade, but its API nodes refuse the table data of those.
 
-**Limit.** The commits of the last second or two before the stop are saved by the new release, in its format. 0.2.0 refuses those seconds, and calls the backup damaged; the second before them restored in a run with real nodes. With the clients stopped 4 s before the nodes, it restored every write. Closing this would need a writer of the old format, and the released message cannot change, so the upgrade procedure says what to do. `TestLastCommitsBeforeAnUpgradeAreSavedInTheEarlierFormat` is expected to fail.
+**Limit.** If the coordinator changes between its first saved round and the end of those 2 s, the next one writes format 2 at once. 0.2.0 may then still refuse its last seconds.

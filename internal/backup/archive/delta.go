@@ -70,6 +70,10 @@ func (d *Delta) Write(ctx context.Context, location blob.Location, file LogFile)
 	for i := range clears {
 		clears[i].Range = d.clears[i].Range
 	}
-	content := encoder.finish(file.FormatName(), clears)
+	version := byte(formatVersion)
+	if file.EndTime == 0 {
+		version = 1 // as in its name
+	}
+	content := encoder.finish(file.FormatName(), clears, version)
 	return int64(len(content)), location.Write(ctx, file.FormatName(), content)
 }

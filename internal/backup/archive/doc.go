@@ -25,8 +25,8 @@
 //	footer   = index size (4), XXH3 of the index (8), version (1), "lamina-backup"
 //
 // bytes(x) is uvarint(length) and x. Fixed-width integers are big-endian. A second that is
-// absent or 0 is the file's own. Version 1, which is still read, stores no second, and its
-// names end with BEGIN and SECOND.
+// absent or 0 is the file's own. Version 1 stores no second, and its names end with BEGIN
+// and SECOND. It is still read, and written for the log files around an upgrade.
 package archive
 
 import (
