@@ -10,4 +10,4 @@ Found by a model testing the store.
 
 **Test.** `TestClientsAgreeAfterOutageAndReplacement`, `TestChangeTimeIncludesWallTimeLag`.
 
-**Cost.** A node that starts and finds a recent sample over 3 s behind its clock waits up to 3 s for it to change.
+**Cost.** A node that starts and finds a recent sample over 3 s from its clock waits up to 3 s for it to change.

@@ -10,6 +10,6 @@ Found by a model testing the store.
 
 **Still open.** A wrong clock that has run alone ([for 10 minutes](bug-fdb-current-time-steps-back.md), if it is slow) stays in force when one correct machine joins. So can a slow one if both nodes restart after an outage longer than its error. The samples are then the same as when a wrong machine joins a correct one, so no rule on them serves both. Correcting that clock ends it, and so does a third machine.
 
-**Test.** `internal/kv/fdb/wallclock`. `TestWrongClockThatRanAloneStaysInForce` is expected to fail.
+**Test.** `internal/kv/fdb/wallclock`. `TestWrongClockThatRanAloneStaysInForce` and `TestSlowClockThatRanAloneStaysInForce` are expected to fail.
 
 **Cost.** One more key, which each poll reads and each sample's commit writes. Its absence in older data selects the later clock, as before. 0.2.0 did follow a correct machine that joined a slow one.

@@ -79,8 +79,8 @@ type estimate struct {
 type View struct {
 	// ExpiredKeys are the keys of the samples to delete.
 	ExpiredKeys []string
-	// IsReady is false while a new client cannot tell whether a sample behind its own clock
-	// predates an outage, or its own clock is fast.
+	// IsReady is false while a new client cannot tell whether a sample that differs from
+	// its own clock predates an outage.
 	IsReady bool
 	// IsComplete means that every live clock is measured, so the current time may be published.
 	IsComplete bool
@@ -118,12 +118,11 @@ func NewView(previous *View, poll Poll) *View {
 		}
 		liveTimes = append(liveTimes, clock.lowerBound)
 		view.IsComplete = view.IsComplete && clock.isMeasured
+		hasAgreement = hasAgreement && (clock.isMeasured || poll.LocalTime.Sub(clock.lowerBound).Abs() <= maxAgreementOffset)
 		// An outage cannot explain a sample that is ahead.
 		if clock.isMeasured || clock.lowerBound.After(poll.LocalTime) {
 			currentTimes = append(currentTimes, clock.lowerBound)
-		} else if poll.LocalTime.Sub(clock.lowerBound) > maxAgreementOffset {
-			hasAgreement = false
-		} else {
+		} else if poll.LocalTime.Sub(clock.lowerBound) <= maxAgreementOffset {
 			currentTimes = append(currentTimes, poll.LocalTime)
 		}
 	}

@@ -263,3 +263,13 @@ func TestSamplesFromBeforeClearAreDiscarded(t *testing.T) {
 		t.Errorf("the lower bound has offset %v with samples %v, expected 0 and one sample", lowerBound.Sub(c.now), c.samples)
 	}
 }
+
+func TestSlowMachineThatRestartsInOutageWaitsForNewSamples(t *testing.T) {
+	for _, clockOffsets := range [][]time.Duration{{0, -2 * time.Minute}, {0, 0, -2 * time.Minute}} {
+		c := newCluster(t, clockOffsets...)
+		slow := c.clients[len(c.clients)-1]
+		slow.view, c.now = nil, c.now.Add(13*time.Second)
+		c.pollSamples(slow) // It is the first to poll after the outage.
+		c.requireCorrectTime(20 * time.Second)
+	}
+}
