@@ -6,9 +6,9 @@
 
 **Cause.** The other originals confirmed each copy's move. The copies then waited as clones, but named the original's voters to their clients.
 
-**Fix.** A moved node refuses to start if a node with its name answers at its previous address. Otherwise it names no sequencer but itself, and does not record its new address, until it has registered.
+**Fix.** A moved node refuses to start if a node with its name answers at its previous address. Otherwise it names no sequencer but itself, and does not record its new address, until it has registered. Meanwhile it confirms no other node's move: a first version did, so a copied node that had never voted let the copied voters start.
 
-**Tests.** `TestCopyWithTheOriginalSeedsRefusesToStart`, `TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal`.
+**Tests.** `TestCopiedNonVoterConfirmsNoOtherCopy`, `TestCopyWithTheOriginalSeedsRefusesToStart`, `TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal`.
 
 **Cost.** The first start after a move can take 1 s longer. A moved node that restarts before it has registered needs a running member again.
 

@@ -184,16 +184,33 @@ func TestCopyOfASingleNodeDoesNotJoinItsOriginal(t *testing.T) {
 	})
 }
 
+func addNonVoter(t *testing.T, cluster *storetest.Cluster) {
+	t.Helper()
+	machine := cluster.AddMachineWithRoles("zone-2", []wire.Role{wire.RoleStorage})
+	waitForStatus(t, cluster, machine.Name+" has joined", func(wire.ClusterStatus) bool { return machine.IsReady() })
+}
+
 func TestCopyWithTheOriginalSeedsRefusesToStart(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, original *storetest.Cluster) {
-		original.AddMachineWithRoles("zone-2", []wire.Role{wire.RoleStorage}) // never a voter
-		waitUntilSettled(t, original)
+		addNonVoter(t, original)
 		copied := copyCluster(original)
 		for i := range copied.configs {
 			copied.configs[i].Seeds = original.Seeds
 		}
 		if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "lamina relocate") != len(copied.configs) {
 			t.Errorf("error %v; expected every node to refuse its directory and name `lamina relocate`", err)
+		}
+	})
+}
+
+// The node that never voted starts without a check, and must not confirm the moves of the others.
+func TestCopiedNonVoterConfirmsNoOtherCopy(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
+		addNonVoter(t, original)
+		crashMachines(original.Machines)
+		copied := copyCluster(original)
+		if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "lamina relocate") != 3 {
+			t.Errorf("error %v; expected the 3 voters to refuse their directories and name `lamina relocate`", err)
 		}
 	})
 }

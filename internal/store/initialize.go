@@ -135,10 +135,11 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 	if address := n.sequencer.GetContactAddress(); len(sequencers) == 0 && address != "" {
 		sequencers = []string{address}
 	}
-	if n.mayBeCopy.Load() {
+	mayBeCopy := n.mayBeCopy.Load()
+	if mayBeCopy {
 		sequencers = []string{n.config.Self.Address} // it answers only while it is a voter
 	}
-	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID()}, nil
+	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID(), MayBeCopy: mayBeCopy}, nil
 }
 
 func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (isCreated bool, err error) {

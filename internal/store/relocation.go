@@ -151,7 +151,7 @@ func isOriginalRunning(config *Config, address string) bool {
 }
 
 // waitForKnownCluster reports whether one of the seeds names sequencers within confirmationTimeout.
-// A seed with this node's name does not count: it is the original of a copy.
+// A seed with this node's name does not count: it is the original of a copy. Nor does one that may be a copy itself.
 func waitForKnownCluster(config *Config) bool {
 	client := rpc.NewClient(config.Dial)
 	defer client.Close()
@@ -162,7 +162,7 @@ func waitForKnownCluster(config *Config) bool {
 		calls.Go(func() {
 			for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, locator.RetryInterval) {
 				description, err := wire.DescribeNode.Call(ctx, client, seed, struct{}{})
-				if err == nil && len(description.Sequencers) > 0 && description.Node.Name != config.Self.Name {
+				if err == nil && len(description.Sequencers) > 0 && !description.MayBeCopy && description.Node.Name != config.Self.Name {
 					cancel()
 				}
 			}
