@@ -15,6 +15,6 @@
 
 **Tests.** `TestLossOfAnOversizedZone`, `TestAllVolumesUnmounted`, and `TestRandomFaults` from seed 14 on, so that its default seeds keep their faults.
 
-**Limits.** In one of 161 seeds, log nodes on empty directories took batches while a range was unavailable, and the volumes' return hid all their copies. That is [not tolerated](../docs/guide/guarantees.md#faults-that-are-not-tolerated), and the range stays unavailable. Such a seed has no final reads, so it checks only replays and errors, and logs that.
+**Limits.** In one of 161 seeds, log nodes on empty directories took batches while a range was unavailable, and the volumes' return hid all their copies. That is [not tolerated](../docs/guide/guarantees.md#faults-that-are-not-tolerated), and the range stays unavailable. Such a seed copies the log segments of the temporary disks to the volumes, and must then pass all checks.
 
 No volumes are unmounted that way while a disk has undetected corruption, or in a cluster of several nodes with one copy of the data. Either may lose the only copy.

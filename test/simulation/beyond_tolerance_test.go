@@ -1,20 +1,22 @@
 package simulation
 
 import (
-	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
-	"github.com/beacon-ledger/lamina/test/history"
 )
 
 // outageTimeout is how long the operator lets an outage last before mounting another volume.
@@ -75,10 +77,16 @@ func runBeyondTolerance(t *testing.T, layouts []storetest.Options, runRounds fun
 // rebuild itself on those, so the volumes return in reverse order, each after the cluster has settled.
 func (r *randomRun) unmountAllStorage(duration time.Duration) {
 	var repairs []func()
+	temporaryDisks := map[*storetest.Machine]*storetest.Disk{}
 	maxInterval := drawElement(r, []time.Duration{time.Millisecond, time.Second, 20 * time.Second})
 	for _, index := range r.random.Perm(len(r.members)) {
 		if machine := r.members[index]; machine.HasRole(wire.RoleStorage) {
-			repairs = append(repairs, r.unmountDisk(machine))
+			mountVolume := r.unmountDisk(machine)
+			repairs = append(repairs, func() {
+				machine.Crash()
+				temporaryDisks[machine] = machine.Disk
+				mountVolume()
+			})
 			time.Sleep(r.drawDuration(maxInterval/200, maxInterval))
 		}
 	}
@@ -90,33 +98,36 @@ func (r *randomRun) unmountAllStorage(duration time.Duration) {
 	}
 	r.workload.SetCallInterval(r.callInterval)
 	r.waitUntilHealthyOrUnavailable()
-	if r.isBatchOnTemporaryDisks() {
-		r.finishWithoutFinalReads()
+	if r.isWaitingForBatch() { // all its copies may be on the temporary disks
+		for _, machine := range r.members {
+			if disk := temporaryDisks[machine]; disk != nil && machine.HasRole(wire.RoleLog) {
+				r.copyLogSegments(machine, disk)
+			}
+		}
 	}
 }
 
-// isBatchOnTemporaryDisks reports whether a range is unavailable because a node lacks a batch that is
-// not trimmed, after enough log nodes to hold all its copies have left their temporary disks.
-func (r *randomRun) isBatchOnTemporaryDisks() bool {
-	logNodes := slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool {
-		return !machine.HasRole(wire.RoleLog) || !machine.HasRole(wire.RoleStorage)
-	})
+// isWaitingForBatch reports whether a range is unavailable while a node lacks a batch that is not trimmed.
+func (r *randomRun) isWaitingForBatch() bool {
 	status, err := r.fetchStatus()
-	return err == nil && status.UnavailableRangeCount > 0 && len(logNodes) >= r.Admin.Locator.GetTopology().GetMinBatchCopies() &&
-		slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool { return node.NeedsReset })
+	return err == nil && status.UnavailableRangeCount > 0 && slices.ContainsFunc(status.Nodes, func(node wire.NodeStatus) bool { return node.NeedsReset })
 }
 
-// finishWithoutFinalReads ends a run that has lost all log copies of a batch, which no unattended repair undoes.
-func (r *randomRun) finishWithoutFinalReads() {
-	ctx, cancel := context.WithTimeout(r.t.Context(), resumeTimeout)
-	defer cancel()
-	recorded, err := r.workload.Finish(ctx)
-	report := history.Check(recorded)
-	report[history.Recovery] = history.Result{}
-	if err := report.Err(); err != nil {
-		r.t.Fatalf("%v\n%s", err, saveHistory(recorded))
+// copyLogSegments restarts machine with the commit log of temporaryDisk added to its own. Each segment is self-contained.
+func (r *randomRun) copyLogSegments(machine *storetest.Machine, temporaryDisk *storetest.Disk) {
+	start := r.shutDownMachine(machine)
+	directory := storetest.GetRoleDirectory(wire.RoleLog)
+	names, err := temporaryDisk.List(directory)
+	for _, name := range names {
+		if name := path.Join(directory, name); path.Ext(name) == ".segment" {
+			err = errors.Join(err, vfs.CopyAcrossFS(temporaryDisk, name, machine.Disk, name))
+		}
 	}
-	r.t.Skipf("all log copies of a batch are on the temporary disks, so only replays and errors were checked; the final reads returned error %v", err)
+	if err != nil {
+		r.t.Fatalf("copying the log segments of %s: %v", machine.Name, err)
+	}
+	r.logEvent("copied the log segments of the temporary disk of %s", machine.Name)
+	start()
 }
 
 // waitUntilHealthyOrUnavailable returns once the cluster is healthy, or has had no leader or an unavailable range for outageTimeout.
