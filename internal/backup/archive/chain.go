@@ -45,7 +45,7 @@ type Chain struct {
 	// Skips has the seconds that the store's clock has passed between two steps. Either the store was down, or the clock jumped.
 	Skips []Interval `json:",omitempty"`
 	// Repeats has the seconds at which the log and the store's clock have disagreed, after the clock stepped back.
-	// It also has those that the clock passed just before a step back that started this chain, and that no chain saved.
+	// If it stepped back in the gap before this chain, Repeats also has the seconds of that gap.
 	Repeats IntervalList `json:",omitempty"`
 	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
 	CloseVersion kv.Version `json:",omitempty"`
@@ -162,11 +162,16 @@ func GetChains(found []FoundChain) (chains []Chain) {
 // FindChains returns the chains in location, in the order of their ids. It ignores the files
 // that no backup wrote, and fails only if the location does.
 func FindChains(ctx context.Context, location blob.Location) ([]FoundChain, error) {
-	return FindChainsOfSource(ctx, location, "")
+	return findChains(ctx, location, "", func(err error) bool { return errors.Is(err, ErrDamaged) })
 }
 
-// FindChainsOfSource is FindChains without the chains whose ids name another source, unless source is empty.
+// FindChainsOfSource is FindChains without the chains whose ids name another source. It tolerates any
+// error of a chain's checkpoint or of the listing of its log, but not of both, so its Skips and Repeats may be missing.
 func FindChainsOfSource(ctx context.Context, location blob.Location, source string) ([]FoundChain, error) {
+	return findChains(ctx, location, source, func(err error) bool { return err != nil })
+}
+
+func findChains(ctx context.Context, location blob.Location, source string, isTolerated func(error) bool) ([]FoundChain, error) {
 	snapshotsByChain, err := listChains(ctx, location)
 	if err != nil {
 		return nil, err
@@ -177,7 +182,7 @@ func FindChainsOfSource(ctx context.Context, location blob.Location, source stri
 	})
 	chainIDs, chains := slices.Sorted(maps.Keys(snapshotsByChain)), make([]FoundChain, len(snapshotsByChain))
 	return chains, forEachIndex(ctx, len(chains), func(ctx context.Context, index int) (err error) {
-		chains[index], err = readChain(ctx, location, chainIDs[index], snapshotsByChain[chainIDs[index]])
+		chains[index], err = readChain(ctx, location, chainIDs[index], snapshotsByChain[chainIDs[index]], isTolerated)
 		return err
 	})
 }
@@ -213,10 +218,10 @@ func listChains(ctx context.Context, location blob.Location) (map[string][]Snaps
 }
 
 // readChain advances the checkpoint, which may be missing or out of date, by the later snapshots and log files.
-func readChain(ctx context.Context, location blob.Location, chainID string, snapshots []Snapshot) (FoundChain, error) {
+func readChain(ctx context.Context, location blob.Location, chainID string, snapshots []Snapshot, isTolerated func(error) bool) (FoundChain, error) {
 	checkpoint, err := ReadCheckpoint(ctx, location, chainID)
 	chain := FoundChain{Checkpoint: checkpoint, Snapshots: snapshots}
-	if errors.Is(err, ErrDamaged) {
+	if isTolerated(err) {
 		chain.Chain, chain.CheckpointDamage = Chain{ID: chainID, Source: chainIDPattern.FindStringSubmatch(chainID)[1]}, err
 	} else if err != nil {
 		return chain, err
@@ -233,12 +238,15 @@ func readChain(ctx context.Context, location blob.Location, chainID string, snap
 	if chain.CheckpointDamage != nil {
 		// A chain without skips and repeats has no such record.
 		record, err := ReadDocument[Chain](ctx, location, getClockRecordName(chainID))
-		if err != nil && !errors.Is(err, ErrDamaged) {
+		if err != nil && !isTolerated(err) {
 			return chain, err
 		}
 		chain.StartTime, chain.Skips, chain.Repeats = cmp.Or(record.StartTime, chain.FirstTime), record.Skips, record.Repeats
 	}
 	files, err := listLogFiles(ctx, location, chainID, chain.Version, math.MaxInt64)
+	if isTolerated(err) && chain.CheckpointDamage == nil {
+		return chain, nil
+	}
 	tail := traceLog(files, chain.Version, math.MaxInt64, nil)
 	if tail.endTime > chain.LatestTime {
 		chain.Version, chain.LatestTime = tail.end, tail.endTime
