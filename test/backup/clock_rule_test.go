@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/control"
 )
 
@@ -192,5 +193,54 @@ func TestLostCheckpointLeavesARepeatedSecondRefused(t *testing.T) {
 		if files := s.listFiles(""); len(files) > 0 {
 			t.Errorf("the deleted chain has left %v", files)
 		}
+	})
+}
+
+func TestSecondThatRecursBeforeTheNextChainIsNotRestoredFromItsFirstPass(t *testing.T) {
+	const step = 90 * time.Second
+	for _, outage := range []time.Duration{20 * time.Second, wire.MaxHoldAge + time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				time.Sleep(step + 30*time.Second)
+				s.killAPINode()
+				s.stepClockBack(step)
+				stepSecond := archive.GetSecond(s.getStatus().Now)
+				time.Sleep(outage)
+				s.startAPINode()
+				time.Sleep(30 * time.Second)
+				status := s.getStatus()
+				for _, windows := range [][]archive.Window{status.ListWindows(), s.listWindows()} {
+					for second := stepSecond + 1; second <= min(status.Chain.LatestTime, status.Chains[0].LatestTime); second++ {
+						if hasTime(windows, second) {
+							t.Fatalf("the windows %v include %v, which the clock has passed twice", windows, second)
+						}
+					}
+					if !hasTime(windows, stepSecond-5) {
+						t.Errorf("the windows %v lack %v, which the clock has passed once", windows, stepSecond-5)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestClockStepThatIsCorrectedBeforeTheNextChainCostsOnlyTheDurationOfTheGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(100 * time.Second)
+		second, items := s.saveItems(3, "a")
+		s.location.isDown.Store(true)
+		s.stepClockBack(90 * time.Second)
+		time.Sleep(10 * time.Second)
+		s.Machines[0].SetClockOffset(0)
+		time.Sleep(2 * time.Second)
+		s.location.isDown.Store(false)
+		time.Sleep(20 * time.Second)
+		if windows := s.listWindows(); hasTime(windows, second-85) || !hasTime(windows, second-60) {
+			t.Errorf("the list has %v, expected %v and not %v", windows, second-60, second-85)
+		}
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.requireItems("copy", items)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
@@ -64,6 +65,15 @@ func addInterval(intervals []Interval, added Interval) (merged []Interval) {
 		}
 	}
 	return merged
+}
+
+// AddPass returns a copy of l with the seconds that a clock passes in duration from startTime.
+func (l IntervalList) AddPass(startTime time.Time, duration time.Duration) IntervalList {
+	passed := Interval{GetSecond(startTime) + 1, GetSecond(startTime.Add(duration))}
+	if passed.EarliestTime > passed.LatestTime {
+		return l
+	}
+	return addInterval(l, passed)
 }
 
 // subtractIntervals returns the parts of whole that are in none of excluded, in order.

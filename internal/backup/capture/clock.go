@@ -2,10 +2,12 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 const (
@@ -100,6 +102,20 @@ func (s *State) recordClock(previousTime, assignedTime, wallTime time.Time) {
 	for second := passed.EarliestTime; second <= passed.LatestTime; second++ {
 		s.Chain.AddRepeat(second, s.Horizon) // The log has passed it before the clock.
 	}
+}
+
+// listGapTimes returns the seconds that the clock may have passed between s.Chain and a chain that starts at
+// the given version, if it stepped back by over maxClockStep meanwhile. Neither chain would show those passes.
+func (s *State) listGapTimes(at kv.ReadVersion, gapCause error) (times archive.IntervalList) {
+	duration := convertVersions(at.Version - s.Cursor)
+	if cause, ok := errors.AsType[*clockStepError](gapCause); ok {
+		// The clock may have stepped again since, so the gap is measured from both ends.
+		duration = convertVersions(at.Version - cause.step.Version)
+		times = cause.unsavedTimes.AddPass(cause.step.WallTime, duration)
+	} else if s.Chain == nil || s.CursorTime.Add(duration).Sub(at.WallTime) <= maxClockStep {
+		return nil
+	}
+	return times.AddPass(at.WallTime.Add(-duration), duration)
 }
 
 // saveClockRecord calls archive.WriteClockRecord if the skips or repeats of chain have changed.

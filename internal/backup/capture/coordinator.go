@@ -165,9 +165,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
-	if step, ok := errors.AsType[*clockStepError](gapCause); ok {
-		chain.Repeats = step.unsavedTimes // The previous chain does not show that the clock has passed them.
-	}
+	chain.Repeats = c.claim.State.listGapTimes(at, gapCause)
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}

@@ -22,13 +22,15 @@ const (
 
 // clockStepError ends a chain whose clock stepped back by more than maxClockStep.
 type clockStepError struct {
-	previousTime, wallTime time.Time
+	previousTime time.Time
+	// step is the first one after the clock stepped back.
+	step kv.Step
 	// unsavedTimes has the seconds that the clock had passed after the chain's LatestTime.
 	unsavedTimes archive.IntervalList
 }
 
 func (e *clockStepError) Error() string {
-	return fmt.Sprintf("the store's clock stepped back from %v to %v", e.previousTime.UTC(), e.wallTime.UTC())
+	return fmt.Sprintf("the store's clock stepped back from %v to %v", e.previousTime.UTC(), e.step.WallTime.UTC())
 }
 
 // timeline assigns the steps of the commit order to seconds. Its zero value is empty.
@@ -66,7 +68,7 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 		previousVersion := last.Version
 		for _, step := range listed {
 			if last.WallTime.Sub(step.WallTime) > maxClockStep {
-				return nil, 0, &clockStepError{last.WallTime, step.WallTime, state.Chain.ListUnsavedTimes(archive.GetSecond(last.WallTime))}
+				return nil, 0, &clockStepError{last.WallTime, step, state.Chain.ListUnsavedTimes(archive.GetSecond(last.WallTime))}
 			}
 			assignedTime := AssignTime(last, step)
 			state.recordClock(last.WallTime, assignedTime, step.WallTime)
