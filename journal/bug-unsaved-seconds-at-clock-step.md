@@ -10,4 +10,4 @@
 
 **Test.** `TestSecondThatWasUnsavedAtAClockStepIsNotRestoredFromItsNextPass` in `test/backup`.
 
-**Limits.** A pass leaves no record if no chain was running, or if the store's log was trimmed before the backup read it. Nor does one with no step of the commit order between it and a jump. If the clock passes a second again and at once jumps forward, the first pass stays restorable until that round is saved. Seeds showed the last two, and the test's model allows them.
+**Limits.** A pass leaves no record if no chain was running, or if the store's log was trimmed before the backup read it. Nor does one with no step of the commit order between it and a jump. The test's model allows that within 150 ms of a jump. [A jump forward](bug-jump-forward-hides-repeated-seconds.md) can also hide a pass until it is saved.

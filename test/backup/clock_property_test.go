@@ -25,8 +25,8 @@ type clockRun struct {
 	// tickTimes[i] is the store's time just before item i was written.
 	tickTimes    []time.Time
 	lastRealTime time.Time
-	// A step forward hides a second pass until the round that has it is saved. The first pass is restored meanwhile.
-	forwardStepTime time.Time
+	// A step forward hides an unsaved step back until its round is saved; see TestSecondThatRecursBetweenTwoUnsavedClockStepsIsRefused.
+	backStepTime, hidingStepTime time.Time
 	// passes has, for each second, the ticks after which the clock ran through it without a step.
 	passes map[archive.Second][]int
 }
@@ -39,14 +39,20 @@ func (r *clockRun) recordPass(now time.Time) {
 	lastIndex := len(r.tickTimes) - 1
 	previous, second := archive.GetSecond(r.tickTimes[lastIndex]), archive.GetSecond(now)
 	step := now.Sub(r.tickTimes[lastIndex]) - time.Since(r.lastRealTime)
-	if step.Abs() >= clockAccuracy {
+	if step.Abs() < clockAccuracy {
+		if previous < second {
+			r.passes[second] = append(r.passes[second], lastIndex)
+		}
+		return
+	}
+	if r.tickTimes[lastIndex].Sub(previous.Time()) < clockAccuracy {
 		// The store may have ordered no step between such a pass and the jump.
 		r.passes[previous] = slices.DeleteFunc(r.passes[previous], func(tickIndex int) bool { return tickIndex == lastIndex-1 })
-	} else if previous < second {
-		r.passes[second] = append(r.passes[second], lastIndex)
 	}
-	if step >= clockAccuracy {
-		r.forwardStepTime = time.Now()
+	if step < 0 {
+		r.backStepTime = time.Now()
+	} else if time.Since(r.backStepTime) <= maxRoundDuration {
+		r.hidingStepTime = time.Now()
 	}
 }
 
@@ -67,7 +73,7 @@ func (r *clockRun) runTicks(duration time.Duration) {
 			}
 		}
 		for second, passes := range r.passes {
-			if len(passes) > 1 && hasTime(windows, second) && time.Since(r.forwardStepTime) > maxRoundDuration {
+			if len(passes) > 1 && hasTime(windows, second) && time.Since(r.hidingStepTime) > maxRoundDuration {
 				r.t.Fatalf("at %v, the windows %v include %v, which the clock has passed after the ticks %v", status.Now, windows, second, passes)
 			}
 		}

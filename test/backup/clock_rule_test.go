@@ -244,3 +244,34 @@ func TestClockStepThatIsCorrectedBeforeTheNextChainCostsOnlyTheDurationOfTheGap(
 		s.requireItems("copy", items)
 	})
 }
+
+func TestJumpForwardMakesNoRepeatedSecondRestorableBeforeItIsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(time.Minute)
+		s.stepClockBack(40 * time.Second)
+		time.Sleep(5 * time.Second)
+		second := s.repeatSecondInOutage()
+		if windows := s.getStatus().ListWindows(); hasTime(windows, second) || !hasTime(windows, second-20) {
+			t.Errorf("the status has %v, expected %v and not %v", windows, second-20, second)
+		}
+		s.location.isDown.Store(false)
+		time.Sleep(time.Minute)
+		if windows := s.getStatus().ListWindows(); hasTime(windows, second) || !hasTime(windows, second+10) {
+			t.Errorf("the status has %v, expected %v and not %v", windows, second+10, second)
+		}
+		s.waitForHealth(noProblems)
+	})
+}
+
+// repeatSecondInOutage takes the location down, and corrects a clock that is 40 s behind. It returns a second that the clock has passed meanwhile.
+func (s *system) repeatSecondInOutage() archive.Second {
+	s.location.isDown.Store(true)
+	s.stepClockBack(40 * time.Second)
+	s.putItems("accounts", 3, "a")
+	second := archive.GetSecond(s.getStatus().Now) + 3
+	time.Sleep(5 * time.Second)
+	s.Machines[0].SetClockOffset(0)
+	time.Sleep(2 * time.Second)
+	return second
+}

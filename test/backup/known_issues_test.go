@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -31,4 +32,35 @@ func TestClockStepsAboveTheLimitCostOnlyTheirOwnSeconds(t *testing.T) {
 	}
 	windowCount := len(archive.ExcludeAmbiguousTimes([]archive.Window{{Chain: chain, LatestTime: chain.LatestTime}}, nil))
 	laminatest.LogExpectedFailure(t, windowCount < stepCount, fmt.Sprintf("%d of %d intervals after a step are restorable", windowCount, stepCount))
+}
+
+func TestSecondThatRecursBetweenTwoUnsavedClockStepsIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(time.Minute)
+		second := s.repeatSecondInOutage()
+		windows := s.getStatus().ListWindows()
+		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
+		s.location.isDown.Store(false)
+		time.Sleep(30 * time.Second)
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+	})
+}
+
+func TestOfflineRestoreRefusesASecondAboveTheLostClustersClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(time.Minute)
+		second := sleepToNextSecond() - 3
+		s.stepClockBack(40 * time.Second)
+		s.putItems("accounts", 3, "a")
+		time.Sleep(10 * time.Second)
+		s.killAPINode()
+		if itemCount := s.countPlannedItems(s.planRestore(restore.Selection{})); itemCount != 3 {
+			t.Fatalf("the latest state has %d items, expected 3", itemCount)
+		}
+		plan, err := s.tryPlan(restore.Selection{Time: second})
+		isIncomplete := err == nil && s.countPlannedItems(plan) != 3
+		laminatest.LogExpectedFailure(t, isIncomplete, fmt.Sprintf("the backup of %v lacks writes that the store dated before it, expected a refusal", second))
+	})
 }

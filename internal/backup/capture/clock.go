@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,13 +42,15 @@ func (s *Status) IsPending(second archive.Second) bool {
 // getLastRecordedSecond returns the second up to which the chains record every pass of the store's clock.
 // It is below a chain's LatestTime only after a step back. The clock is then about to pass the later seconds again.
 func (s *Status) getLastRecordedSecond() archive.Second {
+	// After a jump forward, only ClockSecond shows how far the clock was behind.
+	clockSecond := cmp.Or(s.ClockSecond, archive.OpenEnd)
 	switch {
 	case s.Chain == nil:
 		return archive.GetSecond(s.Now.Add(clockTolerance))
 	case s.GetLogTime().Sub(s.Now) > clockTolerance:
-		return archive.GetSecond(s.Now.Add(-convertVersions(s.version - s.Cursor)))
+		return min(clockSecond, archive.GetSecond(s.Now.Add(-convertVersions(s.version-s.Cursor))))
 	default:
-		return min(s.Chain.LatestTime, archive.GetSecond(s.Now.Add(clockTolerance)))
+		return min(clockSecond, s.Chain.LatestTime, archive.GetSecond(s.Now.Add(clockTolerance)))
 	}
 }
 
@@ -95,10 +98,12 @@ func (s *State) recordClock(previousTime, assignedTime, wallTime time.Time) {
 	if assignedTime.Sub(previousTime) > minSkip {
 		s.Chain.AddSkip(passed)
 	}
+	s.ClockSecond = 0
 	if assignedTime.Sub(wallTime) <= clockTolerance || archive.GetSecond(wallTime) == passed.LatestTime {
 		return
 	}
-	s.Chain.AddRepeat(archive.GetSecond(wallTime)+1, s.Horizon) // The clock is about to pass it again.
+	s.ClockSecond = archive.GetSecond(wallTime)
+	s.Chain.AddRepeat(s.ClockSecond+1, s.Horizon) // The clock is about to pass it again.
 	for second := passed.EarliestTime; second <= passed.LatestTime; second++ {
 		s.Chain.AddRepeat(second, s.Horizon) // The log has passed it before the clock.
 	}

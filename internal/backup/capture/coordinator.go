@@ -186,6 +186,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		}
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
 		state.Cursor, state.CursorTime, state.MissingSince, state.HasEndTimes = at.Version, at.WallTime, 0, true
+		state.ClockSecond = 0
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
 		}

@@ -28,6 +28,8 @@ type State struct {
 	Cursor kv.Version `json:",omitempty"`
 	// CursorTime is the time that was assigned to that step.
 	CursorTime time.Time `json:",omitzero"`
+	// ClockSecond is the store's own second at the last step that Chain's repeats cover, if the log was ahead of the clock then, or else 0.
+	ClockSecond archive.Second `json:",omitempty"`
 	// HasEndTimes is false while the last log file of Chain is from release 0.2.0, whose names have no EndTime.
 	HasEndTimes bool `json:",omitempty"`
 
