@@ -16,6 +16,8 @@ const (
 	minSkip = 5 * time.Second
 	// A step back of up to clockTolerance is within the accuracy of synchronized clocks, and makes no second ambiguous.
 	clockTolerance = 100 * time.Millisecond
+	// The store follows a step of its nodes' clocks within about clockFollowDelay.
+	clockFollowDelay = time.Second
 	// ambiguityWarningSeconds is above the number of seconds that a step back of up to a second makes ambiguous.
 	ambiguityWarningSeconds = 3
 )
@@ -116,7 +118,7 @@ func (s *State) listGapTimes(at kv.ReadVersion, gapCause error) (times archive.I
 	if cause, ok := errors.AsType[*clockStepError](gapCause); ok {
 		// The clock may have stepped again since, so the gap is measured from both ends.
 		duration = convertVersions(at.Version - cause.step.Version)
-		times = cause.unsavedTimes.AddPass(cause.step.WallTime, duration)
+		times = cause.unsavedTimes.AddPass(cause.step.WallTime.Add(-clockFollowDelay), clockFollowDelay+duration)
 	} else if s.Chain == nil || s.CursorTime.Add(duration).Sub(at.WallTime) <= maxClockStep {
 		return nil
 	}
