@@ -211,7 +211,7 @@ func TestSecondThatRecursBeforeTheNextChainIsNotRestoredFromItsFirstPass(t *test
 				time.Sleep(30 * time.Second)
 				status := s.getStatus()
 				for _, windows := range [][]archive.Window{status.ListWindows(), s.listWindows()} {
-					for second := stepSecond + 1; second <= min(status.Chain.LatestTime, status.Chains[0].LatestTime); second++ {
+					for second := stepSecond; second <= min(status.Chain.LatestTime, status.Chains[0].LatestTime); second++ {
 						if hasTime(windows, second) {
 							t.Fatalf("the windows %v include %v, which the clock has passed twice", windows, second)
 						}
@@ -274,4 +274,16 @@ func (s *system) repeatSecondInOutage() archive.Second {
 	s.Machines[0].SetClockOffset(0)
 	time.Sleep(2 * time.Second)
 	return second
+}
+
+func TestClockStepBackHidesNoFailureOfTheBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.location.isDown.Store(true)
+		s.stepClockBack(time.Hour)
+		time.Sleep(50 * time.Second)
+		if health := s.describeHealth(); !strings.Contains(health, "the backup has failed for") {
+			t.Errorf("the status is %s, expected the failure", health)
+		}
+	})
 }

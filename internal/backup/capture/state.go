@@ -216,5 +216,5 @@ func (s *Status) GetLag() time.Duration {
 	if loss := s.findOpenLoss(); loss != nil {
 		return s.Now.Sub(loss.EarliestTime.Time())
 	}
-	return s.Now.Sub(s.Chain.LatestTime.Time())
+	return max(s.Now.Sub(s.Chain.LatestTime.Time()), convertVersions(s.version-s.Cursor)) // The clock may have stepped back.
 }
