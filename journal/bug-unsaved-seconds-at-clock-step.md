@@ -6,8 +6,8 @@
 
 **Cause.** The step ends the chain before its last seconds are saved: one or two, or more if the location was down. So no chain showed their first pass.
 
-**Fix.** The next chain starts with those seconds as repeats.
+**Fix.** The next chain starts with those seconds as repeats. That includes the unsaved repeats of a smaller step just before, which a later seed showed.
 
-**Test.** `TestSecondThatWasUnsavedAtAClockStepIsNotRestoredFromItsNextPass` in `test/backup`.
+**Test.** `TestSecondThatWasUnsavedAtAClockStepIsNotRestoredFromItsNextPass` and `TestRepeatThatWasUnsavedAtAClockStepStaysRefused` in `test/backup`.
 
 **Limits.** A pass leaves no record if no chain was running, or if the store's log was trimmed before the backup read it. Nor does one with no step of the commit order between it and a jump. The test's model allows that within 150 ms of a jump. [A jump forward](bug-jump-forward-hides-repeated-seconds.md) can also hide a pass until it is saved.

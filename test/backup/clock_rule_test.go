@@ -287,3 +287,21 @@ func TestClockStepBackHidesNoFailureOfTheBackup(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatThatWasUnsavedAtAClockStepStaysRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(time.Minute)
+		s.killAPINode()
+		s.stepClockBack(40 * time.Second)
+		second := archive.GetSecond(s.getStatus().Now) + 2
+		time.Sleep(3 * time.Second)
+		s.Machines[0].SetClockOffset(-time.Hour)
+		time.Sleep(2 * time.Second)
+		s.startAPINode()
+		time.Sleep(time.Minute)
+		if windows := s.listWindows(); hasTime(windows, second) || !hasTime(windows, second-10) {
+			t.Errorf("the list has %v, expected %v and not %v", windows, second-10, second)
+		}
+	})
+}

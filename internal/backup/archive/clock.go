@@ -123,9 +123,16 @@ func (c Chain) HasFullRepeats(horizon Second) bool {
 	return len(c.Repeats) >= maxRepeatCount && c.Repeats[1].EarliestTime > horizon
 }
 
-// ListUnsavedTimes returns the seconds after c.LatestTime, up to lastSecond, that are not in c.Skips.
-func (c Chain) ListUnsavedTimes(lastSecond Second) IntervalList {
-	return subtractIntervals(Interval{c.LatestTime + 1, lastSecond}, c.Skips)
+// ListUnsavedTimes returns the seconds after c.LatestTime, up to lastSecond, that are not in c.Skips,
+// and the intervals of c.Repeats that savedRepeats lacks.
+func (c Chain) ListUnsavedTimes(lastSecond Second, savedRepeats IntervalList) IntervalList {
+	unsaved := subtractIntervals(Interval{c.LatestTime + 1, lastSecond}, c.Skips)
+	for _, repeat := range c.Repeats {
+		if !slices.Contains(savedRepeats, repeat) {
+			unsaved = addInterval(unsaved, repeat)
+		}
+	}
+	return unsaved
 }
 
 func compareLengths(a, b Interval) int {

@@ -25,7 +25,7 @@ type clockStepError struct {
 	previousTime time.Time
 	// step is the first one after the clock stepped back.
 	step kv.Step
-	// unsavedTimes has the seconds that the clock had passed after the chain's LatestTime.
+	// unsavedTimes has the seconds that the clock had passed, or passed again, since the chain was last saved.
 	unsavedTimes archive.IntervalList
 }
 
@@ -57,6 +57,7 @@ func AssignTime(previous, step kv.Step) time.Time {
 // the steps after the cursor that precede endTime, and records the clock's jumps in state.Chain.
 func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (steps []kv.Step, endTime archive.Second, err error) {
 	last := kv.Step{Version: state.Cursor, WallTime: state.CursorTime}
+	savedRepeats := state.Chain.Repeats
 	for {
 		if len(t.steps) > 0 {
 			last = t.steps[len(t.steps)-1]
@@ -68,7 +69,7 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 		previousVersion := last.Version
 		for _, step := range listed {
 			if last.WallTime.Sub(step.WallTime) > maxClockStep {
-				return nil, 0, &clockStepError{last.WallTime, step, state.Chain.ListUnsavedTimes(archive.GetSecond(last.WallTime))}
+				return nil, 0, &clockStepError{last.WallTime, step, state.Chain.ListUnsavedTimes(archive.GetSecond(last.WallTime), savedRepeats)}
 			}
 			assignedTime := AssignTime(last, step)
 			state.recordClock(last.WallTime, assignedTime, step.WallTime)
