@@ -6,6 +6,6 @@
 
 **Cause.** A replay or a hot item's write pays for its result after the commit, and that charge waited for the rate of bulk calls as well as for memory.
 
-**Fix.** That charge skips pacing. A call with low priority is already admitted then, and needs only memory too. The median with 32 clients was 30 ms again, and six runs with 500 clients had no `OutcomeUnknown`.
+**Fix.** That charge skips pacing, [up to 512 KiB](bug-hot-results-not-paced.md). A call with low priority is already admitted then, and needs only memory too. The median with 32 clients was 30 ms again, and six runs with 500 clients had no `OutcomeUnknown`.
 
 **Test.** `TestResultOfACommittedWriteIsNotPaced`.

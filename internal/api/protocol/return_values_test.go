@@ -47,34 +47,50 @@ func TestReturnValuesOfASuccessfulWriteAreCharged(t *testing.T) {
 	}
 }
 
+// replayOnCongestedNode replays a write whose result has numberCount long numbers, and requires that
+// no replay fails. It returns how many still ran when a call that nothing delays would have ended.
+func replayOnCongestedNode(t *testing.T, numberCount, callCount int) (waitingCount int) {
+	f := newFixture(t, kvtest.NewModel())
+	f.requireSuccess("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"alice"},"amounts":{"L":[`+repeatElement(`{"N":"1e125"}`, numberCount)+`]}}}`)
+	body := `{` + aliceTarget + `,` + addOne + `,"ReturnValues":"ALL_NEW"}`
+	f.caller.IdempotencyKey = "key"
+	f.requireSuccess("UpdateItem", body)
+
+	gate := admission.NewGate(admission.Config{MeasureCPULoad: func() admission.CPULoad { return admission.CPULoad{IsSaturated: true} }})
+	go gate.Run(t.Context())
+	time.Sleep(time.Second)
+	errorCodes := make(chan string, callCount)
+	for range callCount {
+		go func() {
+			ticket, request := new(admission.Ticket), f.caller
+			ticket.Open(gate, admission.Caller{}, nil)
+			defer ticket.Release()
+			_ = ticket.Start(t.Context(), time.Now(), true) // A slot is free.
+			request.Operation, request.Body = "UpdateItem", []byte(body)
+			errorCodes <- f.handler.Handle(ticket, &request, nil).ErrorCode
+		}()
+		time.Sleep(time.Millisecond)
+	}
+	waitingCount = callCount - len(errorCodes)
+	for range callCount {
+		if code := <-errorCodes; code != "" {
+			t.Errorf("a replay failed with %s", code)
+		}
+	}
+	return waitingCount
+}
+
+// In both tests, the results take 10 s at the rate of a congested node.
 func TestResultOfACommittedWriteIsNotPaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, kvtest.NewModel())
-		f.requireSuccess("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"alice"},"amounts":{"L":[`+repeatElement(`{"N":"1e125"}`, 1000)+`]}}}`)
-		body := `{` + aliceTarget + `,` + addOne + `,"ReturnValues":"ALL_NEW"}`
-		f.caller.IdempotencyKey = "key"
-		f.requireSuccess("UpdateItem", body)
+		laminatest.RequireEqual(t, "waiting calls", replayOnCongestedNode(t, 1000, 300), 0)
+	})
+}
 
-		gate := admission.NewGate(admission.Config{MeasureCPULoad: func() admission.CPULoad { return admission.CPULoad{IsSaturated: true} }})
-		go gate.Run(t.Context())
-		time.Sleep(time.Second)
-		const callCount = 300 // Their results take 10 s at the rate of a congested node.
-		errorCodes := make(chan string, callCount)
-		for range callCount {
-			go func() {
-				ticket, request := new(admission.Ticket), f.caller
-				ticket.Open(gate, admission.Caller{}, nil)
-				defer ticket.Release()
-				_ = ticket.Start(t.Context(), time.Now(), true) // A slot is free.
-				request.Operation, request.Body = "UpdateItem", []byte(body)
-				errorCodes <- f.handler.Handle(ticket, &request, nil).ErrorCode
-			}()
-			time.Sleep(time.Millisecond)
-		}
-		for range callCount {
-			if code := <-errorCodes; code != "" {
-				t.Errorf("a replay failed with %s", code)
-			}
+func TestLargeResultOfACommittedWriteIsPacedButNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if replayOnCongestedNode(t, 10_000, 30) == 0 {
+			t.Error("no call waited for its turn")
 		}
 	})
 }

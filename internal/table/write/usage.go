@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
@@ -12,6 +13,12 @@ import (
 )
 
 // This file reports a call to admission control, on the node that received it.
+
+// The result of a committed write is paced only above maxUnpacedResultSize of JSON, for at most maxResultDelay.
+const (
+	maxUnpacedResultSize int           = 512 << 10
+	maxResultDelay       time.Duration = time.Second
+)
 
 // declareUsage attributes a bound call to its tables, and refuses it above their limits.
 func (c *call) declareUsage(ctx context.Context) error {
@@ -93,8 +100,11 @@ func (c *call) chargeReturnedItems(ctx context.Context) error {
 	if jsonSize-c.chargedJSONSize <= admission.SmallCallCost {
 		return nil
 	}
-	if c.state.IsFinal() {
-		admission.SkipPacing(ctx) // The write has committed, so only a lack of memory may refuse its result.
+	if c.state.IsFinal() { // The write has committed, so only a lack of memory may refuse its result.
+		if jsonSize <= maxUnpacedResultSize {
+			admission.SkipPacing(ctx)
+		}
+		admission.LimitDelay(ctx, maxResultDelay)
 	}
 	err := admission.Prepay(ctx, jsonSize-c.chargedJSONSize)
 	if err == nil {
