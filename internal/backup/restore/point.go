@@ -112,6 +112,6 @@ const versionMargin = 24 * time.Hour
 //
 // A version is a microsecond, and versions never run ahead of real time.
 func ChooseFirstVersion(point archive.Point, now time.Time) kv.Version {
-	elapsed := max(0, now.Sub(point.Chain.LatestTime.Time()))
+	elapsed := now.Sub(point.Chain.LatestTime.Time()).Abs() // Two restores must differ also if now is behind the source.
 	return point.Chain.Version + kv.Version((elapsed + versionMargin).Microseconds())
 }
