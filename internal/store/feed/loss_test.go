@@ -19,10 +19,14 @@ func TestStepsEndWhereAnOperatorHasGivenUpWrites(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := storetest.Start(t, storetest.Options{NodeCount: 6, StorageNodeCount: 3})
 				connection, storage := cluster.Admin, cluster.Machines[3:]
+				time.Sleep(time.Minute) // Each node flushes its replica.
 				storage[0].Crash()
 				commitMutations(t, connection, kv.Set([]byte("missed"), []byte("value")))
-				for missedVersion := getVersion(t, connection); cluster.GetStatus().TrimVersion <= missedVersion; {
-					time.Sleep(5 * time.Second)
+				// The logs keep a write for some time after the trim version has passed it. Until then, storage[0] can replay it.
+				for missedVersion := getVersion(t, connection); ; time.Sleep(5 * time.Second) {
+					if _, err := connection.Feed.ListSteps(t.Context(), missedVersion); errors.Is(err, kv.ErrHistoryLost) {
+						break
+					}
 				}
 				time.Sleep(10 * time.Second)
 				storage[1].Crash()
