@@ -2,14 +2,14 @@
 
 **Found by** a model reading the code.
 
-**Symptom.** One replica lacked its items, with valid checksums, and a snapshot read it. The comparison repaired the replica, but the backup lacked those items until its next routine snapshot, up to a day later.
+**Symptom.** One replica lacked its items, with valid checksums, and a snapshot read it. The comparison repaired the replica, but every time until the next snapshot, up to a day later, restored 0 of 4 items.
 
-**Cause.** The backup did not know the comparison's results.
+**Cause.** A snapshot trusted the one replica that answered its read.
 
-**Fix.** Every 10 s the coordinator asks the leader for the count of outvoted spans, and starts a snapshot if it has risen.
+**Fix.** A page enters a snapshot only once most live replicas have returned its digest at the same version. Otherwise the replicas are compared, which outvotes a wrong one, and the page is read again. The coordinator also starts a snapshot within 10 s after any replica is outvoted.
 
-**Test.** `TestSnapshotIsTakenAgainAfterAReplicaIsOutvoted` in `test/backup`.
+**Tests.** In `test/backup`: `TestTimeBeforeAReplicaWasOutvotedRestoresEveryItem`, `TestSnapshotOfDisputedRowsIsTakenOnlyIfNoOtherRemains`, `TestSnapshotIsTakenWhileAReplicaIsDown` and `TestSnapshotIsTakenAgainAfterAReplicaIsOutvoted`.
 
-**Cost.** One optional member in the coordinator's state. Until the outvoted node restarts, a change of leader can start a needless snapshot.
+**Cost.** Each replica scans every page of a snapshot, and a page takes one more round trip. A snapshot waits while one replica is down and another is behind or differs, and while replicas differ without a majority. The earlier snapshots and the log then restore every time, and do not expire.
 
-**Limits.** The times before the new snapshot, and on-demand backups of them, keep the wrong rows, as reads of that time could. `TestTimeBeforeAReplicaWasOutvotedRestoresEveryItem` is expected to fail: such a time restores 0 of 4 items. A fix would have to fall back to a snapshot from before the replica diverged, but a snapshot does not record which replicas it read. A node that restarts within 10 s of being outvoted can go unnoticed. `lamina backup verify` finds missing items only through their index entries.
+**Still open.** A snapshot can have wrong rows if 0.2.0 took it, if most live replicas had those rows, or if replicas differed without a majority while the backup had no other usable snapshot. Nothing records which replica it read, or since when that was wrong. `TestUnconfirmedSnapshotOfAnOutvotedReplicaRestoresEveryItem` is expected to fail. `lamina backup verify` finds missing items only through their index entries.

@@ -9,6 +9,9 @@ import (
 // ErrHistoryLost means that a ChangeFeed no longer has some of the requested commits.
 var ErrHistoryLost = errors.New("kv: the commits are no longer in the log")
 
+// ErrDisputed means that replicas differ without a majority, so that only an operator can say which are right.
+var ErrDisputed = errors.New("kv: no replica has a majority")
+
 // Step is a point of the commit order. Every read version is the Version of a Step.
 type Step struct {
 	Version Version
@@ -37,6 +40,10 @@ type ChangeFeed interface {
 	// earlier request; version 0 keeps none. The store bounds their age and size.
 	// It does not wait, so the caller repeats it.
 	HoldChanges(version Version)
+
+	// ConfirmRows fails unless most live replicas have exactly rows in keyRange at version, which must be recent.
+	// After any error but ErrDisputed, another read may return rows that they confirm.
+	ConfirmRows(ctx context.Context, version Version, keyRange Range, rows []Row) error
 
 	// CountOutvotedSpans returns a count that rises whenever a replica turns out to have had
 	// wrong rows, which reads may have returned. It falls when that replica's node restarts.

@@ -78,6 +78,8 @@ type system struct {
 	peerAddress string
 	// zone is that of the next API node, which prefers the replicas in it.
 	zone string
+	// wrapFeed, unless it is nil, returns the feed of the next API node.
+	wrapFeed func(kv.ChangeFeed) kv.ChangeFeed
 	// idempotencyKey is the header of every call, unless it is empty.
 	idempotencyKey string
 
@@ -101,6 +103,9 @@ func startStore(t *testing.T, nodeCount int, firstVersion kv.Version, options ba
 func (s *system) startAPINode() {
 	connection, options := s.Connect(fmt.Sprintf("api-%d", s.callCount.Load()), s.zone), s.options
 	options.Location, options.Feed = s.location, connection.Feed
+	if s.wrapFeed != nil {
+		options.Feed = s.wrapFeed(connection.Feed)
+	}
 	s.service = table.NewService(table.Config{
 		Store: connection, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
 		PeerAddress: s.peerAddress, Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, errors.ErrUnsupported },

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,10 +32,9 @@ func (s *system) restartWithoutItems(machine *storetest.Machine) {
 	machine.Start()
 }
 
-// startWithOutvotedReplica returns a system with 4 items, after the repair of a replica that lacked them.
-// second is a restorable time whose latest snapshot was read from that replica.
-func startWithOutvotedReplica(t *testing.T) (s *system, second archive.Second) {
-	s = startStore(t, 3, 0, backup.Options{})
+// startWithWrongReplica returns a system with 4 items and no API node. The next one reads from a replica that lacks them.
+func startWithWrongReplica(t *testing.T) *system {
+	s := startStore(t, 3, 0, backup.Options{})
 	s.startAPINode()
 	s.createTable("accounts")
 	s.putItems("accounts", 4, "a")
@@ -45,14 +45,30 @@ func startWithOutvotedReplica(t *testing.T) (s *system, second archive.Second) {
 	s.restartWithoutItems(machine)
 	time.Sleep(5 * time.Second)
 	s.zone = machine.Zone
+	return s
+}
+
+func (s *system) waitForOutvote() {
+	s.waitUntil("the replica is outvoted", func() bool {
+		return slices.ContainsFunc(s.GetStatus().Nodes, func(node wire.NodeStatus) bool { return node.OutvotedSpanCount > 0 })
+	})
+}
+
+// unconfirmedFeed accepts every page, as release 0.2.0 did.
+type unconfirmedFeed struct{ kv.ChangeFeed }
+
+func (unconfirmedFeed) ConfirmRows(context.Context, kv.Version, kv.Range, []kv.Row) error { return nil }
+
+// startWithOutvotedReplica returns a system with 4 items, after the repair of a replica that lacked them.
+// second is a restorable time whose latest snapshot was read from that replica, without a confirmation.
+func startWithOutvotedReplica(t *testing.T) (s *system, second archive.Second) {
+	s = startWithWrongReplica(t)
+	s.wrapFeed = func(feed kv.ChangeFeed) kv.ChangeFeed { return unconfirmedFeed{feed} }
 	s.startAPINode()
 	s.requestSnapshot()
 	s.waitUntil("the backup lacks the items", func() bool { return s.countPlannedItems(s.planRestore(restore.Selection{})) == 0 })
 	second = s.planRestore(restore.Selection{}).Point.Time
-
-	s.waitUntil("the replica is outvoted", func() bool {
-		return slices.ContainsFunc(s.GetStatus().Nodes, func(node wire.NodeStatus) bool { return node.OutvotedSpanCount > 0 })
-	})
+	s.waitForOutvote()
 	time.Sleep(20 * time.Second)
 	return s, second
 }
@@ -71,7 +87,70 @@ func TestSnapshotIsTakenAgainAfterAReplicaIsOutvoted(t *testing.T) {
 	})
 }
 
+// startWrongReader starts an API node that reads from the wrong replica, and returns the second before its first snapshot.
+func (s *system) startWrongReader() archive.Second {
+	s.startAPINode()
+	if items := s.scanItems("accounts", ""); len(items) != 0 {
+		s.t.Fatalf("the API node has read %d items, expected 0 from the wrong replica", len(items))
+	}
+	startTime := archive.GetSecond(time.Now())
+	s.requestSnapshot()
+	return startTime
+}
+
+func (s *system) requireFourItemsSince(startTime archive.Second) {
+	for second, latestTime := startTime, s.getStatus().Chain.LatestTime; second <= latestTime; second++ {
+		if itemCount := s.countPlannedItems(s.planRestore(restore.Selection{Time: second})); itemCount != 4 {
+			s.t.Fatalf("the backup of %v has %d items, expected 4", second, itemCount)
+		}
+	}
+}
+
 func TestTimeBeforeAReplicaWasOutvotedRestoresEveryItem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startWithWrongReplica(t)
+		startTime := s.startWrongReader()
+		s.waitForOutvote()
+		s.waitUntil("a snapshot is complete", func() bool { return s.getStatus().SnapshotTime > startTime })
+		s.requireFourItemsSince(startTime)
+	})
+}
+
+// While a right replica is down, the other two differ. It then copies the writes that it has missed, and so has no vote.
+func TestSnapshotOfDisputedRowsIsTakenOnlyIfNoOtherRemains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startWithWrongReplica(t)
+		time.Sleep(10 * time.Second) // The restarted node is a voter again, and the first scrub has not begun.
+		s.Machines[0].Shutdown()
+		time.Sleep(5 * time.Second)
+		startTime := s.startWrongReader()
+		time.Sleep(30 * time.Second)
+		s.Machines[0].Start()
+		time.Sleep(30 * time.Second)
+		s.requireFourItemsSince(startTime)
+		s.removeFiles("snapshots/")
+		s.waitUntil("a snapshot is complete", func() bool { return s.getStatus().SnapshotTime > startTime })
+	})
+}
+
+func TestSnapshotIsTakenWhileAReplicaIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 3, 0, backup.Options{})
+		s.startAPINode()
+		s.createTable("accounts")
+		s.putItems("accounts", 500, "a") // more than one page
+		time.Sleep(35 * time.Second)
+		s.Machines[2].Shutdown()
+		startTime := archive.GetSecond(time.Now())
+		s.requestSnapshot()
+		s.waitUntil("a snapshot is complete", func() bool { return s.getStatus().SnapshotTime > startTime })
+		if reports := s.verifyBackup(restore.Selection{}); reports[0].ItemCount != 500 {
+			t.Errorf("the backup has %+v, expected 500 items", reports)
+		}
+	})
+}
+
+func TestUnconfirmedSnapshotOfAnOutvotedReplicaRestoresEveryItem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, second := startWithOutvotedReplica(t)
 		itemCount := s.countPlannedItems(s.planRestore(restore.Selection{Time: second}))

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -153,27 +154,52 @@ func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) 
 }
 
 // copyPage reads one page at a new version, and waits for its share of the rate.
+// It leaves part unchanged if the other replicas do not confirm the page.
 func (r *Runner) copyPage(ctx context.Context, part *snapshotPart, writer *archive.Writer) error {
 	startTime := time.Now()
 	var page kv.RangeResult
+	var version kv.Version
 	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityBackground, func(transaction *kv.Transaction) (err error) {
 		page, err = transaction.GetRange(ctx, kv.RangeRead{Range: part.Remaining, ByteLimit: pageBytes})
+		version = transaction.At.Version
 		return err
 	})
 	if err != nil {
 		return err
+	}
+	copied := part.Remaining
+	if page.More {
+		copied.End = kv.KeyAfter(page.Rows[len(page.Rows)-1].Key)
+	}
+	if err := r.confirmRows(ctx, version, copied, page.Rows); err != nil {
+		if wait.Sleep(ctx, retryDelay) {
+			r.config.Logger.Warn("a page of the backup's snapshot will be read again", "error", err)
+		}
+		return ctx.Err()
 	}
 	for _, row := range page.Rows {
 		if keys.IsBackedUp(row.Key) {
 			writer.AddRow(row.Key, row.Value)
 		}
 	}
-	if !page.More {
-		part.Remaining.Begin = part.Remaining.End
-		return nil
+	part.Remaining.Begin = copied.End
+	if page.More {
+		wait.Sleep(ctx, part.getPageInterval()-time.Since(startTime))
 	}
-	part.Remaining.Begin = kv.KeyAfter(page.Rows[len(page.Rows)-1].Key)
-	wait.Sleep(ctx, part.getPageInterval()-time.Since(startTime))
+	return nil
+}
+
+// confirmRows accepts disputed rows only if the backup would otherwise restore no present row at all.
+func (r *Runner) confirmRows(ctx context.Context, version kv.Version, keyRange kv.Range, rows []kv.Row) error {
+	confirmationError := r.config.Feed.ConfirmRows(ctx, version, keyRange, rows)
+	if !errors.Is(confirmationError, kv.ErrDisputed) {
+		return confirmationError
+	}
+	status, err := GetStatus(ctx, r.config.Store)
+	if err != nil || status.Chain == nil || (status.Chain.FirstTime != 0 && !status.IsInGap()) {
+		return errors.Join(confirmationError, err)
+	}
+	r.config.Logger.Error("the backup has no usable snapshot, so its next one has rows that may be wrong", "cause", confirmationError)
 	return nil
 }
 

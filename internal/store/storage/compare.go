@@ -36,6 +36,8 @@ type Mismatch struct {
 	Outvoted []string
 	// Copied names the replicas that have no vote, since they have copied the keys after all replicas were last equal.
 	Copied []string
+	// hasMajority is true also if a call failed, so that Outvoted lacks a replica.
+	hasMajority bool
 }
 
 func (m Mismatch) String() string {
@@ -164,6 +166,7 @@ func (c *comparison) comparePage(ctx context.Context, span kv.Range) (result Com
 	}
 	isMajority := func(digest pageDigest) bool { return 2*voteCounts[digest.rowDigest] > len(nodes) }
 	if majorityIndex := slices.IndexFunc(digests, isMajority); majorityIndex >= 0 {
+		mismatch.hasMajority = true
 		mismatch.End = digests[majorityIndex].End // a replica with the same rows up to there has the same digest
 		for i, node := range nodes {
 			if isMajority(digests[i]) {

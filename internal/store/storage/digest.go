@@ -50,6 +50,12 @@ type rowDigest struct {
 	HashSum             uint64
 }
 
+func (d *rowDigest) addRow(key, value []byte) {
+	d.RowCount++
+	d.ByteCount += int64(len(key) + len(value))
+	d.HashSum += xxh3.HashSeed(key, xxh3.Hash(value))
+}
+
 type digestCall struct {
 	request digestRequest
 	result  pageDigest
@@ -132,9 +138,7 @@ func (a *applier) computeDigest(request digestRequest, digest *pageDigest) error
 	defer iterator.Close()
 	digest.End = request.Span.End
 	for iterator.StartScan(request.Span, false); iterator.ReadRow(); {
-		digest.RowCount++
-		digest.ByteCount += int64(len(iterator.Key) + len(iterator.Value))
-		digest.HashSum += xxh3.HashSeed(iterator.Key, xxh3.Hash(iterator.Value))
+		digest.addRow(iterator.Key, iterator.Value)
 		if digest.ByteCount >= request.ByteLimit {
 			digest.End = kv.KeyAfter(iterator.Key)
 			break
