@@ -45,9 +45,9 @@ type ChangeFeed interface {
 	// After any error but ErrDisputed, another read may return rows that they confirm.
 	ConfirmRows(ctx context.Context, version Version, keyRange Range, rows []Row) error
 
-	// CountOutvotedSpans returns a count that rises whenever a replica turns out to have had
-	// wrong rows, which reads may have returned. It falls when that replica's node restarts.
-	CountOutvotedSpans(ctx context.Context) (int64, error)
+	// CountOutvotedSpans returns, by the name of a node, a count that rises whenever its replica turns out to have
+	// had wrong rows, which reads may have returned. It omits the counts of 0. A restart of a node resets its count.
+	CountOutvotedSpans(ctx context.Context) (map[string]int64, error)
 
 	// ListBoundaries returns ascending keys that divide the data into parts of bounded size.
 	ListBoundaries() [][]byte

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -146,6 +147,38 @@ func TestSnapshotIsTakenWhileAReplicaIsDown(t *testing.T) {
 		s.waitUntil("a snapshot is complete", func() bool { return s.getStatus().SnapshotTime > startTime })
 		if reports := s.verifyBackup(restore.Selection{}); reports[0].ItemCount != 500 {
 			t.Errorf("the backup has %+v, expected 500 items", reports)
+		}
+	})
+}
+
+// countingFeed reports spanCounts as the counts of outvoted spans.
+type countingFeed struct {
+	kv.ChangeFeed
+	spanCounts *atomic.Value
+}
+
+func (f countingFeed) CountOutvotedSpans(context.Context) (map[string]int64, error) {
+	spanCounts, _ := f.spanCounts.Load().(map[string]int64)
+	return spanCounts, nil
+}
+
+func TestRestartOfAnOutvotedNodeHidesNoLaterOutvote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, spanCounts := startStore(t, 1, 0, backup.Options{}), new(atomic.Value)
+		s.wrapFeed = func(feed kv.ChangeFeed) kv.ChangeFeed { return countingFeed{feed, spanCounts} }
+		s.startAPINode()
+		s.createTable("accounts")
+		time.Sleep(5 * time.Second)
+		for _, step := range []struct {
+			spanCounts    map[string]int64
+			needsSnapshot bool
+		}{{map[string]int64{"a": 3}, true}, {map[string]int64{"b": 2}, true}, {map[string]int64{"b": 1}, true}, {map[string]int64{}, false}} {
+			snapshotTime := s.getStatus().SnapshotTime
+			spanCounts.Store(step.spanCounts)
+			time.Sleep(20 * time.Second)
+			if hasSnapshot := s.getStatus().SnapshotTime != snapshotTime; hasSnapshot != step.needsSnapshot {
+				t.Errorf("after the counts %v, hasSnapshot is %v", step.spanCounts, hasSnapshot)
+			}
 		}
 	})
 }

@@ -263,9 +263,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err := c.saveClockRecord(ctx, *next.Chain); err != nil {
 		return err
 	}
-	c.updateOutvotedSpanCount(ctx, &next)
+	isOutvoted := c.updateOutvotedSpanCount(ctx, &next)
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
-		if next.OutvotedSpanCount > state.OutvotedSpanCount {
+		if isOutvoted {
 			RequestSnapshot(transaction) // The newest one may have that replica's rows.
 		}
 		*state = next

@@ -51,14 +51,20 @@ func RequestSnapshot(transaction *kv.Transaction) {
 }
 
 // updateOutvotedSpanCount leaves state unchanged if the store does not answer, since the log must not wait for it.
-func (c *coordinator) updateOutvotedSpanCount(ctx context.Context, state *State) {
+func (c *coordinator) updateOutvotedSpanCount(ctx context.Context, state *State) (hasNewCount bool) {
 	if time.Since(c.outvoteCheckTime) < outvoteCheckInterval {
-		return
+		return false
 	}
 	c.outvoteCheckTime = time.Now()
-	if spanCount, err := c.config.Feed.CountOutvotedSpans(ctx); err == nil {
-		state.OutvotedSpanCount = spanCount
+	spanCounts, err := c.config.Feed.CountOutvotedSpans(ctx)
+	if err != nil {
+		return false
 	}
+	for name, spanCount := range spanCounts {
+		hasNewCount = hasNewCount || spanCount != state.OutvotedSpanCounts[name]
+	}
+	state.OutvotedSpanCounts = spanCounts
+	return hasNewCount
 }
 
 // scheduleSnapshot queues the parts. Their jobs start after transaction commits, so every page is newer than the log's end.

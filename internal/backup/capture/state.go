@@ -45,8 +45,8 @@ type State struct {
 	SnapshotTime  archive.Second `json:",omitempty"`
 	SnapshotBytes int64          `json:",omitempty"`
 	LogBytes      int64          `json:",omitempty"`
-	// OutvotedSpanCount is the last result of kv.ChangeFeed.CountOutvotedSpans. Each rise requests a snapshot.
-	OutvotedSpanCount int64 `json:",omitempty"`
+	// OutvotedSpanCounts is the last result of kv.ChangeFeed.CountOutvotedSpans. Each new count requests a snapshot.
+	OutvotedSpanCounts map[string]int64 `json:",omitempty"`
 
 	// UnprotectedSince starts the period that Chain will not restore: the gap, or the wait for the first snapshot.
 	UnprotectedSince archive.Second `json:",omitempty"`

@@ -15,12 +15,15 @@ func (f *Feed) ConfirmRows(ctx context.Context, version kv.Version, keyRange kv.
 }
 
 // CountOutvotedSpans implements kv.ChangeFeed.
-func (f *Feed) CountOutvotedSpans(ctx context.Context) (spanCount int64, err error) {
+func (f *Feed) CountOutvotedSpans(ctx context.Context) (map[string]int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	status, err := locator.CallLeader(ctx, f.locator, wire.GetStatus, struct{}{})
+	spanCounts := map[string]int64{}
 	for _, node := range status.Nodes {
-		spanCount += node.OutvotedSpanCount
+		if node.OutvotedSpanCount > 0 {
+			spanCounts[node.Name] = node.OutvotedSpanCount
+		}
 	}
-	return spanCount, err
+	return spanCounts, err
 }
