@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 )
 
@@ -25,7 +26,7 @@ type clockRun struct {
 	// tickTimes[i] is the store's time just before item i was written.
 	tickTimes    []time.Time
 	lastRealTime time.Time
-	// A step forward hides an unsaved step back until its round is saved; see TestSecondThatRecursBetweenTwoUnsavedClockStepsIsRefused.
+	// A step forward hides an unsaved step back from the windows until its round is saved. A restore then relies on hasUnsavedPass.
 	backStepTime, hidingStepTime time.Time
 	// passes has, for each second, the ticks after which the clock ran through it without a step.
 	passes map[archive.Second][]int
@@ -73,7 +74,7 @@ func (r *clockRun) runTicks(duration time.Duration) {
 			}
 		}
 		for second, passes := range r.passes {
-			if len(passes) > 1 && hasTime(windows, second) && time.Since(r.hidingStepTime) > maxRoundDuration {
+			if len(passes) > 1 && hasTime(windows, second) && (time.Since(r.hidingStepTime) > maxRoundDuration || !r.hasUnsavedPass(status, second)) {
 				r.t.Fatalf("at %v, the windows %v include %v, which the clock has passed after the ticks %v", status.Now, windows, second, passes)
 			}
 		}
@@ -82,6 +83,12 @@ func (r *clockRun) runTicks(duration time.Duration) {
 		}
 		time.Sleep(clockTickInterval)
 	}
+}
+
+func (r *clockRun) hasUnsavedPass(status *capture.Status, second archive.Second) bool {
+	hasPass, err := (&capture.PassFinder{Feed: r.Admin.Feed}).HasUnsavedPass(r.t.Context(), status, second)
+	requireNoError(r.t, err)
+	return hasPass
 }
 
 func (r *clockRun) checkLatestTime() {

@@ -155,7 +155,7 @@ func TestOperatorRestoreRefusesTheLatestTimeInAGap(t *testing.T) {
 		s.location.isDown.Store(true)
 		s.putItems("accounts", 5, "b")
 		s.stepClockBack(time.Hour) // This ends the chain.
-		request := control.OperatorRestore{Store: s.Admin, Location: s.location.Location, SourceName: "accounts", TargetName: "copy"}
+		request := control.OperatorRestore{Store: s.Admin, Feed: s.Admin.Feed, Location: s.location.Location, SourceName: "accounts", TargetName: "copy"}
 		if _, err := request.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "the backup lacks the latest writes") {
 			t.Fatalf("the restore without a time returned the error %v, expected a refusal", err)
 		}
@@ -261,6 +261,26 @@ func TestJumpForwardMakesNoRepeatedSecondRestorableBeforeItIsSaved(t *testing.T)
 			t.Errorf("the status has %v, expected %v and not %v", windows, second+10, second)
 		}
 		s.waitForHealth(noProblems)
+	})
+}
+
+func TestSecondThatRecursBetweenTwoUnsavedClockStepsIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		earlierSecond, items := s.saveItems(2, "b")
+		time.Sleep(time.Minute)
+		second := s.repeatSecondInOutage()
+		s.requireRefusal("has yet to save", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.requireRefusal("has yet to save", "ExportTableToPointInTime", `{"TableArn":"%saccounts","S3Bucket":"exports","ExportTime":%d}`, tableARNPrefix, second)
+		request := control.OperatorRestore{Store: s.Admin, Feed: s.Admin.Feed, Location: s.location.Location, SourceName: "accounts", Time: second, TargetName: "operator"}
+		if _, err := request.Start(t.Context()); err == nil {
+			t.Errorf("the operator's restore to %v succeeded, although the clock has passed it twice", second)
+		}
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "earlier", earlierSecond)
+		s.location.isDown.Store(false)
+		time.Sleep(30 * time.Second)
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.requireItems("earlier", items)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -34,16 +35,18 @@ func TestClockStepsAboveTheLimitCostOnlyTheirOwnSeconds(t *testing.T) {
 	laminatest.LogExpectedFailure(t, windowCount < stepCount, fmt.Sprintf("%d of %d intervals after a step are restorable", windowCount, stepCount))
 }
 
-func TestSecondThatRecursBetweenTwoUnsavedClockStepsIsRefused(t *testing.T) {
+func TestSecondThatRecursBetweenTwoClockStepsInAGapIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)
 		time.Sleep(time.Minute)
 		second := s.repeatSecondInOutage()
+		s.killAPINode()
+		time.Sleep(wire.MaxHoldAge + time.Minute)
+		s.location.isDown.Store(false)
+		s.startAPINode()
+		s.waitUntil("a second chain has a snapshot", func() bool { return len(s.getStatus().Chains) == 2 })
 		windows := s.getStatus().ListWindows()
 		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
-		s.location.isDown.Store(false)
-		time.Sleep(30 * time.Second)
-		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
 	})
 }
 

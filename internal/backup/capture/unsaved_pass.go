@@ -1,0 +1,42 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+// PassFinder searches the store's log for a pass of the clock that the backup has yet to save.
+// A Status cannot show one if the clock has stepped back and then forward. A PassFinder serves one call.
+type PassFinder struct {
+	Feed kv.ChangeFeed
+	// The steps up to checkedVersion have no pass. The search ends at endVersion, that of the first Status.
+	checkedVersion, endVersion kv.Version
+}
+
+// HasUnsavedPass reports whether the clock was about to pass second after status.Cursor.
+// second must be the same in each call. The result is false if the store no longer has those steps.
+func (f *PassFinder) HasUnsavedPass(ctx context.Context, status *Status, second archive.Second) (bool, error) {
+	f.checkedVersion, f.endVersion = max(f.checkedVersion, status.Cursor), cmp.Or(f.endVersion, status.version)
+	for status.Chain != nil && f.checkedVersion < f.endVersion {
+		steps, err := f.Feed.ListSteps(ctx, f.checkedVersion)
+		if errors.Is(err, kv.ErrHistoryLost) {
+			f.checkedVersion = f.endVersion
+		} else if err != nil {
+			return false, err
+		} else if len(steps) == 0 {
+			wait.Sleep(ctx, stepDelay) // The voter that answered is behind.
+		}
+		for _, step := range steps {
+			if archive.GetSecond(step.WallTime)+1 == second {
+				return true, nil
+			}
+			f.checkedVersion = step.Version
+		}
+	}
+	return false, nil
+}
