@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"path"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -42,10 +44,37 @@ func (s *system) findUnreadableLogFile(files []blob.File, second archive.Second)
 	return "no log file follows it"
 }
 
+// oneRoundFeed fails once a round has set HasEndTimes.
+type oneRoundFeed struct {
+	kv.ChangeFeed
+	store kv.Store
+}
+
+func (f oneRoundFeed) ListSteps(ctx context.Context, after kv.Version) ([]kv.Step, error) {
+	if status, err := capture.GetStatus(ctx, f.store); err != nil || status.HasEndTimes {
+		return nil, kv.ErrUnavailable
+	}
+	return f.ChangeFeed.ListSteps(ctx, after)
+}
+
+// runOneSavingRound runs an API node until it has continued the log of release 0.2.0.
+func (s *system) runOneSavingRound() {
+	s.wrapFeed = func(feed kv.ChangeFeed) kv.ChangeFeed { return oneRoundFeed{feed, s.Admin} }
+	s.startAPINode()
+	s.waitUntil("a round is saved", func() bool { return s.getStatus().HasEndTimes })
+	s.killAPINode()
+	s.wrapFeed = nil
+	time.Sleep(10 * time.Second) // Its lease ends.
+}
+
 func TestLastCommitsBeforeAnUpgradeAreSavedInTheEarlierFormat(t *testing.T) {
 	// The second downtime puts the last commits and the first of the new release in different rounds.
-	for _, downtime := range []time.Duration{0, 2 * archive.MaxRoundSeconds * time.Second} {
-		t.Run(downtime.String(), func(t *testing.T) {
+	const longDowntime = 2 * archive.MaxRoundSeconds * time.Second
+	for _, testCase := range []struct {
+		downtime           time.Duration
+		changesCoordinator bool
+	}{{0, false}, {longDowntime, false}, {longDowntime, true}} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := startRecoverableSystem(t)
 				sleepToNextSecond()
@@ -61,7 +90,10 @@ func TestLastCommitsBeforeAnUpgradeAreSavedInTheEarlierFormat(t *testing.T) {
 					return jobs.Add(transaction, keys.BackupCoordinator(), *state)
 				}))
 				earlierCount, second := len(s.listFiles("logs/")), archive.GetSecond(time.Now())+1
-				time.Sleep(downtime)
+				time.Sleep(testCase.downtime)
+				if testCase.changesCoordinator {
+					s.runOneSavingRound()
+				}
 				s.startAPINode()
 				time.Sleep(time.Second)
 				itemCounts := map[archive.Second]int{second: 1}

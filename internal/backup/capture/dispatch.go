@@ -39,8 +39,6 @@ const (
 type dispatcher struct {
 	runner      *Runner
 	commitBytes int
-	// A log file that starts below earlierFormatEnd has format version 1. It is 0 unless the chain was taken over from release 0.2.0.
-	earlierFormatEnd kv.Version
 
 	mu sync.Mutex
 	// failures has the live peers, by address, whose last task has failed.
@@ -121,10 +119,10 @@ func (d *dispatcher) applyEarlierFormat(ctx context.Context, state *State, tasks
 		if err != nil {
 			return err
 		}
-		d.earlierFormatEnd = at.Version + earlierFormatMargin
+		state.EarlierFormatEnd = at.Version + earlierFormatMargin
 	}
 	for i := range tasks {
-		if tasks[i].File.After < d.earlierFormatEnd {
+		if tasks[i].File.After < state.EarlierFormatEnd {
 			tasks[i].File.EndTime, tasks[i].IsOptional = 0, false
 		}
 	}

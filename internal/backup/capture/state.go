@@ -32,6 +32,8 @@ type State struct {
 	ClockSecond archive.Second `json:",omitempty"`
 	// HasEndTimes is false while the last log file of Chain is from release 0.2.0, whose names have no EndTime.
 	HasEndTimes bool `json:",omitempty"`
+	// A log file that starts below EarlierFormatEnd has format version 1. It is 0 unless a chain was taken over from release 0.2.0.
+	EarlierFormatEnd kv.Version `json:",omitempty"`
 
 	// Horizon is the earliest time that has not expired.
 	Horizon   archive.Second `json:",omitempty"`
