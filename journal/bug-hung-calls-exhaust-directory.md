@@ -1,11 +1,15 @@
-# Calls that never return disable a directory until a restart (open)
+# Calls that never returned disabled a directory until a restart
 
 **Found by** a model reviewing the backup; a test then showed it.
 
-**How it showed.** Once 256 calls are blocked on a hung volume, the node starts no more. If the volume answers again, they return and the node recovers. If it is unmounted lazily and replaced, they may never return, and that node cannot use the new volume. Other API nodes take over; a single one has no backup.
+**How it showed.** Once 256 calls were blocked on a hung volume, the node started no more. If the volume was unmounted lazily and replaced, they might never return, and that node could not use the new volume.
 
-**Cause.** Each blocked call holds a thread, so their number is bounded.
+**Cause.** Each blocked call holds a thread, so their number is bounded. The bound was for the directory, not for its volume.
 
-**Considered, but not built.** Granting new slots after a delay, or after a probe succeeds, leaks 256 more threads each time on a volume that answers some calls and blocks others. That would end in a crash of a node that still serves payments. The error now names the blocked calls, and says to restart the node.
+**Fix.** When no slot is free, the node reads the kernel's mount table, which touches no volume. If the mounts of the directory or its parents have changed, it gets 256 new slots. Granting them after a delay or a probe would leak threads without a bound.
 
-**Test.** `TestDirectoryWorksAfterAHungVolumeIsReplaced` in `internal/blob`, an expected failure.
+**Test.** `TestDirectoryWorksAfterAHungVolumeIsReplaced` in `internal/blob`.
+
+**Cost.** Up to 256 more blocked threads for each such change, or for a symbolic link in the path.
+
+**Limits.** The mount table is Linux's. Only a node that has been the backup's coordinator knows where a symbolic link leads, and none does for a bucket. Otherwise the error still says to restart the node.

@@ -53,7 +53,7 @@ type Location interface {
 	Delete(ctx context.Context, name string) error
 	// DeletePartial removes what unfinished writes have left of the names that start with prefix and precede before, unless that is empty.
 	DeletePartial(ctx context.Context, prefix, before string) error
-	// FindMountPoint returns the directory at which the file system of the files is mounted, or "" for an S3 bucket.
+	// FindMountPoint returns the directory at which the file system of the files is mounted, without symbolic links, or "" for an S3 bucket.
 	FindMountPoint(ctx context.Context) (string, error)
 	// String returns the URL, which holds no secret.
 	String() string

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
 
 	"github.com/beacon-ledger/lamina/internal/durable"
 )
@@ -21,15 +22,14 @@ import (
 const temporarySuffix = ".lamina-tmp"
 
 type directory struct {
-	fs   vfs.FS
-	root string
-	// callSlots has an element for each file system call in progress.
-	callSlots chan struct{}
+	fs      vfs.FS
+	root    string
+	limiter *callLimiter
 }
 
 // NewDirectory returns the files under root, which the first write creates.
 func NewDirectory(fs vfs.FS, root string) Location {
-	return &directory{fs, root, make(chan struct{}, maxBlockedCallCount)}
+	return &directory{fs, root, newCallLimiter(root, procfs.GetMounts)}
 }
 
 func (d *directory) String() string { return d.root }
@@ -37,9 +37,14 @@ func (d *directory) String() string { return d.root }
 func (d *directory) FindMountPoint(ctx context.Context) (string, error) {
 	return callFileSystem(ctx, d, 0, func() (mountPoint string, err error) {
 		var deviceID vfs.DeviceID
-		for current, previous := d.root, ""; current != previous; current, previous = d.fs.PathDir(current), current {
+		resolvedRoot := resolveLinks(d.root)
+		d.limiter.setPath(resolvedRoot)
+		for current, previous := resolvedRoot, ""; current != previous; current, previous = d.fs.PathDir(current), current {
 			switch information, err := d.fs.Stat(current); {
 			case isAbsent(err):
+				if target, err := os.Readlink(current); err == nil {
+					return "", fmt.Errorf("the symbolic link %s leads to %s, which does not exist; mount its volume, or create it", current, target)
+				}
 			case err != nil:
 				return "", err
 			case mountPoint != "" && information.DeviceID() != deviceID:

@@ -10,16 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// maxBlockedCallCount bounds the threads that a hung mount can hold.
-	maxBlockedCallCount = 256
-	// A call that moves data gets stallTimeout, and the time for its bytes at minBytesPerSecond.
-	minBytesPerSecond = 256 << 10
-)
+// A call that moves data gets stallTimeout, and the time for its bytes at minBytesPerSecond.
+const minBytesPerSecond = 256 << 10
 
 var (
 	errStalled = fmt.Errorf("the file system does not answer: %w", os.ErrDeadlineExceeded)
-	errNoSlot  = fmt.Errorf("%d earlier calls are still blocked, so restart this node if the volume has been mounted anew: %w", maxBlockedCallCount, errStalled)
+	errNoSlot  = fmt.Errorf("%d earlier calls are still blocked, so restart this node if the volume works again: %w", maxBlockedCallCount, errStalled)
 )
 
 // callFileSystem returns when call does, ctx ends, or the time for byteCount bytes has passed.
@@ -31,14 +27,15 @@ func callFileSystem[T any](ctx context.Context, d *directory, byteCount int, cal
 	timer := time.NewTimer(stallTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second)
 	defer timer.Stop()
 	var result T
-	for slots, done := d.callSlots, make(chan error, 1); ; {
+	callSlots := d.limiter.getSlots()
+	for slots, done := callSlots, make(chan error, 1); ; {
 		select {
 		case slots <- struct{}{}:
 			slots = nil
 			go func() {
 				var err error
 				result, err = call()
-				<-d.callSlots
+				<-callSlots
 				done <- err
 			}()
 		case err := <-done:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/blob"
@@ -33,9 +34,9 @@ func (r *Runner) checkMounted(ctx context.Context, state *State) error {
 	if state.MountedLocation != location.String() {
 		return nil
 	}
-	// Both mount points are prefixes of the location's path.
+	// An unmount exposes the file system of a parent. A symbolic link that has been changed may lead to any other.
 	mountPoint, err := location.FindMountPoint(ctx)
-	if err != nil || len(mountPoint) >= len(state.MountPoint) {
+	if err != nil || mountPoint == state.MountPoint || !strings.HasPrefix(state.MountPoint, strings.TrimSuffix(mountPoint, "/")+"/") {
 		return err
 	}
 	if err := location.CheckExists(ctx, archive.CheckpointDirectoryName); !errors.Is(err, blob.ErrNotFound) {

@@ -1,0 +1,13 @@
+# A symbolic link hid the unmount of the backup's volume
+
+**Found by** a model reviewing [the check of the mount point](bug-single-node-backs-up-under-mount-point.md).
+
+**How it showed.** If the location was a link to a mount point on a third file system, its mount point was the link both before and after an unmount. The check then let a single API node start a chain under the mount point.
+
+**Cause.** The search for the mount point went through the parents of the link, not those of its target.
+
+**Fix.** It resolves the links first, and fails at a dangling one. Only a mount point that is a parent of the recorded one counts as an unmount, so a link may still be pointed to another volume.
+
+**Test.** `TestFindMountPointFollowsSymbolicLinks` in `internal/blob`.
+
+**Cost.** One more system call for each element of the path in each round; not measured.
