@@ -8,6 +8,8 @@
 
 **Fix.** That check treats an unreadable checkpoint as a lost one, and decides by the names of the snapshots and log files. If the log cannot be listed, the checkpoint decides.
 
-**Test.** `TestUnreadableFileOfAClosedChainStopsNoBackup` in `test/backup`.
+The same file stopped the expiry of every later chain, and `lamina restore`, `backup list` and `verify`. Expiry now goes on with the other chains, and the commands treat a checkpoint that returns EIO as a lost one.
 
-**Limits.** No chain starts if both fail for one chain, as they do in an outage. The commands that read only the location still stop at a read error, because the checkpoint may show that a second is ambiguous.
+**Tests.** `TestUnreadableFileOfAClosedChainStopsNoBackup`, `TestUnreadableCheckpointStopsNoExpiryOfAnotherChain` and `TestUnreadableCheckpointStopsNoOfflineRestore` in `test/backup`.
+
+**Limits.** No chain starts if both reads fail for one chain, as they do in an outage. The commands stop if the chain's record of the clock is unreadable too, because it may show that a second is ambiguous. The chain's own files stay until an operator deletes the checkpoint; the log names it.

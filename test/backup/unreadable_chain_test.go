@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io"
 	"regexp"
 	"sync/atomic"
@@ -10,7 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
 
@@ -66,4 +69,52 @@ func TestUnreadableFileOfAClosedChainStopsNoBackup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startWithUnreadableCheckpoint returns a system whose second chain is running. The checkpoint of the first returns EIO.
+func startWithUnreadableCheckpoint(t *testing.T, options backup.Options) (s *system, location *unreadableLocation, firstChainID string) {
+	s = startStore(t, 1, 0, options)
+	location = &unreadableLocation{Location: s.location.Location}
+	s.location.Location = location
+	s.startAPINode()
+	s.createTable("accounts")
+	s.waitForHealth(noProblems)
+	firstChainID = s.getStatus().Chain.ID
+	s.killAPINode()
+	time.Sleep(wire.MaxHoldAge + time.Minute)
+	location.pattern.Store(regexp.MustCompile("^checkpoints/" + firstChainID))
+	s.startAPINode()
+	s.waitUntil("the second chain has a snapshot", func() bool { return s.getStatus().Chain.ID != firstChainID && s.getStatus().Chain.FirstTime != 0 })
+	return s, location, firstChainID
+}
+
+func TestUnreadableCheckpointStopsNoExpiryOfAnotherChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, _ := startWithUnreadableCheckpoint(t, backup.Options{Retention: time.Minute})
+		prefix := "snapshots/" + s.getStatus().Chain.ID + "/"
+		firstName := s.listFiles(prefix)[0].Name
+		s.putItems("accounts", 3, "a")
+		time.Sleep(3 * time.Second)
+		s.requestSnapshot()
+		s.waitUntil("the first snapshot has expired", func() bool { return s.listFiles(prefix)[0].Name != firstName })
+	})
+}
+
+func TestUnreadableCheckpointStopsNoOfflineRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, location, firstChainID := startWithUnreadableCheckpoint(t, backup.Options{})
+		s.saveItems(3, "a")
+		time.Sleep(3 * time.Second)
+		s.killAPINode()
+		if itemCount := s.countPlannedItems(s.planRestore(restore.Selection{})); itemCount != 3 {
+			t.Errorf("the latest state has %d items, expected 3", itemCount)
+		}
+		if listing := s.listBackups(); len(listing.Windows) != 2 || len(listing.Problems) != 1 {
+			t.Errorf("the listing is %+v, expected 2 windows and the checkpoint's problem", listing)
+		}
+		location.pattern.Store(regexp.MustCompile("^(checkpoints|clocks)/" + firstChainID))
+		if _, err := s.tryPlan(restore.Selection{}); !errors.Is(err, syscall.EIO) {
+			t.Errorf("without any record of the clock the error is %v, expected EIO", err)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
@@ -221,7 +222,7 @@ func listChains(ctx context.Context, location blob.Location) (map[string][]Snaps
 func readChain(ctx context.Context, location blob.Location, chainID string, snapshots []Snapshot, isTolerated func(error) bool) (FoundChain, error) {
 	checkpoint, err := ReadCheckpoint(ctx, location, chainID)
 	chain := FoundChain{Checkpoint: checkpoint, Snapshots: snapshots}
-	if isTolerated(err) {
+	if isTolerated(err) || errors.Is(err, syscall.EIO) {
 		chain.Chain, chain.CheckpointDamage = Chain{ID: chainID, Source: chainIDPattern.FindStringSubmatch(chainID)[1]}, err
 	} else if err != nil {
 		return chain, err

@@ -20,24 +20,22 @@ func (s *Status) hasExpired(second archive.Second, version kv.Version) bool {
 
 // deleteExpiredFiles deletes what only the times before the stored horizon need. It touches only
 // this cluster's chains, and deletes no restorable one while the running chain restores nothing recent.
+// An error in one chain does not keep the files of another.
 func (a *auditor) deleteExpiredFiles(ctx context.Context, status *Status, audits map[string]chainAudit) (err error) {
 	isInGap := status.Chain != nil && (status.Chain.FirstTime == 0 || audits[status.Chain.ID].NewestDamage != nil)
 	for _, chain := range status.closedChains {
 		switch audit := audits[chain.ID]; {
 		case chain.FirstTime != 0 && isInGap:
 		case status.hasExpired(chain.LatestTime, chain.Version):
-			err = a.deleteChain(ctx, *chain, status.Horizon)
+			err = errors.Join(err, a.deleteChain(ctx, *chain, status.Horizon))
 		case len(audit.Windows) > 0:
-			err = a.maintainClosedChain(ctx, status, *chain, audit)
-		}
-		if err != nil {
-			return err
+			err = errors.Join(err, a.maintainClosedChain(ctx, status, *chain, audit))
 		}
 	}
 	if status.Chain == nil {
-		return nil
+		return err
 	}
-	return a.deleteSnapshots(ctx, status.Chain.ID, audits[status.Chain.ID].listExpiredSnapshots(status))
+	return errors.Join(err, a.deleteSnapshots(ctx, status.Chain.ID, audits[status.Chain.ID].listExpiredSnapshots(status)))
 }
 
 // deleteChain spares a chain that another cluster, of which this one is a copy, has extended past horizon.
