@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 const (
@@ -139,6 +141,15 @@ func compareLengths(a, b Interval) int {
 	return cmp.Compare(a.LatestTime-a.EarliestTime, b.LatestTime-b.EarliestTime)
 }
 
+// mayHaveJumpedPast reports whether a jump of the clock in c can explain why c ends after second. Versions are microseconds
+// that no jump changes. Half of the difference suffices, because they also count the time before c.FirstTime.
+func (c Chain) mayHaveJumpedPast(second Second) bool {
+	var startVersion kv.Version
+	_, _ = fmt.Sscanf(c.ID, "%x", &startVersion) // An id starts with it.
+	countedSeconds := Second((max(c.Version, startVersion) - startVersion) / 1e6)
+	return c.LatestTime-c.FirstTime-countedSeconds >= (c.LatestTime-second)/2
+}
+
 // listAmbiguousTimes returns the seconds that name no single state of c. chains are those of its location or cluster.
 //
 // The rule: a second is restorable only if the store's clock has passed it once. Nothing shows which of two
@@ -153,7 +164,7 @@ func (c Chain) listAmbiguousTimes(chains []Chain) []Interval {
 		span := Interval{cmp.Or(other.StartTime, other.FirstTime, other.LatestTime) + 1, other.LatestTime}
 		ambiguous, spans = append(ambiguous, other.Repeats...), append(append(spans, span), other.Repeats...)
 		// Release 0.2.0 recorded no skip, so one jump of its clock could otherwise exclude years of a later chain.
-		if other.StartTime != 0 || other.ID > c.ID {
+		if other.StartTime != 0 || other.ID > c.ID || !other.mayHaveJumpedPast(cmp.Or(c.StartTime, c.FirstTime)) {
 			ambiguous = append(ambiguous, subtractIntervals(span, other.Skips)...)
 		}
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -71,5 +72,27 @@ func TestPeriodicClockStepsCostOnlyTheirOwnSeconds(t *testing.T) {
 	}
 	if encoded, err := json.Marshal(Point{Chain: chain}); err != nil || len(encoded) > 1000 {
 		t.Errorf("a point has %d bytes and the error %v, expected no repeats in it", len(encoded), err)
+	}
+}
+
+func TestChainOfAnEarlierReleaseYieldsItsSecondsOnlyIfItsClockMayHaveJumped(t *testing.T) {
+	const firstSecond, day, startVersion = 1_800_000_000, 24 * 60 * 60, 5_000_000
+	// The first chain runs for a day, and the second one starts at the wall time of an hour before that day ends.
+	first := Chain{ID: fmt.Sprintf("%016x-00000000", startVersion), FirstTime: firstSecond, Version: startVersion + day*1_000_000}
+	second := Chain{ID: fmt.Sprintf("%016x-00000000", first.Version+1), FirstTime: firstSecond + day - 3600, LatestTime: firstSecond + 2*day}
+	for name, testCase := range map[string]struct {
+		firstVersion                     kv.Version
+		firstEndTime, earliestRestorable Second
+	}{
+		"the second clock was slow":         {first.Version, firstSecond + day, firstSecond + day + 1},
+		"the first clock jumped by an hour": {first.Version - 3600*1_000_000, firstSecond + day, second.FirstTime},
+		"the first clock jumped by years":   {first.Version, firstSecond + 1000*day, second.FirstTime},
+	} {
+		first := first
+		first.Version, first.LatestTime = testCase.firstVersion, testCase.firstEndTime
+		windows := ExcludeAmbiguousTimes([]Window{{second, second.FirstTime, second.LatestTime}}, []Chain{first, second})
+		if len(windows) != 1 || windows[0].EarliestTime != testCase.earliestRestorable {
+			t.Errorf("%s: the windows are %v, expected one from %v", name, windows, testCase.earliestRestorable)
+		}
 	}
 }
