@@ -123,3 +123,4 @@ Each file `bug-*.md` records one bug: who found it, how it showed, its cause, it
 | [Audit of 0.2.0](audit-0.2.0.md) | Of 0.2.0 |
 | [Audit of 0.3.0](audit-0.3.0.md) | Current |
 | [100 minutes under faults](long-run.md) | Of commit 86b6c45 |
+| [100 nodes on one machine](hundred-nodes-on-one-machine.md) | Of commit 1cb7bf2 |
