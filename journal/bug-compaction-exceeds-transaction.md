@@ -6,6 +6,10 @@
 
 **Cause.** Each item with over 500 chunks was rewritten whole in the same transaction.
 
-**Fix.** If a transaction does not fit, only the items with over 4,096 chunks are compacted, since their lists might not fit in a stream record. A later write compacts the others. About 25 items that are each that fragmented must still be written separately once.
+**Fix.** If a transaction does not fit, only the items with over 4,096 chunks are compacted, since their lists might not fit in a stream record. A later write compacts the others.
 
-**Test.** `TestTransactionOnManyFragmentedItemsCommits`. The remaining case is the expected failure `TestTransactionOnManyItemsThatMustBeCompactedCommits`.
+That left a transaction on about 25 items above 4,096 chunks refused. Such a call now first compacts its items in separate commits, and then runs again. Those commits change no attribute and have no stream record or token, so an unknown outcome of one is no doubt about the call.
+
+**Tests.** `TestTransactionOnManyFragmentedItemsCommits`, and `compaction_test.go` in `internal/table`.
+
+**Cost.** Such a call reads its items once more for each 10 MB that it compacts. If it times out, its retry continues from the items that are left.

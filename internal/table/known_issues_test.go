@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -35,15 +34,5 @@ func TestAttemptDelayedAcrossABackwardClockStepAppliesOnce(t *testing.T) {
 func TestAttemptDelayedUntilItsFutureDateAppliesOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runDelayedCredit(t, makeDatedCredit(time.Now().Add(token.MaxLifetime)), 0)
-	})
-}
-
-func TestTransactionOnManyItemsThatMustBeCompactedCommits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
-		node.createTable(bothImagesMember)
-		request, _ := storeFragmentedOrders(node, 90) // over 4,096 chunks for each item
-		_, err := node.Write(t.Context(), request)
-		laminatest.LogExpectedFailure(t, err != nil, fmt.Sprintf("the transaction returned error %v, expected no error", err))
 	})
 }

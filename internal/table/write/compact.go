@@ -1,0 +1,66 @@
+package write
+
+import (
+	"context"
+	"errors"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/expiry"
+	"github.com/beacon-ledger/lamina/internal/table/index"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// This file rewrites the fragmented items that releases 0.1.0 and 0.2.0 could store. That usually is
+// part of their next change. A call that does not fit with it first compacts them in separate
+// commits. Those change no attribute, so they have no stream record and no token.
+
+func (a *attempt) isFragmented(state *itemState) bool {
+	return a.writer.config.ChunkSize.IsFragmented(&state.current.Image)
+}
+
+// changesFragmentedItem follows evaluateActions.
+func (a *attempt) changesFragmentedItem(state *itemState) bool {
+	return a.isFragmented(state) && !state.next.Item.Equal(state.current.Item)
+}
+
+// compactChunks returns state.current with new chunks, and appends the mutations that replace the old ones.
+func (a *attempt) compactChunks(mutations []kv.Mutation, state *itemState) (*record.Record, []kv.Mutation) {
+	compacted := &record.Record{Buckets: state.current.Buckets}
+	compacted.Image, mutations = a.writer.config.ChunkSize.BuildImage(mutations, state.Table, state.Key, &record.Image{}, state.current.Item)
+	return compacted, record.AppendDroppedChunks(mutations, state.Table.ID, &state.current.Image, &compacted.Image, a.at.StoreTime, &a.droppedEntryCount)
+}
+
+// buildCompaction returns a commit that compacts as many as fit of the fragmented items that c changes.
+func (a *attempt) buildCompaction(c *attemptCall) *kv.CommitRequest {
+	commit := kv.CommitRequest{ReadVersion: a.at.Version, Priority: kv.PriorityDefault, ReservationID: a.commit.ReservationID}
+	indexWriter := index.Writer{Arena: &a.arena, ChunkSize: a.writer.config.ChunkSize, Monitor: a.writer.config.IndexMonitor}
+	for _, state := range c.states {
+		if !a.changesFragmentedItem(state) {
+			continue
+		}
+		table, extended := state.Table, commit
+		compacted, mutations := a.compactChunks(commit.Mutations, state)
+		// A backfill skips an item whose head is written, so the commit must set its entries.
+		after := &record.Record{Image: compacted.Image}
+		mutations = indexWriter.AppendMutations(mutations, table, compacted, after)
+		mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.Key, after.Item, after.Item)
+		extended.Mutations = append(mutations, kv.Set(state.Key, after.AppendHead(nil, table)))
+		extended.ReadKeys = append(commit.ReadKeys, table.ConflictKey, state.Key)
+		if extended.Size() > kv.MaxTransactionSize {
+			break
+		}
+		commit = extended
+	}
+	return &commit
+}
+
+// sendCompaction commits c.compaction, after which c needs another attempt.
+func (a *attempt) sendCompaction(ctx context.Context, c *attemptCall) {
+	_, err := a.writer.store.Commit(ctx, c.compaction)
+	if errors.Is(err, kv.ErrUnknownOutcome) {
+		err = kv.ErrVersionTooOld // The commit has no effect of c, so this is an abort for c.
+	}
+	if err != nil {
+		c.applyAttemptError(a.translateTimeout(ctx, err))
+	}
+}
