@@ -163,6 +163,13 @@ func TestConsumerRestartsAfterItsFinishedStreamExpired(t *testing.T) {
 	f.waitForCall("GetRecords", &hasPolled)
 }
 
+func TestConsumerThatMissedNothingContinuesWithTheNextStream(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "1s")
+	f.expireFinishedStream()
+	f.setStreamViews(types.StreamViewTypeNewAndOldImages)
+	f.startPollingConsumer()
+}
+
 func TestConsumerFailsIfAStreamExpiredBetweenTwoRuns(t *testing.T) {
 	f := newFixture(t, "--stream-retention", "1s")
 	f.expireFinishedStream()

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -13,6 +17,7 @@ import (
 	tabletypes "github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodbstreams/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // maxStreamCheckAge must be below the stream retention: no stream can be enabled and expire within it.
@@ -103,21 +108,49 @@ func (c *consumer) findNextStream(ctx context.Context) (nextLabel string, isCont
 	if err != nil {
 		return "", false, err
 	}
+	var nextARN *string
 	for _, stream := range streams {
 		if *stream.StreamLabel > c.streamLabel {
-			nextLabel = *stream.StreamLabel
+			nextLabel, nextARN = *stream.StreamLabel, stream.StreamArn
 		} else if *stream.StreamLabel == c.streamLabel {
 			return nextLabel, true, nil // Streams expire in the order of their labels.
 		}
 	}
 	if nextLabel != "" {
-		return nextLabel, false, nil
+		previousLabel, err := c.getPreviousLabel(ctx, nextARN)
+		return nextLabel, previousLabel == c.streamLabel, err
 	}
 	output, err := c.tables.DescribeTable(ctx, &dynamodb.DescribeTableInput{TableName: aws.String("payments")})
 	if _, isDeleted := errors.AsType[*tabletypes.ResourceNotFoundException](err); isDeleted {
 		return "", false, nil
 	}
 	return "", err == nil && aws.ToString(output.Table.LatestStreamLabel) == c.streamLabel, err
+}
+
+// getPreviousLabel returns a stream's PreviousStreamLabel, or "". The SDK discards
+// that member of the response, since only Lamina has it.
+func (c *consumer) getPreviousLabel(ctx context.Context, streamARN *string) (string, error) {
+	var body []byte
+	_, err := c.streams.DescribeStream(ctx, &dynamodbstreams.DescribeStreamInput{StreamArn: streamARN}, func(options *dynamodbstreams.Options) {
+		client := options.HTTPClient
+		options.HTTPClient = smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+			response, err := client.Do(request)
+			if err != nil {
+				return nil, err
+			}
+			body, err = io.ReadAll(response.Body)
+			_ = response.Body.Close() // ReadAll has reported any failure.
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			return response, err
+		})
+	})
+	var output struct {
+		StreamDescription struct{ PreviousStreamLabel string }
+	}
+	if err == nil {
+		err = json.Unmarshal(body, &output)
+	}
+	return output.StreamDescription.PreviousStreamLabel, err
 }
 
 // listStreams returns the table's readable streams, newest first.

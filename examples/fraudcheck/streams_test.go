@@ -33,7 +33,7 @@ func TestConsumerWaitsForTheStreamOfAReplacedTable(t *testing.T) {
 				case time.Since(startTime) == discoveryInterval:
 					time.Sleep(outage)
 				case time.Since(startTime) > 5*maxStreamCheckAge:
-					body = `{"Streams":[{"StreamLabel":"2"}]}`
+					body = `{"Streams":[{"StreamLabel":"2","StreamArn":"2"}]}`
 				}
 				return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(body))}, nil
 			})

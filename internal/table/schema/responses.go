@@ -137,6 +137,8 @@ type StreamDescription struct {
 	KeySchema               []KeySchemaElement
 	Shards                  []ShardDescription
 	LastEvaluatedShardID    string `json:"LastEvaluatedShardId,omitempty"`
+	// PreviousStreamLabel is not part of DynamoDB's protocol.
+	PreviousStreamLabel string `json:",omitempty"`
 }
 
 // ShardDescription describes a shard. Only a closed one has an EndingSequenceNumber.

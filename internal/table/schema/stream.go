@@ -100,6 +100,7 @@ func (a Account) DescribeStream(descriptor *stream.Descriptor, shards []*stream.
 		CreationRequestDateTime: NewEpochSeconds(descriptor.CreatedAt),
 		KeySchema:               describeKeySchema(descriptor.KeySchema),
 		Shards:                  make([]ShardDescription, min(len(shards), limit)),
+		PreviousStreamLabel:     descriptor.PreviousLabel,
 	}
 	if descriptor.IsEnabled() {
 		description.StreamStatus = "ENABLED"

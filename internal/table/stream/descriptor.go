@@ -27,6 +27,8 @@ type Descriptor struct {
 	KeySchema catalog.KeySchema
 	View      catalog.StreamView
 	CreatedAt time.Time
+	// PreviousLabel is the label of the preceding stream of TableName, which may have expired. It is "" if none is known.
+	PreviousLabel string `json:",omitempty"`
 	// RestoredAt is the first store time of the last restored cluster in which the stream was enabled, or 0. It is set before that cluster serves.
 	RestoredAt time.Duration `json:",omitempty"`
 
@@ -78,13 +80,13 @@ func Enable(ctx context.Context, transaction *kv.Transaction, table *catalog.Tab
 	if err != nil {
 		return err
 	}
-	createdAtMillis := transaction.At.WallTime.UnixMilli()
+	createdAtMillis, previousLabel := transaction.At.WallTime.UnixMilli(), table.LatestStreamLabel
 	if len(earlier) > 0 {
-		createdAtMillis = max(createdAtMillis, earlier[0].CreatedAt.UnixMilli()+1)
+		createdAtMillis, previousLabel = max(createdAtMillis, earlier[0].CreatedAt.UnixMilli()+1), earlier[0].FormatLabel()
 	}
 	descriptor := &Descriptor{
 		ID: streamID, TableID: table.ID, TableName: table.Name, KeySchema: table.KeySchema, View: view,
-		CreatedAt:   time.UnixMilli(createdAtMillis).UTC(),
+		CreatedAt: time.UnixMilli(createdAtMillis).UTC(), PreviousLabel: previousLabel,
 		NewestShard: ShardIdentity{CreatedAtMillis: createdAtMillis},
 	}
 	shardStarts := divideHashRange(0, hashSpaceSize, min(shardCount, MaxOpenShards))
