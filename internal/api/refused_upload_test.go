@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
@@ -15,6 +16,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
+
+// singleConnectionTimeout bounds one request and its response, so that a silent server fails the test.
+const singleConnectionTimeout = 2 * time.Minute
 
 // singleConnectionClient sends every request on one connection. An http.Transport
 // replaces a connection if its writing goroutine finishes 50 ms after the response.
@@ -24,6 +28,9 @@ type singleConnectionClient struct {
 }
 
 func (c singleConnectionClient) Do(request *http.Request) (*http.Response, error) {
+	if err := c.connection.SetDeadline(time.Now().Add(singleConnectionTimeout)); err != nil {
+		return nil, err
+	}
 	if err := request.Write(c.connection); err != nil {
 		return nil, err
 	}
