@@ -18,3 +18,5 @@
 
 - Moving only the added records to a new shard needs the time of the first restore, which the backup does not record. After a rehearsal it would also repeat them for the source's consumers.
 - Never ending a restored shard keeps it unfinished, but its child could then not wait for it, and an item's records would lose their order.
+
+Nor can the second copy recognize such a consumer. One that finished the shard on the source, and has all of its records, sends the same calls: it lists the shards, and opens those that it does not know. So any fix repeats records for the source's consumers, unless it knows the first restore's time.
