@@ -12,4 +12,4 @@ That left a transaction on about 25 items above 4,096 chunks refused. Such a cal
 
 **Tests.** `TestTransactionOnManyFragmentedItemsCommits`, and `compaction_test.go` in `internal/table`.
 
-**Cost.** Such a call reads its items once more for each 10 MB that it compacts. If it times out, its retry continues from the items that are left.
+**Cost.** Such a call reads its items once more for each 10 MB that it compacts. If it times out, its retry continues from the items that are left. On real processes with 100 items of 400 kB that 0.2.0 had fragmented, the first attempt got `ServiceUnavailable` after 5 s, and the second committed in 3.7 s (one run, on a busy machine).

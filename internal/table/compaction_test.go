@@ -26,7 +26,8 @@ func runCompactingTransaction(t *testing.T, router hotkey.Router, onCompaction f
 		if commit.CallCount > 0 || len(commit.Mutations) == 0 {
 			return kvtest.NoFault
 		}
-		if compactionCount++; compactionCount > 1 {
+		compactionCount++
+		if compactionCount > 1 {
 			return kvtest.NoFault
 		}
 		return onCompaction(otherNode)
