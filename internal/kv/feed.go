@@ -19,6 +19,8 @@ type Step struct {
 	WallTime time.Time
 	// CommitCount counts the committed transactions that have mutations.
 	CommitCount int
+	// FollowsOutage means that the store may have been down since the previous step. Versions do not count that time.
+	FollowsOutage bool
 }
 
 // ChangeFeed reads the recent commits of a store in order. Its methods do not

@@ -50,6 +50,23 @@ func TestSecondThatRecursBetweenTwoClockStepsInAGapIsRefused(t *testing.T) {
 	})
 }
 
+func TestSecondThatRecursLateInAnOutageIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.Machines[0].SetClockOffset(2 * time.Hour)
+		time.Sleep(10 * time.Second)
+		second := archive.GetSecond(s.getStatus().Now) - 4
+		s.Machines[0].SetClockOffset(0)
+		time.Sleep(10 * time.Second)
+		s.killAPINode()
+		s.restartStore(2 * time.Hour)
+		s.startAPINode()
+		time.Sleep(30 * time.Second)
+		windows := s.getStatus().ListWindows()
+		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
+	})
+}
+
 func TestSlowChainOfAnEarlierReleaseTakesNoSecondFromOneWithADowntime(t *testing.T) {
 	// The versions of the first chain account for 1,000 of its 5,000 seconds. The second one began 1,000 s behind.
 	first := archive.Chain{ID: "0000000000000000-00000000", FirstTime: 1000, LatestTime: 6000, Version: wire.VersionsIn(1000 * time.Second)}

@@ -18,6 +18,8 @@ const (
 	clockTolerance = 100 * time.Millisecond
 	// The store follows a step of its nodes' clocks within about clockFollowDelay.
 	clockFollowDelay = time.Second
+	// An outage cannot be told from a jump forward in a restart. Its first maxAssumedOutage counts as a pass of the clock.
+	maxAssumedOutage = time.Hour
 	// ambiguityWarningSeconds is above the number of seconds that a step back of up to a second makes ambiguous.
 	ambiguityWarningSeconds = 3
 )
@@ -108,6 +110,26 @@ func (s *State) recordClock(previousTime, assignedTime, wallTime time.Time) {
 	s.Chain.AddRepeat(s.ClockSecond+1, s.Horizon) // The clock is about to pass it again.
 	for second := passed.EarliestTime; second <= passed.LatestTime; second++ {
 		s.Chain.AddRepeat(second, s.Horizon) // The log has passed it before the clock.
+	}
+}
+
+// recordPause adds to s.Chain the seconds that the clock has passed again between two steps that are far apart.
+// previous has its assigned time as WallTime. The call precedes recordClock for step.
+func (s *State) recordPause(previous, step kv.Step) {
+	duration := convertVersions(step.Version - previous.Version)
+	if step.FollowsOutage {
+		duration = maxAssumedOutage
+	} else if duration < time.Second {
+		return
+	}
+	passedSecond := archive.GetSecond(previous.WallTime)
+	startSecond := cmp.Or(s.ClockSecond, passedSecond)
+	if step.WallTime.Sub(previous.WallTime) > minSkip {
+		passedSecond = max(passedSecond, s.ClosedLatestTime) // A skip does not count as a pass of an earlier chain's seconds.
+	}
+	endSecond := min(passedSecond, archive.GetSecond(step.WallTime), startSecond+1+archive.Second(duration/time.Second))
+	for second := startSecond + 1; second <= endSecond; second++ {
+		s.Chain.AddRepeat(second, s.Horizon)
 	}
 }
 

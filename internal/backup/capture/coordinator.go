@@ -213,7 +213,7 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 	}
 	closed := *chain
 	closed.CloseVersion = state.Cursor
-	state.Chain, state.Copying = nil, nil
+	state.Chain, state.Copying, state.ClosedLatestTime = nil, nil, max(state.ClosedLatestTime, chain.LatestTime)
 	cancelChainJobs(transaction)
 	return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), closed)
 }

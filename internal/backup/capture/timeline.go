@@ -72,6 +72,7 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 				return nil, 0, &clockStepError{last.WallTime, step, state.Chain.ListUnsavedTimes(archive.GetSecond(last.WallTime), savedRepeats)}
 			}
 			assignedTime := AssignTime(last, step)
+			state.recordPause(last, step)
 			state.recordClock(last.WallTime, assignedTime, step.WallTime)
 			step.WallTime = assignedTime
 			t.steps, last = append(t.steps, step), step

@@ -16,9 +16,11 @@ type PassFinder struct {
 	Feed kv.ChangeFeed
 	// The steps up to checkedVersion have no pass. The search ends at endVersion, that of the first Status.
 	checkedVersion, endVersion kv.Version
+	// isBehind means that the last step that was checked precedes the second.
+	isBehind bool
 }
 
-// HasUnsavedPass reports whether the clock was about to pass second after status.Cursor.
+// HasUnsavedPass reports whether the clock has passed second, or was about to, after status.Cursor.
 // second must be the same in each call. The result is false if the store no longer has those steps.
 func (f *PassFinder) HasUnsavedPass(ctx context.Context, status *Status, second archive.Second) (bool, error) {
 	f.checkedVersion, f.endVersion = max(f.checkedVersion, status.Cursor), cmp.Or(f.endVersion, status.version)
@@ -32,10 +34,11 @@ func (f *PassFinder) HasUnsavedPass(ctx context.Context, status *Status, second 
 			wait.Sleep(ctx, stepDelay) // The voter that answered is behind.
 		}
 		for _, step := range steps {
-			if archive.GetSecond(step.WallTime)+1 == second {
+			stepSecond := archive.GetSecond(step.WallTime)
+			if stepSecond+1 == second || (step.FollowsOutage && f.isBehind && stepSecond >= second) {
 				return true, nil
 			}
-			f.checkedVersion = step.Version
+			f.checkedVersion, f.isBehind = step.Version, stepSecond < second
 		}
 	}
 	return false, nil

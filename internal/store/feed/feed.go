@@ -85,7 +85,7 @@ func (f *Feed) ListBoundaries() [][]byte {
 
 // ListSteps implements kv.ChangeFeed.
 func (f *Feed) ListSteps(ctx context.Context, after kv.Version) ([]kv.Step, error) {
-	records, wallTimesMicros, err := f.readOrder(ctx, after, math.MaxUint64)
+	records, response, err := f.readOrder(ctx, after, math.MaxUint64)
 	steps := make([]kv.Step, len(records))
 	for i, record := range records {
 		if slices.ContainsFunc(record.Changes, revertsRows) {
@@ -94,7 +94,8 @@ func (f *Feed) ListSteps(ctx context.Context, after kv.Version) ([]kv.Step, erro
 			}
 			return nil, fmt.Errorf("%w: an operator discarded ranges, or accepted outdated ones, at version %d", kv.ErrHistoryLost, record.Version)
 		}
-		steps[i] = kv.Step{Version: record.Version, WallTime: time.UnixMicro(wallTimesMicros[i])}
+		steps[i] = kv.Step{Version: record.Version, WallTime: time.UnixMicro(response.WallTimesMicros[i])}
+		steps[i].FollowsOutage = slices.Contains(response.TermStartVersions, record.Version)
 		for j := range record.Batches {
 			steps[i].CommitCount += countCommits(&record.Batches[j])
 		}
@@ -117,7 +118,7 @@ func countCommits(batch *wire.OrderedBatch) (commitCount int) {
 // ReadChanges implements kv.ChangeFeed.
 func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit func(kv.Version, []kv.Mutation) error) error {
 	for after < until {
-		records, wallTimesMicros, err := f.readOrder(ctx, after, until)
+		records, response, err := f.readOrder(ctx, after, until)
 		if err != nil {
 			return err
 		}
@@ -125,7 +126,7 @@ func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit f
 			wait.Sleep(ctx, locator.RetryInterval)
 			continue
 		}
-		mode := choosePullMode(time.Since(time.UnixMicro(wallTimesMicros[0])))
+		mode := choosePullMode(time.Since(time.UnixMicro(response.WallTimesMicros[0])))
 		if err := f.visitRecords(ctx, records, mode, visit); err != nil {
 			return err
 		}
@@ -136,7 +137,7 @@ func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit f
 
 // readOrder asks one voter after another, the leader last. Voters trim at different
 // times, so the records are lost only if every voter that answers says so.
-func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.OrderRecord, []int64, error) {
+func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.OrderRecord, *wire.ReadOrderResponse, error) {
 	topology, leader, voters := f.locator.GetTopology(), f.locator.GetLeader(), slices.Clone(f.locator.GetVoters())
 	rankVoter := func(address string) int64 {
 		isInZone := slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.Address == address && node.Zone == f.zone })
@@ -160,7 +161,7 @@ func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.O
 			if err != nil || len(records) != len(response.WallTimesMicros) {
 				return nil, nil, fmt.Errorf("order records from %s: %w", address, wire.ErrMalformed)
 			}
-			return records, response.WallTimesMicros, nil
+			return records, &response, nil
 		}
 	}
 	if lostCount > len(voters)/2 {

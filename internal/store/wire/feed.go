@@ -30,6 +30,8 @@ type ReadOrderResponse struct {
 	Records []byte `json:"records,omitempty"`
 	// WallTimesMicros has the leader's wall time at the proposal of each record.
 	WallTimesMicros []int64 `json:"wall_times,omitempty"`
+	// TermStartVersions has the versions of the records that may be the first of their leader.
+	TermStartVersions []kv.Version `json:"term_starts,omitempty"`
 }
 
 // MaxHoldAge bounds how far behind the trim version HoldLog keeps the log. Sequencers

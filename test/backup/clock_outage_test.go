@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+)
+
+// restartStore returns the seconds that the store's clock has passed while its only node was down, if that clock is right.
+func (s *system) restartStore(downtime time.Duration) archive.Interval {
+	s.Machines[0].Shutdown()
+	startTime := archive.GetSecond(time.Now())
+	time.Sleep(downtime)
+	s.Machines[0].Start()
+	return archive.Interval{EarliestTime: startTime + 1, LatestTime: archive.GetSecond(time.Now())}
+}
+
+func TestSecondThatRecursWhileTheStoreIsDownIsNotRestoredFromItsFirstPass(t *testing.T) {
+	for _, step := range []time.Duration{30 * time.Second, 70 * time.Second} {
+		for _, downtime := range []time.Duration{3 * time.Second, 10 * time.Second, 2 * time.Minute} {
+			t.Run(fmt.Sprint(step, downtime), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s := startRecoverableSystem(t)
+					earlierSecond, items := s.saveItems(1, "a")
+					time.Sleep(3 * time.Second)
+					s.Machines[0].SetClockOffset(step)
+					time.Sleep(step + 3*time.Second)
+					s.Machines[0].SetClockOffset(0)
+					time.Sleep(6 * time.Second)
+					s.putItems("accounts", 5, "b")
+					time.Sleep(3 * time.Second)
+					outage := s.restartStore(downtime)
+					time.Sleep(2 * step)
+
+					reported := s.getStatus().ListWindows()
+					for second := outage.EarliestTime; second <= outage.LatestTime; second++ {
+						plan, err := s.tryPlan(restore.Selection{Time: second})
+						if hasTime(reported, second) != (err == nil) || (err == nil && s.countPlannedItems(plan) != 5) {
+							t.Fatalf("the plan for %v has the error %v, expected a refusal or 5 items; the status has %v", second, err, reported)
+						}
+					}
+					s.requireItemCounts(map[archive.Second]int{earlierSecond: len(items), archive.GetSecond(time.Now()) - 3: 5})
+				})
+			})
+		}
+	}
+}
+
+func TestUnsavedClockStepAndOutageLeaveNoRepeatedSecondRestorable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(time.Minute)
+		s.location.isDown.Store(true)
+		s.stepClockBack(40 * time.Second)
+		second := archive.GetSecond(s.getStatus().Now) + 10
+		s.restartStore(time.Minute)
+		time.Sleep(10 * time.Second)
+		s.requireRefusal("has yet to save", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.location.isDown.Store(false)
+		time.Sleep(30 * time.Second)
+		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+	})
+}
+
+func TestSlowClockThatIsCorrectedInARestartLeavesTheEarlierTimesRestorable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		second, items := s.saveItems(3, "a")
+		s.saveItems(5, "b")
+		s.stepClockBack(2 * time.Hour)
+		time.Sleep(10 * time.Second)
+		s.Machines[0].Shutdown()
+		s.Machines[0].SetClockOffset(0)
+		time.Sleep(10 * time.Second)
+		s.Machines[0].Start()
+		time.Sleep(20 * time.Second)
+		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+		s.requireItems("copy", items)
+	})
+}
