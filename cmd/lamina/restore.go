@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +61,7 @@ func (o *restoreOptions) run(command *cobra.Command) error {
 				return fmt.Errorf("the cluster already holds a complete restore to %v; another restore needs empty data directories", started.Point.Time)
 			case started != nil && selection.Time == 0:
 				// The source may still be running, so "latest" is fixed by the process that came first.
-				resumed := restore.Selection{Time: started.Point.Time, Source: cmp.Or(selection.Source, started.Point.Chain.Source)}
+				resumed := restore.Selection{Time: started.Point.Time, Source: selection.Source, ChainID: started.Point.Chain.ID}
 				return o.usePlan(ctx, resumed, func(plan *restore.Plan) error { return runRestore(ctx, command, cluster, plan) })
 			default:
 				return runRestore(ctx, command, cluster, plan)

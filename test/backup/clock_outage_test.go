@@ -82,3 +82,26 @@ func TestSlowClockThatIsCorrectedInARestartLeavesTheEarlierTimesRestorable(t *te
 		s.requireItems("copy", items)
 	})
 }
+
+func TestRestoreOfTheLatestStateResumesAfterAClockStep(t *testing.T) {
+	for _, step := range []time.Duration{20 * time.Second, 70 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				time.Sleep(80 * time.Second)
+				s.stepClockBack(step)
+				s.putItems("accounts", 3, "a")
+				time.Sleep(8 * time.Second)
+				s.killAPINode()
+				point := s.planRestore(restore.Selection{}).Point
+				if _, err := s.tryPlan(restore.Selection{Time: point.Time}); err == nil {
+					t.Fatalf("%v can be named, expected a repeated second", point.Time)
+				}
+				resumed := s.planRestore(restore.Selection{Time: point.Time, ChainID: point.Chain.ID})
+				if itemCount := s.countPlannedItems(resumed); resumed.Point.Chain.ID != point.Chain.ID || itemCount != 3 {
+					t.Errorf("the plan has %d items of the chain %s, expected 3 of %s", itemCount, resumed.Point.Chain.ID, point.Chain.ID)
+				}
+			})
+		})
+	}
+}

@@ -17,6 +17,8 @@ type Selection struct {
 	Time archive.Second
 	// Source may be empty unless several clusters have a backup in the location.
 	Source string
+	// ChainID is empty unless a restore is resumed. With Time it names one state, whatever the clock did.
+	ChainID string
 }
 
 // unknownSource stands for the source of a chain of release 0.2.0 that has lost its checkpoint.
@@ -43,6 +45,9 @@ func chooseState(chains []archive.FoundChain, selection Selection) (choice, erro
 	if len(chains) == 0 {
 		return choice{}, ErrNoChain
 	}
+	if selection.ChainID != "" {
+		chains = slices.DeleteFunc(slices.Clone(chains), func(chain archive.FoundChain) bool { return chain.ID != selection.ChainID })
+	}
 	if selection.Source == "" && countOwners(chains) > 1 {
 		return choice{}, errAmbiguousSource
 	}
@@ -58,7 +63,7 @@ func chooseState(chains []archive.FoundChain, selection Selection) (choice, erro
 	}
 	candidates = slices.DeleteFunc(candidates, func(chain archive.FoundChain) bool {
 		selected := []archive.Window{{Chain: chain.Chain, EarliestTime: selection.Time, LatestTime: selection.Time}}
-		return selection.Time != 0 && len(archive.ExcludeAmbiguousTimes(selected, archive.GetChains(chains))) == 0
+		return selection.Time != 0 && selection.ChainID == "" && len(archive.ExcludeAmbiguousTimes(selected, archive.GetChains(chains))) == 0
 	})
 	if len(candidates) == 0 {
 		return choice{}, fmt.Errorf("the store's clock skipped or repeated %v, so the backup has no single state of that time", selection.Time)
