@@ -27,6 +27,13 @@ func (s slowStore) GetRanges(ctx context.Context, version kv.Version, reads []kv
 	return s.Store.GetRanges(ctx, version, reads)
 }
 
+// singleReplicaFeed confirms every page.
+type singleReplicaFeed struct{ kv.ChangeFeed }
+
+func (singleReplicaFeed) ConfirmRows(context.Context, kv.Version, kv.Range, []kv.Row) error {
+	return nil
+}
+
 func TestSlowSnapshotSavesItsProgressEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := slowStore{kvtest.NewModel()}
@@ -39,7 +46,7 @@ func TestSlowSnapshotSavesItsProgressEarly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		runner := NewRunner(Config{Store: store, Location: blob.NewDirectory(vfs.NewMem(), "/backup"), Logger: slog.Default()})
+		runner := NewRunner(Config{Store: store, Feed: singleReplicaFeed{}, Location: blob.NewDirectory(vfs.NewMem(), "/backup"), Logger: slog.Default()})
 		if err := archive.WriteCheckpoint(t.Context(), runner.config.Location, archive.Checkpoint{Chain: archive.Chain{ID: "chain"}}); err != nil {
 			t.Fatal(err)
 		}
