@@ -133,6 +133,28 @@ func HasSnapshotOf(ctx context.Context, location blob.Location, source string) (
 	return slices.ContainsFunc(files, func(file blob.File) bool { return strings.Contains(file.Name, GetOwnerID(source)) }), err
 }
 
+// HasLaterChain reports whether location has a snapshot of a chain of the same source that began after chain.
+func HasLaterChain(ctx context.Context, location blob.Location, chain Chain) (bool, error) {
+	files, err := location.ListRange(ctx, snapshotDirectory, snapshotDirectory+chain.ID+"0", "") // '0' follows '/'
+	sourcesByID := map[string]string{}
+	for _, file := range files {
+		chainID, _, _ := strings.Cut(file.Name[len(snapshotDirectory):], "/")
+		if match := chainIDPattern.FindStringSubmatch(chainID); match != nil {
+			sourcesByID[chainID] = match[1]
+		}
+	}
+	for chainID, source := range sourcesByID {
+		if source == "" {
+			checkpoint, _ := ReadCheckpoint(ctx, location, chainID) // A chain that may be another cluster's must not stop this one.
+			source = checkpoint.Source
+		}
+		if source == chain.Source {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // ReadCheckpoint is ReadDocument for the checkpoint of a chain.
 func ReadCheckpoint(ctx context.Context, location blob.Location, chainID string) (Checkpoint, error) {
 	checkpoint, err := ReadDocument[Checkpoint](ctx, location, checkpointDirectory+chainID)

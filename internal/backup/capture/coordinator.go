@@ -51,6 +51,8 @@ type coordinator struct {
 	horizonUpdateTime time.Time
 	// outvoteCheckTime is when updateOutvotedSpanCount last asked the store.
 	outvoteCheckTime time.Time
+	// checkedChainID is the last chain that checkLaterChains has accepted.
+	checkedChainID string
 	// hasStartedExpiry limits a claim to one expireWhileFull, so that another node gets its turn.
 	hasStartedExpiry bool
 }
@@ -229,6 +231,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	if err := c.checkCheckpoint(ctx, &next); err != nil {
+		return err
+	}
+	if err := c.checkLaterChains(ctx, *next.Chain); err != nil {
 		return err
 	}
 	// This follows checkCheckpoint, whose errChainDiverged also changes the source.

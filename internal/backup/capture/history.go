@@ -7,6 +7,23 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 )
 
+// checkLaterChains returns errChainDiverged if the cluster was rolled back to before an event that ended chain without
+// extending it. A restore would take the abandoned successor for the latest state. A rollback ends the claim, so one check suffices.
+func (c *coordinator) checkLaterChains(ctx context.Context, chain archive.Chain) error {
+	if c.checkedChainID == chain.ID {
+		return nil
+	}
+	switch hasLaterChain, err := archive.HasLaterChain(ctx, c.config.Location, chain); {
+	case err != nil:
+		return err
+	case hasLaterChain:
+		return errChainDiverged
+	default:
+		c.checkedChainID = chain.ID
+		return nil
+	}
+}
+
 // findOtherHistory reports whether the location has commits under this cluster's source that the cluster
 // has no record of saving, as after a start from older data directories. Unlike checkCheckpoint, it needs
 // neither a running chain nor the store's log.
