@@ -13,19 +13,27 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
+// orderRecordTimeout bounds the simulated time until the voters drop an order record that a crashed node has not applied.
+const orderRecordTimeout = 5 * time.Minute
+
 func TestStepsEndWhereAnOperatorHasGivenUpWrites(t *testing.T) {
 	for name, isDiscarded := range map[string]bool{"discarded": true, "outdated": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := storetest.Start(t, storetest.Options{NodeCount: 6, StorageNodeCount: 3})
 				connection, storage := cluster.Admin, cluster.Machines[3:]
-				time.Sleep(time.Minute) // Each node flushes its replica.
+				time.Sleep(time.Minute) // Each node flushes its replica. One that never did would be evicted at its return.
 				storage[0].Crash()
 				commitMutations(t, connection, kv.Set([]byte("missed"), []byte("value")))
-				// The logs keep a write for some time after the trim version has passed it. Until then, storage[0] can replay it.
-				for missedVersion := getVersion(t, connection); ; time.Sleep(5 * time.Second) {
-					if _, err := connection.Feed.ListSteps(t.Context(), missedVersion); errors.Is(err, kv.ErrHistoryLost) {
+				// storage[0] can replay the write while a voter has its order record, which outlasts the trim version.
+				missedVersion, deadline := getVersion(t, connection), time.Now().Add(orderRecordTimeout)
+				for ; ; time.Sleep(5 * time.Second) {
+					_, err := connection.Feed.ListSteps(t.Context(), missedVersion)
+					if errors.Is(err, kv.ErrHistoryLost) {
 						break
+					}
+					if time.Now().After(deadline) {
+						t.Fatalf("ListSteps after version %d returns the error %v after %v, expected ErrHistoryLost", missedVersion, err, orderRecordTimeout)
 					}
 				}
 				time.Sleep(10 * time.Second)
@@ -41,7 +49,10 @@ func TestStepsEndWhereAnOperatorHasGivenUpWrites(t *testing.T) {
 					names := []string{storage[0].Name, storage[1].Name, storage[2].Name}
 					_, err = locator.CallLeader(t.Context(), connection.Locator, wire.DiscardRanges, wire.DiscardRequest{NodeNames: names, IsConfirmed: true})
 				} else {
-					_, err = locator.CallLeader(t.Context(), connection.Locator, wire.AcceptOutdated, wire.AcceptRequest{NodeName: storage[0].Name, IsConfirmed: true})
+					response, acceptErr := locator.CallLeader(t.Context(), connection.Locator, wire.AcceptOutdated, wire.AcceptRequest{NodeName: storage[0].Name, IsConfirmed: true})
+					if acceptErr != nil || len(response.Ranges) == 0 {
+						t.Fatalf("AcceptOutdated returned %+v and the error %v, expected at least one range", response, acceptErr)
+					}
 				}
 				time.Sleep(time.Second)
 				for steps := []kv.Step{{Version: version}}; err == nil && len(steps) > 0; {
