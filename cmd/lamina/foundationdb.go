@@ -7,9 +7,12 @@ import (
 	"os"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/fdb"
 )
+
+var _ restore.ExternalStore = (*fdb.Store)(nil)
 
 // openFoundationDB returns the store that the cluster file at path names, and a
 // function that closes it. Only an API node contributes to the store's clocks.

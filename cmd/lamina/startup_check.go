@@ -52,6 +52,9 @@ func (c *startupCheck) run(ctx context.Context) error {
 			err = catalog.ClaimFormat(attemptContext, c.store)
 		}
 		cancel()
+		if store, isExternal := c.store.(restore.ExternalStore); isExternal && !isOpen && err == nil {
+			err = restore.CompleteExternalRestore(ctx, store) // Its duration grows with the table count, so it has no timeout.
+		}
 		switch {
 		case errors.Is(err, catalog.ErrNewerFormat):
 			return err

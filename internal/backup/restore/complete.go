@@ -33,14 +33,7 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 	if err != nil {
 		return err
 	}
-	tables, err := jobs.ListResults[catalog.Table](ctx, cluster, keys.TableDescriptor(""))
-	for i := 0; i < len(tables) && err == nil; i++ {
-		if tables[i].Stream != nil {
-			err = change(func(transaction *kv.Transaction) error {
-				return stream.CloseRestoredShards(ctx, transaction, &tables[i], time.Duration(firstVersion)*time.Microsecond)
-			})
-		}
-	}
+	tables, err := closeRestoredShards(ctx, cluster, time.Duration(firstVersion)*time.Microsecond, change)
 	if err == nil {
 		err = backup.AdoptBackups(ctx, cluster, p.config.Location, func(manifest backup.Manifest) bool { return p.isFromSource(manifest, tables) }, change)
 	}
@@ -55,6 +48,19 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		progress.IsComplete = true
 		return catalog.WriteValue(transaction, keys.RestoreProgress(), progress)
 	})
+}
+
+// closeRestoredShards calls stream.CloseRestoredShards through change for each table with a stream, and returns all tables.
+func closeRestoredShards(ctx context.Context, store kv.Store, restoredAt time.Duration, change func(func(*kv.Transaction) error) error) ([]catalog.Table, error) {
+	tables, err := jobs.ListResults[catalog.Table](ctx, store, keys.TableDescriptor(""))
+	for i := 0; i < len(tables) && err == nil; i++ {
+		if tables[i].Stream != nil {
+			err = change(func(transaction *kv.Transaction) error {
+				return stream.CloseRestoredShards(ctx, transaction, &tables[i], restoredAt)
+			})
+		}
+	}
+	return tables, err
 }
 
 // isFromSource keeps the backups of another cluster in a shared location from this one's callers.

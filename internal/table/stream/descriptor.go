@@ -29,7 +29,8 @@ type Descriptor struct {
 	CreatedAt time.Time
 	// PreviousLabel is the label of the preceding stream of TableName, which may have expired. It is "" if none is known.
 	PreviousLabel string `json:",omitempty"`
-	// RestoredAt is the first store time of the last restored cluster in which the stream was enabled, or 0. It is set before that cluster serves.
+	// RestoredAt identifies the last restore in which the stream was enabled, or is 0. It is set before the restored cluster
+	// serves, to its first store time or, on FoundationDB, to the restore's version.
 	RestoredAt time.Duration `json:",omitempty"`
 
 	// OpenShards is ordered by Start, and empty once the stream is disabled.
@@ -154,18 +155,18 @@ func RollOver(ctx context.Context, transaction *kv.Transaction, table *catalog.T
 // restoredShardNumberGap exceeds the shards that a stream with MaxOpenShards opens in a year.
 const restoredShardNumberGap = 1 << 22
 
-// CloseRestoredShards replaces each shard that was open in a backup by one child. startTime is
-// the first store time of the restored cluster. A repeated call changes nothing.
+// CloseRestoredShards replaces each shard that was open in a backup by one child. A repeated
+// call with the same restoredAt changes nothing.
 //
 // The source cluster may have closed those shards later, so that a consumer has them as finished
 // and would skip their new records. The children's numbers are above any that the source
 // can have used, since a consumer lists only the shards after the last one that it knows.
-func CloseRestoredShards(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, startTime time.Duration) error {
+func CloseRestoredShards(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, restoredAt time.Duration) error {
 	descriptor, err := ReadDescriptor(ctx, transaction, table.Name, table.LatestStreamLabel)
-	if err != nil || descriptor.NewestShard.OpenedAt >= startTime {
+	if err != nil || descriptor.RestoredAt == restoredAt {
 		return err
 	}
-	descriptor.RestoredAt = startTime
+	descriptor.RestoredAt = restoredAt
 	descriptor.NewestShard.Number += restoredShardNumberGap
 	return descriptor.replaceShards(transaction, func(shard ShardIdentity) ([]uint16, bool) { return []uint16{shard.Start}, true })
 }

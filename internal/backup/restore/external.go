@@ -1,0 +1,36 @@
+package restore
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// ExternalStore is a store that its own tools back up and restore.
+type ExternalStore interface {
+	kv.Store
+	// PrepareRestoredData returns 0 unless the data was restored after its last metadata change. Otherwise it
+	// raises the store's version above any that the backup's source used, and returns a version that identifies the restore.
+	PrepareRestoredData(ctx context.Context) (restoreVersion kv.Version, err error)
+}
+
+// CompleteExternalRestore closes the shards of restored data, and changes no other data. An API node must
+// not serve until it has succeeded. It may be repeated, and several nodes may call it at once.
+func CompleteExternalRestore(ctx context.Context, store ExternalStore) error {
+	restoreVersion, err := store.PrepareRestoredData(ctx)
+	if err != nil || restoreVersion == 0 {
+		return err
+	}
+	change := func(body func(*kv.Transaction) error) error {
+		return jobs.RunTransaction(ctx, store, kv.PriorityCleanup, body)
+	}
+	if _, err := closeRestoredShards(ctx, store, time.Duration(restoreVersion), change); err != nil {
+		return err
+	}
+	return change(func(transaction *kv.Transaction) error {
+		transaction.Request.ChangesMetadata = true
+		return nil
+	})
+}

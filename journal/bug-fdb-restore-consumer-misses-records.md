@@ -1,0 +1,13 @@
+# A consumer missed new records after fdbrestore
+
+**Found by** a model testing the FoundationDB adapter. Releases 0.1.0 and 0.2.0 have the same code.
+
+**Symptom.** After `fdbrestore` into a new cluster, a consumer with checkpoints elsewhere missed 20 of 21 writes that were acknowledged after the restore, with no error.
+
+**Cause.** Only `lamina restore` closed the restored shards and advanced the version. So a shard that the consumer had finished was open again, and new records got sequence numbers below its checkpoints.
+
+**Fix.** A metadata change gives `\xff/metadataVersion` and the adapter's own metadata key one versionstamp. `fdbrestore` restores the second and ends by changing the first (`RestoreCompleteTaskFunc` in 7.3.69). A starting API node that finds them different advances the version by ten years, closes the shards, and commits a metadata change. Each step can be repeated. This needs no new key, so it covers backups of earlier releases.
+
+**Tests.** `TestNodeClosesShardsOnceAfterAnExternalRestore` and, with the tag `fdb`, `TestRestoreIsPendingUntilTheNextMetadataChange`. With the real tools, the consumer missed none of 21 in either case.
+
+**Cost.** One recovery of FoundationDB after a restore. Another program's change of `\xff/metadataVersion` counts as a restore, and expires iterators once.
