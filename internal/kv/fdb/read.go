@@ -33,7 +33,7 @@ func (s *Store) runRead(ctx context.Context, body func(foundationdb.Transaction)
 
 // Get implements kv.Store.
 func (s *Store) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
-	return inflight.Run(ctx, s.readLimiter, len(keys), func() ([][]byte, error) { return s.readKeys(ctx, version, keys) })
+	return inflight.RunInParts(ctx, s.readLimiter, 1, keys, func(part [][]byte) ([][]byte, error) { return s.readKeys(ctx, version, part) })
 }
 
 // readKeys requests all keys before it waits for any.
@@ -61,7 +61,9 @@ func (s *Store) readKeys(ctx context.Context, version kv.Version, keys [][]byte)
 
 // GetRanges implements kv.Store.
 func (s *Store) GetRanges(ctx context.Context, version kv.Version, reads []kv.RangeRead) ([]kv.RangeResult, error) {
-	return inflight.Run(ctx, s.readLimiter, rangeReadWeight*len(reads), func() ([]kv.RangeResult, error) { return s.readRanges(ctx, version, reads) })
+	return inflight.RunInParts(ctx, s.readLimiter, rangeReadWeight, reads, func(part []kv.RangeRead) ([]kv.RangeResult, error) {
+		return s.readRanges(ctx, version, part)
+	})
 }
 
 // readRanges starts all scans before it waits for any.

@@ -5,6 +5,7 @@ package inflight
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,6 +16,9 @@ import (
 // maxQueueTime leaves an admitted request most of its deadline. With no limit, requests
 // under overload would start just before their deadline, and none would complete.
 const maxQueueTime = time.Second
+
+// minPartCount is the number of the largest parts of RunInParts that fit in a Limiter.
+const minPartCount = 16
 
 // Limiter admits requests in the order of their arrival.
 type Limiter struct {
@@ -44,6 +48,20 @@ func Run[Result any](ctx context.Context, limiter *Limiter, weight int, request 
 	}
 	defer limiter.permits.Release(permitCount)
 	return request()
+}
+
+// RunInParts passes reads to request through Run, in consecutive parts that each take at most
+// 1/minPartCount of the capacity. So a large request that gets no answer leaves room for others.
+func RunInParts[Read, Result any](ctx context.Context, limiter *Limiter, readWeight int, reads []Read, request func([]Read) ([]Result, error)) ([]Result, error) {
+	results := make([]Result, 0, len(reads))
+	for part := range slices.Chunk(reads, max(1, int(limiter.capacity)/minPartCount/readWeight)) {
+		partResults, err := Run(ctx, limiter, readWeight*len(part), func() ([]Result, error) { return request(part) })
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, partResults...)
+	}
+	return results, nil
 }
 
 // RunDetached calls a request of weight 1 that cannot be withdrawn, once it fits. It returns

@@ -3,6 +3,7 @@ package inflight
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -71,5 +72,29 @@ func TestRunRefusesRequestThatWaitsTooLong(t *testing.T) {
 		if !errors.Is(err, kv.ErrOverloaded) {
 			t.Errorf("Run on a full limiter returned %v, expected kv.ErrOverloaded", err)
 		}
+	})
+}
+
+func TestUnansweredLargeRequestLeavesRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, outageEnd, reads := NewLimiter(4096), make(chan struct{}), make([]int, 1000)
+		for i := range reads {
+			reads[i] = i
+		}
+		go func() {
+			results, err := RunInParts(t.Context(), limiter, 8, reads, func(part []int) ([]int, error) {
+				<-outageEnd
+				return part, nil
+			})
+			if !slices.Equal(results, reads) || err != nil {
+				t.Errorf("RunInParts returned %v and %v, expected the %d reads in order", results, err, len(reads))
+			}
+		}()
+		synctest.Wait()
+		if _, err := Run(t.Context(), limiter, 3840, func() (bool, error) { return true, nil }); err != nil {
+			t.Errorf("Run beside an unanswered request: %v", err)
+		}
+		close(outageEnd)
+		synctest.Wait()
 	})
 }
