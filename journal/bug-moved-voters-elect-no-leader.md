@@ -1,11 +1,11 @@
-# Two voters that move together can stop the cluster (open)
+# Two voters that moved together stopped the cluster
 
 **Found by** a model testing the store. 0.2.0 has it too.
 
-**Symptom.** The second time that two of three voters restart at new addresses together, all three run but elect no leader. Nothing is lost. Moving one node at a time works.
+**Symptom.** Two of three voters restarted at new addresses together. All three ran, but elected no leader. Nothing was lost.
 
-**Cause.** Not confirmed. A voter that votes from its disk keeps its old address in the Raft configuration, and a voter that kept running learns new addresses only from Raft messages or as the leader.
+**Cause.** If the remaining voter had the longest log, only it could campaign, and it asked for votes at the old addresses. It learned addresses only from Raft messages, of which a voter whose log is behind sends none, or as the leader.
 
-**Why it stays.** No fix has been tried. A candidate is to give each cold-start round's addresses to Raft, with the check of claims that the leader's probes have.
+**Fix.** A node without a leader takes the members' addresses from each round of its cold-start probes, with the check of claims that the leader's probes have.
 
-**Test.** `TestTwoVotersCanChangeTheirAddressesTogether` is an expected failure.
+**Tests.** `TestTwoVotersCanChangeTheirAddressesTogether`, `TestMajorityOfVotersCanChangeTheirAddressesTogether`.
