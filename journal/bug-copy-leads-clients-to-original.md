@@ -12,4 +12,12 @@
 
 **Cost.** The first start after a move can take 1 s longer. A moved node that restarts before it has registered needs a running member again.
 
-**Still open.** Such a copy takes over its name if it starts while the original node is down, and then leads its clients to the original cluster. It then cannot be told from a node that has moved. `TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal` is expected to fail.
+**A node that is down.** Such a copy also took over its name if the original node was down, so a copy that its supervisor kept restarting would do so at the original's next outage. A directory now has a generation, which rises at each start and once a minute. The topology records it at registration and when the node goes down, and a moved node with a lower one exits. `TestOutdatedCopyReplacesNoNodeOfTheOriginal` covers it. It costs one small synced write a minute and two optional fields in the protocol. An older snapshot of a node's volume joins at a new address only after its `addresses.json` is deleted, as the error says.
+
+**Still open.** The copy replaces a node that is down if the topology has no later generation:
+
+- The node has not started since the copy, and stopped within a minute of it. The copy then has the bytes of a node that has moved, so only a command for every move could refuse it. An inode would not do: a volume's snapshot keeps it, and a move by `rsync` does not.
+- The node has not started since the copy, and its reports were lost with the leader. Recording each generation in the topology would make every replica flush.
+- The copy was made under 0.2.0 or earlier.
+
+An outdated copy that starts while the original has no leader can also vote, and lead clients there, before it exits. `TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal` is expected to fail.

@@ -40,6 +40,7 @@ func TestDeletionCommitsOnADiskThatAnotherProgramFilled(t *testing.T) {
 	})
 }
 
+// The node stops in the instant of the copy, so the copy has the bytes of a node that has moved.
 func TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
 		copied := copyCluster(original)

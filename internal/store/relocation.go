@@ -39,10 +39,12 @@ const (
 	originalTimeout     = time.Second
 )
 
-// addressRecord is the content of addressesFile, written at each start, or when a moved node has registered.
+// addressRecord is the content of addressesFile, written at each start, or when a moved node has registered, and then periodically.
 type addressRecord struct {
 	Address string   `json:"address"`
 	Seeds   []string `json:"seeds"`
+	// Generation rises with each write.
+	Generation uint64 `json:"generation,omitempty"`
 	// RelocatedClusterID is the cluster id under which the next start may have any address.
 	RelocatedClusterID string `json:"relocated_cluster_id,omitempty"`
 }
@@ -76,31 +78,32 @@ func readAddressRecord(fs vfs.FS, path string) (addressRecord, error) {
 	return record, nil
 }
 
-// claimAddress records where the node runs, unless its directory may be a copy.
+// claimAddress records where the node runs, unless its directory may be a copy, and sets config.Self.DirectoryGeneration.
 // If hasMoved, the caller must call recordAddress once the node has registered.
 func claimAddress(config *Config) (hasMoved bool, err error) {
 	previous, err := readAddressRecord(config.FS, config.FS.PathJoin(config.Directory, addressesFile))
 	if err != nil {
 		return false, err
 	}
-	if previous.Address == config.Self.Address && slices.Equal(previous.Seeds, config.Seeds) {
-		return false, nil
-	}
-	if previous.RelocatedClusterID != config.ClusterID {
+	config.Self.DirectoryGeneration = previous.Generation
+	isUnchanged := previous.Address == config.Self.Address && slices.Equal(previous.Seeds, config.Seeds)
+	if !isUnchanged && previous.RelocatedClusterID != config.ClusterID {
 		if hasMoved, err := checkMove(config, previous); hasMoved || err != nil {
 			return hasMoved, err
 		}
 	}
-	if err := recordAddress(config); err != nil && previous.RelocatedClusterID != "" {
+	if err := recordAddress(config, previous.Generation+1); err == nil {
+		config.Self.DirectoryGeneration++
+	} else if previous.RelocatedClusterID != "" {
 		return false, err
 	}
 	return false, nil
 }
 
 // recordAddress logs its error. Only a running node frees space on a full disk, and the next start repeats the check.
-func recordAddress(config *Config) error {
+func recordAddress(config *Config, generation uint64) error {
 	path := config.FS.PathJoin(config.Directory, addressesFile)
-	err := writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
+	err := writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds, Generation: generation})
 	if err != nil {
 		config.Logger.Warn("recording the node's address and seeds failed", "path", path, "error", err)
 	}

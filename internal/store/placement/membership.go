@@ -35,8 +35,8 @@ func (c *cluster) checkRegistration(node *wire.Node) error {
 	}
 	for _, other := range c.nodes {
 		hasName, hasAddress := other.Name == node.Name, other.Address == node.Address
-		if hasName && !hasAddress && !other.IsDown {
-			return fmt.Errorf("node %q at %s conflicts with the live node of that name at %s; give each node its own name", node.Name, node.Address, other.Address)
+		if err := other.CheckNameConflict(node); err != nil {
+			return err
 		}
 		if (hasName || hasAddress) && other.ProcessID != node.ProcessID && other.RegisteredEpoch > node.RegisteredEpoch {
 			return fmt.Errorf("node %q registered at epoch %d, after epoch %d of this request", other.Name, other.RegisteredEpoch, node.RegisteredEpoch)
@@ -140,6 +140,9 @@ func (p *planner) planNodes() {
 		node.IsDown, node.DownVersion = !node.IsDown, 0
 		if node.IsDown {
 			node.DownVersion = p.Version
+		}
+		if state.report.ProcessID == node.ProcessID {
+			node.DirectoryGeneration = max(node.DirectoryGeneration, state.report.DirectoryGeneration)
 		}
 		p.changes = append(p.changes, wire.Change{PutNode: &node})
 	}
