@@ -35,6 +35,8 @@ const (
 const (
 	actionStartStore = "Start the store nodes that do not answer, on their existing directories; that loses nothing. " +
 		"If their disks are gone, follow the runbook in docs/operate/operations.md."
+	actionStartVoters = "Start a store node under each of these names, at its former address or one in the recovered node's --join. " +
+		"Give a node that was lost before the recovery an empty directory, never its old disk. Start the others on their existing directories."
 	actionNoLeader   = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`. If this one has held data, check instead that its volumes are mounted."
 	actionReachable  = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
 	actionReadFails  = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
@@ -156,9 +158,12 @@ func describeStoreState(node *wire.NodeStatus, leader string) string {
 // addStoreFailure explains a store that did not answer. The error of the call itself
 // names only a symptom, such as a node that is not the leader.
 func (r *Report) addStoreFailure(seen *observation) {
-	var silentNames []string
+	var silentNames, missingVoters []string
 	var firstFailure error
 	for _, node := range r.Nodes {
+		if names := seen.answers[node.Address].missingFormerVoters; len(names) > 0 {
+			missingVoters = names
+		}
 		if node.State == stateSilent {
 			silentNames = append(silentNames, node.Name)
 			firstFailure = cmp.Or(firstFailure, seen.answers[node.Address].err)
@@ -171,6 +176,8 @@ func (r *Report) addStoreFailure(seen *observation) {
 	case seen.storeError == nil:
 	case seen.readError == nil:
 		r.addProblem(actionNoLeader, "the store serves reads, but its leader did not report its status in time")
+	case len(missingVoters) > 0:
+		r.addProblem(actionStartVoters, "every call fails, because after a forced recovery the store waits for its former voters (%s)", joinNames(missingVoters))
 	case len(silentNames) == len(r.Nodes):
 		r.addProblem(actionReachable, "the cluster is unavailable or not running, since no store node answers: %v", cmp.Or(firstFailure, seen.storeError))
 	case len(silentNames) > 0:

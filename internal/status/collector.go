@@ -75,6 +75,8 @@ type observation struct {
 type answer struct {
 	report nodeReport
 	err    error
+	// missingFormerVoters is that of wire.NodeDescription. It is requested only after a storeError.
+	missingFormerVoters []string
 }
 
 // Collect returns the cluster's state. It reports a failure as a problem.
@@ -181,6 +183,7 @@ func (c *Collector) observeNodes(ctx context.Context, seen *observation) {
 		return
 	}
 	addresses := seen.directory.listAPIAddresses()
+	apiNodeCount := len(addresses)
 	for _, node := range seen.directory.StoreNodes {
 		addresses = append(addresses, node.Address)
 	}
@@ -192,6 +195,12 @@ func (c *Collector) observeNodes(ctx context.Context, seen *observation) {
 		running.Go(func() {
 			answers[index].report, answers[index].err = getNodeReport.Call(ctx, c.Transport, address, struct{}{})
 		})
+		if seen.storeError != nil && index >= apiNodeCount {
+			running.Go(func() {
+				description, _ := wire.DescribeNode.Call(ctx, c.Transport, address, struct{}{}) // Asking for its report names the failure.
+				answers[index].missingFormerVoters = description.MissingFormerVoters
+			})
+		}
 	}
 	running.Wait()
 	seen.answers = map[string]answer{}

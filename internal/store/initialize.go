@@ -139,7 +139,10 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 	if mayBeCopy {
 		sequencers = []string{n.config.Self.Address} // it answers only while it is a voter
 	}
-	return wire.NodeDescription{Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID(), MayBeCopy: mayBeCopy}, nil
+	return wire.NodeDescription{
+		Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID(),
+		MayBeCopy: mayBeCopy, MissingFormerVoters: n.sequencer.GetMissingFormerVoters(),
+	}, nil
 }
 
 func (n *Node) bootstrapCluster(ctx context.Context, request wire.BootstrapRequest) (isCreated bool, err error) {
