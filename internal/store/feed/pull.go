@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -14,8 +15,10 @@ import (
 )
 
 const (
-	// windowBatchCount is the number of batches that are pulled together, which bounds the memory.
+	// windowBatchCount is the number of batches that are pulled together.
 	windowBatchCount = 64
+	// From maxWindowBytes of unvisited batches on, only those of the next order record are pulled.
+	maxWindowBytes = 16 << 20
 	// Commits from minPacedAge on are a backlog, which is read under the catch-up
 	// budget. From maxPacedAge on, the risk that they are trimmed weighs more.
 	minPacedAge = 30 * time.Second
@@ -44,18 +47,47 @@ func (f *Feed) visitRecords(ctx context.Context, records []wire.OrderRecord, mod
 		if len(window) < windowBatchCount && i+1 < len(records) {
 			continue
 		}
-		switch err := reader.PullAll(ctx, window); {
-		case errors.Is(err, logreader.ErrLost):
-			return fmt.Errorf("%w: %w", kv.ErrHistoryLost, err)
-		case err != nil:
-			return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
-		}
-		if err := visitBatches(window, recordVersions, visit); err != nil {
+		if err := visitWindow(ctx, reader, window, recordVersions, visit); err != nil {
 			return err
 		}
 		window, recordVersions = nil, nil
 	}
 	return nil
+}
+
+// visitWindow pulls and visits window, in several parts if it exceeds maxWindowBytes.
+func visitWindow(ctx context.Context, reader *logreader.Reader, window []logreader.Slice, recordVersions []kv.Version, visit func(kv.Version, []kv.Mutation) error) error {
+	for len(window) > 0 {
+		err := reader.PullUpTo(ctx, window, maxWindowBytes)
+		count := countNextSlices(window, recordVersions)
+		if err == nil {
+			err = reader.PullAll(ctx, window[:count])
+		}
+		switch {
+		case errors.Is(err, logreader.ErrLost):
+			return fmt.Errorf("%w: %w", kv.ErrHistoryLost, err)
+		case err != nil:
+			return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
+		}
+		if err := visitBatches(window[:count], recordVersions, visit); err != nil {
+			return err
+		}
+		for i := range count {
+			window[i].Mutations = nil
+		}
+		window, recordVersions = window[count:], recordVersions[count:]
+	}
+	return nil
+}
+
+// countNextSlices returns the count of slices in the first record of window, or in all leading records that are wholly collected.
+func countNextSlices(window []logreader.Slice, recordVersions []kv.Version) int {
+	missingIndex := slices.IndexFunc(window, func(slice logreader.Slice) bool { return !slice.IsCollected })
+	if missingIndex < 0 {
+		return len(window)
+	}
+	count, _ := slices.BinarySearch(recordVersions, max(recordVersions[missingIndex], recordVersions[0]+1))
+	return count
 }
 
 // visitBatches calls visit once for each order record. recordVersions has the record of each of batches.

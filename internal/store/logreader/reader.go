@@ -321,8 +321,20 @@ func (r *Reader) sendPull(call *pull, now time.Time) {
 
 // PullAll runs turns until each of requested is collected, or has failed on all its holders. It blocks.
 func (r *Reader) PullAll(ctx context.Context, requested []Slice) error {
+	return r.PullUpTo(ctx, requested, math.MaxInt)
+}
+
+// PullUpTo is PullAll, but also returns once the collected slices have maxBytes. The pulls in progress then continue.
+func (r *Reader) PullUpTo(ctx context.Context, requested []Slice, maxBytes int) error {
 	for {
 		r.Collect()
+		collectedBytes := 0
+		for i := range requested {
+			collectedBytes += len(requested[i].Mutations)
+		}
+		if collectedBytes >= maxBytes {
+			return nil
+		}
 		now, isComplete := time.Now(), true
 		for i := range requested {
 			s := &requested[i]
