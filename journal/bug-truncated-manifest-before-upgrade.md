@@ -12,4 +12,4 @@
 
 **Tests.** `engine/unlisted_test.go`. `TestTruncatedManifestIsDamageWithoutAWatermark` replaces an expected failure whose flushes all stored the same state, which a node's flushes of new rows never do.
 
-**Cost.** One more read-only open at the first start. An intact directory is reported as damaged if the earlier release was stopped during a flush and again during its next open, between its deletion of the staged table and Pebble's deletion of the other link. The error names the table, and deleting that file lets the node start.
+**Cost.** One more read-only open at the first start. An intact directory [can be reported as damaged](bug-two-kills-look-like-damage.md).

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,4 +69,20 @@ func TestManifestWithoutItsLastRecordIsDamageAfterAPowerLoss(t *testing.T) {
 		t.Fatal(err)
 	}
 	laminatest.LogExpectedFailure(t, err == nil, "Open returned no error and lacks the rows of a completed flush, expected damage")
+}
+
+// An open of 0.2.0 deletes the staged table first. If it is killed then, the files equal those of a truncated manifest.
+func TestInterruptedFlushOpensAfterAnInterruptedOpen(t *testing.T) {
+	f, statePath := newUnlistedFlush(t, "later state", true)
+	disk := f.cloneDisk(f.content, testWatermarkPath)
+	db, err := tryOpenTestDB(t, disk, newTestSizes())
+	if err != nil {
+		if !IsDamage(err) || !strings.Contains(err.Error(), disk.PathBase(statePath)) {
+			t.Fatalf("error %v, expected none, or damage that names %s", err, statePath)
+		}
+		requireNoError(t, disk.Remove(statePath))
+		db = openTestDB(t, disk)
+	}
+	db.expectRows(allKeys, f.rows)
+	laminatest.LogExpectedFailure(t, err != nil, "Open reported damage until the unlisted table was deleted, expected no error")
 }
