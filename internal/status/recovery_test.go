@@ -42,7 +42,7 @@ func TestOutageAfterAForcedRecoveryNamesTheMissingVoters(t *testing.T) {
 		requireText(c.t, c.collect(), "waits for its former voters (store-2)")
 		startMachine(c.Machines[2])
 		laminatest.WaitUntil(c.t, "a healthy store", func() error {
-			if report := c.collect(); !report.HasStoreStatus || !report.ClusterStatus.IsHealthy {
+			if report := c.collect(); !report.IsHealthy {
 				return fmt.Errorf("%s", report.BuildView())
 			}
 			return nil

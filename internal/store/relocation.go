@@ -43,7 +43,7 @@ const (
 type addressRecord struct {
 	Address string   `json:"address"`
 	Seeds   []string `json:"seeds"`
-	// Generation rises with each write.
+	// Generation is wire.Node.DirectoryGeneration.
 	Generation uint64 `json:"generation,omitempty"`
 	// RelocatedClusterID is the cluster id under which the next start may have any address.
 	RelocatedClusterID string `json:"relocated_cluster_id,omitempty"`
@@ -86,15 +86,15 @@ func claimAddress(config *Config) (hasMoved bool, err error) {
 		return false, err
 	}
 	config.Self.DirectoryGeneration = previous.Generation
-	isUnchanged := previous.Address == config.Self.Address && slices.Equal(previous.Seeds, config.Seeds)
-	if !isUnchanged && previous.RelocatedClusterID != config.ClusterID {
+	if previous.Address == config.Self.Address && slices.Equal(previous.Seeds, config.Seeds) {
+		return false, nil
+	}
+	if previous.RelocatedClusterID != config.ClusterID {
 		if hasMoved, err := checkMove(config, previous); hasMoved || err != nil {
 			return hasMoved, err
 		}
 	}
-	if err := recordAddress(config, previous.Generation+1); err == nil {
-		config.Self.DirectoryGeneration++
-	} else if previous.RelocatedClusterID != "" {
+	if err := recordAddress(config, previous.Generation); err != nil && previous.RelocatedClusterID != "" {
 		return false, err
 	}
 	return false, nil
