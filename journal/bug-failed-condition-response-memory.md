@@ -10,4 +10,4 @@ Found by a model testing the store.
 
 **Test.** `TestItemsOfAFailedConditionAreCharged` in `internal/api/protocol`.
 
-**Cost.** On a node that is short of memory, such a call gets `ThrottlingException`, and its retry replays the recorded failure.
+**Cost.** On a node that is short of memory, such a call gets `ThrottlingException`. At first its failure [was recorded all the same](bug-throttled-decline-is-recorded.md).

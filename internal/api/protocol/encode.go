@@ -6,11 +6,12 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/write"
 )
 
 // MaxResponseBytes bounds the items in a response body. Pages and batches end
 // well below it; a cancelled transaction can reach it with 100 full-size items.
-const MaxResponseBytes = 64 << 20
+const MaxResponseBytes = write.MaxResultJSONSize
 
 const omittedItemSuffix = ". The item is omitted, because the response has reached its size limit"
 

@@ -14,6 +14,9 @@ import (
 
 // This file reports a call to admission control, on the node that received it.
 
+// MaxResultJSONSize bounds the JSON of the items that a write returns. A response omits further ones.
+const MaxResultJSONSize int = 64 << 20
+
 // The result of a committed write is paced only above maxUnpacedResultSize of JSON, for at most maxResultDelay.
 const (
 	maxUnpacedResultSize int           = 512 << 10
@@ -90,12 +93,12 @@ func (c *call) chargeUsage(ctx context.Context) {
 	}
 }
 
-// chargeReturnedItems pays for the JSON of the items in c.result, except what an earlier attempt has
-// paid. The caller of Write pays for those of a failed condition, unless they are part of a batch's response.
+// chargeReturnedItems pays for the JSON of the items in c.result, those of failed
+// conditions included, except what an earlier attempt has paid.
 func (c *call) chargeReturnedItems(ctx context.Context) error {
 	jsonSize := c.result.getAttributes(c.request).MeasureJSON()
-	if c.request.Identity.IsInBatch && c.result.failures != nil {
-		jsonSize += c.result.failures[0].oldImage.Item.MeasureJSON()
+	for i := 0; i < len(c.result.failures) && jsonSize < MaxResultJSONSize; i++ {
+		jsonSize = min(jsonSize+c.result.failures[i].oldImage.Item.MeasureJSON(), MaxResultJSONSize)
 	}
 	if jsonSize-c.chargedJSONSize <= admission.SmallCallCost {
 		return nil
