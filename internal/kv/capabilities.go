@@ -16,6 +16,9 @@ type Capabilities struct {
 	// read it. A caller may take that as proof of the write. The Store may compare keys
 	// by a randomly seeded hash of at least 64 bits.
 	ExactConflictKeys bool
+	// PointClears means that the key of a KindClear counts once toward MaxTransactionSize.
+	// FoundationDB counts it as the range [key, key+"\x00").
+	PointClears bool
 
 	// Each of these is nil unless it is offered.
 	FreshReader FreshReader

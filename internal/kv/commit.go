@@ -64,7 +64,8 @@ func (m Mutation) WithoutConflict() Mutation {
 }
 
 // entryOverhead bounds the bytes that a Store adds to each mutation and each
-// conflict range when it checks MaxTransactionSize.
+// conflict range when it checks MaxTransactionSize. FoundationDB 7.3 adds 24 to a
+// range, and 44 to a mutation besides a versionstamp's offset of 4.
 const entryOverhead = 48
 
 // ConflictKeySize returns what one key of a conflict set adds to
@@ -125,7 +126,7 @@ type CommitRequest struct {
 	ReservationID uint64
 }
 
-// Size returns the byte count that is compared with MaxTransactionSize.
+// Size returns MeasureSize for a Store with PointClears.
 func (r *CommitRequest) Size() int {
 	size := 0
 	for _, key := range r.ReadKeys {
@@ -139,6 +140,17 @@ func (r *CommitRequest) Size() int {
 	}
 	for i := range r.Mutations {
 		size += r.Mutations[i].Size()
+	}
+	return size
+}
+
+// MeasureSize returns the byte count that a Store with the offered capabilities compares with MaxTransactionSize.
+func (r *CommitRequest) MeasureSize(offered Capabilities) int {
+	size := r.Size()
+	for i := 0; i < len(r.Mutations) && !offered.PointClears; i++ {
+		if r.Mutations[i].Kind == KindClear {
+			size += len(r.Mutations[i].Key)
+		}
 	}
 	return size
 }
@@ -160,7 +172,7 @@ func (r *CommitRequest) Validate(offered Capabilities) error {
 			return fmt.Errorf("%w: mutation %d: %w", ErrInvalidRequest, i, err)
 		}
 	}
-	if size := r.Size(); size > MaxTransactionSize {
+	if size := r.MeasureSize(offered); size > MaxTransactionSize {
 		return fmt.Errorf("%w: transaction size %d exceeds %d", ErrInvalidRequest, size, MaxTransactionSize)
 	}
 	return nil

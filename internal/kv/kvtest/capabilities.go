@@ -13,7 +13,7 @@ import (
 func NewCapableModel() *Model {
 	m := NewModel()
 	m.capabilities = kv.Capabilities{
-		Adds: true, Reservations: true, ExactConflictKeys: true,
+		Adds: true, Reservations: true, ExactConflictKeys: true, PointClears: true,
 		FreshReader: plainReader{m}, BulkReader: plainReader{m}, Splitter: plainReader{m}, Ingester: modelIngester{},
 	}
 	return m

@@ -38,6 +38,7 @@ func (s Suite) RunConformance(t *testing.T) {
 		"ConcurrentVersionstamps":   checkConcurrentVersionstamps,
 		"ConcurrentTransfers":       checkConcurrentTransfers,
 		"LargestRequest":            s.checkLargestRequest,
+		"LargestRequestOfEachKind":  s.checkLargestRequestOfEachKind,
 		"InvalidRequests":           checkInvalidRequests,
 		"Priorities":                checkPriorities,
 		"CanceledContext":           checkCanceledContext,

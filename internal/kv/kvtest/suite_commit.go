@@ -110,6 +110,43 @@ func (s Suite) checkLargestRequest(t, _ *tester) {
 	t.requireRows("store contents", t.listRows(t.getReadVersion()), expected)
 }
 
+// checkLargestRequestOfEachKind requires that MeasureSize omits no cost of any kind of entry. Each
+// request has 2,000 entries of one kind, and writes with no conflict range that fill it to the limit.
+func (s Suite) checkLargestRequestOfEachKind(t, _ *tester) {
+	const entryCount, keySize = 2000, 500
+	addMutation := func(request *kv.CommitRequest, mutation kv.Mutation) {
+		request.Mutations = append(request.Mutations, mutation, mutation.WithoutConflict())
+	}
+	for name, kind := range map[string]struct {
+		// prefixCount is the number of keys and range bounds in one entry.
+		prefixCount int
+		addEntry    func(request *kv.CommitRequest, key []byte)
+	}{
+		"set":   {4, func(r *kv.CommitRequest, key []byte) { addMutation(r, kv.Set(key, nil)) }},
+		"clear": {6, func(r *kv.CommitRequest, key []byte) { addMutation(r, kv.Clear(key)) }},
+		"range": {6, func(r *kv.CommitRequest, key []byte) { addMutation(r, kv.ClearRange(kv.PrefixRange(key))) }},
+		"stamped key": {1, func(r *kv.CommitRequest, key []byte) {
+			r.Mutations = append(r.Mutations, kv.SetVersionstampedKey(key, 1, nil).WithoutConflict())
+		}},
+		"conflicts": {6, func(r *kv.CommitRequest, key []byte) {
+			r.ReadKeys, r.WriteKeys, r.ReadRanges = append(r.ReadKeys, key), append(r.WriteKeys, key), append(r.ReadRanges, kv.PrefixRange(key))
+		}},
+	} {
+		var request kv.CommitRequest
+		for i := range entryCount {
+			kind.addEntry(&request, fmt.Appendf(nil, "%0*d", keySize, i))
+		}
+		freeSize := kv.MaxTransactionSize - request.MeasureSize(t.store.GetCapabilities()) - entryCount*kind.prefixCount*s.KeyPrefixSize
+		filler := kv.Set([]byte("filler"), nil).WithoutConflict()
+		for overhead := filler.Size() + s.KeyPrefixSize; freeSize >= overhead; freeSize -= overhead + len(filler.Value) {
+			filler.Value = make([]byte, min(kv.MaxValueSize, freeSize-overhead))
+			request.Mutations = append(request.Mutations, filler)
+		}
+		_, err := t.commitAt(t.getReadVersion(), request)
+		t.requireError(name, err, nil)
+	}
+}
+
 func checkInvalidRequests(t, _ *tester) {
 	valid := newSet("valid", "1")
 	for name, request := range map[string]kv.CommitRequest{

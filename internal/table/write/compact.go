@@ -46,7 +46,7 @@ func (a *attempt) buildCompaction(c *attemptCall) *kv.CommitRequest {
 		mutations = expiry.AppendMutations(mutations, table.TimeToLive, state.Key, after.Item, after.Item)
 		extended.Mutations = append(mutations, kv.Set(state.Key, after.AppendHead(nil, table)))
 		extended.ReadKeys = append(commit.ReadKeys, table.ConflictKey, state.Key)
-		if extended.Size() > kv.MaxTransactionSize {
+		if extended.MeasureSize(a.writer.capabilities) > kv.MaxTransactionSize {
 			break
 		}
 		commit = extended
