@@ -8,6 +8,6 @@
 
 **Fix.** Connections get a quarter of the machine's or cgroup's memory and slots an eighth. The runtime has a soft limit of three quarters. Less than 2 GiB counts as 2 GiB.
 
-**Tests.** `TestDefaultLimitsOfAnAPINodeFitItsMemory` and `TestConnectionLimitFollowsItsMemory` check the limits, not a node's resident size.
+**Tests.** `TestDefaultLimitsOfAnAPINodeFitItsMemory` and `TestConnectionLimitFollowsItsMemory` check the limits, and `TestServingNodeAppliesItsSoftMemoryLimit` that a node sets the runtime's. None checks a node's resident size.
 
 **Cost.** With 2 GiB, a node keeps 10,485 connections and at most 4,096 slots. It needs 6.25 GiB for 32,768 connections.
