@@ -67,6 +67,21 @@ func TestOutdatedDiskCopiesOnlyTheChanges(t *testing.T) {
 	})
 }
 
+// A leader that resumes from a pause reports its old position, while another voter says that the log is trimmed.
+func TestStalePositionOfTheLeaderErasesNoStorage(t *testing.T) {
+	runAbsence(t, func(a *absence) {
+		a.stalePosition.Store(new(a.getPosition()))
+		a.commitMutations(parseSet("a=2"))
+		second := a.startAfterTrim()
+		a.runIdleTicks(time.Second)
+		if state := second.GetReport().State; state == wire.StorageNeedsReset {
+			t.Fatalf("storage has state %v, expected it to keep its rows", state)
+		}
+		a.stalePosition.Store(nil)
+		second.expectCatchUp(false, "a=2", "b=1", "x=1")
+	})
+}
+
 func TestStreamKeyThatIsSetAndClearedWithinOneFlushOfTheSource(t *testing.T) {
 	runAbsence(t, func(a *absence) {
 		second := a.startNode(2, a.disk)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,8 @@ type harness struct {
 	batches         map[wire.BatchID]wire.Mutations
 	streams         map[*rpc.Reply]bool
 	subscriptions   []wire.NodeID
+	// stalePosition, if not nil, is what the sequencers report as their position.
+	stalePosition atomic.Pointer[wire.OrderPosition]
 }
 
 func getHostName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
@@ -100,6 +103,9 @@ func (h *harness) startSequencer(id wire.NodeID) {
 }
 
 func (h *harness) getPosition() wire.OrderPosition {
+	if stale := h.stalePosition.Load(); stale != nil {
+		return *stale
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return wire.OrderPosition{Version: h.version, Topology: h.topology, TrimVersion: h.trimVersion, RecoveryVersion: h.recoveryVersion}
