@@ -42,3 +42,18 @@ func TestClientThatCannotReachTheLeaderIsServed(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderThatAcceptsNoNewConnectionIsReplaced(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		cluster.Network.BlockDials(cluster.FindLeader().Host)
+		client := cluster.Connect("client", "")
+		expectKey(t, client, "first", true)
+		writeKey(t, client, "second")
+		term := cluster.GetStatus().Term
+		time.Sleep(20 * time.Second)
+		expectKey(t, client, "second", true)
+		if actual := cluster.GetStatus().Term; actual != term {
+			t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
+		}
+	})
+}

@@ -16,6 +16,10 @@ const (
 	relayDelay = 600 * time.Millisecond
 	// relayTimeout is the time without a relayed probe after which another follower replaces the relay.
 	relayTimeout = 200 * time.Millisecond
+	// A relay asks for another leader once its connections have failed for transferDelay, with no pause of failureGap.
+	// transferDelay exceeds an election, and failureGap the timeout of a dial.
+	transferDelay = 1500 * time.Millisecond
+	failureGap    = 3 * time.Second
 )
 
 // leaderRoute is what the probes have shown about the link to the current leader.
@@ -26,6 +30,12 @@ type leaderRoute struct {
 	relay string
 	// relayTime is when the leader last answered a probe through relay.
 	relayTime time.Time
+}
+
+// forwardingFailures is a series of calls that this process could not forward to leader.
+type forwardingFailures struct {
+	leader              string
+	startTime, lastTime time.Time
 }
 
 // ServeRelay forwards the calls of other processes to the leader, through client. This
@@ -44,6 +54,7 @@ func (l *Locator) ServeRelay(server *rpc.Server, client *rpc.Client) {
 			return
 		}
 		client.Start(request.Leader, request.Method, request.Payload, func(response []byte, err error) {
+			l.recordForwarding(request.Leader, err != nil && client.GetConnectionError(request.Leader) != nil)
 			if err != nil {
 				reply.Fail(err)
 			} else {
@@ -51,6 +62,27 @@ func (l *Locator) ServeRelay(server *rpc.Server, client *rpc.Client) {
 			}
 		})
 	})
+}
+
+// recordForwarding asks a leader that neither a client nor this relay can connect to for a transfer.
+// The request takes l.client's connection, which is open if the fault has spared Raft.
+func (l *Locator) recordForwarding(leader string, hasConnectionFailed bool) {
+	l.mu.Lock()
+	now, failures := time.Now(), &l.forwardingFailures
+	if !hasConnectionFailed || failures.leader != leader || now.Sub(failures.lastTime) >= failureGap {
+		*failures = forwardingFailures{leader: leader, startTime: now}
+	}
+	if hasConnectionFailed {
+		failures.lastTime = now
+	}
+	needsTransfer := leader == l.leader && now.Sub(failures.startTime) >= transferDelay
+	if needsTransfer {
+		failures.startTime = now
+	}
+	l.mu.Unlock()
+	if needsTransfer {
+		l.client.Start(leader, rpc.Method(wire.TransferLeadership), []byte("{}"), func([]byte, error) {}) // later failures repeat it
+	}
 }
 
 // updateRoute records that voter has answered a probe, and named leader.
