@@ -9,6 +9,9 @@ import (
 // ErrHistoryLost means that a ChangeFeed no longer has some of the requested commits.
 var ErrHistoryLost = errors.New("kv: the commits are no longer in the log")
 
+// ErrDisputed means that replicas differ without a majority, so that only an operator can say which are right.
+var ErrDisputed = errors.New("kv: no replica has a majority")
+
 // Step is a point of the commit order. Every read version is the Version of a Step.
 type Step struct {
 	Version Version
@@ -16,6 +19,8 @@ type Step struct {
 	WallTime time.Time
 	// CommitCount counts the committed transactions that have mutations.
 	CommitCount int
+	// FollowsOutage means that the store may have been down since the previous step. Versions do not count that time.
+	FollowsOutage bool
 }
 
 // ChangeFeed reads the recent commits of a store in order. Its methods do not
@@ -38,9 +43,13 @@ type ChangeFeed interface {
 	// It does not wait, so the caller repeats it.
 	HoldChanges(version Version)
 
-	// CountOutvotedSpans returns a count that rises whenever a replica turns out to have had
-	// wrong rows, which reads may have returned. It falls when that replica's node restarts.
-	CountOutvotedSpans(ctx context.Context) (int64, error)
+	// ConfirmRows fails unless most live replicas have exactly rows in keyRange at version, which must be recent.
+	// After any error but ErrDisputed, another read may return rows that they confirm.
+	ConfirmRows(ctx context.Context, version Version, keyRange Range, rows []Row) error
+
+	// CountOutvotedSpans returns, by the name of a node, a count that rises whenever its replica turns out to have
+	// had wrong rows, which reads may have returned. It omits the counts of 0. A restart of a node resets its count.
+	CountOutvotedSpans(ctx context.Context) (map[string]int64, error)
 
 	// ListBoundaries returns ascending keys that divide the data into parts of bounded size.
 	ListBoundaries() [][]byte

@@ -51,6 +51,8 @@ type coordinator struct {
 	horizonUpdateTime time.Time
 	// outvoteCheckTime is when updateOutvotedSpanCount last asked the store.
 	outvoteCheckTime time.Time
+	// checkedChainID is the last chain that checkLaterChains has accepted.
+	checkedChainID string
 	// hasStartedExpiry limits a claim to one expireWhileFull, so that another node gets its turn.
 	hasStartedExpiry bool
 }
@@ -213,7 +215,7 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 	}
 	closed := *chain
 	closed.CloseVersion = state.Cursor
-	state.Chain, state.Copying = nil, nil
+	state.Chain, state.Copying, state.ClosedLatestTime = nil, nil, max(state.ClosedLatestTime, chain.LatestTime)
 	cancelChainJobs(transaction)
 	return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), closed)
 }
@@ -229,6 +231,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	if err := c.checkCheckpoint(ctx, &next); err != nil {
+		return err
+	}
+	if err := c.checkLaterChains(ctx, *next.Chain); err != nil {
 		return err
 	}
 	// This follows checkCheckpoint, whose errChainDiverged also changes the source.
@@ -263,9 +268,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err := c.saveClockRecord(ctx, *next.Chain); err != nil {
 		return err
 	}
-	c.updateOutvotedSpanCount(ctx, &next)
+	isOutvoted := c.updateOutvotedSpanCount(ctx, &next)
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
-		if next.OutvotedSpanCount > state.OutvotedSpanCount {
+		if isOutvoted {
 			RequestSnapshot(transaction) // The newest one may have that replica's rows.
 		}
 		*state = next
