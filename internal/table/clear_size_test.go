@@ -32,7 +32,7 @@ func TestWriteSizeCountsClearsAsTheStoreDoes(t *testing.T) {
 				return
 			}
 			_, err := service.Write(t.Context(), request)
-			requireErrorCode(t, err, CodeValidation)
+			_ = requireErrorCode(t, err, CodeValidation)
 		})
 	}
 }

@@ -65,7 +65,7 @@ func (s ChunkSize) buildImage(mutations []kv.Mutation, table *catalog.Table, ite
 	if len(chunked) == 0 {
 		return NewInlineImage(it), mutations
 	}
-	if previous.chunks != nil && chunked.Equal(previous.chunks.attributes) {
+	if previous.hasChunkedAttributes(chunked) {
 		return Image{Item: it, Inline: inline, chunks: previous.chunks}, mutations
 	}
 	if chunked[0].Name == placeholderName {
@@ -75,7 +75,7 @@ func (s ChunkSize) buildImage(mutations []kv.Mutation, table *catalog.Table, ite
 		chunkSize: int(s),
 		chooseID:  chooseID,
 		encoded:   item.Append(make([]byte, 0, chunked.EncodedSize()), chunked),
-		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey), size: chunked.Size(), names: buildNameFilter(chunked), attributes: chunked},
+		chunks:    &chunkList{keyPrefix: keys.ItemChunkPrefix(table.ID, itemKey), size: chunked.Size(), names: buildNameFilter(chunked)},
 		mutations: mutations,
 	}
 	if previous.chunks != nil {
@@ -90,6 +90,7 @@ func (s ChunkSize) buildImage(mutations []kv.Mutation, table *catalog.Table, ite
 func (s ChunkSize) partitionAttributes(table *catalog.Table, it item.Item) (inline, chunked item.Item) {
 	budget := s.getInlineBudget()
 	maxAttributeSize := budget / 4
+	chunked = make(item.Item, 0, len(it))
 	for _, attribute := range it {
 		switch size := len(attribute.Name) + attribute.Value.EncodedSize(); {
 		case table.KeySchema.Contains(attribute.Name):

@@ -29,9 +29,9 @@ type chunkList struct {
 	// size and names describe the attributes; size is their item.Item.Size.
 	size  int
 	names nameFilter
-	// contents, and the attributes that they encode, are nil until loaded.
-	contents   [][]byte
-	attributes item.Item
+	// encoded is the concatenation of contents. Both are nil until the chunks are read.
+	encoded  []byte
+	contents [][]byte
 }
 
 // NewInlineImage returns an image of it with no chunks.
@@ -57,6 +57,35 @@ func (m *Image) GetChunkedSize() int {
 		return 0
 	}
 	return m.chunks.size
+}
+
+// CountAttributes returns the length of Item. Before DecodeChunks it returns the length
+// that Item will have, without the attributes in chunks that have not been read.
+func (m *Image) CountAttributes() int {
+	if !m.NeedsLoad() {
+		return len(m.Item)
+	}
+	count, _ := binary.Uvarint(m.chunks.encoded) // DecodeChunks reports the errors.
+	return len(m.Inline) + int(min(count, uint64(len(m.chunks.encoded))))
+}
+
+// hasChunkedAttributes reports whether chunked equals the attributes of a loaded or skipped image that are not in Inline.
+func (m *Image) hasChunkedAttributes(chunked item.Item) bool {
+	if m.chunks == nil || len(m.Inline)+len(chunked) != len(m.Item) {
+		return false
+	}
+	inline := m.Inline
+	for i := range m.Item {
+		switch attribute := &m.Item[i]; {
+		case len(inline) > 0 && inline[0].Name == attribute.Name:
+			inline = inline[1:]
+		case len(chunked) > 0 && chunked[0] == *attribute:
+			chunked = chunked[1:]
+		default:
+			return false
+		}
+	}
+	return true
 }
 
 // AppendChunkKeys appends the store key of each of m's chunks to dst.

@@ -20,6 +20,15 @@ var ErrMissingChunk = fmt.Errorf("%w: a chunk is missing", corruption.ErrCorrupt
 
 // Load sets Item in each of images that lacks it, with at most one store read.
 func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Image) error {
+	if err := ReadChunks(ctx, store, version, images...); err != nil {
+		return err
+	}
+	return DecodeChunks(images...)
+}
+
+// ReadChunks is the first step of Load. It charges for the chunks' bytes, but not for the
+// attributes that DecodeChunks allocates, whose number CountAttributes then gives.
+func ReadChunks(ctx context.Context, store kv.Store, version kv.Version, images ...*Image) error {
 	var chunkKeys [][]byte
 	var lists []*chunkList
 	var previous *chunkList
@@ -55,21 +64,36 @@ func Load(ctx context.Context, store kv.Store, version kv.Version, images ...*Im
 		return keys.LocateError(ErrMissingChunk, chunkKeys[i])
 	}
 	for _, list := range lists {
-		if err := list.decodeValues(values[:len(list.ids)]); err != nil {
+		if err := list.decompressValues(values[:len(list.ids)]); err != nil {
 			return keys.LocateError(err, list.keyPrefix)
 		}
 		values = values[len(list.ids):]
 	}
+	return nil
+}
+
+// DecodeChunks sets Item in each of images that lacks it. It follows ReadChunks.
+func DecodeChunks(images ...*Image) (err error) {
+	var decoded *chunkList
+	var attributes item.Item
 	for _, image := range images {
-		if image.NeedsLoad() {
-			image.Item = Merge(image.Inline, image.chunks.attributes)
+		if !image.NeedsLoad() {
+			continue
 		}
+		if image.chunks != decoded {
+			decoded = image.chunks
+			attributes, err = item.Decode(decoded.encoded)
+			if err != nil {
+				return keys.LocateError(err, decoded.keyPrefix)
+			}
+		}
+		image.Item = Merge(image.Inline, attributes)
 	}
 	return nil
 }
 
-// decodeValues sets contents and attributes from the chunks' stored values.
-func (l *chunkList) decodeValues(values [][]byte) (err error) {
+// decompressValues sets encoded and contents from the chunks' stored values.
+func (l *chunkList) decompressValues(values [][]byte) (err error) {
 	totalSize := 0
 	for _, value := range values {
 		size, err := s2.DecodedLen(value)
@@ -87,8 +111,8 @@ func (l *chunkList) decodeValues(values [][]byte) (err error) {
 		}
 		offset += len(l.contents[i])
 	}
-	l.attributes, err = item.Decode(encoded)
-	return err
+	l.encoded = encoded
+	return nil
 }
 
 // AppendIfUnloaded appends image if its chunks have yet to be read.

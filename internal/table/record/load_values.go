@@ -16,9 +16,8 @@ func LoadFrom(getValues func(chunkKeys [][]byte) ([][]byte, error), image *Image
 	if i := slices.IndexFunc(values, func(value []byte) bool { return value == nil }); i >= 0 {
 		return keys.LocateError(ErrMissingChunk, chunkKeys[i])
 	}
-	if err := image.chunks.decodeValues(values); err != nil {
+	if err := image.chunks.decompressValues(values); err != nil {
 		return keys.LocateError(err, image.chunks.keyPrefix)
 	}
-	image.Item = Merge(image.Inline, image.chunks.attributes)
-	return nil
+	return DecodeChunks(image)
 }

@@ -53,10 +53,7 @@ func (m *Image) GetPartialItem() item.Item {
 
 // SkipChunks sets Item to GetPartialItem, instead of Load. The caller must not
 // return or store the whole Item, nor look up a name that MayBeChunked.
-func (m *Image) SkipChunks() {
-	m.Item = m.GetPartialItem()
-	m.chunks.attributes = m.Item[:1]
-}
+func (m *Image) SkipChunks() { m.Item = m.GetPartialItem() }
 
 // IsSkippable reports whether m NeedsLoad, and its placeholder is too large for a
 // writer to copy into a head or an index entry.

@@ -1,8 +1,11 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
@@ -55,11 +58,26 @@ func (a *attempt) loadItems(ctx context.Context) error {
 	}
 	a.calls = a.calls[:callCount]
 	if a.dependencies != nil && loadedSize > 0 {
-		if err := a.writer.reserveChunks(ctx, int64(loadedSize)); err != nil {
+		if err := reserveForGroup(ctx, a.writer.loadedChunks, int64(loadedSize)); err != nil {
 			return err
 		}
 	}
-	return record.Load(ctx, a.writer.store, a.at.Version, unloaded...)
+	if err := record.ReadChunks(ctx, a.writer.store, a.at.Version, unloaded...); err != nil {
+		return err
+	}
+	if err := a.admitAttributes(ctx, loadedSize); err != nil {
+		return err
+	}
+	for i := 0; i < len(a.calls) && len(unloaded) > 0; i++ {
+		if c := &a.calls[i]; c.needsEvaluation() {
+			for _, state := range c.states {
+				if err := cmp.Or(checkContext(ctx), record.DecodeChunks(&state.current.Image)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func (c *attemptCall) measureEvaluatedChunks() (size int) {
@@ -71,12 +89,12 @@ func (c *attemptCall) measureEvaluatedChunks() (size int) {
 	return size
 }
 
-// reserveChunks holds size bytes of maxLoadedChunkSize until ctx, which is a group's, ends.
-func (w *Writer) reserveChunks(ctx context.Context, size int64) error {
-	if err := w.loadedChunks.Acquire(ctx, size); err != nil {
+// reserveForGroup holds size units of budget until ctx, which is a group's, ends.
+func reserveForGroup(ctx context.Context, budget *semaphore.Weighted, size int64) error {
+	if err := budget.Acquire(ctx, size); err != nil {
 		return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
 	}
-	context.AfterFunc(ctx, func() { w.loadedChunks.Release(size) })
+	context.AfterFunc(ctx, func() { budget.Release(size) })
 	return nil
 }
 

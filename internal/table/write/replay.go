@@ -11,7 +11,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
-	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -167,7 +166,7 @@ func refersToOtherRows(found *token.Record) bool {
 	return err == nil && result.appendUnloadedImages(nil) != nil
 }
 
-var errLargeReplay = errors.New("write: the sender of a forwarded call must read its recorded result")
+var errLargeReplay = errors.New("write: the sender of a forwarded call must run it, because it is too large for a group")
 
 // leaveQueue makes the node that received the call run it alone, under its admission ticket.
 func (c *call) leaveQueue() {
@@ -200,6 +199,5 @@ func (w *Writer) loadResult(ctx context.Context, version kv.Version, found *toke
 	if err != nil {
 		return writeResult{}, keys.LocateError(err, found.Key)
 	}
-	err = record.Load(ctx, w.store, version, result.appendUnloadedImages(nil)...)
-	return result, err
+	return result, w.loadImages(ctx, version, result.appendUnloadedImages(nil))
 }

@@ -50,12 +50,15 @@ type Writer struct {
 	reservationSalt uint64
 	// loadedChunks counts the bytes of chunks that groups hold.
 	loadedChunks *semaphore.Weighted
+	// loadedAttributes counts the attributes of wide items that groups evaluate.
+	loadedAttributes *semaphore.Weighted
 }
 
 // NewWriter returns a Writer.
 func NewWriter(config Config) *Writer {
 	w := &Writer{config: config, store: config.Store, metrics: newWriteMetrics(config.Registerer), reservationSalt: rand.Uint64()}
 	w.loadedChunks = semaphore.NewWeighted(maxLoadedChunkSize)
+	w.loadedAttributes = semaphore.NewWeighted(maxLoadedAttributeCount)
 	w.capabilities = config.Store.GetCapabilities()
 	w.queues.writer, w.queues.queues = w, map[uint64]*queue{}
 	w.policy = pausePolicy{w}

@@ -1,0 +1,135 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+)
+
+// An item with wideAttributeCount attributes has about 300 kB, and takes 2 MB once it is decoded.
+const wideAttributeCount = 50_000
+
+// storeWideAccounts returns a transaction that credits each of accountCount new wide items.
+func storeWideAccounts(t *testing.T, store kv.Store, accountCount int) (*Service, *WriteRequest) {
+	storePaymentDescriptors(t, store)
+	service, request := NewService(Config{Store: store}), &WriteRequest{Operation: TransactWriteItems}
+	attributes := makeItem("balance", 0)
+	for i := range wideAttributeCount {
+		attributes = append(attributes, item.Attribute{Name: fmt.Sprintf("c%04x", i), Value: item.Bool(true)})
+	}
+	for i := range accountCount {
+		account := formatID("wide", i)
+		mustWrite(t, service, makeSingleWrite(Action{TableName: "accounts", Item: attributes.With("account_id", toValue(account))}))
+		request.Actions = append(request.Actions, makeCredit(account, 1))
+		request.Actions[i].Condition = compileCondition("attribute_exists(c1000)")
+	}
+	return service, request
+}
+
+// writeBesideResponse runs request on a node with 4 MiB for bulk calls, of which an unsent response holds heldBytes.
+func writeBesideResponse(t *testing.T, service *Service, request *WriteRequest, heldBytes int) error {
+	gate, unsent, ticket := admission.NewGate(admission.Config{MaxBulkBytes: 4 << 20}), new(admission.Ticket), new(admission.Ticket)
+	unsent.Open(gate, admission.Caller{}, nil)
+	unsent.Finish(false, admission.OutcomeSuccess, heldBytes, time.Now())
+	ticket.Open(gate, admission.Caller{}, nil)
+	defer ticket.Release()
+	must(0, ticket.Start(t.Context(), time.Now(), false))
+	_, err := service.Write(ticket, request)
+	return err
+}
+
+func TestWriteIsChargedForTheAttributesOfWideItems(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, request := storeWideAccounts(t, kvtest.NewModel(), 2)
+		_ = requireErrorCode(t, writeBesideResponse(t, service, request, 100<<10), CodeThrottling)
+		must(0, writeBesideResponse(t, service, request, 0)) // It costs twice the node's limit.
+		checkBalance(t, service, formatID("wide", 1), 1)
+
+		request.Identity.ClientToken = "decline"
+		request.Actions[0].Condition, request.Actions[0].ReturnOldOnFailure = compileCondition("attribute_exists(absent)"), true
+		_ = requireErrorCode(t, writeBesideResponse(t, service, request, 0), CodeTransactionCanceled)
+		// The replay's JSON would fit, and a refusal of that would be an unknown outcome.
+		_ = requireErrorCode(t, writeBesideResponse(t, service, request, 100<<10), CodeThrottling)
+	})
+}
+
+func measureLiveHeap() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// At its commit, a write holds only the new image of each item.
+func TestImageHoldsOneCopyOfItsAttributes(t *testing.T) {
+	const accountCount, copySize = 10, wideAttributeCount * 40
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewFaultStore(kvtest.NewModel())
+		service, request := storeWideAccounts(t, store, accountCount)
+		for i := range request.Actions {
+			request.Actions[i].Update = compileUpdate("ADD version :0", 1) // The head is full, so this changes a chunk.
+		}
+		heldBytes := -measureLiveHeap()
+		store.SetCommitHook(func(context.Context, *kv.CommitRequest) kvtest.Fault {
+			heldBytes += measureLiveHeap()
+			return kvtest.NoFault
+		})
+		mustWrite(t, service, request)
+		if heldBytes > 2*accountCount*copySize {
+			t.Errorf("the write holds %d bytes at its commit, expected less than two copies of %d", heldBytes, accountCount*copySize)
+		}
+	})
+}
+
+func TestQueueOfAWideItemIsBoundedByItsAttributes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, maxGroupCallCount = 500, 31
+		store := kvtest.NewFaultStore(kvtest.NewModel())
+		service, _ := storeWideAccounts(t, store, 1)
+		largestCallCount := 0
+		store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {
+			largestCallCount = max(largestCallCount, request.CallCount)
+			return kvtest.NoFault
+		})
+		request := makeSingleWrite(makeCredit(formatID("wide", 0), 1))
+		request.Actions[0].Condition = compileCondition("balance < :0", 40) // Later calls copy no item, which shortens the test.
+		throttledCount := 0
+		for _, outcome := range writeAsGroup(t, Config{Store: store}, absentAccountDeletion, slices.Repeat([]*WriteRequest{request}, callCount)) {
+			if refusal, isRefused := errors.AsType[*Error](outcome.err); isRefused && refusal.Code == CodeThrottling {
+				throttledCount++
+			}
+		}
+		requireEqual(t, "calls of the largest group", largestCallCount, maxGroupCallCount)
+		requireEqual(t, "some calls are throttled", throttledCount > 0, true)
+		checkBalance(t, service, formatID("wide", 0), 40)
+	})
+}
+
+// In this test, only a group's context has a deadline.
+func TestCallOnManyWideItemsLeavesItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewFaultStore(kvtest.NewModel())
+		service, request := storeWideAccounts(t, store, 31)
+		store.SetCommitHook(func(ctx context.Context, commit *kv.CommitRequest) kvtest.Fault {
+			if _, isGroup := ctx.Deadline(); isGroup && len(commit.Mutations) > len(request.Actions) {
+				t.Error("a group commits the transaction, outside the admission ticket of its call")
+			}
+			return kvtest.NoFault
+		})
+		for _, outcome := range writeAsGroup(t, Config{Store: store}, absentAccountDeletion, []*WriteRequest{request, makeSingleWrite(makeCredit("small", 1))}) {
+			must(0, outcome.err)
+		}
+		checkBalance(t, service, formatID("wide", 30), 1)
+		checkBalance(t, service, "small", 1)
+	})
+}
