@@ -30,8 +30,12 @@ type State struct {
 	CursorTime time.Time `json:",omitzero"`
 	// ClockSecond is the store's own second at the last step that Chain's repeats cover, if the log was ahead of the clock then, or else 0.
 	ClockSecond archive.Second `json:",omitempty"`
+	// ClosedLatestTime is the highest LatestTime of the chains that have been closed.
+	ClosedLatestTime archive.Second `json:",omitempty"`
 	// HasEndTimes is false while the last log file of Chain is from release 0.2.0, whose names have no EndTime.
 	HasEndTimes bool `json:",omitempty"`
+	// A log file that starts below EarlierFormatEnd has format version 1. It is 0 unless a chain was taken over from release 0.2.0.
+	EarlierFormatEnd kv.Version `json:",omitempty"`
 
 	// Horizon is the earliest time that has not expired.
 	Horizon   archive.Second `json:",omitempty"`
@@ -45,8 +49,8 @@ type State struct {
 	SnapshotTime  archive.Second `json:",omitempty"`
 	SnapshotBytes int64          `json:",omitempty"`
 	LogBytes      int64          `json:",omitempty"`
-	// OutvotedSpanCount is the last result of kv.ChangeFeed.CountOutvotedSpans. Each rise requests a snapshot.
-	OutvotedSpanCount int64 `json:",omitempty"`
+	// OutvotedSpanCounts is the last result of kv.ChangeFeed.CountOutvotedSpans. Each new count requests a snapshot.
+	OutvotedSpanCounts map[string]int64 `json:",omitempty"`
 
 	// UnprotectedSince starts the period that Chain will not restore: the gap, or the wait for the first snapshot.
 	UnprotectedSince archive.Second `json:",omitempty"`
