@@ -11,6 +11,7 @@ import (
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb/inflight"
 )
 
 // Commit implements kv.Store. It ignores ReservationID.
@@ -23,30 +24,51 @@ func (s *Store) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versi
 			return kv.Versionstamp{}, err
 		}
 	}
-	var stamp foundationdb.Key
-	errorClass := kv.ErrUnavailable
-	err := s.runAttempt(ctx, func(transaction foundationdb.Transaction) error {
-		if err := s.addRequest(transaction, request); err != nil {
-			return err
+	reply, err := inflight.RunCommit(ctx, s.commitLimiter, commitOverheadBytes+request.Size(), func() (func() (commitReply, error), error) { return s.sendCommit(request) })
+	if reply.hasConflict {
+		err = &kv.ConflictError{Keys: selectConflictingKeys(request, reply.conflictingRanges)}
+	}
+	return reply.stamp, err
+}
+
+type commitReply struct {
+	stamp             kv.Versionstamp
+	hasConflict       bool
+	conflictingRanges []kv.Range
+}
+
+// sendCommit copies request, which awaitReply does not use. Nothing cancels the commit, because
+// the client library would keep it in its send queue.
+func (s *Store) sendCommit(request *kv.CommitRequest) (awaitReply func() (commitReply, error), err error) {
+	transaction, err := s.acquireTransaction()
+	if err != nil {
+		return nil, translateError(err, kv.ErrUnavailable)
+	}
+	err = transaction.Options().SetReadYourWritesDisable()
+	if err == nil {
+		err = s.addRequest(transaction, request)
+	}
+	if err != nil {
+		s.releaseTransaction(transaction)
+		return nil, translateError(err, kv.ErrUnavailable)
+	}
+	stampFuture := transaction.GetVersionstamp()
+	commitFuture := transaction.Commit()
+	return func() (commitReply, error) {
+		defer s.releaseTransaction(transaction)
+		var stamp foundationdb.Key
+		err := commitFuture.Get()
+		if getErrorCode(err) == codeNotCommitted {
+			return commitReply{hasConflict: true, conflictingRanges: s.readConflictingRanges(transaction)}, nil
 		}
-		stampFuture := transaction.GetVersionstamp()
-		errorClass = kv.ErrUnknownOutcome
-		err := transaction.Commit().Get()
 		if err == nil {
 			stamp, err = stampFuture.Get()
-		} else if getErrorCode(err) == codeNotCommitted {
-			err = &kv.ConflictError{Keys: selectConflictingKeys(request, s.readConflictingRanges(transaction))}
 		}
-		return err
-	})
-	switch {
-	case err == nil:
-		return kv.Versionstamp(stamp), nil
-	case errors.Is(err, kv.ErrConflict):
-		return kv.Versionstamp{}, err
-	default:
-		return kv.Versionstamp{}, translateError(err, errorClass)
-	}
+		if err != nil {
+			return commitReply{}, translateError(err, kv.ErrUnknownOutcome)
+		}
+		return commitReply{stamp: kv.Versionstamp(stamp)}, nil
+	}, nil
 }
 
 // awaitBatchAdmission requests a read version only to wait for it: FoundationDB

@@ -16,6 +16,10 @@ const (
 	maxReadWeight   = 4096
 	rangeReadWeight = 8
 
+	// A commit's weight is its size and commitOverheadBytes. The largest fits, with room for small ones.
+	maxCommitBytes      = 16 << 20
+	commitOverheadBytes = 2 << 10
+
 	maxVersionRequests = 1024
 	// Requests at batch priority wait longest, so they have their own bound.
 	maxBatchVersionRequests = 256

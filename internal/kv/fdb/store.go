@@ -70,7 +70,7 @@ type Store struct {
 
 	idleTransactions chan foundationdb.Transaction
 
-	readLimiter, versionLimiter, batchVersionLimiter *inflight.Limiter
+	readLimiter, commitLimiter, versionLimiter, batchVersionLimiter *inflight.Limiter
 
 	versions versionBatcher
 	// state is the newest copy of the adapter's own keys, or nil.
@@ -113,7 +113,7 @@ func NewCommandStore(database foundationdb.Database, keyPrefix []byte) *Store {
 func startClient(database foundationdb.Database, keyPrefix []byte) *Store {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{database: database, keyPrefix: keyPrefix, ctx: ctx, cancel: cancel}
-	s.readLimiter = inflight.NewLimiter(maxReadWeight)
+	s.readLimiter, s.commitLimiter = inflight.NewLimiter(maxReadWeight), inflight.NewLimiter(maxCommitBytes)
 	s.versionLimiter, s.batchVersionLimiter = inflight.NewLimiter(maxVersionRequests), inflight.NewLimiter(maxBatchVersionRequests)
 	s.idleTransactions = make(chan foundationdb.Transaction, maxIdleTransactions)
 	s.versions.queue = make(chan *versionBatch, 1)

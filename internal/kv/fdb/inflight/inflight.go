@@ -31,20 +31,30 @@ func NewLimiter(capacity int64) *Limiter {
 	return &Limiter{semaphore.NewWeighted(capacity), capacity}
 }
 
-// Run calls request once its weight fits. It returns kv.ErrOverloaded after maxQueueTime, and
-// kv.ErrUnavailable if ctx ends first. A request whose weight exceeds the capacity runs alone.
+// acquirePermits returns kv.ErrOverloaded after maxQueueTime, and kv.ErrUnavailable if ctx ends
+// first. A request whose weight exceeds the capacity runs alone.
+func (l *Limiter) acquirePermits(ctx context.Context, weight int) (permitCount int64, err error) {
+	permitCount = min(int64(weight), l.capacity)
+	if l.permits.TryAcquire(permitCount) {
+		return permitCount, nil
+	}
+	queueContext, cancel := context.WithTimeout(ctx, maxQueueTime)
+	defer cancel()
+	switch err := l.permits.Acquire(queueContext, permitCount); {
+	case err == nil:
+		return permitCount, nil
+	case ctx.Err() != nil:
+		return 0, wrapContextError(ctx)
+	default:
+		return 0, fmt.Errorf("%w: earlier requests to FoundationDB were still pending after %v", kv.ErrOverloaded, maxQueueTime)
+	}
+}
+
+// Run calls request once its weight fits.
 func Run[Result any](ctx context.Context, limiter *Limiter, weight int, request func() (Result, error)) (result Result, err error) {
-	permitCount := min(int64(weight), limiter.capacity)
-	if !limiter.permits.TryAcquire(permitCount) {
-		queueContext, cancel := context.WithTimeout(ctx, maxQueueTime)
-		defer cancel()
-		switch err := limiter.permits.Acquire(queueContext, permitCount); {
-		case err == nil:
-		case ctx.Err() != nil:
-			return result, wrapContextError(ctx)
-		default:
-			return result, fmt.Errorf("%w: earlier requests to FoundationDB were still pending after %v", kv.ErrOverloaded, maxQueueTime)
-		}
+	permitCount, err := limiter.acquirePermits(ctx, weight)
+	if err != nil {
+		return result, err
 	}
 	defer limiter.permits.Release(permitCount)
 	return request()
@@ -66,14 +76,37 @@ func RunInParts[Read, Result any](ctx context.Context, limiter *Limiter, readWei
 
 // RunDetached calls a request of weight 1 that cannot be withdrawn, once it fits. It returns
 // kv.ErrUnavailable when ctx ends, but the request counts until it returns too.
-func RunDetached[Result any](ctx context.Context, limiter *Limiter, request func() (Result, error)) (Result, error) {
-	var zero, result Result
+func RunDetached[Result any](ctx context.Context, limiter *Limiter, request func() (Result, error)) (result Result, err error) {
 	if err := limiter.permits.Acquire(ctx, 1); err != nil {
-		return zero, wrapContextError(ctx)
+		return result, wrapContextError(ctx)
 	}
+	return awaitDetached(ctx, limiter, 1, kv.ErrUnavailable, request)
+}
+
+// RunCommit calls send once its weight fits, and then the function that send returns. It returns
+// kv.ErrUnknownOutcome if ctx ends after send, but the commit counts until that function returns too.
+func RunCommit[Result any](ctx context.Context, limiter *Limiter, weight int, send func() (awaitReply func() (Result, error), err error)) (result Result, err error) {
+	if ctx.Err() != nil {
+		return result, wrapContextError(ctx)
+	}
+	permitCount, err := limiter.acquirePermits(ctx, weight)
+	if err != nil {
+		return result, err
+	}
+	awaitReply, err := send()
+	if err != nil {
+		limiter.permits.Release(permitCount)
+		return result, err
+	}
+	return awaitDetached(ctx, limiter, permitCount, kv.ErrUnknownOutcome, awaitReply)
+}
+
+// awaitDetached releases permitCount when request returns. It returns timeoutClass if ctx ends first.
+func awaitDetached[Result any](ctx context.Context, limiter *Limiter, permitCount int64, timeoutClass error, request func() (Result, error)) (Result, error) {
+	var zero, result Result
 	done := make(chan error, 1)
 	go func() {
-		defer limiter.permits.Release(1)
+		defer limiter.permits.Release(permitCount)
 		var err error
 		result, err = request()
 		done <- err
@@ -82,7 +115,7 @@ func RunDetached[Result any](ctx context.Context, limiter *Limiter, request func
 	case err := <-done:
 		return result, err
 	case <-ctx.Done():
-		return zero, wrapContextError(ctx)
+		return zero, fmt.Errorf("%w: %w", timeoutClass, ctx.Err())
 	}
 }
 

@@ -98,3 +98,30 @@ func TestUnansweredLargeRequestLeavesRoomForOthers(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestAbandonedCommitsCountUntilTheirReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, outageEnd, sentCount := NewLimiter(10), make(chan struct{}), 0
+		requireResult := func(sendError, expected error) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			_, err := RunCommit(ctx, limiter, 4, func() (func() (bool, error), error) {
+				sentCount++
+				return func() (bool, error) { <-outageEnd; return true, nil }, sendError
+			})
+			if !errors.Is(err, expected) {
+				t.Errorf("RunCommit returned %v, expected %v", err, expected)
+			}
+		}
+		requireResult(kv.ErrInvalidRequest, kv.ErrInvalidRequest)
+		requireResult(nil, kv.ErrUnknownOutcome)
+		requireResult(nil, kv.ErrUnknownOutcome)
+		requireResult(nil, kv.ErrOverloaded)
+		close(outageEnd)
+		requireResult(nil, nil)
+		if sentCount != 4 {
+			t.Errorf("%d commits were sent, expected 4", sentCount)
+		}
+	})
+}
