@@ -66,7 +66,13 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return restoreSource{}, err
 	}
-	return restoreSource{table: cmp.Or(setting.Deleted, live), tags: setting.DeletedTags, point: point, time: point.Time.Time()}, nil
+	// A setting outlives its table with no record of a deletion if the catalog's range was discarded or outdated.
+	table := cmp.Or(setting.Deleted, live)
+	if table == nil || table.ID != setting.TableID {
+		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable,
+			"The store has lost the definition of the table that was named '%s'. Use `lamina backup restore-table` with a --time before the loss", f.tableName)
+	}
+	return restoreSource{table: table, tags: setting.DeletedTags, point: point, time: point.Time.Time()}, nil
 }
 
 // findLivePoint never substitutes a state that lacks a commit from before the call's first attempt.
