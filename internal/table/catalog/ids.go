@@ -26,8 +26,10 @@ func skipUsedIDs(ctx context.Context, transaction *kv.Transaction, lastID uint32
 				reads = append(reads, kv.RangeRead{Range: kv.PrefixRange(prefix), RowLimit: 1})
 			}
 		}
-		if lastID == 0 { // the descriptors may be in another range than the counter
-			reads = append(reads, kv.RangeRead{Range: kv.PrefixRange(keys.TableDescriptor("")), RowLimit: 1})
+		if lastID == 0 { // descriptors and recovery settings hold ids, and may be in another range than the counter
+			for _, prefix := range [][]byte{keys.TableDescriptor(""), keys.RecoverySettingPrefix("")} {
+				reads = append(reads, kv.RangeRead{Range: kv.PrefixRange(prefix), RowLimit: 1})
+			}
 		}
 		// These reads need no conflict check, since every allocation writes the counter.
 		results, err := transaction.Store.GetRanges(ctx, transaction.At.Version, reads)

@@ -33,3 +33,26 @@ func TestNoIDWithRowsIsAllocatedAfterTheCounterIsLost(t *testing.T) {
 		}
 	}
 }
+
+// A new table with the name and id of a lost one would take over its recovery setting.
+func TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterIsLost(t *testing.T) {
+	const usedID = 1
+	store := kvtest.NewModel()
+	err := kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		transaction.Write(kv.Set(keys.RecoverySetting("accounts", usedID), nil))
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		allocator, err := catalog.NewIDAllocator(t.Context(), transaction)
+		if err == nil && allocator.AllocateID() == usedID {
+			t.Errorf("id %d was allocated, although a recovery setting has it", usedID)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
