@@ -75,9 +75,17 @@ func Project(table *catalog.Table, index *catalog.Index, it item.Item) item.Item
 	if !new(keyValues).extract(index, it) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(it), func(attribute item.Attribute) bool {
-		return !IsProjected(table, index, attribute.Name)
-	})
+	if index.Projection == catalog.ProjectAll {
+		return slices.Clone(it)
+	}
+	// A page keeps the result, so its capacity must not grow with the attribute count of it.
+	projected := make(item.Item, 0, min(len(it), maxEntryKeyAttributes+len(index.NonKeyAttributes)))
+	for _, attribute := range it {
+		if IsProjected(table, index, attribute.Name) {
+			projected = append(projected, attribute)
+		}
+	}
+	return projected
 }
 
 // appendNonKey appends the projected attributes that the entry's key lacks.
