@@ -38,7 +38,7 @@ type backupOptions struct {
 	buckets     []string
 	// isLocal is set in `lamina dev`. Elsewhere, the absence of a bucket's directory may mean that its volume is unmounted.
 	isLocal bool
-	// clusterID is that of the certificates. In `lamina dev` it is the data directory's path, or empty without --backup-url.
+	// clusterID is that of the certificates. In `lamina dev` it is the result of resolveDevClusterID.
 	clusterID string
 }
 

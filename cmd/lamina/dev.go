@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -47,17 +46,11 @@ func (o *devOptions) run(ctx context.Context) error {
 	}
 	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, reporter: o.process.reporter}
 	return local.run(ctx, func(ctx context.Context, backend kv.Store) error {
-		// A copy of the directory differs only in its path. It shares the backup location unless that is the default one.
-		if hasBackupURL {
-			directory, err := filepath.Abs(o.dataDirectory)
-			if err != nil {
-				return err
-			}
-			o.serve.backup.clusterID, err = filepath.EvalSymlinks(directory)
-			if err != nil {
-				return err
-			}
+		clusterID, err := resolveDevClusterID(ctx, backend, o.dataDirectory, hasBackupURL)
+		if err != nil {
+			return err
 		}
+		o.serve.backup.clusterID = clusterID
 		return o.serve.serveAPI(ctx, &o.process, backend, nil, logger)
 	})
 }
