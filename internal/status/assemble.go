@@ -37,17 +37,18 @@ const (
 		"If their disks are gone, follow the runbook in docs/operate/operations.md."
 	actionStartVoters = "Start a store node under each of these names, at its former address or one in the recovered node's --join. " +
 		"Give a node that was lost before the recovery an empty directory, never its old disk. Start the others on their existing directories."
-	actionNoLeader   = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`. If this one has held data, check instead that its volumes are mounted."
-	actionReachable  = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
-	actionReadFails  = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
-	actionUpgrade    = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
-	actionStartAPI   = "Restart or replace it; it has no state. A node that was removed leaves this list after some minutes."
-	actionOpenPort   = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
-	actionRefused    = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
-	actionFailed     = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."
-	actionStopped    = "Restart the consumer before the stream's retention passes, or disable the stream if nothing needs it."
-	actionStoppedKey = "Restart the consumer before the stream's retention passes, or remove its access key if it is retired."
-	actionLagging    = "Give the consumer more workers, and let it call again at once after a full page."
+	actionStartAbsent = "Start a store node under each of these names, on its existing directory, or on an empty one if its disk is gone. A node with another name cannot vote in its place."
+	actionNoLeader    = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`. If this one has held data, check instead that its volumes are mounted."
+	actionReachable   = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
+	actionReadFails   = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
+	actionUpgrade     = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
+	actionStartAPI    = "Restart or replace it; it has no state. A node that was removed leaves this list after some minutes."
+	actionOpenPort    = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
+	actionRefused     = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
+	actionFailed      = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."
+	actionStopped     = "Restart the consumer before the stream's retention passes, or disable the stream if nothing needs it."
+	actionStoppedKey  = "Restart the consumer before the stream's retention passes, or remove its access key if it is retired."
+	actionLagging     = "Give the consumer more workers, and let it call again at once after a full page."
 )
 
 func (r *Report) addProblem(action, format string, arguments ...any) {
@@ -161,7 +162,7 @@ func (r *Report) addStoreFailure(seen *observation) {
 	var silentNames, missingVoters []string
 	var firstFailure error
 	for _, node := range r.Nodes {
-		if names := seen.answers[node.Address].missingFormerVoters; len(names) > 0 {
+		if names := seen.answers[node.Address].description.MissingFormerVoters; len(names) > 0 {
 			missingVoters = names
 		}
 		if node.State == stateSilent {
@@ -169,6 +170,7 @@ func (r *Report) addStoreFailure(seen *observation) {
 			firstFailure = cmp.Or(firstFailure, seen.answers[node.Address].err)
 		}
 	}
+	absentVoters := seen.listAbsentVoters()
 	hasMismatch := slices.ContainsFunc(r.Nodes, func(node StoreNode) bool { return node.State == stateMismatch })
 	switch {
 	case seen.storeError == nil && seen.readError != nil:
@@ -183,9 +185,25 @@ func (r *Report) addStoreFailure(seen *observation) {
 	case len(silentNames) > 0:
 		r.addProblem(actionStartStore, "every call fails, because the store has no leader: %d of %d store nodes do not answer (%s)",
 			len(silentNames), len(r.Nodes), joinNames(silentNames))
+	case !hasMismatch && len(absentVoters) > 0:
+		r.addProblem(actionStartAbsent, "every call fails, because the store has no leader: no node answers under the name of a voter (%s)", joinNames(absentVoters))
 	case !hasMismatch:
 		r.addProblem(actionNoLeader, "every call fails, because the store nodes run but have elected no leader")
 	}
+}
+
+// listAbsentVoters returns the voters that some store node misses, and under whose name no node has answered.
+func (o *observation) listAbsentVoters() []string {
+	names := map[string]bool{}
+	for _, answered := range o.answers {
+		for _, name := range answered.description.MissingVoters {
+			names[name] = true
+		}
+	}
+	for _, answered := range o.answers {
+		delete(names, answered.description.Node.Name)
+	}
+	return slices.Sorted(maps.Keys(names))
 }
 
 // listReports returns the report of each process that answered, by its address or else under "".

@@ -75,8 +75,8 @@ type observation struct {
 type answer struct {
 	report nodeReport
 	err    error
-	// missingFormerVoters is that of wire.NodeDescription. It is requested only after a storeError.
-	missingFormerVoters []string
+	// description is requested only from store nodes, after a storeError.
+	description wire.NodeDescription
 }
 
 // Collect returns the cluster's state. It reports a failure as a problem.
@@ -197,8 +197,7 @@ func (c *Collector) observeNodes(ctx context.Context, seen *observation) {
 		})
 		if seen.storeError != nil && index >= apiNodeCount {
 			running.Go(func() {
-				description, _ := wire.DescribeNode.Call(ctx, c.Transport, address, struct{}{}) // Asking for its report names the failure.
-				answers[index].missingFormerVoters = description.MissingFormerVoters
+				answers[index].description, _ = wire.DescribeNode.Call(ctx, c.Transport, address, struct{}{}) // Asking for its report names the failure.
 			})
 		}
 	}

@@ -141,7 +141,7 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 	}
 	return wire.NodeDescription{
 		Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID(),
-		MayBeCopy: mayBeCopy, MissingFormerVoters: n.sequencer.GetMissingFormerVoters(),
+		MayBeCopy: mayBeCopy, MissingFormerVoters: n.sequencer.GetMissingFormerVoters(), MissingVoters: n.sequencer.GetMissingVoters(),
 	}, nil
 }
 

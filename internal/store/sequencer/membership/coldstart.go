@@ -77,6 +77,8 @@ type ColdStart struct {
 	HasLiveQuorum bool
 	// MissingBootstrapVoters names the BootstrapVoters of the most advanced log that have not reported.
 	MissingBootstrapVoters []string
+	// MissingVoters names the voters of the most advanced log that have not reported.
+	MissingVoters []string
 }
 
 // PlanColdStart evaluates one round of reports for the node with name. Its own
@@ -101,11 +103,8 @@ func PlanColdStart(name string, reports []Report) ColdStart {
 	plan.HasLiveQuorum = applied.HasQuorum(func(voter Member) bool {
 		return slices.ContainsFunc(reports, func(report Report) bool { return report.RaftID == voter.RaftID })
 	})
-	for _, voter := range newest.BootstrapVoters {
-		if !slices.ContainsFunc(reports, func(report Report) bool { return report.Name == voter.Name }) {
-			plan.MissingBootstrapVoters = append(plan.MissingBootstrapVoters, voter.Name)
-		}
-	}
+	plan.MissingBootstrapVoters = listMissingNames(newest.BootstrapVoters, reports)
+	plan.MissingVoters = listMissingNames(slices.Concat(applied.Voters, applied.Outgoing), reports)
 	plan.IsSafe = !newest.IsSuperseded && len(plan.MissingBootstrapVoters) == 0
 	for _, configuration := range newest.Configurations {
 		for _, voters := range configuration.GetVoterSets() {
@@ -113,6 +112,15 @@ func PlanColdStart(name string, reports []Report) ColdStart {
 		}
 	}
 	return plan
+}
+
+func listMissingNames(voters Set, reports []Report) (names []string) {
+	for _, voter := range voters {
+		if !slices.Contains(names, voter.Name) && !slices.ContainsFunc(reports, func(report Report) bool { return report.Name == voter.Name }) {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
 }
 
 func (c *ColdStart) addVoterSet(voters Set, reports []Report, directoryIDs map[string]uint64) {
