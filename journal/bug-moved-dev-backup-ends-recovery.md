@@ -8,7 +8,7 @@ Found by a model testing the store.
 
 **Fix.** When a source starts in the default location, `lamina dev` writes its path to the file `backup-origin`. The directory at that path keeps the empty id with any `--backup-url`. A copy has the original's path in that file, so in a shared location it still gets its own source, and cannot delete the original's files.
 
-**Test.** `TestOnlyOriginalDevKeepsItsSourceInAMovedBackup`.
+**Test.** `TestOnlyOriginalDevKeepsItsSourceInAMovedBackup`. Its case of 0.2.0 is an expected failure.
 
 **Cost.** If `--backup-url` is added and the files are not copied, the status now reports the earlier times as lost, and a running backup fails for 30 s before it starts a new chain, as in a cluster.
 

@@ -65,4 +65,7 @@ func TestOnlyOriginalDevKeepsItsSourceInAMovedBackup(t *testing.T) {
 			t.Errorf("a copy has the original's source, %s, in the original's location", actual)
 		}
 	}
+	// A directory of release 0.2.0 has no such file, so it cannot be told from its copies.
+	laminatest.RequireNoError(t, os.Remove(filepath.Join(original, devOriginFile)))
+	laminatest.LogExpectedFailure(t, readDevBackupSource(t, original, movedLocation) != expected, "an original directory of release 0.2.0 got a new source in the moved location")
 }
