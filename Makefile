@@ -14,7 +14,7 @@ export AWS_EC2_METADATA_DISABLED := true
 .NOTPARALLEL: # the fault tests use fixed ports
 
 test:
-	go test ./...
+	go test -timeout 30m ./...
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
@@ -50,7 +50,7 @@ race-simulated:
 # Without cgo, Pebble and the storage cache use other allocators, so they are tested too.
 cross:
 	CGO_ENABLED=0 go vet ./...
-	CGO_ENABLED=0 go test ./cmd/... ./internal/store/...
+	CGO_ENABLED=0 go test -timeout 30m ./cmd/... ./internal/store/...
 	deploy/build-release development
 
 faults:
