@@ -43,7 +43,11 @@ func GetRangePrefix(chainID string, begin kv.Version) string {
 
 // WriteSnapshot publishes a snapshot. files are in key order.
 func WriteSnapshot(ctx context.Context, location blob.Location, chainID string, snapshot Snapshot, files []File) error {
-	return WriteDocument(ctx, location, snapshot.formatName(chainID), files)
+	err := WriteDocument(ctx, location, snapshot.formatName(chainID), files)
+	if errors.Is(err, blob.ErrWrongLocation) {
+		return errors.Join(err, location.Delete(ctx, snapshot.formatName(chainID))) // It would make a mount point pass HasSnapshotOf.
+	}
+	return err
 }
 
 // ListSnapshots returns the snapshots of a chain, oldest first.

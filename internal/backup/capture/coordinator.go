@@ -317,9 +317,10 @@ func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
 	checkpoint, err := archive.ReadCheckpoint(ctx, c.config.Location, state.Chain.ID)
 	switch {
 	case errors.Is(err, blob.ErrNotFound):
+		// A snapshot after state.SnapshotTime proves nothing, since a failed round may have left it under the mount point.
 		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil {
 			return err
-		} else if len(snapshots) > 0 {
+		} else if len(snapshots) > 0 && snapshots[0].Time <= state.SnapshotTime && state.Chain.FirstTime != 0 {
 			return c.writeCheckpoint(ctx, archive.WriteCheckpoint, *state.Chain) // the audit finds any other missing file
 		}
 		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
