@@ -6,7 +6,7 @@
 
 **Cause.** A write was charged for stored bytes, but held up to four arrays of 40 bytes for each attribute. Groups and queues were bounded by bytes too, and counted nothing for an update of the head, although each call copies the array.
 
-**Fix.** An image keeps one array, so a write holds two. It pays for them after it has read the chunks, which give the count, and before it decodes them; so does a replay. Groups and queues are bounded by attributes, and a call with over 1.5 million runs by itself, under its admission ticket. Decoding and deriving mutations stop at the deadline.
+**Fix.** An image keeps one array, so a write holds two. It pays for them after it has read the chunks, which give the count, and before it decodes them; so does a replay. Groups and queues are bounded by attributes, and [attempts with over 3 million](bug-wide-transaction-starves.md) run one at a time. Decoding and deriving mutations stop at the deadline.
 
 On the loaded machine, with two threads and a soft limit of 1,536 MiB (one run each):
 
@@ -19,6 +19,6 @@ On the loaded machine, with two threads and a soft limit of 1,536 MiB (one run e
 
 **Tests.** `wide_item_test.go` in `internal/table`.
 
-**Cost.** A write to an item with over about 900 top-level attributes is a bulk call. A queue of more than about 530 calls on one item of 45,000 attributes is throttled, also without `ReturnValues`: 71 of 4,891 calls in the load above. A call that runs outside the groups can lose to a hot item's writes until its deadline.
+**Cost.** A write to an item with over about 900 top-level attributes is a bulk call. A queue of more than about 530 calls on one item of 45,000 attributes is throttled, also without `ReturnValues`: 71 of 4,891 calls in the load above.
 
 **Not bounded.** A group's result holds its array while it waits for the memory of its JSON, for about 2 s at most. Only the rate of the groups limits those.

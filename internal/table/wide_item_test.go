@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // An item with wideAttributeCount attributes has about 300 kB, and takes 2 MB once it is decoded.
@@ -115,21 +119,75 @@ func TestQueueOfAWideItemIsBoundedByItsAttributes(t *testing.T) {
 	})
 }
 
-// In this test, only a group's context has a deadline.
-func TestCallOnManyWideItemsLeavesItsQueue(t *testing.T) {
+// The transaction has more attributes than end a group, and its commit outlasts several writes of the hot item.
+func TestCallOnManyWideItemsCommitsBesideAHotItem(t *testing.T) {
+	const accountCount = 31
+	for name, newModel := range map[string]func() *kvtest.Model{"no reservations": kvtest.NewModel, "reservations": kvtest.NewCapableModel} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := kvtest.NewFaultStore(newModel())
+				_, request := storeWideAccounts(t, store, accountCount)
+				request.Actions = append(request.Actions, makeCredit("hot", 1000))
+				store.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
+					if len(commit.Mutations) > accountCount {
+						time.Sleep(time.Second)
+					}
+					return kvtest.NoFault
+				})
+				service := NewService(Config{Store: store, router: groupingRouter})
+				ctx, cancel := context.WithTimeout(t.Context(), kv.TransactionLifetime)
+				var hotWriter sync.WaitGroup
+				creditCount := 0
+				hotWriter.Go(func() {
+					for ; wait.Sleep(ctx, 70*time.Millisecond); creditCount++ {
+						must(service.Write(t.Context(), makeSingleWrite(makeCredit("hot", 1))))
+					}
+				})
+				_, err := service.Write(ctx, request)
+				cancel()
+				hotWriter.Wait()
+				if err != nil {
+					t.Fatalf("the transaction failed beside %d writes of the hot item: %v", creditCount, err)
+				}
+				checkBalance(t, service, formatID("wide", accountCount-1), 1)
+				checkBalance(t, service, "hot", 1000+creditCount)
+			})
+		})
+	}
+}
+
+// keyCountRouter queues only the calls that have keyCount items.
+type keyCountRouter struct {
+	fixedRouter
+	keyCount int
+}
+
+func (r keyCountRouter) ChooseRoute(keyHashes, _ []uint64) (hotkey.Route, bool) {
+	return hotkey.Route{QueueID: r.queueID}, len(keyHashes) == r.keyCount
+}
+
+// Each of the two calls has over 3 million attributes, and the group is outside its call's admission ticket.
+func TestOversizedGroupAndOversizedDirectCallDoNotOverlap(t *testing.T) {
+	const accountCount = 62
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewFaultStore(kvtest.NewModel())
-		service, request := storeWideAccounts(t, store, 31)
-		store.SetCommitHook(func(ctx context.Context, commit *kv.CommitRequest) kvtest.Fault {
-			if _, isGroup := ctx.Deadline(); isGroup && len(commit.Mutations) > len(request.Actions) {
-				t.Error("a group commits the transaction, outside the admission ticket of its call")
+		_, request := storeWideAccounts(t, store, accountCount)
+		var runningCount atomic.Int32
+		store.SetCommitHook(func(context.Context, *kv.CommitRequest) kvtest.Fault {
+			if runningCount.Add(1) > 1 {
+				t.Error("two oversized attempts hold their items at once")
 			}
+			time.Sleep(100 * time.Millisecond)
+			runningCount.Add(-1)
 			return kvtest.NoFault
 		})
-		for _, outcome := range writeAsGroup(t, Config{Store: store}, absentAccountDeletion, []*WriteRequest{request, makeSingleWrite(makeCredit("small", 1))}) {
-			must(0, outcome.err)
+		service := NewService(Config{Store: store, router: keyCountRouter{groupingRouter, accountCount}})
+		var calls sync.WaitGroup
+		for _, actions := range [][]Action{request.Actions[1:], request.Actions} {
+			calls.Go(func() { must(service.Write(t.Context(), &WriteRequest{Operation: TransactWriteItems, Actions: actions})) })
+			synctest.Wait()
 		}
-		checkBalance(t, service, formatID("wide", 30), 1)
-		checkBalance(t, service, "small", 1)
+		calls.Wait()
+		checkBalance(t, service, formatID("wide", 1), 2)
 	})
 }

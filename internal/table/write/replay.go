@@ -166,7 +166,7 @@ func refersToOtherRows(found *token.Record) bool {
 	return err == nil && result.appendUnloadedImages(nil) != nil
 }
 
-var errLargeReplay = errors.New("write: the sender of a forwarded call must run it, because it is too large for a group")
+var errLargeReplay = errors.New("write: the sender of a forwarded call must read its recorded result")
 
 // leaveQueue makes the node that received the call run it alone, under its admission ticket.
 func (c *call) leaveQueue() {

@@ -2,7 +2,7 @@ package write
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"unsafe"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
@@ -22,12 +22,12 @@ const (
 	attributeCost int = 2 * int(unsafe.Sizeof(item.Attribute{}))
 
 	// maxGroupAttributeCount is the count of attributes from which a group takes no further call.
-	// A call that has more by itself leaves its queue.
 	maxGroupAttributeCount int = 1_500_000
 	// maxQueueAttributeCount bounds the attributes that are evaluated before a call that evaluates more.
 	maxQueueAttributeCount int = 16 * maxGroupAttributeCount
-	// maxLoadedAttributeCount bounds the attributes of all groups of a node. It is at least that of any one group.
-	maxLoadedAttributeCount int64 = 2 * int64(maxGroupAttributeCount)
+	// maxLoadedAttributeCount bounds the attributes of all groups of a node. An attempt that has
+	// more by itself is oversized. Those are not counted, and run one at a time, in a group or not.
+	maxLoadedAttributeCount int = 2 * maxGroupAttributeCount
 )
 
 func countExcessAttributes(image *record.Image) int {
@@ -58,29 +58,50 @@ func chargeAttributes(ctx context.Context, attributeCount, usedBytes int) error 
 // group, it removes the calls that do not fit from a.calls, and throttles those that would wait too long.
 func (a *attempt) admitAttributes(ctx context.Context, loadedSize int) error {
 	if a.dependencies == nil {
-		c := &a.calls[0]
-		return chargeAttributes(ctx, c.countEvaluatedAttributes(), loadedSize+admission.RequestByteCost*len(c.request.Body))
+		return a.admitUngroupedAttributes(ctx, loadedSize)
 	}
 	var callCount, groupAttributeCount, queueAttributeCount int
 	for i := range a.calls {
 		c := &a.calls[i]
-		switch attributeCount := c.countEvaluatedAttributes(); {
-		case attributeCount > maxGroupAttributeCount:
-			c.leaveQueue()
-		case attributeCount > 0 && queueAttributeCount >= maxQueueAttributeCount && c.state.Doubt != outcome.OwnAttempt:
+		if attributeCount := c.countEvaluatedAttributes(); attributeCount > 0 && queueAttributeCount >= maxQueueAttributeCount && c.state.Doubt != outcome.OwnAttempt {
 			c.applyEvent(outcome.Stop, errQueueFull)
-		default:
+		} else {
 			queueAttributeCount += attributeCount
 		}
 		if groupAttributeCount < maxGroupAttributeCount {
 			callCount, groupAttributeCount = i+1, queueAttributeCount
 		}
 	}
-	a.calls = slices.DeleteFunc(a.calls[:callCount], func(c attemptCall) bool { return c.state.Phase == outcome.Ungrouped })
-	if groupAttributeCount == 0 {
+	a.calls = a.calls[:callCount]
+	switch {
+	case groupAttributeCount == 0:
 		return nil
+	case groupAttributeCount > maxLoadedAttributeCount:
+		return reserveForGroup(ctx, a.writer.oversizedAttempts, 1)
 	}
 	return reserveForGroup(ctx, a.writer.loadedAttributes, int64(groupAttributeCount))
+}
+
+// admitUngroupedAttributes is admitAttributes for a call that runs under its admission ticket.
+func (a *attempt) admitUngroupedAttributes(ctx context.Context, loadedSize int) error {
+	c := &a.calls[0]
+	attributeCount := c.countEvaluatedAttributes()
+	err := chargeAttributes(ctx, attributeCount, loadedSize+admission.RequestByteCost*len(c.request.Body))
+	if err != nil || attributeCount <= maxLoadedAttributeCount {
+		return err
+	}
+	if err := a.writer.oversizedAttempts.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
+	}
+	a.holdsOversizedPermit = true
+	return nil
+}
+
+// releaseOversizedPermit follows an attempt that is not a group.
+func (a *attempt) releaseOversizedPermit() {
+	if a.holdsOversizedPermit {
+		a.writer.oversizedAttempts.Release(1)
+	}
 }
 
 // loadImages is record.Load for the images of a recorded result, which a call keeps all at once.

@@ -52,13 +52,16 @@ type Writer struct {
 	loadedChunks *semaphore.Weighted
 	// loadedAttributes counts the attributes of wide items that groups evaluate.
 	loadedAttributes *semaphore.Weighted
+	// oversizedAttempts has one permit, for an attempt above maxLoadedAttributeCount.
+	oversizedAttempts *semaphore.Weighted
 }
 
 // NewWriter returns a Writer.
 func NewWriter(config Config) *Writer {
 	w := &Writer{config: config, store: config.Store, metrics: newWriteMetrics(config.Registerer), reservationSalt: rand.Uint64()}
 	w.loadedChunks = semaphore.NewWeighted(maxLoadedChunkSize)
-	w.loadedAttributes = semaphore.NewWeighted(maxLoadedAttributeCount)
+	w.loadedAttributes = semaphore.NewWeighted(int64(maxLoadedAttributeCount))
+	w.oversizedAttempts = semaphore.NewWeighted(1)
 	w.capabilities = config.Store.GetCapabilities()
 	w.queues.writer, w.queues.queues = w, map[uint64]*queue{}
 	w.policy = pausePolicy{w}
