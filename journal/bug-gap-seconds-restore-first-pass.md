@@ -6,10 +6,10 @@
 
 **Cause.** The step ends the chain, and the next one starts at the present. Neither showed that the clock had passed the seconds between them again.
 
-**Fix.** The next chain starts with those seconds as repeats. The versions give the gap's duration, which is measured both from a second before the step, which the store follows that late, and back from the new chain's start. If the store has dropped the log that has the step, a clock that is over a minute behind the versions shows it.
+**Fix.** The next chain starts with those seconds as repeats. The versions give the gap's duration, which is measured both from a second before the step, which the store follows that late, and back from the new chain's start. If the store has dropped the log that has the step, a clock that is over 100 ms behind the versions shows it. That bound was a minute at first, so a step of 40 s in an outage of 400 s still left about 37 seconds wrong, as another model showed.
 
-**Test.** `TestSecondThatRecursBeforeTheNextChainIsNotRestoredFromItsFirstPass` and `TestClockStepThatIsCorrectedBeforeTheNextChainCostsOnlyTheDurationOfTheGap` in `test/backup`.
+**Test.** `TestSmallClockStepInAGapLeavesNoRepeatedSecondRestorable`, `TestSecondThatRecursBeforeTheNextChainIsNotRestoredFromItsFirstPass` and `TestClockStepThatIsCorrectedBeforeTheNextChainCostsOnlyTheDurationOfTheGap` in `test/backup`.
 
 **Cost.** If the moment of a step is unknown, the whole gap counts as following it. So some seconds that the clock passed once may be refused, about as many as the gap has.
 
-**Limits.** A gap records only its first and last offset of the clock. Once the log is dropped it records only the last, and no step of up to a minute.
+**Limits.** A gap records only its first and last offset of the clock. Once the log is dropped it records only the last, and no step that is shorter than the store's downtime in the gap, or than a minute if the gap has a forced recovery.

@@ -29,7 +29,7 @@ type ChangeFeed interface {
 	// ListSteps returns the next steps after a step's version, if there are any yet.
 	ListSteps(ctx context.Context, after Version) ([]Step, error)
 
-	// IsForcedRecovery reports whether an operator's recovery may have lost commits between two consecutive steps.
+	// IsForcedRecovery reports whether an operator's recovery may have lost commits between two steps.
 	// The store's rows may still have their writes.
 	IsForcedRecovery(ctx context.Context, previous, next Version) (bool, error)
 

@@ -105,3 +105,30 @@ func TestRestoreOfTheLatestStateResumesAfterAClockStep(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallClockStepInAGapLeavesNoRepeatedSecondRestorable(t *testing.T) {
+	for _, step := range []time.Duration{0, 40 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				time.Sleep(time.Minute)
+				s.killAPINode()
+				lastSecond, stepSeconds := s.getStatus().Chain.LatestTime, archive.Second(step/time.Second)
+				s.Machines[0].SetClockOffset(-step)
+				s.stopAPINodeBeyondHold()
+				s.startAPINode()
+				s.waitUntil("a second chain has a snapshot", func() bool { return len(s.getStatus().Chains) == 2 })
+				for _, windows := range [][]archive.Window{s.getStatus().ListWindows(), s.listWindows()} {
+					for second := lastSecond - stepSeconds + 1; second <= lastSecond; second++ {
+						if hasTime(windows, second) {
+							t.Fatalf("the windows %v include %v, which the clock has passed twice", windows, second)
+						}
+					}
+					if second := lastSecond - stepSeconds*11/10; !hasTime(windows, second) {
+						t.Errorf("the windows %v lack %v, which the clock has passed once", windows, second)
+					}
+				}
+			})
+		})
+	}
+}

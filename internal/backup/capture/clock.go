@@ -134,14 +134,18 @@ func (s *State) recordPause(previous, step kv.Step) {
 }
 
 // listGapTimes returns the seconds that the clock may have passed between s.Chain and a chain that starts at
-// the given version, if it stepped back by over maxClockStep meanwhile. Neither chain would show those passes.
-func (s *State) listGapTimes(at kv.ReadVersion, gapCause error) (times archive.IntervalList) {
-	duration := convertVersions(at.Version - s.Cursor)
+// the given version, if it stepped back meanwhile. Neither chain would show those passes.
+// A forced recovery advances the versions beyond the clock, so with hasRecovery only a step of over maxClockStep counts.
+func (s *State) listGapTimes(at kv.ReadVersion, gapCause error, hasRecovery bool) (times archive.IntervalList) {
+	duration, tolerance := convertVersions(at.Version-s.Cursor), clockTolerance
+	if hasRecovery {
+		tolerance = maxClockStep
+	}
 	if cause, ok := errors.AsType[*clockStepError](gapCause); ok {
 		// The clock may have stepped again since, so the gap is measured from both ends.
 		duration = convertVersions(at.Version - cause.step.Version)
 		times = cause.unsavedTimes.AddPass(cause.step.WallTime.Add(-clockFollowDelay), clockFollowDelay+duration)
-	} else if s.Chain == nil || s.CursorTime.Add(duration).Sub(at.WallTime) <= maxClockStep {
+	} else if s.Chain == nil || s.CursorTime.Add(duration).Sub(at.WallTime) <= tolerance {
 		return nil
 	}
 	return times.AddPass(at.WallTime.Add(-duration), duration)

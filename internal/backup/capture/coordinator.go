@@ -160,6 +160,10 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err != nil {
 		return err
 	}
+	hasRecovery, err := c.config.Feed.IsForcedRecovery(ctx, c.claim.State.Cursor, at.Version)
+	if err != nil {
+		return err
+	}
 	c.config.Feed.HoldChanges(at.Version)
 	now := archive.GetSecond(at.WallTime)
 	source := c.claim.State.Source
@@ -167,7 +171,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
-	chain.Repeats = c.claim.State.listGapTimes(at, gapCause)
+	chain.Repeats = c.claim.State.listGapTimes(at, gapCause, hasRecovery)
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}

@@ -21,5 +21,5 @@ func (f *Feed) IsForcedRecovery(ctx context.Context, previous, next kv.Version) 
 	defer cancel()
 	position, err := locator.CallLeader(ctx, f.locator, wire.GetOrderPosition, struct{}{})
 	// The leader knows only the last of several recoveries.
-	return position.RecoveryVersion >= next, err
+	return position.RecoveryVersion > previous, err
 }
