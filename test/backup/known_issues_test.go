@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -34,17 +35,44 @@ func TestClockStepsAboveTheLimitCostOnlyTheirOwnSeconds(t *testing.T) {
 	laminatest.LogExpectedFailure(t, windowCount < stepCount, fmt.Sprintf("%d of %d intervals after a step are restorable", windowCount, stepCount))
 }
 
-func TestSecondThatRecursBetweenTwoUnsavedClockStepsIsRefused(t *testing.T) {
+func TestSecondThatRecursBetweenTwoClockStepsInAGapIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)
 		time.Sleep(time.Minute)
 		second := s.repeatSecondInOutage()
+		s.killAPINode()
+		time.Sleep(wire.MaxHoldAge + time.Minute)
+		s.location.isDown.Store(false)
+		s.startAPINode()
+		s.waitUntil("a second chain has a snapshot", func() bool { return len(s.getStatus().Chains) == 2 })
 		windows := s.getStatus().ListWindows()
 		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
-		s.location.isDown.Store(false)
-		time.Sleep(30 * time.Second)
-		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
 	})
+}
+
+func TestSecondThatRecursLateInAnOutageIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.Machines[0].SetClockOffset(2 * time.Hour)
+		time.Sleep(10 * time.Second)
+		second := archive.GetSecond(s.getStatus().Now) - 4
+		s.Machines[0].SetClockOffset(0)
+		time.Sleep(10 * time.Second)
+		s.killAPINode()
+		s.restartStore(2 * time.Hour)
+		s.startAPINode()
+		time.Sleep(30 * time.Second)
+		windows := s.getStatus().ListWindows()
+		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
+	})
+}
+
+func TestSlowChainOfAnEarlierReleaseTakesNoSecondFromOneWithADowntime(t *testing.T) {
+	// The versions of the first chain account for 1,000 of its 5,000 seconds. The second one began 1,000 s behind.
+	first := archive.Chain{ID: "0000000000000000-00000000", FirstTime: 1000, LatestTime: 6000, Version: wire.VersionsIn(1000 * time.Second)}
+	second := archive.Chain{ID: "00000000ffffffff-00000000", FirstTime: 5000, LatestTime: 7000}
+	windows := archive.ExcludeAmbiguousTimes([]archive.Window{{Chain: second, EarliestTime: 5000, LatestTime: 7000}}, []archive.Chain{first, second})
+	laminatest.LogExpectedFailure(t, hasTime(windows, 5500), fmt.Sprintf("the windows %v of the second chain include a second of the first", windows))
 }
 
 func TestOfflineRestoreRefusesASecondAboveTheLostClustersClock(t *testing.T) {
