@@ -19,6 +19,6 @@ On the loaded machine, with two threads and a soft limit of 1,536 MiB (one run e
 
 **Tests.** `wide_item_test.go` in `internal/table`.
 
-**Cost.** A write to an item with over about 900 top-level attributes is a bulk call. A queue of more than about 530 calls on one item of 45,000 attributes is throttled, also without `ReturnValues`: 71 of 4,891 calls in the load above.
+**Cost.** A write to an item with over about [2,300](bug-counter-items-are-paced.md) top-level attributes is a bulk call. A queue of more than about 530 calls on one item of 45,000 attributes is throttled, also without `ReturnValues`: 71 of 4,891 calls in the load above.
 
 **Not bounded.** A group's result holds its array while it waits for the memory of its JSON, for about 2 s at most. Only the rate of the groups limits those.

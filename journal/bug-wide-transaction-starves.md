@@ -11,3 +11,5 @@
 **Tests.** `TestCallOnManyWideItemsCommitsBesideAHotItem`, with and without reservations, and `TestOversizedGroupAndOversizedDirectCallDoNotOverlap`.
 
 **Cost.** The other writes of the hot item wait for that group. Bulk calls can run beside it.
+
+**Limit.** A call can need several attempts, and all must fit in its deadline. With 45,000 attributes in each of 99 items and two threads on a loaded machine, 4 of 4 calls timed out beside one writer of the small item, as they did before the bound.

@@ -67,6 +67,36 @@ func TestWriteIsChargedForTheAttributesOfWideItems(t *testing.T) {
 	})
 }
 
+// A small call needs none of the memory of bulk calls, so it runs while a response holds all of that.
+func TestWriteToItemsOfOrdinaryWidthIsASmallCall(t *testing.T) {
+	for _, testCase := range []struct {
+		itemCount, counterCount int
+		isSmall                 bool
+	}{{1, 1000, true}, {2, 1000, true}, {1, 2000, true}, {3, 1000, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			store := kvtest.NewModel()
+			storePaymentDescriptors(t, store)
+			service, request := NewService(Config{Store: store}), &WriteRequest{Operation: TransactWriteItems}
+			var counters item.Item
+			for i := range testCase.counterCount {
+				counters = append(counters, item.Attribute{Name: fmt.Sprintf("c%03x", i), Value: toValue(0)})
+			}
+			for i := range testCase.itemCount {
+				account := formatID("counters", i)
+				mustWrite(t, service, makeSingleWrite(Action{TableName: "accounts", Item: counters.With("account_id", toValue(account))}))
+				request.Actions = append(request.Actions, makeCredit(account, 1))
+				request.Actions[i].Update = compileUpdate("ADD c300 :0", 1)
+			}
+			err := writeBesideResponse(t, service, request, 4<<20)
+			if !testCase.isSmall {
+				_ = requireErrorCode(t, err, CodeThrottling)
+			} else if err != nil {
+				t.Errorf("a write to %d items of %d counters is a bulk call: %v", testCase.itemCount, testCase.counterCount, err)
+			}
+		})
+	}
+}
+
 func measureLiveHeap() int {
 	var statistics runtime.MemStats
 	runtime.GC()
@@ -184,7 +214,9 @@ func TestOversizedGroupAndOversizedDirectCallDoNotOverlap(t *testing.T) {
 		service := NewService(Config{Store: store, router: keyCountRouter{groupingRouter, accountCount}})
 		var calls sync.WaitGroup
 		for _, actions := range [][]Action{request.Actions[1:], request.Actions} {
-			calls.Go(func() { must(service.Write(t.Context(), &WriteRequest{Operation: TransactWriteItems, Actions: actions})) })
+			calls.Go(func() {
+				must(service.Write(t.Context(), &WriteRequest{Operation: TransactWriteItems, Actions: actions}))
+			})
 			synctest.Wait()
 		}
 		calls.Wait()

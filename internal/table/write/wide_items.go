@@ -18,6 +18,9 @@ import (
 const (
 	// freeAttributeCount attributes of each item are covered by its other costs, and are not counted.
 	freeAttributeCount int = 256
+	// maxUnchargedAttributeCount keeps a write to ordinary items, such as two of 1,000 counters, a small call.
+	// It applies to each call, because an allowance for each of 100 items would hide most of a transaction's memory.
+	maxUnchargedAttributeCount int = 2048
 	// attributeCost covers an attribute in the item before a write and in that after it.
 	attributeCost int = 2 * int(unsafe.Sizeof(item.Attribute{}))
 
@@ -45,7 +48,7 @@ func (c *attemptCall) countEvaluatedAttributes() (attributeCount int) {
 
 // chargeAttributes pays for attributes that are about to be decoded. The call holds usedBytes while it waits.
 func chargeAttributes(ctx context.Context, attributeCount, usedBytes int) error {
-	if attributeCount == 0 {
+	if attributeCount <= maxUnchargedAttributeCount {
 		return nil
 	}
 	if err := admission.ReserveOrWait(ctx, attributeCost*attributeCount, usedBytes); err != nil {
