@@ -80,3 +80,49 @@ func TestCompactionKeepsAConcurrentUpdate(t *testing.T) {
 		requireEqual(t, "courier", courier, toValue("a"))
 	})
 }
+
+// keyLimitedStore cannot answer a read of over maxKeyCount keys before the deadline.
+type keyLimitedStore struct {
+	kv.Store
+	maxKeyCount int
+}
+
+func (s keyLimitedStore) Get(ctx context.Context, version kv.Version, keys [][]byte) ([][]byte, error) {
+	if len(keys) > s.maxKeyCount {
+		return nil, kv.ErrUnavailable
+	}
+	return s.Store.Get(ctx, version, keys)
+}
+
+// The items have 200,000 chunks in total.
+func TestTransactionWhoseChunksCannotBeReadAtOnceCommits(t *testing.T) {
+	for name, isGrouped := range map[string]bool{"direct": false, "grouped": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				model := kvtest.NewModel()
+				node := newOrdersNode(t, Config{Store: model})
+				arn := node.createTable(bothImagesMember).LatestStreamArn
+				request, body := storeFragmentedOrders(node, 60)
+				config, expectedRecordCount := Config{Store: keyLimitedStore{model, 150_000}}, fragmentedOrderCount
+				if isGrouped {
+					blocker := Action{Kind: ActionDelete, TableName: "orders", Item: makeItem("id", "absent")}
+					smallPut := makeSingleWrite(Action{TableName: "orders", Item: makeItem("id", "small")})
+					for _, outcome := range writeAsGroup(t, config, blocker, []*WriteRequest{request, smallPut}) {
+						requireEqual(t, "error", outcome.err, nil)
+					}
+					expectedRecordCount++
+				} else {
+					_, err := NewService(config).Write(t.Context(), request)
+					requireEqual(t, "error", err, nil)
+				}
+				for i, action := range request.Actions {
+					expected := makeItem("id", formatID("order", i), "body", body, "note", "paid")
+					requireEqual(t, "the item is whole", mustGetItem(t, node.Service, "orders", action.Item).Equal(expected), true)
+				}
+				records, _ := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON"))
+				requireEqual(t, "record count", len(records), expectedRecordCount)
+				node.requireNoDamage()
+			})
+		})
+	}
+}

@@ -27,6 +27,13 @@ const (
 // loadItems sets the current record of each item that will be evaluated. It removes the calls
 // that do not fit from a.calls, and throttles those that would wait too long.
 func (a *attempt) loadItems(ctx context.Context) error {
+	for i := range a.calls {
+		a.decodeItems(&a.calls[i])
+	}
+	a.compactBeforeLoad(ctx)
+	if len(a.calls) == 0 {
+		return nil
+	}
 	var unloaded []*record.Image
 	var callCount, loadedSize, evaluatedSize int
 	for i := range a.calls {
@@ -34,7 +41,6 @@ func (a *attempt) loadItems(ctx context.Context) error {
 		if max(loadedSize, evaluatedSize) < maxGroupChunkSize {
 			callCount++
 		}
-		a.decodeItems(c)
 		if !c.needsEvaluation() {
 			continue
 		}

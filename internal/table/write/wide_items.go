@@ -107,7 +107,7 @@ func (a *attempt) releaseOversizedPermit() {
 	}
 }
 
-// loadImages is record.Load for the images of a recorded result, which a call keeps all at once.
+// loadImages is record.Load for images that a call keeps all at once, such as those of a recorded result.
 func (w *Writer) loadImages(ctx context.Context, version kv.Version, images []*record.Image) error {
 	if err := record.ReadChunks(ctx, w.store, version, images...); err != nil {
 		return err
