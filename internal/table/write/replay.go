@@ -31,7 +31,7 @@ func (a *attempt) appendRecordMutations(c *attemptCall) (encodedResult []byte) {
 		return nil
 	}
 	var tableIDs [4]uint32
-	header := c.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime, ReadVersion: a.at.Version, TableIDs: c.appendTableIDs(tableIDs[:0])})
+	header := c.token.AppendHeader(a.arena.Reserve(0), token.Origin{Time: a.at.WallTime.Add(a.at.WallTimeLag), ReadVersion: a.at.Version, TableIDs: c.appendTableIDs(tableIDs[:0])})
 	value := a.arena.Retain(c.result.appendEncoded(header))
 	encodedResult = value[len(header):]
 	recordKeys := c.tokenKeys.GetRecordKeys()
