@@ -14,6 +14,8 @@ import (
 //
 // A directory's generation rises at each start and every generationInterval, and the node announces
 // it only once it is durable. So the topology has a higher one only if another instance of the directory has run.
+// Relocate and the deletion of addressesFile reset it to 0, which is never refused. It stays 0 until
+// a registration has reset the topology's too.
 
 const generationInterval = time.Minute
 

@@ -96,3 +96,39 @@ func TestOlderDirectoryMovesOnceItsAddressFileIsDeleted(t *testing.T) {
 		waitForStatus(t, cluster, "the moved node has joined", func(wire.ClusterStatus) bool { return machine.IsReady() })
 	})
 }
+
+// The first start records an address at which the node cannot register.
+func TestDirectoryWithoutGenerationJoinsAfterAWrongAddress(t *testing.T) {
+	for name, resetGeneration := range map[string]func(*storetest.Machine) error{
+		"relocated": func(machine *storetest.Machine) error {
+			machine.ClusterID = "relocated" // the simulated network has no TLS to compare cluster ids
+			return store.Relocate(machine.Disk, dataDirectory, machine.ClusterID)
+		},
+		"address file deleted": func(machine *storetest.Machine) error {
+			return machine.Disk.RemoveAll(dataDirectory + "/addresses.json")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+				addNonVoter(t, cluster)
+				machine := cluster.Machines[3]
+				for range 2 {
+					restartAndWait(t, cluster, machine)
+				}
+				machine.Shutdown()
+				laminatest.RequireNoError(t, resetGeneration(machine))
+				cluster.Network.BlockDials(machine.Host)
+				moveMachines(cluster, []*storetest.Machine{machine}, 7100)
+				time.Sleep(10 * time.Second)
+				if machine.IsReady() {
+					t.Fatal("the node has joined, expected the leader not to reach its address")
+				}
+				machine.Shutdown()
+				cluster.Network.Heal()
+				machine.Address = machine.Name + ":7200"
+				machine.Start()
+				waitForStatus(t, cluster, "the node has joined", func(wire.ClusterStatus) bool { return machine.IsReady() })
+			})
+		})
+	}
+}
