@@ -6,8 +6,10 @@
 
 **Cause.** Raft's open connections kept the leader in place. [The relay](bug-leader-unreachable-from-api-nodes.md) needs a new connection too.
 
-**Fix.** A follower whose relay has failed to connect for 1.5 s asks the leader, on its open connection, to transfer the leadership. A fault of API nodes alone still moves no leader.
+**Fix.** A follower whose relay has failed to connect for 1.5 s asks the leader, on its open connection, to transfer the leadership. Once a majority of the voters ask, the leader transfers it to one of them. A fault of API nodes alone still moves no leader.
 
-**Test.** `TestLeaderThatAcceptsNoNewConnectionIsReplaced`.
+**A regression of the first fix**, found by a model testing it. The leader obeyed any one follower, and chose the voter with the longest log. So a follower that could open no connection moved the leadership every 2 to 5 s, which kept a dead voter from being replaced and delayed a drain. And two of five voters that accepted no connection passed the leadership to each other.
 
-**Cost.** One more method in the protocol. Calls fail until two dials have timed out. If an API node reaches only a follower that can open no connection itself, the leadership can move every few seconds.
+**Test.** `TestLeaderThatAcceptsNoNewConnectionIsReplaced`, `TestFollowerThatOpensNoConnectionDeposesNoLeader` and `TestLeadershipPassesToAVoterThatAcceptsConnections`.
+
+**Cost.** One more method in the protocol. Calls fail until two dials have timed out. The leader stays if the API node reaches only a minority of the voters, as when one of three is down as well.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -54,6 +55,50 @@ func TestLeaderThatAcceptsNoNewConnectionIsReplaced(t *testing.T) {
 		expectKey(t, client, "second", true)
 		if actual := cluster.GetStatus().Term; actual != term {
 			t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
+		}
+	})
+}
+
+func TestFollowerThatOpensNoConnectionDeposesNoLeader(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodeCount, " voters"), func(t *testing.T) {
+			runCluster(t, nodeCount, func(t *testing.T, cluster *storetest.Cluster) {
+				follower, term := findFollower(cluster), cluster.GetStatus().Term
+				cluster.Network.BlockOutgoingDials(follower.Host)
+				for _, machine := range cluster.Machines {
+					if machine != follower {
+						cluster.Network.Block("client", machine.Host)
+					}
+				}
+				client := cluster.Connect("client", "")
+				for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
+					if _, err := findKey(t, client, "first"); err == nil {
+						t.Fatal("the client read a key, expected no route to the leader")
+					}
+				}
+				if actual := cluster.GetStatus().Term; actual != term {
+					t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
+				}
+			})
+		})
+	}
+}
+
+func TestLeadershipPassesToAVoterThatAcceptsConnections(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, cluster *storetest.Cluster) {
+		leader, follower, term := cluster.FindLeader(), findFollower(cluster), cluster.GetStatus().Term
+		for _, machine := range cluster.Machines {
+			if machine == leader || machine == follower {
+				cluster.Network.BlockDials(machine.Host)
+			} else {
+				cluster.Network.SetDelay(machine.Host, 60*time.Millisecond) // gives follower the highest match index
+			}
+		}
+		client := cluster.Connect("client", "")
+		expectKey(t, client, "first", true)
+		writeKey(t, client, "second")
+		if actual := cluster.GetStatus().Term; actual != term+1 {
+			t.Errorf("the term is %d, expected one election after term %d", actual, term)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package locator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -40,7 +41,7 @@ type forwardingFailures struct {
 
 // ServeRelay forwards the calls of other processes to the leader, through client. This
 // process then uses no relay itself: a store node that cannot reach the leader must count as down.
-func (l *Locator) ServeRelay(server *rpc.Server, client *rpc.Client) {
+func (l *Locator) ServeRelay(nodeName string, server *rpc.Server, client *rpc.Client) {
 	l.mu.Lock()
 	l.servesRelay = true
 	l.mu.Unlock()
@@ -54,7 +55,7 @@ func (l *Locator) ServeRelay(server *rpc.Server, client *rpc.Client) {
 			return
 		}
 		client.Start(request.Leader, request.Method, request.Payload, func(response []byte, err error) {
-			l.recordForwarding(request.Leader, err != nil && client.GetConnectionError(request.Leader) != nil)
+			l.recordForwarding(nodeName, request.Leader, err != nil && client.GetConnectionError(request.Leader) != nil)
 			if err != nil {
 				reply.Fail(err)
 			} else {
@@ -66,7 +67,7 @@ func (l *Locator) ServeRelay(server *rpc.Server, client *rpc.Client) {
 
 // recordForwarding asks a leader that neither a client nor this relay can connect to for a transfer.
 // The request takes l.client's connection, which is open if the fault has spared Raft.
-func (l *Locator) recordForwarding(leader string, hasConnectionFailed bool) {
+func (l *Locator) recordForwarding(nodeName, leader string, hasConnectionFailed bool) {
 	l.mu.Lock()
 	now, failures := time.Now(), &l.forwardingFailures
 	if !hasConnectionFailed || failures.leader != leader || now.Sub(failures.lastTime) >= failureGap {
@@ -81,7 +82,8 @@ func (l *Locator) recordForwarding(leader string, hasConnectionFailed bool) {
 	}
 	l.mu.Unlock()
 	if needsTransfer {
-		l.client.Start(leader, rpc.Method(wire.TransferLeadership), []byte("{}"), func([]byte, error) {}) // later failures repeat it
+		request, _ := json.Marshal(wire.TransferRequest{NodeName: nodeName})                         // cannot fail
+		l.client.Start(leader, rpc.Method(wire.TransferLeadership), request, func([]byte, error) {}) // later failures repeat it
 	}
 }
 
