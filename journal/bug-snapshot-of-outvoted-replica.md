@@ -8,7 +8,9 @@
 
 **Fix.** A page enters a snapshot only once most live replicas have returned its digest at the same version. Otherwise the replicas are compared, which outvotes a wrong one, and the page is read again. The coordinator also starts a snapshot within 10 s after any replica is outvoted.
 
-**Tests.** In `test/backup`: `TestTimeBeforeAReplicaWasOutvotedRestoresEveryItem`, `TestSnapshotOfDisputedRowsIsTakenOnlyIfNoOtherRemains`, `TestSnapshotIsTakenWhileAReplicaIsDown` and `TestSnapshotIsTakenAgainAfterAReplicaIsOutvoted`.
+At first a node retried such a page itself, so one that was cut off from two replicas stopped every snapshot, as a model reviewing the fix showed. It now saves its progress and leaves the job to the others, and the status warns after 30 s.
+
+**Tests.** In `test/backup`: `TestNodeThatCannotConfirmRowsLeavesTheSnapshotToAnother`, `TestTimeBeforeAReplicaWasOutvotedRestoresEveryItem`, `TestSnapshotOfDisputedRowsIsTakenOnlyIfNoOtherRemains`, `TestSnapshotIsTakenWhileAReplicaIsDown` and `TestSnapshotIsTakenAgainAfterAReplicaIsOutvoted`.
 
 **Cost.** Each replica scans every page of a snapshot, and a page takes one more round trip. A snapshot waits while one replica is down and another is behind or differs, and while replicas differ without a majority. The earlier snapshots and the log then restore every time, and do not expire.
 

@@ -190,3 +190,34 @@ func TestUnconfirmedSnapshotOfAnOutvotedReplicaRestoresEveryItem(t *testing.T) {
 		laminatest.LogExpectedFailure(t, itemCount != 4, fmt.Sprintf("the backup of %v has %d items, expected 4", second, itemCount))
 	})
 }
+
+// cutOffFeed reaches too few replicas while isCutOff is set.
+type cutOffFeed struct {
+	kv.ChangeFeed
+	isCutOff *atomic.Bool
+}
+
+func (f cutOffFeed) ConfirmRows(ctx context.Context, version kv.Version, keyRange kv.Range, rows []kv.Row) error {
+	if f.isCutOff.Load() {
+		return kv.ErrUnavailable
+	}
+	return f.ChangeFeed.ConfirmRows(ctx, version, keyRange, rows)
+}
+
+func TestNodeThatCannotConfirmRowsLeavesTheSnapshotToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, isCutOff := startStore(t, 1, 0, backup.Options{}), new(atomic.Bool)
+		peer := s.newPeer()
+		s.wrapFeed = func(feed kv.ChangeFeed) kv.ChangeFeed { return cutOffFeed{feed, isCutOff} }
+		s.startAPINode()
+		s.createTable("accounts")
+		s.waitForHealth(noProblems)
+		isCutOff.Store(true)
+		snapshotTime := s.getStatus().SnapshotTime
+		s.requestSnapshot()
+		s.waitForHealth("snapshot has made no progress")
+		peer.startAPINode()
+		s.waitUntil("a snapshot is complete", func() bool { return s.getStatus().SnapshotTime > snapshotTime })
+		s.waitForHealth(noProblems)
+	})
+}

@@ -72,12 +72,14 @@ type Runner struct {
 // NewRunner returns a Runner. It starts no goroutine.
 func NewRunner(config Config) *Runner {
 	r := &Runner{config: config, metrics: newMetrics(config.Registerer)}
+	hasPeers := func() bool { return config.ListPeers != nil && len(config.ListPeers()) > 0 }
 	r.coordination = jobs.NewPool(jobs.Config[State]{
 		Store: config.Store, Prefix: keys.BackupCoordinator(), Concurrency: 1, Logger: config.Logger.With("job", "backup"), Work: r.runCoordinator,
-		YieldsAfterFailure: func() bool { return config.ListPeers != nil && len(config.ListPeers()) > 0 },
+		YieldsAfterFailure: hasPeers,
 	})
 	r.snapshots = jobs.NewPool(jobs.Config[snapshotPart]{
 		Store: config.Store, Prefix: keys.SnapshotJobPrefix(), Concurrency: 1, Logger: config.Logger.With("job", "backup snapshot"), Work: r.copyPart,
+		YieldsAfterFailure: hasPeers,
 	})
 	r.merges = jobs.NewPool(jobs.Config[archive.Merge]{
 		Store: config.Store, Prefix: keys.LogMergeJobPrefix(), Concurrency: 1, Logger: config.Logger.With("job", "backup log merge"), Work: r.mergeFiles,

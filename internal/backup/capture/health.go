@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/jobs"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
@@ -20,6 +22,11 @@ func CheckHealth(ctx context.Context, store kv.Store) (findings health.Findings,
 		return findings, err
 	}
 	if problem := status.findProblem(); problem.Message != "" {
+		findings.Problems = append(findings.Problems, problem)
+	}
+	if problem, err := status.findStalledSnapshot(ctx, store); err != nil {
+		return findings, err
+	} else if problem.Message != "" {
 		findings.Problems = append(findings.Problems, problem)
 	}
 	if problem := status.summarizePastLosses(); problem.Message != "" {
@@ -45,6 +52,28 @@ func CheckHealth(ctx context.Context, store kv.Store) (findings health.Findings,
 		findings.Facts = append(findings.Facts, health.Fact{Name: "Last backup gap", Value: fmt.Sprintf("%v to %v", windows[len(windows)-2].LatestTime, newest.EarliestTime)})
 	}
 	return findings, nil
+}
+
+// findStalledSnapshot returns a warning if no node has confirmed the next page of some part for staleLag.
+func (s *Status) findStalledSnapshot(ctx context.Context, store kv.Store) (problem health.Problem, err error) {
+	if s.Copying == nil {
+		return problem, nil
+	}
+	var parts []snapshotPart
+	err = kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+		parts, err = jobs.List[snapshotPart](ctx, transaction, keys.SnapshotJobPrefix())
+		return err
+	})
+	for _, part := range parts {
+		if part.Failure != "" && convertVersions(s.version-part.FailingSince) > staleLag {
+			return health.Problem{
+				Message:   "the backup's snapshot has made no progress: " + part.Failure,
+				Action:    "Check that the API nodes reach the storage nodes, and run `lamina verify --replicas-only`. Nothing expires until the snapshot is complete.",
+				IsWarning: true,
+			}, nil
+		}
+	}
+	return problem, err
 }
 
 // summarizePastLosses returns a warning that lasts until the files return or their times expire.

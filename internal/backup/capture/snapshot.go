@@ -1,8 +1,10 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -41,6 +43,9 @@ type snapshotPart struct {
 	Index     int
 	Remaining kv.Range
 	FileCount int `json:",omitempty"`
+	// Failure says why the next page has not been confirmed since the version FailingSince. It is empty after a success.
+	Failure      string     `json:",omitempty"`
+	FailingSince kv.Version `json:",omitempty"`
 }
 
 func (s *State) isCopyingUrgently() bool { return s.Copying != nil && s.Copying.IsUrgent }
@@ -139,6 +144,9 @@ func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) 
 		if err := r.copyPage(ctx, &part, writer); err != nil {
 			return err
 		}
+		if part.Failure != "" {
+			break
+		}
 	}
 	uploadContext, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
@@ -156,11 +164,14 @@ func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) 
 	if part.Remaining.IsEmpty() {
 		return claim.Finish(ctx, recordFile)
 	}
-	return claim.Save(ctx, part, recordFile)
+	if err := claim.Save(ctx, part, recordFile); err != nil || part.Failure == "" {
+		return err
+	}
+	return errors.New(part.Failure) // Another node may reach more replicas.
 }
 
 // copyPage reads one page at a new version, and waits for its share of the rate.
-// It leaves part unchanged if the other replicas do not confirm the page.
+// If the other replicas do not confirm the page, it sets part.Failure instead.
 func (r *Runner) copyPage(ctx context.Context, part *snapshotPart, writer *archive.Writer) error {
 	startTime := time.Now()
 	var page kv.RangeResult
@@ -178,11 +189,10 @@ func (r *Runner) copyPage(ctx context.Context, part *snapshotPart, writer *archi
 		copied.End = kv.KeyAfter(page.Rows[len(page.Rows)-1].Key)
 	}
 	if err := r.confirmRows(ctx, version, copied, page.Rows); err != nil {
-		if wait.Sleep(ctx, retryDelay) {
-			r.config.Logger.Warn("a page of the backup's snapshot will be read again", "error", err)
-		}
+		part.Failure, part.FailingSince = fmt.Sprintf("%.*s", maxFailureLength, err), cmp.Or(part.FailingSince, version)
 		return ctx.Err()
 	}
+	part.Failure, part.FailingSince = "", 0
 	for _, row := range page.Rows {
 		if keys.IsBackedUp(row.Key) {
 			writer.AddRow(row.Key, row.Value)
