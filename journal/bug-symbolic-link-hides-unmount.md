@@ -6,8 +6,8 @@
 
 **Cause.** The search for the mount point went through the parents of the link, not those of its target.
 
-**Fix.** It resolves the links first, and fails at a dangling one. Only a mount point that is a parent of the recorded one counts as an unmount, so a link may still be pointed to another volume.
+**Fix.** It resolves the links first, and fails at a dangling one. Only a mount point that is a parent of the recorded one, or of the link, counts as an unmount, so a link may still be pointed to another volume. At first the parents of the link did not count, which hid the unmount of a volume that held it, as a model reviewing the fix showed.
 
-**Test.** `TestFindMountPointFollowsSymbolicLinks` in `internal/blob`.
+**Test.** `TestFindMountPointFollowsSymbolicLinks` in `internal/blob`, and `TestChainStartsBehindAChangedLinkButNotWhereTheLinkHasGone` in `test/backup`.
 
 **Cost.** One more system call for each element of the path in each round; not measured.

@@ -34,16 +34,24 @@ func (r *Runner) checkMounted(ctx context.Context, state *State) error {
 	if state.MountedLocation != location.String() {
 		return nil
 	}
-	// An unmount exposes the file system of a parent. A symbolic link that has been changed may lead to any other.
 	mountPoint, err := location.FindMountPoint(ctx)
-	if err != nil || mountPoint == state.MountPoint || !strings.HasPrefix(state.MountPoint, strings.TrimSuffix(mountPoint, "/")+"/") {
+	if err != nil || mountPoint == state.MountPoint || isParent(state.MountPoint, mountPoint) {
 		return err
+	}
+	// An unmount exposes the file system of a parent, of the files or of a symbolic link to them. A changed link may lead to any other.
+	if !isParent(mountPoint, state.MountPoint) && !isParent(mountPoint, location.String()) {
+		return nil
 	}
 	if err := location.CheckExists(ctx, archive.CheckpointDirectoryName); !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
 	return fmt.Errorf("%w: no volume is mounted at %s; mount it, or create the directory %s/%s to back up without it",
 		errChainMissing, state.MountPoint, location, archive.CheckpointDirectoryName)
+}
+
+// isParent reports whether the directory parent is above path, at any depth.
+func isParent(parent, path string) bool {
+	return parent != path && strings.HasPrefix(path, strings.TrimSuffix(parent, "/")+"/")
 }
 
 // CheckLocation fails unless this node's location is the one that the cluster backs up to. Only then are missing files damage.
