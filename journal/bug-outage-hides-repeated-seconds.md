@@ -6,9 +6,9 @@
 
 **Cause.** A repeat was recorded only for the second after each step, and a store that is down has no steps. Versions pause then, so the downtime looked like a jump forward, which passes no second.
 
-**Fix.** The sequencer marks the first order record of each leader. The seconds before such a record, or in a pause of one leader, are repeats if this chain or an earlier one has passed them.
+**Fix.** The sequencer marks the first order record of each leader. The seconds before such a record, or in a pause of one leader, are repeats if this chain or an earlier one has passed them. At first that meant every second up to an earlier chain's end, so one start with a clock a year ahead excluded all later downtimes, as a model reviewing the fix showed.
 
-**Tests.** In `test/backup`: `TestSecondThatRecursWhileTheStoreIsDownIsNotRestoredFromItsFirstPass`, `TestUnsavedClockStepAndOutageLeaveNoRepeatedSecondRestorable` and `TestSlowClockThatIsCorrectedInARestartLeavesTheEarlierTimesRestorable`.
+**Tests.** In `test/backup`: `TestStartWithAFastClockLeavesALaterDowntimeRestorable`, `TestSecondThatRecursWhileTheStoreIsDownIsNotRestoredFromItsFirstPass`, `TestUnsavedClockStepAndOutageLeaveNoRepeatedSecondRestorable` and `TestSlowClockThatIsCorrectedInARestartLeavesTheEarlierTimesRestorable`.
 
 **Cost.** A slow clock that is corrected during a restart looks the same, so up to an hour after its last wrong time is refused. One optional member each in the coordinator's state and in a response of the sequencer, and 8 bytes of memory for each retained order record.
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
 
 // restartStore returns the seconds that the store's clock has passed while its only node was down, if that clock is right.
@@ -131,4 +132,21 @@ func TestSmallClockStepInAGapLeavesNoRepeatedSecondRestorable(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStartWithAFastClockLeavesALaterDowntimeRestorable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		s.Machines[0].SetClockOffset(365 * 24 * time.Hour)
+		time.Sleep(5 * time.Second)
+		s.startAPINode()
+		s.waitForHealth(noProblems)
+		s.Machines[0].SetClockOffset(0)
+		time.Sleep(15 * time.Second)
+		s.createTable("accounts")
+		s.putItems("accounts", 3, "a")
+		outage := s.restartStore(10 * time.Second)
+		time.Sleep(20 * time.Second)
+		s.requireItemCounts(map[archive.Second]int{outage.EarliestTime + 3: 3})
+	})
 }

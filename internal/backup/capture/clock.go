@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 const (
@@ -124,13 +126,28 @@ func (s *State) recordPause(previous, step kv.Step) {
 	}
 	passedSecond := archive.GetSecond(previous.WallTime)
 	startSecond := cmp.Or(s.ClockSecond, passedSecond)
-	if step.WallTime.Sub(previous.WallTime) > minSkip {
-		passedSecond = max(passedSecond, s.ClosedLatestTime) // A skip does not count as a pass of an earlier chain's seconds.
-	}
-	endSecond := min(passedSecond, archive.GetSecond(step.WallTime), startSecond+1+archive.Second(duration/time.Second))
+	// A skip does not count as a pass of an earlier chain's seconds.
+	isSkip := step.WallTime.Sub(previous.WallTime) > minSkip
+	endSecond := min(archive.GetSecond(step.WallTime), startSecond+1+archive.Second(duration/time.Second))
 	for second := startSecond + 1; second <= endSecond; second++ {
-		s.Chain.AddRepeat(second, s.Horizon)
+		if second <= passedSecond || (isSkip && s.FutureSpan.EarliestTime <= second && second <= s.FutureSpan.LatestTime) {
+			s.Chain.AddRepeat(second, s.Horizon)
+		}
 	}
+}
+
+// updateFutureSpan sets FutureSpan for a chain that starts at startTime. s.Chain is still its predecessor, or nil.
+func (s *State) updateFutureSpan(ctx context.Context, transaction *kv.Transaction, startTime archive.Second) error {
+	chains, err := catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
+	s.FutureSpan = archive.Interval{}
+	for _, chain := range append(chains, s.Chain) {
+		if chain != nil && chain.LatestTime > startTime {
+			earliestTime := cmp.Or(chain.StartTime, chain.FirstTime, chain.LatestTime)
+			s.FutureSpan.EarliestTime = min(earliestTime, cmp.Or(s.FutureSpan.EarliestTime, earliestTime))
+			s.FutureSpan.LatestTime = max(chain.LatestTime, s.FutureSpan.LatestTime)
+		}
+	}
+	return err
 }
 
 // listGapTimes returns the seconds that the clock may have passed between s.Chain and a chain that starts at

@@ -187,6 +187,9 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		} else if state.Chain.FirstTime != 0 {
 			state.UnprotectedSince, state.GapCause = state.Chain.LatestTime, gapCause.Error()
 		}
+		if err := state.updateFutureSpan(ctx, transaction, now); err != nil {
+			return err
+		}
 		if err := closeChain(transaction, state); err != nil {
 			return err
 		}
@@ -219,7 +222,7 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 	}
 	closed := *chain
 	closed.CloseVersion = state.Cursor
-	state.Chain, state.Copying, state.ClosedLatestTime = nil, nil, max(state.ClosedLatestTime, chain.LatestTime)
+	state.Chain, state.Copying = nil, nil
 	cancelChainJobs(transaction)
 	return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), closed)
 }

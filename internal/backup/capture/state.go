@@ -30,8 +30,8 @@ type State struct {
 	CursorTime time.Time `json:",omitzero"`
 	// ClockSecond is the store's own second at the last step that Chain's repeats cover, if the log was ahead of the clock then, or else 0.
 	ClockSecond archive.Second `json:",omitempty"`
-	// ClosedLatestTime is the highest LatestTime of the chains that have been closed.
-	ClosedLatestTime archive.Second `json:",omitempty"`
+	// FutureSpan covers the earlier chains that end after the start of Chain, as they do after the clock has stepped back.
+	FutureSpan archive.Interval `json:",omitzero"`
 	// HasEndTimes is false while the last log file of Chain is from release 0.2.0, whose names have no EndTime.
 	HasEndTimes bool `json:",omitempty"`
 	// A log file that starts below EarlierFormatEnd has format version 1. It is 0 unless a chain was taken over from release 0.2.0.
