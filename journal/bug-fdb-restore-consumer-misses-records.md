@@ -6,8 +6,10 @@
 
 **Cause.** Only `lamina restore` closed the restored shards and advanced the version. So a shard that the consumer had finished was open again, and new records got sequence numbers below its checkpoints.
 
-**Fix.** A metadata change gives `\xff/metadataVersion` and the adapter's own metadata key one versionstamp. `fdbrestore` restores the second and ends by changing the first (`RestoreCompleteTaskFunc` in 7.3.69). A starting API node that finds them different advances the version by ten years, closes the shards, and commits a metadata change. Each step can be repeated. This needs no new key, so it covers backups of earlier releases.
+**Fix.** A metadata change gives `\xff/metadataVersion` and the adapter's own metadata key one versionstamp. `fdbrestore` restores the second and ends by changing the first (`RestoreCompleteTaskFunc` in 7.3.69). A starting API node that finds them different advances the version by a day and twice the age of the last clock sample, closes the shards, and commits a metadata change. Each step can be repeated. This needs no new key, so it covers backups of earlier releases.
 
-**Tests.** `TestNodeClosesShardsOnceAfterAnExternalRestore` and, with the tag `fdb`, `TestRestoreIsPendingUntilTheNextMetadataChange`. With the real tools, the consumer missed none of 21 in either case.
+A first version advanced by a constant ten years. A model testing it found that a running `fdbbackup`, which lists a range for each skipped second, then ran out of memory and never became restorable. A second restore also repeated the first one's sequence numbers.
 
-**Cost.** One recovery of FoundationDB after a restore. Another program's change of `\xff/metadataVersion` counts as a restore, and expires iterators once.
+**Tests.** `TestNodeClosesShardsOnceAfterAnExternalRestore` and, with the tag `fdb`, `TestRestoreAdvancesTheVersionByTheAgeOfItsBackup`. With the real tools, the consumer missed none of 21 in either case.
+
+**Cost.** One recovery of FoundationDB after a restore. A running `fdbbackup` took 51 s to pass a skipped day. Another program's change of `\xff/metadataVersion` counts as a restore, and expires iterators once.

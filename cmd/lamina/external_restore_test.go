@@ -23,7 +23,7 @@ type restoredStore struct {
 	failsNextMetadataChange bool
 }
 
-func (s *restoredStore) PrepareRestoredData(ctx context.Context) (kv.Version, error) {
+func (s *restoredStore) GetPendingRestore(ctx context.Context) (kv.Version, error) {
 	at, err := s.GetReadVersion(ctx)
 	if at.MetadataVersion != s.restoredMetadataVersion {
 		return 0, err
@@ -78,7 +78,7 @@ func TestNodeClosesShardsOnceAfterAnExternalRestore(t *testing.T) {
 		laminatest.RequireNoError(t, err)
 		store.restoredMetadataVersion, store.failsNextMetadataChange = at.MetadataVersion, true
 		laminatest.RequireEqual(t, "closed shards after a restore", listShardStates(), []bool{true, false})
-		restoreVersion, err := store.PrepareRestoredData(t.Context())
+		restoreVersion, err := store.GetPendingRestore(t.Context())
 		laminatest.RequireNoError(t, err)
 		laminatest.RequireEqual(t, "pending restore's version", restoreVersion, 0)
 	})

@@ -8,18 +8,18 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// ExternalStore is a store that its own tools back up and restore.
+// ExternalStore is a store that its own tools back up and restore. After a restore, its
+// versions exceed any that the backup's source used.
 type ExternalStore interface {
 	kv.Store
-	// PrepareRestoredData returns 0 unless the data was restored after its last metadata change. Otherwise it
-	// raises the store's version above any that the backup's source used, and returns a version that identifies the restore.
-	PrepareRestoredData(ctx context.Context) (restoreVersion kv.Version, err error)
+	// GetPendingRestore returns the version of a restore that follows the last metadata change, or 0.
+	GetPendingRestore(ctx context.Context) (restoreVersion kv.Version, err error)
 }
 
 // CompleteExternalRestore closes the shards of restored data, and changes no other data. An API node must
 // not serve until it has succeeded. It may be repeated, and several nodes may call it at once.
 func CompleteExternalRestore(ctx context.Context, store ExternalStore) error {
-	restoreVersion, err := store.PrepareRestoredData(ctx)
+	restoreVersion, err := store.GetPendingRestore(ctx)
 	if err != nil || restoreVersion == 0 {
 		return err
 	}

@@ -5,6 +5,8 @@ package fdb
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
+	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
@@ -14,41 +16,76 @@ import (
 const (
 	// minCommitVersionKey is what fdbrestore and fdbcli's advanceversion set. A change causes a recovery.
 	minCommitVersionKey = "\xff/minRequiredCommitVersion"
-	// restoreVersionGap, ten years of versions, exceeds what a backup's source can have used after the backup.
-	restoreVersionGap kv.Version = 10 * 365 * 24 * 3600 * 1_000_000
+
+	// A version is about a microsecond. restoreMargin covers wrong clocks, and the 100 s that each recovery skips.
+	restoreMargin = 24 * time.Hour
+	// maxRestoreAdvance bounds the work of a running fdbbackup, which visits each skipped second.
+	maxRestoreAdvance = 365 * 24 * time.Hour
 )
 
-// PrepareRestoredData implements restore.ExternalStore.
-//
-// A metadata change gives clusterMetadataKey and metadataKey one versionstamp. fdbrestore
-// restores the second, and ends by changing the first.
-func (s *Store) PrepareRestoredData(ctx context.Context) (restoreVersion kv.Version, err error) {
-	for {
-		at, err := s.fetchClusterVersion(ctx)
-		if err != nil {
-			return 0, err
-		}
-		current, err := s.loadState(ctx, at)
-		if err != nil {
-			return 0, err
-		}
-		var stamp kv.Versionstamp
-		copy(stamp[:], at.metadataStamp)
-		if current.metadataVersion == 0 || current.metadataVersion == stamp.Version() {
-			return 0, nil
-		}
-		restoreVersion = max(current.metadataVersion, stamp.Version())
-		if at.version >= restoreVersion+restoreVersionGap {
-			return restoreVersion, nil
-		}
-		if err := s.advanceVersion(ctx, at.version, restoreVersion+restoreVersionGap); err != nil {
-			return 0, err
-		}
-	}
+// GetPendingRestore implements restore.ExternalStore.
+func (s *Store) GetPendingRestore(ctx context.Context) (restoreVersion kv.Version, err error) {
+	restoreVersion, _, err = s.readPendingRestore(ctx)
+	return restoreVersion, err
 }
 
-// advanceVersion fails if the cluster has recovered since readVersion. Its own recovery usually makes its outcome unknown.
-func (s *Store) advanceVersion(ctx context.Context, readVersion, minVersion kv.Version) error {
+// readPendingRestore compares clusterMetadataKey and metadataKey, to which a metadata change gives one
+// versionstamp. fdbrestore restores the second, and ends by changing the first. Stores with key prefixes
+// share the first, so they recognize no restore.
+func (s *Store) readPendingRestore(ctx context.Context) (restoreVersion, readVersion kv.Version, err error) {
+	at, err := s.fetchClusterVersion(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	current, err := s.loadState(ctx, at)
+	if err != nil {
+		return 0, 0, err
+	}
+	var stamp kv.Versionstamp
+	copy(stamp[:], at.metadataStamp)
+	if len(s.keyPrefix) > 0 || current.metadataVersion == 0 || current.metadataVersion == stamp.Version() {
+		return 0, at.version, nil
+	}
+	return stamp.Version(), at.version, nil
+}
+
+// advanceRestoredVersion succeeds once the version exceeds any that the source of restored data can have
+// used, so that sequence numbers keep rising. It dates the backup by its last clock sample, so the
+// store must publish none until then. A sample that follows the restore thus means that this is done.
+func (s *Store) advanceRestoredVersion(ctx context.Context, logger *slog.Logger) error {
+	restoreVersion, readVersion, err := s.readPendingRestore(ctx)
+	if err != nil || restoreVersion == 0 {
+		return err
+	}
+	results, err := s.readRanges(ctx, readVersion, []kv.RangeRead{{Range: kv.PrefixRange([]byte(sampleKeyPrefix))}})
+	if err != nil {
+		return err
+	}
+	var sampleVersion kv.Version
+	var backupAge time.Duration
+	for _, row := range results[0].Rows {
+		if err := checkFormat(string(row.Key), row.Value, sampleValueSize); err != nil {
+			return err
+		}
+		if version := decodeCommitVersion(row.Value); version > sampleVersion {
+			sampleVersion, backupAge = version, s.wallClock.Now().Sub(decodeClockSample(row.Value).WallTime)
+		}
+	}
+	// With twice the age, a later restore of the backup also exceeds what an earlier one has reached.
+	advance := restoreMargin + 2*min(max(0, backupAge), maxRestoreAdvance/2)
+	minVersion := sampleVersion + kv.Version(advance.Microseconds())
+	if sampleVersion > restoreVersion || readVersion > minVersion-kv.Version(restoreMargin.Microseconds()/2) {
+		return nil
+	}
+	logger.Info("advancing FoundationDB's version, because its data was restored", "version", readVersion, "min_version", minVersion)
+	if err := s.commitMinVersion(ctx, readVersion, minVersion); err != nil {
+		return err
+	}
+	return s.advanceRestoredVersion(ctx, logger)
+}
+
+// commitMinVersion fails if the cluster has recovered since readVersion. Its own recovery usually makes its outcome unknown.
+func (s *Store) commitMinVersion(ctx context.Context, readVersion, minVersion kv.Version) error {
 	return s.runAttempt(ctx, func(transaction foundationdb.Transaction) error {
 		transaction.SetReadVersion(int64(readVersion))
 		if err := transaction.Options().SetAccessSystemKeys(); err != nil {

@@ -4,6 +4,7 @@ package fdb_test
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -37,30 +38,37 @@ func startPrivateCluster(ctx context.Context, t *testing.T) foundationdb.Databas
 }
 
 // The test is not parallel, because OpenDatabase is not safe for concurrent use.
-func TestRestoreIsPendingUntilTheNextMetadataChange(t *testing.T) {
+func TestRestoreAdvancesTheVersionByTheAgeOfItsBackup(t *testing.T) {
+	const day = 24 * time.Hour
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	database := startPrivateCluster(ctx, t)
-	store := fdb.NewCommandStore(database, nil)
-	defer store.Close()
-	getRestoreVersion := func() kv.Version {
-		for {
-			version, err := store.PrepareRestoredData(ctx)
-			if err == nil {
-				return version
-			}
-			laminatest.RequireNoError(t, ctx.Err())
-		}
-	}
-	changeMetadata := func() {
+	// runNode starts a node on a day, and waits for its clock sample. It returns the node's version in days.
+	runNode := func(dayNumber time.Duration, expectsRestore, changesMetadata bool) kv.Version {
+		t.Helper()
+		now := func() time.Time { return time.Now().Add(dayNumber * day) }
+		store := fdb.NewStore(database, nil, fdb.WallClock{MachineName: "a", Now: now}, slog.New(slog.DiscardHandler))
+		defer store.Close()
+		start, err := store.GetReadVersion(ctx)
+		laminatest.RequireNoError(t, err)
+		restoreVersion, err := store.GetPendingRestore(ctx)
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireEqual(t, "a restore is pending", restoreVersion != 0, expectsRestore)
 		laminatest.RequireNoError(t, kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-			transaction.Request.ChangesMetadata = true
+			transaction.Request.ChangesMetadata = changesMetadata
 			return nil
 		}))
+		for sampleVersion := kv.Version(0); sampleVersion < start.Version; time.Sleep(10 * time.Millisecond) {
+			samples, err := store.Get(ctx, getReadVersion(t, store).Version, [][]byte{[]byte("\xfewa")})
+			laminatest.RequireNoError(t, err)
+			if samples[0] != nil {
+				sampleVersion = kv.Versionstamp(samples[0][1:]).Version()
+			}
+		}
+		return start.Version / kv.Version(day.Microseconds())
 	}
-	laminatest.RequireEqual(t, "restore version of an empty cluster", getRestoreVersion(), 0)
-	changeMetadata()
-	laminatest.RequireEqual(t, "restore version after a metadata change", getRestoreVersion(), 0)
+	laminatest.RequireEqual(t, "days of an empty cluster", runNode(0, false, true), 0)
+	laminatest.RequireEqual(t, "days after a restart", runNode(10, false, false), 0)
 
 	// This is the last write of fdbrestore.
 	_, err := database.Transact(func(transaction foundationdb.Transaction) (any, error) {
@@ -68,11 +76,7 @@ func TestRestoreIsPendingUntilTheNextMetadataChange(t *testing.T) {
 		return nil, nil
 	})
 	laminatest.RequireNoError(t, err)
-	restoreVersion := getRestoreVersion()
-	laminatest.RequireEqual(t, "a restore is pending", restoreVersion != 0, true)
-	laminatest.RequireEqual(t, "restore version of a second call", getRestoreVersion(), restoreVersion)
-	const versionsPerYear = 365 * 24 * 3600 * 1_000_000
-	laminatest.RequireEqual(t, "years of versions after the restore", (getReadVersion(t, store).Version-restoreVersion)/versionsPerYear, 10)
-	changeMetadata()
-	laminatest.RequireEqual(t, "restore version after its completion", getRestoreVersion(), 0)
+	laminatest.RequireEqual(t, "days after the restore of a backup of day 10", runNode(13, true, false), 7)
+	laminatest.RequireEqual(t, "days after a later start", runNode(20, true, true), 7)
+	laminatest.RequireEqual(t, "days after the restore's completion", runNode(30, false, false), 7)
 }

@@ -99,7 +99,14 @@ func NewStore(database foundationdb.Database, keyPrefix []byte, wallClock WallCl
 	})
 	s.goroutines.Go(func() {
 		var lastPublishTime time.Time
-		pollCluster(s.ctx, logger.With("clock", "wall time"), func(ctx context.Context) error { return s.exchangeClockSamples(ctx, &lastPublishTime) })
+		pollCluster(s.ctx, logger.With("clock", "wall time"), func(ctx context.Context) error {
+			if s.wallTime.Load() == nil { // No sample is published yet, and no caller has a version.
+				if err := s.advanceRestoredVersion(ctx, logger); err != nil {
+					return err
+				}
+			}
+			return s.exchangeClockSamples(ctx, &lastPublishTime)
+		})
 	})
 	return s
 }
