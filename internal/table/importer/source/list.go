@@ -45,11 +45,13 @@ type Listing struct {
 // ListFiles returns the files whose names start with prefix. If they belong to an
 // export, its manifests decide, so that a missing file is noticed.
 func ListFiles(ctx context.Context, location blob.Location, prefix string) (Listing, error) {
-	files, err := location.List(ctx, prefix)
+	files, err := listDataFiles(ctx, location, prefix)
+	if err == nil && !blob.IsS3(location) {
+		files, err = repeatListing(ctx, location, prefix, files)
+	}
 	if err != nil {
 		return Listing{}, err
 	}
-	files = slices.DeleteFunc(files, func(file blob.File) bool { return isMetadata(file) || isInHiddenDirectory(file.Name, prefix) })
 	if len(files) == 0 {
 		return Listing{}, Errorf("The bucket has no file whose name starts with S3KeyPrefix %q", prefix)
 	}
@@ -72,6 +74,28 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 	}
 	return listing, nil
 }
+
+func listDataFiles(ctx context.Context, location blob.Location, prefix string) ([]blob.File, error) {
+	files, err := location.List(ctx, prefix)
+	return slices.DeleteFunc(files, func(file blob.File) bool { return isMetadata(file) || isInHiddenDirectory(file.Name, prefix) }), err
+}
+
+// repeatListing returns a second listing, if it has every file of first. A directory's listing omits
+// the files that it reaches while their volume is unmounted, as it omits deleted ones, without an error.
+func repeatListing(ctx context.Context, location blob.Location, prefix string, first []blob.File) ([]blob.File, error) {
+	second, err := listDataFiles(ctx, location, prefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range first {
+		if _, isPresent := slices.BinarySearchFunc(second, file.Name, compareFileName); !isPresent {
+			return nil, fmt.Errorf("%s was deleted, or its volume was unmounted, while the files in %s were listed", file.Name, location)
+		}
+	}
+	return second, nil
+}
+
+func compareFileName(file blob.File, name string) int { return strings.Compare(file.Name, name) }
 
 // markerName matches the files with which Hadoop, Spark and Databricks describe their output.
 // Any other name that starts with an underscore may be data.
@@ -166,7 +190,7 @@ func listExport(ctx context.Context, location blob.Location, root, prefix string
 		if !strings.HasPrefix(name, prefix) {
 			continue
 		}
-		i, isPresent := slices.BinarySearchFunc(present, name, func(file blob.File, name string) int { return strings.Compare(file.Name, name) })
+		i, isPresent := slices.BinarySearchFunc(present, name, compareFileName)
 		if !isPresent {
 			return Listing{}, Errorf("%s is missing, but %s lists it", name, fileListName)
 		}

@@ -1,0 +1,70 @@
+package source
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/blob"
+)
+
+// failingFS returns err from the List and Stat calls whose number is in [firstCall, endCall).
+type failingFS struct {
+	vfs.FS
+	err                           error
+	callCount, firstCall, endCall int
+}
+
+func (f *failingFS) selectError() error {
+	f.callCount++
+	if f.firstCall <= f.callCount && f.callCount < f.endCall {
+		return f.err
+	}
+	return nil
+}
+
+func (f *failingFS) List(name string) ([]string, error) {
+	if err := f.selectError(); err != nil {
+		return nil, err
+	}
+	return f.FS.List(name)
+}
+
+func (f *failingFS) Stat(name string) (vfs.FileInfo, error) {
+	if err := f.selectError(); err != nil {
+		return nil, err
+	}
+	return f.FS.Stat(name)
+}
+
+// Every file under the mount point of an unmounted volume is absent, which is no error of a listing.
+func TestInterruptedListingIsCompleteOrFails(t *testing.T) {
+	names := []string{"in/a.csv", "in/b/a.csv", "in/b/b.csv", "in/c.csv", "in/d/a.csv"}
+	fs := vfs.NewMem()
+	for _, name := range names {
+		if err := blob.NewDirectory(fs, "/bucket").Write(t.Context(), name, []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	healthy := &failingFS{FS: fs}
+	if listing, err := ListFiles(t.Context(), blob.NewDirectory(healthy, "/bucket"), "in/"); err != nil || len(listing.Files) != len(names) {
+		t.Fatalf("ListFiles returned %v and the error %v, expected %v", listing.Files, err, names)
+	}
+	for _, cause := range []error{os.ErrNotExist, os.ErrPermission} {
+		for firstCall := 1; firstCall <= healthy.callCount; firstCall++ {
+			for endCall := firstCall + 1; endCall <= healthy.callCount+1; endCall++ {
+				failing := &failingFS{FS: fs, err: cause, firstCall: firstCall, endCall: endCall}
+				listing, err := ListFiles(t.Context(), blob.NewDirectory(failing, "/bucket"), "in/")
+				if err == nil && len(listing.Files) != len(names) {
+					t.Fatalf("with %q from call %d to %d, ListFiles returned %v, expected %v or an error", cause, firstCall, endCall, listing.Files, names)
+				}
+				// Only a first listing that is empty may fail the import.
+				if _, isFinal := errors.AsType[*Error](err); isFinal && firstCall > healthy.callCount/2 {
+					t.Fatalf("with %q from call %d to %d, ListFiles returned the final error %q", cause, firstCall, endCall, err)
+				}
+			}
+		}
+	}
+}
