@@ -6,10 +6,8 @@ Found by a model reading the code, and shown only with a unit test.
 
 **Cause.** The [check for used ids](bug-reused-table-ids.md) reads the rows whose key starts with an id. A setting's key starts with the table's name.
 
-**Fix.** Without a counter, any recovery setting makes the allocation continue at a random high id, as any descriptor does.
+**Fix.** Without a counter, any recovery setting makes the allocation continue at a random high id, as any descriptor does. With a counter, which `lamina accept-outdated` may have set back, a setting with one of the next 32 ids does.
 
-**Test.** `TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterIsLost`.
+**Test.** `TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterIsLost`, `TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterWentBack`.
 
-**Cost.** One more range read in a cluster's first allocation.
-
-**Limit.** A counter that only went back, through `lamina accept-outdated`, is still checked against the rows alone.
+**Cost.** Each allocation reads the recovery settings.

@@ -16,22 +16,30 @@ const (
 	minRandomID, maxRandomID = 1 << 28, 1 << 31
 )
 
-// skipUsedIDs returns lastID, unless rows exist under the ids that follow it. That happens
+// skipUsedIDs returns lastID, unless rows or recovery settings exist under the ids that follow it. That happens
 // after an operator has discarded the counter's range, or accepted an outdated replica of it.
 func skipUsedIDs(ctx context.Context, transaction *kv.Transaction, lastID uint32) (uint32, error) {
+	// The reads need no conflict check, since every allocation writes the counter.
+	settings, err := ReadRows(ctx, kv.NewTransaction(transaction.Store, transaction.At), kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(""))})
+	if err != nil {
+		return lastID, err
+	}
 	for ; ; lastID = minRandomID + rand.Uint32N(maxRandomID-minRandomID) {
+		if slices.ContainsFunc(settings, func(row kv.Row) bool {
+			id := keys.ParseRecoverySettingID(row.Key)
+			return lastID == 0 || (lastID < id && id <= lastID+maxIDsPerTransaction)
+		}) {
+			continue
+		}
 		var reads []kv.RangeRead
 		for offset := range uint32(maxIDsPerTransaction) {
 			for _, prefix := range keys.ListOwnedPrefixes(lastID + 1 + offset) {
 				reads = append(reads, kv.RangeRead{Range: kv.PrefixRange(prefix), RowLimit: 1})
 			}
 		}
-		if lastID == 0 { // descriptors and recovery settings hold ids, and may be in another range than the counter
-			for _, prefix := range [][]byte{keys.TableDescriptor(""), keys.RecoverySettingPrefix("")} {
-				reads = append(reads, kv.RangeRead{Range: kv.PrefixRange(prefix), RowLimit: 1})
-			}
+		if lastID == 0 { // the descriptors may be in another range than the counter
+			reads = append(reads, kv.RangeRead{Range: kv.PrefixRange(keys.TableDescriptor("")), RowLimit: 1})
 		}
-		// These reads need no conflict check, since every allocation writes the counter.
 		results, err := transaction.Store.GetRanges(ctx, transaction.At.Version, reads)
 		if err != nil || !slices.ContainsFunc(results, func(result kv.RangeResult) bool { return len(result.Rows) > 0 }) {
 			return lastID, err

@@ -56,3 +56,27 @@ func TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterIsLost(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterWentBack(t *testing.T) {
+	const usedID = 5
+	for lastID, isConsecutive := range map[uint32]bool{usedID - 1: false, usedID: true} {
+		store := kvtest.NewModel()
+		err := kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			transaction.Write(kv.Set(keys.RecoverySetting("accounts", usedID), nil))
+			return catalog.WriteValue(transaction, keys.LastID(), lastID)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			allocator, err := catalog.NewIDAllocator(t.Context(), transaction)
+			if id := allocator.AllocateID(); (id == lastID+1) != isConsecutive {
+				t.Errorf("id %d was allocated after %d, and a recovery setting has %d", id, lastID, usedID)
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
