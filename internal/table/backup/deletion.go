@@ -50,6 +50,32 @@ func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, 
 	return s.Write(transaction)
 }
 
+// CancelDeletion removes the record of a deletion from s, if table is its table. That happens after
+// an operator has accepted an outdated replica of the descriptor's range. table may be nil.
+func (s *Setting) CancelDeletion(table *catalog.Table) (isChanged bool) {
+	if s.DeletedAt == 0 || table == nil || table.ID != s.TableID {
+		return false
+	}
+	*s = Setting{TableName: s.TableName, TableID: s.TableID, EnabledAt: s.EnabledAt, PeriodDays: s.PeriodDays, EnabledVersion: s.EnabledVersion}
+	return true
+}
+
+// CancelDeletions applies CancelDeletion to the stored settings.
+func CancelDeletions(ctx context.Context, transaction *kv.Transaction) error {
+	settings, err := ListSettings(ctx, transaction, "")
+	settings = slices.DeleteFunc(settings, func(s *Setting) bool { return s.DeletedAt == 0 })
+	if len(settings) == 0 {
+		return err
+	}
+	tables, err := catalog.List(ctx, transaction, "", 0)
+	for _, setting := range settings {
+		if slices.ContainsFunc(tables, setting.CancelDeletion) {
+			err = errors.Join(err, setting.Write(transaction))
+		}
+	}
+	return err
+}
+
 // getSavedTime returns SavedAt, or an estimate for a deletion by release 0.2.0.
 func (s *Setting) getSavedTime() archive.Second {
 	if s.MaxCommitVersion == 0 {

@@ -35,6 +35,9 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	}
 	f.callVersion = cmp.Or(f.callVersion, transaction.At.Version)
 	live, err := catalog.Read(ctx, transaction, f.tableName)
+	for _, setting := range settings {
+		setting.CancelDeletion(live) // The periodic task may not have stored this yet.
+	}
 	switch {
 	case live == nil && !errors.Is(err, catalog.ErrTableNotFound):
 		return restoreSource{}, err
