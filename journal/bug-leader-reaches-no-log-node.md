@@ -1,0 +1,13 @@
+# A leader that reached no log node let the commit log fill
+
+Found by a model reading the code, and shown in a simulated cluster.
+
+**Symptom.** A leader with only the sequencer role was cut off from all log and storage nodes, but not from the other voters. Calls continued at first, and the status showed those nodes as down. With disks of 256 MiB, commits stopped after 256 commits of 900 kB.
+
+**Cause.** Storage nodes read the order from the followers, but placement runs beside the leader, and trims nothing without reports. Raft had no reason to replace the leader.
+
+**Fix.** The leader transfers its role if every log node is down while clients have, over 5 s, submitted batches that log nodes stored. Log nodes that have really stopped store none, so their outage moves no leader.
+
+**Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced`.
+
+**Limit.** A leader that still reaches one log node stays.
