@@ -2,10 +2,10 @@
 
 Found by a model reading the code, and shown only with unit tests.
 
-**Symptom.** While a stopped machine's clock still counted, the consumer lag was too low by the store's `WallTimeLag`: 0 instead of a minute. A write's time in `lamina lookup` is too early by the same amount.
+**Symptom.** While a stopped machine's clock still counted, the consumer lag was too low by the store's `WallTimeLag`: 0 instead of a minute. A write's time in `lamina lookup` was too early by the same amount.
 
 **Cause.** Both took `WallTime`, which is then only a lower bound. Stream records have the clock itself.
 
-**Fix.** The consumer lag adds `WallTimeLag`. The time in a token's record does not yet.
+**Fix.** The consumer lag and the time in a token's record add `WallTimeLag`.
 
-**Test.** `TestConsumerLagIncludesWallTimeLag`. `TestLookupTimeIncludesWallTimeLag` is expected to fail.
+**Test.** `TestConsumerLagIncludesWallTimeLag`, `TestLookupTimeIncludesWallTimeLag`.

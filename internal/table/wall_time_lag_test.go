@@ -10,7 +10,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/token"
-	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // lowerBoundStore reports only a lower bound as WallTime, as the FoundationDB adapter does after a machine has stopped.
@@ -37,8 +36,9 @@ func TestLookupTimeIncludesWallTimeLag(t *testing.T) {
 		request := makeSingleWrite(Action{TableName: "orders", Item: makeItem("id", "order")})
 		request.Identity = token.Identity{ClientToken: "put", RequestTime: time.Now()}
 		mustWrite(t, node.Service, request)
-		actual := must(node.LookupToken(t.Context(), "put")).Time
-		laminatest.LogExpectedFailure(t, time.Since(actual).Abs() > kv.TransactionLifetime, "the token's time is the lower bound of the store's clock")
+		if actual := must(node.LookupToken(t.Context(), "put")).Time; time.Since(actual).Abs() > kv.TransactionLifetime {
+			t.Errorf("the token's time is %v, expected about %v", actual, time.Now())
+		}
 	})
 }
 

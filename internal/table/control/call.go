@@ -151,7 +151,7 @@ func applySchemaChange[Response any](ctx context.Context, c *Controller, transac
 		commit.Mutations, commit.ChangesMetadata = nil, false
 	}
 	encoded, err := catalog.EncodeValue(recorded)
-	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime, ReadVersion: transaction.At.Version}), encoded...)
+	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime.Add(transaction.At.WallTimeLag), ReadVersion: transaction.At.Version}), encoded...)
 	if len(value) > kv.MaxValueSize {
 		err = catalog.ErrValueTooLarge
 	}
