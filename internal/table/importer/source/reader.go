@@ -89,7 +89,7 @@ func Open(ctx context.Context, location blob.Location, file File, options Option
 	}
 	input, err := location.Open(ctx, file.Name, 0, 0)
 	if errors.Is(err, blob.ErrNotFound) {
-		return nil, Errorf("%s was deleted during the import", file.Name)
+		return nil, Errorf("%s was deleted during the import, or is a symbolic link without a target", file.Name)
 	} else if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,24 @@
+package blob_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/blob"
+)
+
+// Its target may be on an unmounted volume, so an import must not complete without it.
+func TestBucketListsALinkWithoutATarget(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.Symlink("volume/part-1", directory+"/part-1"); err != nil {
+		t.Fatal(err)
+	}
+	location := openBucket(t, directory)["files"]
+	files, err := location.List(t.Context(), "part")
+	if err != nil || len(files) != 1 || files[0].Size == 0 {
+		t.Fatalf("List returned %v and the error %v, expected one file that is not empty", files, err)
+	}
+	if content, err := blob.Read(t.Context(), location, files[0].Name, 0, 0); err == nil {
+		t.Errorf("Read returned %q, expected an error", content)
+	}
+}
