@@ -12,4 +12,4 @@
 
 **Cost.** The other writes of the hot item wait for that group. Bulk calls can run beside it.
 
-**Limit.** A call can need several attempts, and all must fit in its deadline. With 45,000 attributes in each of 99 items and two threads on a loaded machine, 4 of 4 calls timed out beside one writer of the small item, as they did before the bound.
+**Limit.** A call can need several attempts, and all must fit in its deadline. With 45,000 attributes in each of 99 items and two threads on a loaded machine, 4 of 4 calls timed out beside one writer of the small item, as they did before the bound. That is the limit on a call's time, and nine times the data that DynamoDB allows a transaction. In simulation, a transaction whose attempt takes 4.5 s commits at its second call.
