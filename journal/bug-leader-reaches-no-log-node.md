@@ -8,6 +8,8 @@ Found by a model reading the code, and shown in a simulated cluster.
 
 **Fix.** The leader transfers its role if every log node is down while clients have, over 5 s, submitted batches that log nodes stored. Log nodes that have really stopped store none, so their outage moves no leader.
 
-**Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced`.
+**A regression of the first fix**, found by a model reading it. The successor was the voter with the longest log, so voters that were cut off passed the role to each other every 5 s, and could leave out one that was not. It now goes to the next voter in turn, and each node gives it up at most once a minute.
 
-**Limit.** A leader that still reaches one log node stays.
+**Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced` and `TestLeadersThatReachNoLogNodeCauseFewElections`.
+
+**Limit.** A leader that still reaches one log node stays. While no voter reaches one and clients still write, each voter causes one election a minute.

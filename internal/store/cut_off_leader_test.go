@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,16 +10,20 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
+func startWithDedicatedVoters(t *testing.T, voterCount int) *storetest.Cluster {
+	return storetest.Start(t, storetest.Options{NodeCount: 2 * voterCount, GetRoles: func(index int) []wire.Role {
+		if index < voterCount {
+			return []wire.Role{wire.RoleSequencer}
+		}
+		return []wire.Role{wire.RoleLog, wire.RoleStorage}
+	}})
+}
+
 // Such a leader gets no report, so the commit log would grow until it stops all commits.
 func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 	const voterCount = 3
 	synctest.Test(t, func(t *testing.T) {
-		cluster := storetest.Start(t, storetest.Options{NodeCount: 2 * voterCount, GetRoles: func(index int) []wire.Role {
-			if index < voterCount {
-				return []wire.Role{wire.RoleSequencer}
-			}
-			return []wire.Role{wire.RoleLog, wire.RoleStorage}
-		}})
+		cluster := startWithDedicatedVoters(t, voterCount)
 		client := cluster.Connect("client", "")
 		writeKey(t, client, "before")
 		time.Sleep(5 * time.Second)
@@ -39,4 +44,45 @@ func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 			t.Errorf("the leader is %s, with the problems %q; expected another than %s, and no problem", status.Leader, status.Problems, leader.Host)
 		}
 	})
+}
+
+func TestLeadersThatReachNoLogNodeCauseFewElections(t *testing.T) {
+	const voterCount = 3
+	for name, test := range map[string]struct{ connectedIndex, maxElectionCount int }{
+		"only the first follower reaches them":  {0, 2},
+		"only the second follower reaches them": {1, 2},
+		"no voter reaches them":                 {-1, voterCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startWithDedicatedVoters(t, voterCount)
+				client := cluster.Connect("client", "")
+				writeKey(t, client, "before")
+				time.Sleep(5 * time.Second)
+				leader, term := cluster.FindLeader(), cluster.GetStatus().Term
+				followers := slices.DeleteFunc(slices.Clone(cluster.Machines[:voterCount]), func(voter *storetest.Machine) bool { return voter == leader })
+				for index, voter := range append(followers, leader) {
+					if index == test.connectedIndex {
+						cluster.Network.SetDelay(voter.Host, 60*time.Millisecond) // gives it the lowest match index
+						continue
+					}
+					for _, machine := range cluster.Machines[voterCount:] {
+						cluster.Network.Block(machine.Host, voter.Host)
+						cluster.Network.Block(voter.Host, machine.Host)
+					}
+				}
+				for range 45 {
+					writeKey(t, client, "during")
+					time.Sleep(time.Second)
+				}
+				if electionCount := int(cluster.GetStatus().Term - term); electionCount > test.maxElectionCount {
+					t.Errorf("%d elections, expected at most %d", electionCount, test.maxElectionCount)
+				}
+				if actual := cluster.FindLeader(); test.connectedIndex >= 0 && actual != followers[test.connectedIndex] {
+					t.Errorf("the leader is %s, expected %s", actual.Name, followers[test.connectedIndex].Name)
+				}
+			})
+		})
+	}
 }

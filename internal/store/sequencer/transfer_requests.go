@@ -36,19 +36,9 @@ func (t *transferRequests) recordRequest(l *leader, nodeName string) {
 	}
 	t.timesByName[nodeName] = time.Now()
 	isRequester := func(voter membership.Member) bool {
-		return time.Since(t.timesByName[voter.Name]) < transferRequestLifetime &&
-			voter.RaftID != l.self.RaftID && l.hasContactWithin(voter.RaftID, leaderTimeoutTicks)
+		return voter.RaftID != l.self.RaftID && time.Since(t.timesByName[voter.Name]) < transferRequestLifetime
 	}
-	if !l.state.Configuration.HasQuorum(isRequester) {
-		return
+	if l.state.Configuration.HasQuorum(isRequester) && l.startTransferAmong(isRequester) {
+		l.config.Logger.Warn("sequencer transfers its leadership, because a client and a majority of the voters cannot open a connection to it")
 	}
-	var successor membership.Member
-	var highestIndex uint64
-	for _, voter := range l.state.Configuration.Voters {
-		if matchIndex := l.node.GetMatchIndex(voter.RaftID); isRequester(voter) && matchIndex >= highestIndex {
-			successor, highestIndex = voter, matchIndex
-		}
-	}
-	l.config.Logger.Warn("sequencer transfers its leadership, because a client and a majority of the voters cannot open a connection to it", "successor", successor.Name)
-	l.node.TransferLeadership(successor.RaftID)
 }
