@@ -126,3 +126,21 @@ func TestTransactionWhoseChunksCannotBeReadAtOnceCommits(t *testing.T) {
 		})
 	}
 }
+
+func TestConditionCheckOfAFragmentedItemReadsNoChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := kvtest.NewModel()
+		node := newOrdersNode(t, Config{Store: model})
+		node.createTable(bothImagesMember)
+		request, body := storeFragmentedOrders(node, 500)
+		for i, action := range request.Actions {
+			request.Actions[i] = Action{Kind: ActionConditionCheck, TableName: "orders", Item: action.Item, Condition: compileCondition("attribute_exists(id)")}
+		}
+		key := request.Actions[0].Item
+		request.Actions = append(request.Actions, Action{TableName: "orders", Item: makeItem("id", "small")})
+		_, err := NewService(Config{Store: keyLimitedStore{model, 2 * len(request.Actions)}}).Write(t.Context(), request)
+		requireEqual(t, "error", err, nil)
+		requireEqual(t, "the item is whole", mustGetItem(t, node.Service, "orders", key).Equal(key.With("body", toValue(body))), true)
+		node.requireNoDamage()
+	})
+}

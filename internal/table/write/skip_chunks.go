@@ -18,7 +18,7 @@ func (a *attempt) needsChunks(request *Request, action *Action, state *itemState
 	switch {
 	case evaluatesChunks(action, image),
 		action.ReturnOldOnFailure, request.ReturnValues == ReturnAllOld, request.ReturnValues == ReturnAllNew,
-		chunkSize.IsFragmented(image),
+		action.Kind != ActionConditionCheck && chunkSize.IsFragmented(image), // A change compacts it.
 		!index.CanSkipChunks(state.Table, image, chunkSize):
 		return true
 	case action.Kind != ActionUpdate:
