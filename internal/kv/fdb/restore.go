@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"slices"
 	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
@@ -50,8 +51,8 @@ func (s *Store) readPendingRestore(ctx context.Context) (restoreVersion, readVer
 }
 
 // advanceRestoredVersion succeeds once the version exceeds any that the source of restored data can have
-// used, so that sequence numbers keep rising. It dates the backup by its last clock sample, so the
-// store must publish none until then. A sample that follows the restore thus means that this is done.
+// used, so that sequence numbers keep rising. It dates the backup by the median of its clock samples,
+// so the store must publish none until then. A sample that follows the restore thus means that this is done.
 func (s *Store) advanceRestoredVersion(ctx context.Context, logger *slog.Logger) error {
 	restoreVersion, readVersion, err := s.readPendingRestore(ctx)
 	if err != nil || restoreVersion == 0 {
@@ -62,17 +63,20 @@ func (s *Store) advanceRestoredVersion(ctx context.Context, logger *slog.Logger)
 		return err
 	}
 	var sampleVersion kv.Version
-	var backupAge time.Duration
+	var ages []time.Duration
 	for _, row := range results[0].Rows {
 		if err := checkFormat(string(row.Key), row.Value, sampleValueSize); err != nil {
 			return err
 		}
-		if version := decodeCommitVersion(row.Value); version > sampleVersion {
-			sampleVersion, backupAge = version, s.wallClock.Now().Sub(decodeClockSample(row.Value).WallTime)
-		}
+		sampleVersion = max(sampleVersion, decodeCommitVersion(row.Value))
+		ages = append(ages, s.wallClock.Now().Sub(decodeClockSample(row.Value).WallTime))
 	}
-	// With twice the age, a later restore of the backup also exceeds what an earlier one has reached.
-	advance := restoreMargin + 2*min(max(0, backupAge), maxRestoreAdvance/2)
+	var backupAge time.Duration
+	if len(ages) > 0 {
+		backupAge = slices.Sorted(slices.Values(ages))[len(ages)/2]
+	}
+	// The result is the margin above the source's present version, whichever of its backups this is.
+	advance := restoreMargin + min(max(0, backupAge), maxRestoreAdvance)
 	minVersion := sampleVersion + kv.Version(advance.Microseconds())
 	if sampleVersion > restoreVersion || readVersion > minVersion-kv.Version(restoreMargin.Microseconds()/2) {
 		return nil

@@ -4,6 +4,8 @@ package fdb_test
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -37,46 +39,82 @@ func startPrivateCluster(ctx context.Context, t *testing.T) foundationdb.Databas
 	return database
 }
 
-// The test is not parallel, because OpenDatabase is not safe for concurrent use.
-func TestRestoreAdvancesTheVersionByTheAgeOfItsBackup(t *testing.T) {
-	const day = 24 * time.Hour
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	database := startPrivateCluster(ctx, t)
-	// runNode starts a node on a day, and waits for its clock sample. It returns the node's version in days.
-	runNode := func(dayNumber time.Duration, expectsRestore, changesMetadata bool) kv.Version {
-		t.Helper()
-		now := func() time.Time { return time.Now().Add(dayNumber * day) }
-		store := fdb.NewStore(database, nil, fdb.WallClock{MachineName: "a", Now: now}, slog.New(slog.DiscardHandler))
-		defer store.Close()
-		start, err := store.GetReadVersion(ctx)
-		laminatest.RequireNoError(t, err)
-		restoreVersion, err := store.GetPendingRestore(ctx)
-		laminatest.RequireNoError(t, err)
-		laminatest.RequireEqual(t, "a restore is pending", restoreVersion != 0, expectsRestore)
-		laminatest.RequireNoError(t, kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-			transaction.Request.ChangesMetadata = changesMetadata
-			return nil
-		}))
-		for sampleVersion := kv.Version(0); sampleVersion < start.Version; time.Sleep(10 * time.Millisecond) {
-			samples, err := store.Get(ctx, getReadVersion(t, store).Version, [][]byte{[]byte("\xfewa")})
-			laminatest.RequireNoError(t, err)
-			if samples[0] != nil {
-				sampleVersion = kv.Versionstamp(samples[0][1:]).Version()
-			}
-		}
-		return start.Version / kv.Version(day.Microseconds())
-	}
-	laminatest.RequireEqual(t, "days of an empty cluster", runNode(0, false, true), 0)
-	laminatest.RequireEqual(t, "days after a restart", runNode(10, false, false), 0)
+const day = 24 * time.Hour
 
-	// This is the last write of fdbrestore.
+// runNodeOnDay starts a node whose clock is dayCount days ahead, and waits for its clock sample. It returns the node's first version.
+func runNodeOnDay(ctx context.Context, t *testing.T, database foundationdb.Database, machineName string, dayCount time.Duration, expectsRestore, changesMetadata bool) kv.Version {
+	t.Helper()
+	now := func() time.Time { return time.Now().Add(dayCount * day) }
+	store := fdb.NewStore(database, nil, fdb.WallClock{MachineName: machineName, Now: now}, slog.New(slog.DiscardHandler))
+	defer store.Close()
+	start, err := store.GetReadVersion(ctx)
+	laminatest.RequireNoError(t, err)
+	restoreVersion, err := store.GetPendingRestore(ctx)
+	laminatest.RequireNoError(t, err)
+	laminatest.RequireEqual(t, "a restore is pending", restoreVersion != 0, expectsRestore)
+	laminatest.RequireNoError(t, kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		transaction.Request.ChangesMetadata = changesMetadata
+		return nil
+	}))
+	for sampleVersion := kv.Version(0); sampleVersion < start.Version; time.Sleep(10 * time.Millisecond) {
+		samples, err := store.Get(ctx, getReadVersion(t, store).Version, [][]byte{[]byte("\xfew" + machineName)})
+		laminatest.RequireNoError(t, err)
+		if samples[0] != nil {
+			sampleVersion = kv.Versionstamp(samples[0][1:]).Version()
+		}
+	}
+	return start.Version
+}
+
+// markRestored makes the last write of fdbrestore.
+func markRestored(t *testing.T, database foundationdb.Database) {
+	t.Helper()
 	_, err := database.Transact(func(transaction foundationdb.Transaction) (any, error) {
 		transaction.SetVersionstampedValue(foundationdb.Key("\xff/metadataVersion"), make([]byte, kv.VersionstampSize+4))
 		return nil, nil
 	})
 	laminatest.RequireNoError(t, err)
-	laminatest.RequireEqual(t, "days after the restore of a backup of day 10", runNode(13, true, false), 7)
-	laminatest.RequireEqual(t, "days after a later start", runNode(20, true, true), 7)
-	laminatest.RequireEqual(t, "days after the restore's completion", runNode(30, false, false), 7)
+}
+
+// The tests are not parallel, because OpenDatabase is not safe for concurrent use.
+func TestRestoreAdvancesTheVersionByTheAgeOfItsBackup(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	database := startPrivateCluster(ctx, t)
+	countDays := func(dayCount time.Duration, expectsRestore, changesMetadata bool) kv.Version {
+		return runNodeOnDay(ctx, t, database, "a", dayCount, expectsRestore, changesMetadata) / kv.Version(day.Microseconds())
+	}
+	laminatest.RequireEqual(t, "days of an empty cluster", countDays(0, false, true), 0)
+	laminatest.RequireEqual(t, "days after a restart", countDays(10, false, false), 0)
+	runNodeOnDay(ctx, t, database, "b", 10, false, false)
+	runNodeOnDay(ctx, t, database, "slow", -100, false, false)
+	markRestored(t, database)
+	laminatest.RequireEqual(t, "days after the restore of a backup of day 10", countDays(13, true, false), 4)
+	laminatest.RequireEqual(t, "days after a later start", countDays(20, true, true), 4)
+	laminatest.RequireEqual(t, "days after the restore's completion", countDays(30, false, false), 4)
+}
+
+// Two new clusters have about the same version, and so stand for two restores of one backup.
+func TestSecondRestoreExceedsTheVersionsOfTheFirst(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	startRestoredCluster := func() (foundationdb.Database, kv.Version) {
+		database := startPrivateCluster(ctx, t)
+		runNodeOnDay(ctx, t, database, "a", 0, false, true)
+		markRestored(t, database)
+		return database, runNodeOnDay(ctx, t, database, "a", 0, true, true)
+	}
+	first, firstVersion := startRestoredCluster()
+	_, err := first.Transact(func(transaction foundationdb.Transaction) (any, error) {
+		version, err := transaction.GetReadVersion().Get()
+		if err == nil && kv.Version(version) < firstVersion+100_000_000 { // The write causes a recovery.
+			err = transaction.Options().SetAccessSystemKeys()
+			transaction.Set(foundationdb.Key("\xff/minRequiredCommitVersion"), binary.LittleEndian.AppendUint64(nil, uint64(version)))
+		}
+		return nil, err
+	})
+	laminatest.RequireNoError(t, err)
+	lastVersion := runNodeOnDay(ctx, t, first, "a", 0, false, false)
+	_, secondVersion := startRestoredCluster()
+	laminatest.LogExpectedFailure(t, secondVersion <= lastVersion, fmt.Sprintf("the second cluster starts at version %d, expected one above %d", secondVersion, lastVersion))
 }
