@@ -13,11 +13,13 @@ test/measure/cost ./lamina ./lamina http 3 6 --accounts 200000 --rate 40000 --wa
 
 The median is 3% lower, within the earlier commit's range. The host was busier during the first run. No fix was measured alone.
 
-The later fixes, measured in the same way in a separate series:
+The later fixes, measured in the same way, with one series for each pair of commits:
 
 | Commit | Payments per server CPU-second | Write p99, ms |
 |---|---|---|
 | 86b6c45 | 706, 822, 804 | 18.4, 14.6, 15.9 |
 | 941d0a4 | 789, 801, 807 | 15.4, 15.4, 14.6 |
+| 1cb7bf2 | 762, 785, 828 | 16.9, 16.4, 15.4 |
+| 2c4beab | 804, 826, 861 | 15.1, 15.1, 15.4 |
 
-The medians differ by under 1%. This cluster has no single voter, whose [second sync](bug-damaged-frame-after-power-loss.md) costs more.
+In each pair, the later commit's median is within the earlier one's range. This cluster has no single voter, whose [second sync](bug-damaged-frame-after-power-loss.md) costs more.
