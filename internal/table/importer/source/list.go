@@ -42,6 +42,11 @@ type Listing struct {
 	ExportedTableARN string
 }
 
+// NoFilesError wraps the *Error of an empty listing.
+type NoFilesError struct{ error }
+
+func (e NoFilesError) Unwrap() error { return e.error }
+
 // ListFiles returns the files whose names start with prefix. If they belong to an
 // export, its manifests decide, so that a missing file is noticed.
 func ListFiles(ctx context.Context, location blob.Location, prefix string) (Listing, error) {
@@ -53,7 +58,7 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 		return Listing{}, err
 	}
 	if len(files) == 0 {
-		return Listing{}, Errorf("The bucket has no file whose name starts with S3KeyPrefix %q", prefix)
+		return Listing{}, NoFilesError{Errorf("The bucket has no file whose name starts with S3KeyPrefix %q", prefix)}
 	}
 	if len(files) > maxFileCount {
 		return Listing{}, Errorf("S3KeyPrefix %q matches %d files; the limit is %d", prefix, len(files), maxFileCount)
