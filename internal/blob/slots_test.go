@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,6 +44,9 @@ func TestDirectoryWorksAfterAHungVolumeIsReplaced(t *testing.T) {
 			}
 			if blockedCount := fs.blockedCount.Load(); blockedCount != maxBlockedCallCount || !errors.Is(err, errNoSlot) {
 				t.Fatalf("%d calls are blocked and the error is %v, expected %d and errNoSlot", blockedCount, err, maxBlockedCallCount)
+			}
+			if !strings.Contains(err.Error(), "restart this node") {
+				t.Errorf("the error %q does not name the remedy", err)
 			}
 			fs.isHung.Store(false)
 		}
