@@ -10,6 +10,8 @@
 
 **Tests.** `TestJumpForwardMakesNoRepeatedSecondRestorableBeforeItIsSaved` and `TestSecondThatRecursBetweenTwoUnsavedClockStepsIsRefused` in `test/backup`, and the seeded test, which allows no repeated second.
 
-**Cost.** Such a call reads the order records since the last round: those of about a second, or of up to five minutes while the location is down. If that takes too long, it gets a retryable error. The status may list the second until the backup has caught up.
+**Cost.** Such a call reads the order records since the last round: those of about a second, or of up to five minutes while the location is down. If that takes too long, it gets a retryable error.
 
 **Still open.** If both steps are in a gap, after the store has trimmed that part of its log, or while no backup runs, no record of them exists. The first pass then stays restorable. `TestSecondThatRecursBetweenTwoClockStepsInAGapIsRefused` is expected to fail.
+
+The status reads only the stored state, so it lists a second between two unsaved steps until the backup has caught up, although a restore refuses it. `TestStatusOmitsASecondThatRecursBetweenTwoUnsavedClockSteps` is expected to fail.

@@ -12,4 +12,4 @@ Found by a model reading the code, and shown with a simulated cluster whose desc
 
 **Cost.** Each API node with a backup location reads the settings once a minute, and the descriptors too if a setting has a deletion.
 
-**Limit.** A time between the deletion and the return is no longer refused, although the table did not exist then.
+**Still open.** A time between the deletion and the return is no longer refused, although the table did not exist then. In the test it restored the 3 items from before the deletion. A setting has one interval of restorable times, so it cannot exclude these and keep the earlier ones. `TestTimeBetweenATablesDeletionAndItsReturnIsRefused` is expected to fail.
