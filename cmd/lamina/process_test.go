@@ -55,10 +55,6 @@ func runCommand(t *testing.T, expectedExitCode int, arguments ...string) string 
 	defer cancel()
 	var output, errorOutput strings.Builder
 	process := newProcess(ctx, arguments...)
-	if expectedExitCode == 0 {
-		// On a busy machine, elections or a node's start can outlast the default --timeout of 5 s.
-		process.Env = append(process.Env, "LAMINA_TIMEOUT="+waitTimeout.String())
-	}
 	process.Stdout, process.Stderr = &output, &errorOutput
 	if err := process.Run(); process.ProcessState.ExitCode() != expectedExitCode {
 		t.Fatalf("lamina %v returned %v, expected exit code %d:\n%s%s", arguments, err, expectedExitCode, &output, &errorOutput)
