@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/beacon-ledger/lamina/internal/store"
-	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -38,14 +37,17 @@ Use it only if the other replicas' disks are gone for good and no backup can be 
 }
 
 func acceptOutdated(ctx context.Context, command *cobra.Command, connection *store.Connection, request wire.AcceptRequest, timeout time.Duration) error {
-	response, err := callWithTimeout(ctx, timeout, func(ctx context.Context) (wire.AcceptResponse, error) {
-		return locator.CallLeader(ctx, connection.Locator, wire.AcceptOutdated, request)
-	})
+	response, err := changeRequest[wire.AcceptRequest, wire.AcceptResponse]{
+		method: wire.AcceptOutdated, request: request, isDryRun: !request.IsConfirmed,
+		checkResponse: func(response wire.AcceptResponse) error {
+			if len(response.Ranges) == 0 {
+				return fmt.Errorf("no lost range has a replica on %s; `lamina status` lists the ranges with no current replica", request.NodeName)
+			}
+			return nil
+		},
+	}.sendToLeader(ctx, connection.Locator, timeout)
 	if err != nil {
 		return err
-	}
-	if len(response.Ranges) == 0 {
-		return fmt.Errorf("no lost range has a replica on %s; `lamina status` lists the ranges with no current replica", request.NodeName)
 	}
 	printRanges(ctx, command, connection, response.Ranges)
 	if response.HasMissingKeys {

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/beacon-ledger/lamina/internal/store"
-	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -42,20 +41,30 @@ If one of them still has its disk, "lamina accept-outdated" loses less.`,
 }
 
 func discardRanges(ctx context.Context, command *cobra.Command, connection *store.Connection, request wire.DiscardRequest, timeout time.Duration) error {
-	ranges, err := callWithTimeout(ctx, timeout, func(ctx context.Context) ([]wire.RangeStatus, error) {
-		return locator.CallLeader(ctx, connection.Locator, wire.DiscardRanges, request)
-	})
+	ranges, err := changeRequest[wire.DiscardRequest, []wire.RangeStatus]{
+		method: wire.DiscardRanges, request: request, isDryRun: !request.IsConfirmed,
+		checkResponse: func(ranges []wire.RangeStatus) error {
+			if len(ranges) == 0 {
+				return fmt.Errorf("no lost range has all its replicas on %s; `lamina status` lists the ranges with no current replica", strings.Join(request.NodeNames, ", "))
+			}
+			return nil
+		},
+	}.sendToLeader(ctx, connection.Locator, timeout)
 	if err != nil {
 		return err
-	}
-	if len(ranges) == 0 {
-		return fmt.Errorf("no lost range has all its replicas on %s; `lamina status` lists the ranges with no current replica", strings.Join(request.NodeNames, ", "))
 	}
 	printRanges(ctx, command, connection, ranges)
 	if !request.IsConfirmed {
 		return errors.New("nothing was discarded; add --yes to give up the data of these ranges for good")
 	}
 	command.Printf("Ranges discarded: %d. Waiting until they have new replicas; that continues if this command ends.\n", len(ranges))
+	if err := waitForNewReplicas(ctx, command, connection, timeout); err != nil {
+		return fmt.Errorf("the ranges are discarded, but this command has stopped waiting for their replicas: %w", err)
+	}
+	return nil
+}
+
+func waitForNewReplicas(ctx context.Context, command *cobra.Command, connection *store.Connection, timeout time.Duration) error {
 	for wait.Sleep(ctx, drainPollInterval) {
 		status, err := callWithTimeout(ctx, timeout, connection.GetStatus)
 		if err != nil {

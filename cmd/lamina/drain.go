@@ -2,15 +2,13 @@ package main
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
-	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -34,7 +32,10 @@ func newDrainCommand() *cobra.Command {
 				if skipsWait {
 					return nil
 				}
-				return waitForRemoval(ctx, command, connection, name, target.timeout)
+				if err := waitForRemoval(ctx, command, connection, name, target.timeout); err != nil {
+					return fmt.Errorf("the drain continues, but this command has stopped waiting for it: %w", err)
+				}
+				return nil
 			})
 		},
 	}
@@ -44,12 +45,7 @@ func newDrainCommand() *cobra.Command {
 }
 
 func startDrain(ctx context.Context, connection *store.Connection, name string, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, err := locator.CallLeader(ctx, connection.Locator, wire.Drain, name)
-	if _, isAnswer := errors.AsType[rpc.RemoteError](err); err != nil && !isAnswer {
-		return describeUnavailability(err)
-	}
+	_, err := changeRequest[string, struct{}]{method: wire.Drain, request: name}.sendToLeader(ctx, connection.Locator, timeout)
 	return err
 }
 

@@ -15,10 +15,12 @@ var ErrClosed = errors.New("rpc: closed")
 type Status uint8
 
 const (
-	// StatusUnavailable is the default: the call may succeed later or on another node.
+	// StatusUnavailable is the default: the call may succeed later or on another node. It may have had an effect.
 	StatusUnavailable Status = 0
 	// StatusRefused means that the request itself is wrong, so a retry is useless.
 	StatusRefused Status = 1
+	// StatusRejected means that the call had no effect, and may succeed later or on another node.
+	StatusRejected Status = 2
 )
 
 // RemoteError is an error that a handler returned.
@@ -34,8 +36,24 @@ func Refusef(format string, arguments ...any) error {
 	return RemoteError{Status: StatusRefused, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// GetStatus returns the status of the RemoteError in err, or StatusUnavailable if it has none.
+// rejection gives StatusRejected to the error that it wraps.
+type rejection struct{ error }
+
+func (r rejection) Unwrap() error { return r.error }
+
+// Reject marks err as the error of a handler that has changed nothing. A refusal keeps its status.
+func Reject(err error) error {
+	if GetStatus(err) == StatusRefused {
+		return err
+	}
+	return rejection{err}
+}
+
+// GetStatus returns the status of the rejection or RemoteError in err, or StatusUnavailable if it has none.
 func GetStatus(err error) Status {
+	if _, isRejection := errors.AsType[rejection](err); isRejection {
+		return StatusRejected
+	}
 	remote, _ := errors.AsType[RemoteError](err)
 	return remote.Status
 }

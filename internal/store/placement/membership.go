@@ -109,7 +109,7 @@ func (c *cluster) planDrain(name string) ([]wire.Change, error) {
 	if known.HasRole(wire.RoleLog) && (!known.IsDown || c.isLive(state)) && !state.isLogFailing() {
 		// The error is no refusal: the caller retries, since a node may be about to report.
 		if err := c.checkWritesWithout(state); err != nil {
-			return nil, fmt.Errorf("the drain has not started: %w", err)
+			return nil, err
 		}
 	}
 	node := *known
