@@ -57,23 +57,23 @@ func (f confinedFS) List(filePath string) ([]string, error) {
 	return file.Readdirnames(0)
 }
 
-// Stat describes a symbolic link without a target as a file, so that a listing has it and its reader fails.
+// errLinkWithoutTarget is no absence: the target may be on an unmounted volume, so it must be neither omitted nor created.
+var errLinkWithoutTarget = errors.New("the symbolic link has no target; mount its volume, or create it")
+
 func (f confinedFS) Stat(filePath string) (vfs.FileInfo, error) {
 	if f.isInside(filePath) {
-		if _, err := useRoot(f, filePath, (*os.Root).Stat); isAbsent(err) {
-			information, err := useRoot(f, filePath, (*os.Root).Lstat)
-			return linkInfo{information}, err
-		} else if err != nil {
+		_, err := useRoot(f, filePath, (*os.Root).Stat)
+		if isAbsent(err) {
+			if _, err := useRoot(f, filePath, (*os.Root).Readlink); err == nil {
+				return nil, fmt.Errorf("%s: %w", filePath, errLinkWithoutTarget)
+			}
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return f.FS.Stat(filePath)
 }
-
-// linkInfo adapts an os.FileInfo to vfs.FileInfo.
-type linkInfo struct{ os.FileInfo }
-
-func (linkInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
 
 // MkdirAll never creates root, whose absence may mean that its volume is unmounted.
 func (f confinedFS) MkdirAll(filePath string, mode os.FileMode) error {

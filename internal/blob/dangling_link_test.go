@@ -22,3 +22,14 @@ func TestBucketListsALinkWithoutATarget(t *testing.T) {
 		t.Errorf("Read returned %q, expected an error", content)
 	}
 }
+
+func TestBucketWritesNothingThroughALinkWithoutATarget(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.Symlink("volume/exports", directory+"/exports"); err != nil {
+		t.Fatal(err)
+	}
+	err := openBucket(t, directory)["files"].Write(t.Context(), "exports/1/data", nil)
+	if entries, _ := os.ReadDir(directory); err == nil || len(entries) != 1 {
+		t.Errorf("Write returned %v and left %v, expected an error and only the link", err, entries)
+	}
+}

@@ -176,6 +176,10 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 		switch {
 		case isAbsent(err):
 			continue
+		case errors.Is(err, errLinkWithoutTarget) && name > after && !isTemporary:
+			files, err = append(files, File{name, 1}), nil // It is not empty, so an import reads it and fails.
+		case errors.Is(err, errLinkWithoutTarget):
+			continue
 		case err != nil:
 		case information.IsDir():
 			files, err = d.appendFiles(ctx, files, name+"/", prefix, after, before, isTemporary)
