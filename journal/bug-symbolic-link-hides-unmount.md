@@ -10,8 +10,6 @@
 
 **Test.** `TestFindMountPointFollowsSymbolicLinks` in `internal/blob`, and `TestChainStartsBehindAChangedLinkButNotWhereTheLinkHasGone` in `test/backup`.
 
-**Cost.** One more system call for each element of the path in each round; not measured.
+**Cost.** Two more system calls for each element of the path in each round; not measured.
 
-**Still open.** The unmount of a volume that holds the link is missed in two cases: the link leads to a file system above the one that the unmount exposes (`/`, with a separate `/var`), or the location reaches that volume through a second link. With real mounts, a single API node had a snapshot under the mount point 45 s later in both, and the status warned that the earlier times were lost. `TestSingleNodeWritesNoBackupAfterTheVolumeWithItsLinkIsUnmounted` is expected to fail.
-
-Counting every change of the mount point as an unmount fixed both in that test. It was dropped, because it also stopped the backup behind a changed link and on a newly mounted volume. A fix has to record the mount point of each link.
+**A link on the unmounted volume.** Mount points alone missed two layouts: the link leads to the root file system, or the location reaches that volume through a second link. Counting every change of the mount point as an unmount fixed both, but stopped the backup behind a changed link and on a newly mounted volume. The state now also has the number of links in the path, and a lower one counts as an unmount. `TestSingleNodeWritesNoBackupAfterTheVolumeWithItsLinkIsUnmounted` covers it. A link that is replaced by an empty directory needs the directory `checkpoints`, as the error says.

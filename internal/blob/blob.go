@@ -55,6 +55,8 @@ type Location interface {
 	DeletePartial(ctx context.Context, prefix, before string) error
 	// FindMountPoint returns the directory at which the file system of the files is mounted, without symbolic links, or "" for an S3 bucket.
 	FindMountPoint(ctx context.Context) (string, error)
+	// CountLinks returns the number of symbolic links that the path of the files passes.
+	CountLinks(ctx context.Context) (int, error)
 	// String returns the URL, which holds no secret.
 	String() string
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
-	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // linkOnVolume is on targetMountPoint while the symbolic link linkPath exists, and otherwise on parentMountPoint.
@@ -50,7 +48,9 @@ func TestSingleNodeWritesNoBackupAfterTheVolumeWithItsLinkIsUnmounted(t *testing
 				time.Sleep(time.Minute)
 				s.killAPINode()
 				fileCount := len(readFiles(t, blob.NewDirectory(vfs.Default, volume), ""))
-				laminatest.LogExpectedFailure(t, fileCount > 0, fmt.Sprintf("%d files are under the mount point, expected none", fileCount))
+				if fileCount > 0 {
+					t.Errorf("%d files are under the mount point, expected none", fileCount)
+				}
 			})
 		})
 	}

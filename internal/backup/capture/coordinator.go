@@ -175,13 +175,13 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}
-	mountPoint, err := c.config.Location.FindMountPoint(ctx)
+	mount, err := findMount(ctx, c.config.Location)
 	if err != nil {
 		return err
 	}
 	c.timeline = timeline{}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
-		state.MountPoint, state.MountedLocation = mountPoint, c.config.Location.String()
+		state.Mount = mount
 		if state.Chain == nil {
 			state.UnprotectedSince, state.GapCause = now, ""
 		} else if state.Chain.FirstTime != 0 {
@@ -264,8 +264,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		}
 	}
 	// The next write fails if the volume has been unmounted before this.
-	next.MountedLocation = next.Location
-	next.MountPoint, err = c.config.Location.FindMountPoint(ctx)
+	next.Mount, err = findMount(ctx, c.config.Location)
 	if err != nil {
 		return err
 	}

@@ -11,18 +11,33 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
+// Mount describes how the path MountedLocation leads to its volume.
+type Mount struct {
+	MountPoint, MountedLocation string `json:",omitempty"`
+	LinkCount                   int    `json:",omitempty"`
+}
+
+func findMount(ctx context.Context, location blob.Location) (mount Mount, err error) {
+	mount.MountedLocation = location.String()
+	mount.MountPoint, err = location.FindMountPoint(ctx)
+	if err == nil {
+		mount.LinkCount, err = location.CountLinks(ctx)
+	}
+	return mount, err
+}
+
 // recordMountPoint lets checkMounted protect a location in which no chain has started yet.
 func (c *coordinator) recordMountPoint(ctx context.Context) error {
 	location := c.config.Location
 	if c.claim.State.MountedLocation == location.String() {
 		return nil
 	}
-	mountPoint, err := location.FindMountPoint(ctx)
+	mount, err := findMount(ctx, location)
 	if err != nil {
 		return err
 	}
 	return c.claim.Change(ctx, func(_ *kv.Transaction, state *State) error {
-		state.MountPoint, state.MountedLocation = mountPoint, location.String()
+		state.Mount = mount
 		return nil
 	})
 }
@@ -34,19 +49,26 @@ func (r *Runner) checkMounted(ctx context.Context, state *State) error {
 	if state.MountedLocation != location.String() {
 		return nil
 	}
-	mountPoint, err := location.FindMountPoint(ctx)
-	if err != nil || mountPoint == state.MountPoint || isParent(state.MountPoint, mountPoint) {
+	mount, err := findMount(ctx, location)
+	if err != nil {
 		return err
 	}
-	// An unmount exposes the file system of a parent, of the files or of a symbolic link to them. A changed link may lead to any other.
-	if !isParent(mountPoint, state.MountPoint) && !isParent(mountPoint, location.String()) {
+	var cause string
+	switch mountPoint := mount.MountPoint; {
+	case mount.LinkCount < state.LinkCount:
+		cause = fmt.Sprintf("a symbolic link in the path %s is gone; mount the volume that has it", location)
+	case mountPoint == state.MountPoint || isParent(state.MountPoint, mountPoint):
 		return nil
+	case isParent(mountPoint, state.MountPoint) || isParent(mountPoint, location.String()):
+		// An unmount exposes the file system of a parent, of the files or of a symbolic link to them.
+		cause = fmt.Sprintf("no volume is mounted at %s; mount it", state.MountPoint)
+	default:
+		return nil // A changed link may lead to any other file system.
 	}
 	if err := location.CheckExists(ctx, archive.CheckpointDirectoryName); !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
-	return fmt.Errorf("%w: no volume is mounted at %s; mount it, or create the directory %s/%s to back up without it",
-		errChainMissing, state.MountPoint, location, archive.CheckpointDirectoryName)
+	return fmt.Errorf("%w: %s, or create the directory %s/%s to back up without it", errChainMissing, cause, location, archive.CheckpointDirectoryName)
 }
 
 // isParent reports whether the directory parent is above path, at any depth.
