@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/importer/source"
@@ -74,10 +73,6 @@ func (j *job) listFiles(ctx context.Context) (source.Listing, error) {
 		return source.Listing{}, err
 	}
 	listing, err := source.ListFiles(ctx, location, j.record.Request.S3BucketSource.S3KeyPrefix)
-	if _, isEmpty := errors.AsType[source.NoFilesError](err); isEmpty && j.record.Failure != nil && !blob.IsS3(location) {
-		// An unmounted volume is an empty directory, so the outage continues. The result must not wrap err, which is final.
-		return listing, errors.New(err.Error() + " after a failed listing, so its volume may be unmounted")
-	}
 	if err != nil || slices.Contains(j.record.ReadableTables, "*") {
 		return listing, err
 	}

@@ -42,11 +42,6 @@ type Listing struct {
 	ExportedTableARN string
 }
 
-// NoFilesError wraps the *Error of an empty listing.
-type NoFilesError struct{ error }
-
-func (e NoFilesError) Unwrap() error { return e.error }
-
 // ListFiles returns the files whose names start with prefix. If they belong to an
 // export, its manifests decide, so that a missing file is noticed.
 func ListFiles(ctx context.Context, location blob.Location, prefix string) (Listing, error) {
@@ -58,7 +53,7 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 		return Listing{}, err
 	}
 	if len(files) == 0 {
-		return Listing{}, NoFilesError{Errorf("The bucket has no file whose name starts with S3KeyPrefix %q", prefix)}
+		return Listing{}, Errorf("The bucket has no file whose name starts with S3KeyPrefix %q", prefix)
 	}
 	if len(files) > maxFileCount {
 		return Listing{}, Errorf("S3KeyPrefix %q matches %d files; the limit is %d", prefix, len(files), maxFileCount)
@@ -87,6 +82,7 @@ func listDataFiles(ctx context.Context, location blob.Location, prefix string) (
 
 // repeatListing returns a second listing, if it has every file of first. A directory's listing omits
 // the files that it reaches while their volume is unmounted, as it omits deleted ones, without an error.
+// The error is final, because a retry during the unmount would list the remaining files twice.
 func repeatListing(ctx context.Context, location blob.Location, prefix string, first []blob.File) ([]blob.File, error) {
 	second, err := listDataFiles(ctx, location, prefix)
 	if err != nil {
@@ -94,7 +90,7 @@ func repeatListing(ctx context.Context, location blob.Location, prefix string, f
 	}
 	for _, file := range first {
 		if _, isPresent := slices.BinarySearchFunc(second, file.Name, compareFileName); !isPresent {
-			return nil, fmt.Errorf("%s was deleted, or its volume was unmounted, while the files in %s were listed", file.Name, location)
+			return nil, Errorf("%s was deleted, or its volume was unmounted, while the files were listed", file.Name)
 		}
 	}
 	return second, nil

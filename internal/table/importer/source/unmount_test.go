@@ -60,9 +60,9 @@ func TestInterruptedListingIsCompleteOrFails(t *testing.T) {
 				if err == nil && len(listing.Files) != len(names) {
 					t.Fatalf("with %q from call %d to %d, ListFiles returned %v, expected %v or an error", cause, firstCall, endCall, listing.Files, names)
 				}
-				// Only a first listing that is empty may fail the import.
-				if _, isFinal := errors.AsType[*Error](err); isFinal && firstCall > healthy.callCount/2 {
-					t.Fatalf("with %q from call %d to %d, ListFiles returned the final error %q", cause, firstCall, endCall, err)
+				// A retry would take an unmounted volume for an empty directory, but fails again at an unreadable one.
+				if _, isFinal := errors.AsType[*Error](err); err != nil && isFinal != errors.Is(cause, os.ErrNotExist) {
+					t.Fatalf("with %q from call %d to %d, ListFiles returned the error %q, and isFinal is %v", cause, firstCall, endCall, err, isFinal)
 				}
 			}
 		}
