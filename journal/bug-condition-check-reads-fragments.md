@@ -9,3 +9,5 @@
 **Fix.** A check loads the chunks only if it would for any other item.
 
 **Test.** `TestConditionCheckOfAFragmentedItemReadsNoChunk`.
+
+**Still open.** An item that two calls of one group share is loaded whole, even if both only check it. With four clients whose 99 checks shared a hot item, 29 of 36 attempts timed out, as did 48 of 77 other writes of that item. 0.2.0 failed about 40%. Any write of a checked item compacts it. Skipping the chunks when every call only checks the item has not been tried. `TestConditionChecksInOneGroupReadNoChunk` is expected to fail.
