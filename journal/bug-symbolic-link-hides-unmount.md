@@ -12,4 +12,4 @@
 
 **Cost.** Two more system calls for each element of the path in each round; not measured.
 
-**A link on the unmounted volume.** Mount points alone missed two layouts: the link leads to the root file system, or the location reaches that volume through a second link. Counting every change of the mount point as an unmount fixed both, but stopped the backup behind a changed link and on a newly mounted volume. The state now also has the number of links in the path, and a lower one counts as an unmount. `TestSingleNodeWritesNoBackupAfterTheVolumeWithItsLinkIsUnmounted` covers it. A link that is replaced by an empty directory needs the directory `checkpoints`, as the error says.
+**A link on the unmounted volume.** Mount points alone missed two layouts: the link leads to the root file system, or the location reaches that volume through a second link. Counting every change of the mount point as an unmount fixed both, but stopped the backup behind a changed link and on a newly mounted volume. The state now also has the number of links in the path, and a lower one counts as an unmount. `TestSingleNodeWritesNoBackupAfterTheVolumeWithItsLinkIsUnmounted` covers it. Its cost: a location without a backup that is deliberately reached through fewer links, also before the first backup, needs the directory `checkpoints`. The status is unhealthy and says so.

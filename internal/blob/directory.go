@@ -124,7 +124,11 @@ func (d *directory) Delete(ctx context.Context, name string) error {
 			return nil
 		}
 		for parent, parentError := path.Dir(name), err; parentError == nil && strings.Contains(parent, "/"); parent = path.Dir(parent) {
-			parentError = d.fs.Remove(d.fs.PathJoin(d.root, parent))
+			parentPath := d.fs.PathJoin(d.root, parent)
+			if _, err := os.Readlink(parentPath); err == nil {
+				break // Remove would delete the operator's link, whatever its target holds.
+			}
+			parentError = d.fs.Remove(parentPath)
 		}
 		return err
 	})

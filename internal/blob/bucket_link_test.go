@@ -1,6 +1,7 @@
 package blob_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -31,5 +32,19 @@ func TestBucketWritesNothingThroughALinkWithoutATarget(t *testing.T) {
 	err := openBucket(t, directory)["files"].Write(t.Context(), "exports/1/data", nil)
 	if entries, _ := os.ReadDir(directory); err == nil || len(entries) != 1 {
 		t.Errorf("Write returned %v and left %v, expected an error and only the link", err, entries)
+	}
+}
+
+func TestDeleteKeepsALinkToTheFilesDirectory(t *testing.T) {
+	directory := t.TempDir()
+	if err := errors.Join(os.Mkdir(directory+"/volume", 0o700), os.Mkdir(directory+"/team", 0o700), os.Symlink("../volume", directory+"/team/exports")); err != nil {
+		t.Fatal(err)
+	}
+	location := openBucket(t, directory)["files"]
+	if err := errors.Join(location.Write(t.Context(), "team/exports/1/data", nil), location.Delete(t.Context(), "team/exports/1/data")); err != nil {
+		t.Fatal(err)
+	}
+	if entries, err := os.ReadDir(directory + "/team/exports"); err != nil || len(entries) != 0 {
+		t.Errorf("the link leads to %v with the error %v, expected an empty directory", entries, err)
 	}
 }
