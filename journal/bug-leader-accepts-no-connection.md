@@ -12,4 +12,4 @@
 
 **Test.** `TestLeaderThatAcceptsNoNewConnectionIsReplaced`, `TestFollowerThatOpensNoConnectionDeposesNoLeader` and `TestLeadershipPassesToAVoterThatAcceptsConnections`.
 
-**Cost.** One more method in the protocol. Calls fail until two dials have timed out. The leader stays if the API node reaches only a minority of the voters, as when one of three is down as well, or has restarted and so has no open connection to it.
+**Cost.** One more method in the protocol. Calls fail until two dials have timed out. The leader stays if the API node reaches only a minority of the voters, as when one of three is down as well, or has restarted and so has no open connection to it. `TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideADownVoter` is expected to fail.

@@ -12,4 +12,4 @@ Found by a model reading the code, and shown in a simulated cluster.
 
 **Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced` and `TestLeadersThatReachNoLogNodeCauseFewElections`.
 
-**Limit.** A leader that still reaches one log node stays. While no voter reaches one and clients still write, each voter causes one election a minute.
+**Limit.** A leader that still reaches one log node stays; `TestDedicatedLeaderThatReachesOneLogNodeIsReplaced` is expected to fail. While no voter reaches one and clients still write, each voter causes one election a minute.

@@ -10,4 +10,4 @@ Found by a model testing the store.
 
 **Test.** `TestSettingOfLostTableSelectsNoOtherTable`.
 
-**Limit.** No call removes the lost table's setting, so it keeps the continuous backup running, with its recovery period.
+**Limit.** No call removes the lost table's setting, so it keeps the continuous backup running, with its recovery period. `TestBackupStopsWhenItsOnlyTableIsLost` is expected to fail.

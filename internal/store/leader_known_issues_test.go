@@ -1,0 +1,43 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+func TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideADownVoter(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		leader, follower := cluster.FindLeader(), findFollower(cluster)
+		follower.Crash()
+		cluster.Network.BlockDials(leader.Host)
+		client := cluster.Connect("client", "")
+		_, err := findKey(t, client, "first")
+		for deadline := time.Now().Add(30 * time.Second); err != nil && time.Now().Before(deadline); time.Sleep(time.Second) {
+			_, err = findKey(t, client, "first")
+		}
+		laminatest.LogExpectedFailure(t, err != nil, fmt.Sprintf("a new client's read returned %v after 30 s, expected no error", err))
+	})
+}
+
+func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
+	const voterCount = 3
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		client := cluster.Connect("client", "")
+		writeKey(t, client, "before")
+		time.Sleep(5 * time.Second)
+		leader := cluster.FindLeader()
+		for _, machine := range cluster.Machines[voterCount+1:] {
+			cluster.Network.Block(machine.Host, leader.Host)
+			cluster.Network.Block(leader.Host, machine.Host)
+		}
+		time.Sleep(30 * time.Second)
+		status := cluster.GetStatus()
+		laminatest.LogExpectedFailure(t, len(status.Problems) > 0, fmt.Sprintf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems))
+	})
+}
