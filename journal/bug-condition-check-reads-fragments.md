@@ -2,12 +2,10 @@
 
 **Found by** a model reviewing the [compaction of such items](bug-compaction-reads-time-out.md). No release has it.
 
-**Symptom.** A transaction with 99 checks of a small attribute, on items that 0.2.0 had fragmented, took 3.5 s instead of 0.02 s. With four clients most attempts timed out, and retries made no progress.
+**Symptom.** A transaction with 99 checks of a small attribute, on items that 0.2.0 had fragmented, took 3.5 s instead of 0.02 s. With four clients most attempts timed out, and retries made no progress. After the first fix, checks in a hot item's group still did so: with four such clients 29 of 36 attempts timed out, as did 48 of 77 other writes of that item.
 
-**Cause.** Every action loaded a fragmented item, so that its change could compact it. A check changes nothing, so the item stayed fragmented.
+**Cause.** Every action loaded a fragmented item, so that its change could compact it. A check changes nothing, so the item stayed fragmented. A group also loaded any item that two of its calls shared, since they might see each other's changes.
 
-**Fix.** A check loads the chunks only if it would for any other item.
+**Fix.** A check loads the chunks only if it would for any other item. A group skips those of a shared item if all its calls only check it, and none needs them.
 
-**Test.** `TestConditionCheckOfAFragmentedItemReadsNoChunk`.
-
-**Still open.** An item that two calls of one group share is loaded whole, even if both only check it. With four clients whose 99 checks shared a hot item, 29 of 36 attempts timed out, as did 48 of 77 other writes of that item. 0.2.0 failed about 40%. Any write of a checked item compacts it. Skipping the chunks when every call only checks the item has not been tried. `TestConditionChecksInOneGroupReadNoChunk` is expected to fail.
+**Tests.** `TestConditionCheckOfAFragmentedItemReadsNoChunk`, `TestConditionChecksInOneGroupReadNoChunk`. `TestGroupsOfChecksOnChunkedItemsGiveTheAnswersOfSerialCalls` compares random groups with serial calls on unchunked items.

@@ -2,12 +2,10 @@ package table
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -36,22 +34,5 @@ func TestAttemptDelayedAcrossABackwardClockStepAppliesOnce(t *testing.T) {
 func TestAttemptDelayedUntilItsFutureDateAppliesOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runDelayedCredit(t, makeDatedCredit(time.Now().Add(token.MaxLifetime)), 0)
-	})
-}
-
-func TestConditionChecksInOneGroupReadNoChunk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
-		node := newOrdersNode(t, Config{Store: model})
-		node.createTable(bothImagesMember)
-		first, _ := storeFragmentedOrders(node, 500)
-		for i, action := range first.Actions {
-			first.Actions[i] = Action{Kind: ActionConditionCheck, TableName: "orders", Item: action.Item, Condition: compileCondition("attribute_exists(id)")}
-		}
-		first.Actions = append(first.Actions, Action{TableName: "orders", Item: makeItem("id", "hot")})
-		second := &WriteRequest{Operation: TransactWriteItems, Actions: slices.Clone(first.Actions)}
-		blocker := Action{Kind: ActionDelete, TableName: "orders", Item: makeItem("id", "absent")}
-		outcomes := writeAsGroup(t, Config{Store: keyLimitedStore{model, 4 * len(first.Actions)}}, blocker, []*WriteRequest{first, second})
-		laminatest.LogExpectedFailure(t, outcomes[0].err != nil, fmt.Sprintf("the group read the chunks, and its first call returned %v", outcomes[0].err))
 	})
 }

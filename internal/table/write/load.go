@@ -34,6 +34,7 @@ func (a *attempt) loadItems(ctx context.Context) error {
 	if len(a.calls) == 0 {
 		return nil
 	}
+	a.markSharedChunks()
 	var unloaded []*record.Image
 	var callCount, loadedSize, evaluatedSize int
 	for i := range a.calls {
@@ -54,7 +55,7 @@ func (a *attempt) loadItems(ctx context.Context) error {
 			action, image := &c.request.Actions[j], &state.current.Image
 			switch {
 			case i >= callCount || state.isLoading || !image.NeedsLoad():
-			case state.useCount == 1 && !a.needsChunks(c.request, action, state): // Calls that share an item see each other's changes.
+			case !state.needsSharedChunks && !a.needsChunks(c.request, action, state):
 				image.SkipChunks()
 			default:
 				unloaded, state.isLoading = append(unloaded, image), true

@@ -27,3 +27,16 @@ func (a *attempt) needsChunks(request *Request, action *Action, state *itemState
 	updated, err := action.Update.Apply(image.GetPartialItem())
 	return err != nil || !chunkSize.KeepsChunks(state.Table, updated)
 }
+
+// markSharedChunks sets needsSharedChunks. Calls that share an item see each other's changes,
+// so needsChunks, which examines the stored item, holds for them only if none can change it.
+func (a *attempt) markSharedChunks() {
+	for i := range a.calls {
+		c := &a.calls[i]
+		for j, state := range c.states {
+			if action := &c.request.Actions[j]; state.useCount > 1 && !state.needsSharedChunks && c.needsEvaluation() && state.current.NeedsLoad() {
+				state.needsSharedChunks = action.Kind != ActionConditionCheck || a.needsChunks(c.request, action, state)
+			}
+		}
+	}
+}
