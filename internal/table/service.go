@@ -154,7 +154,7 @@ func NewService(config Config) *Service {
 
 const (
 	bucketGrowthInterval = time.Second
-	settingCheckInterval = time.Minute
+	returnCheckInterval  = 10 * time.Second
 	tokenProbeInterval   = time.Minute
 	withdrawalTimeout    = 500 * time.Millisecond
 )
@@ -189,7 +189,7 @@ func (s *Service) Run(ctx context.Context) {
 	if s.Backups != nil {
 		tasks.Go(func() { s.Backups.Run(ctx) })
 		tasks.Go(func() {
-			s.repeatTask(ctx, "compare recovery settings with tables", settingCheckInterval, func(ctx context.Context) error {
+			s.repeatTask(ctx, "find deleted tables that have returned", returnCheckInterval, func(ctx context.Context) error {
 				return kv.RunTransaction(ctx, s.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error { return backup.CancelDeletions(ctx, transaction) })
 			})
 		})

@@ -2,18 +2,14 @@ package backup
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
-	"github.com/beacon-ledger/lamina/internal/keys"
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -77,35 +73,6 @@ func TestSecondThatRecursInAGapWithALongerDowntimeIsRefused(t *testing.T) {
 		s.waitUntil("a second chain has a snapshot", func() bool { return len(s.getStatus().Chains) == 2 })
 		windows := s.getStatus().ListWindows()
 		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
-	})
-}
-
-func TestTimeBetweenATablesDeletionAndItsReturnIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startRecoverableSystem(t)
-		s.createTable("other")
-		s.setRecovery("other", true) // This keeps the backup running after the deletion.
-		s.saveItems(3, "a")
-		var outdated *catalog.Table
-		requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
-			outdated, err = catalog.Read(t.Context(), transaction, "accounts")
-			return err
-		}))
-		s.call("DeleteTable", `{"TableName":"accounts"}`)
-		time.Sleep(30 * time.Second)
-		second := sleepToNextSecond()
-		time.Sleep(30 * time.Second)
-		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
-
-		// `lamina accept-outdated` brings the descriptor back, and starts a snapshot.
-		requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-			transaction.Request.ChangesMetadata = true
-			return catalog.WriteValue(transaction, keys.TableDescriptor("accounts"), outdated)
-		}))
-		s.requestSnapshot()
-		time.Sleep(30 * time.Second)
-		response, _ := s.send("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
-		laminatest.LogExpectedFailure(t, response.Status == http.StatusOK, fmt.Sprintf("the restore to %v was accepted, although the table did not exist then", second))
 	})
 }
 

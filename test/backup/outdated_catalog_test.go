@@ -59,3 +59,44 @@ func TestTableThatReturnsAfterItsDeletionStaysRestorable(t *testing.T) {
 		})
 	})
 }
+
+func TestTimeBetweenATablesDeletionAndItsReturnIsRefused(t *testing.T) {
+	for _, isDeletedAgain := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startRecoverableSystem(t)
+			s.createTable("other")
+			s.setRecovery("other", true) // This keeps the backup running after the deletion.
+			s.saveItems(3, "a")
+			earlierItems, earlierSecond := s.scanItems("accounts", ""), sleepToNextSecond()
+			time.Sleep(3 * time.Second)
+			var outdated *catalog.Table
+			requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+				outdated, err = catalog.Read(t.Context(), transaction, "accounts")
+				return err
+			}))
+			s.call("DeleteTable", `{"TableName":"accounts"}`)
+			time.Sleep(30 * time.Second)
+			second := sleepToNextSecond()
+			time.Sleep(30 * time.Second)
+			requireRefusals := func() {
+				s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+				s.requireRefusal("InvalidExportTimeException", "ExportTableToPointInTime", `{"TableArn":"accounts","S3Bucket":"exports","ExportTime":%d}`, second)
+			}
+			requireRefusals()
+
+			// `lamina accept-outdated` brings the descriptor back, and starts a snapshot.
+			requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+				return catalog.Write(transaction, outdated)
+			}))
+			if isDeletedAgain {
+				s.call("DeleteTable", `{"TableName":"accounts"}`)
+			}
+			requireRefusals()
+			s.requestSnapshot()
+			time.Sleep(30 * time.Second)
+			requireRefusals()
+			s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "earlier", earlierSecond)
+			s.requireItems("earlier", earlierItems)
+		})
+	}
+}

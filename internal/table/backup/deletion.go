@@ -9,6 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
@@ -38,6 +39,7 @@ func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, 
 	if err != nil {
 		return err
 	}
+	s.CancelDeletion(table, status) // The periodic task may not have stored this yet.
 	s.DeletedTags, err = ReadReservedTags(ctx, transaction, table.ID)
 	if err != nil {
 		return err
@@ -50,30 +52,53 @@ func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, 
 	return s.Write(transaction)
 }
 
-// CancelDeletion removes the record of a deletion from s, if table is its table. That happens after
-// an operator has accepted an outdated replica of the descriptor's range. table may be nil.
-func (s *Setting) CancelDeletion(table *catalog.Table) (isChanged bool) {
+// CancelDeletion replaces the record of a deletion in s with an element of Absences, if table is its table.
+// That happens after an operator has accepted an outdated replica of the descriptor's range. table may be nil.
+func (s *Setting) CancelDeletion(table *catalog.Table, status *capture.Status) (isChanged bool) {
 	if s.DeletedAt == 0 || table == nil || table.ID != s.TableID {
 		return false
 	}
-	*s = Setting{TableName: s.TableName, TableID: s.TableID, EnabledAt: s.EnabledAt, PeriodDays: s.PeriodDays, EnabledVersion: s.EnabledVersion}
+	if now := archive.GetSecond(status.GetLogTime()); now > s.DeletedAt {
+		s.Absences = append(s.Absences, archive.Interval{EarliestTime: s.DeletedAt + 1, LatestTime: now})
+	}
+	*s = Setting{TableName: s.TableName, TableID: s.TableID, EnabledAt: s.EnabledAt, PeriodDays: s.PeriodDays, EnabledVersion: s.EnabledVersion, Absences: s.Absences}
 	return true
 }
 
 // CancelDeletions applies CancelDeletion to the stored settings.
 func CancelDeletions(ctx context.Context, transaction *kv.Transaction) error {
+	return updateSettings(ctx, transaction, func(s *Setting) bool { return s.DeletedAt != 0 }, (*Setting).CancelDeletion)
+}
+
+// updateSettings stores each selected setting that update changes. update gets the table that has the setting's name, or nil.
+func updateSettings(ctx context.Context, transaction *kv.Transaction, isSelected func(*Setting) bool, update func(*Setting, *catalog.Table, *capture.Status) bool) error {
 	settings, err := ListSettings(ctx, transaction, "")
-	settings = slices.DeleteFunc(settings, func(s *Setting) bool { return s.DeletedAt == 0 })
+	settings = slices.DeleteFunc(settings, func(s *Setting) bool { return !isSelected(s) })
 	if len(settings) == 0 {
 		return err
 	}
-	tables, err := catalog.List(ctx, transaction, "", 0)
-	for _, setting := range settings {
-		if slices.ContainsFunc(tables, setting.CancelDeletion) {
-			err = errors.Join(err, setting.Write(transaction))
+	descriptorKeys := make([][]byte, len(settings))
+	for i, setting := range settings {
+		descriptorKeys[i] = keys.TableDescriptor(setting.TableName)
+	}
+	descriptors, descriptorError := transaction.Get(ctx, descriptorKeys...)
+	status, statusError := capture.ReadStatus(ctx, transaction)
+	if err := errors.Join(descriptorError, statusError); err != nil {
+		return err
+	}
+	for i, setting := range settings {
+		var table *catalog.Table
+		if descriptors[i] != nil {
+			table, err = catalog.DecodeValue[catalog.Table](descriptors[i])
+		}
+		if err == nil && update(setting, table, status) {
+			err = setting.Write(transaction)
+		}
+		if err != nil {
+			return keys.LocateError(err, descriptorKeys[i])
 		}
 	}
-	return err
+	return nil
 }
 
 // getSavedTime returns SavedAt, or an estimate for a deletion by release 0.2.0.

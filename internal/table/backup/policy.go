@@ -49,6 +49,8 @@ type Setting struct {
 	DeletedTags ReservedTags   `json:",omitzero"`
 	// IsSuperseded means that a later table with TableName has been deleted too.
 	IsSuperseded bool `json:",omitempty"`
+	// Absences has the seconds from each deletion until its CancelDeletion. The table may not have existed in them.
+	Absences []archive.Interval `json:",omitempty"`
 }
 
 func (s *Setting) getPeriod() time.Duration { return time.Duration(s.PeriodDays) * 24 * time.Hour }
@@ -88,7 +90,7 @@ func (s *Setting) limitWindow(window archive.Window, now time.Time) (limited arc
 
 // ListWindows returns the times to which the table can be restored, oldest first.
 func (s *Setting) ListWindows(status *capture.Status) []archive.Window {
-	return status.ExcludeAmbiguousTimes(s.ListSavedWindows(status))
+	return status.ExcludeAmbiguousTimes(archive.ExcludeIntervals(s.ListSavedWindows(status), s.Absences))
 }
 
 // ListSavedWindows returns the table's part of capture.Status.ListSavedWindows.

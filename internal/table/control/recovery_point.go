@@ -34,9 +34,13 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 		return restoreSource{}, err
 	}
 	f.callVersion = cmp.Or(f.callVersion, transaction.At.Version)
+	status, err := capture.ReadStatus(ctx, transaction)
+	if err != nil {
+		return restoreSource{}, err
+	}
 	live, err := catalog.Read(ctx, transaction, f.tableName)
 	for _, setting := range settings {
-		setting.CancelDeletion(live) // The periodic task may not have stored this yet.
+		setting.CancelDeletion(live, status) // The periodic task may not have stored this yet.
 	}
 	switch {
 	case live == nil && !errors.Is(err, catalog.ErrTableNotFound):
@@ -49,10 +53,6 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	case f.requested == nil && settings[len(settings)-1].IsSuperseded:
 		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable,
 			"Point in time recovery is not available for the last table named '%s'. A time selects an earlier table with that name", f.tableName)
-	}
-	status, err := capture.ReadStatus(ctx, transaction)
-	if err != nil {
-		return restoreSource{}, err
 	}
 	var setting *backup.Setting
 	var point *archive.Point
