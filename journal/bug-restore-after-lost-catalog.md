@@ -8,6 +8,8 @@ Found by a model testing the store.
 
 **Fix.** Both calls refuse a setting whose table id is not that of the descriptor, and name `lamina backup restore-table`, which reads the descriptor from the backup. The other records of backups, restores, exports and imports hold their own descriptor or compare the id.
 
-**Test.** `TestSettingOfLostTableSelectsNoOtherTable`.
+No call could remove that setting, so it also kept the continuous backup running. An API node now records the loss in it as a deletion without a descriptor. The backup may then stop, and the earlier times remain for the recovery period.
 
-**Limit.** No call removes the lost table's setting, so it keeps the continuous backup running, with its recovery period. `TestBackupStopsWhenItsOnlyTableIsLost` is expected to fail.
+**Tests.** `TestSettingOfLostTableSelectsNoOtherTable`, `TestBackupStopsWhenItsOnlyTableIsLost`.
+
+**Cost.** Each API node with a backup location reads the descriptors of the tables that have recovery when it starts, and once a minute.

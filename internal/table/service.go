@@ -154,6 +154,7 @@ func NewService(config Config) *Service {
 
 const (
 	bucketGrowthInterval = time.Second
+	lossCheckInterval    = time.Minute
 	returnCheckInterval  = 10 * time.Second
 	tokenProbeInterval   = time.Minute
 	withdrawalTimeout    = 500 * time.Millisecond
@@ -191,6 +192,11 @@ func (s *Service) Run(ctx context.Context) {
 		tasks.Go(func() {
 			s.repeatTask(ctx, "find deleted tables that have returned", returnCheckInterval, func(ctx context.Context) error {
 				return kv.RunTransaction(ctx, s.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error { return backup.CancelDeletions(ctx, transaction) })
+			})
+		})
+		tasks.Go(func() {
+			s.repeatTask(ctx, "find recovery settings of lost tables", lossCheckInterval, func(ctx context.Context) error {
+				return kv.RunTransaction(ctx, s.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error { return backup.RecordLosses(ctx, transaction) })
 			})
 		})
 	}

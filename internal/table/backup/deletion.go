@@ -70,6 +70,18 @@ func CancelDeletions(ctx context.Context, transaction *kv.Transaction) error {
 	return updateSettings(ctx, transaction, func(s *Setting) bool { return s.DeletedAt != 0 }, (*Setting).CancelDeletion)
 }
 
+// RecordLosses records a deletion, without a descriptor, in each setting whose table is missing. That happens
+// after an operator has discarded a range or accepted an outdated replica. The setting then expires after its period.
+func RecordLosses(ctx context.Context, transaction *kv.Transaction) error {
+	return updateSettings(ctx, transaction, func(s *Setting) bool { return s.DeletedAt == 0 }, func(s *Setting, table *catalog.Table, status *capture.Status) bool {
+		if table != nil && table.ID == s.TableID {
+			return false
+		}
+		s.DeletedAt, s.DeletedVersion = archive.GetSecond(status.GetLogTime()), transaction.At.Version
+		return true
+	})
+}
+
 // updateSettings stores each selected setting that update changes. update gets the table that has the setting's name, or nil.
 func updateSettings(ctx context.Context, transaction *kv.Transaction, isSelected func(*Setting) bool, update func(*Setting, *catalog.Table, *capture.Status) bool) error {
 	settings, err := ListSettings(ctx, transaction, "")
@@ -101,7 +113,7 @@ func updateSettings(ctx context.Context, transaction *kv.Transaction, isSelected
 	return nil
 }
 
-// getSavedTime returns SavedAt, or an estimate for a deletion by release 0.2.0.
+// getSavedTime returns SavedAt, or an estimate for a deletion by release 0.2.0 or RecordLosses.
 func (s *Setting) getSavedTime() archive.Second {
 	if s.MaxCommitVersion == 0 {
 		return s.DeletedAt + commitSeconds

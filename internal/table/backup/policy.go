@@ -44,7 +44,7 @@ type Setting struct {
 	ChainID          string     `json:",omitempty"`
 	// SavedAt is a time of that chain whose state follows MaxCommitVersion. It is 0 until there is one.
 	SavedAt archive.Second `json:",omitempty"`
-	// Deleted is the table's last descriptor, and DeletedTags its last reserved tags.
+	// Deleted is the table's last descriptor, and DeletedTags its last reserved tags. RecordLosses leaves both nil.
 	Deleted     *catalog.Table `json:",omitempty"`
 	DeletedTags ReservedTags   `json:",omitzero"`
 	// IsSuperseded means that a later table with TableName has been deleted too.

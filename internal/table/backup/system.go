@@ -20,7 +20,7 @@ func ListSystemBackups(ctx context.Context, transaction *kv.Transaction, tableNa
 	}
 	var backups []*Operation
 	for _, setting := range settings {
-		if setting.DeletedAt == 0 {
+		if setting.Deleted == nil {
 			continue
 		}
 		point, isComplete := setting.FindLastPoint(status, transaction.At.Version)

@@ -62,6 +62,8 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	case last.DeletedAt == 0:
 		setting = last
 		point, err = f.findLivePoint(ctx, transaction, attempt, setting, status)
+	case last.Deleted == nil:
+		setting, err = last, nil
 	default:
 		setting = last
 		point, err = f.findDeletedPoint(setting, status)
@@ -69,7 +71,7 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return restoreSource{}, err
 	}
-	// A setting outlives its table with no record of a deletion if the catalog's range was discarded or outdated.
+	// A setting outlives its table without its descriptor if the catalog's range was discarded or outdated.
 	table := cmp.Or(setting.Deleted, live)
 	if table == nil || table.ID != setting.TableID {
 		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable,
