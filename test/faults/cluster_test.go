@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,14 +20,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/test/history"
 	"github.com/beacon-ledger/lamina/test/laminatest"
-)
-
-// Ports are below the ephemeral range, so that no outgoing connection takes the
-// port of a node that is down.
-const (
-	firstPort     = 18000
-	portLimit     = 20000
-	portBlockSize = 40
 )
 
 const allRoles = "sequencer,log,storage"
@@ -61,7 +52,8 @@ type cluster struct {
 	options   clusterOptions
 	directory string
 	random    *rand.Rand
-	lastPort  int
+	// The cluster has used usedPortCount of the reserved ports from firstPort.
+	firstPort, usedPortCount int
 
 	apiNodes, storeNodes []*node
 	network              *network
@@ -92,7 +84,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 			laminatest.RequireNoError(t, os.RemoveAll(directory))
 		}
 	})
-	c := &cluster{t: t, options: options, directory: directory, random: rand.New(rand.NewPCG(seed, 0)), lastPort: reservePortBlock(t)}
+	c := &cluster{t: t, options: options, directory: directory, random: rand.New(rand.NewPCG(seed, 0)), firstPort: laminatest.ReservePorts(t)}
 	c.runCommand("certs", "create", "--certs-dir", c.getCertificateDirectory())
 	identity, err := pki.Load(c.getCertificateDirectory())
 	laminatest.RequireNoError(t, err)
@@ -127,29 +119,12 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	return c
 }
 
-// reservePortBlock returns the first port of an unused block. A listener on that
-// port reserves the block, also against other test processes.
-func reservePortBlock(t *testing.T) (port int) {
-	laminatest.WaitUntil(t, "a free block of ports", func() (err error) {
-		for port = firstPort; port < portLimit; port += portBlockSize {
-			var listener net.Listener
-			listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-			if err == nil {
-				t.Cleanup(func() { listener.Close() })
-				break
-			}
-		}
-		return err
-	})
-	return port
-}
-
 func (c *cluster) allocateAddress() string {
-	c.lastPort++
-	if (c.lastPort-firstPort)%portBlockSize == 0 {
-		c.t.Fatalf("the cluster needs more than %d ports", portBlockSize)
+	if c.usedPortCount == laminatest.ReservedPortCount {
+		c.t.Fatalf("the cluster needs more than %d ports", laminatest.ReservedPortCount)
 	}
-	return fmt.Sprintf("127.0.0.1:%d", c.lastPort)
+	c.usedPortCount++
+	return fmt.Sprintf("127.0.0.1:%d", c.firstPort+c.usedPortCount-1)
 }
 
 func (c *cluster) getCertificateDirectory() string { return filepath.Join(c.directory, "certs") }

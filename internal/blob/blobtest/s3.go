@@ -2,8 +2,8 @@
 package blobtest
 
 import (
+	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 const (
@@ -43,43 +45,69 @@ func StartS3(t *testing.T) (locationURL string) {
 		t.Skip("SeaweedFS's `weed` is not on the PATH")
 	}
 	SetEnvironment(t)
-	directory := t.TempDir()
-	configPath := filepath.Join(directory, "s3.json")
-	if err := os.WriteFile(configPath, []byte(identities), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	arguments := []string{"-logtostderr", "server", "-dir", directory, "-ip", "127.0.0.1", "-ip.bind", "127.0.0.1", "-master.telemetry=false", "-master.peers", "none",
-		"-master.volumeSizeLimitMB", "256", "-volume.max", "32", "-volume.minFreeSpace", "1GiB", "-s3", "-s3.config", configPath, "-s3.port.iceberg", "0"}
-	var endpoint string
-	for _, server := range []string{"master", "volume", "filer", "s3"} {
-		port := findFreePort(t)
-		arguments, endpoint = append(arguments, "-"+server+".port", port, "-"+server+".port.grpc", findFreePort(t)), "http://127.0.0.1:"+port
-	}
-	command := exec.CommandContext(t.Context(), executable, arguments...)
-	command.Dir = directory
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = command.Wait() }) // the error is the kill signal
-
-	client := s3.New(s3.Options{BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", Credentials: credentials.NewStaticCredentialsProvider(accessKey, accessKey, "")})
-	for deadline := time.Now().Add(startupTimeout); ; {
-		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(bucket)})
-		if err == nil {
-			return fmt.Sprintf("s3://%s/prefix?endpoint=%s", bucket, endpoint)
-		}
-		if time.Now().After(deadline) || !wait.Sleep(t.Context(), 200*time.Millisecond) {
-			t.Fatalf("creating a bucket at %s: %v", endpoint, err)
-		}
-	}
+	endpoint, err := startServer(t, executable, laminatest.ReservePorts(t))
+	laminatest.RequireNoError(t, err)
+	return fmt.Sprintf("s3://%s/prefix?endpoint=%s", bucket, endpoint)
 }
 
-func findFreePort(t *testing.T) string {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+// startServer runs executable on eight ports from firstPort, and returns when the bucket exists
+// or the process has exited. The error includes the process's output.
+func startServer(t *testing.T, executable string, firstPort int) (endpoint string, err error) {
+	directory := t.TempDir()
+	configPath := filepath.Join(directory, "s3.json")
+	laminatest.RequireNoError(t, os.WriteFile(configPath, []byte(identities), 0o600))
+	arguments := []string{"-logtostderr", "server", "-dir", directory, "-ip", "127.0.0.1", "-ip.bind", "127.0.0.1", "-master.telemetry=false", "-master.peers", "none",
+		"-master.volumeSizeLimitMB", "256", "-volume.max", "32", "-volume.minFreeSpace", "1GiB", "-s3", "-s3.config", configPath, "-s3.port.iceberg", "0"}
+	for index, server := range []string{"s3", "master", "volume", "filer"} {
+		port, grpcPort := strconv.Itoa(firstPort+2*index), strconv.Itoa(firstPort+2*index+1)
+		arguments = append(arguments, "-"+server+".port", port, "-"+server+".port.grpc", grpcPort)
+		// A killed server leaves its sockets at these fixed paths, where another user could not replace them.
+		t.Cleanup(func() {
+			for _, suffix := range []string{port, "grpc-" + grpcPort} {
+				_ = os.Remove("/tmp/seaweedfs-" + server + "-" + suffix + ".sock") // not every server has both
+			}
+		})
 	}
-	defer listener.Close()
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "weed.log"))
+	laminatest.RequireNoError(t, err)
+	defer logFile.Close()
+	command := laminatest.NewCommand(t, executable, arguments...)
+	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
+	laminatest.RequireNoError(t, command.Start())
+	running, reportExit := context.WithCancelCause(context.Background())
+	go func() {
+		_ = command.Wait() // the result is in ProcessState
+		reportExit(fmt.Errorf("weed ended with %v", command.ProcessState))
+	}()
+	t.Cleanup(func() { <-running.Done() })
+
+	endpoint = fmt.Sprintf("http://127.0.0.1:%d", firstPort)
+	if err := createBucket(running, endpoint); err != nil {
+		return "", fmt.Errorf("%w\noutput of weed:\n%s", err, laminatest.ReadFile(t, logFile.Name()))
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("output of weed:\n%s", laminatest.ReadFile(t, logFile.Name()))
+		}
+	})
+	return endpoint, nil
+}
+
+// createBucket retries until ctx ends or startupTimeout has passed.
+func createBucket(ctx context.Context, endpoint string) error {
+	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
+	defer cancel()
+	client := s3.New(s3.Options{
+		BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider(accessKey, accessKey, ""),
+	})
+	for {
+		_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucket)})
+		if err == nil {
+			return nil
+		}
+		if !wait.Sleep(ctx, 200*time.Millisecond) {
+			return fmt.Errorf("creating a bucket at %s: %w; the last attempt returned: %w", endpoint, context.Cause(ctx), err)
+		}
+	}
 }
