@@ -14,7 +14,7 @@ import (
 func TestCommandsOnACopiedDirectoryDoNotReachTheOriginal(t *testing.T) {
 	t.Parallel()
 	original, copied := t.TempDir(), t.TempDir()
-	server := startServer(t, "cluster", "--data-dir", original, "--base-port", strconv.Itoa(findFreePorts(22900, 5)), "--api-nodes=1", "--store-nodes=1", "--store-arg=--cache-size=64MiB")
+	server := startServer(t, "cluster", "--data-dir", original, "--base-port", strconv.Itoa(laminatest.ReservePorts(t)), "--api-nodes=1", "--store-nodes=1", "--store-arg=--cache-size=64MiB")
 	laminatest.WaitForLog(t, server.logPath, "(cluster is running)")
 	laminatest.RequireNoError(t, errors.Join(
 		os.Symlink(localcluster.GetCertificateDirectory(original), localcluster.GetCertificateDirectory(copied)),

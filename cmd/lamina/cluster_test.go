@@ -15,7 +15,7 @@ func TestStoreNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
 	own, other := "--certs-dir="+t.TempDir(), "--certs-dir="+t.TempDir()
 	runCommand(t, 0, "certs", "create", own)
 	runCommand(t, 0, "certs", "create", other)
-	address := "127.0.0.1:" + strconv.Itoa(findFreePorts(22200, 1))
+	address := "127.0.0.1:" + strconv.Itoa(laminatest.ReservePorts(t))
 	server := startServer(t, "store", own, "--listen", address, "--join", address, "--zone=a", "--data-dir", t.TempDir(), "--cache-size=64MiB", "--admin-listen=127.0.0.1:0")
 	laminatest.WaitForLog(t, server.logPath, "(status page)")
 	requireContains(t, runCommand(t, 1, "init", other, "--join", address, "--timeout=2s"), "failed to verify certificate")
@@ -26,7 +26,7 @@ func TestStoreNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
 func TestClusterGrowsDrainsAndRecovers(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	target, basePort := "--data-dir="+directory, strconv.Itoa(findFreePorts(22600, 14))
+	target, basePort := "--data-dir="+directory, strconv.Itoa(laminatest.ReservePorts(t))
 	startCluster := func(arguments ...string) (server serverProcess, endpoint string) {
 		apiLogPath := filepath.Join(directory, "api-0.log")
 		laminatest.RequireNoError(t, os.RemoveAll(apiLogPath))

@@ -2,10 +2,7 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -87,22 +84,6 @@ func (s serverProcess) stopWithSignal(signal syscall.Signal) error {
 		return err
 	}
 	return s.Wait()
-}
-
-// findFreePorts returns the first of count consecutive free ports, searching from a random port near minPort.
-func findFreePorts(minPort, count int) int {
-	for port, freeCount := minPort+rand.N(300), 0; ; port++ {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-		if err != nil {
-			freeCount = 0
-			continue
-		}
-		listener.Close()
-		freeCount++
-		if freeCount == count {
-			return port + 1 - count
-		}
-	}
 }
 
 func sendRequest(t *testing.T, method, url, body string, header http.Header) (string, http.Header) {

@@ -47,7 +47,7 @@ func startCluster(t *testing.T, tokenFile string) map[string]localcluster.Node {
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "cluster.log"))
 	laminatest.RequireNoError(t, err)
 	defer logFile.Close()
-	command := laminatest.NewCommand(t, laminatest.BuildLamina(t), "cluster", "--data-dir", directory, "--base-port=23400", "--api-nodes=2", "--store-nodes=3",
+	command := laminatest.NewCommand(t, laminatest.BuildLamina(t), "cluster", "--data-dir", directory, fmt.Sprintf("--base-port=%d", laminatest.ReservePorts(t)), "--api-nodes=2", "--store-nodes=3",
 		"--store-arg=--cache-size=64MiB", "--api-arg=--admin-token-file="+tokenFile, "--api-arg=--max-in-flight-requests=100", "--api-arg=--zone="+markupZone)
 	command.Stderr = logFile
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
