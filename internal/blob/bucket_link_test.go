@@ -5,6 +5,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/beacon-ledger/lamina/internal/blob"
 )
 
@@ -40,11 +42,28 @@ func TestDeleteKeepsALinkToTheFilesDirectory(t *testing.T) {
 	if err := errors.Join(os.Mkdir(directory+"/volume", 0o700), os.Mkdir(directory+"/team", 0o700), os.Symlink("../volume", directory+"/team/exports")); err != nil {
 		t.Fatal(err)
 	}
-	location := openBucket(t, directory)["files"]
+	location := blob.NewDirectory(vfs.Default, directory)
 	if err := errors.Join(location.Write(t.Context(), "team/exports/1/data", nil), location.Delete(t.Context(), "team/exports/1/data")); err != nil {
 		t.Fatal(err)
 	}
 	if entries, err := os.ReadDir(directory + "/team/exports"); err != nil || len(entries) != 0 {
 		t.Errorf("the link leads to %v with the error %v, expected an empty directory", entries, err)
+	}
+}
+
+// An empty directory may be a mount point, whose removal unmounts the volume in other mount namespaces.
+func TestDeleteInABucketRemovesNoDirectory(t *testing.T) {
+	directory := t.TempDir()
+	if err := errors.Join(os.MkdirAll(directory+"/team/volume", 0o700), os.Symlink("volume", directory+"/team/link")); err != nil {
+		t.Fatal(err)
+	}
+	location := openBucket(t, directory)["files"]
+	for _, prefix := range []string{"team/volume/", "team/link/"} {
+		if err := errors.Join(location.Write(t.Context(), prefix+"AWSDynamoDB/1/data", nil), blob.DeleteAll(t.Context(), location, prefix+"AWSDynamoDB/1/")); err != nil {
+			t.Fatal(err)
+		}
+		if entries, err := os.ReadDir(directory + "/" + prefix + "AWSDynamoDB/1"); err != nil || len(entries) != 0 {
+			t.Errorf("under %s the export's directory has %v with the error %v, expected an empty directory", prefix, entries, err)
+		}
 	}
 }

@@ -116,12 +116,16 @@ func (d *directory) Replace(ctx context.Context, name string, content []byte) er
 }
 
 // Delete also removes the parent directories that it leaves empty, but for the top one,
-// which concurrent writes share.
+// which concurrent writes share. In a bucket it removes none: callers choose the names,
+// so any parent may be the operator's, such as a mount point.
 func (d *directory) Delete(ctx context.Context, name string) error {
 	return d.useFile(ctx, name, 0, func(filePath string) error {
 		err := d.fs.Remove(filePath)
 		if isAbsent(err) {
 			return nil
+		}
+		if _, isBucket := d.fs.(confinedFS); isBucket {
+			return err
 		}
 		for parent, parentError := path.Dir(name), err; parentError == nil && strings.Contains(parent, "/"); parent = path.Dir(parent) {
 			parentPath := d.fs.PathJoin(d.root, parent)
