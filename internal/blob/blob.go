@@ -28,6 +28,15 @@ var (
 	ErrInvalidName = errors.New(`a name must not have an empty, "." or ".." element`)
 )
 
+// EntryError means that the listing of a directory has found the file or subdirectory Name, and cannot read it.
+type EntryError struct {
+	Name string
+	Err  error
+}
+
+func (e *EntryError) Error() string { return e.Name + ": " + e.Err.Error() }
+func (e *EntryError) Unwrap() error { return e.Err }
+
 // File describes a stored file.
 type File struct {
 	Name string

@@ -194,8 +194,10 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 		case name > after && strings.HasSuffix(name, temporarySuffix) == isTemporary:
 			files = append(files, File{name, information.Size()})
 		}
-		if err != nil {
+		if _, isNested := errors.AsType[*EntryError](err); isNested {
 			return nil, err
+		} else if err != nil {
+			return nil, &EntryError{name, err}
 		}
 	}
 	return files, nil

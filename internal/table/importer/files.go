@@ -39,6 +39,9 @@ func (j *job) queueFiles(ctx context.Context) error {
 		return markOutage(err)
 	}
 	if j.record.Phase == phaseLoad {
+		if err := j.requireSameListing(ctx, listing); err != nil {
+			return err
+		}
 		load.SplitTable(ctx, j.config.Store, j.table, j.estimateSize(listing.Files))
 	}
 	state := j.claim.State
@@ -62,6 +65,19 @@ func (j *job) queueFiles(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// requireSameListing records the import's first listing, and fails if a later one has other files.
+// A job that is resumed or restarted lists them again, perhaps while a volume is unmounted.
+func (j *job) requireSameListing(ctx context.Context, listing source.Listing) error {
+	hash := listing.HashNames()
+	return j.claim.Commit(ctx, j.changeRecord(ctx, func(_ *kv.Transaction, stored *Record) error {
+		if stored.ListingHash != nil && !bytes.Equal(stored.ListingHash, hash) {
+			return source.Errorf("Files were added or deleted, or a volume was mounted or unmounted, during the import")
+		}
+		stored.ListingHash = hash
+		return nil
+	}))
 }
 
 // listFiles refuses files that the caller may not read, since it could otherwise read them

@@ -82,6 +82,9 @@ type Record struct {
 	Processed       Progress
 	StoredItemCount int64
 
+	// ListingHash is source.Listing.HashNames of the first listing.
+	ListingHash []byte `json:",omitempty"`
+
 	Phase phase
 	// DuplicateKey is the item key that the locate phase looks for.
 	DuplicateKey []byte `json:",omitempty"`

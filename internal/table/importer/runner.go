@@ -22,9 +22,8 @@ import (
 const (
 	maxConcurrentJobs = 4
 
-	codeSourceUnavailable = "SourceUnavailable"
-	codeInternal          = "InternalServerError"
-	codeAccessDenied      = "AccessDenied"
+	codeInternal     = "InternalServerError"
+	codeAccessDenied = "AccessDenied"
 )
 
 // Config holds a Runner's dependencies.
@@ -202,7 +201,7 @@ func describeFailure(cause error) *source.Error {
 		return failure
 	}
 	if _, isOutage := errors.AsType[sourceOutage](cause); isOutage {
-		return &source.Error{Code: codeSourceUnavailable, Message: cause.Error()}
+		return &source.Error{Code: source.CodeUnavailable, Message: cause.Error()}
 	}
 	return &source.Error{Code: codeInternal, Message: cause.Error()}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -42,15 +43,27 @@ type Listing struct {
 	ExportedTableARN string
 }
 
+// HashNames returns a hash of the names of l.Files. Stored format: an import's record has it.
+func (l Listing) HashNames() []byte {
+	hash := sha256.New()
+	for _, file := range l.Files {
+		hash.Write([]byte(file.Name + "\x00"))
+	}
+	return hash.Sum(nil)
+}
+
 // ListFiles returns the files whose names start with prefix. If they belong to an
 // export, its manifests decide, so that a missing file is noticed.
 func ListFiles(ctx context.Context, location blob.Location, prefix string) (Listing, error) {
 	files, err := listDataFiles(ctx, location, prefix)
+	if _, hasFoundEntry := errors.AsType[*blob.EntryError](err); err != nil && !hasFoundEntry {
+		return Listing{}, err
+	}
 	if err == nil && !blob.IsS3(location) {
 		files, err = repeatListing(ctx, location, prefix, files)
 	}
 	if err != nil {
-		return Listing{}, err
+		return Listing{}, preventRetry(location, err)
 	}
 	if len(files) == 0 {
 		return Listing{}, Errorf("The bucket has no file whose name starts with S3KeyPrefix %q", prefix)
@@ -60,7 +73,7 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 	}
 	root, err := findExportRoot(ctx, location, files)
 	if err != nil {
-		return Listing{}, err
+		return Listing{}, preventRetry(location, err)
 	}
 	if root != "" {
 		return listExport(ctx, location, root, prefix, files)
@@ -73,6 +86,15 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 		listing.Files = append(listing.Files, File{Name: file.Name, Size: file.Size})
 	}
 	return listing, nil
+}
+
+// preventRetry makes err final for a directory in which the listing has found an entry.
+// A failed volume is usually unmounted next, and a retry would take it for an empty directory.
+func preventRetry(location blob.Location, err error) error {
+	if _, isFinal := errors.AsType[*Error](err); isFinal || blob.IsS3(location) {
+		return err
+	}
+	return &Error{CodeUnavailable, fmt.Sprintf("Not all files could be listed. Import them again when they are readable: %v", err)}
 }
 
 func listDataFiles(ctx context.Context, location blob.Location, prefix string) ([]blob.File, error) {

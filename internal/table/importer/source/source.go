@@ -46,6 +46,7 @@ type File struct {
 const (
 	CodeInvalidItem   = "ItemValidationError"
 	CodeInvalidSource = "InvalidSourceError"
+	CodeUnavailable   = "SourceUnavailable"
 )
 
 // Error is the FailureCode and FailureMessage of an import.

@@ -60,8 +60,8 @@ func TestInterruptedListingIsCompleteOrFails(t *testing.T) {
 				if err == nil && len(listing.Files) != len(names) {
 					t.Fatalf("with %q from call %d to %d, ListFiles returned %v, expected %v or an error", cause, firstCall, endCall, listing.Files, names)
 				}
-				// A retry would take an unmounted volume for an empty directory, but fails again at an unreadable one.
-				if _, isFinal := errors.AsType[*Error](err); err != nil && isFinal != errors.Is(cause, os.ErrNotExist) {
+				// A retry would take an unmounted volume for an empty directory, so it is safe only if no entry was found.
+				if _, isFinal := errors.AsType[*Error](err); err != nil && isFinal != (errors.Is(cause, os.ErrNotExist) || firstCall > 1) {
 					t.Fatalf("with %q from call %d to %d, ListFiles returned the error %q, and isFinal is %v", cause, firstCall, endCall, err, isFinal)
 				}
 			}
