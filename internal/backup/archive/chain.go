@@ -127,15 +127,35 @@ func RequireChain(location blob.Location, chainID string) blob.Location {
 	return blob.RequireMarker(location, checkpointDirectory+chainID)
 }
 
+// listChainFiles is blob.Location.ListRange for a directory with an entry for each chain. Unless source
+// is empty, it skips an unreadable entry whose id names another cluster, which must not stop this one's backup.
+func listChainFiles(ctx context.Context, location blob.Location, source, directory, after, before string) ([]blob.File, error) {
+	files, err := location.ListRange(ctx, directory, after, before)
+	entry, isEntryError := errors.AsType[*blob.EntryError](err)
+	if !isEntryError || source == "" {
+		return files, err
+	}
+	chainID, _, _ := strings.Cut(strings.TrimPrefix(entry.Name, directory), "/")
+	if match := chainIDPattern.FindStringSubmatch(chainID); match == nil || match[1] == "" || GetOwnerID(match[1]) == GetOwnerID(source) {
+		return nil, err
+	}
+	earlier, err := listChainFiles(ctx, location, source, directory, after, directory+chainID)
+	if err != nil {
+		return nil, err
+	}
+	later, err := listChainFiles(ctx, location, source, directory, directory+chainID+"0", before) // '0' follows '/'
+	return append(earlier, later...), err
+}
+
 // HasSnapshotOf reports whether location has a snapshot from the cluster that source belongs to.
 func HasSnapshotOf(ctx context.Context, location blob.Location, source string) (bool, error) {
-	files, err := location.List(ctx, snapshotDirectory)
+	files, err := listChainFiles(ctx, location, source, snapshotDirectory, "", "")
 	return slices.ContainsFunc(files, func(file blob.File) bool { return strings.Contains(file.Name, GetOwnerID(source)) }), err
 }
 
 // HasLaterChain reports whether location has a snapshot of a chain of the same source that began after chain.
 func HasLaterChain(ctx context.Context, location blob.Location, chain Chain) (bool, error) {
-	files, err := location.ListRange(ctx, snapshotDirectory, snapshotDirectory+chain.ID+"0", "") // '0' follows '/'
+	files, err := listChainFiles(ctx, location, chain.Source, snapshotDirectory, snapshotDirectory+chain.ID+"0", "") // '0' follows '/'
 	sourcesByID := map[string]string{}
 	for _, file := range files {
 		chainID, _, _ := strings.Cut(file.Name[len(snapshotDirectory):], "/")
@@ -195,7 +215,7 @@ func FindChainsOfSource(ctx context.Context, location blob.Location, source stri
 }
 
 func findChains(ctx context.Context, location blob.Location, source string, isTolerated func(error) bool) ([]FoundChain, error) {
-	snapshotsByChain, err := listChains(ctx, location)
+	snapshotsByChain, err := listChains(ctx, location, source)
 	if err != nil {
 		return nil, err
 	}
@@ -210,8 +230,8 @@ func findChains(ctx context.Context, location blob.Location, source string, isTo
 	})
 }
 
-// listChains returns the snapshots of each chain, by its id.
-func listChains(ctx context.Context, location blob.Location) (map[string][]Snapshot, error) {
+// listChains returns the snapshots of each chain, by its id. source is for listChainFiles.
+func listChains(ctx context.Context, location blob.Location, source string) (map[string][]Snapshot, error) {
 	snapshotsByChain, highestID := map[string][]Snapshot{}, ""
 	for _, directory := range []string{checkpointDirectory, snapshotDirectory, logDirectory} {
 		// The logs are too many to list, but those of a later chain show that no known one is the latest.
@@ -219,7 +239,7 @@ func listChains(ctx context.Context, location blob.Location) (map[string][]Snaps
 		if directory == logDirectory && highestID != "" {
 			after = logDirectory + highestID + "0" // '0' follows '/'
 		}
-		files, err := location.ListRange(ctx, directory, after, "")
+		files, err := listChainFiles(ctx, location, source, directory, after, "")
 		if err != nil {
 			return nil, err
 		}
