@@ -23,6 +23,8 @@ const (
 	urgentBytesPerSecond  = 32 << 20
 	// uploadTimeout ends a write to a location that does not answer.
 	uploadTimeout = 5 * time.Minute
+	// pageReadTimeout ends a read that the store's client would retry for ever, so that the status reports it.
+	pageReadTimeout = staleLag
 
 	// A snapshot is due when the log since the last one is logToSnapshotRatio times its size.
 	// A restore then reads at most three times the data, and snapshots add at most half to the log.
@@ -43,7 +45,7 @@ type snapshotPart struct {
 	Index     int
 	Remaining kv.Range
 	FileCount int `json:",omitempty"`
-	// Failure says why the next page has not been confirmed since the version FailingSince. It is empty after a success.
+	// Failure says why the next page has not been read and confirmed since the version FailingSince. It is empty after a success.
 	Failure      string     `json:",omitempty"`
 	FailingSince kv.Version `json:",omitempty"`
 }
@@ -171,25 +173,30 @@ func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) 
 }
 
 // copyPage reads one page at a new version, and waits for its share of the rate.
-// If the other replicas do not confirm the page, it sets part.Failure instead.
+// If the read fails, or the other replicas do not confirm the page, it sets part.Failure instead.
 func (r *Runner) copyPage(ctx context.Context, part *snapshotPart, writer *archive.Writer) error {
 	startTime := time.Now()
 	var page kv.RangeResult
-	var version kv.Version
-	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityBackground, func(transaction *kv.Transaction) (err error) {
-		page, err = transaction.GetRange(ctx, kv.RangeRead{Range: part.Remaining, ByteLimit: pageBytes})
-		version = transaction.At.Version
+	var firstVersion, version kv.Version
+	readContext, cancel := context.WithTimeout(ctx, pageReadTimeout)
+	defer cancel()
+	err := jobs.RunTransaction(readContext, r.config.Store, kv.PriorityBackground, func(transaction *kv.Transaction) (err error) {
+		page, err = transaction.GetRange(readContext, kv.RangeRead{Range: part.Remaining, ByteLimit: pageBytes})
+		firstVersion, version = cmp.Or(firstVersion, transaction.At.Version), transaction.At.Version
 		return err
 	})
-	if err != nil {
+	if err != nil && firstVersion == 0 {
 		return err
+	} else if err != nil {
+		part.setFailure(fmt.Errorf("reading a page failed: %w", err), firstVersion)
+		return ctx.Err()
 	}
 	copied := part.Remaining
 	if page.More {
 		copied.End = kv.KeyAfter(page.Rows[len(page.Rows)-1].Key)
 	}
 	if err := r.confirmRows(ctx, version, copied, page.Rows); err != nil {
-		part.Failure, part.FailingSince = fmt.Sprintf("%.*s", maxFailureLength, err), cmp.Or(part.FailingSince, version)
+		part.setFailure(err, version)
 		return ctx.Err()
 	}
 	part.Failure, part.FailingSince = "", 0
@@ -217,6 +224,10 @@ func (r *Runner) confirmRows(ctx context.Context, version kv.Version, keyRange k
 	}
 	r.config.Logger.Error("the backup has no usable snapshot, so its next one has rows that may be wrong", "cause", confirmationError)
 	return nil
+}
+
+func (p *snapshotPart) setFailure(cause error, version kv.Version) {
+	p.Failure, p.FailingSince = fmt.Sprintf("%.*s", maxFailureLength, cause), cmp.Or(p.FailingSince, version)
 }
 
 func (p *snapshotPart) getPageInterval() time.Duration {
