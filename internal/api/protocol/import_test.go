@@ -2,10 +2,12 @@ package protocol
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
@@ -211,7 +214,22 @@ func TestFailedOrCancelledImportLeavesNoTable(t *testing.T) {
 	})
 }
 
-// Each node crashes as soon as it has saved progress, and a fifth of all commits fail.
+func (f *importFixture) listJobStates() (states []string) {
+	err := kv.RunTransaction(f.t.Context(), f.store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		encoded, err := jobs.List[json.RawMessage](f.t.Context(), transaction, keys.ImportJobPrefix(""))
+		for _, state := range encoded {
+			states = append(states, string(state))
+		}
+		return err
+	})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return states
+}
+
+// Each node crashes as soon as it has saved progress, and a fifth of all commits fail. For every
+// second node that means progress in each job, since five crashes in one step rightly fail an import.
 func TestImportResumesAfterCrashes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		model := kvtest.NewModel()
@@ -231,8 +249,15 @@ func TestImportResumesAfterCrashes(t *testing.T) {
 				}
 				return kvtest.NoFault
 			})
+			var awaitedStates []string
+			if len(crashedStores)%2 == 1 {
+				awaitedStates = f.listJobStates()
+			}
 			stop, savedCount := f.startNode(store), description["ProcessedItemCount"]
-			description = f.waitForImport(describeBody, func(current map[string]any) bool { return current["ProcessedItemCount"] != savedCount })
+			description = f.waitForImport(describeBody, func(current map[string]any) bool {
+				isAwaited := func(state string) bool { return slices.Contains(awaitedStates, state) }
+				return current["ProcessedItemCount"] != savedCount && !slices.ContainsFunc(f.listJobStates(), isAwaited)
+			})
 			store.SetError(kv.ErrUnavailable) // So it cannot release its leases.
 			stop()
 			store.CommitDelayed(t.Context())
