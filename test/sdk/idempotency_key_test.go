@@ -74,7 +74,11 @@ func requireOneCredit(t *testing.T, tables *dynamodb.Client) {
 }
 
 func withIdempotencyKey(key string) func(*dynamodb.Options) {
-	return dynamodb.WithAPIOptions(smithyhttp.SetHeaderValue("Idempotency-Key", key))
+	return func(options *dynamodb.Options) {
+		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("Idempotency-Key", key))
+		// A generated ClientRequestToken would stay in the input, and make its next use a replay.
+		options.IdempotencyTokenProvider = nil
+	}
 }
 
 func TestGoIdempotencyKey(t *testing.T) {
@@ -86,6 +90,21 @@ func TestGoIdempotencyKey(t *testing.T) {
 	}
 	for range 2 {
 		_, err := tables.UpdateItem(ctx, credit, withIdempotencyKey("refund-17"))
+		laminatest.RequireNoError(t, err)
+	}
+	requireOneCredit(t, tables)
+}
+
+// The SDK stores a token that it generates in the caller's input.
+func TestGoIdempotencyKeyOnAReusedTransaction(t *testing.T) {
+	t.Parallel()
+	tables := createAccounts(t, laminatest.StartDev(t))
+	credit := &dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{{Update: &types.Update{
+		TableName: aws.String("accounts"), Key: payerKey, UpdateExpression: aws.String("ADD balance :amount"),
+		ExpressionAttributeValues: map[string]types.AttributeValue{":amount": &types.AttributeValueMemberN{Value: "12.5"}},
+	}}}}
+	for _, key := range []string{"refund-17", "refund-17", "refund-18", "refund-18"} {
+		_, err := tables.TransactWriteItems(t.Context(), credit, withIdempotencyKey(key))
 		laminatest.RequireNoError(t, err)
 	}
 	requireOneCredit(t, tables)
