@@ -26,6 +26,8 @@ var (
 	ErrNotFound = errors.New("the file does not exist")
 	// ErrInvalidName means that a name is not a relative path within its Location.
 	ErrInvalidName = errors.New(`a name must not have an empty, "." or ".." element`)
+
+	errURLHasCredentials = errors.New("the URL must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 )
 
 // EntryError means that the listing of a directory has found the file or subdirectory Name, and cannot read it.
@@ -66,7 +68,7 @@ type Location interface {
 	FindMountPoint(ctx context.Context) (string, error)
 	// CountLinks returns the number of symbolic links that the path of the files passes.
 	CountLinks(ctx context.Context) (int, error)
-	// String returns the URL, which holds no secret.
+	// String returns a URL from which Open returns the same location. It holds no secret.
 	String() string
 }
 
@@ -83,7 +85,7 @@ func Open(ctx context.Context, locationURL string) (Location, error) {
 		case err != nil:
 			return nil, fmt.Errorf("invalid URL: %w", errors.Unwrap(err)) // the outer error quotes the URL, which may hold a secret
 		case parsed.User != nil:
-			return nil, errors.New("the URL must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+			return nil, errURLHasCredentials
 		case parsed.Scheme == "s3":
 			return openS3(ctx, parsed, stallTimeout)
 		case parsed.Scheme != "file" || parsed.Host != "" || parsed.RawQuery != "":

@@ -67,11 +67,13 @@ func (b Buckets) CheckDisjoint(other Location) error {
 	return nil
 }
 
-// resolvePrefix returns the URL of location, with a final slash and without symbolic links.
+// resolvePrefix returns the URL of location, with a final slash and without symbolic links or parameters.
 func resolvePrefix(location Location) string {
 	name := location.String()
 	if _, isDirectory := location.(*directory); isDirectory {
 		name = resolveLinks(name)
+	} else {
+		name, _, _ = strings.Cut(name, "?") // Two endpoints can name one server.
 	}
 	return strings.TrimSuffix(name, "/") + "/"
 }
