@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/feature/dynamodb/attributevalue"
@@ -68,7 +69,7 @@ func (c *consumer) initializeProgress(ctx context.Context, latest types.Stream) 
 	first.Label, err = c.findNewestCheckpointLabel(ctx)
 	if err == nil && first.Label == "" {
 		c.streamARN, first.Label = latest.StreamArn, *latest.StreamLabel
-		c.firstRunLabel = first.Label
+		c.firstRunLabel, c.firstRunTime = first.Label, time.Now()
 		first.StartPositions, err = c.findStartPositions(ctx)
 	}
 	if err != nil {
@@ -110,11 +111,14 @@ func (c *consumer) findStartPositions(ctx context.Context) (map[string]string, e
 	return positions, err
 }
 
-// advanceToTrimHorizon replaces a checkpoint that is trimmed.
+// advanceToTrimHorizon replaces a checkpoint that is trimmed, while only records older than the first run can be.
 func (c *consumer) advanceToTrimHorizon(ctx context.Context, shard types.Shard, previous string) (string, error) {
 	horizon, err := c.findTrimHorizon(ctx, shard)
 	if err != nil {
 		return "", err
+	}
+	if time.Since(c.firstRunTime) >= maxStreamCheckAge {
+		return "", fmt.Errorf("shard %s: %w", *shard.ShardId, errRecordsTrimmed)
 	}
 	return horizon, c.advanceCheckpoint(ctx, *shard.ShardId, previous, horizon)
 }

@@ -1,0 +1,13 @@
+# The fraud-check example's first run could skip payments
+
+Found by a model testing the store.
+
+**Symptom.** The consumer stored its start, and was cut off before its first page for longer than the retention. The payments of that time got no verdict, and no error.
+
+**Cause.** Until it has read a page, a first run [follows the trim horizon](bug-fraudcheck-skipped-payments.md). That had no time limit, so the horizon could pass records that are newer than the run.
+
+**Fix.** It follows the horizon for one minute, and then exits with the error for lost records.
+
+**Test.** `TestFirstRunSkipsOnlyRecordsOlderThanItself`.
+
+**Cost.** Like the example's other checks, this assumes a retention above a minute. A first run that needs over a minute for its first pages, while records expire, exits and needs the documented reset.
