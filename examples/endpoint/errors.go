@@ -2,6 +2,8 @@ package endpoint
 
 import (
 	"errors"
+	"io"
+	"net"
 	"net/http"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -13,6 +15,9 @@ import (
 func IsTransient(err error) bool {
 	if apiError, ok := errors.AsType[smithy.APIError](err); ok && apiError.ErrorCode() == "ThrottlingException" {
 		return true
+	}
+	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) {
+		return true // A status without its body does not say which error it was.
 	}
 	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
 	return !hasResponse || response.HTTPStatusCode() != http.StatusBadRequest
