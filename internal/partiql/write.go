@@ -81,7 +81,6 @@ func (s boundStatement) completeAction(action *table.Action) (err error) {
 		action.Kind = table.ActionUpdate
 		conditions = append(conditions, expr.NewTerm(expr.Exists, firstKey))
 	default:
-		action.Kind = table.ActionConditionCheck
 		withItem := slices.Concat(conditions, []*expr.Term{expr.NewTerm(expr.Exists, firstKey)})
 		if !followsFromAbsence(expr.NewTerm(expr.And, conditions...), true) {
 			conditions = withItem
@@ -147,6 +146,9 @@ func (w *write) buildRequest() *table.WriteRequest {
 	for i, statement := range w.statements {
 		action := &request.Actions[i]
 		*action = table.Action{TableName: statement.TableName, Update: statement.update, ReturnOldOnFailure: statement.ReturnOldOnFailure}
+		if statement.Kind == Exists {
+			action.Kind = table.ActionConditionCheck // The audit log needs it even in a refused request.
+		}
 		if request.Refusal != nil {
 			continue
 		}

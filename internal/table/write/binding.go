@@ -18,6 +18,8 @@ type binding struct {
 	targets []bind.Target
 	// refusal, unless nil, says why the action at len(targets) is invalid.
 	refusal error
+	// unboundAuditedTable, unless empty, names an audited table that an action without a target writes.
+	unboundAuditedTable string
 }
 
 // bindCall resolves the call's actions at the given version. It returns only store
@@ -38,6 +40,16 @@ func (w *Writer) bindCall(ctx context.Context, at kv.ReadVersion, c *call) error
 			bound.refusal = err
 		default:
 			return err
+		}
+	}
+	// A refused call may still be a replay, which belongs in the audit log.
+	for i := len(bound.targets); i < len(actions); i++ {
+		switch table, err := w.config.Catalog.Get(ctx, at, actions[i].TableName); {
+		case errors.Is(err, catalog.ErrTableNotFound):
+		case err != nil:
+			return err
+		case table.Settings.AuditsWrites && actions[i].Kind != ActionConditionCheck:
+			bound.unboundAuditedTable = table.Name
 		}
 	}
 	c.binding = bound
