@@ -12,4 +12,4 @@
 
 **Cost.** If the moment of a step is unknown, the whole gap counts as following it. So some seconds that the clock passed once may be refused, about as many as the gap has.
 
-**Limits.** A gap records only its first and last offset of the clock. Once the log is dropped it records only the last, and no step that is shorter than the store's downtime in the gap, or than a minute if the gap has a forced recovery. The versions do not advance during a downtime, so it offsets the step. `TestSecondThatRecursInAGapWithALongerDowntimeIsRefused` is expected to fail.
+**Limits.** The versions show only a gap's first and last offset of the clock, and a downtime or a forced recovery hides a step from them. [The sequencer's list of clock jumps](bug-jump-forward-hides-repeated-seconds.md) covers those cases.

@@ -12,6 +12,10 @@
 
 **Cost.** Such a call reads the order records since the last round: those of about a second, or of up to five minutes while the location is down. If that takes too long, it gets a retryable error.
 
-**Still open.** If both steps are in a gap, after the store has trimmed that part of its log, or while no backup runs, no record of them exists. The first pass then stays restorable. `TestSecondThatRecursBetweenTwoClockStepsInAGapIsRefused` is expected to fail.
+**Steps in a gap.** If both steps were in a gap, after the store had trimmed that part of its log, no record of them existed, and the first pass stayed restorable. A downtime or a forced recovery hid a step back in the same way. The status, which read only the stored state, also listed a second between two unsaved steps.
 
-The status reads only the stored state, so it lists a second between two unsaved steps until the backup has caught up, although a restore refuses it. `TestStatusOmitsASecondThatRecursBetweenTwoUnsavedClockSteps` is expected to fail.
+The sequencer's replicated state now has the last 64 jumps of its wall time: back by over 100 ms, or forward by over 5 s. They outlast the log, a restart and a forced recovery. If the clock has been behind, a new chain computes from them which seconds it passed in the gap, and starts with those as repeats. The status, `DescribeContinuousBackups` and a call that names a second do the same for the unsaved time. Each of them makes one more call to the leader. The protocol has one more method, and the sequencer's snapshot two optional members.
+
+The tests are in `test/backup/clock_jumps_test.go`. `TestWrongClockInAGapCostsNoSecondThatItDidNotPass` guards against needless refusals. `TestSnapshotRetainsTheLastClockJumps` is in `internal/store/sequencer`.
+
+**Still open.** A step is forgotten if 64 more jumps or downtimes follow it in the same gap. Every snapshot contains the list, so it needs a bound. Treating a full list as a pass of every second would refuse the whole backup. `TestSecondThatRecursBeforeManyClockJumpsInAGapIsRefused` is expected to fail. Steps under 0.2.0, or among the records that a forced recovery loses, leave no record either.

@@ -18,7 +18,7 @@ import (
 )
 
 func (s *system) describeHealth() string {
-	findings, err := capture.CheckHealth(s.t.Context(), s.Admin)
+	findings, err := capture.CheckHealth(s.t.Context(), s.Admin, s.Admin.Feed)
 	requireNoError(s.t, err)
 	return fmt.Sprintf("%+v", findings)
 }

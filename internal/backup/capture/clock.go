@@ -15,9 +15,9 @@ import (
 
 const (
 	// minSkip is above the pause of a change of the leader.
-	minSkip = 5 * time.Second
+	minSkip = kv.MinForwardClockJump
 	// A step back of up to clockTolerance is within the accuracy of synchronized clocks, and makes no second ambiguous.
-	clockTolerance = 100 * time.Millisecond
+	clockTolerance = kv.MinBackwardClockJump
 	// The store follows a step of its nodes' clocks within about clockFollowDelay.
 	clockFollowDelay = time.Second
 	// An outage cannot be told from a jump forward in a restart. Its first maxAssumedOutage counts as a pass of the clock.
@@ -69,6 +69,7 @@ func (s *Status) ExcludeAmbiguousTimes(windows []archive.Window) []archive.Windo
 			chains = append(chains, *chain)
 		}
 	}
+	chains = append(chains, archive.Chain{Source: s.Source, Repeats: s.unsavedPasses})
 	var recorded []archive.Window
 	for _, window := range windows {
 		window.LatestTime = min(window.LatestTime, s.getLastRecordedSecond())

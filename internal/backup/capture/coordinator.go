@@ -164,6 +164,10 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err != nil {
 		return err
 	}
+	gapTimes, err := c.claim.State.addUnsavedPasses(ctx, c.config.Feed, at, c.claim.State.listGapTimes(at, gapCause, hasRecovery))
+	if err != nil {
+		return err
+	}
 	c.config.Feed.HoldChanges(at.Version)
 	now := archive.GetSecond(at.WallTime)
 	source := c.claim.State.Source
@@ -171,7 +175,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
-	chain.Repeats = c.claim.State.listGapTimes(at, gapCause, hasRecovery)
+	chain.Repeats = gapTimes
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}

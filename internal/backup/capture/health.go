@@ -16,7 +16,7 @@ import (
 const staleLag = 30 * time.Second
 
 // CheckHealth describes the backup of the built-in store for operators. It reads only the store.
-func CheckHealth(ctx context.Context, store kv.Store) (findings health.Findings, err error) {
+func CheckHealth(ctx context.Context, store kv.Store, feed kv.ChangeFeed) (findings health.Findings, err error) {
 	status, err := GetStatus(ctx, store)
 	if err != nil {
 		return findings, err
@@ -34,6 +34,9 @@ func CheckHealth(ctx context.Context, store kv.Store) (findings health.Findings,
 	}
 	if status.TableBackupDamage != "" {
 		findings.Problems = append(findings.Problems, health.Problem{Message: status.TableBackupDamage, Action: "Copy the files back, or delete the backups.", IsWarning: true})
+	}
+	if err := status.ReadUnsavedPasses(ctx, feed); err != nil {
+		return findings, err
 	}
 	windows := status.ListWindows()
 	if len(windows) == 0 {

@@ -98,6 +98,8 @@ type Status struct {
 
 	version      kv.Version
 	closedChains []*archive.Chain
+	// unsavedPasses is empty until ReadUnsavedPasses.
+	unsavedPasses archive.IntervalList
 }
 
 // ReadStatus adds the status to transaction's read set, so a commit that pins a time

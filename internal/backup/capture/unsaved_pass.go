@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -21,7 +22,7 @@ type PassFinder struct {
 }
 
 // HasUnsavedPass reports whether the clock has passed second, or was about to, after status.Cursor.
-// second must be the same in each call. The result is false if the store no longer has those steps.
+// second must be the same in each call. If the store no longer has those steps, only its clock jumps show a pass.
 func (f *PassFinder) HasUnsavedPass(ctx context.Context, status *Status, second archive.Second) (bool, error) {
 	f.checkedVersion, f.endVersion = max(f.checkedVersion, status.Cursor), cmp.Or(f.endVersion, status.version)
 	for status.Chain != nil && f.checkedVersion < f.endVersion {
@@ -41,5 +42,6 @@ func (f *PassFinder) HasUnsavedPass(ctx context.Context, status *Status, second 
 			f.checkedVersion, f.isBehind = step.Version, stepSecond < second
 		}
 	}
-	return false, nil
+	passes, err := status.addUnsavedPasses(ctx, f.Feed, kv.ReadVersion{Version: status.version, WallTime: status.Now}, nil)
+	return slices.ContainsFunc(passes, func(pass archive.Interval) bool { return pass.EarliestTime <= second && second <= pass.LatestTime }), err
 }

@@ -135,6 +135,7 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 	base.Configuration = membership.Configuration{Voters: membership.Set{members[ownIndex]}}
 	base.Configuration.Voters[0].RaftID = generateID()
 	base.IsReceived = false
+	base.ClockJumps = last.ClockJumps // entries lacks the leaders' first entries, which mark the outages.
 	base.Recovery = recoveryPoint{record.Version, options.AcceptsDivergedStorage, summary.FormerVoters}
 	hardState := raftlog.HardState{Term: base.Term, Commit: base.Index + uint64(len(entries))}
 	return summary, log.Write(&raftlog.Update{HardState: hardState, Snapshot: base.buildSnapshot(), IsReset: true, Entries: entries})

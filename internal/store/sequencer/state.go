@@ -36,6 +36,11 @@ type state struct {
 	TrimVersion     kv.Version     `json:"trim_version"`
 	WallTimeMicros  int64          `json:"wall_time_micros"`
 	Topology        *wire.Topology `json:"topology"`
+
+	// ClockJumps has the last maxClockJumpCount jumps of WallTimeMicros, oldest first.
+	ClockJumps []kv.ClockJump `json:"clock_jumps,omitempty"`
+	// HasNewLeader is true from a leader's first entry to the next order record.
+	HasNewLeader bool `json:"has_new_leader,omitempty"`
 }
 
 func newState() state { return state{Topology: &wire.Topology{}} }
@@ -95,6 +100,7 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 		return applied, err
 	}
 	if len(entry.GetData()) == 0 {
+		s.HasNewLeader = true
 		return command{}, nil
 	}
 	encoded := entry.GetData()[wallTimeSize:]
@@ -105,8 +111,10 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 	if record.PreviousVersion != s.Version {
 		panic(fmt.Sprintf("sequencer: entry %d follows version %d, but the applied version is %d", s.Index, record.PreviousVersion, s.Version))
 	}
+	wallTimeMicros := int64(binary.LittleEndian.Uint64(entry.GetData()))
+	s.recordClockJump(record.Version, wallTimeMicros)
 	s.Version, s.MetadataVersion, s.TrimVersion = record.Version, record.MetadataVersion, record.TrimVersion
-	s.WallTimeMicros = int64(binary.LittleEndian.Uint64(entry.GetData()))
+	s.WallTimeMicros = wallTimeMicros
 	s.Topology, s.Bootstrap = s.Topology.Apply(record.Changes), nil
 	return command{record: record, encodedRecord: encoded}, nil
 }

@@ -13,6 +13,8 @@ const (
 	ReadOrder rpc.JSONMethod[ReadOrderRequest, ReadOrderResponse] = 24
 	// HoldLog implements kv.ChangeFeed.HoldChanges on one store node.
 	HoldLog rpc.JSONMethod[kv.Version, struct{}] = 25
+	// ListClockJumps implements kv.ChangeFeed.ListClockJumps on the leader.
+	ListClockJumps rpc.JSONMethod[struct{}, []kv.ClockJump] = 26
 )
 
 // ReadOrderRequest asks for the first of the order records in (After, Until].

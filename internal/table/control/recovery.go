@@ -162,6 +162,9 @@ func (c *Controller) readRecovery(ctx context.Context, transaction *kv.Transacti
 		return c.describeRecovery(nil, nil), err
 	}
 	status, err := capture.ReadStatus(ctx, transaction)
+	if err == nil && c.config.Backups != nil {
+		err = status.ReadUnsavedPasses(ctx, c.config.Backups.NewPassFinder().Feed)
+	}
 	return c.describeRecovery(setting, setting.ListWindows(status)), err
 }
 
