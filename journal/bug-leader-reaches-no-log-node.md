@@ -10,6 +10,8 @@ Found by a model reading the code, and shown in a simulated cluster.
 
 **A regression of the first fix**, found by a model reading it. The successor was the voter with the longest log, so voters that were cut off passed the role to each other every 5 s, and could leave out one that was not. It now goes to the next voter in turn, and each node gives it up at most once a minute.
 
-**Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced` and `TestLeadersThatReachNoLogNodeCauseFewElections`.
+**A leader that reached one log node** stayed at first, and reported the others as down. The condition is now that fewer log nodes are up than a batch needs, while clients submit batches that a down node has stored.
 
-**Limit.** A leader that still reaches one log node stays; `TestDedicatedLeaderThatReachesOneLogNodeIsReplaced` is expected to fail. While no voter reaches one and clients still write, each voter causes one election a minute.
+**Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced`, `TestDedicatedLeaderThatReachesOneLogNodeIsReplaced` and `TestLeadersThatReachNoLogNodeCauseFewElections`.
+
+**Limit.** A leader that reaches enough log nodes for a batch stays, and the others count as failed. A cluster without writes keeps its leader. While no voter reaches enough and clients still write, each voter causes one election a minute.

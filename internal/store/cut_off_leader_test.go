@@ -86,3 +86,37 @@ func TestLeadersThatReachNoLogNodeCauseFewElections(t *testing.T) {
 		})
 	}
 }
+
+func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
+	const voterCount = 3
+	for name, test := range map[string]struct{ cutOffCount, expectedElectionCount int }{
+		"it reaches one log node":  {2, 1},
+		"it reaches two log nodes": {1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startWithDedicatedVoters(t, voterCount)
+				client := cluster.Connect("client", "")
+				writeKey(t, client, "before")
+				time.Sleep(5 * time.Second)
+				leader, term := cluster.FindLeader(), cluster.GetStatus().Term
+				for _, machine := range cluster.Machines[voterCount : voterCount+test.cutOffCount] {
+					cluster.Network.Block(machine.Host, leader.Host)
+					cluster.Network.Block(leader.Host, machine.Host)
+				}
+				for range 30 {
+					writeKey(t, client, "during")
+					time.Sleep(time.Second)
+				}
+				status := cluster.GetStatus()
+				if electionCount := int(status.Term - term); electionCount != test.expectedElectionCount {
+					t.Errorf("%d elections, expected %d", electionCount, test.expectedElectionCount)
+				}
+				if test.expectedElectionCount > 0 && len(status.Problems) > 0 {
+					t.Errorf("the leader %s has the problems %q, expected none", status.Leader, status.Problems)
+				}
+			})
+		})
+	}
+}

@@ -3,7 +3,6 @@ package store_test
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -21,23 +20,5 @@ func TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideADownVoter(t *testing.T
 			_, err = findKey(t, client, "first")
 		}
 		laminatest.LogExpectedFailure(t, err != nil, fmt.Sprintf("a new client's read returned %v after 30 s, expected no error", err))
-	})
-}
-
-func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
-	const voterCount = 3
-	synctest.Test(t, func(t *testing.T) {
-		cluster := startWithDedicatedVoters(t, voterCount)
-		client := cluster.Connect("client", "")
-		writeKey(t, client, "before")
-		time.Sleep(5 * time.Second)
-		leader := cluster.FindLeader()
-		for _, machine := range cluster.Machines[voterCount+1:] {
-			cluster.Network.Block(machine.Host, leader.Host)
-			cluster.Network.Block(leader.Host, machine.Host)
-		}
-		time.Sleep(30 * time.Second)
-		status := cluster.GetStatus()
-		laminatest.LogExpectedFailure(t, len(status.Problems) > 0, fmt.Sprintf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems))
 	})
 }
