@@ -10,6 +10,10 @@
 
 **A regression of the first fix**, found by a model testing it. The leader obeyed any one follower, and chose the voter with the longest log. So a follower that could open no connection moved the leadership every 2 to 5 s, which kept a dead voter from being replaced and delayed a drain. And two of five voters that accepted no connection passed the leadership to each other.
 
-**Test.** `TestLeaderThatAcceptsNoNewConnectionIsReplaced`, `TestFollowerThatOpensNoConnectionDeposesNoLeader` and `TestLeadershipPassesToAVoterThatAcceptsConnections`.
+**Beside a restarted voter** the leader stayed at first, since that voter has no open connection on which to ask. A voter that answers the leader's probes but no Raft message now counts toward the majority, once that has lasted 10 s.
 
-**Cost.** One more method in the protocol. Calls fail until two dials have timed out. The leader stays if the API node reaches only a minority of the voters, as when one of three is down as well, or has restarted and so has no open connection to it. `TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideADownVoter` is expected to fail.
+**Test.** `TestLeaderThatAcceptsNoNewConnectionIsReplaced`, `TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideARestartedVoter`, `TestFollowerThatOpensNoConnectionDeposesNoLeader`, `TestFollowerThatOpensNoConnectionDeposesNoLeaderBesideAFailedVoter` and `TestLeadershipPassesToAVoterThatAcceptsConnections`.
+
+**Cost.** One more method in the protocol. Calls fail until two dials have timed out, and for 10 s more beside a restarted voter.
+
+**Still open.** If one of three voters is down as well, a new API node is not served. An attempt let the only responding follower take over after 15 s, and the client's reads still failed: it confirms each read version with a majority of the voters, and reaches only one of three, whichever leads. So that attempt was dropped. A fix would have to forward those confirmations over Raft's open connections, which changes the path on which strict serializability rests, and was not tried. `TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideADownVoter` is expected to fail.

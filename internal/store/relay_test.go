@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,4 +102,53 @@ func TestLeadershipPassesToAVoterThatAcceptsConnections(t *testing.T) {
 			t.Errorf("the term is %d, expected one election after term %d", actual, term)
 		}
 	})
+}
+
+func TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideARestartedVoter(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		leader, follower := cluster.FindLeader(), findFollower(cluster)
+		follower.Crash()
+		cluster.Network.BlockDials(leader.Host)
+		follower.Start()
+		client := cluster.Connect("client", "")
+		_, err := findKey(t, client, "first")
+		for deadline := time.Now().Add(30 * time.Second); err != nil && time.Now().Before(deadline); time.Sleep(time.Second) {
+			_, err = findKey(t, client, "first")
+		}
+		if err != nil {
+			t.Fatalf("a new client's read returned %v after 30 s, expected no error", err)
+		}
+		writeKey(t, client, "second")
+	})
+}
+
+func TestFollowerThatOpensNoConnectionDeposesNoLeaderBesideAFailedVoter(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"it stays down": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+				leader, follower, term := cluster.FindLeader(), findFollower(cluster), cluster.GetStatus().Term
+				failed := cluster.Machines[slices.IndexFunc(cluster.Machines, func(machine *storetest.Machine) bool { return machine != leader && machine != follower })]
+				cluster.Network.BlockOutgoingDials(follower.Host)
+				cluster.Network.Block("client", leader.Host)
+				cluster.Network.Block("client", failed.Host)
+				client := cluster.Connect("client", "")
+				expectNoRoute := func() {
+					for deadline := time.Now().Add(25 * time.Second); time.Now().Before(deadline); {
+						if _, err := findKey(t, client, "first"); err == nil {
+							t.Fatal("the client read a key, expected no route to the leader")
+						}
+					}
+				}
+				failed.Crash()
+				expectNoRoute()
+				if isRestarted {
+					failed.Start()
+				}
+				expectNoRoute()
+				if actual := cluster.GetStatus().Term; actual != term {
+					t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
+				}
+			})
+		})
+	}
 }

@@ -8,16 +8,22 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// transferRequestLifetime exceeds the interval at which a relay repeats its request.
-const transferRequestLifetime = 5 * time.Second
+const (
+	// transferRequestLifetime exceeds the interval at which a relay repeats its request.
+	transferRequestLifetime = 5 * time.Second
+	// disconnectedVoterDelay exceeds the time in which a restarted voter rejoins, or a spare node replaces it.
+	disconnectedVoterDelay = 10 * time.Second
+)
 
 // transferRequests replaces a leader that a majority of the voters cannot open a connection to.
 // The requests of a minority prove nothing, since the fault may be their own.
-// Only the replica's tasks use term and timesByName.
+// Only the replica's tasks use the fields after sequencer.
 type transferRequests struct {
 	sequencer   *Sequencer
 	term        uint64
 	timesByName map[string]time.Time
+	// At each request from majorityStartTime to lastRequestTime, the requesters and the disconnected voters were a majority.
+	majorityStartTime, lastRequestTime time.Time
 }
 
 func (t *transferRequests) handleRequest(ctx context.Context, request wire.TransferRequest) (struct{}, error) {
@@ -32,13 +38,26 @@ func (t *transferRequests) handleRequest(ctx context.Context, request wire.Trans
 // recordRequest chooses the successor among the requesters, because a client has just reached each of them.
 func (t *transferRequests) recordRequest(l *leader, nodeName string) {
 	if t.term != l.term {
-		t.term, t.timesByName = l.term, map[string]time.Time{}
+		t.term, t.timesByName, t.lastRequestTime = l.term, map[string]time.Time{}, time.Time{}
 	}
 	t.timesByName[nodeName] = time.Now()
 	isRequester := func(voter membership.Member) bool {
 		return voter.RaftID != l.self.RaftID && time.Since(t.timesByName[voter.Name]) < transferRequestLifetime
 	}
-	if l.state.Configuration.HasQuorum(isRequester) && l.startTransferAmong(isRequester) {
+	hasMajority := l.state.Configuration.HasQuorum(func(voter membership.Member) bool { return isRequester(voter) || l.isDisconnected(voter) })
+	if !hasMajority || time.Since(t.lastRequestTime) >= transferRequestLifetime {
+		t.majorityStartTime = time.Now()
+	}
+	t.lastRequestTime = time.Now()
+	needsTransfer := l.state.Configuration.HasQuorum(isRequester) || time.Since(t.majorityStartTime) >= disconnectedVoterDelay
+	if needsTransfer && l.startTransferAmong(isRequester) {
 		l.config.Logger.Warn("sequencer transfers its leadership, because a client and a majority of the voters cannot open a connection to it")
 	}
+}
+
+// isDisconnected reports whether voter answers probes, which take the leader's connection, but no Raft message, whose
+// response takes its own. A voter that has restarted and cannot open a connection to the leader cannot send a request.
+func (l *leader) isDisconnected(voter membership.Member) bool {
+	sender := l.peers[voter.Name]
+	return sender != nil && l.tickCount-sender.replyTick < probeTimeoutTicks && !l.isActive(voter)
 }
