@@ -7,7 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -39,19 +42,23 @@ func TestAttemptDelayedUntilItsFutureDateAppliesOnce(t *testing.T) {
 	})
 }
 
-func TestConditionChecksInOneGroupReadNoChunk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		model := kvtest.NewModel()
-		node := newOrdersNode(t, Config{Store: model})
-		node.createTable(bothImagesMember)
-		first, _ := storeFragmentedOrders(node, 500)
-		for i, action := range first.Actions {
-			first.Actions[i] = Action{Kind: ActionConditionCheck, TableName: "orders", Item: action.Item, Condition: compileCondition("attribute_exists(id)")}
+func TestTokenOfALostTableNamesNoLaterTable(t *testing.T) {
+	store := kvtest.NewModel()
+	storeDescriptor(t, store, "earlier", makeKeySchema(1, "id:S"))
+	lost := storeDescriptor(t, store, "lost", makeKeySchema(1, "id:S"))
+	put := makeSingleWrite(Action{TableName: "lost", Item: makeItem("id", "a")})
+	put.Identity.ClientToken = "put"
+	mustWrite(t, NewService(Config{Store: store}), put)
+
+	// `lamina accept-outdated` sets every range back, except that of the token.
+	requireEqual(t, "error", kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		catalog.Delete(transaction, lost)
+		for _, prefix := range slices.Concat(keys.ListOwnedPrefixes(lost.ID), keys.ListOwnedPrefixes(lost.Stream.ID)) {
+			transaction.Write(kv.ClearRange(kv.PrefixRange(prefix)))
 		}
-		first.Actions = append(first.Actions, Action{TableName: "orders", Item: makeItem("id", "hot")})
-		second := &WriteRequest{Operation: TransactWriteItems, Actions: slices.Clone(first.Actions)}
-		blocker := Action{Kind: ActionDelete, TableName: "orders", Item: makeItem("id", "absent")}
-		outcomes := writeAsGroup(t, Config{Store: keyLimitedStore{model, 4 * len(first.Actions)}}, blocker, []*WriteRequest{first, second})
-		laminatest.LogExpectedFailure(t, outcomes[0].err != nil, fmt.Sprintf("the group read the chunks, and its first call returned %v", outcomes[0].err))
-	})
+		return catalog.WriteValue(transaction, keys.LastID(), lost.ID-1)
+	}), nil)
+	storeDescriptor(t, store, "later", makeKeySchema(1, "id:S"))
+	result := must(NewService(Config{Store: store}).LookupToken(t.Context(), "put"))
+	laminatest.LogExpectedFailure(t, slices.Contains(result.TableNames, "later"), fmt.Sprintf("the token has status %s and tables %v, expected no table", result.Status, result.TableNames))
 }

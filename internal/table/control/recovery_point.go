@@ -34,9 +34,13 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 		return restoreSource{}, err
 	}
 	f.callVersion = cmp.Or(f.callVersion, transaction.At.Version)
+	status, err := capture.ReadStatus(ctx, transaction)
+	if err != nil {
+		return restoreSource{}, err
+	}
 	live, err := catalog.Read(ctx, transaction, f.tableName)
 	for _, setting := range settings {
-		setting.CancelDeletion(live) // The periodic task may not have stored this yet.
+		setting.CancelDeletion(live, status) // The periodic task may not have stored this yet.
 	}
 	switch {
 	case live == nil && !errors.Is(err, catalog.ErrTableNotFound):
@@ -50,10 +54,6 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable,
 			"Point in time recovery is not available for the last table named '%s'. A time selects an earlier table with that name", f.tableName)
 	}
-	status, err := capture.ReadStatus(ctx, transaction)
-	if err != nil {
-		return restoreSource{}, err
-	}
 	var setting *backup.Setting
 	var point *archive.Point
 	switch last := settings[len(settings)-1]; {
@@ -62,6 +62,8 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	case last.DeletedAt == 0:
 		setting = last
 		point, err = f.findLivePoint(ctx, transaction, attempt, setting, status)
+	case last.Deleted == nil:
+		setting, err = last, nil
 	default:
 		setting = last
 		point, err = f.findDeletedPoint(setting, status)
@@ -69,7 +71,7 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return restoreSource{}, err
 	}
-	// A setting outlives its table with no record of a deletion if the catalog's range was discarded or outdated.
+	// A setting outlives its table without its descriptor if the catalog's range was discarded or outdated.
 	table := cmp.Or(setting.Deleted, live)
 	if table == nil || table.ID != setting.TableID {
 		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable,
