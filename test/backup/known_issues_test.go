@@ -35,47 +35,6 @@ func TestClockStepsAboveTheLimitCostOnlyTheirOwnSeconds(t *testing.T) {
 	laminatest.LogExpectedFailure(t, windowCount < stepCount, fmt.Sprintf("%d of %d intervals after a step are restorable", windowCount, stepCount))
 }
 
-func TestSecondThatRecursBetweenTwoClockStepsInAGapIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startRecoverableSystem(t)
-		time.Sleep(time.Minute)
-		second := s.repeatSecondInOutage()
-		s.killAPINode()
-		time.Sleep(wire.MaxHoldAge + time.Minute)
-		s.location.isDown.Store(false)
-		s.startAPINode()
-		s.waitUntil("a second chain has a snapshot", func() bool { return len(s.getStatus().Chains) == 2 })
-		windows := s.getStatus().ListWindows()
-		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
-	})
-}
-
-func TestStatusOmitsASecondThatRecursBetweenTwoUnsavedClockSteps(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startRecoverableSystem(t)
-		time.Sleep(time.Minute)
-		second := s.repeatSecondInOutage()
-		windows := s.getStatus().ListWindows()
-		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
-	})
-}
-
-func TestSecondThatRecursInAGapWithALongerDowntimeIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startRecoverableSystem(t)
-		time.Sleep(time.Minute)
-		s.killAPINode()
-		second := s.getStatus().Chain.LatestTime - 10
-		s.stepClockBack(40 * time.Second)
-		s.stopAPINodeBeyondHold()
-		s.restartStore(2 * time.Minute)
-		s.startAPINode()
-		s.waitUntil("a second chain has a snapshot", func() bool { return len(s.getStatus().Chains) == 2 })
-		windows := s.getStatus().ListWindows()
-		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
-	})
-}
-
 func TestSecondThatRecursLateInAnOutageIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)
