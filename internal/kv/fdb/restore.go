@@ -5,23 +5,24 @@ package fdb
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
+	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/fdb/wallclock"
 )
 
 const (
 	// minCommitVersionKey is what fdbrestore and fdbcli's advanceversion set. A change causes a recovery.
 	minCommitVersionKey = "\xff/minRequiredCommitVersion"
+	statusKey           = "\xff\xff/status/json"
 
-	// A version is about a microsecond. restoreMargin covers wrong clocks, and the 100 s that each recovery skips.
-	restoreMargin = 24 * time.Hour
-	// maxRestoreAdvance bounds the work of a running fdbbackup, which visits each skipped second.
-	maxRestoreAdvance = 365 * 24 * time.Hour
+	// maxControllerClockOffset is well below half of wallclock.RestoreMargin, so that nodes accept each other's advance.
+	maxControllerClockOffset = time.Hour
 )
 
 // GetPendingRestore implements restore.ExternalStore.
@@ -51,34 +52,26 @@ func (s *Store) readPendingRestore(ctx context.Context) (restoreVersion, readVer
 }
 
 // advanceRestoredVersion succeeds once the version exceeds any that the source of restored data can have
-// used, so that sequence numbers keep rising. It dates the backup by the median of its clock samples,
+// used, so that sequence numbers keep rising. It dates the backup by its clock samples,
 // so the store must publish none until then. A sample that follows the restore thus means that this is done.
 func (s *Store) advanceRestoredVersion(ctx context.Context, logger *slog.Logger) error {
 	restoreVersion, readVersion, err := s.readPendingRestore(ctx)
 	if err != nil || restoreVersion == 0 {
 		return err
 	}
-	results, err := s.readRanges(ctx, readVersion, []kv.RangeRead{{Range: kv.PrefixRange([]byte(sampleKeyPrefix))}})
-	if err != nil {
+	backup, err := s.readBackupSamples(ctx, readVersion)
+	if err != nil || backup.Version > restoreVersion {
 		return err
 	}
-	var sampleVersion kv.Version
-	var ages []time.Duration
-	for _, row := range results[0].Rows {
-		if err := checkFormat(string(row.Key), row.Value, sampleValueSize); err != nil {
+	if !s.isClockConfirmed {
+		// A degraded cluster's status can outlast ctx and readVersion. The next call then skips this.
+		if err := s.checkClockOffset(s.ctx); err != nil {
 			return err
 		}
-		sampleVersion = max(sampleVersion, decodeCommitVersion(row.Value))
-		ages = append(ages, s.wallClock.Now().Sub(decodeClockSample(row.Value).WallTime))
+		s.isClockConfirmed = true
 	}
-	var backupAge time.Duration
-	if len(ages) > 0 {
-		backupAge = slices.Sorted(slices.Values(ages))[len(ages)/2]
-	}
-	// The result is the margin above the source's present version, whichever of its backups this is.
-	advance := restoreMargin + min(max(0, backupAge), maxRestoreAdvance)
-	minVersion := sampleVersion + kv.Version(advance.Microseconds())
-	if sampleVersion > restoreVersion || readVersion > minVersion-kv.Version(restoreMargin.Microseconds()/2) {
+	minVersion := backup.GetMinRestoredVersion(s.wallClock.Now())
+	if readVersion > minVersion-kv.Version(wallclock.RestoreMargin.Microseconds()/2) {
 		return nil
 	}
 	logger.Info("advancing FoundationDB's version, because its data was restored", "version", readVersion, "min_version", minVersion)
@@ -86,6 +79,48 @@ func (s *Store) advanceRestoredVersion(ctx context.Context, logger *slog.Logger)
 		return err
 	}
 	return s.advanceRestoredVersion(ctx, logger)
+}
+
+func (s *Store) readBackupSamples(ctx context.Context, readVersion kv.Version) (wallclock.Backup, error) {
+	rows, err := s.readSampleRows(ctx, readVersion)
+	var backup wallclock.Backup
+	for _, row := range rows {
+		if sample := decodeClockSample(row.Value); string(row.Key) == currentTimeKey {
+			backup.PublishedTime = &sample
+		} else {
+			backup.Version, backup.Samples = max(backup.Version, decodeCommitVersion(row.Value)), append(backup.Samples, sample)
+		}
+	}
+	return backup, err
+}
+
+// checkClockOffset compares this machine's clock with the cluster controller's, since no other API machine has published one yet.
+func (s *Store) checkClockOffset(ctx context.Context) error {
+	var encoded []byte
+	err := s.runRead(ctx, func(transaction foundationdb.Transaction) (err error) {
+		encoded, err = transaction.Get(foundationdb.Key(statusKey)).Get()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var status struct {
+		Cluster struct {
+			UnixSeconds int64 `json:"cluster_controller_timestamp"`
+		}
+	}
+	if err := json.Unmarshal(encoded, &status); err != nil {
+		return fmt.Errorf("decode FoundationDB's status: %w", err)
+	}
+	if status.Cluster.UnixSeconds == 0 {
+		return fmt.Errorf("%w: FoundationDB's status has no cluster_controller_timestamp", kv.ErrUnavailable)
+	}
+	localTime, controllerTime := s.wallClock.Now().UTC(), time.Unix(status.Cluster.UnixSeconds, 0).UTC()
+	if localTime.Sub(controllerTime).Abs() > maxControllerClockOffset {
+		return fmt.Errorf("cannot compute the restored backup's age: this machine's clock (%s) and that of FoundationDB's cluster controller (%s) differ by more than %v; correct the wrong one",
+			localTime.Format(time.RFC3339), controllerTime.Format(time.RFC3339), maxControllerClockOffset)
+	}
+	return nil
 }
 
 // commitMinVersion fails if the cluster has recovered since readVersion. Its own recovery usually makes its outcome unknown.

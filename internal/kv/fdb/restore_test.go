@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,14 +85,46 @@ func TestRestoreAdvancesTheVersionByTheAgeOfItsBackup(t *testing.T) {
 	countDays := func(dayCount time.Duration, expectsRestore, changesMetadata bool) kv.Version {
 		return runNodeOnDay(ctx, t, database, "a", dayCount, expectsRestore, changesMetadata) / kv.Version(day.Microseconds())
 	}
-	laminatest.RequireEqual(t, "days of an empty cluster", countDays(0, false, true), 0)
-	laminatest.RequireEqual(t, "days after a restart", countDays(10, false, false), 0)
-	runNodeOnDay(ctx, t, database, "b", 10, false, false)
-	runNodeOnDay(ctx, t, database, "slow", -100, false, false)
+	laminatest.RequireEqual(t, "days of an empty cluster", countDays(-13, false, true), 0)
+	laminatest.RequireEqual(t, "days after a restart", countDays(-3, false, false), 0)
+	runNodeOnDay(ctx, t, database, "b", -3, false, false)
+	runNodeOnDay(ctx, t, database, "slow", -113, false, false)
 	markRestored(t, database)
-	laminatest.RequireEqual(t, "days after the restore of a backup of day 10", countDays(13, true, false), 4)
-	laminatest.RequireEqual(t, "days after a later start", countDays(20, true, true), 4)
-	laminatest.RequireEqual(t, "days after the restore's completion", countDays(30, false, false), 4)
+	laminatest.RequireEqual(t, "days after the restore of a backup of day -3", countDays(0, true, false), 4)
+	laminatest.RequireEqual(t, "days after a later start", countDays(7, true, true), 4)
+	laminatest.RequireEqual(t, "days after the restore's completion", countDays(17, false, false), 4)
+}
+
+// logWriter passes each log record to its function.
+type logWriter func(record string)
+
+func (w logWriter) Write(record []byte) (int, error) {
+	w(string(record))
+	return len(record), nil
+}
+
+func TestNodeWithWrongClockDoesNotAdvanceTheRestoredVersion(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	database := startPrivateCluster(ctx, t)
+	runNodeOnDay(ctx, t, database, "a", -3, false, true)
+	markRestored(t, database)
+	for _, clockOffset := range []time.Duration{-200 * day, 200 * day} {
+		untilWarning, signalWarning := context.WithCancel(ctx)
+		logger := slog.New(slog.NewTextHandler(logWriter(func(record string) {
+			if strings.Contains(record, "cluster controller") {
+				signalWarning()
+			}
+		}), nil))
+		store := fdb.NewStore(database, nil, fdb.WallClock{MachineName: "b", Now: func() time.Time { return time.Now().Add(clockOffset) }}, logger)
+		at, err := store.GetReadVersion(untilWarning)
+		signalWarning()
+		store.Close()
+		if err == nil {
+			t.Fatalf("a node with clock offset %v serves at version %d", clockOffset, at.Version)
+		}
+	}
+	laminatest.RequireEqual(t, "days after the restore", runNodeOnDay(ctx, t, database, "a", 0, true, true)/kv.Version(day.Microseconds()), 4)
 }
 
 // Two new clusters have about the same version, and so stand for two restores of one backup.

@@ -80,6 +80,8 @@ type Store struct {
 	// wallTime may be used once wallTimeReady is closed. A command's store has neither.
 	wallTime      atomic.Pointer[wallclock.View]
 	wallTimeReady chan struct{}
+	// isClockConfirmed means that checkClockOffset has passed. Only the goroutine that publishes samples uses it.
+	isClockConfirmed bool
 
 	// ctx ends with Close.
 	ctx        context.Context

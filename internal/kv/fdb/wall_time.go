@@ -5,6 +5,7 @@ package fdb
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	foundationdb "github.com/apple/foundationdb/bindings/go/src/fdb"
@@ -36,6 +37,23 @@ func decodeClockSample(value []byte) wallclock.Sample {
 
 func (s *Store) getSampleKey() string { return sampleKeyPrefix + s.wallClock.MachineName }
 
+// readSampleRows returns the rows of all machines and of currentTimeKey, with valid values.
+func (s *Store) readSampleRows(ctx context.Context, version kv.Version) ([]kv.Row, error) {
+	results, err := s.readRanges(ctx, version, []kv.RangeRead{
+		{Range: kv.PrefixRange([]byte(sampleKeyPrefix))}, {Range: kv.PrefixRange([]byte(currentTimeKey))},
+	})
+	if err != nil {
+		return nil, err
+	}
+	rows := slices.Concat(results[0].Rows, results[1].Rows)
+	for _, row := range rows {
+		if err := checkFormat(string(row.Key), row.Value, sampleValueSize); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
 // loadWallTime reads the samples at a new version and caches the result. Only one goroutine may call it.
 func (s *Store) loadWallTime(ctx context.Context) (*wallclock.View, kv.Version, error) {
 	poll := wallclock.Poll{StartTime: time.Now(), Samples: map[string]wallclock.Sample{}}
@@ -43,18 +61,13 @@ func (s *Store) loadWallTime(ctx context.Context) (*wallclock.View, kv.Version, 
 	if err != nil {
 		return nil, 0, err
 	}
-	results, err := s.readRanges(ctx, at.Version, []kv.RangeRead{
-		{Range: kv.PrefixRange([]byte(sampleKeyPrefix))}, {Range: kv.PrefixRange([]byte(currentTimeKey))},
-	})
+	rows, err := s.readSampleRows(ctx, at.Version)
 	if err != nil {
 		return nil, 0, err
 	}
 	poll.StoreTime, poll.LocalTime, poll.EndTime = at.StoreTime, s.wallClock.Now().Round(0), time.Now()
-	for _, row := range append(results[0].Rows, results[1].Rows...) {
+	for _, row := range rows {
 		key := string(row.Key)
-		if err := checkFormat(key, row.Value, sampleValueSize); err != nil {
-			return nil, 0, err
-		}
 		if sample := decodeClockSample(row.Value); key == currentTimeKey {
 			poll.PublishedTime = &sample
 		} else if key != s.getSampleKey() {
