@@ -5,6 +5,7 @@ package fdb_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -50,8 +51,12 @@ func runNodeOnDay(ctx context.Context, t *testing.T, database foundationdb.Datab
 	defer store.Close()
 	start, err := store.GetReadVersion(ctx)
 	laminatest.RequireNoError(t, err)
-	restoreVersion, err := store.GetPendingRestore(ctx)
-	laminatest.RequireNoError(t, err)
+	// FoundationDB can stall for 10 s after the advance, so the read version may expire. A node retries too.
+	var restoreVersion kv.Version
+	laminatest.RequireNoError(t, kv.RunTransaction(ctx, store, kv.PriorityDefault, func(*kv.Transaction) (err error) {
+		restoreVersion, err = store.GetPendingRestore(ctx)
+		return err
+	}))
 	laminatest.RequireEqual(t, "a restore is pending", restoreVersion != 0, expectsRestore)
 	laminatest.RequireNoError(t, kv.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		transaction.Request.ChangesMetadata = changesMetadata
@@ -59,6 +64,9 @@ func runNodeOnDay(ctx context.Context, t *testing.T, database foundationdb.Datab
 	}))
 	for sampleVersion := kv.Version(0); sampleVersion < start.Version; time.Sleep(10 * time.Millisecond) {
 		samples, err := store.Get(ctx, getReadVersion(t, store).Version, [][]byte{[]byte("\xfew" + machineName)})
+		if errors.Is(err, kv.ErrVersionTooOld) {
+			continue
+		}
 		laminatest.RequireNoError(t, err)
 		if samples[0] != nil {
 			sampleVersion = kv.Versionstamp(samples[0][1:]).Version()
