@@ -37,6 +37,7 @@ var ErrTooManyCrashes = fmt.Errorf("%d nodes in a row stopped while they ran the
 
 // Config describes the jobs of one kind.
 type Config[State any] struct {
+	// Store, and every store that Work uses, should come from LimitReadDuration.
 	Store  kv.Store
 	Prefix []byte
 	// Concurrency bounds the jobs that this node runs at one time.
@@ -64,6 +65,7 @@ type Config[State any] struct {
 	// IsUrgent selects the jobs of which a poll tries the one with the highest key first.
 	IsUrgent func(State) bool
 	// YieldsAfterFailure reports whether this node, after a failure, lets every other one poll first.
+	// It always does after a store call has timed out.
 	YieldsAfterFailure func() bool
 	// PermanentKey is that of a job with the zero State, which is created whenever it is absent.
 	PermanentKey []byte
@@ -78,6 +80,8 @@ type Pool[State any] struct {
 
 	mutex         sync.Mutex
 	runningCounts map[int]int // by class
+	// yieldedKeys holds the keys of the jobs that this node leaves to the others for now.
+	yieldedKeys sync.Map
 }
 
 // NewPool returns a Pool. It starts no goroutine.
@@ -187,19 +191,21 @@ func (p *Pool[State]) claimJobs(ctx context.Context, running *sync.WaitGroup) er
 		return err
 	})
 	for _, next := range available {
-		if !p.hasRoom(next.class) {
+		if _, isYielded := p.yieldedKeys.Load(string(next.key)); isYielded || !p.hasRoom(next.class) {
 			continue
 		}
 		switch claim, crashCount, err := p.claimJob(pollContext, next.key); {
 		case err == nil:
 			p.addRunningCount(next.class, 1)
 			running.Go(func() {
-				hasSucceeded := p.runJob(ctx, claim, crashCount)
-				if !hasSucceeded && p.config.YieldsAfterFailure != nil && p.config.YieldsAfterFailure() {
+				err := p.runJob(ctx, claim, crashCount)
+				if isStoreTimeout(err) || (err != nil && p.config.YieldsAfterFailure != nil && p.config.YieldsAfterFailure()) {
+					p.yieldedKeys.Store(string(claim.Key), true)
 					wait.Sleep(ctx, retryDelay+2*pollInterval)
+					p.yieldedKeys.Delete(string(claim.Key))
 				}
 				p.addRunningCount(next.class, -1)
-				if hasSucceeded {
+				if err == nil {
 					p.RequestPoll()
 				}
 			})
@@ -236,7 +242,7 @@ func (p *Pool[State]) claimJob(ctx context.Context, key []byte) (claim *Claim[St
 	return claim, crashCount, err
 }
 
-func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State], crashCount int) (hasSucceeded bool) {
+func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State], crashCount int) error {
 	workContext, cancel := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
@@ -253,7 +259,7 @@ func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State], crashCoun
 		delay = 0
 	}
 	releaseClaim(ctx, claim, delay)
-	return err == nil
+	return err
 }
 
 // workWithinLimits calls Config.Work, or Config.Fail once the job has reached a limit.

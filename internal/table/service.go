@@ -25,6 +25,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -119,16 +120,17 @@ func NewService(config Config) *Service {
 		Forward:      config.Forward,
 		DecodeWrite:  config.DecodeWrite,
 	})
-	s.merger = bulk.NewMerger(config.Store, config.Logger)
+	jobStore := jobs.LimitReadDuration(config.Store, nil)
+	s.merger = bulk.NewMerger(jobStore, config.Logger)
 	if config.Backup.Location == nil {
 		capture.RegisterDisabledMetrics(config.Registerer)
 	} else {
 		s.Backups = backup.NewRunner(backup.Config{
-			Options: config.Backup, Store: config.Store, Merger: s.merger, Buckets: config.Buckets, ChunkSize: config.ChunkSize,
+			Options: config.Backup, Store: jobStore, Merger: s.merger, Buckets: config.Buckets, ChunkSize: config.ChunkSize,
 			ListPeers: s.peers.ListAddresses, Logger: config.Logger, Registerer: config.Registerer,
 		})
 	}
-	s.imports = importer.NewRunner(importer.Config{Store: config.Store, Merger: s.merger, Buckets: config.Buckets, ChunkSize: config.ChunkSize, Logger: config.Logger})
+	s.imports = importer.NewRunner(importer.Config{Store: jobStore, Merger: s.merger, Buckets: config.Buckets, ChunkSize: config.ChunkSize, Logger: config.Logger})
 	s.Controller = control.NewController(control.Config{
 		Imports:   s.imports,
 		Backups:   s.Backups,

@@ -103,10 +103,11 @@ func (p *Plan) Restore(ctx context.Context, cluster Cluster, report func(*Progre
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop(nil)
+	jobStore := jobs.LimitReadDuration(cluster, nil)
 	pool := jobs.NewPool(jobs.Config[part]{
-		Store: cluster, Prefix: keys.RestoreJobPrefix(), Concurrency: p.config.Concurrency, Logger: p.config.Logger, HasPhases: true,
+		Store: jobStore, Prefix: keys.RestoreJobPrefix(), Concurrency: p.config.Concurrency, Logger: p.config.Logger, HasPhases: true,
 		Work: func(ctx context.Context, claim *jobs.Claim[part]) error {
-			err := p.restorePart(ctx, cluster, claim)
+			err := p.restorePart(ctx, jobStore, claim)
 			if errors.Is(err, archive.ErrDamaged) {
 				stop(err)
 			}

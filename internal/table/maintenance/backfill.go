@@ -151,6 +151,9 @@ func (r *Runner) reportBackfillProgress(ctx context.Context, at kv.ReadVersion, 
 	for labels, fraction := range progress {
 		r.metrics.backfillProgress.WithLabelValues(labels[:]...).Set(fraction)
 	}
+	if r.coordinatorCount.Load() == 0 { // The lease ended during this run.
+		r.metrics.backfillProgress.Reset()
+	}
 	return nil
 }
 

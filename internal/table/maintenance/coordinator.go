@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/token"
@@ -20,8 +21,37 @@ type periodicTask struct {
 	run      func(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error
 }
 
-// runCoordinator runs the periodic tasks until ctx ends.
-func (r *Runner) runCoordinator(ctx context.Context) {
+// runCoordinator lets the periodic tasks start until ctx ends or a read times out,
+// since another node may reach that read's range.
+func (r *Runner) runCoordinator(ctx context.Context) error {
+	r.coordinatorCount.Add(1)
+	defer r.metrics.backfillProgress.Reset()
+	defer r.coordinatorCount.Add(-1)
+	select {
+	case <-r.readTimeouts:
+	default:
+	}
+	for {
+		select {
+		case r.taskPermits <- struct{}{}:
+		case <-r.readTimeouts:
+			return jobs.ErrReadTimeout
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (r *Runner) recordReadTimeout() {
+	select {
+	case r.readTimeouts <- struct{}{}:
+	default:
+	}
+}
+
+// runPeriodicTasks works until ctx ends. A run outlives the coordinator's lease, so that
+// long runs complete while a range that no node reaches keeps moving the lease.
+func (r *Runner) runPeriodicTasks(ctx context.Context) {
 	var running sync.WaitGroup
 	for _, task := range []periodicTask{
 		{"split_shards", shortLoadWindow, (&loadMonitor{runner: r}).splitShards},
@@ -35,13 +65,16 @@ func (r *Runner) runCoordinator(ctx context.Context) {
 	} {
 		running.Go(func() {
 			for ctx.Err() == nil {
-				r.reportFailure(ctx, task.name, r.runTask(ctx, task))
-				wait.Sleep(ctx, task.interval)
+				select {
+				case <-r.taskPermits:
+					r.reportFailure(ctx, task.name, r.runTask(ctx, task))
+					wait.Sleep(ctx, task.interval)
+				case <-ctx.Done():
+				}
 			}
 		})
 	}
 	running.Wait()
-	r.metrics.backfillProgress.Reset()
 }
 
 // getCheckInterval returns how often to look for things that have reached maxAge.

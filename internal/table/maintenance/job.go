@@ -85,6 +85,9 @@ func (r *Runner) readJobTable(ctx context.Context, claimed job) (*catalog.Table,
 	if err != nil {
 		return nil, at, err
 	}
+	// Catalog does not read through r.Store.
+	ctx, cancel := context.WithTimeout(ctx, jobs.ReadTimeout)
+	defer cancel()
 	table, err := r.Catalog.Get(ctx, at, claimed.TableName)
 	return table, at, err
 }

@@ -63,15 +63,22 @@ type Runner struct {
 	tables  atomic.Pointer[tableList]
 	// sweepCheckCount counts the tables that scheduleSweeps has checked, which it does in turn.
 	sweepCheckCount atomic.Int64
+	// taskPermits passes a value from runCoordinator to each run of a periodic task.
+	taskPermits chan struct{}
+	// readTimeouts has a value if a read has timed out since runCoordinator started.
+	readTimeouts chan struct{}
+	// coordinatorCount counts the running calls of runCoordinator.
+	coordinatorCount atomic.Int32
 }
 
 // NewRunner returns a Runner. It starts no goroutine.
 func NewRunner(config Config) *Runner {
 	config.StreamRetention = cmp.Or(max(config.StreamRetention, 0), DefaultStreamRetention)
 	config.ShardMaxAge = cmp.Or(max(config.ShardMaxAge, 0), DefaultShardMaxAge)
-	r := &Runner{Config: config, metrics: newMetrics(config.Registerer)}
+	r := &Runner{Config: config, metrics: newMetrics(config.Registerer), taskPermits: make(chan struct{}), readTimeouts: make(chan struct{}, 1)}
+	r.Store = jobs.LimitReadDuration(config.Store, r.recordReadTimeout)
 	r.pool = jobs.NewPool(jobs.Config[job]{
-		Store: config.Store, Prefix: keys.JobPrefix(), Concurrency: maxJobsPerKind, Logger: config.Logger.With("job", "maintenance"), Work: r.runJob,
+		Store: r.Store, Prefix: keys.JobPrefix(), Concurrency: maxJobsPerKind, Logger: config.Logger.With("job", "maintenance"), Work: r.runJob,
 		LeaseDuration: leaseDuration,
 		GetClass:      func(listed job) int { return int(listed.Kind) },
 		// Keys are ordered by index id, so the newest backfill does not wait for a long queue of earlier ones.
@@ -86,6 +93,7 @@ func (r *Runner) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { r.announceRetention(ctx) })
+	running.Go(func() { r.runPeriodicTasks(ctx) })
 	r.pool.Run(ctx)
 }
 
@@ -105,8 +113,7 @@ func (r *Runner) runJob(ctx context.Context, claim *jobs.Claim[job]) error {
 	task, run := "backfill", r.runBackfill
 	switch claim.State.Kind {
 	case kindCoordinator:
-		r.runCoordinator(ctx)
-		return nil
+		return r.runCoordinator(ctx)
 	case kindSweep:
 		task, run = "sweep", r.runSweep
 	}
