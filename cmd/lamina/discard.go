@@ -61,7 +61,7 @@ func discardRanges(ctx context.Context, command *cobra.Command, connection *stor
 	if err := waitForNewReplicas(ctx, command, connection, timeout); err != nil {
 		return fmt.Errorf("the ranges are discarded, but this command has stopped waiting for their replicas: %w", err)
 	}
-	return nil
+	return advanceIDCounter(ctx, connection, ranges)
 }
 
 func waitForNewReplicas(ctx context.Context, command *cobra.Command, connection *store.Connection, timeout time.Duration) error {

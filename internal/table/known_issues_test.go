@@ -42,6 +42,7 @@ func TestAttemptDelayedUntilItsFutureDateAppliesOnce(t *testing.T) {
 	})
 }
 
+// The later table is created before the command has called catalog.SkipLostIDs.
 func TestTokenOfALostTableNamesNoLaterTable(t *testing.T) {
 	store := kvtest.NewModel()
 	storeDescriptor(t, store, "earlier", makeKeySchema(1, "id:S"))

@@ -14,7 +14,22 @@ const (
 	maxIDsPerTransaction = 32
 	// A counter that was lost continues at a random id from minRandomID to maxRandomID.
 	minRandomID, maxRandomID = 1 << 28, 1 << 31
+	// minSkippedIDCount exceeds the ids that an outdated replica of the counter can have missed.
+	minSkippedIDCount = 1 << 20
 )
+
+// SkipLostIDs advances the counter after its range was discarded or set back. skipUsedIDs cannot
+// find the ids that only tokens name. The margin is random, since an earlier call may be lost too.
+func SkipLostIDs(ctx context.Context, transaction *kv.Transaction) error {
+	lastID, err := ReadValue[uint32](ctx, transaction, keys.LastID())
+	if err != nil {
+		return err
+	}
+	if lastID == nil {
+		lastID = new(minRandomID + rand.Uint32N(maxRandomID-minRandomID))
+	}
+	return WriteValue(transaction, keys.LastID(), *lastID+minSkippedIDCount+rand.Uint32N(minSkippedIDCount))
+}
 
 // skipUsedIDs returns lastID, unless rows or recovery settings exist under the ids that follow it. That happens
 // after an operator has discarded the counter's range, or accepted an outdated replica of it.
