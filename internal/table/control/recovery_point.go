@@ -42,6 +42,7 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	for _, setting := range settings {
 		setting.CancelDeletion(live, status) // The periodic task may not have stored this yet.
 	}
+	sortSettings(settings, live)
 	switch {
 	case live == nil && !errors.Is(err, catalog.ErrTableNotFound):
 		return restoreSource{}, err
@@ -78,6 +79,22 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 			"The store has lost the definition of the table that was named '%s'. Use `lamina backup restore-table` with a --time before the loss", f.tableName)
 	}
 	return restoreSource{table: table, tags: setting.DeletedTags, point: point, time: point.Time.Time()}, nil
+}
+
+// sortSettings moves the setting of live, or else of the table that was deleted last, to the end. live may be nil.
+// That changes the order of the table ids only if an accepted outdated replica has restored an earlier descriptor.
+func sortSettings(settings []*backup.Setting, live *catalog.Table) {
+	getRank := func(setting *backup.Setting) int {
+		switch {
+		case live != nil && setting.TableID == live.ID:
+			return 2
+		case !setting.IsSuperseded:
+			return 1
+		default:
+			return 0
+		}
+	}
+	slices.SortStableFunc(settings, func(a, b *backup.Setting) int { return getRank(a) - getRank(b) })
 }
 
 // findLivePoint never substitutes a state that lacks a commit from before the call's first attempt.
