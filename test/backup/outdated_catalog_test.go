@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,6 +97,49 @@ func TestTimeBetweenATablesDeletionAndItsReturnIsRefused(t *testing.T) {
 			s.requestSnapshot()
 			time.Sleep(30 * time.Second)
 			requireRefusals()
+			s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "earlier", earlierSecond)
+			s.requireItems("earlier", earlierItems)
+		})
+	}
+}
+
+// The accepted replica has the setting too, so only the backup has a record of the deletion.
+func TestTimeAfterADeletionThatTheSettingLacksFailsTheOperation(t *testing.T) {
+	for _, isNameReused := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startRecoverableSystem(t)
+			s.createTable("other")
+			s.setRecovery("other", true) // This keeps the backup running after the deletion.
+			earlierSecond, earlierItems := s.saveItems(3, "a")
+			var outdatedTable *catalog.Table
+			var outdatedSetting *backup.Setting
+			requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
+				outdatedTable, err = catalog.Read(t.Context(), transaction, "accounts")
+				if err == nil {
+					outdatedSetting, err = backup.ReadSetting(t.Context(), transaction, outdatedTable)
+				}
+				return err
+			}))
+			s.call("DeleteTable", `{"TableName":"accounts"}`)
+			time.Sleep(10 * time.Second)
+			if isNameReused {
+				s.createTable("accounts")
+			}
+			second := sleepToNextSecond()
+			time.Sleep(10 * time.Second)
+			requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+				return errors.Join(catalog.Write(transaction, outdatedTable), outdatedSetting.Write(transaction))
+			}))
+			s.requestSnapshot()
+			time.Sleep(30 * time.Second)
+
+			s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+			exportARN := s.call("ExportTableToPointInTime", `{"TableArn":"accounts","S3Bucket":"exports","ExportTime":%d}`, second).get("ExportDescription.ExportArn")
+			export := s.waitForValue("ExportDescription.ExportStatus", "FAILED", "DescribeExport", `{"ExportArn":%q}`, exportARN)
+			expected := fmt.Sprint("the source table did not exist at the requested time, ", second)
+			s.requireEqual(export.get("ExportDescription.FailureMessage"), expected)
+			time.Sleep(10 * time.Second)
+			s.requireRefusal(expected, "DescribeTable", `{"TableName":"copy"}`)
 			s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "earlier", earlierSecond)
 			s.requireItems("earlier", earlierItems)
 		})

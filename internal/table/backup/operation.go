@@ -47,6 +47,8 @@ type Operation struct {
 	Source             *catalog.Table
 	// Point is the state that is read. It is nil if BackupID is set, or if release 0.2.0 had yet to choose that of a backup.
 	Point *archive.Point `json:",omitempty"`
+	// IsTimeRequested means that the call named Point.Time, and has not read the backup to confirm that Source existed then.
+	IsTimeRequested bool `json:",omitempty"`
 	// StartVersion is the read version of the transaction of Start.
 	StartVersion kv.Version `json:",omitempty"`
 	// CompleteBefore is catalog.Ancestor.CompleteBefore for the Point of a KindBackup.

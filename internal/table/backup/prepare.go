@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/jobs"
@@ -62,6 +63,9 @@ func (j *job) prepareOperation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := j.checkSourceExisted(ctx, view); err != nil {
+		return err
+	}
 	nextPhase := phaseChunks
 	if j.operation.BackupID != "" {
 		nextPhase = phaseItems // a backup has its chunks in sorted files already
@@ -101,6 +105,35 @@ func (j *job) prepareOperation(ctx context.Context) error {
 		operation.ItemSegmentCount, operation.ChunkSegmentCount = countSegments(items), countSegments(chunks)
 		return errors.Join(operation.startPhase(transaction, nextPhase), operation.writePin(transaction))
 	})
+}
+
+// ReadSavedValue is catalog.ReadValue for a state of the backup.
+func ReadSavedValue[Value any](ctx context.Context, view *archive.View, key []byte) (value *Value, err error) {
+	err = view.Scan(ctx, kv.Range{Begin: key, End: kv.KeyAfter(key)}, func(_, encoded []byte) (err error) {
+		value, err = catalog.DecodeValue[Value](encoded)
+		return err
+	})
+	return value, err
+}
+
+var errSourceAbsent = errors.New("the source table did not exist at the requested time")
+
+// checkSourceExisted reads the source's descriptor from view, which still has a deleted table's items.
+// The recovery setting lacks a deletion if an operator has accepted an outdated replica of its range.
+func (j *job) checkSourceExisted(ctx context.Context, view *archive.View) error {
+	if !j.operation.IsTimeRequested {
+		return nil
+	}
+	switch saved, err := ReadSavedValue[catalog.Table](ctx, view, keys.TableDescriptor(j.operation.Source.Name)); {
+	case errors.Is(err, archive.ErrDamaged):
+		return nil // A damaged file of the catalog must not prevent a restore of undamaged items.
+	case err != nil:
+		return err
+	case saved == nil || saved.ID != j.operation.Source.ID:
+		return fmt.Errorf("%w, %v", errSourceAbsent, j.operation.Point.Time)
+	default:
+		return nil
+	}
 }
 
 func (o *Operation) saveCompleteBefore(ctx context.Context, transaction *kv.Transaction, completeBefore kv.Version) error {

@@ -128,7 +128,7 @@ var (
 // isPermanent reports whether err fails an operation. Any other error is retried, on any node,
 // within the limits of jobs.Config.Fail.
 func isPermanent(err error) bool {
-	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errChainGone, errTimeNotSaved} {
+	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errChainGone, errTimeNotSaved, errSourceAbsent} {
 		if errors.Is(err, permanent) {
 			return true
 		}

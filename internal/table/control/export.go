@@ -36,7 +36,7 @@ func (c *Controller) ExportTableToPointInTime(ctx context.Context, caller Caller
 	caller.Token.ClientToken = request.ClientToken
 	response, err := changeFromSource(ctx, c, caller, "ExportTableToPointInTime", request, finder.findSource, func(transaction *kv.Transaction, source restoreSource) (*schema.ExportResponse, error) {
 		operation := backup.NewOperation(transaction, backup.KindExport, source.table)
-		operation.Point, operation.Export = source.point, target
+		operation.Point, operation.IsTimeRequested, operation.Export = source.point, source.isTimeRequested, target
 		return describeExport(caller.Account, operation), operation.Start(transaction)
 	})
 	if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal && refusal.Code == apierror.CodeTokenMismatch {

@@ -131,25 +131,16 @@ func (r OperatorRestore) findTable(ctx context.Context) (source restoreSource, e
 		return source, err
 	}
 	view.Scratch = r.Scratch
-	source.table, err = readSavedValue[catalog.Table](ctx, view, keys.TableDescriptor(r.SourceName))
+	source.table, err = backup.ReadSavedValue[catalog.Table](ctx, view, keys.TableDescriptor(r.SourceName))
 	if err != nil {
 		return source, err
 	}
 	if source.table == nil || source.table.IsCreating {
 		return source, fmt.Errorf("no table named %q was active at %v; choose a time at which it was", r.SourceName, source.point.Time)
 	}
-	tags, err := readSavedValue[map[string]string](ctx, view, keys.TableTags(source.table.ID))
+	tags, err := backup.ReadSavedValue[map[string]string](ctx, view, keys.TableTags(source.table.ID))
 	source.tags = backup.SelectReservedTags(tags)
 	return source, err
-}
-
-// readSavedValue is catalog.ReadValue for a state of the backup.
-func readSavedValue[Value any](ctx context.Context, view *archive.View, key []byte) (value *Value, err error) {
-	err = view.Scan(ctx, kv.Range{Begin: key, End: kv.KeyAfter(key)}, func(_, encoded []byte) (err error) {
-		value, err = catalog.DecodeValue[Value](encoded)
-		return err
-	})
-	return value, err
 }
 
 // WaitUntilActive returns when the restore into target has ended, with the cause of its failure.

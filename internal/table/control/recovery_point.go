@@ -78,7 +78,7 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 		return restoreSource{}, apierror.Errorf(codeRecoveryUnavailable,
 			"The store has lost the definition of the table that was named '%s'. Use `lamina backup restore-table` with a --time before the loss", f.tableName)
 	}
-	return restoreSource{table: table, tags: setting.DeletedTags, point: point, time: point.Time.Time()}, nil
+	return restoreSource{table: table, tags: setting.DeletedTags, point: point, time: point.Time.Time(), isTimeRequested: f.requested != nil}, nil
 }
 
 // sortSettings moves the setting of live, or else of the table that was deleted last, to the end. live may be nil.

@@ -64,6 +64,8 @@ type restoreSource struct {
 	completeBefore kv.Version
 	// isForeign is that backup's Operation.IsForeign.
 	isForeign bool
+	// isTimeRequested is Operation.IsTimeRequested.
+	isTimeRequested bool
 }
 
 func getBackupSource(saved *backup.Operation) restoreSource {
@@ -118,6 +120,7 @@ func createRestoreTarget(ctx context.Context, transaction *kv.Transaction, targe
 		return nil, err
 	}
 	operation.TargetName, operation.TargetID, operation.Point = table.Name, table.ID, source.point
+	operation.IsTimeRequested = source.isTimeRequested
 	if source.point == nil {
 		operation.BackupID = source.backupID
 	}
