@@ -143,7 +143,7 @@ func (f *recoveryFinder) findRequestedPoint(ctx context.Context, settings []*bac
 
 func (f *recoveryFinder) explainMissingTime(description string, windows []archive.Window) error {
 	if len(windows) == 0 {
-		return apierror.Errorf(codeRecoveryUnavailable, "Table '%s' has no restorable time yet: the backup has no complete snapshot of it. See `lamina status`", f.tableName)
+		return apierror.Errorf(codeRecoveryUnavailable, "Table '%s' has no restorable time: the backup has no complete snapshot of it yet, or a fault of the store's clock has made its saved times ambiguous. See `lamina status`", f.tableName)
 	}
 	var intervals []string
 	for _, window := range windows {
