@@ -6,8 +6,8 @@ Found by a model testing the store.
 
 **Cause.** Until it has read a page, a first run [follows the trim horizon](bug-fraudcheck-skipped-payments.md). That had no time limit, so the horizon could pass records that are newer than the run.
 
-**Fix.** It follows the horizon for one minute, and then exits with the error for lost records.
+**Fix.** It follows the horizon for one minute after it has found its start positions, and then exits with the error for lost records. The first fix counted that search too. A model testing it showed that the consumer then never started on 128 busy shards at a round trip of 130 ms.
 
 **Test.** `TestFirstRunSkipsOnlyRecordsOlderThanItself`.
 
-**Cost.** Like the example's other checks, this assumes a retention above a minute. A first run that needs over a minute for its first pages, while records expire, exits and needs the documented reset.
+**Cost.** Like the example's other checks, this assumes a retention above a minute. A first run that needs over a minute for its first pages, while records expire, exits.

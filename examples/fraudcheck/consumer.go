@@ -41,7 +41,7 @@ type consumer struct {
 	lastContiguousTime time.Time
 	// firstRunLabel is the stream at which this process started, if it found no stored progress.
 	firstRunLabel string
-	// firstRunTime is when that run began to search for its start positions.
+	// firstRunTime is when that run had found its start positions.
 	firstRunTime time.Time
 	// readShardIDs is the set of shards from which this process has received a page.
 	readShardIDs sync.Map

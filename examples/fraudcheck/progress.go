@@ -69,8 +69,8 @@ func (c *consumer) initializeProgress(ctx context.Context, latest types.Stream) 
 	first.Label, err = c.findNewestCheckpointLabel(ctx)
 	if err == nil && first.Label == "" {
 		c.streamARN, first.Label = latest.StreamArn, *latest.StreamLabel
-		c.firstRunLabel, c.firstRunTime = first.Label, time.Now()
 		first.StartPositions, err = c.findStartPositions(ctx)
+		c.firstRunLabel, c.firstRunTime = first.Label, time.Now()
 	}
 	if err != nil {
 		return err

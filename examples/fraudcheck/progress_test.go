@@ -17,6 +17,7 @@ import (
 )
 
 // The shard's start is trimmed during a delay, which precedes either the first page or the search for the horizon.
+// The search for the start positions, before any progress is stored, is always slow.
 func TestFirstRunSkipsOnlyRecordsOlderThanItself(t *testing.T) {
 	for _, delayedOperation := range []string{"GetRecords", "GetShardIterator"} {
 		for delay, expectedErr := range map[time.Duration]error{time.Second: nil, 2 * maxStreamCheckAge: errRecordsTrimmed} {
@@ -33,6 +34,7 @@ func TestFirstRunSkipsOnlyRecordsOlderThanItself(t *testing.T) {
 					}
 					status, body := http.StatusOK, `{"ShardIterator":"iterator"}`
 					if operation == "DescribeStream" {
+						time.Sleep(2 * maxStreamCheckAge)
 						body = `{"StreamDescription":{"StreamViewType":"NEW_AND_OLD_IMAGES","Shards":[{"ShardId":"shard","SequenceNumberRange":{"StartingSequenceNumber":"1"}}]}}`
 					} else if isFirstPage || (isTrimmed && strings.Contains(string(input), "AT_SEQUENCE_NUMBER")) {
 						status, body = http.StatusBadRequest, `{"__type":"TrimmedDataAccessException"}`
