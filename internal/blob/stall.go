@@ -24,8 +24,9 @@ func callFileSystem[T any](ctx context.Context, d *directory, byteCount int, cal
 	if err := ctx.Err(); err != nil {
 		return none, err
 	}
-	timer := time.NewTimer(stallTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second)
-	defer timer.Stop()
+	// A ticker drops the ticks that a pause of this process misses, so a pause is not taken for a stall.
+	ticker, remainingSeconds := time.NewTicker(time.Second), int(stallTimeout/time.Second)+byteCount/minBytesPerSecond
+	defer ticker.Stop()
 	var result T
 	callSlots := d.limiter.getSlots()
 	for slots, done := callSlots, make(chan error, 1); ; {
@@ -42,7 +43,11 @@ func callFileSystem[T any](ctx context.Context, d *directory, byteCount int, cal
 			return result, err
 		case <-ctx.Done():
 			return none, ctx.Err()
-		case <-timer.C:
+		case <-ticker.C:
+			remainingSeconds--
+			if remainingSeconds > 0 {
+				continue
+			}
 			if slots != nil {
 				return none, errNoSlot
 			}

@@ -1,10 +1,13 @@
 package blob_test
 
 import (
+	"context"
 	"errors"
 	"os"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,6 +53,30 @@ func TestCallsToAHungDirectoryEnd(t *testing.T) {
 					t.Fatalf("the call returned %v, expected a timeout", err)
 				}
 			}
+		}
+	})
+}
+
+// pausingContext blocks the first caller of Done for a minute, as a pause of the process blocks every goroutine.
+type pausingContext struct {
+	context.Context
+	pause sync.Once
+}
+
+func (c *pausingContext) Done() <-chan struct{} {
+	c.pause.Do(func() { time.Sleep(time.Minute) })
+	return c.Context.Done()
+}
+
+func TestPauseOfTheProcessIsNotAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := hungFS{vfs.NewMem(), make(chan struct{})}
+		// The file system answers 10 s after the pause.
+		time.AfterFunc(time.Minute+10*time.Second, func() { close(fs.release) })
+		_, err := blob.NewDirectory(fs, "/files").List(&pausingContext{Context: t.Context()}, "")
+		<-fs.release
+		if err != nil {
+			t.Fatalf("List returned %v after a pause, expected no error", err)
 		}
 	})
 }
