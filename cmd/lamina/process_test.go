@@ -41,7 +41,7 @@ func requireContains(t *testing.T, text string, expected ...string) {
 func newProcess(ctx context.Context, arguments ...string) *exec.Cmd {
 	process := exec.CommandContext(ctx, os.Args[0], arguments...)
 	process.Env = []string{mainVariable + "=1", "GORACE=atexit_sleep_ms=0"}
-	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	laminatest.SetGracefulStop(process)
 	return process
 }
 

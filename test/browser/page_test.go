@@ -50,7 +50,7 @@ func startCluster(t *testing.T, tokenFile string) map[string]localcluster.Node {
 	command := laminatest.NewCommand(t, laminatest.BuildLamina(t), "cluster", "--data-dir", directory, fmt.Sprintf("--base-port=%d", laminatest.ReservePorts(t)), "--api-nodes=2", "--store-nodes=3",
 		"--store-arg=--cache-size=64MiB", "--api-arg=--admin-token-file="+tokenFile, "--api-arg=--max-in-flight-requests=100", "--api-arg=--zone="+markupZone)
 	command.Stderr = logFile
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	laminatest.SetGracefulStop(command)
 	laminatest.StartCommand(t, command)
 	laminatest.WaitForLog(t, logFile.Name(), "(cluster is running)")
 	for _, name := range []string{"api-0", "api-1"} { // They start last.

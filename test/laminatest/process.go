@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -14,6 +15,16 @@ func NewCommand(t *testing.T, executable string, arguments ...string) *exec.Cmd 
 	command := exec.CommandContext(t.Context(), executable, arguments...)
 	command.SysProcAttr = GetProcessAttributes()
 	return command
+}
+
+// GetProcessAttributes makes a child process exit when the test binary times out or is killed.
+func GetProcessAttributes() *syscall.SysProcAttr { return newProcessAttributes(syscall.SIGKILL) }
+
+// SetGracefulStop makes command get SIGTERM when its context ends or the test binary exits.
+// `lamina cluster` needs that: after SIGKILL its nodes keep running.
+func SetGracefulStop(command *exec.Cmd) {
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.SysProcAttr = newProcessAttributes(syscall.SIGTERM)
 }
 
 // StartCommand starts a command from NewCommand, and waits for it when the test ends.

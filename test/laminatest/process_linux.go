@@ -2,7 +2,7 @@ package laminatest
 
 import "syscall"
 
-// GetProcessAttributes makes a child process exit when the test binary times out or is killed.
-func GetProcessAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+// newProcessAttributes sends signal to a child process when the test binary exits.
+func newProcessAttributes(signal syscall.Signal) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: signal}
 }

@@ -4,5 +4,5 @@ package laminatest
 
 import "syscall"
 
-// GetProcessAttributes returns nil: only Linux can end a child with its parent.
-func GetProcessAttributes() *syscall.SysProcAttr { return nil }
+// newProcessAttributes returns nil: only Linux can end a child with its parent.
+func newProcessAttributes(syscall.Signal) *syscall.SysProcAttr { return nil }
