@@ -81,7 +81,7 @@ func Enable(ctx context.Context, transaction *kv.Transaction, table *catalog.Tab
 	if err != nil {
 		return err
 	}
-	createdAtMillis, previousLabel := transaction.At.WallTime.UnixMilli(), table.LatestStreamLabel
+	createdAtMillis, previousLabel := getCurrentTime(transaction.At).UnixMilli(), table.LatestStreamLabel
 	if len(earlier) > 0 {
 		createdAtMillis, previousLabel = max(createdAtMillis, earlier[0].CreatedAt.UnixMilli()+1), earlier[0].FormatLabel()
 	}

@@ -82,7 +82,7 @@ func (d *Descriptor) openShards(transaction *kv.Transaction, starts []uint16, pa
 	for _, start := range starts {
 		d.NewestShard = ShardIdentity{
 			Number:          d.NewestShard.Number + 1,
-			CreatedAtMillis: max(d.NewestShard.CreatedAtMillis, transaction.At.WallTime.UnixMilli()),
+			CreatedAtMillis: max(d.NewestShard.CreatedAtMillis, getCurrentTime(transaction.At).UnixMilli()),
 			Start:           start,
 			OpenedAt:        transaction.At.StoreTime,
 		}

@@ -54,12 +54,16 @@ type Change struct {
 	Add record.Add
 }
 
+// getCurrentTime returns the store's clock. at.WallTime is only a lower bound, which
+// can be the backup's time after each restore of that backup.
+func getCurrentTime(at kv.ReadVersion) time.Time { return at.WallTime.Add(at.WallTimeLag) }
+
 // GetChangeTime returns the time for a change that is evaluated now, at a
 // possibly stale version. It is the node's clock, limited to the interval in
 // which the store's clock allows the commit, so that a skewed node cannot
 // disorder the log by more than kv.TransactionLifetime.
 func GetChangeTime(at kv.ReadVersion) time.Time {
-	storeClock := at.WallTime.Add(at.WallTimeLag)
+	storeClock := getCurrentTime(at)
 	return storeClock.Add(min(max(time.Since(storeClock), 0), kv.TransactionLifetime))
 }
 
