@@ -1,6 +1,7 @@
 package wallclock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -11,6 +12,8 @@ const (
 	RestoreMargin = 24 * time.Hour
 	// maxBackupAge bounds the work of a running fdbbackup, which visits each skipped second.
 	maxBackupAge = 365 * 24 * time.Hour
+	// maxPublishedTimeAge is the store time within which a running machine renews the published time.
+	maxPublishedTimeAge = 2 * PublishInterval
 )
 
 // Backup holds the clock samples of restored data.
@@ -39,11 +42,27 @@ func (b Backup) getWallTime() time.Time {
 		storeTime = max(storeTime, sample.StoreTime)
 	}
 	if b.PublishedTime != nil {
-		return b.PublishedTime.getLowerBound(storeTime)
+		return getLaterTime(b.PublishedTime.getLowerBound(storeTime), b.getRestartedClockTime(storeTime))
 	}
 	var times []time.Time
 	for _, sample := range b.Samples {
 		times = append(times, sample.getLowerBound(storeTime))
 	}
 	return getLowerMedian(times)
+}
+
+// getRestartedClockTime returns the earliest of the clocks that ran on without renewing b.PublishedTime,
+// or the zero time. A client that starts after an outage does so until the stopped machines' samples are
+// no longer live, and store time omits the outage.
+func (b Backup) getRestartedClockTime(storeTime time.Duration) time.Time {
+	var times []time.Time
+	for _, sample := range b.Samples {
+		if sample.StoreTime-b.PublishedTime.StoreTime > maxPublishedTimeAge {
+			times = append(times, sample.getLowerBound(storeTime))
+		}
+	}
+	if len(times) == 0 {
+		return time.Time{}
+	}
+	return slices.MinFunc(times, time.Time.Compare)
 }

@@ -59,6 +59,60 @@ func TestRestoredVersionFollowsTheAgeOfTheBackup(t *testing.T) {
 	}
 }
 
+// getAdvanceError returns how far the restore of a backup taken now, three days later, exceeds the expected version.
+func (c *simulatedCluster) getAdvanceError() time.Duration {
+	const age = 3 * day
+	return time.Duration(c.takeBackup(0).GetMinRestoredVersion(c.now.Add(age)))*time.Microsecond - c.storeTime - age - RestoreMargin
+}
+
+// newClusterAfterOutage replaces three machines that stopped outage ago by one for each of clockOffsets.
+func newClusterAfterOutage(t *testing.T, outage time.Duration, clockOffsets ...time.Duration) *simulatedCluster {
+	c := newCluster(t, 0, 0, 0)
+	for _, client := range c.clients {
+		client.isStopped = true
+	}
+	c.now = c.now.Add(outage)
+	for _, clockOffset := range clockOffsets {
+		c.startClient(clockOffset)
+	}
+	return c
+}
+
+func TestBackupAfterOutageIsDatedAfterIt(t *testing.T) {
+	for name, c := range map[string]*simulatedCluster{
+		"one machine":             newClusterAfterOutage(t, 200*day, 0),
+		"one fast clock of two":   newClusterAfterOutage(t, 200*day, 2*day, 0),
+		"a slow clock, no outage": newClusterAfterOutage(t, 0, -200*day),
+	} {
+		c.advanceTime(startupTimeout, nil)
+		for range 20 {
+			c.advanceTime(time.Second, nil)
+			if advanceError := c.getAdvanceError(); advanceError.Abs() > tolerance {
+				t.Errorf("%s: at store time %v, the advance is off by %v", name, c.storeTime, advanceError)
+			}
+		}
+	}
+}
+
+func TestBackupInFirstSecondAfterOutageIsDatedAfterIt(t *testing.T) {
+	c := newClusterAfterOutage(t, 200*day, 0)
+	c.advanceTime(time.Second, nil)
+	advanceError := c.getAdvanceError()
+	laminatest.LogExpectedFailure(t, advanceError.Abs() > tolerance, fmt.Sprintf("the advance is off by %v", advanceError))
+}
+
+func TestJoiningFastClockDoesNotDateTheBackup(t *testing.T) {
+	c := newCluster(t, 0, 0, 0)
+	c.clients[0].isStopped = true
+	c.advanceTime(PublishInterval/2, nil)
+	c.startClient(2 * day)
+	c.advanceTime(20*time.Second, func(*simulatedClient) {
+		if advanceError := c.getAdvanceError(); advanceError.Abs() > tolerance {
+			t.Fatalf("at store time %v, the advance is off by %v", c.storeTime, advanceError)
+		}
+	})
+}
+
 func TestRestoreExceedsTheVersionsOfItsSource(t *testing.T) {
 	for name, test := range map[string]struct{ clockOffset, age time.Duration }{
 		"the only clock was fast":       {clockOffset: 3 * day, age: 2 * day},
