@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,11 +25,8 @@ import (
 // startPrivateCluster is for a test that causes a recovery, or needs the cluster's metadata key for itself.
 func startPrivateCluster(ctx context.Context, t *testing.T) foundationdb.Database {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	laminatest.RequireNoError(t, err)
-	address, directory := listener.Addr().String(), t.TempDir()
+	address, directory := fmt.Sprintf("127.0.0.1:%d", laminatest.ReservePorts(t)), t.TempDir()
 	clusterFile := filepath.Join(directory, "fdb.cluster")
-	laminatest.RequireNoError(t, listener.Close())
 	laminatest.RequireNoError(t, os.WriteFile(clusterFile, []byte("lamina:test@"+address), 0o600))
 	server := exec.CommandContext(ctx, "fdbserver", "-C", clusterFile, "-p", address, "-d", directory, "-L", directory)
 	laminatest.RequireNoError(t, server.Start())
