@@ -11,3 +11,5 @@ Found by a model testing the store.
 **Tests.** `TestTimeAfterADeletionThatTheSettingLacksFailsTheOperation`, `TestDamagedDescriptorDoesNotPreventARestore`.
 
 **Cost.** One more scan of the log files, for one key; its duration was not measured. The operation has a new optional field. If the descriptor's file is damaged and no other file replaces it, the check is omitted, so that undamaged items stay restorable.
+
+**Still open.** With that damage too, the deleted items are restored. Failing on it would make one damaged file of the catalog prevent every ordinary restore to those times, which is the likelier case. `TestTimeAfterADeletionInADamagedFileFailsTheExport` is expected to fail.
