@@ -27,6 +27,9 @@ func newRecoverCommand() *cobra.Command {
 			if !options.IsDryRun && !acceptsDataLoss {
 				return errors.New("a forced recovery can lose acknowledged commits; compare the survivors with --dry-run, then pass --accept-data-loss on one")
 			}
+			if err := store.CheckDirectoryOwner(dataDirectory); err != nil {
+				return err
+			}
 			options.Now = time.Now()
 			summary, err := store.ForceRecovery(vfs.Default, dataDirectory, options)
 			if err != nil {

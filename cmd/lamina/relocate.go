@@ -23,6 +23,9 @@ func newRelocateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := store.CheckDirectoryOwner(dataDirectory); err != nil {
+				return err
+			}
 			if err := store.Relocate(vfs.Default, dataDirectory, identity.ClusterID); err != nil {
 				return err
 			}

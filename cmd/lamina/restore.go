@@ -73,6 +73,9 @@ func (o *restoreOptions) run(command *cobra.Command) error {
 // useCluster creates the cluster above firstVersion, unless it exists.
 func (o *restoreOptions) useCluster(command *cobra.Command, firstVersion kv.Version, use func(context.Context, restore.Cluster) error) error {
 	if o.dataDirectory != "" {
+		if err := store.CheckDirectoryOwner(o.dataDirectory); err != nil {
+			return err
+		}
 		local := devStore{directory: o.dataDirectory, logger: newWarningLogger(), firstVersion: firstVersion}
 		return local.run(command.Context(), func(ctx context.Context, backend kv.Store) error {
 			return use(ctx, backend.(*store.Connection))

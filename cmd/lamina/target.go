@@ -134,6 +134,9 @@ func (o *targetOptions) openDevDirectory(ctx context.Context, directory string, 
 	if !o.opensStoppedStore {
 		return fmt.Errorf("the store in %s is not running; start it with `lamina dev --data-dir %[1]s`, or check its data with `lamina verify`", directory)
 	}
+	if err := store.CheckDirectoryOwner(directory); err != nil {
+		return err
+	}
 	return devStore{directory: directory, logger: logger}.run(ctx, body)
 }
 

@@ -19,6 +19,7 @@ const (
 	// that writes one which the previous release cannot read. Every earlier version opens.
 	formatVersion = 3
 	identityFile  = "node.json"
+	lockFile      = "LOCK"
 )
 
 // Identity is the content of identityFile, which names the owner of a data directory.
@@ -56,7 +57,7 @@ func ReadIdentity(fs vfs.FS, directory string) (Identity, error) {
 
 // LockDirectory excludes other processes from an existing data directory.
 func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
-	lock, err := fs.Lock(fs.PathJoin(directory, "LOCK"))
+	lock, err := fs.Lock(fs.PathJoin(directory, lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock data directory %s; is another process using it? %w", directory, err)
 	}
