@@ -95,6 +95,7 @@ const (
 	actionStartReplicas = "Start the store nodes that are down, on their existing directories. Erase none: one may hold the last copy. If their disks are gone, follow the runbook in docs/operate/operations.md."
 	actionAwaitReplicas = "Wait while the replicas catch up. Restart or erase no node. If this lasts, read their logs and the runbook in docs/operate/operations.md."
 	actionAcceptLoss    = "Erase no node. Run `lamina accept-outdated` for a replica that is left, or else `lamina discard-ranges`. Both lose data, so read docs/operate/operations.md first."
+	actionLostStorage   = "Erase no node. If this follows `lamina recover` and ranges stay unavailable, the node needs a lost batch or has a lost commit, as its log says. Then repeat the recovery with --accept-diverged-storage, which loses data, so read docs/operate/operations.md first. Otherwise follow the action for those ranges."
 	actionNewLeader     = "Look again in a few seconds. Restart no node meanwhile."
 	actionRebuild       = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
 	actionSpread        = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
@@ -122,6 +123,10 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	isUnreported := func(node *nodeState) bool { return !node.IsDown && !c.isLive(node) }
 	addProblem(c.isLeaderNew() && (status.UnknownRangeCount > 0 || slices.ContainsFunc(c.nodes, isUnreported)), actionNewLeader,
 		"the sequencer has a new leader, which does not know the state of every node yet")
+	lostStorageAction := actionWait
+	if status.UnavailableRangeCount > 0 && countMatches(c.nodes, c.isLive) == len(c.nodes) {
+		lostStorageAction = actionLostStorage
+	}
 	for _, node := range c.nodes {
 		addProblem(!c.isLeaderNew() && isUnreported(node), actionWait, "node %s has not reported yet", node.Name)
 		if !c.isLive(node) {
@@ -131,7 +136,7 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 		addProblem(c.mayLackBatches(node), actionWait, "node %s has restarted, and not every replica has flushed its earlier batches", node.Name)
 		addProblem(c.getSpareBytes(node, evacuationReserveCount) < 0, actionDisk, "node %s has only %d MiB of free disk space", node.Name, node.report.DiskFreeBytes>>20)
 		if node.HasRole(wire.RoleStorage) && !c.isFollowing(node) {
-			addProblem(c.isLost(node), actionWait, "node %s has damaged or outdated storage and waits to be rebuilt", node.Name)
+			addProblem(c.isLost(node), lostStorageAction, "node %s has damaged or outdated storage and waits to be rebuilt", node.Name)
 			addProblem(!c.isLost(node), actionWait, "node %s is catching up", node.Name)
 		}
 	}

@@ -42,6 +42,8 @@ type pipeline struct {
 	log        *logreader.Reader
 
 	meanSliceBytes int
+	// warnedRecord is the last record whose lost batch was logged.
+	warnedRecord *wire.OrderRecord
 }
 
 func newPipeline(s *Storage, current *assignment) *pipeline {
@@ -154,6 +156,11 @@ func (p *pipeline) startPulls(maxDelay time.Duration) time.Duration {
 			if isLost(slice) && slice.Batch.Version <= p.role.getDirectives().AcceptedLossVersion {
 				p.role.config.Logger.Error("skipping a lost batch, as the forced recovery allows", "version", slice.Batch.Version)
 				slice.IsCollected = true
+			}
+			if index == 0 && isLost(slice) && p.warnedRecord != s.record {
+				p.warnedRecord = s.record
+				p.role.config.Logger.Warn("storage cannot continue, because no log node has a batch that it needs; "+
+					"`lamina status` has the next action", "version", slice.Batch.Version)
 			}
 		}
 		collectedBytes += s.countBytes()
