@@ -1,13 +1,19 @@
 package backup
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -151,7 +157,151 @@ func TestSecondThatRecursBeforeManyClockJumpsInAGapIsRefused(t *testing.T) {
 		s.location.isDown.Store(false)
 		s.startAPINode()
 		s.waitForSecondChain()
-		windows := s.getStatus().ListWindows()
-		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
+		s.logFirstPassRestore(second)
 	})
+}
+
+// requireRestorablePresent requires that the chain after a gap restores a recent second, and the first chain its own seconds.
+func (s *system) requireRestorablePresent(firstChain archive.Chain) {
+	s.t.Helper()
+	s.waitUntil("a later chain has a snapshot", func() bool {
+		chain := s.getStatus().Chain
+		return chain != nil && chain.ID != firstChain.ID && chain.FirstTime != 0
+	})
+	time.Sleep(30 * time.Second)
+	s.requireRestorableTimes(map[archive.Second]bool{firstChain.FirstTime: true, firstChain.LatestTime - 2: true, archive.GetSecond(time.Now()) - 5: true})
+}
+
+func TestFastClockInARestartCostsNoLaterSecond(t *testing.T) {
+	for _, restartCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(restartCount), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				time.Sleep(time.Minute)
+				s.killAPINode()
+				chain := *s.getStatus().Chain
+				for range restartCount {
+					s.Machines[0].Shutdown()
+					s.Machines[0].SetClockOffset(2 * time.Hour)
+					s.Machines[0].Start()
+					time.Sleep(10 * time.Second)
+					s.Machines[0].SetClockOffset(0)
+					time.Sleep(10 * time.Second)
+				}
+				s.startAPINode()
+				s.requireRestorablePresent(chain)
+			})
+		})
+	}
+}
+
+func TestFastClockInAForcedRecoveryCostsNoOtherSecond(t *testing.T) {
+	for _, isLogTrimmed := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isLogTrimmed=%t", isLogTrimmed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				time.Sleep(time.Minute)
+				s.killAPINode()
+				chain := *s.getStatus().Chain
+				if isLogTrimmed {
+					s.stopAPINodeBeyondHold()
+				}
+				machine := s.Machines[0]
+				machine.Shutdown()
+				_, err := sequencer.ForceRecovery(machine.Disk, storetest.GetRoleDirectory(wire.RoleSequencer),
+					sequencer.RecoveryOptions{NodeName: machine.Name, Now: time.Now().Add(24 * time.Hour)})
+				requireNoError(t, err)
+				machine.Start()
+				s.Admin = s.Connect("recovered-admin", "")
+				s.startAPINode()
+				s.requireRestorablePresent(chain)
+			})
+		})
+	}
+}
+
+// upgradedFeed omits the clock jumps up to upgradeVersion, which release 0.2.0 did not record.
+type upgradedFeed struct {
+	kv.ChangeFeed
+	upgradeVersion kv.Version
+}
+
+func (f upgradedFeed) ListClockJumps(ctx context.Context) ([]kv.ClockJump, error) {
+	jumps, err := f.ChangeFeed.ListClockJumps(ctx)
+	return slices.DeleteFunc(jumps, func(jump kv.ClockJump) bool { return jump.Version <= f.upgradeVersion }), err
+}
+
+// omitEarlierClockJumps applies upgradedFeed to the API nodes that start later.
+func (s *system) omitEarlierClockJumps() {
+	at, err := s.Admin.GetReadVersion(s.t.Context())
+	requireNoError(s.t, err)
+	s.wrapFeed = func(feed kv.ChangeFeed) kv.ChangeFeed { return upgradedFeed{feed, at.Version} }
+}
+
+func TestUnrecordedJumpForwardCostsNoLaterSecond(t *testing.T) {
+	for name, omitJump := range map[string]func(*system){
+		"under release 0.2.0": (*system).omitEarlierClockJumps,
+		"before 64 other jumps": func(s *system) {
+			for index := range time.Duration(64) {
+				s.Machines[0].SetClockOffset(24*time.Hour + (index+1)*10*time.Second)
+				time.Sleep(2 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				time.Sleep(time.Minute)
+				s.killAPINode()
+				chain := *s.getStatus().Chain
+				s.Machines[0].SetClockOffset(24 * time.Hour)
+				s.stopAPINodeBeyondHold()
+				omitJump(s)
+				s.Machines[0].SetClockOffset(0)
+				time.Sleep(5 * time.Second)
+				s.startAPINode()
+				s.requireRestorablePresent(chain)
+			})
+		})
+	}
+}
+
+func TestSecondThatRecursInAGapBeforeTheUpgradeIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(time.Minute)
+		second := s.repeatSecondInOutage()
+		s.stopAPINodeBeyondHold()
+		s.omitEarlierClockJumps()
+		s.location.isDown.Store(false)
+		s.startAPINode()
+		s.waitForSecondChain()
+		s.logFirstPassRestore(second)
+	})
+}
+
+func TestSecondThatRecursAmongLostCommitsIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(time.Minute)
+		s.location.isDown.Store(true)
+		time.Sleep(5 * time.Second)
+		machine := s.Machines[0]
+		survivingDisk := machine.Disk.CloneAfterPowerLoss(nil)
+		second := s.repeatSecondInOutage()
+		s.killAPINode()
+		machine.Shutdown()
+		machine.Disk = survivingDisk
+		s.location.isDown.Store(false)
+		s.recoverStore(false)
+		s.waitForSecondChain()
+		s.logFirstPassRestore(second)
+	})
+}
+
+// logFirstPassRestore logs an expected failure if second, which the clock has passed twice, is restorable.
+func (s *system) logFirstPassRestore(second archive.Second) {
+	s.t.Helper()
+	windows := s.getStatus().ListWindows()
+	laminatest.LogExpectedFailure(s.t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which the clock has passed twice", windows, second))
 }

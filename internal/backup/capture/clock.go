@@ -153,17 +153,14 @@ func (s *State) updateFutureSpan(ctx context.Context, transaction *kv.Transactio
 
 // listGapTimes returns the seconds that the clock may have passed between s.Chain and a chain that starts at
 // the given version, if it stepped back meanwhile. Neither chain would show those passes.
-// A forced recovery advances the versions beyond the clock, so with hasRecovery only a step of over maxClockStep counts.
+// A forced recovery advances the versions by its own machine's clock, so with hasRecovery they show no step; see addUnsavedPasses.
 func (s *State) listGapTimes(at kv.ReadVersion, gapCause error, hasRecovery bool) (times archive.IntervalList) {
-	duration, tolerance := convertVersions(at.Version-s.Cursor), clockTolerance
-	if hasRecovery {
-		tolerance = maxClockStep
-	}
+	duration := convertVersions(at.Version - s.Cursor)
 	if cause, ok := errors.AsType[*clockStepError](gapCause); ok {
 		// The clock may have stepped again since, so the gap is measured from both ends.
 		duration = convertVersions(at.Version - cause.step.Version)
 		times = cause.unsavedTimes.AddPass(cause.step.WallTime.Add(-clockFollowDelay), clockFollowDelay+duration)
-	} else if s.Chain == nil || s.CursorTime.Add(duration).Sub(at.WallTime) <= tolerance {
+	} else if s.Chain == nil || hasRecovery || s.CursorTime.Add(duration).Sub(at.WallTime) <= clockTolerance {
 		return nil
 	}
 	return times.AddPass(at.WallTime.Add(-duration), duration)

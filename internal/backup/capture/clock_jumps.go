@@ -31,23 +31,38 @@ func (s *State) addUnsavedPasses(ctx context.Context, feed kv.ChangeFeed, at kv.
 	if s.ClockSecond != 0 {
 		startTime = s.ClockSecond.Time()
 	}
-	for _, jump := range jumps {
+	// The last element ends the interval that follows the last jump.
+	nowMicros := at.WallTime.UnixMicro()
+	jumps = append(jumps, kv.ClockJump{PreviousVersion: at.Version, Version: at.Version, PreviousTimeMicros: nowMicros, TimeMicros: nowMicros})
+	for index, jump := range jumps {
 		previousTime, nextTime := time.UnixMicro(jump.PreviousTimeMicros), time.UnixMicro(jump.TimeMicros)
-		if jump.IsBackward() {
-			times, startTime = times.AddPass(startTime, previousTime.Sub(startTime)), nextTime
-			continue
+		duration := previousTime.Sub(startTime)
+		// The list lacks the jumps under release 0.2.0 and those above its limit. Both precede its first one.
+		if versionDuration := convertVersions(jump.PreviousVersion - s.Cursor); index == 0 && duration > versionDuration+maxClockStep {
+			duration = versionDuration
 		}
-		pause := convertVersions(jump.Version - jump.PreviousVersion)
-		if jump.FollowsOutage {
-			pause = max(pause, maxAssumedOutage)
-		}
-		endTime := previousTime.Add(min(pause, nextTime.Sub(previousTime)))
-		times = times.AddPass(startTime, endTime.Sub(startTime))
-		if nextTime.After(startTime) {
+		times = s.addPausePass(times.AddPass(startTime, duration), jump, savedSecond, at.WallTime)
+		if jump.IsBackward() || nextTime.After(startTime) {
 			startTime = nextTime
 		}
 	}
-	return times.AddPass(startTime, at.WallTime.Sub(startTime)), nil
+	return times, nil
+}
+
+// addPausePass returns times with the saved seconds, up to now, that the clock passed again if jump was a pause or a downtime.
+// A wrong clock in a restart or a forced recovery causes the same jump, so its other seconds do not count.
+func (s *State) addPausePass(times archive.IntervalList, jump kv.ClockJump, savedSecond archive.Second, now time.Time) archive.IntervalList {
+	pause := convertVersions(jump.Version - jump.PreviousVersion)
+	if jump.FollowsOutage {
+		pause = max(pause, maxAssumedOutage)
+	}
+	previousTime := time.UnixMicro(jump.PreviousTimeMicros)
+	endSecond := min(archive.GetSecond(previousTime.Add(pause)), archive.GetSecond(time.UnixMicro(jump.TimeMicros)), archive.GetSecond(now))
+	for _, saved := range []archive.Interval{{LatestTime: savedSecond}, s.FutureSpan} {
+		startTime := max(archive.GetSecond(previousTime), saved.EarliestTime-1).Time()
+		times = times.AddPass(startTime, min(endSecond, saved.LatestTime).Time().Sub(startTime))
+	}
+	return times
 }
 
 // ReadUnsavedPasses makes the windows of s exclude the seconds that the store's clock has passed again since s.Cursor.
