@@ -8,4 +8,6 @@ Found by a model testing the store.
 
 **Fix.** `String` returns a URL that opens the same location. An endpoint with a password is refused, so that the status cannot show one. The check for overlapping buckets still ignores the endpoint.
 
-**Test.** `TestS3LocationOpensAgainFromItsURL` and `TestS3EndpointWithCredentialsIsRefused`.
+**After an upgrade.** Only a running chain stored the URL, so a cluster that 0.2.0 left without one kept the incomplete URL until its next backup. An idle coordinator now replaces it, if its own location has the same bucket and prefix.
+
+**Test.** `TestS3LocationOpensAgainFromItsURL`, `TestS3EndpointWithCredentialsIsRefused` and `TestS3URLOfRelease020IsMigratedWhileNoChainRuns`.

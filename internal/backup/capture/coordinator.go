@@ -135,6 +135,9 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 	if err := c.recordMountPoint(ctx); err != nil {
 		return err
 	}
+	if err := c.migrateLocationURL(ctx); err != nil {
+		return err
+	}
 	wait.Sleep(ctx, time.Second/2)
 	if state := c.claim.State; state.Failure == "" && (state.Horizon == 0 || time.Since(c.horizonUpdateTime) < horizonInterval) {
 		return nil
