@@ -20,7 +20,7 @@ const (
 	minHotItemShare = 0.06
 	maxHotItemCount = 10
 	// hotItemSegmentCount is the highest power of two that Scan accepts as TotalSegments.
-	// A key prefix of wire.KeyPrefixLength determines such a segment.
+	// wire.GetSampledPrefix determines such a segment.
 	hotItemSegmentCount = 1 << 19
 )
 
@@ -93,7 +93,7 @@ func findHotItems(current *schema, hotRanges []wire.RangeStatus, activities []*a
 			if tableID == 0 || rate < max(minHotItemRate, minHotItemShare*float64(hot.GetOperationRate())) {
 				continue
 			}
-			// After an id of two bytes, the prefix lacks the last byte of the hash.
+			// After an id of two or more bytes, the prefix lacks the last byte of the hash.
 			if fraction := keys.GetItemHashFraction(tableID, append(key, 0)); fraction > 0 {
 				getItem(tableSegment{tableID, int(fraction * hotItemSegmentCount)}).StoreOperations += rate
 			}

@@ -263,7 +263,7 @@ func estimatePrefixRates(r *rangeState) map[string]float64 {
 	rates := map[string]float64{}
 	for _, report := range r.reports {
 		for _, prefix := range report.SampledPrefixes {
-			rates[formatKeyPrefix(prefix)] += float64(report.GetOperationRate()) / float64(len(report.SampledPrefixes)*len(r.reports))
+			rates[hex.EncodeToString(prefix)] += float64(report.GetOperationRate()) / float64(len(report.SampledPrefixes)*len(r.reports))
 		}
 	}
 	return rates

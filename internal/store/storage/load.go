@@ -180,7 +180,7 @@ func buildRangeReports(ranges []*rangeLoad) (reports []wire.RangeReport) {
 		report := r.report
 		if report.GetOperationRate() > 0 && slices.Contains(busiest, r) {
 			for _, key := range r.sampledKeys {
-				report.SampledPrefixes = append(report.SampledPrefixes, key[:min(len(key), wire.KeyPrefixLength)])
+				report.SampledPrefixes = append(report.SampledPrefixes, wire.GetSampledPrefix(key))
 			}
 		}
 		reports = append(reports, report)
