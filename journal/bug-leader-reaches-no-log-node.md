@@ -14,4 +14,4 @@ Found by a model reading the code, and shown in a simulated cluster.
 
 **Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced`, `TestDedicatedLeaderThatReachesOneLogNodeIsReplaced` and `TestLeadersThatReachNoLogNodeCauseFewElections`.
 
-**Limit.** A leader that reaches enough log nodes for a batch stays, and the others count as failed. A cluster without writes keeps its leader. While no voter reaches enough and clients still write, each voter causes one election a minute.
+**Limit.** A leader that reaches enough log nodes for a batch stays, and the others [count as failed](bug-partly-cut-off-leader-throttles-writes.md). A cluster without writes keeps its leader, since only a batch shows that a down node runs; `TestDedicatedLeaderThatReachesOneLogNodeIsReplacedWithoutWrites` is expected to fail. While no voter reaches enough and clients still write, each voter causes one election a minute.

@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+func TestAdmissionIgnoresTheLagOfAStalledReplicaBesideDownReplicas(t *testing.T) {
+	for name, test := range map[string]struct {
+		downIDs []wire.NodeID
+		// appliedPercent is the share of new versions that each live node applies.
+		appliedPercent kv.Version
+		edit           func(*wire.Report)
+		expectsShed    bool
+	}{
+		"stalled":                 {[]wire.NodeID{2, 3}, 0, func(*wire.Report) {}, false},
+		"slow":                    {[]wire.NodeID{2, 3}, 10, func(*wire.Report) {}, true},
+		"stalled by compactions":  {[]wire.NodeID{2, 3}, 0, reportBacklog, true},
+		"stalled by a full disk":  {[]wire.NodeID{2, 3}, 0, reportFullDisk, true},
+		"stalled with no failure": {nil, 0, func(*wire.Report) {}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 3)
+			m.runFor(5 * time.Second)
+			for _, id := range test.downIDs {
+				m.silent[id] = true
+			}
+			startVersion := m.Version
+			m.editReport = func(report *wire.Report) {
+				report.Storage.AppliedVersion = startVersion + (m.Version-startVersion)*test.appliedPercent/100
+				test.edit(report)
+			}
+			m.runFor(10 * time.Second)
+			for range 20 {
+				if admission := m.getStatus().Admission; (admission.ShedPercent > 0) != test.expectsShed || admission.ShedsBackground != test.expectsShed {
+					t.Fatalf("the admission is %+v, expected shedding: %t", admission, test.expectsShed)
+				}
+				m.runFor(time.Second)
+			}
+		})
+	}
+}
