@@ -43,7 +43,7 @@ The same machine, with 2 million accounts and 1 million payments (five indexes):
 | 2 | 17.5 | 10.3 | 6.3 |
 | 3 | 14.2 | 10.8 | 4.9 |
 
-**Both miss it**: 1.3 to 1.7 times, and 2.8 to 2.9 times. Variants of the table restore were then timed in another session, where loading took 12.6 to 17.4 s:
+**Both miss it**: 1.3 to 1.7 times, and 2.8 to 2.9 times. Variants of the table restore were then timed in another series of runs, where loading took 12.6 to 17.4 s:
 
 | Variant | Three runs (s) |
 |---|---|

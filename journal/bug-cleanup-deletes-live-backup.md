@@ -1,6 +1,6 @@
 # The manual's cleanup of an old source deleted the live backup
 
-Found by a model testing the store.
+Found by a model testing the store. No release had this instruction.
 
 **Symptom.** After a start from an older data directory, the documented cleanup of the old source also removed the files of the running cluster, and a verified second was lost.
 

@@ -1,6 +1,6 @@
 # A backup just after an outage was dated before it
 
-**Found by** a model testing the fix of [misdated backups](bug-fdb-restore-misdates-backup.md). No release has it.
+**Found by** a model testing the fix of [misdated backups](bug-fdb-restore-misdates-backup.md). Releases 0.1.0 and 0.2.0 advance no version.
 
 **Symptom.** Two API machines stopped for a simulated 200 days, and one then ran for 4 s. The restore of a backup that was a minute old advanced the version by 201 days.
 

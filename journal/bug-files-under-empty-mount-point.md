@@ -6,7 +6,7 @@ Found by a model testing the store.
 
 **Cause.** A node checked its location once for each chain, and never for a bucket. Every write created the missing directories.
 
-**Fix.** After each write, the node must see a marker and then the file: the chain's checkpoint, or the file `_started_ID` of an export to a directory. Rewriting a checkpoint creates no directory. A tester then showed that a new chain, and a bucket's directory at a node's start, were still created under the mount point. So only `lamina dev` creates that directory, the peers confirm a chain in an empty location, and most nodes that can read the bucket must see `_started_ID`.
+**Fix.** After each write, the node must see a marker and then the file: the chain's checkpoint, or the file `_started_ID` of an export to a directory. Rewriting a checkpoint creates no directory. A model testing it then showed that a new chain, and a bucket's directory at a node's start, were still created under the mount point. So only `lamina dev` creates that directory, the peers confirm a chain in an empty location, and most nodes that can read the bucket must see `_started_ID`.
 
 **Test.** `TestShortUnmountOnOneNodeLosesNoSecond` and `TestExportWritesNoDataUnderAnEmptyMountPoint` in `test/backup`.
 

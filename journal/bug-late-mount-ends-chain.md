@@ -6,7 +6,7 @@ Found by a model testing the store.
 
 **Cause.** The 30 s after which a missing chain is given up were measured from the last saved commit.
 
-**Fix.** They are measured from the first round that misses the chain, and anew after 10 s without a round, since a tester showed that a reboot counted too. A coordinator that has failed also lets the other nodes claim its job first.
+**Fix.** They are measured from the first round that misses the chain, and anew after 10 s without a round, since a model testing it showed that a reboot counted too. A coordinator that has failed also lets the other nodes claim its job first.
 
 **Test.** `TestLateMountAfterARestartLeavesNoGap` in `test/backup`.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `TestDeadNodesAreListedWithoutFigures`, `TestTablesAndIndexesAreRankedByTheirLoad`, `TestTablesConsumersAndHotRangesHaveNames`.
 
-**Still open.** The readers of a stream cannot be told apart, so one that stops while another reads is not noticed.
+**Still open.** Readers of a stream that share an access key [cannot be told apart](bug-stopped-consumer-not-reported.md), so one that stops while another reads is not noticed.

@@ -1,6 +1,6 @@
 # Another cluster's unreadable directory stopped the backup
 
-**Found by** a model reading the code, and shown with a test.
+**Found by** a model reading the code, and shown with a test. No release has it.
 
 **Symptom.** Two clusters back up to one directory. If one could not list a chain of the other under `snapshots/` or `logs/`, it started no chain, and a new coordinator's rounds all failed.
 

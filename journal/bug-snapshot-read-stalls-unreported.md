@@ -6,7 +6,7 @@
 
 **Cause.** The warning covered only the confirmation of a page. The read had no timeout, so it never failed, and its node kept the job.
 
-**Fix.** The read ends after 30 s. As after a failed confirmation, the node saves its pages and the cause, and releases the job, and the status warns.
+**Fix.** The read ends within 30 s. As after a failed confirmation, the node saves its pages and the cause, and releases the job, and the status warns.
 
 **Test.** `TestSnapshotWhoseReadIsUnansweredIsReported`.
 

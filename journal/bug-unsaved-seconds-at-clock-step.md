@@ -10,4 +10,4 @@
 
 **Test.** `TestSecondThatWasUnsavedAtAClockStepIsNotRestoredFromItsNextPass` and `TestRepeatThatWasUnsavedAtAClockStepStaysRefused` in `test/backup`.
 
-**Limits.** A pass leaves no record if no chain was running, or if the store's log was trimmed before the backup read it. Nor does one with no step of the commit order between it and a jump. The test's model allows that within 150 ms of a jump. [A jump forward](bug-jump-forward-hides-repeated-seconds.md) can also hide a pass until it is saved.
+**Limits.** A pass leaves no record if no step of the commit order lies between it and a jump. The test's model allows that within 150 ms of a jump. A pass that no chain read from the store's log is known only from [the sequencer's list of clock jumps](bug-jump-forward-hides-repeated-seconds.md), which has its own limits.

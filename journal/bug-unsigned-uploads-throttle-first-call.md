@@ -10,6 +10,6 @@ Found by a model reading [an earlier fix](bug-unsigned-uploads.md).
 
 **Still open.** The first attempt is still refused, after about 2 s. A signature covers the body, so until the last byte the two kinds of sender look the same, and enough unsigned ones fill any bounded buffer. Evicting the oldest upload would instead fail signed uploads on slow links. More size classes, or a buffer on disk, only raise the count of uploads that it takes, and the latter would write payments to an API node's disk.
 
-**Tests.** `refused_upload_test.go` in `internal/api`. The first attempt is an expected failure there.
+**Tests.** `TestRetryOfASignedUploadBypassesUntrustedUploads` in `internal/api`. The first attempt is an expected failure there.
 
 **Cost.** One SHA-256 pass over each refused upload.

@@ -12,7 +12,7 @@ A log of every group's lane, size and conflicting keys showed two.
 - **Abandoned reservations.** A retry that found a duplicate's result committed nothing, so its reservation stayed. A lane's reservation id is constant, so its next abort inherited the age, and the idle time counted as a retry interval. Once reservations covered all keys, one run had no commit for 0.9 s. Such a retry now sends an empty commit. A lane also no longer releases calls into its own reservation.
 
 ## Options
-The traffic of `TestOverlappingLanesDoNotStarve`, in simulated time. Each cell is the range of p99 over three runs, in ms.
+The traffic of `TestOverlappingQueuesDoNotStarve`, in simulated time. Each cell is the range of p99 over three runs, in ms.
 
 | Built-in store | 100 clients, 64 payers | 1,000 clients, 5,000 payers |
 |---|---|---|
