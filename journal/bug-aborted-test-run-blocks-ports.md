@@ -10,4 +10,6 @@ Found by a model reviewing [the tests' port reservation](bug-cluster-tests-unloc
 
 **Tests.** `TestBlockWithAListenerIsSkipped` and `TestChildGetsSIGTERMWhenTheTestBinaryIsKilled`.
 
-**Limit.** A run that is killed while SeaweedFS runs leaves `/tmp/seaweedfs-*.sock`. The S3 tests of another user then fail until those files are deleted.
+**Limits.** Linux can send that signal twice, and a second one ends `lamina cluster` before it has stopped its nodes. They remained in 10 of 12 killed runs; the next run skipped their block and passed each time.
+
+A run that is killed while SeaweedFS runs leaves `/tmp/seaweedfs-*.sock`. The S3 tests of another user then fail until those files are deleted.

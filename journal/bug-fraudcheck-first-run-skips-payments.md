@@ -10,4 +10,4 @@ Found by a model testing the store.
 
 **Test.** `TestFirstRunSkipsOnlyRecordsOlderThanItself`.
 
-**Cost.** Like the example's other checks, this assumes a retention above a minute. A first run that needs over a minute for its first pages, while records expire, exits.
+**Cost.** This assumes a retention above the search plus a minute. With a retention of 65 s and a search of 70 s, payments of the run's first seconds had expired before it read any, and got no verdict and no error. A first run that needs over a minute for its first pages, while records expire, exits.

@@ -111,7 +111,8 @@ func (c *consumer) findStartPositions(ctx context.Context) (map[string]string, e
 	return positions, err
 }
 
-// advanceToTrimHorizon replaces a checkpoint that is trimmed, while only records older than the first run can be.
+// advanceToTrimHorizon replaces a checkpoint that is trimmed, for maxStreamCheckAge after the search for the
+// start positions. If the retention exceeds the two together, it skips only records older than the first run.
 func (c *consumer) advanceToTrimHorizon(ctx context.Context, shard types.Shard, previous string) (string, error) {
 	horizon, err := c.findTrimHorizon(ctx, shard)
 	if err != nil {
