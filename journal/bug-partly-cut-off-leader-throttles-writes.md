@@ -1,6 +1,6 @@
 # A leader that was cut off from three store nodes throttled most writes
 
-Found by a model testing the store. The throttling is fixed; the leader still stays.
+Found by a model testing the store. The throttling is fixed until the commit log is large; the leader still stays.
 
 **Symptom.** Of nine store nodes, the leader lost its links to the two other replicas of its ranges and to one more node. It kept a majority of the voters. About 75% of small writes got `ThrottlingException` for as long as the partition lasted.
 
@@ -10,7 +10,9 @@ Found by a model testing the store. The throttling is fixed; the leader still st
 
 **Test.** `TestAdmissionIgnoresTheLagOfAStalledReplicaBesideDownReplicas`.
 
-**Cost.** The commit log grows at the full write rate during such a partition.
+**Cost.** The commit log grows at the full write rate during such a partition, until it has half of a log node's available space. The throttling then returns.
+
+**What the first fix broke.** It had no such bound. A model testing it let the log take the leader's disk down to its reserve, and then killed the two other replicas. The leader's backlog did not fit, so its ranges stayed unavailable and all commits were refused until space was freed. No write was lost. With the bound, the same steps recovered unattended in 2 of 2 runs.
 
 **Still open.** The leader reports the nodes that it cannot reach as down. If they have two replicas of a range, the commit log is not trimmed, so a long partition stops commits as the loss of those nodes would. `TestLeaderThatReachesOneReplicaOfARangeIsReplaced` is expected to fail.
 

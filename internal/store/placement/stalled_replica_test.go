@@ -20,6 +20,7 @@ func TestAdmissionIgnoresTheLagOfAStalledReplicaBesideDownReplicas(t *testing.T)
 		"slow":                    {[]wire.NodeID{2, 3}, 10, func(*wire.Report) {}, true},
 		"stalled by compactions":  {[]wire.NodeID{2, 3}, 0, reportBacklog, true},
 		"stalled by a full disk":  {[]wire.NodeID{2, 3}, 0, reportFullDisk, true},
+		"stalled with a long log": {[]wire.NodeID{2, 3}, 0, func(report *wire.Report) { report.Log.RetainedBytes = 2 * int64(report.DiskFreeBytes) }, true},
 		"stalled with no failure": {nil, 0, func(*wire.Report) {}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
