@@ -131,21 +131,28 @@ func (s *State) recordPause(previous, step kv.Step) {
 	isSkip := step.WallTime.Sub(previous.WallTime) > minSkip
 	endSecond := min(archive.GetSecond(step.WallTime), startSecond+1+archive.Second(duration/time.Second))
 	for second := startSecond + 1; second <= endSecond; second++ {
-		if second <= passedSecond || (isSkip && s.FutureSpan.EarliestTime <= second && second <= s.FutureSpan.LatestTime) {
+		if second <= passedSecond || (isSkip && max(s.FutureSpan.EarliestTime, s.FutureSkipEnd) <= second && second <= s.FutureSpan.LatestTime) {
 			s.Chain.AddRepeat(second, s.Horizon)
 		}
 	}
 }
 
-// updateFutureSpan sets FutureSpan for a chain that starts at startTime. s.Chain is still its predecessor, or nil.
+// updateFutureSpan sets FutureSpan and FutureSkipEnd for a chain that starts at startTime. s.Chain is still its predecessor, or nil.
 func (s *State) updateFutureSpan(ctx context.Context, transaction *kv.Transaction, startTime archive.Second) error {
 	chains, err := catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
-	s.FutureSpan = archive.Interval{}
+	s.FutureSpan, s.FutureSkipEnd = archive.Interval{}, 0
 	for _, chain := range append(chains, s.Chain) {
 		if chain != nil && chain.LatestTime > startTime {
 			earliestTime := cmp.Or(chain.StartTime, chain.FirstTime, chain.LatestTime)
 			s.FutureSpan.EarliestTime = min(earliestTime, cmp.Or(s.FutureSpan.EarliestTime, earliestTime))
 			s.FutureSpan.LatestTime = max(chain.LatestTime, s.FutureSpan.LatestTime)
+			skipEnd := earliestTime
+			for _, skip := range chain.Skips {
+				if skip.EarliestTime <= startTime && startTime < skip.LatestTime {
+					skipEnd = skip.LatestTime // The clock is inside skip now, which proves a jump.
+				}
+			}
+			s.FutureSkipEnd = min(skipEnd, cmp.Or(s.FutureSkipEnd, skipEnd))
 		}
 	}
 	return err

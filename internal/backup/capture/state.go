@@ -32,6 +32,8 @@ type State struct {
 	ClockSecond archive.Second `json:",omitempty"`
 	// FutureSpan covers the earlier chains that end after the start of Chain, as they do after the clock has stepped back.
 	FutureSpan archive.Interval `json:",omitzero"`
+	// The chains of FutureSpan have passed no second between the start of Chain and FutureSkipEnd, except in a skip.
+	FutureSkipEnd archive.Second `json:",omitempty"`
 	// HasEndTimes is false while the last log file of Chain is from release 0.2.0, whose names have no EndTime.
 	HasEndTimes bool `json:",omitempty"`
 	// A log file that starts below EarlierFormatEnd has format version 1. It is 0 unless a chain was taken over from release 0.2.0.
