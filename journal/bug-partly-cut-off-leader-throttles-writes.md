@@ -12,7 +12,7 @@ Found by a model testing the store. The throttling is fixed until the commit log
 
 **Cost.** The commit log grows at the full write rate during such a partition, until it has half of a log node's available space. The throttling then returns.
 
-**What the first fix broke.** It had no such bound. A model testing it let the log take the leader's disk down to its reserve, and then killed the two other replicas. The leader's backlog did not fit, so its ranges stayed unavailable and all commits were refused until space was freed. No write was lost. With the bound, the same steps recovered unattended in 2 of 2 runs.
+**What the first fix broke.** It had no such bound. A model testing it let the log take the leader's disk down to its reserve, and then killed the two other replicas. The leader's backlog did not fit, so its ranges stayed unavailable and all commits were refused until space was freed. No write was lost. With the bound, the same steps recovered unattended in 2 of 2 runs. [Skewed writes still cause it](bug-stalled-replica-fills-disk.md).
 
 **Still open.** The leader reports the nodes that it cannot reach as down. If they have two replicas of a range, the commit log is not trimmed, so a long partition stops commits as the loss of those nodes would. `TestLeaderThatReachesOneReplicaOfARangeIsReplaced` is expected to fail.
 

@@ -10,6 +10,6 @@ Found by a model testing the store. It was a regression of [counting an outage a
 
 **Tests.** In `test/backup`: `TestRepeatedRestartsWithAFastClockCostNoLaterSecond`. `TestDowntimeAfterARestartWithAFastClockRestoresNoEarlierState` guards the refusal.
 
-**Cost.** One optional member in the coordinator's state.
+**Cost.** One optional member in the coordinator's state. A [step back into an outage](bug-step-back-into-outage.md) was refused by accident inside such a skip, and is now accepted there as elsewhere.
 
 **Limit.** Only the skip in which the chain starts is exempt. If earlier fast clocks had different offsets, one of them below an hour, another such restart can still refuse the seconds from that offset to the end of the hour.

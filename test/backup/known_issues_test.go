@@ -77,3 +77,18 @@ func TestOfflineRestoreRefusesASecondAboveTheLostClustersClock(t *testing.T) {
 		laminatest.LogExpectedFailure(t, isIncomplete, fmt.Sprintf("the backup of %v lacks writes that the store dated before it, expected a refusal", second))
 	})
 }
+
+func TestSecondOfAnOutageThatTheClockStepsBackIntoIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		time.Sleep(10 * time.Second)
+		second := s.restartStore(100*time.Second).EarliestTime + 30
+		time.Sleep(20 * time.Second)
+		s.putItems("accounts", 3, "a")
+		time.Sleep(5 * time.Second)
+		s.stepClockBack(120 * time.Second)
+		time.Sleep(50 * time.Second)
+		windows := s.getStatus().ListWindows()
+		laminatest.LogExpectedFailure(t, hasTime(windows, second), fmt.Sprintf("the windows %v include %v, which first passed during the outage", windows, second))
+	})
+}

@@ -1,11 +1,13 @@
 package placement
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func TestAdmissionIgnoresTheLagOfAStalledReplicaBesideDownReplicas(t *testing.T) {
@@ -43,4 +45,22 @@ func TestAdmissionIgnoresTheLagOfAStalledReplicaBesideDownReplicas(t *testing.T)
 			}
 		})
 	}
+}
+
+// Each log node is within its budget, but together they hold more than the replica has room for.
+func TestAdmissionShedsBeforeAStalledReplicasBacklogExceedsItsDisk(t *testing.T) {
+	m := newModel(t, 9)
+	m.runFor(5 * time.Second)
+	m.expectReplicas(1, 2, 3)
+	m.silent[2], m.silent[3] = true, true
+	startVersion := m.Version
+	m.editReport = func(report *wire.Report) {
+		report.Log.RetainedBytes = int64(report.DiskFreeBytes) * 3 / 4
+		if report.Node == 1 {
+			report.Storage.AppliedVersion = startVersion
+		}
+	}
+	m.runFor(20 * time.Second)
+	admission := m.getStatus().Admission
+	laminatest.LogExpectedFailure(t, admission.ShedPercent == 0, fmt.Sprintf("the admission is %+v, expected shedding", admission))
 }
