@@ -244,7 +244,7 @@ Not fixed: after an I/O error in the format check, a node that is started on a n
 
 It ran for 295 s each on 8422389, ae7ccaf and 2060cf4, with 386,868, 404,988 and 397,160 attempts and **no violation**. These runs added a pause of all store nodes, two nodes and a whole zone without their disks, corruption under a running node, table restores and the deadline of errors. The first check of a restored cluster failed because it used another access key than the run; with that key it passed.
 
-**Open defect: a node with 129 corrupt table files did not repair itself within 70 s,** in the last run. An ingestion met the same corrupt block four times, and the database reopened after each. The other replicas served, and the status showed 73 ranges with too few replicas. The next fault reset the node. The cause is unknown; a guess is that a flush excises only one damaged span, while its ingestion reads a block of another. In the placement model, a node that cannot flush is rebuilt within minutes. That was not observed here. A [later entry](bug-flush-beside-damage.md) has the cause and the fix.
+**Open defect: a node with 129 corrupt table files did not repair itself within 70 s,** in the last run. An ingestion met the same corrupt block four times, and the database reopened after each. The other replicas served, and the status showed 73 ranges with too few replicas. The next fault reset the node. The cause is unknown; a guess is that a flush excises only one damaged span, while its ingestion reads a block of another. In the placement model, a node that cannot flush is rebuilt within minutes. That was not observed here. A [later entry](bugs/flush-beside-damage.md) has the cause and the fix.
 
 ## Warnings in the manual
 

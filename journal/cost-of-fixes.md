@@ -24,4 +24,4 @@ Three earlier series, each of a part of the fixes:
 | 1cb7bf2 | 762, 785, 828 | 16.9, 16.4, 15.4 |
 | 2c4beab | 804, 826, 861 | 15.1, 15.1, 15.4 |
 
-In each pair, the later commit's median is within the earlier one's range. This cluster has no single voter, whose [second sync](bug-damaged-frame-after-power-loss.md) costs more.
+In each pair, the later commit's median is within the earlier one's range. This cluster has no single voter, whose [second sync](bugs/damaged-frame-after-power-loss.md) costs more.

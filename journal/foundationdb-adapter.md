@@ -52,8 +52,8 @@ clock deleted items early. FoundationDB offers no clock of its own.
 
 A reader treats a sample as a lower bound and advances it by its own monotonic clock, so a delay can only
 make wall time late. Each node polls ten times and commits once a second, off the request path.
-That bound suits expiry only: [stream records](bug-fdb-at-timestamp-skips-records.md) and the
-[check of a write's date](bug-fdb-clock-samples-stop-writes.md) use the machines that are seen to run.
+That bound suits expiry only: [stream records](bugs/fdb-at-timestamp-skips-records.md) and the
+[check of a write's date](bugs/fdb-clock-samples-stop-writes.md) use the machines that are seen to run.
 
 ## Read versions
 

@@ -67,7 +67,7 @@ In simulated time, with a shard 2.7 times as fast as one iterator for 2 s, the l
 
 ## Extended pages
 
-Segments help no stock consumer, so a call with no `Limit` got a larger page from a hot shard. That was [removed](bug-extended-page-stops-consumer.md) before any release.
+Segments help no stock consumer, so a call with no `Limit` got a larger page from a hot shard. That was [removed](bugs/extended-page-stops-consumer.md) before any release.
 
 One API node, three store nodes and a Python client shared four cores of a busy machine. In their network namespace, a TUN device with an MTU of 60,000 delayed every TCP packet, for a round trip of 15 ms. One iterator read a stored backlog of 287,655 records of about 1.1 kB, and counted them without parsing. Nothing was written meanwhile. The client and the delay program are not committed. Two runs of each row alternated.
 

@@ -1,0 +1,13 @@
+# A node at a reused address lost rows
+
+**Found by** a model testing the store.
+
+**Symptom.** A paused node resumed after a new one had taken its address, and 143 of 4,800 keys read as absent. Clones of storage nodes made the originals exit. Storage nodes that started on unmounted volumes, and then on their real ones, left every range unavailable.
+
+**Cause.** A node was identified only by its name and address. A slice named no recipient.
+
+**Fix.** Slices and pulls name their recipient, directories and processes have ids, and the leader calls a node back before it counts as up. See [node identity](../node-identity.md).
+
+**Tests.** `TestReplacementAtAReusedAddressAppliesOnlyItsOwnSlices`, `TestCloneWithTheOriginalConfigurationLeavesTheOriginalRunning`, `TestStorageNodesReturnFromUnmountedVolumes`.
+
+**Limit.** If all replicas of a range are rebuilt on unmounted volumes, one after another, the real volumes are outdated. That loses nothing and gives no wrong answer: if all return at once, calls fail until the volumes are unmounted again (`TestOutdatedVolumesOfAllReplicasAnswerNoRead`). Refusing an empty directory would prevent it, but a replaced disk must rejoin unattended.
