@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are from the commit of its time; [Performance](../docs/performance.md) has the current ones, and [0.1.0/](0.1.0/) that release's raw measurements.
+Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are from the commit of its time; [Performance](../docs/performance.md) has the current ones, and [0.1.0/](0.1.0/) and [0.3.0/](0.3.0/) those releases' raw measurements.
 
 Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its cause, its fix and its test. The README lists the [open ones](../README.md#known-issues).
 
@@ -101,6 +101,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 
 | Entry | State |
 |---|---|
+| [Where the time goes at full size](where-the-time-goes-0.3.0.md) | Of 0.3.0 |
 | [The benchmark generator](benchmark-generator.md) | Current |
 | [Latency and CPU on one machine](one-machine-speed.md) | Of 0.1.0 |
 | [Timing every operation](operation-breadth.md) | Of 0.1.0 |
