@@ -10,12 +10,20 @@ type Disk interface {
 	Close()
 }
 
+// directMode is the way in which a file is written. Its zero value uses the page cache.
+type directMode struct {
+	// isDirect means that the file's descriptor has O_DIRECT and O_DSYNC, so a write is durable when it ends.
+	isDirect bool
+	// writeFlags are those of an asynchronous write.
+	writeFlags uint32
+}
+
 // pageWrite is a durable write of aligned pages.
 type pageWrite struct {
-	file     vfs.File
-	isDirect bool
-	pages    []byte
-	offset   int64
+	directMode
+	file   vfs.File
+	pages  []byte
+	offset int64
 }
 
 func (w pageWrite) execute() error {
@@ -26,9 +34,10 @@ func (w pageWrite) execute() error {
 }
 
 // portableDisk writes and syncs on a goroutine.
-type portableDisk struct{}
+type portableDisk struct{ loop *Loop }
 
-func (portableDisk) startWrite(write pageWrite, done func(error)) {
+func (d portableDisk) startWrite(write pageWrite, done func(error)) {
+	d.loop.blockingWriteCount.Add(1)
 	go func() { done(write.execute()) }()
 }
 

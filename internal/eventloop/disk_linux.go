@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"os"
+	"strconv"
 	"sync"
 	"time"
 	"unsafe"
@@ -22,24 +23,41 @@ const (
 	flagSignalsEvent = 1
 )
 
-// enableDirectWrites makes file bypass the page cache, if its file system can with pageBytes of alignment.
-func enableDirectWrites(file vfs.File, reservedBytes int64) (isEnabled bool) {
+// enableDirectWrites makes the writes of file durable and bypass the page cache, if its file system
+// can with pageBytes of alignment.
+func enableDirectWrites(file vfs.File, reservedBytes int64) directMode {
 	if file.Fd() == vfs.InvalidFd {
-		return false
+		return directMode{}
 	}
 	descriptor := int(file.Fd())
 	var status unix.Statx_t
 	_ = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) // before Linux 6.1 the alignments stay 0
 	if max(status.Dio_mem_align, status.Dio_offset_align) > pageBytes {
-		return false
+		return directMode{}
 	}
-	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
-		return false
+	// The flag RWF_DSYNC of a single write is no substitute for O_DSYNC: gVisor ignores it without an error.
+	if err := reopenDescriptor(descriptor, unix.O_RDWR|unix.O_DIRECT|unix.O_DSYNC); err != nil {
+		return directMode{}
 	}
 	// A write beyond the file's size or over a cached page has to block, and so costs a goroutine.
 	_ = unix.Fallocate(descriptor, 0, 0, reservedBytes)
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
-	return true
+	// XFS refuses RWF_NOWAIT whenever it has to update the file's time stamp, which is nearly always.
+	var fileSystem unix.Statfs_t
+	if err := unix.Fstatfs(descriptor, &fileSystem); err == nil && fileSystem.Type == unix.XFS_SUPER_MAGIC {
+		return directMode{isDirect: true}
+	}
+	return directMode{isDirect: true, writeFlags: unix.RWF_NOWAIT}
+}
+
+// reopenDescriptor replaces the flags of descriptor. F_SETFL would ignore O_DSYNC, and vfs.FS takes no flags.
+func reopenDescriptor(descriptor, flags int) error {
+	reopened, err := unix.Open("/proc/self/fd/"+strconv.Itoa(descriptor), flags|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(reopened)
+	return unix.Dup3(reopened, descriptor, unix.O_CLOEXEC)
 }
 
 // controlBlock is struct iocb on a little-endian machine.
@@ -59,11 +77,12 @@ type completionEvent struct {
 }
 
 // asynchronousDisk submits direct writes through Linux AIO, so that no thread sleeps for them.
-// It leaves to portableDisk every write that the kernel cannot start without waiting.
+// It leaves to fallback every write that the kernel cannot start without waiting.
 type asynchronousDisk struct {
 	context         uintptr
 	eventDescriptor int
 	stopWatching    func()
+	fallback        portableDisk
 	// submitJob has no other work and holds no lock, because io_submit can block in spite of
 	// RWF_NOWAIT, as in the journal of ext4. The loop then continues on a new worker.
 	submitJob *Job
@@ -81,9 +100,9 @@ type asynchronousDisk struct {
 func NewDisk(loop *Loop) Disk {
 	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
-		return portableDisk{}
+		return portableDisk{loop}
 	}
-	d := &asynchronousDisk{eventDescriptor: descriptor}
+	d := &asynchronousDisk{eventDescriptor: descriptor, fallback: portableDisk{loop}}
 	d.submitJob = loop.NewJob(PriorityHigh, d.submitWrite)
 	d.stopWatching, err = loop.WatchDescriptor(descriptor, loop.NewJob(PriorityHigh, d.collectResult))
 	if err == nil {
@@ -94,7 +113,7 @@ func NewDisk(loop *Loop) Disk {
 		d.stopWatching()
 	}
 	_ = unix.Close(descriptor)
-	return portableDisk{}
+	return portableDisk{loop}
 }
 
 func (d *asynchronousDisk) Close() {
@@ -107,7 +126,7 @@ func (d *asynchronousDisk) startWrite(write pageWrite, done func(error)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !write.isDirect || time.Now().Before(d.backoffEnd) {
-		portableDisk{}.startWrite(write, done)
+		d.fallback.startWrite(write, done)
 		return
 	}
 	d.write, d.done, d.remainingStepCount = write, done, 2
@@ -116,7 +135,7 @@ func (d *asynchronousDisk) startWrite(write pageWrite, done func(error)) {
 
 func (d *asynchronousDisk) buildControlBlock() *controlBlock {
 	return &controlBlock{
-		command: commandWrite, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, descriptor: uint32(d.write.file.Fd()),
+		command: commandWrite, writeFlags: d.write.writeFlags, descriptor: uint32(d.write.file.Fd()),
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(d.write.pages)))), // d.write keeps the pages alive
 		size:    uint64(len(d.write.pages)), offset: uint64(d.write.offset),
 		flags: flagSignalsEvent, eventDescriptor: uint32(d.eventDescriptor),
@@ -162,7 +181,7 @@ func (d *asynchronousDisk) finishStepAndUnlock() {
 		done(nil)
 	case result >= 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.EOPNOTSUPP || errno == unix.EINVAL:
 		// The kernel never restarts an interrupted submission, and one before 4.13 answers the flags with EINVAL.
-		portableDisk{}.startWrite(write, done) // it also reports the cause of a short write
+		d.fallback.startWrite(write, done) // it also reports the cause of a short write
 	default:
 		done(os.NewSyscallError("asynchronous write", errno))
 	}

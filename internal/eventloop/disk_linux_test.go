@@ -61,11 +61,12 @@ func TestRefusedSubmissionFailsTheSync(t *testing.T) {
 	}
 }
 
-// Without the flag, a direct write ends in the disk's volatile cache. Only a power loss would show that.
-func TestAsynchronousWriteRequestsDurability(t *testing.T) {
-	disk := asynchronousDisk{write: pageWrite{file: submittedFile{getDescriptor: func() uintptr { return vfs.InvalidFd }}}}
-	if flags := disk.buildControlBlock().writeFlags; flags&unix.RWF_DSYNC == 0 {
-		t.Errorf("write flags %#x, expected RWF_DSYNC", flags)
+// Without O_DSYNC, a direct write ends in the disk's volatile cache. Only a power loss would show that.
+func TestDirectWritesAreDurableThroughTheDescriptor(t *testing.T) {
+	f, _ := newAsynchronousFixture(t)
+	const expected = unix.O_DIRECT | unix.O_DSYNC
+	if flags, err := unix.FcntlInt(f.file.Fd(), unix.F_GETFL, 0); err != nil || flags&expected != expected {
+		t.Errorf("descriptor flags %#x and error %v, expected O_DIRECT and O_DSYNC", flags, err)
 	}
 }
 
@@ -77,10 +78,14 @@ func TestIncompleteAsynchronousWriteIsRepeatedOrFails(t *testing.T) {
 		f, data, ended := newDiskFixture(t, nil, 1<<20), bytes.Repeat([]byte("x"), 2*pageBytes), make(chan error, 1)
 		f.Append(data)
 		disk := asynchronousDisk{write: f.buildWrite(), done: func(err error) { ended <- err }, remainingStepCount: 1, result: result}
+		disk.fallback = portableDisk{f.loop}
 		disk.mutex.Lock()
 		disk.finishStepAndUnlock()
 		if err := <-ended; !errors.Is(err, expected) {
 			t.Errorf("result %d: error %v, expected %v", result, err, expected)
+		}
+		if count := f.loop.GetStatistics().BlockingWriteCount; (count == 1) != (expected == nil) {
+			t.Errorf("result %d: %d blocking writes, expected one exactly if the write is repeated", result, count)
 		}
 		if content, err := os.ReadFile(f.path); expected == nil && !bytes.HasPrefix(content, data) {
 			t.Errorf("result %d: the file lacks the appended bytes; error %v", result, err)

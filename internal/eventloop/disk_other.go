@@ -5,6 +5,6 @@ package eventloop
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // NewDisk returns a Disk that writes on goroutines.
-func NewDisk(*Loop) Disk { return portableDisk{} }
+func NewDisk(loop *Loop) Disk { return portableDisk{loop} }
 
-func enableDirectWrites(vfs.File, int64) (isEnabled bool) { return false }
+func enableDirectWrites(vfs.File, int64) directMode { return directMode{} }

@@ -22,8 +22,7 @@ const (
 // that an earlier sync made durable. After a failed sync, only Close may be called.
 type LogFile struct {
 	file vfs.File
-	// isDirect means that the descriptor of file bypasses the page cache.
-	isDirect bool
+	directMode
 	// buffer is page-aligned, and holds the file's content from bufferOffset.
 	buffer       []byte
 	bufferOffset int64
@@ -35,7 +34,7 @@ type LogFile struct {
 // It allocates disk space for reservedBytes, beyond which writes cost more. It may block.
 func NewLogFile(file vfs.File, content []byte, reservedBytes int64) *LogFile {
 	offset := len(content) / pageBytes * pageBytes
-	f := &LogFile{file: file, isDirect: enableDirectWrites(file, reservedBytes), bufferOffset: int64(offset)}
+	f := &LogFile{file: file, directMode: enableDirectWrites(file, reservedBytes), bufferOffset: int64(offset)}
 	f.Append(content[offset:])
 	return f
 }
@@ -72,7 +71,7 @@ func (f *LogFile) buildWrite() pageWrite {
 	pages := f.buffer[:roundUpToPage(len(f.buffer))]
 	clear(pages[len(f.buffer):])
 	f.finishedBytes = len(f.buffer) / pageBytes * pageBytes
-	return pageWrite{file: f.file, isDirect: f.isDirect, pages: pages, offset: f.bufferOffset}
+	return pageWrite{file: f.file, directMode: f.directMode, pages: pages, offset: f.bufferOffset}
 }
 
 // Close closes the file. It may block.

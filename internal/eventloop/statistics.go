@@ -16,6 +16,8 @@ type Statistics struct {
 	// StallCount counts the jobs that lost their worker. In a synctest bubble each is a
 	// bug. On a real clock, the kernel may also have kept the worker from running.
 	StallCount int64
+	// BlockingWriteCount counts the writes of a Disk that used a goroutine instead of asynchronous I/O.
+	BlockingWriteCount int64
 	// BusyTime is the time outside sleeps, up to the last poll.
 	BusyTime time.Duration
 }
@@ -24,6 +26,7 @@ type Statistics struct {
 func (l *Loop) GetStatistics() Statistics {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.statistics.BlockingWriteCount = l.blockingWriteCount.Load()
 	return l.statistics
 }
 
@@ -67,6 +70,8 @@ func RegisterMetrics(registerer prometheus.Registerer, loops ...*Loop) {
 		func(s Statistics) float64 { return float64(s.WakeCount) })
 	addCounter("lamina_loop_detachments_total", "Tasks that left an event loop to block or to compute.",
 		func(s Statistics) float64 { return float64(s.DetachCount) })
+	addCounter("lamina_loop_blocking_writes_total", "Log writes that blocked a thread instead of using asynchronous I/O.",
+		func(s Statistics) float64 { return float64(s.BlockingWriteCount) })
 	addCounter("lamina_loop_stalls_total", "Jobs that held an event loop for over 20 ms, so that another thread took it over.",
 		func(s Statistics) float64 { return float64(s.StallCount) })
 }
