@@ -27,7 +27,7 @@ func (c *cluster) checkWritesWithout(node *nodeState) error {
 	}
 	drained := *node.Node
 	drained.IsDraining = true
-	if c.Topology.Apply([]wire.Change{{PutNode: &drained}}).AcceptsHolders(writable) {
+	if wire.NewHolderRule(c.Topology.Apply([]wire.Change{{PutNode: &drained}})).AcceptsHolders(writable) {
 		return nil
 	}
 	return fmt.Errorf("writes would stop without node %q, because the log nodes %q are down or cannot write; start or drain those first", node.Name, failedNames)

@@ -5,25 +5,47 @@ import "slices"
 // IsSafePlacement reports whether holders are at least copyCount nodes, and
 // survive the loss of any one zone if the cluster has log nodes in two.
 func (t *Topology) IsSafePlacement(holders []*Node, copyCount int) bool {
+	return isSafePlacement(holders, copyCount, t.hasLogNodeOutside)
+}
+
+func isSafePlacement(holders []*Node, copyCount int, hasLogNodeOutside func(zone string) bool) bool {
 	if len(holders) < copyCount {
 		return false
 	}
 	zone := holders[0].Zone
 	return copyCount == 1 ||
 		slices.ContainsFunc(holders, func(holder *Node) bool { return holder.Zone != zone }) ||
-		!slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.AcceptsBatches() && node.Zone != zone })
+		!hasLogNodeOutside(zone)
+}
+
+func (t *Topology) hasLogNodeOutside(zone string) bool {
+	return slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.AcceptsBatches() && node.Zone != zone })
+}
+
+// HolderRule checks the holders of batches against one topology, without a scan of its nodes for each.
+type HolderRule struct {
+	Topology        *Topology
+	minCopyCount    int
+	hasSeveralZones bool // among the nodes that accept batches
+}
+
+// NewHolderRule returns the rule of topology.
+func NewHolderRule(topology *Topology) HolderRule {
+	first := slices.IndexFunc(topology.Nodes, func(node Node) bool { return node.AcceptsBatches() })
+	hasSeveralZones := first >= 0 && topology.hasLogNodeOutside(topology.Nodes[first].Zone)
+	return HolderRule{topology, topology.GetMinBatchCopies(), hasSeveralZones}
 }
 
 // AcceptsHolders reports whether a batch that is durable on ids may commit. A draining
 // node does not count, because its removal waits only for the batches from before its drain.
-func (t *Topology) AcceptsHolders(ids []NodeID) bool {
+func (r HolderRule) AcceptsHolders(ids []NodeID) bool {
 	holders := make([]*Node, 0, 4)
 	for _, id := range ids {
-		if node := t.FindNode(id); node != nil && node.AcceptsBatches() {
+		if node := r.Topology.FindNode(id); node != nil && node.AcceptsBatches() {
 			holders = append(holders, node)
 		}
 	}
-	return len(holders) > 0 && t.IsSafePlacement(holders, t.GetMinBatchCopies())
+	return len(holders) > 0 && isSafePlacement(holders, r.minCopyCount, func(string) bool { return r.hasSeveralZones })
 }
 
 // SelectCurrentHolders appends to current those of request.Holders whose copy was confirmed by the registered process.

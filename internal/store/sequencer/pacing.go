@@ -1,0 +1,32 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// recordInterval is the least time between order records. It doubles after a
+	// record of more than busyTransactionCount transactions.
+	recordInterval       = time.Millisecond
+	busyTransactionCount = 4
+	// Every storage node receives every record, so the interval is also at least this
+	// much for each of them. The followers then send at most 20,000 messages a second.
+	recordIntervalPerStorageNode = 50 * time.Microsecond
+)
+
+// chooseRecordInterval returns the least time between a record of transactionCount transactions and the next.
+func chooseRecordInterval(topology *wire.Topology, transactionCount int) time.Duration {
+	storageCount := 0
+	for i := range topology.Nodes {
+		if topology.Nodes[i].HasRole(wire.RoleStorage) {
+			storageCount++
+		}
+	}
+	interval := recordInterval
+	if transactionCount > busyTransactionCount {
+		interval *= 2
+	}
+	return min(max(interval, time.Duration(storageCount)*recordIntervalPerStorageNode), wire.IdleTickInterval/2)
+}
