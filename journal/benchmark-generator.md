@@ -71,3 +71,9 @@ Three alternating runs of the microbenchmarks in `internal/bench/wire`, on a bus
 | Signing and writing a request | 0.77 to 0.95 µs | The SDK's signer and `net/http`: 24.8 to 27.8 µs | Own signer, which a test compares with the SDK's |
 
 `fasthttp.HostClient` was not tried. It does not say whether a failed request was sent, which separates a refusal from an unknown outcome.
+
+## The arrival timer
+
+Both generators slept for 250 µs between dispatches. In an idle Go process on Linux that sleep lasts about 1.1 ms, because the runtime waits in `epoll_wait`, whose timeout is in milliseconds. Latency runs from the intended time, so every call at a light load was charged 0.45 / 1.3 ms (p50 / p99). `lamina bench` and `test/postgresql-bench` now share a timerfd, set to the next arrival, which a prototype measured at 0.07 / 0.17 ms.
+
+**This is no gain of the server's.** Figures from before it are not comparable with later ones, so an earlier release's servers are measured again with the current generator.

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/beacon-ledger/lamina/internal/bench"
+	"github.com/beacon-ledger/lamina/internal/bench/arrival"
 	"github.com/beacon-ledger/lamina/internal/bench/breadth"
 	"github.com/beacon-ledger/lamina/internal/bench/bulk"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
@@ -171,6 +172,11 @@ func (o *benchOptions) runPayments(command *cobra.Command, client *wire.Client) 
 	if os.Getenv("GOMAXPROCS") == "" && o.bulkLoad == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.EstimateThreadCount()))
 	}
+	config.Timer, err = arrival.NewTimer()
+	if err != nil {
+		return err
+	}
+	defer config.Timer.Close()
 	report, err := bench.Run(command.Context(), client, config, command.ErrOrStderr())
 	if err != nil {
 		return err

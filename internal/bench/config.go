@@ -17,6 +17,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/bench/arrival"
 )
 
 // Workload names a variant of the payment workload.
@@ -90,6 +92,8 @@ type Config struct {
 	AttemptTimeout time.Duration
 	Gates          string // a key of gateProfiles
 	NodesFile      string // optional nodes.json of a cluster on this machine
+	// Timer waits for the arrivals of the open loop.
+	Timer arrival.Timer
 	// OnMeasured, if set, receives the merged figures on generator 0 before the final
 	// checks run. That report has no data size, and counts no violation yet.
 	OnMeasured func(*Report) error

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/bench/arrival"
 	"github.com/beacon-ledger/lamina/internal/bench/digest"
 )
 
@@ -38,7 +39,6 @@ const (
 	duplicateFraction     = 0.05 // of the writes; half of the duplicates are concurrent
 	settleDelay           = 2 * time.Second
 	oldestPendingInterval = time.Second / 20
-	schedulerTick         = 250 * time.Microsecond
 	maxQueueDelay         = 2 * time.Second // an open-loop call that waited longer is dropped
 )
 
@@ -75,7 +75,7 @@ func (g *generator) isMeasured(instant time.Time) bool {
 
 // driveLoad returns when every call has ended. In an open loop, arrivals are a Poisson
 // process. In a closed loop, the scheduler blocks on short queues, which preserves the mix.
-func (g *generator) driveLoad() {
+func (g *generator) driveLoad(timer arrival.Timer) {
 	queueCapacity := 1 << 20
 	if g.Rate == 0 {
 		queueCapacity = 256
@@ -103,7 +103,7 @@ func (g *generator) driveLoad() {
 		if g.Rate == 0 {
 			nextArrival = now
 		} else if nextArrival.After(now) {
-			time.Sleep(schedulerTick)
+			timer.Wait(time.Until(nextArrival))
 			continue
 		}
 		if kind := arrivalMix[random.IntN(len(arrivalMix))]; kind == callPay {

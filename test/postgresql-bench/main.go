@@ -13,6 +13,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/bench/arrival"
 )
 
 // ctx is never cancelled: a cancellable context costs both client libraries CPU on every call.
@@ -104,12 +106,17 @@ func runBenchmark(c *config) error {
 	}
 	log.Printf("loaded %d accounts, seed %d", c.AccountCount, c.Seed)
 
+	timer, err := arrival.NewTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
 	g.measureStart = time.Now().Add(c.Warmup)
 	g.measureEnd = g.measureStart.Add(c.Duration)
 	go func() { log.Fatalf("consume changes: %v", consumeChanges()) }()
 	usage := make(chan cpuUsage, 1)
 	go func() { usage <- measureCPU(c.ServerPIDs, g.measureStart, g.measureEnd) }()
-	g.driveLoad()
+	g.driveLoad(timer)
 	if err := g.auditDatabase(); err != nil {
 		return fmt.Errorf("audit database: %w", err)
 	}
