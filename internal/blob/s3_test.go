@@ -2,14 +2,19 @@ package blob
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/blob/blobtest"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // openMockS3 returns a location whose requests go to handle, on loopback.
@@ -43,6 +48,27 @@ func TestStalledS3RequestsEnd(t *testing.T) {
 			t.Errorf("request %d returned %v, expected an error before its context ended", i, err)
 		}
 	}
+}
+
+// The stall timeout is a deadline of the connection. With HTTP/2, other requests on it would extend that.
+func TestS3RequestsShareNoConnection(t *testing.T) {
+	blobtest.SetEnvironment(t)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor != 1 {
+			t.Errorf("the request uses %s, expected HTTP/1.1", request.Proto)
+		}
+	}))
+	server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	bundlePath := filepath.Join(t.TempDir(), "ca.pem")
+	bundle := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	laminatest.RequireNoError(t, os.WriteFile(bundlePath, bundle, 0o600))
+	t.Setenv("AWS_CA_BUNDLE", bundlePath)
+	location, err := openS3(t.Context(), &url.URL{Host: "bucket", RawQuery: "endpoint=" + server.URL}, time.Minute)
+	laminatest.RequireNoError(t, err)
+	laminatest.RequireNoError(t, location.Write(t.Context(), "file", nil))
 }
 
 func TestS3WritesCarryChecksumAndRequiredEncryption(t *testing.T) {
