@@ -117,6 +117,7 @@ func TestRestoreResumesAfterCrashAndHidesTheTable(t *testing.T) {
 		s.requireRefusal("ResourceNotFoundException", "Scan", `{"TableName":"hidden"}`)
 		s.requireRefusal("ResourceNotFoundException", "PutItem", `{"TableName":"hidden","Item":{"id":{"S":"x"}}}`)
 		s.requireRefusal("ResourceInUseException", "UpdateTimeToLive", `{"TableName":"hidden","TimeToLiveSpecification":{"Enabled":true,"AttributeName":"t"}}`)
+		s.requireRefusal("TableInUseException", "RestoreTableToPointInTime", restoreToLatest, "accounts", "hidden")
 		s.requireRefusal("TableInUseException", "CreateBackup", `{"TableName":"hidden","BackupName":"backup"}`)
 		for crashCount := 1; crashCount <= 6; crashCount++ {
 			s.killAPINode()

@@ -63,7 +63,7 @@ func (f *backupFinder) requestCapture(ctx context.Context, store kv.Store) {
 func (f *backupFinder) findSource(ctx context.Context, transaction *kv.Transaction, attempt *firstAttempt) (restoreSource, error) {
 	table, err := readBackupSource(ctx, transaction, f.tableName)
 	if err == nil {
-		err = checkSourceCreated(table)
+		err = checkCreated(table)
 	}
 	if err != nil {
 		return restoreSource{}, err

@@ -46,7 +46,7 @@ func readBackupSource(ctx context.Context, transaction *kv.Transaction, tableNam
 	return table, err
 }
 
-func checkSourceCreated(table *catalog.Table) error {
+func checkCreated(table *catalog.Table) error {
 	if table.IsCreating {
 		return apierror.Errorf(codeTableInUse, "Table is being created: %s", table.Name)
 	}
@@ -90,7 +90,7 @@ func (c *Controller) UpdateContinuousBackups(ctx context.Context, caller Caller,
 			setting.Delete(transaction)
 			return c.describeRecovery(nil, nil), nil
 		}
-		if err := checkSourceCreated(table); err != nil {
+		if err := checkCreated(table); err != nil {
 			return nil, err
 		}
 		return c.describeRecovery(setting, nil), setting.Write(transaction)

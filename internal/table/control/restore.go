@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -103,10 +104,11 @@ func createRestoreTarget(ctx context.Context, transaction *kv.Transaction, targe
 	if err != nil {
 		return nil, err
 	}
-	if existing, err := transaction.Get(ctx, keys.TableDescriptor(table.Name)); err != nil {
+	if existing, err := catalog.Read(ctx, transaction, table.Name); err == nil {
+		alreadyExists := apierror.Errorf(codeTableAlreadyExists, "Table already exists: %s", table.Name)
+		return nil, cmp.Or[error](checkCreated(existing), alreadyExists)
+	} else if !errors.Is(err, catalog.ErrTableNotFound) {
 		return nil, err
-	} else if existing[0] != nil {
-		return nil, apierror.Errorf(codeTableAlreadyExists, "Table already exists: %s", table.Name)
 	}
 	ids, err := catalog.NewIDAllocator(ctx, transaction)
 	if err != nil {
