@@ -24,7 +24,7 @@ type JSONDecoder struct {
 	elements     []Value     // The elements of all open arrays.
 	invalidError error       // The first *ValidationError of the current call.
 	isParameter  bool
-	invalidName  string // The top-level attribute that holds invalidError.
+	invalidName  string // The top-level attribute that holds the error.
 }
 
 // DecodeItem reads an object of attribute values. JSON null gives a nil Item.
@@ -70,7 +70,7 @@ func (d *JSONDecoder) DecodeParameter(input *jx.Decoder) (Value, error) {
 }
 
 // GetInvalidName returns the top-level name in which DecodeItem or
-// DecodeExpressionValues has just found a *ValidationError.
+// DecodeExpressionValues has just found an error, or "" if it was in no value.
 func (d *JSONDecoder) GetInvalidName() string { return d.invalidName }
 
 // TranslateJSONError returns the *ValidationError or *SerializationError that
@@ -98,6 +98,7 @@ func (d *JSONDecoder) resetState() {
 		d.attributes, d.elements = nil, nil
 	}
 	d.attributes, d.elements, d.invalidError = d.attributes[:0], d.elements[:0], nil
+	d.invalidName = ""
 }
 
 // selectError gives malformed JSON precedence over an invalid value.
@@ -162,7 +163,7 @@ func (d *JSONDecoder) readAttributes(input *jx.Decoder, level int) (Item, error)
 		wasValid := d.invalidError == nil
 		d.recordInvalid(CheckName(name))
 		value, err := d.readValue(input, level)
-		if wasValid && d.invalidError != nil {
+		if err != nil || (wasValid && d.invalidError != nil) {
 			d.invalidName = name // The outermost object assigns last.
 		}
 		d.attributes = append(d.attributes, Attribute{name, value})
@@ -224,7 +225,7 @@ func (d *JSONDecoder) readContent(input *jx.Decoder, dataType Type, level int) (
 func (d *JSONDecoder) readScalar(input *jx.Decoder, dataType Type) (Value, error) {
 	text, err := input.StrBytes()
 	if err != nil {
-		return Value{}, err
+		return Value{}, SerializationErrorf("A value of type %v must be a JSON string: %v", dataType, err)
 	}
 	var buffer [64]byte
 	switch dataType {

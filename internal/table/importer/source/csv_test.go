@@ -62,6 +62,27 @@ func TestAmbiguousCSVIsRefused(t *testing.T) {
 	}
 }
 
+func TestPointThatMayGroupDigitsIsRefusedBesideDecimalCommas(t *testing.T) {
+	const header, cause = "id;amount;fee\n", `column "amount": 1.010 is ambiguous`
+	for content, expected := range map[string]string{
+		header + "a;1.010;12,50\n":                                                    "line 2: " + cause,
+		header + "a;7;1.234,5 €\nb;1.010;\n":                                          "line 3: " + cause,
+		header + "a;1.010;\n" + strings.Repeat("b;7;1\n", bufferBytes) + "c;7;-0,5\n": "line 2: " + cause,
+		"id,amount,fee\na,1.010,\"12,50\"\n":                                          "line 2: " + cause,
+		header + "a;1.010;12.50\n":                                                    "",
+		header + "a;1.01;12,50\nb;0.010;\nc;1010.500;\n":                              "",
+		header + "a;1.010;Main Street 1,2\n":                                          "",
+		"id,amount,fee\na,1.010,\"1,250\"\n":                                          "",
+	} {
+		_, err := readItems(t.Context(), newLocation(t, map[string]string{"file": content}), "", csvOptions)
+		if expected == "" {
+			laminatest.RequireNoError(t, err)
+		} else {
+			checkFailure(t, content, err, expected)
+		}
+	}
+}
+
 func TestEmptyPartsAndMarkersAreSkipped(t *testing.T) {
 	header, first, _ := strings.Cut(cleanCSV, "\n")
 	first, second, _ := strings.Cut(first, "\n")

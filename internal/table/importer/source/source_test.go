@@ -171,7 +171,7 @@ func TestBadRecordsAreLocated(t *testing.T) {
 		{cleanJSON[:len(cleanJSON)-5], jsonOptions, "line 2: expected exactly one"},
 		{strings.Replace(cleanJSON, "\n", "", 1), jsonOptions, "line 1: expected exactly one"},
 		{firstItem, jsonOptions, `found the member "amount"`},
-		{`{"Item":{"id":"a"}}`, jsonOptions, "line 1: expected exactly one"},
+		{`{"Item":{"id":"a"}}`, jsonOptions, `line 1: attribute "id": Malformed JSON`},
 		{strings.Repeat(" ", maxRecordBytes+bufferBytes), jsonOptions, "line 1: the record has more than"},
 		{compressGzip(cleanJSON), jsonOptions, "compressed with GZIP, but InputCompressionType is NONE"},
 		{`{"Item":{"id":{"S":"\ud83d"}}}`, jsonOptions, "line 1: A string is not valid Unicode"},
