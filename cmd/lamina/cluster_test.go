@@ -36,7 +36,7 @@ func TestClusterGrowsDrainsAndRecovers(t *testing.T) {
 	}
 	server, endpoint := startCluster("--api-nodes=1", "--store-nodes=3")
 	createAccount(t, endpoint)
-	requireContains(t, runCommand(t, 0, "status", target, "--wait=1m"), "HEALTHY. Further node failures tolerated: 1", "up, leader", "zone-c")
+	requireContains(t, runCommand(t, 0, "status", target, "--wait=1m"), "HEALTHY. Further failures tolerated: 1 store node", "up, leader", "zone-c")
 	requireContains(t, runCommand(t, 1, "drain", "store-0", target), "add a node first")
 	requireContains(t, runCommand(t, 1, "discard-ranges", "store-0", "store-1", "store-2", "--yes", target), "no lost range")
 	requireContains(t, runCommand(t, 1, "accept-outdated", "store-9", "--yes", target), "no store node is named")

@@ -33,10 +33,13 @@ func rankTables(tables []Table, activities []*activity) []Table {
 		for _, node := range activities {
 			table.Calls += node.TableCalls[table.Name]
 			for i := range table.Indexes {
+				table.Indexes[i].Reads += node.IndexReads[table.Indexes[i].id]
 				table.Indexes[i].EntryWrites += node.IndexWrites[table.Indexes[i].id]
 			}
 		}
-		slices.SortStableFunc(table.Indexes, func(a, b Index) int { return cmp.Compare(b.EntryWrites, a.EntryWrites) })
+		slices.SortStableFunc(table.Indexes, func(a, b Index) int {
+			return cmp.Compare(b.Reads+b.EntryWrites, a.Reads+a.EntryWrites)
+		})
 	}
 	slices.SortStableFunc(ranked, func(a, b Table) int { return cmp.Compare(b.Calls, a.Calls) })
 	return ranked

@@ -47,6 +47,23 @@ func TestTablesAndIndexesAreRankedByTheirLoad(t *testing.T) {
 	})
 }
 
+func TestIndexThatIsOnlyReadHasLoad(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.createTables()
+		c.startRepeating(func() {
+			for range 3 {
+				c.requireSuccess("Query", `{"TableName":"audit","IndexName":"by-state",
+					"KeyConditionExpression":"#s = :s","ExpressionAttributeNames":{"#s":"state"},
+					"ExpressionAttributeValues":{":s":{"S":"open"}}}`)
+			}
+		})()
+		indexes := c.collect().Tables[0].Indexes
+		if indexes[0].Name != "by-state" || indexes[0].Reads == 0 || indexes[1].Reads != 0 {
+			c.t.Errorf("the indexes are %+v, expected by-state first, and reads only in it", indexes)
+		}
+	})
+}
+
 func TestHotItemIsFoundByItsScanSegment(t *testing.T) {
 	const item = `{"id":{"S":"secret"}}`
 	for operation, body := range map[string]string{

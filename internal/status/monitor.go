@@ -69,8 +69,9 @@ type activity struct {
 	Calls     map[callKind]calls          `json:"calls"`
 	Consumers map[string]consumerActivity `json:"consumers"`
 	Readers   []readerActivity            `json:"readers"`
-	// These are rates per second. TableCalls is keyed by name, and IndexWrites by id.
+	// These are rates per second. TableCalls is keyed by name, and IndexReads and IndexWrites by id.
 	TableCalls    map[string]float64 `json:"table_calls"`
+	IndexReads    map[uint32]float64 `json:"index_reads"`
 	IndexWrites   map[uint32]float64 `json:"index_writes"`
 	GroupedWrites []partitionRate    `json:"grouped_writes"`
 }
@@ -83,6 +84,7 @@ type partitionRate struct {
 // LoadSource has the figures of the table layer that are not metrics. *table.Service implements it.
 type LoadSource interface {
 	GetIndexWriteRates() map[uint32]float64
+	TakeIndexReadCounts() map[uint32]int
 	TakeGroupedWriteCounts() map[hotkey.Partition]int
 }
 
@@ -94,6 +96,7 @@ type sample struct {
 	callsByTable  map[string]float64
 	pagesByReader map[streamReader]float64
 	// These cover only the time since the previous sample.
+	indexReadCounts    map[uint32]int
 	indexWriteRates    map[uint32]float64
 	groupedWriteCounts map[hotkey.Partition]int
 }
@@ -131,6 +134,7 @@ func (m *Monitor) Run(ctx context.Context) {
 func (m *Monitor) takeSample() sample {
 	current := gatherSample(m.gatherer)
 	current.indexWriteRates, current.groupedWriteCounts = m.source.GetIndexWriteRates(), m.source.TakeGroupedWriteCounts()
+	current.indexReadCounts = m.source.TakeIndexReadCounts()
 	return current
 }
 
@@ -222,7 +226,7 @@ func (m *Monitor) measureActivity() *activity {
 
 // addTableLoad sets the rates of tables, indexes and contended items in a window that lasts seconds.
 func (a *activity) addTableLoad(window []sample, seconds float64) {
-	a.TableCalls, a.IndexWrites = map[string]float64{}, map[uint32]float64{}
+	a.TableCalls, a.IndexReads, a.IndexWrites = map[string]float64{}, map[uint32]float64{}, map[uint32]float64{}
 	for tableName, count := range window[len(window)-1].callsByTable {
 		if increase := count - window[0].callsByTable[tableName]; increase > 0 {
 			a.TableCalls[tableName] = increase / seconds
@@ -230,6 +234,9 @@ func (a *activity) addTableLoad(window []sample, seconds float64) {
 	}
 	groupedCounts := map[hotkey.Partition]int{}
 	for _, current := range window[1:] {
+		for indexID, count := range current.indexReadCounts {
+			a.IndexReads[indexID] += float64(count) / seconds
+		}
 		for indexID, rate := range current.indexWriteRates {
 			a.IndexWrites[indexID] += rate / float64(len(window)-1)
 		}

@@ -44,6 +44,9 @@ type Traffic struct {
 
 func (t *Traffic) getTotal() float64 { return t.Reads + t.Writes + t.OtherCalls + t.Refused + t.Failed }
 
+// maxRoundingError is far below the rate of one call in a Monitor's window.
+const maxRoundingError = 1e-6
+
 // sumTraffic returns nil if there is no activity.
 func sumTraffic(activities ...*activity) *Traffic {
 	if len(activities) == 0 {
@@ -55,8 +58,10 @@ func sumTraffic(activities ...*activity) *Traffic {
 		for _, node := range activities {
 			rates := node.Calls[kind]
 			durations[kind].addHistogram(rates.Durations)
-			// A sample can fall between a call's error count and its duration.
-			*answered += max(0, rates.Durations.getTotal()-rates.Refused-rates.Failed)
+			// A sample can fall between a call's error count and its duration, and the subtraction is inexact.
+			if rate := rates.Durations.getTotal() - rates.Refused - rates.Failed; rate > maxRoundingError {
+				*answered += rate
+			}
 			traffic.Refused += rates.Refused
 			traffic.Failed += rates.Failed
 		}
@@ -113,6 +118,8 @@ type Index struct {
 	Name          string `json:"name"`
 	IsBackfilling bool   `json:"backfilling"`
 	Usage         *Usage `json:"usage"`
+	// Reads is the Query and Scan pages per second.
+	Reads float64 `json:"reads"`
 	// EntryWrites is the entries per second that the calls set or clear.
 	EntryWrites float64 `json:"entry_writes"`
 }

@@ -166,7 +166,7 @@ func TestTrafficIsThatOfAllAPINodes(t *testing.T) {
 			c.apiNodes[1].countCalls("PutItem", "ConditionalCheckFailedException", 50, 20*time.Millisecond)
 		})
 		for _, report := range []*Report{c.collect(), c.apiNodes[0].collector.Collect(c.t.Context())} {
-			requireText(c.t, report, "HEALTHY. Further node failures tolerated: 1 Answered: 400 reads/s, 50 writes/s", "Throttling: none",
+			requireText(c.t, report, "HEALTHY. Further failures tolerated: 1 store node, 1 API node Answered: 400 reads/s, 50 writes/s", "Throttling: none",
 				"api-0 zone-0 api-0:7100 up v1.2.4 100 0", "api-1 zone-0 api-1:7100 up v1.2.4 300 50", "v1.2.3")
 			laminatest.RequireEqual(c.t, "API node count", len(report.APINodes), 2)
 		}
@@ -191,7 +191,7 @@ func TestRefusedCallsAreErrorsAndNotTraffic(t *testing.T) {
 			c.apiNodes[0].countCalls("GetItem", "", 95, time.Millisecond)
 			c.apiNodes[0].countCalls("Scan", "ThrottlingException", 5, time.Millisecond)
 		})
-		requireText(c.t, c.collect(), "HEALTHY. Further node failures tolerated: 1 - warning: 5% of all calls are throttled")
+		requireText(c.t, c.collect(), "HEALTHY. Further failures tolerated: 1 store node, 1 API node - warning: 5% of all calls are throttled")
 	})
 }
 
@@ -237,7 +237,7 @@ func TestFailoverNeverReportsALostRange(t *testing.T) {
 				c.t.Fatalf("%d ranges are unavailable, with the problems %q", status.UnavailableRangeCount, status.Problems)
 			}
 		}
-		requireText(c.t, c.collect(), "tolerated: 0 - node "+leader+" is down")
+		requireText(c.t, c.collect(), "tolerated: 0 store nodes, 1 API node - node "+leader+" is down")
 	})
 }
 
@@ -245,7 +245,7 @@ func TestFirewallBeforeTheAPINodesIsOnlyAWarning(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.Network.Block("operator", "api-0")
 		c.Network.Block("operator", "api-1")
-		requireText(c.t, c.collect(), "HEALTHY. Further node failures tolerated: 1 - warning: the calls of 2 API nodes are missing here", "api-1:7100 unreachable")
+		requireText(c.t, c.collect(), "HEALTHY. Further failures tolerated: 1 store node, 1 API node - warning: the calls of 2 API nodes are missing here", "api-1:7100 unreachable")
 	})
 }
 
@@ -256,6 +256,21 @@ func TestStoppedAPINodeIsNotListed(t *testing.T) {
 		laminatest.RequireEqual(c.t, "API node count", len(report.APINodes), 1)
 		laminatest.RequireEqual(c.t, "problems and warnings", report.Details, []health.Problem{})
 	})
+}
+
+func TestHeadlineCountsTheAPINodesThatMayFail(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.apiNodes[1].stop()
+		requireText(c.t, c.collect(), "Further failures tolerated: 1 store node, 0 API nodes")
+		c.apiNodes[0].stop()
+		requireText(c.t, c.collect(), "No API node is serving calls. Further failures tolerated: 1 store node Throttling")
+	})
+}
+
+func TestNoCallIsAnsweredIfAllAreRefused(t *testing.T) {
+	rates := calls{Durations: histogram{0: 0.1, 1: 0.2}, Refused: 0.3}
+	traffic := sumTraffic(&activity{Calls: map[callKind]calls{writeCall: rates}})
+	laminatest.RequireEqual(t, "answered writes per second", traffic.Writes, 0.0)
 }
 
 func TestClusterWithTablesAndNoAPINodeIsNotHealthy(t *testing.T) {
@@ -315,9 +330,9 @@ func TestProblemsOfNodesAndChecksAreListed(t *testing.T) {
 		collector := &Collector{Store: c.Admin, Transport: c.Admin.Transport, Timeout: time.Second, Checks: []Check{func(context.Context, kv.Store) (health.Findings, error) {
 			return health.Findings{Facts: []health.Fact{{Name: "Backup", Value: "none"}}}, nil
 		}}}
-		requireText(c.t, collector.Collect(c.t.Context()), "HEALTHY. Further node failures tolerated: 1 - warning: on api-0, api-1: the certificate expires on 2000-01-02", "Backup: none")
+		requireText(c.t, collector.Collect(c.t.Context()), "HEALTHY. Further failures tolerated: 1 store node, 1 API node - warning: on api-0, api-1: the certificate expires on 2000-01-02", "Backup: none")
 		c.apiNodes[1].reporter.AddCheck(func() []health.Problem { return []health.Problem{{Message: "a reload failed", Action: "Fix it."}} })
-		requireText(c.t, c.collect(), "NOT HEALTHY. Further node failures tolerated: 1 - on api-1: a reload failed Fix it. - warning")
+		requireText(c.t, c.collect(), "NOT HEALTHY. Further failures tolerated: 1 store node, 1 API node - on api-1: a reload failed Fix it. - warning")
 	})
 }
 
@@ -349,7 +364,7 @@ func TestTablesConsumersAndHotRangesHaveNames(t *testing.T) {
 		readPage()
 		time.Sleep(sampleInterval)
 		report := c.collect()
-		requireText(c.t, report, "warning: a consumer of payments is", " s behind, last read ", " ago 0 - 100 2.4 KiB", "payments by-state - - 0 100 2.4 KiB")
+		requireText(c.t, report, "warning: a consumer of payments is", " s behind, last read ", " ago 0 - 100 2.4 KiB", "payments by-state - 0 0 100 2.4 KiB")
 		if age := report.Tables[0].Usage.AgeSeconds; age == nil || *age <= 0 || *age > 90 {
 			c.t.Errorf("expected the age of a measurement after the last write in:\n%s", report.BuildView())
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/beacon-ledger/lamina/internal/health"
 )
@@ -69,10 +70,20 @@ func (r *Report) formatHeadline() string {
 	} else if !r.IsHealthy {
 		headline = "NOT HEALTHY."
 	}
-	if r.HasStoreStatus {
-		headline += fmt.Sprintf(" Further node failures tolerated: %d", max(r.FailureTolerance, 0))
+	if !r.HasStoreStatus {
+		return headline
 	}
-	return headline
+	tolerance := " Further failures tolerated: " + english.Plural(max(r.FailureTolerance, 0), "store node", "")
+	servingCount := 0
+	for _, node := range r.APINodes {
+		if node.State == stateUp || node.State == stateUnreachable {
+			servingCount++
+		}
+	}
+	if servingCount == 0 {
+		return headline + " No API node is serving calls." + tolerance
+	}
+	return headline + tolerance + ", " + english.Plural(servingCount-1, "API node", "")
 }
 
 func (r *Report) listFacts() (facts []health.Fact) {
@@ -168,7 +179,8 @@ func (r *Report) formatTables() Section {
 			if index.IsBackfilling {
 				name += " (backfilling)"
 			}
-			section.addRow(false, append([]string{table.Name, name, "", "", formatLoad(index.EntryWrites)}, formatUsage(index.Usage)...)...)
+			cells := []string{table.Name, name, "", formatLoad(index.Reads), formatLoad(index.EntryWrites)}
+			section.addRow(false, append(cells, formatUsage(index.Usage)...)...)
 		}
 	}
 	return section
