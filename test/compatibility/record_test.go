@@ -30,7 +30,7 @@ var recordedRelease = flag.String("record", "", "write this build's data sets to
 // storeAge makes any change of a token bucket's span move the keys of the recorded tokens.
 const storeAge = 24 * time.Hour
 
-func TestMain(m *testing.M) { laminatest.RunTests(m) }
+func TestMain(m *testing.M) { laminatest.RunTestsInShards(m) }
 
 func skipUnlessRecording(t *testing.T) {
 	if *recordedRelease == "" {
