@@ -124,6 +124,10 @@ type CommitRequest struct {
 	// ReservationID, if not 0, is a random number that a retry loop keeps, as a hint
 	// against starvation. A Store without Capabilities.Reservations ignores it.
 	ReservationID uint64
+	// IsReservation needs Capabilities.Reservations. The request then validates no read and
+	// writes nothing. It reserves ReadKeys under ReservationID, and fails with a ConflictError
+	// for those that an older reservation holds. The other keys are reserved all the same.
+	IsReservation bool
 }
 
 // Size returns MeasureSize for a Store with PointClears.
@@ -161,7 +165,7 @@ func (r *CommitRequest) Validate(offered Capabilities) error {
 	if len(r.Adds) > 0 && !offered.Adds {
 		return fmt.Errorf("%w: the store does not offer adds", ErrInvalidRequest)
 	}
-	if err := r.validateAdds(); err != nil {
+	if err := errors.Join(r.validateAdds(), r.validateReservation(offered)); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	for i := range r.Mutations {

@@ -112,7 +112,7 @@ const reservationLifetime = 100 * time.Millisecond
 
 type reservation struct {
 	id     uint64
-	keys   []kv.Range
+	keys   map[string]bool
 	expiry time.Duration
 }
 
@@ -127,30 +127,53 @@ func (l reservationList) findBlockedKey(request *kv.CommitRequest, storeTime tim
 			written = append(written, mutation.Key)
 		}
 	}
-	for _, holder := range l {
-		if holder.id == request.ReservationID {
-			break
-		}
-		for _, reserved := range holder.keys {
-			if i := slices.IndexFunc(written, reserved.Contains); i >= 0 && storeTime < holder.expiry {
-				return written[i]
-			}
-		}
+	if blocked := l.listBlockedKeys(request.ReservationID, written, storeTime); blocked != nil {
+		return blocked[0]
 	}
 	return nil
+}
+
+// listBlockedKeys returns those of keys that a reservation older than id, of another series, holds.
+func (l reservationList) listBlockedKeys(id uint64, keys [][]byte, storeTime time.Duration) (blocked [][]byte) {
+	if i := slices.IndexFunc(l, func(holder *reservation) bool { return holder.id == id }); i >= 0 {
+		l = l[:i]
+	}
+	for _, key := range keys {
+		if slices.ContainsFunc(l, func(holder *reservation) bool {
+			return storeTime < holder.expiry && !kv.IsSameReservationSeries(holder.id, id) && holder.keys[string(key)]
+		}) {
+			blocked = append(blocked, key)
+		}
+	}
+	return blocked
+}
+
+// reserveInAdvance executes a request with IsReservation.
+func (l *reservationList) reserveInAdvance(request *kv.CommitRequest, storeTime time.Duration) (blocked [][]byte) {
+	blocked = l.listBlockedKeys(request.ReservationID, request.ReadKeys, storeTime)
+	granted := slices.DeleteFunc(slices.Clone(request.ReadKeys), func(key []byte) bool {
+		return slices.ContainsFunc(blocked, convertKeyToRange(key).Contains)
+	})
+	l.reserveKeys(request.ReservationID, granted, storeTime)
+	return blocked
 }
 
 func (l *reservationList) reserveKeys(id uint64, keys [][]byte, storeTime time.Duration) {
 	i := slices.IndexFunc(*l, func(holder *reservation) bool { return holder.id == id })
 	if i < 0 {
 		i = len(*l)
-		*l = append(*l, &reservation{id: id})
+		*l = append(*l, &reservation{id: id, keys: map[string]bool{}})
 	}
 	holder := (*l)[i]
-	holder.keys = append(holder.keys, convertKeysToRanges(keys)...)
+	for _, key := range keys {
+		holder.keys[string(key)] = true
+	}
 	holder.expiry = storeTime + reservationLifetime
 }
 
 func (l *reservationList) release(id uint64) {
-	*l = slices.DeleteFunc(*l, func(holder *reservation) bool { return holder.id == id })
+	if i := slices.IndexFunc(*l, func(holder *reservation) bool { return holder.id == id }); i >= 0 {
+		*l = slices.Delete(*l, i, i+1)
+		l.release(kv.GetPreviousReservationID(id))
+	}
 }

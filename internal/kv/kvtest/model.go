@@ -125,6 +125,14 @@ func (m *Model) commit(ctx context.Context, request *kv.CommitRequest, recent *k
 	if err != nil {
 		return kv.Versionstamp{}, err
 	}
+	if request.IsReservation {
+		*recent = m.history[len(m.history)-1].at
+		if blocked := m.reservations.reserveInAdvance(request, m.getStoreTime()); blocked != nil {
+			blockedKey = blocked[0]
+			return kv.Versionstamp{}, &kv.ConflictError{Keys: blocked}
+		}
+		return kv.NewVersionstamp(recent.Version, 0), nil
+	}
 	laterSnapshots := slices.Clone(m.history[index+1:])
 	conflictKeys, newest := findConflicts(request, laterSnapshots)
 	blockedKey = m.reservations.findBlockedKey(request, m.getStoreTime())

@@ -48,6 +48,7 @@ func (s Suite) RunConformance(t *testing.T) {
 		"AddsAreCorrected":          checkAddsAreCorrected,
 		"AddConflicts":              checkAddConflicts,
 		"InvalidAdds":               checkInvalidAdds,
+		"ReservationInAdvance":      checkReservationInAdvance,
 		"OldestReservationWins":     checkOldestReservationWins,
 		"ConflictKeysAreExact":      checkConflictKeysAreExact,
 		"FreshReads":                checkFreshReads,

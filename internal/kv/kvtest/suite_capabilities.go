@@ -169,3 +169,33 @@ func checkBulkReads(t, other *tester) {
 		t.Fatalf("GetLargeValues returned %.20q, expected the values at its version", values)
 	}
 }
+
+func checkReservationInAdvance(t, other *tester) {
+	t.skipUnless(t.store.GetCapabilities().Reservations)
+	const firstID, otherID uint64 = 7, 8
+	secondID := kv.GetNextReservationID(firstID)
+	stale := t.getReadVersion()
+	other.commitMutations(newSet("a", "1"))
+	reserveKeys := func(reservationID uint64, keys ...string) error {
+		request := kv.CommitRequest{ReservationID: reservationID, IsReservation: true, ReadKeys: newKeys(keys...)}
+		_, err := t.commitAt(stale, request)
+		return err
+	}
+	writeKey := func(reservationID uint64, key string) error {
+		request := kv.CommitRequest{ReservationID: reservationID, Mutations: []kv.Mutation{newSet(key, "2")}}
+		_, err := other.commitAt(stale, request)
+		return err
+	}
+	t.requireError("reservation of a changed key", reserveKeys(firstID, "a", "b"), nil)
+	t.requireError("reservation in the same series", reserveKeys(secondID, "b"), nil)
+	t.requireError("reservation of a reserved key", reserveKeys(otherID, "b", "c"), kv.ErrConflict)
+	for _, key := range []string{"a", "b", "c"} {
+		t.requireError("write of a reserved key", writeKey(0, key), kv.ErrConflict)
+	}
+	t.requireError("write of a key that the series holds", writeKey(secondID, "a"), nil)
+	for _, key := range []string{"a", "b"} {
+		t.requireError("write of a key that the series has released", writeKey(0, key), nil)
+	}
+	t.requireError("write of another series' key", writeKey(0, "c"), kv.ErrConflict)
+	t.requireError("reservation without an id", reserveKeys(0, "a"), kv.ErrInvalidRequest)
+}

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"hash/maphash"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -11,6 +12,8 @@ const (
 	// An attempt reserves its conflicting keys for twice the time since the previous
 	// attempt, so that a slow retry is covered too, and for at least reservationDuration.
 	reservationDuration = 100 * time.Millisecond
+	// advanceReservationDuration covers a transaction's read, evaluation and commit under load.
+	advanceReservationDuration = 300 * time.Millisecond
 	// priorityRetention is how long a reservation keeps its age, and at most its keys, without an attempt.
 	priorityRetention   = time.Second
 	maxReservationCount = 16384
@@ -64,7 +67,10 @@ func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation
 
 func (s *reservationSet) isBlocked(owner *reservation, hash uint64, version kv.Version) bool {
 	holder := s.byKey[hash]
-	return holder != nil && version < holder.keyExpiry && (owner == nil || holder.sequence < owner.sequence)
+	if holder == nil || version >= holder.keyExpiry {
+		return false
+	}
+	return owner == nil || (holder.sequence < owner.sequence && !kv.IsSameReservationSeries(holder.id, owner.id))
 }
 
 func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.Version) {
@@ -76,10 +82,35 @@ func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.
 	s.byKey[hash] = owner
 }
 
-func (s *reservationSet) release(owner *reservation) {
-	if owner == nil {
-		return
+// reserveInAdvance decides a transaction with IsReservation. It conflicts on the reads that are blocked.
+func (t *Table) reserveInAdvance(owner *reservation, reads wire.Conflicts, version kv.Version) (Verdict, []int) {
+	if owner != nil {
+		owner.keyExpiry = max(owner.keyExpiry, version+wire.VersionsIn(advanceReservationDuration))
 	}
+	var blockedIndexes []int
+	var key []byte
+	for index := 0; len(reads) > 0; index++ {
+		key, _, reads = reads.DecodeNext()
+		hash := maphash.Bytes(t.seed, key)
+		if t.reservations.isBlocked(owner, hash, version) {
+			blockedIndexes = append(blockedIndexes, index)
+		}
+		t.reservations.reserveKey(owner, hash, version)
+	}
+	if len(blockedIndexes) > 0 {
+		return Conflicted, blockedIndexes
+	}
+	return Committed, nil
+}
+
+// release ends owner and its consecutive predecessors.
+func (s *reservationSet) release(owner *reservation) {
+	for ; owner != nil; owner = s.byID[kv.GetPreviousReservationID(owner.id)] {
+		s.remove(owner)
+	}
+}
+
+func (s *reservationSet) remove(owner *reservation) {
 	delete(s.byID, owner.id)
 	s.keyCount -= len(owner.keyHashes)
 	for _, hash := range owner.keyHashes {
@@ -96,7 +127,7 @@ func (s *reservationSet) expire(version kv.Version) {
 	s.nextExpiry = version + wire.VersionsIn(reservationDuration)
 	for _, owner := range s.byID {
 		if version >= owner.lastAttempt+wire.VersionsIn(priorityRetention) {
-			s.release(owner)
+			s.remove(owner)
 		}
 	}
 }

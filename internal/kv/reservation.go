@@ -1,0 +1,31 @@
+package kv
+
+import "errors"
+
+// Reservation ids form series, so that one writer can have several transactions in flight on the
+// same keys. The low bits of an id name its series, and the high bits count within it.
+// Reservations of one series never block each other. The end of one also ends the consecutive
+// ones before it.
+
+const reservationStep uint64 = 1 << 40
+
+// GetNextReservationID returns the successor of id in its series.
+func GetNextReservationID(id uint64) uint64 { return id + reservationStep }
+
+// GetPreviousReservationID returns the predecessor of id in its series.
+func GetPreviousReservationID(id uint64) uint64 { return id - reservationStep }
+
+// IsSameReservationSeries reports whether two reservation ids belong to one series.
+func IsSameReservationSeries(id, otherID uint64) bool { return (id^otherID)%reservationStep == 0 }
+
+func (r *CommitRequest) validateReservation(offered Capabilities) error {
+	switch {
+	case !r.IsReservation:
+		return nil
+	case !offered.Reservations:
+		return errors.New("the store does not offer reservations")
+	case r.ReservationID == 0 || r.ChangesMetadata || len(r.ReadRanges)+len(r.WriteKeys)+len(r.Mutations)+len(r.Adds) > 0:
+		return errors.New("a request with IsReservation needs a ReservationID, and may have only ReadKeys")
+	}
+	return nil
+}
