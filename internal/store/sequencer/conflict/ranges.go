@@ -41,6 +41,10 @@ func (l *rangeLog) add(ranges []kv.Range, version kv.Version) {
 	l.byteCount += write.byteCount
 }
 
+func (l *rangeLog) hasWriteAfter(version kv.Version) bool {
+	return len(l.writes) > 0 && l.writes[len(l.writes)-1].version > version
+}
+
 func (l *rangeLog) containsKey(key []byte, after kv.Version) bool {
 	return l.matchesNextRange(key, after, func(begin []byte) bool { return bytes.Compare(begin, key) <= 0 })
 }

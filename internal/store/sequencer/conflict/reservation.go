@@ -1,7 +1,6 @@
 package conflict
 
 import (
-	"hash/maphash"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -74,7 +73,8 @@ func (s *reservationSet) isBlocked(owner *reservation, hash uint64, version kv.V
 }
 
 func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.Version) {
-	if owner == nil || s.byKey[hash] == owner || s.keyCount == maxReservedKeyCount || s.isBlocked(owner, hash, version) {
+	if owner == nil || hash == rangeHash || s.byKey[hash] == owner ||
+		s.keyCount == maxReservedKeyCount || s.isBlocked(owner, hash, version) {
 		return
 	}
 	owner.keyHashes = append(owner.keyHashes, hash)
@@ -83,15 +83,12 @@ func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.
 }
 
 // reserveInAdvance decides a transaction with IsReservation. It conflicts on the reads that are blocked.
-func (t *Table) reserveInAdvance(owner *reservation, reads wire.Conflicts, version kv.Version) (Verdict, []int) {
+func (t *Table) reserveInAdvance(owner *reservation, readHashes []uint64, version kv.Version) (Verdict, []int) {
 	if owner != nil {
 		owner.keyExpiry = max(owner.keyExpiry, version+wire.VersionsIn(advanceReservationDuration))
 	}
 	var blockedIndexes []int
-	var key []byte
-	for index := 0; len(reads) > 0; index++ {
-		key, _, reads = reads.DecodeNext()
-		hash := maphash.Bytes(t.seed, key)
+	for index, hash := range readHashes {
 		if t.reservations.isBlocked(owner, hash, version) {
 			blockedIndexes = append(blockedIndexes, index)
 		}
