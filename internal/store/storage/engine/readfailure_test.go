@@ -302,3 +302,28 @@ func TestExciseRemovesDamageBesideAnEarlierExcise(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedReadAbandonsOnlyTheIngestionOfItsGoroutine(t *testing.T) {
+	db := openTestDB(t, vfs.NewMem())
+	failRead := func() error {
+		db.observeReadFailure("table", syscall.EIO)
+		return nil
+	}
+	runConcurrently := func(run func() error) error {
+		result := make(chan error)
+		go func() { result <- run() }()
+		return <-result
+	}
+	requireNoError(t, db.runIngestion(func() error { return runConcurrently(failRead) }))
+	requireNoError(t, failRead())
+	if db.IsAbandoned() {
+		t.Fatal("a failed read outside an ingestion has abandoned the directory")
+	}
+	requireNoError(t, db.runIngestion(func() error {
+		otherErr := runConcurrently(func() error { return db.runIngestion(func() error { return nil }) })
+		return errors.Join(otherErr, failRead())
+	}))
+	if !db.IsAbandoned() {
+		t.Error("the end of a concurrent ingestion has disabled the guard")
+	}
+}
