@@ -11,7 +11,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/table/control"
 )
 
@@ -90,9 +89,6 @@ func (o *restoreTableOptions) restoreTable(ctx context.Context, command *cobra.C
 	o.locationURL = cmp.Or(o.locationURL, status.Location)
 	if o.locationURL == "" {
 		return errors.New("the cluster has never had a continuous backup; give --backup-url to restore an on-demand backup")
-	}
-	if connection, isBuiltIn := backend.(*store.Connection); isBuiltIn {
-		o.request.Feed = connection.Feed
 	}
 	return o.useLocations(ctx, func(location, scratch blob.Location) error {
 		o.request.Store, o.request.Location, o.request.Scratch = backend, location, scratch

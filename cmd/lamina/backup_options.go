@@ -75,7 +75,7 @@ func checkBackups(ctx context.Context, backend kv.Store) (health.Findings, error
 		problem := health.Problem{Message: "the cluster serves nothing, because its restore is not complete", Action: "Let `lamina restore` finish, or run it again."}
 		return health.Findings{Problems: []health.Problem{problem}}, nil
 	}
-	return capture.CheckHealth(ctx, backend, backend.(*store.Connection).Feed)
+	return capture.CheckHealth(ctx, backend)
 }
 
 // configureService opens the locations, without contacting them. peers may be nil.

@@ -35,7 +35,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newClusterCommand(), addRuntimeTuning(newDevCommand()), addRuntimeTuning(newAPICommand()), addRuntimeTuning(newStoreCommand()),
 		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(),
-		newDrainCommand(), newDiscardCommand(), newAcceptCommand(), newRecoverCommand(), newBackupCommand(), newRestoreCommand(), newRelocateCommand(), addRuntimeTuning(newBenchCommand()), newVersionCommand(),
+		newDrainCommand(), newDiscardCommand(), newAcceptCommand(), newRecoverCommand(), newClockCommand(),
+		newBackupCommand(), newRestoreCommand(), newRelocateCommand(), addRuntimeTuning(newBenchCommand()), newVersionCommand(),
 	)
 	root.SetOut(os.Stdout)
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

@@ -59,7 +59,7 @@ func newCollector(backend kv.Store, peers *rpc.Client, local *status.Reporter) *
 	if connection, isBuiltIn := backend.(*store.Connection); isBuiltIn {
 		collector.Transport = connection.Transport
 		collector.Seeds = connection.Seeds
-		collector.Checks = append(collector.Checks, checkBackups)
+		collector.Checks = append(collector.Checks, checkBackups, checkClock)
 	}
 	return collector
 }

@@ -35,7 +35,8 @@ type ReadVersion struct {
 	// MetadataVersion is the commit version of the last transaction at or
 	// before Version that set ChangesMetadata, or 0.
 	MetadataVersion Version
-	// WallTime is the calendar time near Version. It may jump in either direction.
+	// WallTime is the calendar time of Version. It may jump forward. On the built-in store it
+	// increases with Version, except at a ClockReset. On FoundationDB it may also step back.
 	WallTime time.Time
 	// WallTimeLag is 0 unless the Store cannot rule out that its clock is fast. WallTime is then
 	// only a lower bound, which clients may disagree on, and WallTime plus WallTimeLag is the clock.
@@ -74,6 +75,9 @@ type Store interface {
 	// matches ErrUnknownOutcome means that the commit may have happened or may
 	// yet; every other error means that it never will.
 	Commit(ctx context.Context, request *CommitRequest) (Versionstamp, error)
+
+	// ListClockResets returns the resets up to version, which is a read version, oldest first.
+	ListClockResets(ctx context.Context, version Version) ([]ClockReset, error)
 
 	// GetCapabilities returns the same value on every call, and does no I/O.
 	GetCapabilities() Capabilities

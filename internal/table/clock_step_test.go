@@ -41,7 +41,8 @@ func TestRecordOutlivesItsAttemptsAfterABackwardClockStep(t *testing.T) {
 			node.createTable(`"TableName": "other"`)
 
 			runMaintenanceFor(model, ageAtStep+time.Minute)
-			model.ShiftWallTime(-step)
+			model.ShiftClock(-step)
+			model.ResetWallTime()
 			node.putOrder("after the step")
 			runMaintenanceFor(model, request.Identity.RequestTime.Sub(readClock()))
 			for _, service := range []*Service{node.Service, pausedNode.Service} {
@@ -72,7 +73,8 @@ func TestOnlyBucketsBeforeABackwardClockStepOfUpToADayAreRetained(t *testing.T) 
 					return token.UpdateRetention(t.Context(), transaction)
 				}))
 				if elapsed == token.BucketSpan-token.RetentionUpdateInterval { // The next bucket may have records before its next sample.
-					model.ShiftWallTime(-step)
+					model.ShiftClock(-step)
+					model.ResetWallTime()
 				}
 				model.AdvanceStoreTime(token.RetentionUpdateInterval)
 				must(0, layout.Probe(t.Context(), model))
@@ -80,6 +82,34 @@ func TestOnlyBucketsBeforeABackwardClockStepOfUpToADayAreRetained(t *testing.T) 
 				maxCount = max(maxCount, len(lookup)-2)
 			}
 			requireEqual(t, "retained bucket count after a step of "+step.String(), maxCount, expectedCount)
+		})
+	}
+}
+
+func TestAttemptDelayedAcrossABackwardClockStepAppliesOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stepBack := func(model *kvtest.Model) { model.ShiftClock(-token.MaxLifetime) }
+		requireEqual(t, "failure", runDelayedCredit(t, makeDatedCredit(time.Now()), stepBack), "")
+	})
+}
+
+// Wall time runs slow throughout, so a date stays admissible for the longest store time.
+func TestNoAttemptOutlivesItsRecordWhileTheWallTimeSlews(t *testing.T) {
+	const lastSendDelay = token.Window + token.MaxCallDuration
+	for _, bucketOffset := range []time.Duration{0, token.BucketSpan - time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			f, model := newModelPaymentFixture(t)
+			model.ShiftClock(-24 * time.Hour)
+			model.AdvanceStoreTime(bucketOffset)
+			firstDate := must(model.GetReadVersion(t.Context())).WallTime.Add(token.MaxClockSkew + 29*time.Second)
+			mustWrite(t, f.otherNode, makeDatedCredit(firstDate))
+			for range token.MaxLifetime / (10 * time.Second) {
+				model.AdvanceStoreTime(10 * time.Second)
+				if response, err := f.service.Write(t.Context(), makeDatedCredit(firstDate.Add(lastSendDelay))); err == nil {
+					requireEqual(t, "IsReplay", response.IsReplay, true)
+				}
+			}
+			checkBalance(t, f.service, "payer", 101)
 		})
 	}
 }

@@ -37,7 +37,8 @@ func TestRetryReplaysThroughoutTheWindow(t *testing.T) {
 					f, model := newModelPaymentFixture(t)
 					model.AdvanceStoreTime(bucketOffset)
 					mustWrite(t, f.service, makePayment("p", "payer", "shop", 30))
-					model.ShiftWallTime(wallJump)
+					model.ShiftClock(wallJump)
+					model.ResetWallTime()
 					model.AdvanceStoreTime(9*time.Minute + 59*time.Second)
 					f.clearExpiredTokens(t)
 					if !mustWrite(t, f.otherNode, makePayment("p", "payer", "shop", 30)).IsReplay {

@@ -251,7 +251,7 @@ func TestTrimmingFailsOnlyIteratorsThatMissedARecord(t *testing.T) {
 			arn := node.createTable(bothImagesMember).LatestStreamArn
 			lagging, horizon := node.openFirstShard(arn, "LATEST"), node.openFirstShard(arn, "TRIM_HORIZON")
 			node.putOrders(5)
-			model.ShiftWallTime(48 * time.Hour)
+			model.ShiftClock(48 * time.Hour)
 			time.Sleep(9 * time.Second)
 			records, current := node.drainShard(lagging)
 			requireEqual(t, "record count inside the retention", len(records), 5)

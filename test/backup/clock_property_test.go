@@ -9,175 +9,173 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-const (
-	clockTickInterval = 300 * time.Millisecond
-	// clockAccuracy is the product's tolerance of 100 ms, plus the duration of a write.
-	clockAccuracy    = 150 * time.Millisecond
-	maxRoundDuration = 2500 * time.Millisecond
-)
-
-// clockRun writes one item in each tick, and models the state of each second from the store's clock at the ticks.
+// clockRun writes one new item after another, and requires that the cluster time never decreases.
 type clockRun struct {
 	*system
-	// tickTimes[i] is the store's time just before item i was written.
-	tickTimes    []time.Time
-	lastRealTime time.Time
-	// A step forward hides an unsaved step back from the windows until its round is saved. A restore then relies on hasUnsavedPass.
-	backStepTime, hidingStepTime time.Time
-	// passes has, for each second, the ticks after which the clock ran through it without a step.
-	passes map[archive.Second][]int
+	// The cluster time of the commit of item i is after startTimes[i], and at most endTimes[i].
+	startTimes, endTimes []time.Time
+	lastTime             time.Time
 }
 
-func startClockRun(t *testing.T) *clockRun {
-	return &clockRun{system: startRecoverableSystem(t), passes: map[archive.Second][]int{}}
-}
-
-func (r *clockRun) recordPass(now time.Time) {
-	lastIndex := len(r.tickTimes) - 1
-	previous, second := archive.GetSecond(r.tickTimes[lastIndex]), archive.GetSecond(now)
-	step := now.Sub(r.tickTimes[lastIndex]) - time.Since(r.lastRealTime)
-	if step.Abs() < clockAccuracy {
-		if previous < second {
-			r.passes[second] = append(r.passes[second], lastIndex)
-		}
-		return
-	}
-	if r.tickTimes[lastIndex].Sub(previous.Time()) < clockAccuracy {
-		// The store may have ordered no step between such a pass and the jump.
-		r.passes[previous] = slices.DeleteFunc(r.passes[previous], func(tickIndex int) bool { return tickIndex == lastIndex-1 })
-	}
-	if step < 0 {
-		r.backStepTime = time.Now()
-	} else if time.Since(r.backStepTime) <= maxRoundDuration {
-		r.hidingStepTime = time.Now()
-	}
-}
-
-// runTicks checks after each tick that every restorable second is in the past, and was passed at most once.
-func (r *clockRun) runTicks(duration time.Duration) {
-	for range duration / clockTickInterval {
-		status, tickIndex := r.getStatus(), len(r.tickTimes)
-		if tickIndex > 0 {
-			r.recordPass(status.Now)
-		}
-		r.tickTimes, r.lastRealTime = append(r.tickTimes, status.Now), time.Now()
-		r.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"item-%d"}}}`, tickIndex)
-
-		windows := status.ListWindows()
-		for _, window := range windows {
-			if window.LatestTime.Time().Sub(status.Now) > clockAccuracy {
-				r.t.Fatalf("at %v, the window %v includes a future second", status.Now, window)
-			}
-		}
-		for second, passes := range r.passes {
-			if len(passes) > 1 && hasTime(windows, second) && (time.Since(r.hidingStepTime) > maxRoundDuration || !r.hasUnsavedPass(status, second)) {
-				r.t.Fatalf("at %v, the windows %v include %v, which the clock has passed after the ticks %v", status.Now, windows, second, passes)
-			}
-		}
-		if tickIndex%10 == 0 {
-			r.checkLatestTime()
-		}
-		time.Sleep(clockTickInterval)
-	}
-}
-
-func (r *clockRun) hasUnsavedPass(status *capture.Status, second archive.Second) bool {
-	hasPass, err := (&capture.PassFinder{Feed: r.Admin.Feed}).HasUnsavedPass(r.t.Context(), status, second)
+func (r *clockRun) readTime() time.Time {
+	r.t.Helper()
+	at, err := r.Admin.GetReadVersion(r.t.Context())
 	requireNoError(r.t, err)
-	return hasPass
+	if at.WallTime.Before(r.lastTime) {
+		r.t.Fatalf("the cluster time has decreased from %v to %v", r.lastTime, at.WallTime)
+	}
+	r.lastTime = at.WallTime
+	return at.WallTime
 }
 
-func (r *clockRun) checkLatestTime() {
-	description := r.call("DescribeContinuousBackups", `{"TableName":"accounts"}`)
-	latest, isSet := description.get("ContinuousBackupsDescription.PointInTimeRecoveryDescription.LatestRestorableDateTime").value.(float64)
-	if !isSet {
-		return
-	}
-	second, now := archive.Second(latest), r.tickTimes[len(r.tickTimes)-1]
-	if second.Time().Sub(now) > clockAccuracy {
-		r.t.Fatalf("at %v, LatestRestorableDateTime is %v", now, second)
-	}
-	r.checkItemCount(second, r.getStatus().ListWindows())
-}
-
-// checkItemCount requires that second, if it is in windows, has exactly the writes from before the clock first passed it.
-func (r *clockRun) checkItemCount(second archive.Second, windows []archive.Window) {
-	for _, window := range windows {
-		if hasTime([]archive.Window{window}, second) && len(r.passes[second]) > 0 {
-			tickIndex := r.passes[second][0]
-			actual := r.countPlannedItems(&restore.Plan{Point: archive.Point{Chain: window.Chain, Time: second}})
-			isLastWriteOptional := second.Time().Sub(r.tickTimes[tickIndex]) < clockAccuracy
-			if actual != tickIndex+1 && (actual != tickIndex || !isLastWriteOptional) {
-				r.t.Fatalf("the backup of %v has %d items, expected %d", second, actual, tickIndex+1)
-			}
-		}
+// writeItems writes for about duration. The client's clock is the cluster time.
+func (r *clockRun) writeItems(duration time.Duration) {
+	const interval = 700 * time.Millisecond
+	for range duration / interval {
+		r.startTimes = append(r.startTimes, r.readTime())
+		r.clientClockOffset = time.Until(r.lastTime)
+		r.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"item-%d"}}}`, len(r.startTimes))
+		r.endTimes = append(r.endTimes, r.readTime())
+		time.Sleep(interval)
 	}
 }
 
-// checkAllSeconds compares the windows of the cluster and of the commands with the model.
-func (r *clockRun) checkAllSeconds() {
+// checkSeconds requires that the cluster and the location report the same windows, one
+// for each of chainCount chains, and that the seconds around each write have their exact state.
+func (r *clockRun) checkSeconds(chainCount int) {
+	r.t.Helper()
+	time.Sleep(15 * time.Second)
+	r.killAPINode()
 	reported, listed := r.getStatus().ListWindows(), r.listWindows()
-	for second := range r.passes {
-		r.checkItemCount(second, reported)
-		if hasTime(reported, second) && !hasTime(listed, second) {
-			r.t.Errorf("%v is in the status %v, but not in the list %v", second, reported, listed)
+	if len(reported) != chainCount || len(listed) != chainCount {
+		r.t.Fatalf("the status has the windows %v and the list %v, expected %d without exclusions", reported, listed, chainCount)
+	}
+	var seconds []archive.Second
+	for _, writeTime := range r.startTimes {
+		seconds = append(seconds, archive.GetSecond(writeTime), archive.GetSecond(writeTime)+1)
+	}
+	slices.Sort(seconds)
+	checkedCount := 0
+	for _, second := range slices.Compact(seconds) {
+		plan, err := r.tryPlan(restore.Selection{Time: second})
+		if hasTime(reported, second) != (err == nil) {
+			r.t.Fatalf("the plan for %v has the error %v, but the status has %v", second, err, reported)
+		} else if err != nil {
+			continue
 		}
+		minCount, _ := slices.BinarySearchFunc(r.endTimes, second.Time(), time.Time.Compare)
+		maxCount, _ := slices.BinarySearchFunc(r.startTimes, second.Time(), time.Time.Compare)
+		if actual := r.countPlannedItems(plan); actual < minCount || actual > maxCount {
+			r.t.Fatalf("the backup of %v has %d items, expected %d to %d", second, actual, minCount, maxCount)
+		}
+		checkedCount++
+	}
+	if checkedCount == 0 {
+		r.t.Fatalf("the windows %v have no second of a write", reported)
 	}
 }
 
-func TestRandomClockStepsNeverRestoreAWrongState(t *testing.T) {
-	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				r, random := startClockRun(t), rand.New(rand.NewPCG(seed, 0))
-				r.runTicks(20 * time.Second)
-				for range 6 {
-					// The scales cover a repeat within a second, a pass, a skip and the end of a chain.
-					scale := []time.Duration{0, time.Second, 4 * time.Second, 30 * time.Second, 90 * time.Second}[random.IntN(5)]
-					r.Machines[0].SetClockOffset(scale * time.Duration(random.IntN(7)-3) / 3)
-					r.runTicks(time.Duration(2+random.IntN(20)) * time.Second)
-				}
-				r.checkAllSeconds()
+// forceRecovery recovers the store after downtime, during which its clock is corrected.
+func (r *clockRun) forceRecovery(downtime time.Duration) {
+	r.killAPINode()
+	r.Machines[0].Shutdown()
+	r.Machines[0].SetClockOffset(0)
+	time.Sleep(downtime)
+	r.recoverStore(false)
+	r.waitForSecondChain()
+}
 
-				// Each offset and its half-speed catch-up end within this time.
-				r.Machines[0].SetClockOffset(0)
-				r.runTicks(3 * time.Second)
-				time.Sleep(3 * time.Minute)
-				r.runTicks(6 * time.Second)
-				r.checkAllSeconds()
-				if windows, second := r.getStatus().ListWindows(), archive.GetSecond(time.Now())-3; !hasTime(windows, second) {
-					t.Errorf("the windows %v lack the recent second %v", windows, second)
+func runClockTest(t *testing.T, name string, chainCount int, injectFaults func(*clockRun)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			r := &clockRun{system: startRecoverableSystem(t)}
+			r.writeItems(5 * time.Second)
+			injectFaults(r)
+			r.writeItems(5 * time.Second)
+			r.checkSeconds(chainCount)
+		})
+	})
+}
+
+func TestRandomClockStepsAndDowntimesCostNoSecond(t *testing.T) {
+	for seed := range uint64(4) {
+		runClockTest(t, fmt.Sprint(seed), 1, func(r *clockRun) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 8 {
+				scale := []time.Duration{0, time.Second, 4 * time.Second, 90 * time.Second, time.Hour}[random.IntN(5)]
+				r.Machines[0].SetClockOffset(scale * time.Duration(random.IntN(7)-3) / 3)
+				if random.IntN(3) == 0 {
+					r.restartStore(time.Duration(random.IntN(20)) * time.Second)
 				}
-				r.waitForHealth(noProblems)
-			})
+				r.writeItems(time.Duration(2+random.IntN(5)) * time.Second)
+			}
 		})
 	}
 }
 
-func TestSmallClockStepsCostOnlyTheirOwnSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, random := startClockRun(t), rand.New(rand.NewPCG(1, 0))
-		var offset time.Duration
-		var distantSeconds []archive.Second
-		for range 80 {
-			offset -= time.Duration(500+random.IntN(500)) * time.Millisecond
-			r.Machines[0].SetClockOffset(offset)
-			// The store follows within a second, and the log catches up within two more.
-			r.runTicks(time.Duration(5000+random.IntN(1000)) * time.Millisecond)
-			distantSeconds = append(distantSeconds, archive.GetSecond(r.tickTimes[len(r.tickTimes)-1]))
-			r.runTicks(1500 * time.Millisecond)
+// In release 0.3.0, each of these restored a wrong state, or refused seconds that no step was near.
+func TestBackwardClockStepsRepeatNoSecond(t *testing.T) {
+	runClockTest(t, "the cluster is lost before its clock has caught up", 1, func(r *clockRun) {
+		r.setClockOffset(-40 * time.Second)
+	})
+	runClockTest(t, "the clock steps back into an outage", 1, func(r *clockRun) {
+		r.restartStore(100 * time.Second)
+		r.writeItems(5 * time.Second)
+		r.setClockOffset(-110 * time.Second)
+		r.writeItems(20 * time.Second)
+	})
+	runClockTest(t, "a long outage follows the correction", 1, func(r *clockRun) {
+		r.setClockOffset(2 * time.Hour)
+		r.writeItems(5 * time.Second)
+		r.setClockOffset(0)
+		r.writeItems(5 * time.Second)
+		r.killAPINode()
+		r.restartStore(2 * time.Hour)
+		r.startAPINode()
+	})
+	runClockTest(t, "the clock steps back repeatedly", 1, func(r *clockRun) {
+		for stepCount := range time.Duration(20) {
+			r.Machines[0].SetClockOffset(-stepCount * 700 * time.Millisecond)
+			r.writeItems(1400 * time.Millisecond)
 		}
-		r.runTicks(3 * time.Second)
-		r.checkAllSeconds()
-		windows := r.getStatus().ListWindows()
-		for _, second := range distantSeconds {
-			if !hasTime(windows, second) {
-				t.Errorf("%v is not restorable, although no step was near it", second)
-			}
+	})
+	runClockTest(t, "many steps follow in a gap", 2, func(r *clockRun) {
+		time.Sleep(3 * time.Second)
+		r.killAPINode()
+		for stepCount := range time.Duration(70) {
+			r.setClockOffset(-40 * time.Second * (1 - stepCount%2))
 		}
+		time.Sleep(wire.MaxHoldAge)
+		r.startAPINode()
+		r.waitForSecondChain()
+	})
+	runClockTest(t, "a slow clock precedes a forced recovery", 2, func(r *clockRun) {
+		r.setClockOffset(-24 * time.Hour)
+		r.writeItems(5 * time.Second)
+		r.forceRecovery(5 * time.Second)
+	})
+	runClockTest(t, "the time is ahead at a forced recovery", 2, func(r *clockRun) {
+		r.setClockOffset(2 * time.Hour)
+		r.writeItems(5 * time.Second)
+		r.setClockOffset(0)
+		r.forceRecovery(5 * time.Second)
+	})
+	runClockTest(t, "the step is among lost commits", 2, func(r *clockRun) {
+		time.Sleep(3 * time.Second)
+		r.location.isDown.Store(true)
+		survivingDisk := r.Machines[0].Disk.CloneAfterPowerLoss(nil)
+		r.setClockOffset(-40 * time.Second)
+		time.Sleep(5 * time.Second)
+		r.killAPINode()
+		r.Machines[0].Shutdown()
+		r.Machines[0].Disk = survivingDisk
+		r.Machines[0].SetClockOffset(0)
+		r.location.isDown.Store(false)
+		r.recoverStore(false)
+		r.waitForSecondChain()
 	})
 }

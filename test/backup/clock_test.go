@@ -9,11 +9,69 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
+// setClockOffset returns once the store has sampled its node's clock with offset.
+func (s *system) setClockOffset(offset time.Duration) {
+	s.Machines[0].SetClockOffset(offset)
+	time.Sleep(1100 * time.Millisecond)
+}
+
+// resetClock does what `lamina clock reset` does.
+func (s *system) resetClock() {
+	s.t.Helper()
+	status, err := locator.CallLeader(s.t.Context(), s.Admin.Locator, wire.ResetClock, struct{}{})
+	if err != nil || status.IsAhead() {
+		s.t.Fatalf("ResetClock returned %+v and the error %v", status, err)
+	}
+}
+
+// stepClockBack sets the node's clock back, and the cluster time with it.
 func (s *system) stepClockBack(step time.Duration) {
-	s.Machines[0].SetClockOffset(-step)
-	s.waitUntil("the store's clock has stepped back", func() bool { return time.Since(s.getStatus().Now) > step/2 })
+	s.setClockOffset(-step)
+	s.resetClock()
+}
+
+func (s *system) waitForSecondChain() {
+	s.waitUntil("a second chain has a snapshot", func() bool { return len(s.getStatus().Chains) == 2 })
+}
+
+// requireRestorableTimes checks the windows of the cluster and of the location.
+func (s *system) requireRestorableTimes(expected map[archive.Second]bool) {
+	s.t.Helper()
+	for _, windows := range [][]archive.Window{s.getStatus().ListWindows(), s.listWindows()} {
+		for second, isExpected := range expected {
+			if actual := hasTime(windows, second); actual != isExpected {
+				s.t.Errorf("the windows %v include %v: %t, expected %t", windows, second, actual, isExpected)
+			}
+		}
+	}
+}
+
+func (s *system) countPlannedItems(plan *restore.Plan) (itemCount int) {
+	view, err := archive.OpenView(s.t.Context(), s.location, plan.Point)
+	requireNoError(s.t, err)
+	requireNoError(s.t, view.Scan(s.t.Context(), kv.Range{End: kv.MaxKey}, func(key, _ []byte) error {
+		if keys.GetItemTableID(key) != 0 {
+			itemCount++
+		}
+		return nil
+	}))
+	return itemCount
+}
+
+// restartStore returns the seconds that the store's clock has passed while its only node was down, if that clock is right.
+func (s *system) restartStore(downtime time.Duration) archive.Interval {
+	s.Machines[0].Shutdown()
+	startTime := archive.GetSecond(time.Now())
+	time.Sleep(downtime)
+	s.Machines[0].Start()
+	return archive.Interval{EarliestTime: startTime + 1, LatestTime: archive.GetSecond(time.Now())}
 }
 
 // The undone payment's token has a time before the restored second.
@@ -33,12 +91,13 @@ func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
 				s.waitForBackup(arn)
 				second := sleepToNextSecond()
 				time.Sleep(500 * time.Millisecond)
-				s.stepClockBack(testCase.step)
+				if testCase.usesBackup {
+					s.stepClockBack(testCase.step)
+				} else {
+					s.setClockOffset(-testCase.step) // A reset would exclude second.
+				}
 				s.putItems("entries", 1, "a") // The API node gets a later read version.
 				s.call("TransactWriteItems", ledgerPayment, "undone")
-				if !testCase.usesBackup {
-					s.Machines[0].SetClockOffset(0) // No restore may name a second that the clock has passed twice.
-				}
 				time.Sleep(testCase.delay)
 				s.call("DeleteTable", `{"TableName":"accounts"}`)
 				if testCase.usesBackup {
@@ -55,12 +114,11 @@ func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
 	}
 }
 
-// The log saves these writes under a time that the store's clock has yet to reach again.
 func TestBackupsHaveTheWritesAfterTheClockSteppedBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startLedger(t)
 		time.Sleep(40 * time.Second)
-		s.stepClockBack(20 * time.Second)
+		s.setClockOffset(-20 * time.Second)
 		for _, name := range ledgerTables {
 			s.putItems(name, 3, "b")
 		}
@@ -146,9 +204,13 @@ func TestWrongClockLeavesTheEarlierTimesRestorable(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				skippedSecond := sleepToNextSecond()
 				s.Machines[0].SetClockOffset(0)
+				time.Sleep(2 * time.Second)
+				s.resetClock()
 				time.Sleep(15 * time.Second)
 
-				s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "skipped", skippedSecond-1)
+				if offset > 0 {
+					s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "skipped", skippedSecond-1)
+				}
 				s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
 				s.call("RestoreTableToPointInTime", restoreToLatest, "entries", "entries")
 				s.requireItems("copy", items)
@@ -157,34 +219,4 @@ func TestWrongClockLeavesTheEarlierTimesRestorable(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestDowntimeKeepsTheRecordOfAClockJump(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startRecoverableSystem(t)
-		second, items := s.saveItems(3, "a")
-		s.saveItems(5, "b")
-		// To the chain, the last step is the same as a downtime.
-		for _, offset := range []time.Duration{-2 * time.Minute, 0, 5 * time.Minute} {
-			s.Machines[0].SetClockOffset(offset)
-			time.Sleep(10 * time.Second)
-		}
-		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
-		s.requireItems("copy", items)
-	})
-}
-
-func TestClockThatIsCorrectedInTwoStepsLeavesTheEarlierTimesRestorable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startRecoverableSystem(t)
-		time.Sleep(90 * time.Second) // The first chain then has times of both steps.
-		second, items := s.saveItems(3, "a")
-		s.saveItems(5, "b")
-		for _, offset := range []time.Duration{-150 * time.Second, -75 * time.Second, 0} {
-			s.Machines[0].SetClockOffset(offset)
-			time.Sleep(10 * time.Second)
-		}
-		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
-		s.requireItems("copy", items)
-	})
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func (s *system) describeHealth() string {
-	findings, err := capture.CheckHealth(s.t.Context(), s.Admin, s.Admin.Feed)
+	findings, err := capture.CheckHealth(s.t.Context(), s.Admin)
 	requireNoError(s.t, err)
 	return fmt.Sprintf("%+v", findings)
 }
@@ -211,14 +211,15 @@ func TestClockStepsKeepTheBackupRestorable(t *testing.T) {
 		s.createTable("accounts")
 		for round, offset := range []time.Duration{-5 * time.Second, 5 * time.Minute, 0} {
 			s.waitForHealth(noProblems)
-			s.Machines[0].SetClockOffset(offset)
+			s.setClockOffset(offset)
+			s.resetClock()
 			s.putItems("accounts", round+1, "a")
 			time.Sleep(20 * time.Second)
 			windows := s.listWindows()
 			if lag := time.Now().Add(offset).Sub(windows[len(windows)-1].LatestTime.Time()); lag < 0 || lag > 3*time.Second {
 				t.Errorf("with the clock offset %v the latest time is %v behind the store's clock", offset, lag)
 			}
-			if reports := s.verifyBackup(restore.Selection{}); reports[0].ItemCount != int64(round+1) {
+			if reports := s.verifyBackup(restore.Selection{Source: s.getStatus().Source}); reports[0].ItemCount != int64(round+1) {
 				t.Errorf("with the clock offset %v the backup has %+v, expected %d items", offset, reports, round+1)
 			}
 		}

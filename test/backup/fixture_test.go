@@ -82,6 +82,8 @@ type system struct {
 	wrapFeed func(kv.ChangeFeed) kv.ChangeFeed
 	// idempotencyKey is the header of every call, unless it is empty.
 	idempotencyKey string
+	// clientClockOffset is added to the date of every call.
+	clientClockOffset time.Duration
 
 	service     *table.Service
 	handler     *protocol.Handler
@@ -169,7 +171,8 @@ func (s *system) send(operation, format string, arguments ...any) (protocol.Resp
 	defer cancel()
 	response := s.handler.Handle(ctx, &protocol.Request{
 		Operation: operation, Body: fmt.Appendf(nil, format, arguments...), AccessKeyID: "test", Region: "us-east-1", Rights: s.rights,
-		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount.Add(1)), Time: time.Now(), IdempotencyKey: s.idempotencyKey,
+		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount.Add(1)), Time: time.Now().Add(s.clientClockOffset),
+		IdempotencyKey: s.idempotencyKey,
 	}, nil)
 	var body document
 	requireNoError(s.t, errors.Join(response.InternalError, json.Unmarshal(response.Body, &body.value)))

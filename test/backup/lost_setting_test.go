@@ -29,7 +29,7 @@ func TestBackupStopsWhenItsOnlyTableIsLost(t *testing.T) {
 
 		// The times before the loss remain for the recovery period.
 		s.requireRefusal("lamina backup restore-table", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
-		request := control.OperatorRestore{Store: s.Admin, Feed: s.Admin.Feed, Location: s.location, SourceName: "accounts", Time: second, TargetName: "copy"}
+		request := control.OperatorRestore{Store: s.Admin, Location: s.location, SourceName: "accounts", Time: second, TargetName: "copy"}
 		_, err := request.Start(t.Context())
 		requireNoError(t, err)
 		s.requireItems("copy", items)

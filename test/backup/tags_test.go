@@ -39,7 +39,7 @@ func TestEveryRestoreKeepsTheReservedTags(t *testing.T) {
 		s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "deleted", second)
 		s.call("RestoreTableFromBackup", restoreBackup, arn, "on-demand")
 		s.call("RestoreTableFromBackup", restoreBackup, s.call("ListBackups", `{"BackupType":"SYSTEM"}`).get("BackupSummaries.0.BackupArn"), "system")
-		_, err := control.OperatorRestore{Store: s.Admin, Feed: s.Admin.Feed, Location: s.location, SourceName: "accounts", Time: second, TargetName: "operator"}.Start(t.Context())
+		_, err := control.OperatorRestore{Store: s.Admin, Location: s.location, SourceName: "accounts", Time: second, TargetName: "operator"}.Start(t.Context())
 		requireNoError(t, err)
 		for _, tableName := range []string{"live", "deleted", "on-demand", "system", "operator"} {
 			s.requireTags(tableName, reservedTags)

@@ -14,7 +14,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -134,9 +133,6 @@ func (b *backupCheck) start(s *system) (stop func()) {
 }
 
 // takeSample reads the store at the last version before a second. It fails during many faults.
-//
-// A delayed reply of a voter sets the store's clock back, but the backup's times never decrease.
-// So it follows the steps for sampleInterval, and assigns their times as the backup does.
 func takeSample(ctx context.Context, s *system) (taken sample, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleInterval+kv.TransactionLifetime)
 	defer cancel()
@@ -151,7 +147,6 @@ func takeSample(ctx context.Context, s *system) (taken sample, err error) {
 			return taken, err
 		}
 		for _, step := range steps {
-			step.WallTime = capture.AssignTime(last, step)
 			if archive.GetSecond(step.WallTime) >= taken.second {
 				taken.all, taken.lasting, err = readDigests(ctx, s.Admin, last.Version, math.MaxInt64)
 				return taken, err

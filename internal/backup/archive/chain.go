@@ -34,7 +34,7 @@ func (s Second) String() string { return s.Time().Format(time.RFC3339) }
 type Chain struct {
 	ID string
 	// Source identifies the cluster, and its chains share it. It is the owner id, followed
-	// by "-" and a random id if the cluster has lost commits that an earlier chain has.
+	// by "-" and a random id if the cluster has lost commits that an earlier chain has, or its time was reset.
 	Source string
 	// FirstTime is the Time of the first snapshot. Nothing can be restored while it is 0.
 	FirstTime Second `json:",omitempty"`
@@ -45,8 +45,8 @@ type Chain struct {
 	StartTime Second `json:",omitempty"`
 	// Skips has the seconds that the store's clock has passed between two steps. Either the store was down, or the clock jumped.
 	Skips []Interval `json:",omitempty"`
-	// Repeats has the seconds at which the log and the store's clock have disagreed, after the clock stepped back.
-	// If it stepped back in the gap before this chain, Repeats also has the seconds of that gap.
+	// Repeats has the seconds that no chain of Source may restore: those after a reset
+	// of the cluster time, and those that the clock passed twice under release 0.3.0.
 	Repeats IntervalList `json:",omitempty"`
 	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
 	CloseVersion kv.Version `json:",omitempty"`
@@ -117,7 +117,7 @@ func ReplaceCheckpoint(ctx context.Context, location blob.Location, checkpoint C
 
 func getClockRecordName(chainID string) string { return clockDirectory + chainID + "/record" }
 
-// WriteClockRecord stores a copy of chain, so that its Skips and Repeats outlast a loss of its checkpoint.
+// WriteClockRecord stores a copy of chain, whose Repeats readers add to those of its checkpoint.
 func WriteClockRecord(ctx context.Context, location blob.Location, chain Chain) error {
 	return WriteDocument(ctx, RequireChain(location, chain.ID), getClockRecordName(chain.ID), chain)
 }
@@ -278,13 +278,16 @@ func readChain(ctx context.Context, location blob.Location, chainID string, snap
 		}
 		chain.Version = max(chain.Version, snapshot.Begin, snapshot.Version)
 	}
+	// Only a chain that precedes a reset of the time, or has skips or repeats of release 0.3.0, has such a record.
+	record, err := ReadDocument[Chain](ctx, location, getClockRecordName(chainID))
+	if err != nil && !isTolerated(err) {
+		return chain, err
+	}
 	if chain.CheckpointDamage != nil {
-		// A chain without skips and repeats has no such record.
-		record, err := ReadDocument[Chain](ctx, location, getClockRecordName(chainID))
-		if err != nil && !isTolerated(err) {
-			return chain, err
-		}
-		chain.StartTime, chain.Skips, chain.Repeats = cmp.Or(record.StartTime, chain.FirstTime), record.Skips, record.Repeats
+		chain.StartTime, chain.Skips = cmp.Or(record.StartTime, chain.FirstTime), record.Skips
+	}
+	for _, repeat := range record.Repeats {
+		chain.Repeats = addInterval(chain.Repeats, repeat)
 	}
 	files, err := listLogFiles(ctx, location, chainID, chain.Version, math.MaxInt64)
 	if isTolerated(err) && chain.CheckpointDamage == nil {

@@ -5,20 +5,22 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 const (
-	// maxIntervalCount bounds Chain.Skips.
-	maxIntervalCount = 32
-	// maxRepeatCount bounds Chain.Repeats, which must fit into one value of the store. It allows a step every 13 minutes for 35 days.
-	maxRepeatCount = 4096
+	// maxSkipCount bounds Chain.Skips.
+	maxSkipCount = 32
+	// maxSecond is above any time of the store, and exact as a JSON number.
+	maxSecond Second = 1 << 40
 )
 
 // Interval is the seconds from EarliestTime to LatestTime, with both ends. It is empty if they are in reverse order.
 type Interval struct{ EarliestTime, LatestTime Second }
+
+// GetIntervalAfter returns every second after second.
+func GetIntervalAfter(second Second) Interval { return Interval{second + 1, maxSecond} }
 
 func (i Interval) overlaps(other Interval) bool {
 	return max(i.EarliestTime, other.EarliestTime) <= min(i.LatestTime, other.LatestTime)
@@ -69,15 +71,6 @@ func addInterval(intervals []Interval, added Interval) (merged []Interval) {
 	return merged
 }
 
-// AddPass returns a copy of l with the seconds that a clock passes in duration from startTime.
-func (l IntervalList) AddPass(startTime time.Time, duration time.Duration) IntervalList {
-	passed := Interval{GetSecond(startTime) + 1, GetSecond(startTime.Add(duration))}
-	if passed.EarliestTime > passed.LatestTime {
-		return l
-	}
-	return addInterval(l, passed)
-}
-
 // subtractIntervals returns the parts of whole that are in none of excluded, in order.
 func subtractIntervals(whole Interval, excluded []Interval) (parts []Interval) {
 	for _, interval := range addInterval(excluded, Interval{whole.LatestTime + 1, whole.LatestTime + 1}) {
@@ -89,52 +82,31 @@ func subtractIntervals(whole Interval, excluded []Interval) (parts []Interval) {
 	return parts
 }
 
-// AddSkip extends c.Skips. Above maxIntervalCount it drops the shortest, whose seconds then count as passed.
-func (c *Chain) AddSkip(skip Interval) {
-	c.Skips = addInterval(c.Skips, skip)
-	if len(c.Skips) > maxIntervalCount {
+// AddSkip extends c.Skips. Above maxSkipCount it drops the shortest, whose seconds then count as passed.
+func (c *Chain) AddSkip(earliestTime, latestTime Second) {
+	c.Skips = addInterval(c.Skips, Interval{earliestTime, latestTime})
+	if len(c.Skips) > maxSkipCount {
 		shortest := slices.MinFunc(c.Skips, compareLengths)
 		c.Skips = slices.DeleteFunc(c.Skips, func(interval Interval) bool { return interval == shortest })
 	}
 }
 
-// AddRepeat extends c.Repeats. Above maxRepeatCount it joins the first two if the seconds between them
-// precede horizon, or else the nearest two. It drops none, because a step of the clock can lower horizon again.
-func (c *Chain) AddRepeat(second, horizon Second) {
-	added := Interval{second, second}
-	if slices.ContainsFunc(c.Repeats, added.overlaps) {
-		return
+// ExcludeAfter adds the seconds after resetTime, to which the cluster time was set back, to c.Repeats.
+// It returns false, and changes nothing, if not even a round that c does not cover has saved one of them.
+func (c *Chain) ExcludeAfter(resetTime Second) bool {
+	if c.LatestTime+MaxRoundSeconds <= resetTime {
+		return false
 	}
-	c.Repeats = addInterval(c.Repeats, added)
-	if len(c.Repeats) <= maxRepeatCount {
-		return
-	}
-	distances := make([]Interval, maxRepeatCount)
-	for i := range distances {
-		distances[i] = Interval{c.Repeats[i].LatestTime, c.Repeats[i+1].EarliestTime}
-	}
-	joined := distances[0]
-	if joined.LatestTime > horizon {
-		joined = slices.MinFunc(distances, compareLengths)
-	}
-	c.Repeats = addInterval(c.Repeats, joined)
+	c.Repeats = addInterval(c.Repeats, GetIntervalAfter(resetTime))
+	return true
 }
 
-// HasFullRepeats reports whether another repeat would exclude seconds from horizon on that the clock has passed only once.
-func (c Chain) HasFullRepeats(horizon Second) bool {
-	return len(c.Repeats) >= maxRepeatCount && c.Repeats[1].EarliestTime > horizon
-}
-
-// ListUnsavedTimes returns the seconds after c.LatestTime, up to lastSecond, that are not in c.Skips,
-// and the intervals of c.Repeats that savedRepeats lacks.
-func (c Chain) ListUnsavedTimes(lastSecond Second, savedRepeats IntervalList) IntervalList {
-	unsaved := subtractIntervals(Interval{c.LatestTime + 1, lastSecond}, c.Skips)
-	for _, repeat := range c.Repeats {
-		if !slices.Contains(savedRepeats, repeat) {
-			unsaved = addInterval(unsaved, repeat)
-		}
+// GetExpiryTime returns the second with which c expires: its LatestTime, unless the cluster time was reset to an earlier one.
+func (c Chain) GetExpiryTime() Second {
+	if count := len(c.Repeats); count > 0 && c.Repeats[count-1].LatestTime == maxSecond {
+		return min(c.LatestTime, c.Repeats[count-1].EarliestTime-1)
 	}
-	return unsaved
+	return c.LatestTime
 }
 
 func compareLengths(a, b Interval) int {
@@ -154,7 +126,7 @@ func (c Chain) mayHaveJumpedPast(second Second) bool {
 //
 // The rule: a second is restorable only if the store's clock has passed it once. Nothing shows which of two
 // passes had the right clock. A skip counts as a downtime, and so as a pass, unless the clock has also been in it
-// at another time, which proves a jump. A skip that is not recorded therefore causes a refusal, never a wrong state.
+// at another time, which proves a jump. Two chains of one source overlap only if a release up to 0.3.0 wrote one.
 func (c Chain) listAmbiguousTimes(chains []Chain) []Interval {
 	ambiguous, spans := slices.Clone(c.Repeats), slices.Clone(c.Repeats)
 	for _, other := range chains {

@@ -31,47 +31,39 @@ func TestExcludeAmbiguousTimes(t *testing.T) {
 	}
 }
 
-func TestFullClockRecordsKeepEveryRepeatAndTheLongestSkip(t *testing.T) {
+func TestFullSkipsKeepTheLongest(t *testing.T) {
 	var chain Chain
-	longest := Interval{1, 500}
-	chain.AddSkip(longest)
+	chain.AddSkip(1, 500)
 	for second := Second(1000); second < 2000; second += 10 {
-		chain.AddSkip(Interval{second, second + 5})
+		chain.AddSkip(second, second+5)
 	}
-	const lastSecond = 1000 + 10*(maxRepeatCount+100)
-	for second := Second(1000); second < lastSecond; second += 10 {
-		chain.AddRepeat(second, 0)
-	}
-	if len(chain.Skips) != maxIntervalCount || chain.Skips[0] != longest || len(chain.Repeats) != maxRepeatCount || !chain.HasFullRepeats(0) {
-		t.Errorf("the skips are %v, with %d repeats; expected %d and %d", chain.Skips, len(chain.Repeats), maxIntervalCount, maxRepeatCount)
-	}
-	for second := Second(1000); second < lastSecond; second += 10 {
-		if !slices.ContainsFunc(chain.Repeats, Interval{second, second}.overlaps) {
-			t.Errorf("the repeats lack %d", second)
-		}
+	if len(chain.Skips) != maxSkipCount || chain.Skips[0] != (Interval{1, 500}) {
+		t.Errorf("the skips are %v, expected %d that start with the longest", chain.Skips, maxSkipCount)
 	}
 }
 
-func TestPeriodicClockStepsCostOnlyTheirOwnSeconds(t *testing.T) {
-	const firstSecond, period, retention = 1_800_000_000, 15 * 60, 35 * 24 * 60 * 60
-	chain := Chain{ID: "1", StartTime: firstSecond}
-	for chain.LatestTime = firstSecond; chain.LatestTime < firstSecond+2*retention; chain.LatestTime += period {
-		chain.AddRepeat(chain.LatestTime, chain.LatestTime-retention)
+func TestRecordedExclusionsOfRelease030AndOfAResetApply(t *testing.T) {
+	const stored = `{"ID":"1","Source":"a","FirstTime":101,"LatestTime":900,"Version":5,"StartTime":100,` +
+		`"Skips":[{"EarliestTime":201,"LatestTime":230},{"EarliestTime":301,"LatestTime":800}],"Repeats":[120,4,86,1]}`
+	var chain Chain
+	if err := json.Unmarshal([]byte(stored), &chain); err != nil {
+		t.Fatal(err)
 	}
-	encoded, err := json.Marshal(chain)
-	var decoded Chain
-	if err != nil || len(encoded) > kv.MaxValueSize/3 || json.Unmarshal(encoded, &decoded) != nil || !slices.Equal(decoded.Repeats, chain.Repeats) {
-		t.Fatalf("the chain has %d bytes and the error %v, and %d of %d repeats after decoding", len(encoded), err, len(decoded.Repeats), len(chain.Repeats))
+	checkWindows := func(expected ...Interval) {
+		t.Helper()
+		var actual []Interval
+		for _, window := range ExcludeAmbiguousTimes([]Window{{chain, 101, 900}}, []Chain{chain}) {
+			actual = append(actual, Interval{window.EarliestTime, window.LatestTime})
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the windows are %v, expected %v", actual, expected)
+		}
 	}
-	horizon, secondCount := chain.LatestTime-retention, Second(0)
-	for _, window := range ExcludeAmbiguousTimes([]Window{{decoded, horizon, chain.LatestTime - 1}}, nil) {
-		secondCount += window.LatestTime - window.EarliestTime + 1
-	}
-	if expected := Second(retention - retention/period); secondCount != expected || chain.HasFullRepeats(horizon) {
-		t.Errorf("%d seconds are restorable, expected %d; HasFullRepeats is %v", secondCount, expected, chain.HasFullRepeats(horizon))
-	}
-	if encoded, err := json.Marshal(Point{Chain: chain}); err != nil || len(encoded) > 1000 {
-		t.Errorf("a point has %d bytes and the error %v, expected no repeats in it", len(encoded), err)
+	checkWindows(Interval{101, 119}, Interval{125, 200}, Interval{231, 900})
+	chain.ExcludeAfter(400) // It is inside a skip, which was therefore no downtime.
+	checkWindows(Interval{101, 119}, Interval{125, 200}, Interval{231, 300})
+	if expiryTime := chain.GetExpiryTime(); expiryTime != 400 {
+		t.Errorf("the chain expires with the second %d, expected 400", expiryTime)
 	}
 }
 

@@ -8,11 +8,12 @@
 // state at any later version. A View does that as a merge of sorted files.
 //
 //	checkpoints/CHAIN                                document: Checkpoint, rewritten as the log grows
+//	clocks/CHAIN/record                              document: the Chain with the seconds that it excludes
 //	snapshots/CHAIN/TIME-BEGIN-VERSION               document: the files of one complete Snapshot
 //	ranges/CHAIN/BEGIN/RANDOM                        data: consecutive rows of that snapshot
 //	logs/CHAIN/PERIOD/UNTIL-AFTER-SECOND-END-LEVEL   data: a LogFile
 //
-// Only checkpoints are ever rewritten, and no restore needs one: the other names say what
+// Only those first two are ever rewritten, and no restore needs them: the other names say what
 // can be restored. A log file's content follows from its name, and a reader links the
 // files by their versions, so two writers of one chain can waste work but cannot corrupt it.
 //
@@ -26,7 +27,7 @@
 //
 // bytes(x) is uvarint(length) and x. Fixed-width integers are big-endian. A second that is
 // absent or 0 is the file's own. Version 1 stores no second, and its names end with BEGIN
-// and SECOND. It is still read, and written for the log files around an upgrade.
+// and SECOND. It is still read.
 package archive
 
 import (

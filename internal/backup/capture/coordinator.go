@@ -45,8 +45,6 @@ type coordinator struct {
 	auditor    *auditor
 	// damagedFiles is Findings.DamagedFiles at the end of the last round.
 	damagedFiles []string
-	// clockRecord is the chain that saveClockRecord has last written.
-	clockRecord archive.Chain
 	// horizonUpdateTime is when the horizon last advanced while there was no chain.
 	horizonUpdateTime time.Time
 	// outvoteCheckTime is when updateOutvotedSpanCount last asked the store.
@@ -107,14 +105,14 @@ func (c *coordinator) runRound(ctx context.Context) error {
 	}
 	c.config.Feed.HoldChanges(c.claim.State.Cursor)
 	err := c.extendChain(ctx)
-	_, isClockStep := errors.AsType[*clockStepError](err)
+	_, isClockReset := errors.AsType[*clockResetError](err)
 	switch {
 	case errors.Is(err, errChainMissing):
 		at, versionError := c.config.Store.GetReadVersion(ctx)
 		if versionError != nil || convertVersions(at.Version-c.claim.State.getMissingSince(at.Version)) < missingChainDelay {
 			return err
 		}
-	case !errors.Is(err, kv.ErrHistoryLost) && !isClockStep && !errors.Is(err, errChainDiverged):
+	case !errors.Is(err, kv.ErrHistoryLost) && !isClockReset && !errors.Is(err, errChainDiverged):
 		return err
 	}
 	return c.startChain(ctx, err)
@@ -163,22 +161,20 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err != nil {
 		return err
 	}
-	hasRecovery, err := c.config.Feed.IsForcedRecovery(ctx, c.claim.State.Cursor, at.Version)
-	if err != nil {
-		return err
+	resetTime, err := c.claim.State.findResetTime(ctx, c.config.Store, at, gapCause)
+	if err == nil && resetTime != 0 {
+		err = c.writeClockRecords(ctx, resetTime)
 	}
-	gapTimes, err := c.claim.State.addUnsavedPasses(ctx, c.config.Feed, at, c.claim.State.listGapTimes(at, gapCause, hasRecovery))
 	if err != nil {
 		return err
 	}
 	c.config.Feed.HoldChanges(at.Version)
 	now := archive.GetSecond(at.WallTime)
 	source := c.claim.State.Source
-	if hasOtherHistory || errors.Is(gapCause, errChainDiverged) {
+	if hasOtherHistory || resetTime != 0 || errors.Is(gapCause, errChainDiverged) {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
 	chain := archive.NewChain(source, at)
-	chain.Repeats = gapTimes
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}
@@ -194,15 +190,17 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		} else if state.Chain.FirstTime != 0 {
 			state.UnprotectedSince, state.GapCause = state.Chain.LatestTime, gapCause.Error()
 		}
-		if err := state.updateFutureSpan(ctx, transaction, now); err != nil {
-			return err
+		if resetTime != 0 {
+			state.UnprotectedSince = min(state.UnprotectedSince, now)
+			if err := excludeAfterReset(ctx, transaction, state, resetTime); err != nil {
+				return err
+			}
 		}
 		if err := closeChain(transaction, state); err != nil {
 			return err
 		}
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
-		state.Cursor, state.CursorTime, state.MissingSince, state.HasEndTimes = at.Version, at.WallTime, 0, true
-		state.ClockSecond = 0
+		state.Cursor, state.CursorTime, state.MissingSince = at.Version, at.WallTime, 0
 		if state.Horizon == 0 || state.Horizon > now {
 			state.Horizon = now
 		}
@@ -261,7 +259,6 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if len(steps) > 0 {
 		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
 	}
-	next.HasEndTimes = next.HasEndTimes || saved.Version > next.Chain.Version
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
 	next.Location, next.PeerFailure = c.config.Location.String(), c.dispatcher.describeFailingPeer()
 	isSnapshotComplete := next.Copying != nil && next.Copying.End != 0 && next.Copying.End <= next.Cursor
@@ -276,9 +273,6 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
-		return err
-	}
-	if err := c.saveClockRecord(ctx, *next.Chain); err != nil {
 		return err
 	}
 	isOutvoted := c.updateOutvotedSpanCount(ctx, &next)

@@ -30,9 +30,6 @@ const (
 	localAttemptTimeout  = time.Minute
 	// A peer that has failed gets no task for avoidanceDuration.
 	avoidanceDuration = 30 * time.Second
-
-	// earlierFormatMargin of versions spans a second of assigned time, which advances at half speed or more.
-	earlierFormatMargin = kv.Version(2 * time.Second / time.Microsecond)
 )
 
 // dispatcher spreads a round's log files over the nodes.
@@ -86,9 +83,6 @@ func planTasks(chain archive.Chain, cursor kv.Version, steps []kv.Step, commitsP
 // saveSteps returns once the changes of steps, which follow cursor, are in log files.
 func (d *dispatcher) saveSteps(ctx context.Context, state *State, steps []kv.Step) (logResult, error) {
 	tasks, commitCount := planTasks(*state.Chain, state.Cursor, steps, targetTaskBytes/d.commitBytes)
-	if err := d.applyEarlierFormat(ctx, state, tasks); err != nil {
-		return logResult{}, err
-	}
 	results := make([]logResult, len(tasks))
 	running, ctx := errgroup.WithContext(ctx)
 	running.SetLimit(tasksPerNode * (1 + len(d.listUsablePeers())))
@@ -109,24 +103,6 @@ func (d *dispatcher) saveSteps(ctx context.Context, state *State, steps []kv.Ste
 		d.commitBytes = max(total.ChangedBytes/commitCount, initialCommitBytes/4)
 	}
 	return total, nil
-}
-
-// applyEarlierFormat lets release 0.2.0 restore its last commits, which it stopped before saving.
-// It needs them in format version 1, followed by a file of a later second in that format.
-func (d *dispatcher) applyEarlierFormat(ctx context.Context, state *State, tasks []logTask) error {
-	if !state.HasEndTimes {
-		at, err := d.runner.config.Store.GetReadVersion(ctx)
-		if err != nil {
-			return err
-		}
-		state.EarlierFormatEnd = at.Version + earlierFormatMargin
-	}
-	for i := range tasks {
-		if tasks[i].File.After < state.EarlierFormatEnd {
-			tasks[i].File.EndTime, tasks[i].IsOptional = 0, false
-		}
-	}
-	return nil
 }
 
 func (d *dispatcher) runTask(ctx context.Context, task logTask) (logResult, error) {

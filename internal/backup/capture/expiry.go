@@ -26,7 +26,7 @@ func (a *auditor) deleteExpiredFiles(ctx context.Context, status *Status, audits
 	for _, chain := range status.closedChains {
 		switch audit := audits[chain.ID]; {
 		case chain.FirstTime != 0 && isInGap:
-		case status.hasExpired(chain.LatestTime, chain.Version):
+		case status.hasExpired(chain.GetExpiryTime(), chain.Version):
 			err = errors.Join(err, a.deleteChain(ctx, *chain, status.Horizon))
 		case len(audit.Windows) > 0:
 			err = errors.Join(err, a.maintainClosedChain(ctx, status, *chain, audit))
@@ -40,6 +40,9 @@ func (a *auditor) deleteExpiredFiles(ctx context.Context, status *Status, audits
 
 // deleteChain spares a chain that another cluster, of which this one is a copy, has extended past horizon.
 func (a *auditor) deleteChain(ctx context.Context, chain archive.Chain, horizon archive.Second) error {
+	if chain.LatestTime >= horizon { // The chain precedes a reset of the time.
+		horizon = chain.LatestTime + archive.MaxRoundSeconds + 1
+	}
 	if checkpoint, err := archive.ReadCheckpoint(ctx, a.config.Location, chain.ID); err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	} else if checkpoint.LatestTime >= horizon {

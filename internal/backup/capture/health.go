@@ -16,7 +16,7 @@ import (
 const staleLag = 30 * time.Second
 
 // CheckHealth describes the backup of the built-in store for operators. It reads only the store.
-func CheckHealth(ctx context.Context, store kv.Store, feed kv.ChangeFeed) (findings health.Findings, err error) {
+func CheckHealth(ctx context.Context, store kv.Store) (findings health.Findings, err error) {
 	status, err := GetStatus(ctx, store)
 	if err != nil {
 		return findings, err
@@ -34,9 +34,6 @@ func CheckHealth(ctx context.Context, store kv.Store, feed kv.ChangeFeed) (findi
 	}
 	if status.TableBackupDamage != "" {
 		findings.Problems = append(findings.Problems, health.Problem{Message: status.TableBackupDamage, Action: "Copy the files back, or delete the backups.", IsWarning: true})
-	}
-	if err := status.ReadUnsavedPasses(ctx, feed); err != nil {
-		return findings, err
 	}
 	windows := status.ListWindows()
 	if len(windows) == 0 {
@@ -125,18 +122,6 @@ func (s *Status) findProblem() health.Problem {
 		return health.Problem{Message: fmt.Sprintf("the backup is %v behind", s.GetLag().Round(time.Second)), Action: checkLocation}
 	case s.PeerFailure != "":
 		return health.Problem{Message: s.PeerFailure, Action: checkLocation, IsWarning: true}
-	case s.isPresentAmbiguous():
-		return health.Problem{
-			Message:   "the store's clock stepped back, so no restore can name the present time",
-			Action:    "Correct the store nodes' clocks if they are behind, or else wait. A restore to the latest state works meanwhile.",
-			IsWarning: true,
-		}
-	case s.Chain.HasFullRepeats(s.Horizon):
-		return health.Problem{
-			Message:   fmt.Sprintf("the store's clock has stepped back at least %d times, so the times between the nearest steps cannot be restored", len(s.Chain.Repeats)),
-			Action:    "Make the store nodes' time synchronization slew the clock, not step it.",
-			IsWarning: true,
-		}
 	default:
 		return health.Problem{}
 	}

@@ -74,7 +74,7 @@ func (r *Runner) saveLog(ctx context.Context, task logTask) (logResult, error) {
 		file := task.File
 		file.After, file.Until = result.Version, until
 		if until < task.File.Until {
-			file.EndTime = min(file.EndTime, file.Second)
+			file.EndTime = file.Second
 		}
 		size, err := delta.Write(ctx, archive.RequireChain(r.config.Location, file.ChainID), file)
 		if err != nil {

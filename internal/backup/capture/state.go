@@ -17,7 +17,7 @@ import (
 
 // State is the coordinator's stored progress.
 type State struct {
-	// Source is the owner id: a hash of Config.ClusterID and a random id. After errChainDiverged, "-" and another random id follow.
+	// Source is the owner id: a hash of Config.ClusterID and a random id. After errChainDiverged or a reset of the time, "-" and another random id follow.
 	Source   string
 	Location string `json:",omitempty"`
 	// Mount is that of the last checkpoint, or else of when the coordinator first had its location.
@@ -26,18 +26,8 @@ type State struct {
 	Chain *archive.Chain `json:",omitempty"`
 	// Cursor is the last step of the log that is saved. No backed-up key changed from Chain.Version to it.
 	Cursor kv.Version `json:",omitempty"`
-	// CursorTime is the time that was assigned to that step.
+	// CursorTime is the time of that step.
 	CursorTime time.Time `json:",omitzero"`
-	// ClockSecond is the store's own second at the last step that Chain's repeats cover, if the log was ahead of the clock then, or else 0.
-	ClockSecond archive.Second `json:",omitempty"`
-	// FutureSpan covers the earlier chains that end after the start of Chain, as they do after the clock has stepped back.
-	FutureSpan archive.Interval `json:",omitzero"`
-	// The chains of FutureSpan have passed no second between the start of Chain and FutureSkipEnd, except in a skip.
-	FutureSkipEnd archive.Second `json:",omitempty"`
-	// HasEndTimes is false while the last log file of Chain is from release 0.2.0, whose names have no EndTime.
-	HasEndTimes bool `json:",omitempty"`
-	// A log file that starts below EarlierFormatEnd has format version 1. It is 0 unless a chain was taken over from release 0.2.0.
-	EarlierFormatEnd kv.Version `json:",omitempty"`
 
 	// Horizon is the earliest time that has not expired.
 	Horizon   archive.Second `json:",omitempty"`
@@ -74,6 +64,18 @@ func (s *State) getMissingSince(version kv.Version) kv.Version {
 	return s.MissingSince
 }
 
+// updateHorizon lowers the horizon only after a reset of the time. The files are then still there; see hasExpired.
+func (s *State) updateHorizon(now time.Time, policy Policy) {
+	horizon := archive.GetSecond(now.Add(-policy.Retention))
+	if policy.PinnedTime != 0 {
+		horizon = min(horizon, policy.PinnedTime)
+	}
+	if horizon > s.Horizon || archive.GetSecond(now) < s.HorizonTime {
+		s.Horizon = horizon
+	}
+	s.Retention, s.HorizonTime = policy.Retention, archive.GetSecond(now)
+}
+
 type copyProgress struct {
 	Begin    kv.Version
 	IsUrgent bool `json:",omitempty"`
@@ -100,8 +102,6 @@ type Status struct {
 
 	version      kv.Version
 	closedChains []*archive.Chain
-	// unsavedPasses is empty until ReadUnsavedPasses.
-	unsavedPasses archive.IntervalList
 }
 
 // ReadStatus adds the status to transaction's read set, so a commit that pins a time
@@ -113,8 +113,12 @@ func ReadStatus(ctx context.Context, transaction *kv.Transaction) (*Status, erro
 		return status, err
 	}
 	status.State, status.IsCoordinated = *state, transaction.At.StoreTime < leaseEnd+abandonmentDelay
-	chains, chainError := catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
+	chains, chainError := readClosedChains(ctx, transaction)
+	resetTime, resetError := state.findUnsavedReset(ctx, transaction.Store, transaction.At)
 	for _, chain := range append(chains, state.Chain) {
+		if chain != nil && resetTime != 0 {
+			chain.ExcludeAfter(resetTime) // The next chain's start stores this.
+		}
 		if chain != nil && chain.FirstTime != 0 && chain.LatestTime >= state.Horizon {
 			status.Chains = append(status.Chains, *chain)
 		}
@@ -128,7 +132,11 @@ func ReadStatus(ctx context.Context, transaction *kv.Transaction) (*Status, erro
 	}
 	status.closedChains = chains
 	status.Findings, err = readFindings(ctx, transaction)
-	return status, errors.Join(chainError, lossError, err)
+	return status, errors.Join(chainError, resetError, lossError, err)
+}
+
+func readClosedChains(ctx context.Context, transaction *kv.Transaction) ([]*archive.Chain, error) {
+	return catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
 }
 
 // GetStatus is ReadStatus in its own transaction.
@@ -224,5 +232,5 @@ func (s *Status) GetLag() time.Duration {
 	if loss := s.findOpenLoss(); loss != nil {
 		return s.Now.Sub(loss.EarliestTime.Time())
 	}
-	return max(s.Now.Sub(s.Chain.LatestTime.Time()), convertVersions(s.version-s.Cursor)) // The clock may have stepped back.
+	return max(s.Now.Sub(s.Chain.LatestTime.Time()), convertVersions(s.version-s.Cursor)) // The time may have been reset.
 }

@@ -16,48 +16,24 @@ const (
 	maxRoundSpan = archive.MaxRoundSeconds * time.Second
 	// stepDelay is the time after which an idle store has ordered another step.
 	stepDelay = 60 * time.Millisecond
-	// A clock that steps back by more than maxClockStep ends the chain.
-	maxClockStep = time.Minute
+	// minSkip is above the pause of a change of the leader.
+	minSkip = 5 * time.Second
 )
 
-// clockStepError ends a chain whose clock stepped back by more than maxClockStep.
-type clockStepError struct {
-	previousTime time.Time
-	// step is the first one after the clock stepped back.
-	step kv.Step
-	// unsavedTimes has the seconds that the clock had passed, or passed again, since the chain was last saved.
-	unsavedTimes archive.IntervalList
-}
-
-func (e *clockStepError) Error() string {
-	return fmt.Sprintf("the store's clock stepped back from %v to %v", e.previousTime.UTC(), e.step.WallTime.UTC())
-}
-
 // timeline assigns the steps of the commit order to seconds. Its zero value is empty.
-//
-// The assigned times never decrease, so each second is one span of versions. After the
-// clock has stepped back, they advance at half speed until it has caught up.
+// Their times never decrease, so each second is one span of versions.
 type timeline struct {
-	// steps follow the cursor, and have their assigned time as WallTime.
+	// steps follow the cursor.
 	steps []kv.Step
 }
 
 // convertVersions uses that a version of the built-in store is a microsecond of its leader's monotonic clock.
 func convertVersions(count kv.Version) time.Duration { return time.Duration(count) * time.Microsecond }
 
-// AssignTime returns the time under which the backup saves step. previous has its assigned time as WallTime.
-func AssignTime(previous, step kv.Step) time.Time {
-	if earliest := previous.WallTime.Add(convertVersions(step.Version-previous.Version) / 2); step.WallTime.Before(earliest) {
-		return earliest
-	}
-	return step.WallTime
-}
-
 // takeWholeSeconds waits until a second after the chain's latest time has ended. It returns
-// the steps after the cursor that precede endTime, and records the clock's jumps in state.Chain.
+// the steps after the cursor that precede endTime, and adds the skipped seconds to state.Chain.
 func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (steps []kv.Step, endTime archive.Second, err error) {
 	last := kv.Step{Version: state.Cursor, WallTime: state.CursorTime}
-	savedRepeats := state.Chain.Repeats
 	for {
 		if len(t.steps) > 0 {
 			last = t.steps[len(t.steps)-1]
@@ -68,13 +44,14 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 		}
 		previousVersion := last.Version
 		for _, step := range listed {
-			if last.WallTime.Sub(step.WallTime) > maxClockStep {
-				return nil, 0, &clockStepError{last.WallTime, step, state.Chain.ListUnsavedTimes(archive.GetSecond(last.WallTime), savedRepeats)}
+			if last.WallTime.Sub(step.WallTime) > kv.MaxClockJitter {
+				return nil, 0, &clockResetError{last.WallTime, step.WallTime}
 			}
-			assignedTime := AssignTime(last, step)
-			state.recordPause(last, step)
-			state.recordClock(last.WallTime, assignedTime, step.WallTime)
-			step.WallTime = assignedTime
+			// This changes only the steps of a release up to 0.3.0.
+			step.WallTime = slices.MaxFunc([]time.Time{step.WallTime, last.WallTime, state.Chain.LatestTime.Time()}, time.Time.Compare)
+			if step.WallTime.Sub(last.WallTime) > minSkip {
+				state.Chain.AddSkip(archive.GetSecond(last.WallTime)+1, archive.GetSecond(step.WallTime))
+			}
 			t.steps, last = append(t.steps, step), step
 		}
 		isCaughtUp := convertVersions(last.Version-previousVersion) < stepDelay

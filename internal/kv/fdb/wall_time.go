@@ -107,3 +107,8 @@ func (s *Store) exchangeClockSamples(ctx context.Context, lastPublishTime *time.
 		return transaction.Commit().Get()
 	})
 }
+
+// ListClockResets implements kv.Store. This adapter does not record the backward steps of its wall time.
+func (s *Store) ListClockResets(context.Context, kv.Version) ([]kv.ClockReset, error) {
+	return nil, nil
+}

@@ -216,3 +216,8 @@ func (s *FaultStore) getError() error {
 	defer s.mutex.Unlock()
 	return s.callError
 }
+
+// ListClockResets implements kv.Store.
+func (s *FaultStore) ListClockResets(ctx context.Context, version kv.Version) ([]kv.ClockReset, error) {
+	return s.store.ListClockResets(ctx, version)
+}

@@ -26,6 +26,7 @@ type Model struct {
 	mutex          sync.Mutex
 	elapsedOffset  time.Duration
 	wallTimeOffset time.Duration
+	clockResets    []kv.ClockReset
 	// history holds one snapshot per version, in version order. It is never empty.
 	history      []*snapshot
 	reservations reservationList
@@ -46,11 +47,33 @@ func (m *Model) AdvanceStoreTime(duration time.Duration) {
 	m.elapsedOffset += duration
 }
 
-// ShiftWallTime moves only the wall time of later versions, in either direction.
-func (m *Model) ShiftWallTime(offset time.Duration) {
+// ShiftClock steps the clock that the wall time follows by kv.AdvanceWallTime.
+func (m *Model) ShiftClock(offset time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.appendSnapshot()
 	m.wallTimeOffset += offset
+}
+
+// ResetWallTime sets the wall time back to the clock, as `lamina clock reset` does.
+func (m *Model) ResetWallTime() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	at := &m.appendSnapshot().at
+	reset := kv.ClockReset{Version: at.Version, PreviousTimeMicros: at.WallTime.UnixMicro()}
+	at.WallTime = m.getClockTime(at.StoreTime)
+	reset.TimeMicros = at.WallTime.UnixMicro()
+	if reset.IsSignificant() {
+		m.clockResets = append(m.clockResets, reset)
+	}
+}
+
+// ListClockResets implements kv.Store.
+func (m *Model) ListClockResets(ctx context.Context, version kv.Version) ([]kv.ClockReset, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isLater := func(reset kv.ClockReset) bool { return reset.Version > version }
+	return slices.DeleteFunc(slices.Clone(m.clockResets), isLater), checkContext(ctx)
 }
 
 // ListRows returns the current rows in keyRange.
@@ -155,13 +178,18 @@ func (m *Model) getStoreTime() time.Duration {
 	return time.Since(m.startTime) + m.elapsedOffset
 }
 
+func (m *Model) getClockTime(storeTime time.Duration) time.Time {
+	return m.startTime.Add(storeTime + m.wallTimeOffset)
+}
+
 // appendSnapshot adds a version with unchanged rows and drops expired versions.
 func (m *Model) appendSnapshot() *snapshot {
 	last := m.history[len(m.history)-1]
 	next := &snapshot{at: last.at, rows: last.rows}
 	next.at.Version++
 	next.at.StoreTime = m.getStoreTime()
-	next.at.WallTime = m.startTime.Add(next.at.StoreTime + m.wallTimeOffset)
+	elapsed := next.at.StoreTime - last.at.StoreTime
+	next.at.WallTime = kv.AdvanceWallTime(last.at.WallTime, elapsed, m.getClockTime(next.at.StoreTime))
 	m.history = append(m.history, next)
 	for next.at.StoreTime-m.history[0].at.StoreTime > kv.TransactionLifetime {
 		m.history[0] = nil

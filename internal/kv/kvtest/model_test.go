@@ -46,10 +46,15 @@ func TestModelClockControls(t *testing.T) {
 		client := &tester{t, t.Context(), model}
 		before := client.getReadVersion()
 		model.AdvanceStoreTime(time.Minute)
-		model.ShiftWallTime(-time.Hour)
+		model.ShiftClock(-time.Hour)
+		model.AdvanceStoreTime(100 * time.Second)
 		after := client.getReadVersion()
-		if after.StoreTime-before.StoreTime != time.Minute || after.WallTime.Sub(before.WallTime) != time.Minute-time.Hour {
-			t.Fatalf("clocks moved from %+v to %+v, expected store time +1m and wall time -59m", before, after)
+		if after.StoreTime-before.StoreTime != 160*time.Second || after.WallTime.Sub(before.WallTime) != 159*time.Second {
+			t.Fatalf("clocks moved from %+v to %+v, expected store time +160s and wall time +159s", before, after)
+		}
+		model.ResetWallTime()
+		if change := client.getReadVersion().WallTime.Sub(before.WallTime); change != 160*time.Second-time.Hour {
+			t.Fatalf("after the reset the wall time has changed by %v, expected -57m20s", change)
 		}
 		_, err := model.Get(t.Context(), before.Version, newKeys("k"))
 		client.requireError("Get at the earlier version", err, kv.ErrVersionTooOld)

@@ -95,7 +95,6 @@ func (f *Feed) ListSteps(ctx context.Context, after kv.Version) ([]kv.Step, erro
 			return nil, fmt.Errorf("%w: an operator discarded ranges, or accepted outdated ones, at version %d", kv.ErrHistoryLost, record.Version)
 		}
 		steps[i] = kv.Step{Version: record.Version, WallTime: time.UnixMicro(response.WallTimesMicros[i])}
-		steps[i].FollowsOutage = slices.Contains(response.TermStartVersions, record.Version)
 		for j := range record.Batches {
 			steps[i].CommitCount += countCommits(&record.Batches[j])
 		}

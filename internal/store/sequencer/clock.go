@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxClockStep is the largest change of the wall time that one round can make.
+	// maxClockStep is the largest change of the median that one round can make.
 	maxClockStep = 2 * time.Second
 	// A round waits clockRoundTimeout for all voters, but firstClockRoundTimeout while commits wait for the clock.
 	clockRoundTimeout      = 500 * time.Millisecond
@@ -52,7 +52,7 @@ func (r *clockRound) getMedian(reference time.Time) clockSample {
 	return lower
 }
 
-// medianClock is the wall time of one leader: the median of the voters' clocks.
+// medianClock is one leader's estimate of the median of the voters' clocks, which clusterTime follows.
 //
 // Invariant: clocks that are wrong one after another do not add up to a majority. So a
 // sample counts only in its own round. Even one round's samples are not simultaneous, so
@@ -63,12 +63,26 @@ type medianClock struct {
 	rounds []*clockRound
 	// unconfirmed is the last round's median, if that was too large a step.
 	unconfirmed clockSample
+	// hasStepped means that the median has changed by over maxClockStep since the last reading.
+	hasStepped bool
+	// isResetDue means that the next reading sets the cluster time.
+	isResetDue bool
+}
+
+// takeReading returns the reading for the next order record. isStep means that the cluster time may jump at it.
+func (c *medianClock) takeReading() (reading clockReading, isStep bool) {
+	reading, isStep = clockReading{c.getTime().UnixMicro(), readingMonotonic}, c.hasStepped || c.isResetDue
+	if c.isResetDue {
+		reading.kind = readingExact
+	}
+	c.hasStepped, c.isResetDue = false, false
+	return reading, isStep
 }
 
 // needsRound reports whether the next round should start without the usual interval.
 func (c *medianClock) needsRound() bool { return !c.isSet() || c.unconfirmed.isSet() }
 
-// evaluateRounds applies a round that has ended. lastRecordTime is the wall time of the last order record.
+// evaluateRounds applies a round that has ended. lastRecordTime is the reading of the last order record.
 func (c *medianClock) evaluateRounds(voterCount int, lastRecordTime time.Time) {
 	reference, timeout := lastRecordTime, firstClockRoundTimeout
 	if c.isSet() {
@@ -85,7 +99,8 @@ func (c *medianClock) evaluateRounds(voterCount int, lastRecordTime time.Time) {
 		hasEnded := len(round.samplesByName) >= voterCount || time.Since(round.startTime) >= timeout
 		switch {
 		case hasEnded && isConfirmed:
-			*c = medianClock{clockSample: median}
+			c.hasStepped = c.hasStepped || (c.isSet() && median.getDistance(reference) > maxClockStep)
+			c.clockSample, c.rounds, c.unconfirmed = median, nil, clockSample{}
 			return
 		case hasEnded:
 			c.rounds, c.unconfirmed = nil, median

@@ -17,8 +17,13 @@ func TestDelayedProbeRepliesDoNotShiftWallTime(t *testing.T) {
 					c.network.SetDelay(follower.hostName, 300*time.Millisecond)
 				}
 				time.Sleep(3 * time.Second)
-				if skew := time.Until(leader.getLeaderState(leader.view.Load()).WallTime); skew.Abs() > time.Millisecond {
-					t.Errorf("wall time is off by %v, although a majority of the clocks is correct", skew)
+				var offset time.Duration
+				err := leader.runTask(c.newContext(time.Second), func(r *replica, finish func(error)) {
+					offset = time.Until(r.leader.clock.getTime())
+					finish(nil)
+				})
+				if err != nil || offset.Abs() > time.Millisecond {
+					t.Errorf("the median is off by %v with the error %v, although most clocks are correct", offset, err)
 				}
 			})
 		})

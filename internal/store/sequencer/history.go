@@ -29,16 +29,12 @@ type history struct {
 	periods []period
 	// retainedBytes estimates the memory of all records.
 	retainedBytes int64
-	// lastTerm is that of the last record that was added, or 0.
-	lastTerm uint64
 }
 
 type storedRecord struct {
 	previousVersion, version kv.Version
 	wallTimeMicros           int64
 	encoded                  []byte
-	// startsTerm is also true for the first record after a snapshot.
-	startsTerm bool
 }
 
 // period is the unit of compaction.
@@ -62,8 +58,7 @@ func (h *history) startPeriod(version kv.Version) {
 // addRecord adds the record of applied, which resulted in current.
 func (h *history) addRecord(applied command, current *state) {
 	record, open := applied.record, &h.periods[len(h.periods)-1]
-	h.records = append(h.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord, current.Term != h.lastTerm})
-	h.lastTerm = current.Term
+	h.records = append(h.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord})
 	byteCount := int64(len(applied.encodedRecord) + recordOverheadBytes + len(record.Batches)*batchOverheadBytes)
 	open.byteCount += byteCount
 	h.retainedBytes += byteCount

@@ -39,9 +39,6 @@ func (s *Sequencer) readOrder(ctx context.Context, request wire.ReadOrderRequest
 		}
 		response.Records = append(response.Records, record.encoded...)
 		response.WallTimesMicros = append(response.WallTimesMicros, record.wallTimeMicros)
-		if record.startsTerm {
-			response.TermStartVersions = append(response.TermStartVersions, record.version)
-		}
 	}
 	return response, nil
 }

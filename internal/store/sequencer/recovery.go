@@ -56,7 +56,7 @@ type RecoveryOptions struct {
 // the highest LastTerm and, among those, the highest LastVersion.
 type RecoverySummary struct {
 	LastTerm uint64
-	// Commits after LastVersion, which was assigned at LastWallTime, are lost.
+	// Commits after LastVersion, which was assigned at LastWallTime by the voters' clocks, are lost.
 	LastVersion  kv.Version
 	LastWallTime time.Time
 	// FormerVoters must all run, on any directory, before the recovered node votes.
@@ -116,7 +116,7 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 			addEntry(entry.GetData())
 		}
 	}
-	summary = RecoverySummary{last.Term, last.Version, time.UnixMicro(last.WallTimeMicros), listFormerVoters(&last, options.NodeName)}
+	summary = RecoverySummary{last.Term, last.Version, last.getClockTime(), listFormerVoters(&last, options.NodeName)}
 	members := membership.Set(last.Configuration.GetMembers())
 	ownIndex := members.FindName(options.NodeName)
 	switch {
@@ -131,11 +131,10 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 	}
 	record := wire.OrderRecord{PreviousVersion: last.Version, MetadataVersion: last.MetadataVersion, TrimVersion: last.TrimVersion}
 	record.Version = last.Version + wire.VersionsIn(options.Now.Sub(summary.LastWallTime)+recoveryClockMargin)
-	addEntry(appendRecordEntry(nil, options.Now, &record))
+	addEntry(appendRecordEntry(nil, clockReading{options.Now.UnixMicro(), readingRecovery}, &record))
 	base.Configuration = membership.Configuration{Voters: membership.Set{members[ownIndex]}}
 	base.Configuration.Voters[0].RaftID = generateID()
 	base.IsReceived = false
-	base.ClockJumps = last.ClockJumps // entries lacks the leaders' first entries, which mark the outages.
 	base.Recovery = recoveryPoint{record.Version, options.AcceptsDivergedStorage, summary.FormerVoters}
 	hardState := raftlog.HardState{Term: base.Term, Commit: base.Index + uint64(len(entries))}
 	return summary, log.Write(&raftlog.Update{HardState: hardState, Snapshot: base.buildSnapshot(), IsReset: true, Entries: entries})

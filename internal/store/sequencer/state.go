@@ -1,10 +1,8 @@
 package sequencer
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -34,13 +32,8 @@ type state struct {
 	Version         kv.Version     `json:"version"`
 	MetadataVersion kv.Version     `json:"metadata_version"`
 	TrimVersion     kv.Version     `json:"trim_version"`
-	WallTimeMicros  int64          `json:"wall_time_micros"`
 	Topology        *wire.Topology `json:"topology"`
-
-	// ClockJumps has the last maxClockJumpCount jumps of WallTimeMicros, oldest first.
-	ClockJumps []kv.ClockJump `json:"clock_jumps,omitempty"`
-	// HasNewLeader is true from a leader's first entry to the next order record.
-	HasNewLeader bool `json:"has_new_leader,omitempty"`
+	clusterTime
 }
 
 func newState() state { return state{Topology: &wire.Topology{}} }
@@ -60,8 +53,8 @@ func decodeState(snapshot *raftpb.Snapshot) (state, error) {
 
 // command is a decoded Raft entry. It is empty for a new leader's first entry.
 //
-// A normal entry is the leader's wall time (8 bytes, little-endian) and one
-// order record. A configuration change has the resulting
+// A normal entry is a clockReading and one order record.
+// A configuration change has the resulting
 // membership.Configuration as JSON in its context.
 type command struct {
 	record        *wire.OrderRecord
@@ -69,10 +62,8 @@ type command struct {
 	confChange    *raftpb.ConfChangeV2
 }
 
-const wallTimeSize = 8
-
-func appendRecordEntry(buffer []byte, wallTime time.Time, record *wire.OrderRecord) []byte {
-	return record.Append(binary.LittleEndian.AppendUint64(buffer, uint64(wallTime.UnixMicro())))
+func appendRecordEntry(buffer []byte, reading clockReading, record *wire.OrderRecord) []byte {
+	return record.Append(reading.append(buffer))
 }
 
 func decodeRecord(encoded []byte) (*wire.OrderRecord, error) {
@@ -100,10 +91,9 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 		return applied, err
 	}
 	if len(entry.GetData()) == 0 {
-		s.HasNewLeader = true
 		return command{}, nil
 	}
-	encoded := entry.GetData()[wallTimeSize:]
+	encoded := entry.GetData()[clockReadingSize:]
 	record, err := decodeRecord(encoded)
 	if err != nil {
 		return command{}, fmt.Errorf("entry %d: %w", s.Index, err)
@@ -111,10 +101,12 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 	if record.PreviousVersion != s.Version {
 		panic(fmt.Sprintf("sequencer: entry %d follows version %d, but the applied version is %d", s.Index, record.PreviousVersion, s.Version))
 	}
-	wallTimeMicros := int64(binary.LittleEndian.Uint64(entry.GetData()))
-	s.recordClockJump(record.Version, wallTimeMicros)
+	reading, err := decodeClockReading(entry.GetData())
+	if err != nil {
+		return command{}, fmt.Errorf("entry %d: %w", s.Index, err)
+	}
+	s.applyReading(reading, s.Version, record.Version)
 	s.Version, s.MetadataVersion, s.TrimVersion = record.Version, record.MetadataVersion, record.TrimVersion
-	s.WallTimeMicros = wallTimeMicros
 	s.Topology, s.Bootstrap = s.Topology.Apply(record.Changes), nil
 	return command{record: record, encodedRecord: encoded}, nil
 }

@@ -13,8 +13,6 @@ const (
 	ReadOrder rpc.JSONMethod[ReadOrderRequest, ReadOrderResponse] = 24
 	// HoldLog implements kv.ChangeFeed.HoldChanges on one store node.
 	HoldLog rpc.JSONMethod[kv.Version, struct{}] = 25
-	// ListClockJumps implements kv.ChangeFeed.ListClockJumps on the leader.
-	ListClockJumps rpc.JSONMethod[struct{}, []kv.ClockJump] = 26
 )
 
 // ReadOrderRequest asks for the first of the order records in (After, Until].
@@ -30,10 +28,8 @@ type ReadOrderResponse struct {
 	IsLost bool `json:"lost,omitempty"`
 	// Records is a list built with OrderRecord.Append.
 	Records []byte `json:"records,omitempty"`
-	// WallTimesMicros has the leader's wall time at the proposal of each record.
+	// WallTimesMicros has the cluster time of each record.
 	WallTimesMicros []int64 `json:"wall_times,omitempty"`
-	// TermStartVersions has the versions of the records that may be the first of their leader.
-	TermStartVersions []kv.Version `json:"term_starts,omitempty"`
 }
 
 // MaxHoldAge bounds how far behind the trim version HoldLog keeps the log. Sequencers

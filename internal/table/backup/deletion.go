@@ -44,7 +44,7 @@ func (s *Setting) markDeleted(ctx context.Context, transaction *kv.Transaction, 
 	if err != nil {
 		return err
 	}
-	s.DeletedAt, s.Deleted = archive.GetSecond(status.GetLogTime()), trimDescriptor(table)
+	s.DeletedAt, s.Deleted = archive.GetSecond(status.Now), trimDescriptor(table)
 	s.DeletedVersion, s.MaxCommitVersion = transaction.At.Version, transaction.At.Version+lifetimeVersions
 	if status.Chain != nil {
 		s.ChainID = status.Chain.ID
@@ -58,7 +58,7 @@ func (s *Setting) CancelDeletion(table *catalog.Table, status *capture.Status) (
 	if s.DeletedAt == 0 || table == nil || table.ID != s.TableID {
 		return false
 	}
-	if now := archive.GetSecond(status.GetLogTime()); now > s.DeletedAt {
+	if now := archive.GetSecond(status.Now); now > s.DeletedAt {
 		s.Absences = append(s.Absences, archive.Interval{EarliestTime: s.DeletedAt + 1, LatestTime: now})
 	}
 	*s = Setting{TableName: s.TableName, TableID: s.TableID, EnabledAt: s.EnabledAt, PeriodDays: s.PeriodDays, EnabledVersion: s.EnabledVersion, Absences: s.Absences}
@@ -77,7 +77,7 @@ func RecordLosses(ctx context.Context, transaction *kv.Transaction) error {
 		if table != nil && table.ID == s.TableID {
 			return false
 		}
-		s.DeletedAt, s.DeletedVersion = archive.GetSecond(status.GetLogTime()), transaction.At.Version
+		s.DeletedAt, s.DeletedVersion = archive.GetSecond(status.Now), transaction.At.Version
 		return true
 	})
 }

@@ -117,9 +117,6 @@ func (r *Runner) HandleCall(ctx context.Context, message []byte) (reply []byte, 
 // RequestPoll starts the jobs of a new operation without delay.
 func (r *Runner) RequestPoll() { r.tasks.RequestPoll() }
 
-// NewPassFinder returns a finder for one call that names a time.
-func (r *Runner) NewPassFinder() *capture.PassFinder { return &capture.PassFinder{Feed: r.config.Feed} }
-
 var (
 	errChainGone     = errors.New("the backup's location was emptied, or the cluster was restored or copied, while the operation was in progress")
 	errTargetDeleted = errors.New("the table was deleted before the restore had finished")

@@ -32,7 +32,7 @@ func (c *Controller) ExportTableToPointInTime(ctx context.Context, caller Caller
 			return nil, apierror.Errorf(apierror.CodeValidation, "Invalid S3Prefix %v", err)
 		}
 	}
-	finder := &recoveryFinder{tableName: tableName, requested: request.ExportTime, invalidTime: codeInvalidExportTime, passes: c.config.Backups.NewPassFinder()}
+	finder := &recoveryFinder{tableName: tableName, requested: request.ExportTime, invalidTime: codeInvalidExportTime}
 	caller.Token.ClientToken = request.ClientToken
 	response, err := changeFromSource(ctx, c, caller, "ExportTableToPointInTime", request, finder.findSource, func(transaction *kv.Transaction, source restoreSource) (*schema.ExportResponse, error) {
 		operation := backup.NewOperation(transaction, backup.KindExport, source.table)

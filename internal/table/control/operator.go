@@ -25,9 +25,7 @@ const maxOperatorWait = 30 * time.Second
 // OperatorRestore restores one table from the cluster's backup location, whatever its
 // recovery setting was. The API nodes do the work.
 type OperatorRestore struct {
-	Store kv.Store
-	// Feed may be nil if Time is 0.
-	Feed              kv.ChangeFeed
+	Store             kv.Store
 	Location, Scratch blob.Location
 	// The source is the table named SourceName at Time, which is 0 for the latest, unless BackupID is set.
 	SourceName string
@@ -87,21 +85,13 @@ func (r OperatorRestore) waitForPoint(ctx context.Context) (*archive.Point, erro
 	if err != nil {
 		return nil, err
 	}
-	passes := capture.PassFinder{Feed: r.Feed}
 	for deadline := time.Now().Add(maxOperatorWait); wait.Sleep(ctx, backupPollInterval); {
 		status, err := capture.GetStatus(ctx, r.Store)
 		if err != nil {
 			return nil, err
 		}
 		windows := status.ListWindows()
-		isPending := status.IsPending(r.Time)
-		if r.Time != 0 && !isPending {
-			isPending, err = passes.HasUnsavedPass(ctx, status, r.Time)
-			if err != nil {
-				return nil, err
-			}
-		}
-		if r.Time != 0 && !isPending {
+		if r.Time != 0 && !status.IsPending(r.Time) {
 			for _, window := range slices.Backward(windows) {
 				if window.EarliestTime <= r.Time && r.Time <= window.LatestTime {
 					return &archive.Point{Chain: window.Chain, Time: r.Time}, nil

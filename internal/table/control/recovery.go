@@ -80,7 +80,7 @@ func (c *Controller) UpdateContinuousBackups(ctx context.Context, caller Caller,
 				return nil, err
 			}
 			// The current second may have begun while a restore or an import was still filling the table.
-			setting = &backup.Setting{TableName: tableName, TableID: table.ID, EnabledAt: archive.GetSecond(status.GetLogTime()) + 1, PeriodDays: schema.MaxRecoveryPeriodDays}
+			setting = &backup.Setting{TableName: tableName, TableID: table.ID, EnabledAt: archive.GetSecond(status.Now) + 1, PeriodDays: schema.MaxRecoveryPeriodDays}
 			setting.EnabledVersion = transaction.At.Version
 		}
 		if specification.RecoveryPeriodInDays != nil {
@@ -162,9 +162,6 @@ func (c *Controller) readRecovery(ctx context.Context, transaction *kv.Transacti
 		return c.describeRecovery(nil, nil), err
 	}
 	status, err := capture.ReadStatus(ctx, transaction)
-	if err == nil && c.config.Backups != nil {
-		err = status.ReadUnsavedPasses(ctx, c.config.Backups.NewPassFinder().Feed)
-	}
 	return c.describeRecovery(setting, setting.ListWindows(status)), err
 }
 

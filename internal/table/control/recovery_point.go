@@ -22,7 +22,6 @@ type recoveryFinder struct {
 	// requested is nil for the latest time of the table that has the name, or else of the last one that had it.
 	requested   *schema.EpochSeconds
 	invalidTime apierror.Code
-	passes      *capture.PassFinder
 	// callVersion is that of the first read. It follows every write that was acknowledged before the call.
 	callVersion kv.Version
 }
@@ -59,7 +58,7 @@ func (f *recoveryFinder) findSource(ctx context.Context, transaction *kv.Transac
 	var point *archive.Point
 	switch last := settings[len(settings)-1]; {
 	case f.requested != nil:
-		setting, point, err = f.findRequestedPoint(ctx, settings, status)
+		setting, point, err = f.findRequestedPoint(settings, status)
 	case last.DeletedAt == 0:
 		setting = last
 		point, err = f.findLivePoint(ctx, transaction, attempt, setting, status)
@@ -121,7 +120,7 @@ func (f *recoveryFinder) findDeletedPoint(setting *backup.Setting, status *captu
 	}
 }
 
-func (f *recoveryFinder) findRequestedPoint(ctx context.Context, settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
+func (f *recoveryFinder) findRequestedPoint(settings []*backup.Setting, status *capture.Status) (*backup.Setting, *archive.Point, error) {
 	second := archive.GetSecond(f.requested.GetTime())
 	if status.IsPending(second) {
 		return nil, nil, errBackupBehind
@@ -130,9 +129,6 @@ func (f *recoveryFinder) findRequestedPoint(ctx context.Context, settings []*bac
 	for _, setting := range slices.Backward(settings) {
 		for _, window := range slices.Backward(setting.ListWindows(status)) {
 			if window.EarliestTime <= second && second <= window.LatestTime {
-				if hasPass, err := f.passes.HasUnsavedPass(ctx, status, second); hasPass || err != nil {
-					return nil, nil, errBackupBehind
-				}
 				return setting, &archive.Point{Chain: window.Chain, Time: second, MaxSnapshotVersion: setting.DeletedVersion}, nil
 			}
 			windows = append(windows, window)
@@ -143,7 +139,7 @@ func (f *recoveryFinder) findRequestedPoint(ctx context.Context, settings []*bac
 
 func (f *recoveryFinder) explainMissingTime(description string, windows []archive.Window) error {
 	if len(windows) == 0 {
-		return apierror.Errorf(codeRecoveryUnavailable, "Table '%s' has no restorable time: the backup has no complete snapshot of it yet, or a fault of the store's clock has made its saved times ambiguous. See `lamina status`", f.tableName)
+		return apierror.Errorf(codeRecoveryUnavailable, "Table '%s' has no restorable time: the backup has no complete snapshot of it yet, or its saved times are later than a reset of the cluster time. See `lamina status`", f.tableName)
 	}
 	var intervals []string
 	for _, window := range windows {

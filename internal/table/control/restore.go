@@ -27,7 +27,7 @@ func (c *Controller) RestoreTableToPointInTime(ctx context.Context, caller Calle
 	if err := c.checkBackupsConfigured(); err != nil {
 		return nil, err
 	}
-	finder := &recoveryFinder{tableName: sourceName, requested: request.RestoreDateTime, invalidTime: codeInvalidRestoreTime, passes: c.config.Backups.NewPassFinder()}
+	finder := &recoveryFinder{tableName: sourceName, requested: request.RestoreDateTime, invalidTime: codeInvalidRestoreTime}
 	return c.startRestore(ctx, caller, "RestoreTableToPointInTime", request, &request.RestoreTarget, finder.findSource)
 }
 

@@ -167,10 +167,32 @@ func (l *shardLog) seekPosition(ctx context.Context, start IteratorStart) (Posit
 }
 
 // seekTime returns the position of the first record whose time is at or after
-// timestamp. A record is timed up to kv.TransactionLifetime before it commits,
+// timestamp. The times start anew at each kv.ClockReset, so it searches the spans between them in order.
+func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position, error) {
+	resets, err := l.transaction.Store.ListClockResets(ctx, l.transaction.At.Version)
+	if err != nil {
+		return l.first, err
+	}
+	span := *l
+	for _, reset := range resets {
+		span.end = getPositionAfter(reset.Version)
+		if !span.first.isBefore(span.end) || !span.end.isBefore(l.end) {
+			continue
+		}
+		if position, err := span.seekTimeInSpan(ctx, timestamp); err != nil || position != span.end {
+			return position, err
+		}
+		span.first = span.end
+	}
+	span.end = l.end
+	return span.seekTimeInSpan(ctx, timestamp)
+}
+
+// seekTimeInSpan is seekTime for a log without a reset.
+// A record is timed up to kv.TransactionLifetime before it commits,
 // so times are only nearly sorted: a binary search over versions finds a point
 // that much earlier, and a scan continues from there.
-func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position, error) {
+func (l *shardLog) seekTimeInSpan(ctx context.Context, timestamp time.Time) (Position, error) {
 	low, highVersion := l.first, l.end.getVersion()
 	for low.getVersion()+1 < highVersion {
 		middleVersion := low.getVersion() + (highVersion-low.getVersion())/2

@@ -38,6 +38,8 @@ const (
 	maxExecutionTime = MaxCallDuration + kv.TransactionLifetime
 	// clockMargin covers clock rates, small clock steps and the date's rounding.
 	clockMargin = time.Minute
+	// maxSlew is what wall time loses on store time during a bucket while it is ahead of the store's clock.
+	maxSlew = BucketSpan / kv.MaxWallTimeSlewDivisor
 
 	// BucketSpan is the store time that one time bucket covers. It is part of the
 	// stored format, and must not be derived from the constants above.
@@ -47,7 +49,8 @@ const (
 )
 
 // This does not compile if BucketSpan is too short for the invariant.
-const _ = uint64(BucketSpan - (Window + MaxCallDuration + 2*maxRequestAge + maxExecutionTime + kv.TransactionLifetime + clockMargin))
+const _ = uint64(BucketSpan - (Window + MaxCallDuration + 2*maxRequestAge + maxExecutionTime + kv.TransactionLifetime +
+	clockMargin + maxSlew))
 
 // StaleError means that an attempt must not run, because the record of another
 // attempt may have expired. It matches kv.ErrUnavailable.
@@ -74,8 +77,7 @@ func (t *Token) Admit(at kv.ReadVersion) error {
 	if t.deadline == 0 {
 		now := getLatestWallTime(at)
 		if !t.requestTime.IsZero() && now.Sub(t.requestTime).Abs() > maxRequestAge {
-			return &StaleError{fmt.Sprintf("The request's X-Amz-Date, %s, is more than %.0f minutes from the store's clock, %s. The request was delayed, or a clock is wrong.",
-				t.requestTime.UTC().Format(time.RFC3339), MaxClockSkew.Minutes(), now.UTC().Format(time.RFC3339))}
+			return newDateError(t.requestTime, now)
 		}
 		t.deadline = at.StoreTime + maxExecutionTime
 	}
@@ -83,6 +85,16 @@ func (t *Token) Admit(at kv.ReadVersion) error {
 		return &StaleError{fmt.Sprintf("The write was still waiting %v after it started.", maxExecutionTime)}
 	}
 	return nil
+}
+
+func newDateError(requestTime, now time.Time) error {
+	message := fmt.Sprintf("The request's X-Amz-Date, %s, is more than %.0f minutes from the store's clock, %s. "+
+		"The request was delayed, or a clock is wrong.",
+		requestTime.UTC().Format(time.RFC3339), MaxClockSkew.Minutes(), now.UTC().Format(time.RFC3339))
+	if now.After(requestTime) {
+		message += " If the built-in store's clock is ahead, correct its nodes' clocks and run `lamina clock reset`."
+	}
+	return &StaleError{message}
 }
 
 // getLatestWallTime ignores the earliest clock, which may be that of a machine that has stopped, or was frozen.

@@ -12,8 +12,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// lifetime.go assumes that wall time advances at least as fast as store time. After the store's
-// clock is set back, Admit accepts an old date for longer. So a time bucket that has expired by
+// lifetime.go assumes that wall time advances almost as fast as store time. After a kv.ClockReset,
+// or a step back on FoundationDB, Admit accepts an old date for longer. So a time bucket that has expired by
 // store time is retained, and read, until it has expired by wall time too.
 const (
 	// RetentionUpdateInterval is how often UpdateRetention must run.
