@@ -21,7 +21,7 @@ type format struct {
 }
 
 var formats = []format{
-	{"Data directory", 3, "store/directory.go"},
+	{"Data directory", 4, "store/directory.go"},
 	{"Sequencer log", 3, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
 	{"Storage database", 5, "store/storage/engine/format.go"},

@@ -9,7 +9,8 @@ const MaxWallTimeSlewDivisor = 100
 // AdvanceWallTime returns the wall time that follows previous after elapsed store time, if the
 // store's clock shows clockTime. It follows a forward step of the clock at once, and never decreases.
 func AdvanceWallTime(previous time.Time, elapsed time.Duration, clockTime time.Time) time.Time {
-	if earliest := previous.Add(elapsed - elapsed/MaxWallTimeSlewDivisor); clockTime.Before(earliest) {
+	maxLoss := (elapsed / MaxWallTimeSlewDivisor).Truncate(time.Microsecond) // Times are stored as microseconds.
+	if earliest := previous.Add(elapsed - maxLoss); clockTime.Before(earliest) {
 		return earliest
 	}
 	return clockTime

@@ -25,6 +25,10 @@ func (s *frozenStore) GetReadVersion(context.Context) (kv.ReadVersion, error) { 
 
 func (s *frozenStore) GetRecentReadVersion(context.Context) (kv.ReadVersion, error) { return s.at, nil }
 
+func (s *frozenStore) ListClockResets(context.Context, kv.Version) ([]kv.ClockReset, error) {
+	return nil, nil
+}
+
 func (s *frozenStore) GetCapabilities() kv.Capabilities {
 	return kv.Capabilities{Adds: true, Reservations: true, ExactConflictKeys: true}
 }

@@ -200,6 +200,9 @@ func TestAtTimestampSkipsNoRecordAfterABackwardClockStep(t *testing.T) {
 					}
 					s.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"item"},"index":{"N":"%d"}}}`, i)
 				}
+				if testCase.isReset {
+					time.Sleep(testCase.clockError) // A timestamp in the future is refused.
+				}
 				arn, recordCount := s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn"), 0
 				shards := s.call("DescribeStream", `{"StreamArn":%q}`, arn).get("StreamDescription.Shards")
 				for i := range shards.listElements() {

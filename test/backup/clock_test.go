@@ -29,6 +29,7 @@ func (s *system) resetClock() {
 	if err != nil || status.IsAhead() {
 		s.t.Fatalf("ResetClock returned %+v and the error %v", status, err)
 	}
+	time.Sleep(100 * time.Millisecond) // The API node reuses a read version for 50 ms.
 }
 
 // stepClockBack sets the node's clock back, and the cluster time with it.

@@ -108,6 +108,6 @@ func (m Merge) Write(ctx context.Context, location blob.Location, pace func(ctx 
 		return 0, err
 	}
 	name := m.GetOutput().FormatName()
-	content := encoder.finish(name, clears, formatVersion)
+	content := encoder.finish(name, clears)
 	return int64(len(content)), location.Write(ctx, name, content)
 }

@@ -70,10 +70,6 @@ func (d *Delta) Write(ctx context.Context, location blob.Location, file LogFile)
 	for i := range clears {
 		clears[i].Range = d.clears[i].Range
 	}
-	version := byte(formatVersion)
-	if file.EndTime == 0 {
-		version = 1 // as in its name
-	}
-	content := encoder.finish(file.FormatName(), clears, version)
+	content := encoder.finish(file.FormatName(), clears)
 	return int64(len(content)), location.Write(ctx, file.FormatName(), content)
 }

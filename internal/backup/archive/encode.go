@@ -97,18 +97,15 @@ func (e *fileEncoder) endBlock() {
 }
 
 // finish returns the file. The index has its name, so that a reader detects swapped files.
-// If version is 1, no entry or clear may have a second.
-func (e *fileEncoder) finish(name string, clears []rangeClear, version byte) []byte {
+func (e *fileEncoder) finish(name string, clears []rangeClear) []byte {
 	e.endBlock()
 	index := append(binary.AppendUvarint(appendBytes(nil, []byte(name)), uint64(e.blockCount)), e.index...)
 	for _, cleared := range clears {
 		index = appendBytes(appendBytes(index, cleared.Begin), cleared.End)
-		if version > 1 {
-			index = binary.AppendUvarint(index, uint64(cleared.second))
-		}
+		index = binary.AppendUvarint(index, uint64(cleared.second))
 	}
 	content := binary.BigEndian.AppendUint32(append(e.content, index...), uint32(len(index)))
-	return append(append(binary.BigEndian.AppendUint64(content, xxh3.Hash(index)), version), magic...)
+	return append(append(binary.BigEndian.AppendUint64(content, xxh3.Hash(index)), formatVersion), magic...)
 }
 
 // Writer stores rows in files with random names, so that a repeated attempt replaces nothing.
@@ -139,6 +136,6 @@ func (w *Writer) Flush(ctx context.Context) ([]File, error) {
 		return nil, nil
 	}
 	name := w.prefix + rand.Text()
-	content := encoder.finish(name, nil, formatVersion)
+	content := encoder.finish(name, nil)
 	return []File{{name, int64(len(content)), kv.Range{Begin: encoder.firstKey, End: kv.KeyAfter(encoder.lastKey)}}}, w.location.Write(ctx, name, content)
 }

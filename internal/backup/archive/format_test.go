@@ -49,17 +49,13 @@ func TestFormatIsPinned(t *testing.T) {
 	}
 	logFile := archive.LogFile{ChainID: "c", After: 5, Until: 9, Second: 1700000000, EndTime: 1700000001}
 	size, err := delta.Write(ctx, location, logFile)
-	earlierFile := archive.LogFile{ChainID: "c", After: 5, Until: 9, Second: 1700000000}
-	_, earlierError := delta.Write(ctx, location, earlierFile)
 	logFile.Size = size
 	_, mergeError := archive.Merge{Inputs: []archive.LogFile{logFile}}.Write(ctx, location, skipPacing)
 	chain := archive.Chain{ID: "c", Source: "s", FirstTime: 1700000000, LatestTime: 1700000001, Version: 9}
-	requireNoError(t, errors.Join(err, earlierError, mergeError,
+	requireNoError(t, errors.Join(err, mergeError,
 		archive.WriteCheckpoint(ctx, location, archive.Checkpoint{Chain: chain, Horizon: 1600000000, DamagedFiles: []string{"f"}}),
 		archive.WriteSnapshot(ctx, location, "c", archive.Snapshot{Time: 1700000000, Begin: 5, Version: 5}, []archive.File{pinnedBase})))
-	expectedFiles := maps.Clone(pinnedFiles[2])
-	expectedFiles[earlierFile.FormatName()] = pinnedFiles[1][earlierFile.FormatName()]
-	for name, expected := range expectedFiles {
+	for name, expected := range pinnedFiles[2] {
 		content, err := blob.Read(ctx, location, name, 0, 0)
 		actual := string(content)
 		if strings.HasPrefix(name, pinnedLogs) {

@@ -81,7 +81,7 @@ func (c *clusterTime) applyReading(reading clockReading, previousVersion, versio
 	case reading.kind == readingMonotonic:
 		wallTime = kv.AdvanceWallTime(c.getWallTime(), time.Duration(version-previousVersion)*time.Microsecond, wallTime)
 	case reading.kind == readingRecovery:
-		wallTime = kv.AdvanceWallTime(c.getWallTime(), 2*time.Microsecond, wallTime)
+		wallTime = kv.AdvanceWallTime(c.getWallTime(), time.Microsecond, wallTime)
 	}
 	reset := kv.ClockReset{Version: version, TimeMicros: wallTime.UnixMicro(), PreviousTimeMicros: c.WallTimeMicros}
 	if reset.IsSignificant() {

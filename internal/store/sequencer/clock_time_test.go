@@ -26,7 +26,7 @@ func TestClusterTimeFollowsItsReadings(t *testing.T) {
 		{time.Hour, 1000 * time.Second, readingMonotonic, 1000 * time.Second, 0},
 		{time.Second, 2000 * time.Second, readingMonotonic, 2000 * time.Second, 0},
 		{100 * time.Second, 1100 * time.Second, readingMonotonic, 2099 * time.Second, 0},
-		{time.Hour, 1200 * time.Second, readingRecovery, 2099*time.Second + 2*time.Microsecond, 0},
+		{time.Hour, 1200 * time.Second, readingRecovery, 2099*time.Second + time.Microsecond, 0},
 		{time.Second, 1201 * time.Second, readingExact, 1201 * time.Second, 1},
 		{time.Hour, 1300 * time.Second, readingRecovery, 1300 * time.Second, 1},
 	} {
@@ -96,4 +96,31 @@ func TestClusterTimeNeverDecreasesAcrossLeadersAndRestarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoTransactionCommitsAcrossAStepOfTheClusterTime(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		setClocks := func(offset time.Duration) {
+			for _, node := range c.nodes {
+				node.clockOffset.Store(int64(offset))
+			}
+			time.Sleep(2 * time.Second)
+		}
+		checkVerdict := func(description string, isCommitExpected bool, changeTime func()) {
+			readVersion := c.commitUpdate("other").response.State.Version
+			changeTime()
+			if response := c.submitToLeader(buildUpdate(readVersion, "key")); response.Committed.Contains(0) != isCommitExpected {
+				t.Errorf("across %s the response is %+v, expected a commit: %t", description, response, isCommitExpected)
+			}
+		}
+		checkVerdict("no step", true, func() { setClocks(0) })
+		checkVerdict("a forward step", false, func() { setClocks(time.Hour) })
+		setClocks(0)
+		checkVerdict("a reset", false, func() {
+			if _, err := c.findLeader().handleResetClock(c.newContext(time.Second), struct{}{}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	})
 }
