@@ -69,9 +69,11 @@ type medianClock struct {
 	isResetDue bool
 }
 
+func (c *medianClock) isStepDue() bool { return c.hasStepped || c.isResetDue }
+
 // takeReading returns the reading for the next order record. isStep means that the cluster time may jump at it.
 func (c *medianClock) takeReading() (reading clockReading, isStep bool) {
-	reading, isStep = clockReading{c.getTime().UnixMicro(), readingMonotonic}, c.hasStepped || c.isResetDue
+	reading, isStep = clockReading{c.getTime().UnixMicro(), readingMonotonic}, c.isStepDue()
 	if c.isResetDue {
 		reading.kind = readingExact
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/ordering"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -25,13 +26,13 @@ type earlyBatches struct {
 }
 
 type earlyBatch struct {
-	submitted *submission // nil until it arrives
+	submitted *ordering.Submission // nil until it arrives
 	holders   []*wire.Node
 	routing   wire.Routing
 }
 
 // updateBatch returns the submission if update has made its batch safe to order.
-func (e *earlyBatches) updateBatch(id wire.BatchID, topology *wire.Topology, update func(*earlyBatch)) *submission {
+func (e *earlyBatches) updateBatch(id wire.BatchID, topology *wire.Topology, update func(*earlyBatch)) *ordering.Submission {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if len(e.current) >= queueCapacity || time.Since(e.rotationTime) >= earlyBatchRetention {
@@ -51,7 +52,7 @@ func (e *earlyBatches) updateBatch(id wire.BatchID, topology *wire.Topology, upd
 	}
 	delete(e.current, id)
 	delete(e.previous, id)
-	request := &batch.submitted.request
+	request := &batch.submitted.Request
 	request.Holders, request.HolderEpochs, request.Routing = nil, nil, batch.routing
 	for _, holder := range batch.holders {
 		request.Holders, request.HolderEpochs = append(request.Holders, holder.ID), append(request.HolderEpochs, holder.RegisteredEpoch)
@@ -62,7 +63,7 @@ func (e *earlyBatches) updateBatch(id wire.BatchID, topology *wire.Topology, upd
 func (e *earlyBatches) rotateLocked() {
 	for _, batch := range e.previous {
 		if batch.submitted != nil {
-			batch.submitted.reply.Fail(errNotDurable)
+			batch.submitted.Reply.Fail(errNotDurable)
 		}
 	}
 	e.previous, e.current = e.current, map[wire.BatchID]*earlyBatch{}
@@ -74,7 +75,7 @@ func (s *Sequencer) handleSubmitEarly(payload []byte, reply rpc.Reply) {
 	if submitted == nil {
 		return
 	}
-	ready := s.earlyBatches.updateBatch(submitted.request.ID, s.view.Load().state.Topology, func(batch *earlyBatch) { batch.submitted = submitted })
+	ready := s.earlyBatches.updateBatch(submitted.Request.ID, s.view.Load().state.Topology, func(batch *earlyBatch) { batch.submitted = submitted })
 	if ready != nil {
 		s.sendToReplica(ready)
 	}

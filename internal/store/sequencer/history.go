@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxBatchLifetime bounds how far a batch's expiry is ahead of its version.
-	maxBatchLifetime = 2 * kv.TransactionLifetime
 	// verdictRetention is the least age of a dropped order record.
 	verdictRetention   = 40 * time.Second
 	checkpointInterval = 10 * time.Second

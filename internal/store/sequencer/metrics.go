@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/ordering"
 )
 
 var verdictLabels = [...]string{conflict.Committed: "committed", conflict.Conflicted: "conflict", conflict.TooOld: "too_old"}
@@ -36,4 +37,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	m.unsafeHolders = transactions.WithLabelValues("unsafe_holders")
 	return m
+}
+
+func (m *metrics) countTransactions(statistics *ordering.Statistics) {
+	for verdict, count := range statistics.VerdictCounts {
+		m.transactions[verdict].Add(float64(count))
+	}
+	m.unsafeHolders.Add(float64(statistics.UnsafeHolderCount))
 }

@@ -1,4 +1,4 @@
-package sequencer
+package ordering
 
 import (
 	"sync"
@@ -11,13 +11,13 @@ import (
 // the peak writes between a client's newest version and the leader's.
 const prefixSlotCount = 1 << 22
 
-// maxQueuedBatches exceeds the batches that are proposed and not committed at the peak.
-const maxQueuedBatches = 512
+// maxQueuedBatches exceeds the batches that are decided and not committed with 400 clients.
+const maxQueuedBatches = 4096
 
-// prefixTable holds an upper bound of the last write of each key prefix, for one
+// PrefixTable holds an upper bound of the last write of each key prefix, for one
 // term. A batch is recorded before it is proposed, so the table covers every
 // committed version after startVersion. It is safe for concurrent use.
-type prefixTable struct {
+type PrefixTable struct {
 	startVersion kv.Version
 	// queue moves the cost of recording a batch off the leader's turn. It also
 	// keeps uncommitted batches out of the table, where they would repeat reads needlessly.
@@ -35,12 +35,12 @@ type writtenPrefixes struct {
 	version kv.Version
 }
 
-func newPrefixTable(startVersion kv.Version) *prefixTable {
-	return &prefixTable{startVersion: startVersion, queue: make(chan writtenPrefixes, maxQueuedBatches)}
+func newPrefixTable(startVersion kv.Version) *PrefixTable {
+	return &PrefixTable{startVersion: startVersion, queue: make(chan writtenPrefixes, maxQueuedBatches)}
 }
 
 // recordWrites must be called by one goroutine, with increasing versions.
-func (t *prefixTable) recordWrites(hashes wire.PrefixHashes, version kv.Version) {
+func (t *PrefixTable) recordWrites(hashes wire.PrefixHashes, version kv.Version) {
 	if len(t.queue) == cap(t.queue) {
 		t.mu.Lock()
 		t.drainQueueLocked(version)
@@ -50,7 +50,7 @@ func (t *prefixTable) recordWrites(hashes wire.PrefixHashes, version kv.Version)
 }
 
 // drainQueueLocked moves the batches up to maxVersion into the table.
-func (t *prefixTable) drainQueueLocked(maxVersion kv.Version) {
+func (t *PrefixTable) drainQueueLocked(maxVersion kv.Version) {
 	for t.oldest.version <= maxVersion {
 		for i := range t.oldest.hashes.Len() {
 			if hash := t.oldest.hashes.Get(i); hash.IsWildcard() {
@@ -67,9 +67,9 @@ func (t *prefixTable) drainQueueLocked(maxVersion kv.Version) {
 	}
 }
 
-// findUnchanged returns the indexes of the request's prefixes whose keys are the
+// FindUnchanged returns the indexes of the request's prefixes whose keys are the
 // same at request.Since and at committedVersion.
-func (t *prefixTable) findUnchanged(request wire.ReadVersionRequest, committedVersion kv.Version) (unchanged wire.Bitmap) {
+func (t *PrefixTable) FindUnchanged(request wire.ReadVersionRequest, committedVersion kv.Version) (unchanged wire.Bitmap) {
 	if request.Since < t.startVersion || request.Since > committedVersion {
 		return nil
 	}

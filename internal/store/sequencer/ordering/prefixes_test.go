@@ -1,4 +1,4 @@
-package sequencer
+package ordering
 
 import (
 	"math/rand/v2"
@@ -34,7 +34,7 @@ func TestPrefixIsUnchangedExactlyWithoutACommittedWrite(t *testing.T) {
 		for _, index := range written[request.Since+1 : committed+1] {
 			changed.Add(index)
 		}
-		unchanged := table.findUnchanged(request, committed)
+		unchanged := table.FindUnchanged(request, committed)
 		for i := range prefixCount {
 			isMissedWrite := unchanged.Contains(i) && changed.Contains(i)
 			isNeedlessRepeat := !unchanged.Contains(i) && !changed.Contains(i) && committed >= overflowVersion

@@ -1,0 +1,116 @@
+package ordering
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	// MaxBatchLifetime bounds how far a batch's expiry is ahead of its version.
+	MaxBatchLifetime = 2 * kv.TransactionLifetime
+
+	// maxCallBytes of submissions take about half a millisecond, after which the caller can do other work.
+	maxCallBytes = 256 << 10
+	// maxCorrectionBytes keeps a record far below the size limit of a message.
+	maxCorrectionBytes = 1 << 20
+	// The keys of prefetchCount transactions fit in the first-level cache.
+	prefetchCount = 32
+)
+
+// IsRecordFull reports whether DecideBatches waits for SealRecord.
+func (o *Orderer) IsRecordFull() bool { return o.open.correctionBytes >= maxCorrectionBytes }
+
+// DecideBatches takes a prefix of queue into the open record, and returns its length. Each batch
+// uses one of the versions up to now, so the rest of queue may need a later call.
+func (o *Orderer) DecideBatches(queue []*Submission, now kv.Version) (takenCount int) {
+	count := 0
+	for byteCount := 0; count < min(len(queue), int(now-o.lastVersion)) && byteCount < maxCallBytes; count++ {
+		byteCount += queue[count].byteCount
+	}
+	o.conflicts.Expire(now)
+	for ; takenCount < count && !o.IsRecordFull(); takenCount++ {
+		submitted := queue[takenCount]
+		o.lastVersion = now - kv.Version(count-1-takenCount)
+		if err := o.decideBatch(submitted, o.lastVersion); err != nil {
+			submitted.Reply.Fail(err)
+			continue
+		}
+		o.open.statistics.TransactionCount += len(submitted.transactions)
+		submitted.Request, submitted.transactions = wire.SubmitRequest{ID: submitted.Request.ID}, nil // releases the payload
+		o.open.submissions = append(o.open.submissions, submitted)
+	}
+	return takenCount
+}
+
+// decideBatch sets the response, and adds the batch to the open record at version unless it is a duplicate or has expired.
+func (o *Orderer) decideBatch(submitted *Submission, version kv.Version) error {
+	request, response := &submitted.Request, &submitted.response
+	if original := o.unfinishedBatches[request.ID]; original != nil {
+		*response = original.response
+		return nil
+	}
+	if ordered := o.config.Log.FindBatch(request.ID); ordered != nil {
+		response.Version, response.Committed, response.Corrections = ordered.Version, ordered.Committed, ordered.Corrections
+		return nil
+	}
+	lifetime := wire.VersionsIn(MaxBatchLifetime)
+	if request.Expiry < version {
+		response.Outcome = wire.OutcomeExpired
+		if horizon := o.config.Log.GetVerdictHorizon(); horizon > 0 && request.Expiry <= horizon+lifetime {
+			response.Outcome = wire.OutcomeUnknown
+		}
+		return nil
+	}
+	if request.Expiry > version+lifetime {
+		return fmt.Errorf("batch expiry %d is more than %v ahead of version %d", request.Expiry, MaxBatchLifetime, version)
+	}
+	response.Version = version
+	currentHolders := o.committed.Topology.SelectCurrentHolders(make([]wire.NodeID, 0, 4), request)
+	if statistics := &o.open.statistics; len(request.Holders) == 0 || o.holderRule.AcceptsHolders(currentHolders) {
+		o.decideTransactions(submitted.transactions, response)
+		o.prefixes.recordWrites(request.Written, version)
+		statistics.HasDownHolder = statistics.HasDownHolder || slices.ContainsFunc(request.Holders, o.isNodeDown)
+	} else {
+		// The client's topology is stale. The batch is ordered with no commit, so that a duplicate gets the same verdict.
+		statistics.UnsafeHolderCount += len(submitted.transactions)
+	}
+	o.unfinishedBatches[request.ID] = submitted
+	o.open.Batches = append(o.open.Batches, wire.OrderedBatch{
+		ID: request.ID, Version: version, Holders: request.Holders, Routing: request.Routing,
+		Committed: response.Committed, Corrections: response.Corrections,
+	})
+	return nil
+}
+
+func (o *Orderer) isNodeDown(id wire.NodeID) bool {
+	node := o.committed.Topology.FindNode(id)
+	return node != nil && node.IsDown
+}
+
+// decideTransactions fills response, which has the batch's version.
+func (o *Orderer) decideTransactions(transactions []conflict.Transaction, response *wire.SubmitResponse) {
+	for position := range transactions {
+		if position%prefetchCount == 0 {
+			o.conflicts.PrefetchKeys(transactions[position:min(position+prefetchCount, len(transactions))])
+		}
+		verdict, readIndexes := o.conflicts.Decide(&transactions[position], response.Version)
+		o.open.statistics.VerdictCounts[verdict]++
+		switch verdict {
+		case conflict.Committed:
+			response.Committed.Add(position)
+			response.Corrections = o.conflicts.AppendCorrections(response.Corrections, position)
+			if transactions[position].ChangesMetadata {
+				o.open.MetadataVersion = response.Version
+			}
+		case conflict.Conflicted:
+			response.Aborts = append(response.Aborts, wire.Abort{Position: position, ReadIndexes: readIndexes})
+		}
+	}
+	for _, correction := range response.Corrections {
+		o.open.correctionBytes += len(correction.Suffix)
+	}
+}
