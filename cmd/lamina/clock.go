@@ -93,7 +93,8 @@ func checkClock(ctx context.Context, backend kv.Store) (health.Findings, error) 
 // listClockProblems compares the cluster time with the voters' clocks, and those with now, which is this machine's.
 func listClockProblems(status wire.ClockStatus, now time.Time) []health.Problem {
 	const effect = ", so the times of stream records, Time to Live and restores are off by that much"
-	problem := health.Problem{IsWarning: true}
+	// Beyond that limit, the cluster refuses the writes of a client with this machine's clock.
+	problem := health.Problem{IsWarning: status.WallTime.Sub(now).Abs() <= token.MaxClockSkew}
 	switch skew := status.ClockTime.Sub(now); {
 	case skew > maxOperatorClockSkew:
 		problem.Message = fmt.Sprintf("the store nodes' clocks are %v ahead of this machine's", skew.Round(time.Second))
@@ -101,10 +102,10 @@ func listClockProblems(status wire.ClockStatus, now time.Time) []health.Problem 
 	case -skew > maxOperatorClockSkew:
 		problem.Message = fmt.Sprintf("the store nodes' clocks are %v behind this machine's", -skew.Round(time.Second))
 		problem.Action = "Correct the wrong clocks. If this machine's was wrong, nothing else is needed."
-	case status.GetOffset() > token.MaxClockSkew:
+	case !problem.IsWarning:
 		problem.Message = fmt.Sprintf("writes are refused, because the cluster time is %s ahead of the store nodes' clocks",
 			formatClockOffset(status))
-		problem.Action, problem.IsWarning = "Run `lamina clock reset`.", false
+		problem.Action = "Run `lamina clock reset`."
 	case status.IsAhead():
 		problem.Message = "the cluster time is " + formatClockOffset(status) + " ahead of the store nodes' clocks" + effect
 		problem.Action = fmt.Sprintf("Wait %v for the offset to vanish, or run `lamina clock reset`.",

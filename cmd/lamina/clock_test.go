@@ -25,7 +25,7 @@ func TestClockResetAndItsStatus(t *testing.T) {
 			{30 * time.Second, true, "Problems:[]", "needs no reset"},
 			{0, false, "30s ahead of the store nodes' clocks", "add --yes to set the cluster time back by 30s"},
 			{0, false, "Wait 50m0s for the offset to vanish, or run `lamina clock reset`. IsWarning:true", "add --yes"},
-			{time.Hour, true, "1h0m0s ahead of this machine's", "correct the wrong ones first"},
+			{time.Hour, true, "then run `lamina clock reset`. IsWarning:false", "correct the wrong ones first"},
 			{-time.Hour, true, "1h0m0s behind this machine's", "correct the wrong ones first"},
 			{0, true, "Action:Run `lamina clock reset`. IsWarning:false", "The cluster time is now"},
 			{0, true, "Problems:[]", "needs no reset"},

@@ -82,7 +82,7 @@ func TestClusterTimeNeverDecreasesAcrossLeadersAndRestarts(t *testing.T) {
 					c.waitForLeader()
 					for range 10 {
 						time.Sleep(300 * time.Millisecond)
-						next := c.commitUpdate("key").response.State
+						next := c.submitToLeader(buildUpdate(c.findLeader().view.Load().state.Version, "key")).State // A step aborts it.
 						elapsed := time.Duration(next.Version-last.Version) * time.Microsecond
 						if last.Version != 0 && next.WallTime.Sub(last.WallTime) < elapsed*99/100 {
 							t.Fatalf("the state %+v follows %+v, expected at least 99%% of the elapsed versions", next, last)
