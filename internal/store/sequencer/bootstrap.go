@@ -21,7 +21,7 @@ func (s *Sequencer) Bootstrap(ctx context.Context, request wire.BootstrapRequest
 	if err := s.reserveFirstVoters(ctx, request.Voters); err != nil {
 		return fmt.Errorf("bootstrap: %w", err)
 	}
-	err := s.runTask(ctx, func(r *replica, finish func(error)) {
+	err := s.runTask(ctx, func(r *raftMember, finish func(error)) {
 		if r.HasState() || r.hardState.Term > 0 {
 			finish(ErrHasState)
 			return

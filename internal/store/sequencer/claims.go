@@ -89,7 +89,7 @@ func (s claimSet) excludesProcess(candidate process) bool {
 }
 
 // storeClaims reports whether claims differ from the previous ones.
-func (r *replica) storeClaims(claims claimSet) bool {
+func (r *raftMember) storeClaims(claims claimSet) bool {
 	if slices.Equal(claims, r.claims) {
 		return false
 	}
@@ -101,7 +101,7 @@ func (r *replica) storeClaims(claims claimSet) bool {
 }
 
 // mergeClaims adds received to the claims of r. The Raft node must have no unprocessed output.
-func (r *replica) mergeClaims(received claimSet) {
+func (r *raftMember) mergeClaims(received claimSet) {
 	previous := r.claims.findClaim(r.process.NameHash)
 	hasChanged := r.storeClaims(r.claims.addClaims(received.decodeClaims()...))
 	if !hasChanged {

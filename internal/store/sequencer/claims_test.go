@@ -72,7 +72,7 @@ func TestLeaderStepsDownWhenAFollowerHasANewClaim(t *testing.T) {
 		leader := c.findLeader()
 		term, fenced, replaced := leader.GetState().Term, c.getOthers(leader)[0], c.getOthers(leader)[1]
 		c.partitionNodes(replaced)
-		c.inspectReplica(fenced, func(r *replica) {
+		c.inspectRaftMember(fenced, func(r *raftMember) {
 			r.mergeClaims(r.claims.assignName(newProcess(replaced.Name, 1), term))
 		})
 		c.waitUntil("an election", time.Second, func() bool { return leader.GetState().Term > term })
@@ -85,7 +85,7 @@ func TestClaimsOutliveLogCompaction(t *testing.T) {
 		c.restartNodes(c.nodes...)
 		leader := c.waitUntilHealthy()
 		var expected claimSet
-		c.inspectReplica(leader, func(r *replica) { expected = r.claims })
+		c.inspectRaftMember(leader, func(r *raftMember) { expected = r.claims })
 		time.Sleep(verdictRetention + 2*checkpointInterval)
 		if err := c.trimOrder(leader); err != nil {
 			t.Fatal(err)
@@ -93,7 +93,7 @@ func TestClaimsOutliveLogCompaction(t *testing.T) {
 		time.Sleep(time.Second)
 		c.crashNodes(c.nodes...)
 		c.startNodes(leader)
-		c.inspectReplica(leader, func(r *replica) {
+		c.inspectRaftMember(leader, func(r *raftMember) {
 			if len(expected) == 0 || !slices.Equal(r.claims, expected) {
 				t.Errorf("claims %+v after the restart, expected %+v", r.claims.decodeClaims(), expected.decodeClaims())
 			}
@@ -152,7 +152,7 @@ func TestLeaderExcludesAVoterBeforeItsCloneReplacesIt(t *testing.T) {
 
 func (c *testCluster) expectIgnoredProcess(receiver, sender *testNode, raftID uint64) {
 	const highTerm = 1000
-	c.inspectReplica(receiver, func(r *replica) {
+	c.inspectRaftMember(receiver, func(r *raftMember) {
 		heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &raftID, To: new(r.self.RaftID), Term: new(uint64(highTerm))}
 		err := r.stepMessage(envelope{sender: sender.process, message: heartbeat})
 		if err != nil || r.node.GetStatus().GetTerm() == highTerm {
@@ -178,9 +178,9 @@ func TestLeaderLearnsAVotersAddressFromAProbe(t *testing.T) {
 		leader := c.findLeader()
 		moved := c.getOthers(leader)[0]
 		raftID := moved.view.Load().voterID
-		c.inspectReplica(moved, func(r *replica) { r.minCandidateLog.Term = r.hardState.Term + 1 })
+		c.inspectRaftMember(moved, func(r *raftMember) { r.minCandidateLog.Term = r.hardState.Term + 1 })
 		for range 10 { // a response that is in flight would correct the address
-			c.inspectReplica(leader, func(r *replica) { r.addresses[raftID] = "former:1" })
+			c.inspectRaftMember(leader, func(r *raftMember) { r.addresses[raftID] = "former:1" })
 			time.Sleep(tickInterval)
 		}
 		version := leader.GetState().Version
@@ -194,7 +194,7 @@ func TestNodeWhoseClaimExcludesTheLeaderRejoins(t *testing.T) {
 	runCluster(t, 3, 0, func(_ *testing.T, c *testCluster) {
 		leader := c.findLeader()
 		node := c.getOthers(leader)[0]
-		c.inspectReplica(node, func(r *replica) { r.mergeClaims(r.claims.assignName(newProcess(leader.Name, 1), r.hardState.Term)) })
+		c.inspectRaftMember(node, func(r *raftMember) { r.mergeClaims(r.claims.assignName(newProcess(leader.Name, 1), r.hardState.Term)) })
 		time.Sleep(tickInterval)
 		c.restartNodes(node)
 		c.waitUntilHealthy()

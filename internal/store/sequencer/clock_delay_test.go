@@ -18,7 +18,7 @@ func TestDelayedProbeRepliesDoNotShiftWallTime(t *testing.T) {
 				}
 				time.Sleep(3 * time.Second)
 				var offset time.Duration
-				err := leader.runTask(c.newContext(time.Second), func(r *replica, finish func(error)) {
+				err := leader.runTask(c.newContext(time.Second), func(r *raftMember, finish func(error)) {
 					offset = time.Until(r.leader.clock.getTime())
 					finish(nil)
 				})

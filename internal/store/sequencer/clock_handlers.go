@@ -25,7 +25,7 @@ func (s *Sequencer) handleResetClock(ctx context.Context, _ struct{}) (wire.Cloc
 		return status, err
 	}
 	resetCount := len(status.Resets)
-	err = s.runTask(ctx, func(r *replica, finish func(error)) {
+	err = s.runTask(ctx, func(r *raftMember, finish func(error)) {
 		if r.leader == nil {
 			finish(errNotLeader)
 			return

@@ -49,7 +49,7 @@ func decodeClockReading(encoded []byte) (clockReading, error) {
 	return reading, nil
 }
 
-// clusterTime is the replicated wall time. Every replica derives it from the readings in the
+// clusterTime is the replicated wall time. Every voter derives it from the readings in the
 // log, so it needs no handover at a change of the leader, a restart or a forced recovery.
 //
 // Invariant: WallTimeMicros increases with each order record, except at those in Resets.

@@ -77,7 +77,7 @@ func (s *Sequencer) handleSubmitEarly(payload []byte, reply rpc.Reply) {
 	}
 	ready := s.earlyBatches.updateBatch(submitted.Request.ID, s.view.Load().state.Topology, func(batch *earlyBatch) { batch.submitted = submitted })
 	if ready != nil {
-		s.sendToReplica(ready)
+		s.sendToRaftMember(ready)
 	}
 }
 
@@ -101,7 +101,7 @@ func (s *Sequencer) handleNotices(payload []byte, _ rpc.Reply) {
 			}
 		})
 		if ready != nil {
-			s.sendToReplica(ready)
+			s.sendToRaftMember(ready)
 		}
 	}
 }

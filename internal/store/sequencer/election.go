@@ -45,7 +45,7 @@ type electionTimer struct {
 	voteCount int
 }
 
-func (r *replica) handleTick() {
+func (r *raftMember) handleTick() {
 	r.tickCount++
 	switch {
 	case r.leader != nil && r.leader.hasLostQuorum():
@@ -69,7 +69,7 @@ func (r *replica) handleTick() {
 
 // hasLeaderFailed reports whether the leader has been silent for the timeout, or is
 // silent and its machine refuses connections, which means that its process has ended.
-func (r *replica) hasLeaderFailed() bool {
+func (r *raftMember) hasLeaderFailed() bool {
 	silentTicks := r.tickCount - r.election.lastContactTick
 	if silentTicks >= leaderTimeoutTicks {
 		return true
@@ -77,15 +77,15 @@ func (r *replica) hasLeaderFailed() bool {
 	return silentTicks >= refusalTicks && errors.Is(r.config.Client.GetConnectionError(r.addresses[r.leaderID]), syscall.ECONNREFUSED)
 }
 
-func (r *replica) canCampaign() bool {
+func (r *raftMember) canCampaign() bool {
 	return r.state.Configuration.IsVoter(r.self.RaftID) && !r.isLogBehind()
 }
 
 // isLogBehind reports whether this node's log may still lack entries that it
 // acknowledged before a cold start.
-func (r *replica) isLogBehind() bool { return r.getLastEntry().Compare(r.minCandidateLog) < 0 }
+func (r *raftMember) isLogBehind() bool { return r.getLastEntry().Compare(r.minCandidateLog) < 0 }
 
-func (r *replica) scheduleCampaign(delayTicks int) {
+func (r *raftMember) scheduleCampaign(delayTicks int) {
 	rank := r.state.Configuration.Voters.CountMembers(func(voter membership.Member) bool {
 		return voter.Name < r.self.Name && voter.RaftID != r.election.previousLeaderID
 	})
@@ -97,7 +97,7 @@ func (r *replica) scheduleCampaign(delayTicks int) {
 //
 // Two voters can compute the same rank, as the previous leader and the voter after it do.
 // A jitter of less than one rank keeps them from splitting the vote in every term.
-func (r *replica) waitForElection() {
+func (r *raftMember) waitForElection() {
 	r.scheduleCampaign(electionTicks)
 	exponent := min(r.election.voteCount, maxBackoffExponent)
 	r.election.remainingTicks = r.election.remainingTicks<<exponent + rand.IntN(rankTicks<<exponent)
@@ -106,13 +106,13 @@ func (r *replica) waitForElection() {
 
 // isFromOutdatedCandidate reports whether message asks for a vote for a log that
 // lacks entries which the last cold start found on another voter.
-func (r *replica) isFromOutdatedCandidate(message *raftpb.Message) bool {
+func (r *raftMember) isFromOutdatedCandidate(message *raftpb.Message) bool {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 	candidateLog := membership.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
 	return isVoteRequest && candidateLog.Compare(r.minCandidateLog) < 0
 }
 
-func (r *replica) recordContact(message *raftpb.Message) {
+func (r *raftMember) recordContact(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= r.hardState.Term {
@@ -126,7 +126,7 @@ func (r *replica) recordContact(message *raftpb.Message) {
 }
 
 // observeRole brings leaderID and leader up to date with the Raft node.
-func (r *replica) observeRole() {
+func (r *raftMember) observeRole() {
 	status := r.node.GetStatus()
 	if r.leader != nil && r.leader.term != status.GetTerm() {
 		r.setLeader(0)
@@ -139,7 +139,7 @@ func (r *replica) observeRole() {
 	}
 }
 
-func (r *replica) setLeader(leaderID uint64) {
+func (r *raftMember) setLeader(leaderID uint64) {
 	if r.leader != nil {
 		r.leader.resign()
 		r.leader = nil

@@ -13,7 +13,7 @@ func TestVotersOfEqualRankResolveASplitVote(t *testing.T) {
 		term := c.nodes[0].GetState().Term
 		c.crashNodes(c.nodes[2])
 		time.Sleep(time.Second + tickInterval/2 - time.Since(c.startTime)%tickInterval) // between two ticks, the logs are equal
-		c.inspectReplica(c.nodes[0], func(r *replica) { r.node.StepDown() })
+		c.inspectRaftMember(c.nodes[0], func(r *raftMember) { r.node.StepDown() })
 		time.Sleep(tickInterval)
 		if electedTerm := c.waitForLeader().GetState().Term; electedTerm <= term+1 {
 			t.Errorf("a leader in term %d; expected a split vote in term %d", electedTerm, term+1)

@@ -26,7 +26,7 @@ func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Microsecond) // frees a version
-		c.inspectReplica(node, func(r *replica) {
+		c.inspectRaftMember(node, func(r *raftMember) {
 			l := r.leader
 			l.queue, l.minRecordInterval = append(l.queue, submitted), wire.IdleTickInterval
 			l.proposeEntries()

@@ -6,7 +6,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// A ReadOrder response ends at either limit, which bounds the replica's work for it.
+// A ReadOrder response ends at either limit, which bounds the raftMember's work for it.
 const (
 	maxReadOrderBytes       = 1 << 20
 	maxReadOrderRecordCount = 2048
@@ -15,7 +15,7 @@ const (
 func (s *Sequencer) readOrder(ctx context.Context, request wire.ReadOrderRequest) (wire.ReadOrderResponse, error) {
 	var records []storedRecord
 	var isLost bool
-	err := s.runTask(ctx, func(r *replica, finish func(error)) {
+	err := s.runTask(ctx, func(r *raftMember, finish func(error)) {
 		if !r.view.Load().isServing {
 			finish(errNoLeader)
 			return
@@ -24,9 +24,9 @@ func (s *Sequencer) readOrder(ctx context.Context, request wire.ReadOrderRequest
 			finish(err)
 			return
 		}
-		following := r.history.getRecordsAfter(request.After)
+		following := r.recordLog.getRecordsAfter(request.After)
 		records = append(records, following[:min(len(following), maxReadOrderRecordCount)]...)
-		isLost = request.After < r.history.baseVersion || (len(records) > 0 && records[0].previousVersion != request.After)
+		isLost = request.After < r.recordLog.baseVersion || (len(records) > 0 && records[0].previousVersion != request.After)
 		finish(nil)
 	})
 	if err != nil {

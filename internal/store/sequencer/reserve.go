@@ -39,7 +39,7 @@ type reserveResponse struct {
 
 func (s *Sequencer) handleReserve(ctx context.Context, ownerName string) (reserveResponse, error) {
 	response := reserveResponse{Name: s.config.Self.Name}
-	err := s.runTask(ctx, func(r *replica, finish func(error)) {
+	err := s.runTask(ctx, func(r *raftMember, finish func(error)) {
 		// The probes of a group that was created extend its reservation.
 		isFree := time.Now().After(r.reservation.expiry) && s.GetContactAddress() == ""
 		response.HasState, response.IsGranted = r.HasState(), isFree || r.reservation.ownerName == ownerName

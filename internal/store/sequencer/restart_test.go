@@ -178,7 +178,7 @@ func TestColdStartElectsOnlyTheMostAdvancedLog(t *testing.T) {
 		leader.syncDelay.Store(int64(100 * time.Millisecond))
 		c.startNodes(leader, rolledBack)
 		c.waitUntil("a cold start", 5*time.Second, func() (isVoter bool) {
-			c.inspectReplica(rolledBack, func(r *replica) { isVoter = r.state.Configuration.IsVoter(r.self.RaftID) })
+			c.inspectRaftMember(rolledBack, func(r *raftMember) { isVoter = r.state.Configuration.IsVoter(r.self.RaftID) })
 			return isVoter
 		})
 		c.crashNodes(leader)
@@ -188,8 +188,8 @@ func TestColdStartElectsOnlyTheMostAdvancedLog(t *testing.T) {
 	})
 }
 
-func (c *testCluster) inspectReplica(node *testNode, inspect func(*replica)) {
-	if err := node.runTask(c.t.Context(), func(r *replica, finish func(error)) { inspect(r); finish(nil) }); err != nil {
+func (c *testCluster) inspectRaftMember(node *testNode, inspect func(*raftMember)) {
+	if err := node.runTask(c.t.Context(), func(r *raftMember, finish func(error)) { inspect(r); finish(nil) }); err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -201,7 +201,7 @@ func TestTermRulesOfAColdStart(t *testing.T) {
 		node := c.nodes[2]
 		c.restartNodes(c.nodes...)
 		c.waitUntil("a cold start", time.Second, func() (isVoter bool) {
-			c.inspectReplica(node, func(r *replica) {
+			c.inspectRaftMember(node, func(r *raftMember) {
 				isVoter = r.state.Configuration.IsVoter(r.self.RaftID)
 				if isVoter && r.hardState.Vote == 0 {
 					t.Error("the node can still vote in the fence term")
@@ -216,7 +216,7 @@ func TestTermRulesOfAColdStart(t *testing.T) {
 				t.Errorf("term %d after %s; expected %d", node.GetState().Term, cause, expected)
 			}
 		}
-		c.inspectReplica(node, func(r *replica) {
+		c.inspectRaftMember(node, func(r *raftMember) {
 			message := &raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: new(uint64(1)), To: new(r.self.RaftID), Term: new(uint64(101)), LogTerm: new(uint64(100))}
 			r.messages <- envelope{message: message}
 		})

@@ -24,7 +24,7 @@ type subscription struct {
 func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 	request, err := wire.DecodeSubscribeRequest(payload)
 	if err == nil {
-		err = s.queueTask(func(r *replica) {
+		err = s.queueTask(func(r *raftMember) {
 			if err := wire.CheckCallerGroup(request.GroupID, r.state.GroupID); err != nil {
 				reply.Fail(err)
 				return
@@ -40,19 +40,19 @@ func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 	}
 }
 
-func (r *replica) serveSubscriptions() {
+func (r *raftMember) serveSubscriptions() {
 	r.subscriptions = slices.DeleteFunc(r.subscriptions, r.serveSubscription)
 }
 
 // serveSubscription sends the records that s lacks, and reports whether s has ended.
-func (r *replica) serveSubscription(s *subscription) (hasEnded bool) {
+func (r *raftMember) serveSubscription(s *subscription) (hasEnded bool) {
 	if !r.view.Load().isServing {
 		s.reply.Fail(errNoLeader)
 		return true
 	}
-	isTrimmed := s.after < r.history.baseVersion
+	isTrimmed := s.after < r.recordLog.baseVersion
 	for !isTrimmed && s.after < r.state.Version && s.sentByteCount < wire.SubscriptionBytes {
-		records := r.history.getRecordsAfter(s.after)
+		records := r.recordLog.getRecordsAfter(s.after)
 		r.buffer = r.buffer[:0]
 		for i := 0; i < len(records) && len(r.buffer) < maxPartBytes; i++ {
 			encoded, err := r.encodeSuccessor(s.after, &records[i])
@@ -76,7 +76,7 @@ func (r *replica) serveSubscription(s *subscription) (hasEnded bool) {
 
 // encodeSuccessor returns record for a subscriber at version after. If that is
 // not the preceding version, the subscriber has applied records that were lost.
-func (r *replica) encodeSuccessor(after kv.Version, record *storedRecord) ([]byte, error) {
+func (r *raftMember) encodeSuccessor(after kv.Version, record *storedRecord) ([]byte, error) {
 	if record.previousVersion == after {
 		return record.encoded, nil
 	}
@@ -92,12 +92,12 @@ func (r *replica) encodeSuccessor(after kv.Version, record *storedRecord) ([]byt
 	return decoded.Append(nil), nil
 }
 
-// computeTopologyAt replays r.history up to version.
-func (r *replica) computeTopologyAt(version kv.Version) (*wire.Topology, error) {
+// computeTopologyAt replays r.recordLog up to version.
+func (r *raftMember) computeTopologyAt(version kv.Version) (*wire.Topology, error) {
 	snapshot, _ := r.memory.Snapshot() // it cannot fail
 	base, err := decodeState(snapshot)
-	for i := 0; err == nil && i < len(r.history.records) && r.history.records[i].version <= version; i++ {
-		record, _ := decodeRecord(r.history.records[i].encoded) // it was decoded when applied
+	for i := 0; err == nil && i < len(r.recordLog.records) && r.recordLog.records[i].version <= version; i++ {
+		record, _ := decodeRecord(r.recordLog.records[i].encoded) // it was decoded when applied
 		base.Topology = base.Topology.Apply(record.Changes)
 	}
 	return base.Topology, err

@@ -17,7 +17,7 @@ const (
 
 // transferRequests replaces a leader that a majority of the voters cannot open a connection to.
 // The requests of a minority prove nothing, since the fault may be their own.
-// Only the replica's tasks use the fields after sequencer.
+// Only the raftMember's tasks use the fields after sequencer.
 type transferRequests struct {
 	sequencer   *Sequencer
 	term        uint64
@@ -27,7 +27,7 @@ type transferRequests struct {
 }
 
 func (t *transferRequests) handleRequest(ctx context.Context, request wire.TransferRequest) (struct{}, error) {
-	return struct{}{}, t.sequencer.runTask(ctx, func(r *replica, finish func(error)) {
+	return struct{}{}, t.sequencer.runTask(ctx, func(r *raftMember, finish func(error)) {
 		if r.leader != nil && !r.leader.isTransferring() {
 			t.recordRequest(r.leader, request.NodeName)
 		}

@@ -15,9 +15,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// replica is one run of a Raft node, from reading the disk until Close or a
+// raftMember is one run of a Raft node, from reading the disk until Close or a
 // disk error. Only turnJob uses it while it is Sequencer.running.
-type replica struct {
+type raftMember struct {
 	*Sequencer
 	self membership.Member
 	node *raftnode.Node
@@ -30,8 +30,8 @@ type replica struct {
 	// isCorrupt means that the disk held state that could not be read.
 	isCorrupt bool
 
-	state   state
-	history history
+	state     state
+	recordLog orderRecordLog
 	// recentChanges holds the changes of the last epochs, up to the applied one.
 	recentChanges [][]wire.Change
 	voterSets     [][]wire.Voter
@@ -70,10 +70,10 @@ type replica struct {
 // is exact as a JSON number.
 func generateID() uint64 { return 1 + rand.Uint64N(1<<53-1) }
 
-func openReplica(s *Sequencer) (*replica, error) {
+func openRaftMember(s *Sequencer) (*raftMember, error) {
 	self := &s.config.Self
-	r := &replica{
-		Sequencer: s, memory: raft.NewMemoryStorage(), state: newState(), history: newHistory(0), probeSources: map[string]string{},
+	r := &raftMember{
+		Sequencer: s, memory: raft.NewMemoryStorage(), state: newState(), recordLog: newOrderRecordLog(0), probeSources: map[string]string{},
 		ended: make(chan error, 1),
 		self:  membership.Member{Name: self.Name, Zone: self.Zone, Address: self.Address, IsPreferred: self.HasRole(wire.RoleSequencer)},
 	}
@@ -99,7 +99,7 @@ func isOnlyCopy(snapshot *raftpb.Snapshot) bool {
 	return err == nil && decoded.TargetVoterCount == 1
 }
 
-func (r *replica) loadContent(content *raftlog.Update) error {
+func (r *raftMember) loadContent(content *raftlog.Update) error {
 	if content.Snapshot == nil {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (r *replica) loadContent(content *raftlog.Update) error {
 
 // startNode replaces the Raft node, which must have no unprocessed output, by
 // a follower with raftID. All ids of a node share one log and one hard state.
-func (r *replica) startNode(raftID uint64) {
+func (r *raftMember) startNode(raftID uint64) {
 	r.self.RaftID = raftID
 	r.node = raftnode.New(raftnode.Config{
 		ID: raftID, Log: r.memory, HardState: r.hardState,
@@ -128,7 +128,7 @@ func (r *replica) startNode(raftID uint64) {
 	r.scheduleCampaign(firstCampaignTicks)
 }
 
-func (r *replica) stop() {
+func (r *raftMember) stop() {
 	r.setLeader(0)
 	stopped := r.buildView()
 	stopped.isStopped, stopped.voterID = true, 0
@@ -142,7 +142,7 @@ func (r *replica) stop() {
 	}
 }
 
-func (r *replica) queueSubmission(submitted *ordering.Submission) {
+func (r *raftMember) queueSubmission(submitted *ordering.Submission) {
 	switch {
 	case r.leader == nil:
 		submitted.Reply.Fail(errNotLeader)
@@ -153,7 +153,7 @@ func (r *replica) queueSubmission(submitted *ordering.Submission) {
 	}
 }
 
-func (r *replica) getLastEntry() membership.LogPosition {
+func (r *raftMember) getLastEntry() membership.LogPosition {
 	index, _ := r.memory.LastIndex() // neither call can fail for the last entry
 	term, _ := r.memory.Term(index)
 	return membership.LogPosition{Term: term, Index: index}

@@ -18,8 +18,8 @@ const (
 	batchOverheadBytes  = 50
 )
 
-// history indexes the applied order records that are still in the log.
-type history struct {
+// orderRecordLog indexes the applied order records that are still in the log.
+type orderRecordLog struct {
 	// baseVersion is the version of the snapshot. Every later record is in records.
 	baseVersion kv.Version
 	records     []storedRecord
@@ -43,42 +43,42 @@ type period struct {
 	byteCount     int64
 }
 
-func newHistory(baseVersion kv.Version) history {
-	h := history{baseVersion: baseVersion}
-	h.startPeriod(baseVersion)
-	return h
+func newOrderRecordLog(baseVersion kv.Version) orderRecordLog {
+	l := orderRecordLog{baseVersion: baseVersion}
+	l.startPeriod(baseVersion)
+	return l
 }
 
-func (h *history) startPeriod(version kv.Version) {
-	h.periods = append(h.periods, period{batchVersions: map[wire.BatchID]kv.Version{}, startVersion: version})
+func (l *orderRecordLog) startPeriod(version kv.Version) {
+	l.periods = append(l.periods, period{batchVersions: map[wire.BatchID]kv.Version{}, startVersion: version})
 }
 
 // addRecord adds the record of applied, which resulted in current.
-func (h *history) addRecord(applied command, current *state) {
-	record, open := applied.record, &h.periods[len(h.periods)-1]
-	h.records = append(h.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord})
+func (l *orderRecordLog) addRecord(applied command, current *state) {
+	record, open := applied.record, &l.periods[len(l.periods)-1]
+	l.records = append(l.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord})
 	byteCount := int64(len(applied.encodedRecord) + recordOverheadBytes + len(record.Batches)*batchOverheadBytes)
 	open.byteCount += byteCount
-	h.retainedBytes += byteCount
+	l.retainedBytes += byteCount
 	for i := range record.Batches {
 		open.batchVersions[record.Batches[i].ID] = record.Batches[i].Version
 	}
 	if record.Version-open.startVersion >= wire.VersionsIn(checkpointInterval) {
 		open.checkpoint = *current
-		h.startPeriod(record.Version)
+		l.startPeriod(record.Version)
 	}
 }
 
 // getRecordsAfter returns the records with a version above version.
-func (h *history) getRecordsAfter(version kv.Version) []storedRecord {
-	return h.records[sort.Search(len(h.records), func(i int) bool { return h.records[i].version > version }):]
+func (l *orderRecordLog) getRecordsAfter(version kv.Version) []storedRecord {
+	return l.records[sort.Search(len(l.records), func(i int) bool { return l.records[i].version > version }):]
 }
 
 // findBatch returns the verdict on the batch with id, or nil.
-func (h *history) findBatch(id wire.BatchID) *wire.OrderedBatch {
-	for i := range h.periods {
-		if version, isFound := h.periods[i].batchVersions[id]; isFound {
-			record, _ := decodeRecord(h.getRecordsAfter(version - 1)[0].encoded) // it was decoded when applied
+func (l *orderRecordLog) findBatch(id wire.BatchID) *wire.OrderedBatch {
+	for i := range l.periods {
+		if version, isFound := l.periods[i].batchVersions[id]; isFound {
+			record, _ := decodeRecord(l.getRecordsAfter(version - 1)[0].encoded) // it was decoded when applied
 			return &record.Batches[slices.IndexFunc(record.Batches, func(batch wire.OrderedBatch) bool { return batch.ID == id })]
 		}
 	}
@@ -87,16 +87,16 @@ func (h *history) findBatch(id wire.BatchID) *wire.OrderedBatch {
 
 // compact drops the periods up to trimVersion that no resubmitted batch can need.
 // It returns the state at the end of the last one, or nil.
-func (h *history) compact(current *state, trimVersion kv.Version) *state {
+func (l *orderRecordLog) compact(current *state, trimVersion kv.Version) *state {
 	limit := min(trimVersion, current.Version-min(current.Version, wire.VersionsIn(verdictRetention)))
 	var base *state
-	for len(h.periods) > 1 && h.periods[0].checkpoint.Version <= limit {
-		base = new(h.periods[0].checkpoint)
-		h.retainedBytes -= h.periods[0].byteCount
-		h.periods = slices.Delete(h.periods, 0, 1)
+	for len(l.periods) > 1 && l.periods[0].checkpoint.Version <= limit {
+		base = new(l.periods[0].checkpoint)
+		l.retainedBytes -= l.periods[0].byteCount
+		l.periods = slices.Delete(l.periods, 0, 1)
 	}
 	if base != nil {
-		h.baseVersion, h.records = base.Version, slices.Clone(h.getRecordsAfter(base.Version))
+		l.baseVersion, l.records = base.Version, slices.Clone(l.getRecordsAfter(base.Version))
 	}
 	return base
 }
