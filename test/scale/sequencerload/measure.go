@@ -128,17 +128,18 @@ func measureAndReport(m *measurement) error {
 	}
 	getRate := func(amount float64) float64 { return math.Round(amount/seconds*100) / 100 }
 	return json.NewEncoder(os.Stdout).Encode(map[string]any{
-		"kept_leader":        leader.IsLeader && leader.Term == firstLeader.Term,
-		"failed_calls":       t.failureCount,
-		"transactions_per_s": int(float64(t.transactionCount) / seconds),
-		"aborted":            t.transactionCount - t.commitCount,
-		"validations_per_s":  int(float64(t.validationCount) / seconds),
-		"submit_ms":          formatLatency(t.submitLatencies),
-		"version_ms":         formatLatency(t.versionLatencies),
-		"leader_cores":       getRate(leader.CPUSeconds - firstLeader.CPUSeconds),
-		"leader_loop_busy":   getRate(leader.BusySeconds - firstLeader.BusySeconds),
-		"leader_heap_mib":    leader.LiveHeapBytes >> 20,
-		"follower_cores":     getRate(follower.CPUSeconds - firstFollower.CPUSeconds),
-		"client_cores":       getRate(cpuSeconds),
+		"kept_leader":           leader.IsLeader && leader.Term == firstLeader.Term,
+		"failed_calls":          t.failureCount,
+		"transactions_per_s":    int(float64(t.transactionCount) / seconds),
+		"aborted":               t.transactionCount - t.commitCount,
+		"validations_per_s":     int(float64(t.validationCount) / seconds),
+		"submit_ms":             formatLatency(t.submitLatencies),
+		"version_ms":            formatLatency(t.versionLatencies),
+		"leader_cores":          getRate(leader.CPUSeconds - firstLeader.CPUSeconds),
+		"leader_loop_busy":      getRate(leader.BusySeconds - firstLeader.BusySeconds),
+		"connection_loops_busy": getRate(leader.ConnectionBusySeconds - firstLeader.ConnectionBusySeconds),
+		"leader_heap_mib":       leader.LiveHeapBytes >> 20,
+		"follower_cores":        getRate(follower.CPUSeconds - firstFollower.CPUSeconds),
+		"client_cores":          getRate(cpuSeconds),
 	})
 }
