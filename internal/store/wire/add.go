@@ -64,18 +64,37 @@ func appendAdds(buffer []byte, adds []kv.Add) []byte {
 	return buffer
 }
 
-func (d *decoder) readAdds() []kv.Add {
-	count := d.readCount()
+// addBuffers allocates the adds and counters of a batch in blocks of at least blockLength.
+type addBuffers struct {
+	adds        []kv.Add
+	counters    []kv.Counter
+	blockLength int
+}
+
+// takeElements returns count zero elements from the start of buffer, or nil if count is 0.
+func takeElements[T any](buffer *[]T, count, blockLength int) []T {
 	if count == 0 {
 		return nil
 	}
-	adds, counters := make([]kv.Add, count), make([]kv.Counter, 0, count)
+	if len(*buffer) < count {
+		*buffer = make([]T, max(count, blockLength))
+	}
+	elements := (*buffer)[:count:count]
+	*buffer = (*buffer)[count:]
+	return elements
+}
+
+func (d *decoder) readAdds(buffers *addBuffers) []kv.Add {
+	adds := takeElements(&buffers.adds, d.readCount(), buffers.blockLength)
 	for i := range adds {
-		adds[i] = kv.Add{ReadIndex: int(d.readUint()), Shape: d.readBytes(), Constants: d.readBytes()}
-		for range d.readCount() {
-			counters = append(counters, kv.Counter{Value: int64(d.readUint()), Delta: int64(d.readUint()), Min: int64(d.readUint()), Max: int64(d.readUint())})
+		add := &adds[i]
+		add.ReadIndex, add.Shape, add.Constants = int(d.readUint()), d.readBytes(), d.readBytes()
+		add.Counters = takeElements(&buffers.counters, d.readCount(), buffers.blockLength)
+		for j := range add.Counters {
+			add.Counters[j] = kv.Counter{
+				Value: int64(d.readUint()), Delta: int64(d.readUint()), Min: int64(d.readUint()), Max: int64(d.readUint()),
+			}
 		}
-		adds[i].Counters, counters = counters, counters[len(counters):]
 	}
 	return adds
 }

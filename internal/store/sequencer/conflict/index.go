@@ -32,7 +32,6 @@ type hashIndex struct {
 	floor          uint64
 	maxBucketCount int // of one shard; a power of two
 	sweepIndex     int
-	loadedSum      uint64 // keeps the compiler from removing the loads of prefetch
 }
 
 // shard has these invariants:
@@ -162,13 +161,4 @@ func (x *hashIndex) sweepShard() {
 	if base-s.base > maxBaseLag {
 		s.rebuild(len(s.buckets), base)
 	}
-}
-
-// prefetch has no branch on a loaded value, so the processor overlaps the cache misses.
-func (x *hashIndex) prefetch(hashes []uint64) {
-	var sum uint64
-	for _, hash := range hashes {
-		sum += x.shards[hash%shardCount].getBucket(getFingerprint(hash))[0]
-	}
-	x.loadedSum += sum
 }
