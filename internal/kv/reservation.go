@@ -1,6 +1,10 @@
 package kv
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
 
 // Reservation ids form series, so that one writer can have several transactions in flight on the
 // same keys. The low bits of an id name its series, and the high bits count within it.
@@ -8,6 +12,11 @@ import "errors"
 // ones before it.
 
 const reservationStep uint64 = 1 << 40
+
+// GetReservationID returns an id in the series of seriesID.
+func GetReservationID(seriesID uint64, number uint32) uint64 {
+	return seriesID + uint64(number)*reservationStep
+}
 
 // GetNextReservationID returns the successor of id in its series.
 func GetNextReservationID(id uint64) uint64 { return id + reservationStep }
@@ -17,6 +26,13 @@ func GetPreviousReservationID(id uint64) uint64 { return id - reservationStep }
 
 // IsSameReservationSeries reports whether two reservation ids belong to one series.
 func IsSameReservationSeries(id, otherID uint64) bool { return (id^otherID)%reservationStep == 0 }
+
+// IsReservableRead reports whether an abort may reserve the read at readIndex of a transaction with adds.
+// The key of an Add with a Shape is not reserved, since that would abort all its other adds.
+func IsReservableRead(adds []Add, readIndex int) bool {
+	i, isFound := slices.BinarySearchFunc(adds, readIndex, func(add Add, index int) int { return cmp.Compare(add.ReadIndex, index) })
+	return !isFound || len(adds[i].Shape) == 0
+}
 
 func (r *CommitRequest) validateReservation(offered Capabilities) error {
 	switch {

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -36,7 +37,9 @@ type simulatedCluster struct {
 	splitCount                                atomic.Int64
 	dropsReplies                              atomic.Bool
 	extraCommitDelay                          atomic.Int64
-	isFirstNodeCutOff                         atomic.Bool // Its reads of items then get no reply.
+	commitCounts                              []*commitCounts        // By node.
+	failedAddress                             atomic.Pointer[string] // That node's replies are lost.
+	isFirstNodeCutOff                         atomic.Bool            // Its reads of items then get no reply.
 }
 
 // simulatedNodeStore is one node's connection to the store of a simulatedCluster.
@@ -90,6 +93,9 @@ func (c *simulatedCluster) forward(ctx context.Context, address string, message 
 		ownerContext = ctx
 	}
 	reply, err := c.nodes[must(strconv.Atoi(address))].HandleForward(ownerContext, message)
+	if failed := c.failedAddress.Load(); failed != nil && *failed == address {
+		return nil, io.ErrUnexpectedEOF
+	}
 	if c.dropsReplies.Load() {
 		<-ctx.Done()
 	}
@@ -105,7 +111,7 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	cluster := &simulatedCluster{Model: kvtest.NewModel(), senderCount: nodeCount}
 	storePaymentDescriptors(t, cluster)
 	for i := range nodeCount {
-		cluster.nodes = append(cluster.nodes, NewService(Config{Store: simulatedNodeStore{cluster, i}, PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite}))
+		cluster.nodes = append(cluster.nodes, NewService(Config{Store: cluster.countCommits(simulatedNodeStore{cluster, i}), PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite}))
 	}
 	var tasks sync.WaitGroup
 	for _, node := range cluster.nodes {
@@ -119,12 +125,16 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 }
 
 func (c *simulatedCluster) tryWrite(t *testing.T, node *Service, request *WriteRequest) error {
+	_, err := c.tryWriteWithResponse(t, node, request)
+	return err
+}
+
+func (c *simulatedCluster) tryWriteWithResponse(t *testing.T, node *Service, request *WriteRequest) (WriteResponse, error) {
 	request.Body = strconv.AppendInt(nil, c.requestCount.Add(1), 10)
 	c.requests.Store(string(request.Body), request)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	_, err := node.Write(ctx, request)
-	return err
+	return node.Write(ctx, request)
 }
 
 func (c *simulatedCluster) sendWrite(t *testing.T, node *Service, request *WriteRequest) (latency time.Duration) {

@@ -16,7 +16,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
-	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 )
 
 // startBuiltInCluster starts 3 API nodes on the built-in store, with network delays.
@@ -29,7 +28,7 @@ func startBuiltInCluster(t *testing.T) (*simulatedCluster, *storetest.Cluster) {
 		host := fmt.Sprint("api-", i)
 		backend.Network.SetDelay(host, oneWayDelay)
 		backend.Network.SetDelay(fmt.Sprint("store-", i), oneWayDelay)
-		node := NewService(Config{Store: backend.Connect(host, storetest.GetZone(i)), PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite})
+		node := NewService(Config{Store: cluster.countCommits(backend.Connect(host, storetest.GetZone(i))), PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite})
 		cluster.nodes = append(cluster.nodes, node)
 		tasks.Go(func() { node.sendHeartbeats(t.Context()) })
 	}
@@ -90,9 +89,9 @@ func TestOverlappingQueuesDoNotStarve(t *testing.T) {
 }
 
 // Before each attempt a call joins the queue, and during it another node writes the
-// payers of the newest call and of one that has not conflicted yet.
+// payers of the newest call and of one that has not conflicted yet. The second attempt has reserved them.
 func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
-	const initialCallCount, maxOpenGroupConflicts = 400, 2 * kv.ReservationThreshold
+	const initialCallCount, expectedAttemptCount = 400, 2
 	synctest.Test(t, func(t *testing.T) {
 		connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
 		storePaymentDescriptors(t, connection)
@@ -115,7 +114,7 @@ func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 				return kvtest.NoFault
 			}
 			attemptNumber := int(attemptCount.Add(1))
-			if attemptNumber > maxOpenGroupConflicts+1 {
+			if attemptNumber > expectedAttemptCount {
 				t.Errorf("%d calls are done before attempt %d, expected at least %d", doneCount.Load(), attemptNumber, initialCallCount)
 				return kvtest.NoFault
 			}
@@ -133,8 +132,8 @@ func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		close(backend.isOpen)
 		calls.Wait()
-		requireEqual(t, "attempt count", attemptCount.Load(), maxOpenGroupConflicts+1)
-		checkBalance(t, otherNode, "hot", initialCallCount+maxOpenGroupConflicts+1)
+		requireEqual(t, "attempt count", attemptCount.Load(), expectedAttemptCount)
+		checkBalance(t, otherNode, "hot", initialCallCount+expectedAttemptCount)
 	})
 }
 
@@ -187,7 +186,7 @@ func TestQueueLeavesNoReservationAfterAConflict(t *testing.T) {
 						mustWrite(t, otherNode, makeCall(lastCompetingToken))
 					}
 				}}
-				mustWrite(t, NewService(Config{Store: backend, router: fixedRouter{hotkey.SharedQueueID}}), makeCall("token"))
+				mustWrite(t, NewService(Config{Store: backend, router: groupingRouter}), makeCall("token"))
 				if err := tryWriteOnce(t, connection, makeCall("later")); err != nil || commitCount > conflictCount+1 {
 					t.Errorf("after %d conflicts and %d commits, a later write has the error %v", conflictCount, commitCount, err)
 				}

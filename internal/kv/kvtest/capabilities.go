@@ -158,6 +158,13 @@ func (l *reservationList) reserveInAdvance(request *kv.CommitRequest, storeTime 
 	return blocked
 }
 
+// listReservableKeys returns those of conflictKeys that the abort of request reserves.
+func listReservableKeys(request *kv.CommitRequest, conflictKeys [][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(conflictKeys), func(key []byte) bool {
+		return !kv.IsReservableRead(request.Adds, slices.IndexFunc(request.ReadKeys, convertKeyToRange(key).Contains))
+	})
+}
+
 func (l *reservationList) reserveKeys(id uint64, keys [][]byte, storeTime time.Duration) {
 	i := slices.IndexFunc(*l, func(holder *reservation) bool { return holder.id == id })
 	if i < 0 {

@@ -144,7 +144,7 @@ func (m *Model) commit(ctx context.Context, request *kv.CommitRequest, recent *k
 			*recent = newest
 		}
 		if request.ReservationID != 0 && m.capabilities.Reservations {
-			m.reservations.reserveKeys(request.ReservationID, conflictKeys, m.getStoreTime())
+			m.reservations.reserveKeys(request.ReservationID, listReservableKeys(request, conflictKeys), m.getStoreTime())
 		}
 		return kv.Versionstamp{}, &kv.ConflictError{Keys: conflictKeys}
 	}

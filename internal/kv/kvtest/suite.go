@@ -49,6 +49,7 @@ func (s Suite) RunConformance(t *testing.T) {
 		"AddConflicts":              checkAddConflicts,
 		"InvalidAdds":               checkInvalidAdds,
 		"ReservationInAdvance":      checkReservationInAdvance,
+		"AddsAreNotReserved":        checkAddsAreNotReserved,
 		"OldestReservationWins":     checkOldestReservationWins,
 		"ConflictKeysAreExact":      checkConflictKeysAreExact,
 		"FreshReads":                checkFreshReads,

@@ -199,3 +199,18 @@ func checkReservationInAdvance(t, other *tester) {
 	t.requireError("write of another series' key", writeKey(0, "c"), kv.ErrConflict)
 	t.requireError("reservation without an id", reserveKeys(0, "a"), kv.ErrInvalidRequest)
 }
+
+func checkAddsAreNotReserved(t, other *tester) {
+	t.skipUnless(t.store.GetCapabilities().Reservations && t.store.GetCapabilities().Adds)
+	stale := t.getReadVersion()
+	other.commitMutations(newSet("k", "1"))
+	request := kv.CommitRequest{
+		ReservationID: 7, ReadKeys: newKeys("k"), Mutations: []kv.Mutation{newSet("k", "2")},
+		Adds: []kv.Add{{Shape: []byte{1}, Counters: []kv.Counter{{Delta: 1}}}},
+	}
+	for range 2 * kv.ReservationThreshold {
+		_, err := t.commitAt(stale, request)
+		t.requireError("add after another write", err, kv.ErrConflict)
+	}
+	other.commitMutations(newSet("k", "3"))
+}

@@ -64,9 +64,6 @@ func (p *Peers) CountNodes() int { return 1 + len(*p.others.Load()) }
 
 // FindOwner returns the owner of a queue by rendezvous hashing, or nil for this node.
 func (p *Peers) FindOwner(queueID uint64) *Peer {
-	if IsSharedQueue(queueID) {
-		queueID = SharedQueueID
-	}
 	var encodedID [8]byte
 	binary.BigEndian.PutUint64(encodedID[:], queueID)
 	var owner *Peer

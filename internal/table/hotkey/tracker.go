@@ -1,9 +1,10 @@
 // Package hotkey schedules writes to contended items, so that they share store
 // transactions instead of aborting each other.
 //
-// A Tracker learns which items are contended and maps a call to a write queue. Peers
-// maps a queue to the API node that owns it. Both are hints: a wrong answer costs a
-// conflict, never correctness. Both are safe for concurrent use.
+// A Tracker learns which items are contended, and maps a call to the queue of one of them.
+// Peers maps a queue to the API node that owns it. The owner follows the queue's Usage, and
+// assigns further items to it, which every node keeps in its Directory. All are hints: a wrong
+// answer costs a conflict, never correctness. All are safe for concurrent use.
 package hotkey
 
 import (
@@ -23,15 +24,13 @@ const (
 const (
 	setCount    = 1 << 13
 	slotsPerSet = 4
-	// SharedQueueID routes a call with several comparably hot items; see GetSharedQueueID.
-	SharedQueueID = 1
 )
 
 // Router decides which calls run in which queue. *Tracker implements it.
 type Router interface {
 	ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool)
 	RecordWrite(keyHash uint64, wasContended bool)
-	RecordUngroupedAdd(keyHash uint64)
+	RecordAdd(keyHash uint64)
 }
 
 // Tracker holds the contention scores of the most written items, by key hash, in
@@ -102,12 +101,11 @@ func (t *Tracker) RecordWrite(keyHash uint64, wasContended bool) {
 	slot.Store(statistics.pack())
 }
 
-// RecordUngroupedAdd records a write that was routed needlessly, and cancels one that met
-// another. A score falls only as this node writes the item, so by RecordWrite alone it would
-// outlast its cause by minutes on an item with few writes.
-func (t *Tracker) RecordUngroupedAdd(keyHash uint64) {
+// RecordAdd records that a queue has committed a write of the item as an add, so the item needs no
+// queue. By RecordWrite alone, a score would outlast its cause by minutes on an item with few writes.
+func (t *Tracker) RecordAdd(keyHash uint64) {
 	if slot, statistics := t.findSlot(keyHash); slot != nil {
-		statistics.score -= min(statistics.score, contentionScore)
+		statistics.score = 0
 		slot.Store(statistics.pack())
 	}
 }
@@ -121,32 +119,16 @@ type Route struct {
 
 // ChooseRoute returns the route of a call that touches keyHashes, or false if it
 // should run by itself. conflictHashes holds those that have just aborted it.
-//
-// The queue is that of the call's most written contended item. If another is
-// written at least half as often, as in transfers among a few hot accounts, one
-// queue per item would conflict all the time, so such calls share one queue.
+// The queue is that of the call's most written contended item.
 func (t *Tracker) ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool) {
 	var route Route
-	topIndex, topCount, secondCount := 0, -1, -1
-	for _, keyHash := range keyHashes {
+	topCount := -1
+	for i, keyHash := range keyHashes {
 		_, statistics := t.findSlot(keyHash)
-		if statistics.score <= contentionScore && !slices.Contains(conflictHashes, keyHash) {
-			continue
+		isContended := statistics.score > contentionScore || slices.Contains(conflictHashes, keyHash)
+		if count := int(statistics.writeCount); isContended && count > topCount {
+			route, topCount = Route{QueueID: keyHash, KeyHashes: keyHashes[i : i+1]}, count
 		}
-		if count := int(statistics.writeCount); count > topCount {
-			topIndex, topCount, secondCount = len(route.KeyHashes), count, topCount
-		} else {
-			secondCount = max(secondCount, count)
-		}
-		route.KeyHashes = append(route.KeyHashes, keyHash)
 	}
-	switch {
-	case route.KeyHashes == nil:
-		return route, false
-	case topCount > 2*secondCount:
-		return Route{QueueID: route.KeyHashes[topIndex], KeyHashes: route.KeyHashes[topIndex : topIndex+1]}, true
-	default:
-		route.QueueID = SharedQueueID
-		return route, true
-	}
+	return route, topCount >= 0
 }

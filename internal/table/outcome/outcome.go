@@ -17,7 +17,7 @@ const (
 	ForwardingAgain
 	// Queued runs the call in a group on this node.
 	Queued
-	// Ungrouped runs an attempt by itself, because its queue holds only commit-time adds.
+	// Ungrouped runs an attempt by itself, because its recorded result is too large for a group.
 	Ungrouped
 	// UngroupedAgain is Ungrouped after one loss, as to a duplicate or a schema change.
 	UngroupedAgain
@@ -89,8 +89,10 @@ const (
 	OwnerTimeout
 	// OwnerFailure means that the owner replied with an error that the sender must find itself.
 	OwnerFailure
-	// Ungroup means that the call's queue has stopped making groups.
+	// Ungroup means that no group can take the call.
 	Ungroup
+	// Redirect means that the call's items belong to another queue.
+	Redirect
 )
 
 // Next returns the state after event. An event that a phase does not expect leaves
@@ -112,7 +114,7 @@ func Next(s State, event Event) State {
 		s.Phase = Failed
 	case event == Refusal, event == Stop:
 		s.Phase = Unknown
-	case event == Contention && s.Phase == Direct:
+	case event == Contention && s.Phase == Direct, event == Redirect && s.Phase == Queued:
 		s.Phase = Forwarding
 	case (event == LocalOwner || event == OwnerFailure) && isForwarding:
 		// OwnerTimeout does not move the call here. The senders' groups would abort each

@@ -22,30 +22,30 @@ func formatState(s State) string { return phaseNames[s.Phase] + doubtMarks[s.Dou
 // Each row has a state, and then its successor for each event. "?" marks OtherAttempt
 // and "!" OwnAttempt.
 const transitions = `
-	state  Answer     Abort  NoReply  Refusal   Stop      Contention  LocalOwner  OwnerTimeout  OwnerFailure  Ungroup
-	D      answered   D      D!       failed    failed    F           D           D!            D!            D
-	D?     answered?  D?     D!       unknown?  unknown?  F?          D?          D!            D!            D?
-	D!     answered!  D!     D!       D!        unknown!  F!          D!          D!            D!            D!
-	F      answered   F2     F2!      failed    failed    F           Q           F!            Q!            F
-	F?     answered?  F2?    F2!      unknown?  unknown?  F?          Q?          F!            Q!            F?
-	F!     answered!  F2!    F2!      F2!       unknown!  F!          Q!          F!            Q!            F!
-	F2     answered   Q      Q!       failed    failed    F2          Q           F2!           Q!            F2
-	F2?    answered?  Q?     Q!       unknown?  unknown?  F2?         Q?          F2!           Q!            F2?
-	F2!    answered!  Q!     Q!       Q!        unknown!  F2!         Q!          F2!           Q!            F2!
-	Q      answered   Q      Q!       failed    failed    Q           Q           Q!            Q!            U
-	Q?     answered?  Q?     Q!       unknown?  unknown?  Q?          Q?          Q!            Q!            U?
-	Q!     answered!  Q!     Q!       Q!        unknown!  Q!          Q!          Q!            Q!            U!
-	U      answered   U2     U2!      failed    failed    U           U           U!            U!            U
-	U?     answered?  U2?    U2!      unknown?  unknown?  U?          U?          U!            U!            U?
-	U!     answered!  U2!    U2!      U2!       unknown!  U!          U!          U!            U!            U!
-	U2     answered   Q      Q!       failed    failed    U2          U2          U2!           U2!           U2
-	U2?    answered?  Q?     Q!       unknown?  unknown?  U2?         U2?         U2!           U2!           U2?
-	U2!    answered!  Q!     Q!       Q!        unknown!  U2!         U2!         U2!           U2!           U2!`
+	state  Answer     Abort  NoReply  Refusal   Stop      Contention  LocalOwner  OwnerTimeout  OwnerFailure  Ungroup  Redirect
+	D      answered   D      D!       failed    failed    F           D           D!            D!            D        D
+	D?     answered?  D?     D!       unknown?  unknown?  F?          D?          D!            D!            D?       D?
+	D!     answered!  D!     D!       D!        unknown!  F!          D!          D!            D!            D!       D!
+	F      answered   F2     F2!      failed    failed    F           Q           F!            Q!            F        F
+	F?     answered?  F2?    F2!      unknown?  unknown?  F?          Q?          F!            Q!            F?       F?
+	F!     answered!  F2!    F2!      F2!       unknown!  F!          Q!          F!            Q!            F!       F!
+	F2     answered   Q      Q!       failed    failed    F2          Q           F2!           Q!            F2       F2
+	F2?    answered?  Q?     Q!       unknown?  unknown?  F2?         Q?          F2!           Q!            F2?      F2?
+	F2!    answered!  Q!     Q!       Q!        unknown!  F2!         Q!          F2!           Q!            F2!      F2!
+	Q      answered   Q      Q!       failed    failed    Q           Q           Q!            Q!            U        F
+	Q?     answered?  Q?     Q!       unknown?  unknown?  Q?          Q?          Q!            Q!            U?       F?
+	Q!     answered!  Q!     Q!       Q!        unknown!  Q!          Q!          Q!            Q!            U!       F!
+	U      answered   U2     U2!      failed    failed    U           U           U!            U!            U        U
+	U?     answered?  U2?    U2!      unknown?  unknown?  U?          U?          U!            U!            U?       U?
+	U!     answered!  U2!    U2!      U2!       unknown!  U!          U!          U!            U!            U!       U!
+	U2     answered   Q      Q!       failed    failed    U2          U2          U2!           U2!           U2       U2
+	U2?    answered?  Q?     Q!       unknown?  unknown?  U2?         U2?         U2!           U2!           U2?      U2?
+	U2!    answered!  Q!     Q!       Q!        unknown!  U2!         U2!         U2!           U2!           U2!      U2!`
 
 func visitTransitions(visit func(before State, event Event, after State)) {
 	for phase := range Unknown + 1 {
 		for doubt := range OwnAttempt + 1 {
-			for event := range Ungroup + 1 {
+			for event := range Redirect + 1 {
 				visit(State{phase, doubt}, event, Next(State{phase, doubt}, event))
 			}
 		}

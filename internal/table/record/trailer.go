@@ -41,6 +41,17 @@ func AppendShapeEntry(shape []byte, attributeIndex int, isCounter bool) []byte {
 
 func isCounterEntry(entry byte) bool { return entry&1 == 1 }
 
+// OmitConstants returns a with only its counters. Its trailer ignores the constants of a correction.
+func (a *Add) OmitConstants() Add {
+	counters := Add{Number: a.Number}
+	for i, entry := range a.Shape {
+		if isCounterEntry(entry) {
+			counters.Shape, counters.Names = append(counters.Shape, entry), append(counters.Names, a.Names[i])
+		}
+	}
+	return counters
+}
+
 // AppendTrailer appends a trailer, unless a is the zero Add.
 func (a *Add) AppendTrailer(dst []byte) []byte {
 	if a.Number == 0 {

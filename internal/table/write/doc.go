@@ -9,7 +9,8 @@
 //   - A forward (forward.go) sends the call to the node that owns its contended item.
 //   - A queue (queue.go) runs the calls of one contended item as groups (group.go). A
 //     group is an attempt with several calls, and may follow others that are still in
-//     flight (dependencies.go).
+//     flight (dependencies.go). It merges their adds (group_add.go), and may reserve their
+//     other keys before it reads (reserve.go). Queues that share items become one (assign.go).
 //
 // Invariants:
 //

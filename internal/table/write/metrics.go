@@ -14,6 +14,7 @@ type writeMetrics struct {
 	replays, tokenless              prometheus.Counter
 	conflicts, unknownCommits       prometheus.Counter
 	adds, forwards, forwardFailures prometheus.Counter
+	redirects, reservations         prometheus.Counter
 	groupSize, groupSeconds         prometheus.Histogram
 }
 
@@ -30,6 +31,8 @@ func newWriteMetrics(registerer prometheus.Registerer) *writeMetrics {
 		adds:            newCounter("lamina_write_adds_total", "Item updates submitted as commit-time adds."),
 		forwards:        newCounter("lamina_write_forwards_total", "Writes to contended items that were sent to another API node."),
 		forwardFailures: newCounter("lamina_write_forward_failures_total", "Forwarded writes that got no reply."),
+		redirects:       newCounter("lamina_write_redirects_total", "Writes that a queue sent on to an older queue with one of their items."),
+		reservations:    newCounter("lamina_write_reservations_total", "Requests that reserved the keys of queued writes before they were read."),
 		groupSize: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "lamina_write_group_calls", Help: "Calls per store transaction on contended items.", Buckets: prometheus.ExponentialBuckets(1, 2, 11),
 		}),

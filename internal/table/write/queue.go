@@ -34,14 +34,14 @@ type queueSet struct {
 	queues map[uint64]*queue
 }
 
-// queue holds the calls of one contended item, or is a table's shared queue.
+// queue holds the calls of the contended item whose KeyHash is id, and of the items assigned to it.
 type queue struct {
 	id uint64
 	// ctx ends when the last call has left. Groups run under it, not under the deadline of
 	// a member: after an outage, the oldest member has almost no time left.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// wakeup receives a value when a call arrives or a group ends.
+	// wakeup receives a value when a call arrives.
 	wakeup chan struct{}
 
 	// queueSet.mutex guards these. weight and memberCount include the running calls.
@@ -49,8 +49,6 @@ type queue struct {
 	weight, memberCount int
 	arrivalCount        uint64
 	pausedUntil         time.Time
-	// aliasIDs holds the shared queue id of each table of a shared queue's latest group, under pausePolicy.
-	aliasIDs []uint64
 }
 
 // member is a call's stay in a queue. The queue works on its own copy of the call, so
@@ -62,6 +60,12 @@ type member struct {
 	ordinal uint64
 	// skipCount is the number of groups that could not take the call.
 	skipCount int
+	// blockedCount is the number of reservations that another writer's kept from one of the call's keys.
+	blockedCount int
+	// isRecorded is true once the queue's Usage has counted the call.
+	isRecorded bool
+	// redirectQueueID, unless 0, is an older queue that has one of the call's items.
+	redirectQueueID uint64
 	// initialFailureCount is call.failureCount on arrival.
 	initialFailureCount int
 	status              atomic.Uint32
@@ -135,7 +139,7 @@ func (s *queueSet) addMember(queueID uint64, m *member) *queue {
 		q = &queue{id: queueID, wakeup: make(chan struct{}, 1)}
 		q.ctx, q.cancel = context.WithCancel(context.Background())
 		s.queues[queueID] = q
-		go (&dispatcher{writer: s.writer, queue: q}).run()
+		go s.writer.newDispatcher(q).run()
 	}
 	if q.weight >= maxQueueWeight {
 		return nil
@@ -168,32 +172,28 @@ func (q *queue) wake() {
 	}
 }
 
-// appendArrivals moves the new members of q to waiting.
-func (s *queueSet) appendArrivals(waiting []*member, q *queue) []*member {
+// takeArrivals returns the new members of q.
+func (s *queueSet) takeArrivals(q *queue) []*member {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	waiting = append(waiting, q.arrivals...)
-	clear(q.arrivals)
-	q.arrivals = q.arrivals[:0]
-	return waiting
+	arrivals := q.arrivals
+	q.arrivals = nil
+	return arrivals
 }
 
-// pauseQueue asks a busy queue, and each that has queueID as an alias, to start no group for
-// duration. It skips the queue requesterID.
-func (s *queueSet) pauseQueue(queueID, requesterID uint64, duration time.Duration) {
+func (s *queueSet) measureQueue(q *queue) (memberCount, weight int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, q := range s.queues {
-		if id != requesterID && (id == queueID || slices.Contains(q.aliasIDs, queueID)) {
-			q.pausedUntil = time.Now().Add(duration)
-		}
+	return q.memberCount, q.weight
+}
+
+// pauseQueue asks a busy queue to start no group for duration.
+func (s *queueSet) pauseQueue(queueID uint64, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if q := s.queues[queueID]; q != nil {
+		q.pausedUntil = time.Now().Add(duration)
 	}
-}
-
-func (s *queueSet) setAliasIDs(q *queue, aliasIDs []uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	q.aliasIDs = aliasIDs
 }
 
 func (s *queueSet) getPauseEnd(q *queue) time.Time {

@@ -42,10 +42,9 @@ type Writer struct {
 	metrics       *writeMetrics
 	queues        queueSet
 	groupedWrites hotkey.WriteCounter
-	policy        fairnessPolicy
 	capabilities  kv.Capabilities
-	// connectedTables chooses among the shared queues.
-	connectedTables hotkey.ConnectedTables
+	directory     hotkey.Directory
+	usages        hotkey.UsageSet
 	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
 	// loadedChunks counts the bytes of chunks that groups hold.
@@ -64,10 +63,6 @@ func NewWriter(config Config) *Writer {
 	w.oversizedAttempts = semaphore.NewWeighted(1)
 	w.capabilities = config.Store.GetCapabilities()
 	w.queues.writer, w.queues.queues = w, map[uint64]*queue{}
-	w.policy = pausePolicy{w}
-	if w.capabilities.Reservations {
-		w.policy = reservationPolicy{}
-	}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lamina_write_queued_calls", Help: "Writes in this node's queues for contended items.",
 	}, func() float64 { return float64(w.CountQueuedCalls()) })

@@ -1,0 +1,253 @@
+package hotkey
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// This file is the owner's decision of which items belong to its queue.
+//
+// An item is *exclusive* while its recent uses in the queue would conflict as commit-time adds, and
+// *busy* while they follow each other closely. Only an item that is both is assigned to the queue.
+//
+// Invariant: only starvation or a use of the *root*, the item whose hash is the queue's id, yields a new expiry.
+// Every other item inherits the expiry of an item in the same call. So an assignment lasts only while
+// calls connect its item to the root, and merged queues separate again with no further decision.
+
+const (
+	// The hold duration is how long one use counts. It is holdRoundCount groups' durations, within these bounds.
+	minHoldDuration time.Duration = 500 * time.Millisecond
+	maxHoldDuration time.Duration = 2 * time.Second
+	holdRoundCount  time.Duration = 4
+	// busyUseCount uses, each within the hold duration of the previous one, make an item busy. An item that
+	// two queues share less often costs them only a wait for each other's reservations.
+	busyUseCount int = 4
+	// exclusiveConflictCount conflicts of an item's adds, each within the hold duration of the previous one, make
+	// it exclusive. One outside write causes up to two. If those sufficed, queues would keep each other exclusive.
+	exclusiveConflictCount int = 6
+	// After a conflict, a queue expects another for holdRoundCount groups' durations. That time doubles, up
+	// to maxConflictPeriod, whenever the next conflict follows its end within the hold duration.
+	maxConflictPeriod time.Duration = 4 * time.Second
+)
+
+// Use is one action of a call on an item.
+type Use struct {
+	KeyHash uint64
+	// ShapeID identifies the attributes of a commit-time add. It is 0 for any other action.
+	ShapeID uint64
+}
+
+type itemUsage struct {
+	useCount                int
+	shapeID                 uint64
+	lastUse, exclusiveUntil time.Time
+	// addConflictCount counts conflicts of groups that started after the previous one, at lastAddConflict.
+	addConflictCount int
+	lastAddConflict  time.Time
+	// publishedExpiry is that of the last assignment for the item's own queue's owner.
+	publishedExpiry time.Time
+}
+
+// Usage is the recent history of one queue on its owner. It is safe for concurrent use.
+type Usage struct {
+	queueID uint64
+
+	mutex                       sync.Mutex
+	items                       map[uint64]*itemUsage
+	nextSweep                   time.Time
+	groupDuration, holdDuration time.Duration
+	// conflictPeriod is the duration of the latest period that ends at conflictPeriodEnd.
+	conflictPeriod    time.Duration
+	conflictPeriodEnd time.Time
+	// starvingUntil ends the time in which the queue assigns every exclusive item, with no root. Queues that
+	// abort each other commit too little for their shared items to become busy.
+	starvingUntil time.Time
+}
+
+// RecordUses records the actions of one call. isRepeated is true if it has recorded them before.
+func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	oldest := now.Add(-u.holdDuration)
+	if now.After(u.nextSweep) {
+		u.items = retainEntries(u.items, func(item *itemUsage) bool { return item.lastUse.After(oldest) })
+		u.nextSweep = now.Add(u.holdDuration)
+	}
+	for _, use := range uses {
+		item := u.items[use.KeyHash]
+		if item == nil {
+			item = new(itemUsage)
+			u.items[use.KeyHash] = item
+		}
+		if item.lastUse.Before(oldest) {
+			item.useCount, item.shapeID = 0, use.ShapeID
+		}
+		if use.ShapeID == 0 || use.ShapeID != item.shapeID {
+			item.exclusiveUntil = now.Add(u.holdDuration)
+		}
+		if !isRepeated {
+			item.useCount++
+		}
+		item.shapeID, item.lastUse = use.ShapeID, now
+	}
+}
+
+// RecordAddConflict records that an add of the item aborted a group that started at startTime.
+func (u *Usage) RecordAddConflict(keyHash uint64, startTime time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	item, now := u.items[keyHash], time.Now()
+	if item == nil || startTime.Before(item.lastAddConflict) {
+		return
+	}
+	if now.Sub(item.lastAddConflict) > u.holdDuration {
+		item.addConflictCount = 0
+	}
+	item.lastAddConflict = now
+	item.addConflictCount++
+	if item.addConflictCount >= exclusiveConflictCount {
+		item.exclusiveUntil = now.Add(u.holdDuration)
+	}
+}
+
+// RecordStarvation records that a call keeps losing to other writers.
+func (u *Usage) RecordStarvation(now time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.starvingUntil = now.Add(u.holdDuration)
+}
+
+// MarkExclusive records that the item's content rules out adds, or that another queue has it.
+func (u *Usage) MarkExclusive(keyHash uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if item := u.items[keyHash]; item != nil {
+		item.exclusiveUntil = time.Now().Add(u.holdDuration)
+	}
+}
+
+// ClassifyItem reports whether the item is exclusive, and whether it is busy.
+func (u *Usage) ClassifyItem(keyHash uint64, now time.Time) (isExclusive, isBusy bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	item := u.items[keyHash]
+	return item == nil || item.exclusiveUntil.After(now), item != nil && item.useCount >= busyUseCount
+}
+
+// RecordGroup records the duration of a group.
+func (u *Usage) RecordGroup(duration time.Duration) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.groupDuration = duration
+	u.holdDuration = min(max(holdRoundCount*duration, minHoldDuration), maxHoldDuration)
+}
+
+// RecordConflict records that keyHashes aborted a group or blocked its reservation. Their
+// assignments are published again, which finds any other queue that has them.
+func (u *Usage) RecordConflict(keyHashes []uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	now := time.Now()
+	switch sinceEnd := now.Sub(u.conflictPeriodEnd); {
+	case sinceEnd > u.holdDuration:
+		u.conflictPeriod = holdRoundCount * u.groupDuration
+	case sinceEnd > 0:
+		u.conflictPeriod = min(2*u.conflictPeriod, maxConflictPeriod)
+	}
+	u.conflictPeriodEnd = now.Add(u.conflictPeriod)
+	for _, keyHash := range keyHashes {
+		if item := u.items[keyHash]; item != nil {
+			item.publishedExpiry = time.Time{}
+		}
+	}
+}
+
+// HasRecentConflict reports whether the next group is likely to meet an outside write.
+func (u *Usage) HasRecentConflict() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return time.Until(u.conflictPeriodEnd) > 0
+}
+
+// AssignItems assigns the busy, exclusive items of a recorded call to the queue, in directory. known is
+// the result of directory.ListAssignments for them. It appends to unpublished the assignments that
+// the owners of those items' own queues need, since a node with no assignment sends its calls there.
+func (u *Usage) AssignItems(
+	unpublished []ItemAssignment, directory *Directory, uses []Use, known []ItemAssignment, version kv.Version, now time.Time,
+) []ItemAssignment {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	isStarving := u.starvingUntil.After(now)
+	findAssignable := func(keyHash uint64) *itemUsage {
+		item := u.items[keyHash]
+		if item != nil && (isStarving || item.useCount >= busyUseCount) && item.exclusiveUntil.After(now) {
+			return item
+		}
+		return nil
+	}
+	source := Assignment{QueueID: u.queueID, StartVersion: version}
+	if len(known) > 0 {
+		source = known[0].Assignment
+	}
+	if root := findAssignable(u.queueID); root != nil && slices.ContainsFunc(uses, u.isRoot) {
+		source.Expiry = root.exclusiveUntil
+	}
+	if u.starvingUntil.After(source.Expiry) {
+		source.Expiry = u.starvingUntil
+	}
+	if source.QueueID != u.queueID || !source.Expiry.After(now) {
+		return unpublished
+	}
+	assigned := make([]ItemAssignment, 0, 8)
+	for _, use := range uses {
+		item := findAssignable(use.KeyHash)
+		if item == nil {
+			continue
+		}
+		assignment := ItemAssignment{use.KeyHash, source}
+		if item.exclusiveUntil.Before(source.Expiry) {
+			assignment.Expiry = item.exclusiveUntil
+		}
+		assigned = append(assigned, assignment)
+		if !u.isRoot(use) && assignment.Expiry.Sub(item.publishedExpiry) > u.holdDuration/2 {
+			unpublished, item.publishedExpiry = append(unpublished, assignment), assignment.Expiry
+		}
+	}
+	directory.MergeAssignments(assigned...)
+	return unpublished
+}
+
+func (u *Usage) isRoot(use Use) bool { return use.KeyHash == u.queueID }
+
+// UsageSet keeps the Usage of a node's queues while they are empty. The zero UsageSet is ready to use.
+// It is safe for concurrent use.
+type UsageSet struct {
+	mutex     sync.Mutex
+	usages    map[uint64]*Usage
+	nextSweep time.Time
+}
+
+// GetUsage returns the Usage of a queue.
+func (s *UsageSet) GetUsage(queueID uint64) *Usage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if now.After(s.nextSweep) {
+		s.usages = retainEntries(s.usages, func(u *Usage) bool { return u.isRecent(now) })
+		s.nextSweep = now.Add(maxHoldDuration)
+	}
+	if s.usages[queueID] == nil {
+		s.usages[queueID] = &Usage{queueID: queueID, holdDuration: minHoldDuration}
+	}
+	return s.usages[queueID]
+}
+
+// isRecent is true for at least the hold duration after a use.
+func (u *Usage) isRecent(now time.Time) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return now.Sub(u.nextSweep) < u.holdDuration
+}

@@ -1,0 +1,113 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
+)
+
+// This file makes one queue of those that share items. A queue assigns its contended items to itself
+// (hotkey.Usage), tells senders in its replies, and redirects the calls whose items an older queue has.
+
+const (
+	// maxRedirectCount bounds a call's moves between queues, whose owners may disagree for a moment.
+	maxRedirectCount int = 3
+	// publishTimeout is short, since assignments are published again before they expire.
+	publishTimeout time.Duration = 250 * time.Millisecond
+)
+
+var errRedirected error = errors.New("write: the forwarded call belongs to another queue")
+
+// listKeyHashes returns the KeyHash of each target.
+func (c *call) listKeyHashes() []uint64 {
+	keyHashes := make([]uint64, len(c.targets))
+	for i := range c.targets {
+		keyHashes[i] = c.targets[i].KeyHash
+	}
+	return keyHashes
+}
+
+// appendUses appends one use for each target of a bound call.
+func (c *call) appendUses(uses []hotkey.Use, offersAdds bool) []hotkey.Use {
+	for i := range c.targets {
+		use := hotkey.Use{KeyHash: c.targets[i].KeyHash}
+		if offersAdds && c.allowsAdd(i) && !slices.Contains(c.refusedAddHashes, use.KeyHash) {
+			for _, name := range c.request.Actions[i].Update.AttributeNames() {
+				use.ShapeID = xxh3.HashStringSeed(name, use.ShapeID)
+			}
+		}
+		uses = append(uses, use)
+	}
+	return uses
+}
+
+// assignItems records the uses of bound members, and assigns their contended items to the queue.
+// It sets member.redirectQueueID.
+func (d *dispatcher) assignItems(members []*member, version kv.Version, now time.Time) {
+	w := d.writer
+	var uses []hotkey.Use
+	var unpublished []hotkey.ItemAssignment
+	for _, m := range members {
+		c := &m.call
+		m.redirectQueueID = 0
+		if c.state.Phase != outcome.Queued {
+			continue
+		}
+		known := w.directory.ListAssignments(c.listKeyHashes()...)
+		// A call in doubt stays, so that a redirect always means that the queue wrote nothing.
+		canMove := c.redirectCount < maxRedirectCount && c.state.Doubt != outcome.OwnAttempt
+		if canMove && len(known) > 0 && known[0].QueueID != d.queue.id {
+			m.redirectQueueID = known[0].QueueID
+			continue
+		}
+		uses = c.appendUses(uses[:0], w.capabilities.Adds)
+		d.usage.RecordUses(uses, m.isRecorded, now)
+		m.isRecorded = true
+		for _, assignment := range known {
+			if assignment.QueueID != d.queue.id { // That queue's writes would abort an add.
+				d.usage.MarkExclusive(assignment.KeyHash)
+			}
+		}
+		if m.isStarving() {
+			d.usage.RecordStarvation(now)
+		}
+		unpublished = d.usage.AssignItems(unpublished, &w.directory, uses, known, version, now)
+	}
+	w.publishAssignments(d.queue.ctx, unpublished)
+}
+
+// redirect takes c out of its queue, for the queue queueID.
+func (c *call) redirect(queueID uint64) {
+	c.route.QueueID = queueID
+	c.redirectCount++
+	if c.isForwarded {
+		c.applyEvent(outcome.Stop, errRedirected)
+	} else {
+		c.applyEvent(outcome.Redirect, nil)
+	}
+}
+
+// publishAssignments sends each assignment to the owner of its item's own queue, without waiting.
+// That node replies with any assignment to an older queue.
+func (w *Writer) publishAssignments(ctx context.Context, assignments []hotkey.ItemAssignment) {
+	byOwner := map[*hotkey.Peer][]hotkey.ItemAssignment{}
+	for _, assignment := range assignments {
+		if owner := w.config.Peers.FindOwner(assignment.KeyHash); owner != nil {
+			byOwner[owner] = append(byOwner[owner], assignment)
+		}
+	}
+	for owner, list := range byOwner {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+			defer cancel()
+			w.directory.MergeAssignments(w.forwardAssignments(ctx, owner, list)...)
+		}()
+	}
+}

@@ -1,0 +1,142 @@
+package write
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/record"
+)
+
+// This file merges the adds of a group's calls on one item into one kv.Add. The group then neither
+// conflicts with outside adds of that item nor aborts them, so the item needs no queue.
+//
+// The merged add has the sum of the deltas, the last constants, and the bounds within which every
+// call keeps its result. The store's offsets apply to the values of every call. Its constants
+// apply only to the old image of the first write, since the others replace the group's own.
+//
+// Invariant: an item can fall back to an exclusive write at any point of the evaluation. It was evaluated
+// on the stored head either way, and a trailer with no correction changes nothing.
+
+// maxMergedAddCount leaves some of kv.MaxAddCount for new links.
+const maxMergedAddCount int = kv.MaxAddCount - 32
+
+// mergedAdd is an item's part in the adds of a group.
+type mergedAdd struct {
+	// number is the AddNumber of the item's mutations until setAdds.
+	number uint8
+	// add has no Counters before the first call.
+	add kv.Add
+	// isCanceled is true once the item has fallen back to an exclusive write.
+	isCanceled bool
+}
+
+// isMerged reports whether the group submits the item's uses so far as one add.
+func (s *itemState) isMerged() bool { return s.merged != nil && !s.merged.isCanceled }
+
+func (s *itemState) cancelMerge() {
+	if s.merged != nil {
+		s.merged.isCanceled = true
+	}
+}
+
+// cancelMerges follows an evaluation whose changes the group does not apply.
+func (c *attemptCall) cancelMerges() {
+	for _, state := range c.states {
+		state.cancelMerge()
+	}
+}
+
+// planMergedAdds precedes the evaluation of a group. If its additive items are too many, it prefers the most used.
+func (a *attempt) planMergedAdds() {
+	d := a.dependencies
+	if d == nil || len(d.additiveItems) == 0 {
+		return
+	}
+	var candidates []*itemState
+	for i := range a.states {
+		if _, isAdditive := d.additiveItems[a.states[i].KeyHash]; isAdditive {
+			candidates = append(candidates, &a.states[i])
+		}
+	}
+	if freeCount := max(0, maxMergedAddCount-len(d.inheritedItems)); len(candidates) > freeCount {
+		slices.SortStableFunc(candidates, compareUseCounts)
+		candidates = candidates[:freeCount]
+	}
+	adds := make([]mergedAdd, len(candidates))
+	for i, state := range candidates {
+		adds[i].number, state.merged = uint8(i+1), &adds[i]
+	}
+}
+
+// compareUseCounts orders the most used item first.
+func compareUseCounts(x, y *itemState) int { return cmp.Compare(y.useCount, x.useCount) }
+
+// mergeAdd adds one call's add, with the trailer's shape and names, to the group's add of the item.
+func (s *itemState) mergeAdd(add kv.Add, shape []byte, names []string) {
+	sum := &s.merged.add
+	switch {
+	case sum.Counters == nil:
+		*sum = add
+	case !bytes.Equal(sum.Shape, add.Shape):
+		s.cancelMerge()
+		return
+	default:
+		for i, counter := range add.Counters {
+			total := &sum.Counters[i]
+			total.Min, total.Max = max(total.Min, counter.Min-total.Delta), min(total.Max, counter.Max-total.Delta)
+			total.Delta += counter.Delta
+		}
+		if add.IsWrite() {
+			sum.Constants = add.Constants
+		}
+	}
+	s.add = record.Add{Number: s.merged.number, Shape: shape, Names: names}
+	if s.headIndex >= 0 {
+		s.add = s.add.OmitConstants()
+	}
+}
+
+// finishMerge follows the evaluation. The store takes an add whose deltas sum to 0 for a read.
+func (s *itemState) finishMerge() {
+	if s.isMerged() && (s.readIndex < 0 || s.merged.add.Counters == nil || s.merged.add.IsWrite() != (s.headIndex >= 0)) {
+		s.cancelMerge()
+	}
+}
+
+// setAdds puts the links and the merged adds in the commit in the store's order, and renumbers what refers to them.
+func (a *attempt) setAdds(links []kv.Add) {
+	adds := links
+	for i := range a.states {
+		if state := &a.states[i]; state.isMerged() {
+			adds = append(adds, state.merged.add)
+		}
+	}
+	compareIndexes := func(x, y kv.Add) int { return cmp.Compare(x.ReadIndex, y.ReadIndex) }
+	slices.SortFunc(adds, compareIndexes)
+	a.commit.Adds = adds
+	a.writer.metrics.adds.Add(float64(len(adds) - len(links)))
+	var newNumbers [kv.MaxAddCount + 1]uint8
+	for i := range a.states {
+		if state := &a.states[i]; state.isMerged() {
+			index, _ := slices.BinarySearchFunc(adds, state.merged.add, compareIndexes)
+			newNumbers[state.merged.number] = uint8(index + 1)
+		}
+	}
+	for i := range a.commit.Mutations {
+		a.commit.Mutations[i].AddNumber = newNumbers[a.commit.Mutations[i].AddNumber]
+	}
+	for i := range a.calls {
+		a.calls[i].resultAddNumber = newNumbers[a.calls[i].resultAddNumber]
+	}
+}
+
+// recordMergedAdds follows a commit that succeeded.
+func (c *attemptCall) recordMergedAdds() {
+	for _, state := range c.states {
+		if state.isMerged() {
+			c.addedHashes = append(c.addedHashes, state.KeyHash)
+		}
+	}
+}

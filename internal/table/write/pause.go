@@ -1,0 +1,72 @@
+package write
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+// This file keeps a queue from starving on a store without reservations. There, of two queues that
+// share an item too rarely to become one, the faster would always commit first. The slower asks it to pause.
+
+const (
+	maxPausedQueues = 8
+	maxQueuePause   = 100 * time.Millisecond
+)
+
+// waitForTurn precedes a group whose oldest call is first. A queue that is starving itself
+// ignores a pause, or two could yield to each other.
+func (w *Writer) waitForTurn(q *queue, first *call) {
+	if remaining := time.Until(w.queues.getPauseEnd(q)); remaining > 0 && first.failureCount < kv.ReservationThreshold {
+		wait.Sleep(q.ctx, remaining)
+	}
+}
+
+// limitGroupSize returns how many of a queue's first members the next group takes. The chance
+// that some member's other item conflicts grows with the group, so it is halved.
+func limitGroupSize(members []*member) int {
+	return max(1, len(members)>>max(0, members[0].call.memberConflictCount-1))
+}
+
+// pauseCompetitors follows the abort, by keyHashes, of a group that took duration.
+func (w *Writer) pauseCompetitors(ctx context.Context, queueID uint64, first *call, keyHashes []uint64, duration time.Duration) {
+	if first.state.IsFinal() || first.failureCount < kv.ReservationThreshold {
+		return
+	}
+	var messages sync.WaitGroup
+	for _, keyHash := range keyHashes[:min(len(keyHashes), maxPausedQueues)] {
+		// One attempt may still lose to a group in flight, so the pause covers two.
+		request := pauseRequest{keyHash, queueID, min(2*duration, maxQueuePause), maxPauseHopCount}
+		messages.Go(func() { w.pauseItemQueue(ctx, request) })
+	}
+	messages.Wait()
+}
+
+// maxPauseHopCount covers the owner of an item's own queue, and then that of the queue that it is assigned to.
+const maxPauseHopCount uint8 = 2
+
+// pauseRequest asks the queue of the item with keyHash, unless that is requesterID, to start no group for duration.
+type pauseRequest struct {
+	keyHash, requesterID uint64
+	duration             time.Duration
+	// hopCount is how many more nodes may receive the request.
+	hopCount uint8
+}
+
+func (w *Writer) pauseItemQueue(ctx context.Context, request pauseRequest) {
+	queueID := request.keyHash
+	if known := w.directory.ListAssignments(queueID); len(known) > 0 && known[0].QueueID != request.requesterID {
+		queueID = known[0].QueueID
+	}
+	switch owner := w.config.Peers.FindOwner(queueID); {
+	case queueID == request.requesterID:
+	case owner == nil:
+		w.queues.pauseQueue(queueID, request.duration)
+	case request.hopCount > 0:
+		request.hopCount--
+		w.forwardPause(ctx, owner, request)
+	}
+}

@@ -1,0 +1,181 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/bind"
+)
+
+// This file reserves the keys of a queue's calls before a group reads them, so that no outside write
+// aborts the group. That takes a round trip, so a queue does it only after a recent conflict.
+//
+// All requests of a queue use consecutive ids of one reservation series, so a group's commit ends the
+// reservations of all its members. Each new id is the youngest, and takes no key from another writer.
+// A starving member keeps the id from changing, which then becomes the oldest.
+
+// A member is starving after this many aborted groups, or blocked reservations. One
+// reservation of another queue lasts for up to three requests.
+const (
+	starvingConflictCount int = 2
+	starvingBlockedCount  int = 4
+)
+
+// fullReservationConflictCount is the count of aborted groups from which a member's adds are reserved too.
+const fullReservationConflictCount int = 6
+
+// reserver is the state of a dispatcher's reservations.
+type reserver struct {
+	// unreserved holds, in order of arrival, the members that may need a reservation.
+	unreserved []*member
+	// requests holds, oldest first, the reservation requests that have not been collected.
+	requests []*reservationRequest
+	// lastID is the newest id that was sent to the store.
+	lastID uint64
+	// mayHoldKeys is true unless a commit has followed every request and every abort.
+	mayHoldKeys bool
+}
+
+type reservationRequest struct {
+	id      uint64
+	members []*member
+	// done is closed when blockedHashes holds the KeyHash of each key that another writer has reserved.
+	done          chan struct{}
+	blockedHashes []uint64
+}
+
+// newReservationID returns an id of the series of a queue on this node.
+func (w *Writer) newReservationID(queueID uint64) uint64 {
+	return kv.GetReservationID((w.reservationSalt^queueID)|1, rand.Uint32())
+}
+
+func (m *member) isStarving() bool {
+	return m.call.groupConflictCount >= starvingConflictCount || m.blockedCount >= starvingBlockedCount
+}
+
+func (d *dispatcher) hasStarvingMember() bool {
+	return (len(d.waiting) > 0 && d.waiting[0].isStarving()) ||
+		slices.ContainsFunc(d.inFlight, func(g *group) bool { return g.isStarving })
+}
+
+// getGroupReservationID returns the id for the commit of a group that starts now.
+func (d *dispatcher) getGroupReservationID(isStarving bool) uint64 {
+	switch {
+	case isStarving:
+		return d.lastID
+	case len(d.requests) > 0:
+		return kv.GetPreviousReservationID(d.requests[0].id)
+	default:
+		return kv.GetNextReservationID(d.lastID)
+	}
+}
+
+func (d *dispatcher) canReserve() bool { return len(d.requests) < maxGroupsInFlight }
+
+// reserveKeys takes members from d.unreserved. Those that need no reservation can run at once.
+func (d *dispatcher) reserveKeys() {
+	if len(d.unreserved) == 0 || !d.canReserve() {
+		return
+	}
+	w := d.writer
+	members := d.unreserved
+	d.unreserved = nil
+	// The abort of a lone call reserves its keys in the same time.
+	memberCount, weight := w.queues.measureQueue(d.queue)
+	isStarving := d.hasStarvingMember() || members[0].isStarving()
+	if !w.capabilities.Reservations || memberCount == 1 || (!isStarving && !d.usage.HasRecentConflict()) {
+		d.waiting = mergeMembers(d.waiting, members)
+		return
+	}
+	ctx, cancel := context.WithTimeout(d.queue.ctx, kv.TransactionLifetime)
+	coversAdds := weight > maxMergedAddCount || members[0].call.groupConflictCount >= fullReservationConflictCount
+	commit := d.buildReservation(ctx, members, coversAdds)
+	if len(commit.ReadKeys) == 0 {
+		cancel()
+		d.waiting = mergeMembers(d.waiting, members)
+		return
+	}
+	if !isStarving {
+		d.lastID = kv.GetNextReservationID(d.lastID)
+	}
+	commit.ReservationID, d.mayHoldKeys = d.lastID, true
+	request := &reservationRequest{id: d.lastID, members: members, done: make(chan struct{})}
+	d.requests = append(d.requests, request)
+	w.metrics.reservations.Inc()
+	go func() {
+		defer close(request.done)
+		defer cancel()
+		// After any other error, the group runs with no reservation.
+		_, err := w.store.Commit(ctx, commit)
+		if conflict, isConflict := errors.AsType[*kv.ConflictError](err); isConflict {
+			request.blockedHashes = hashConflictKeys(conflict)
+		}
+	}()
+}
+
+// buildReservation binds members, and returns a request for their exclusive items. It has no keys
+// after an error, which the group then meets itself. With coversAdds it also has the other items that
+// are not busy: a large group cannot merge all their adds, and may conflict on another of them each time.
+func (d *dispatcher) buildReservation(ctx context.Context, members []*member, coversAdds bool) *kv.CommitRequest {
+	at, err := d.writer.store.GetRecentReadVersion(ctx)
+	for i := 0; i < len(members) && err == nil; i++ {
+		err = d.writer.bindCall(ctx, at, &members[i].call)
+	}
+	commit := &kv.CommitRequest{ReadVersion: at.Version, IsReservation: true}
+	if err != nil {
+		return commit
+	}
+	now := time.Now()
+	d.assignItems(members, at.Version, now)
+	isSeen := map[uint64]bool{}
+	size := 0
+	for _, m := range members {
+		for i := 0; i < len(m.call.targets) && m.redirectQueueID == 0 && size < maxGroupCommitSize; i++ {
+			target := &m.call.targets[i]
+			if isSeen[target.KeyHash] {
+				continue
+			}
+			isSeen[target.KeyHash] = true
+			if isExclusive, isBusy := d.usage.ClassifyItem(target.KeyHash, now); isExclusive || (coversAdds && !isBusy) {
+				commit.ReadKeys = append(commit.ReadKeys, target.Key)
+				size += kv.ConflictKeySize(target.Key)
+			}
+		}
+	}
+	return commit
+}
+
+// collectReservations lets the members of the answered requests run, except those with a blocked key.
+// A starving member runs all the same, so that no commit ends the reservation before it has its keys.
+func (d *dispatcher) collectReservations() {
+	for len(d.requests) > 0 && isClosed(d.requests[0].done) {
+		request := d.requests[0]
+		d.requests = slices.Delete(d.requests, 0, 1)
+		if len(request.blockedHashes) > 0 {
+			d.usage.RecordConflict(request.blockedHashes)
+		}
+		isBlocked := func(target bind.Target) bool { return slices.Contains(request.blockedHashes, target.KeyHash) }
+		var ready, blocked []*member
+		for _, m := range request.members {
+			if m.isStarving() || !slices.ContainsFunc(m.call.targets, isBlocked) {
+				ready = append(ready, m)
+			} else {
+				m.blockedCount++
+				blocked = append(blocked, m)
+			}
+		}
+		d.waiting, d.unreserved = mergeMembers(d.waiting, ready), mergeMembers(d.unreserved, blocked)
+	}
+}
+
+func hashConflictKeys(conflict *kv.ConflictError) []uint64 {
+	keyHashes := make([]uint64, len(conflict.Keys))
+	for i, key := range conflict.Keys {
+		keyHashes[i] = bind.HashItemKey(key)
+	}
+	return keyHashes
+}
