@@ -23,6 +23,9 @@ type Config struct {
 	ClientCount int
 	// CallInterval is a client's mean pause between calls; the default is 10 ms.
 	CallInterval time.Duration
+	// AlignsCalls makes the clients start their calls together, at the multiples of
+	// CallInterval. That gives many concurrent calls at a low rate.
+	AlignsCalls bool
 	// MaxPayloadBytes bounds the large items; the default is 120 kB.
 	MaxPayloadBytes int
 	// WarmWriteUnits, if set, is the tables' WarmThroughput, which pre-splits them.

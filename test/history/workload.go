@@ -73,8 +73,16 @@ func (c *client) drawHotAccount() Key         { return getAccountKey("hot", c.ra
 
 func drawElement[T any](c *client, values ...T) T { return values[c.random.IntN(len(values))] }
 
+func (c *client) drawPause() time.Duration {
+	interval := time.Duration(c.run.callInterval.Load())
+	if c.run.config.AlignsCalls {
+		return interval - c.run.GetElapsedTime()%interval
+	}
+	return time.Duration(c.random.Int64N(2 * int64(interval)))
+}
+
 func (c *client) sendCalls(ctx context.Context) {
-	for wait.Sleep(ctx, time.Duration(c.random.Int64N(2*c.run.callInterval.Load()))) {
+	for wait.Sleep(ctx, c.drawPause()) {
 		switch draw := c.random.IntN(100); {
 		case c.isReadOnly || draw < 20:
 			c.sendRead()

@@ -3,20 +3,15 @@ package simulation
 import (
 	"errors"
 	"flag"
-	"fmt"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/table"
 )
 
 // outageTimeout is how long the operator lets an outage last before mounting another volume.
@@ -26,7 +21,7 @@ var beyondToleranceSeedCount = flag.Uint64("beyond-tolerance-seed-count", 2, "th
 
 // Three of the five log nodes are in the lost zone, so writes stop until the repair.
 func TestLossOfAnOversizedZone(t *testing.T) {
-	runBeyondTolerance(t, []storetest.Options{{NodeCount: 3}}, func(r *randomRun) {
+	runSeedsOnLayouts(t, *beyondToleranceSeedCount, []storetest.Options{{NodeCount: 3}}, func(r *randomRun) {
 		first := r.drawMachine(40)
 		for range 2 {
 			r.members = append(r.members, r.AddMachineWithRoles(first.Zone, first.Roles))
@@ -43,34 +38,13 @@ func TestLossOfAnOversizedZone(t *testing.T) {
 
 func TestAllVolumesUnmounted(t *testing.T) {
 	layouts := []storetest.Options{{NodeCount: 3}, {NodeCount: 7, StorageNodeCount: 4}, {NodeCount: 5}, {NodeCount: 6, StorageNodeCount: 3}, {NodeCount: 1}}
-	runBeyondTolerance(t, layouts, func(r *randomRun) {
+	runSeedsOnLayouts(t, *beyondToleranceSeedCount, layouts, func(r *randomRun) {
 		r.sleepUnderLightLoad(r.drawDuration(time.Second, time.Minute), func() {})
 		r.runRound(func() {
 			r.operations.Wait() // their timeouts are shorter than the round
 			r.unmountAllStorage(r.drawDuration(10*time.Second, time.Minute))
 		})
 	})
-}
-
-// runBeyondTolerance runs runRounds under the history workload, on one of layouts for each seed.
-func runBeyondTolerance(t *testing.T, layouts []storetest.Options, runRounds func(*randomRun)) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*beyondToleranceSeedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				r := &randomRun{random: rand.New(rand.NewPCG(seed, 5)), diskImages: map[*storetest.Machine][]diskImage{}}
-				options := layouts[seed%uint64(len(layouts))]
-				options.Seed, options.SyncLatency = seed, r.drawDuration(200*time.Microsecond, 10*time.Millisecond)
-				options.Policy = placement.Policy{RebuildDelay: r.drawDuration(2*time.Second, 20*time.Second), MaxRangeBytes: drawElement(r, []int64{64 << 10, 0})}
-				r.system = startSystem(t, options, 2, table.Config{})
-				t.Cleanup(r.operations.Wait)
-				r.startWorkload(seed, 0)
-				runRounds(r)
-				r.checkResults()
-			})
-		})
-	}
 }
 
 // unmountAllStorage restarts every storage node on an empty directory, for duration. The cluster may

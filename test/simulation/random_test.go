@@ -121,8 +121,7 @@ func (r *randomRun) startWorkload(seed uint64, streamRetention time.Duration) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), resumeTimeout)
 	defer cancel()
 	r.callInterval = r.drawDuration(20*time.Millisecond, 120*time.Millisecond)
-	var err error
-	r.workload, err = history.Start(ctx, history.Config{
+	config := history.Config{
 		Transport: r, NodeCount: len(r.apiNodes), Seed: seed, ClientCount: clientCount,
 		CallInterval:    r.callInterval,
 		MaxPayloadBytes: drawElement(r, []int{10_000, 100_000, 380_000}),
@@ -130,7 +129,14 @@ func (r *randomRun) startWorkload(seed uint64, streamRetention time.Duration) {
 		HasKindIndex:    r.drawChance(50),
 		WarmWriteUnits:  drawElement(r, []int{0, 0, 8000}),
 		Deadline:        requestTimeout + deadlineMargin,
-	})
+	}
+	if r.options.NodeCount >= minLargeNodeCount {
+		r.callInterval = largeCallInterval
+		config.ClientCount, config.CallInterval, config.AlignsCalls = largeClientCount, largeCallInterval, true
+		config.WarmWriteUnits = largeWarmWriteUnits
+	}
+	var err error
+	r.workload, err = history.Start(ctx, config)
 	if err != nil {
 		r.t.Fatalf("starting the workload: %v", err)
 	}
