@@ -2,12 +2,14 @@ package laminatest
 
 import "testing"
 
-// LogExpectedFailure logs the result of a test for a known issue of the README. It never fails or skips the test.
+// LogExpectedFailure records the result of a test for an entry of docs/known-issues.md. It fails
+// the test unless hasFailed, so the test must reproduce the issue in every run.
 func LogExpectedFailure(t testing.TB, hasFailed bool, description string) {
 	t.Helper()
 	if hasFailed {
 		t.Log("expected failure: " + description)
 	} else {
-		t.Log("the expected failure did not occur: " + description)
+		t.Errorf("the expected failure did not occur: %s\n"+
+			"If the bug is fixed, assert the correct result here, and delete its entry in docs/known-issues.md.", description)
 	}
 }
