@@ -10,6 +10,7 @@ type Capabilities struct {
 	// Reservations means that the Store applies CommitRequest.ReservationID. Once such
 	// a request has conflicted on a key, other writers of that key abort, unless their
 	// reservation is older, until a request with the same id commits or about 100 ms pass.
+	// It also accepts CommitRequest.IsReservation. reservation.go has the further rules.
 	Reservations bool
 	// ExactConflictKeys means that a ConflictError names a key only if a committed
 	// transaction wrote it after the read version, or a request with a ReservationID

@@ -117,7 +117,8 @@ func (r *contendedRun) sendUntilAnswered(call *contendedCall, nodeIndex int) {
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if call.outcomes = append(call.outcomes, writeOutcome{call.request, response, err}); len(call.outcomes) == 1 {
+		call.outcomes = append(call.outcomes, writeOutcome{call.request, response, err})
+		if len(call.outcomes) == 1 {
 			call.endTime = time.Now()
 		}
 		return
@@ -266,8 +267,8 @@ func (r *contendedRun) checkIndex(descriptor *catalog.Index) {
 	encodeEntries := func(entries []item.Item) string {
 		var encoded []string
 		for _, entry := range entries {
-			if entry = index.Project(r.table, descriptor, entry); entry != nil {
-				encoded = append(encoded, encodeItem(entry))
+			if projected := index.Project(r.table, descriptor, entry); projected != nil {
+				encoded = append(encoded, encodeItem(projected))
 			}
 		}
 		slices.Sort(encoded)

@@ -34,6 +34,19 @@ func (c *call) listKeyHashes() []uint64 {
 	return keyHashes
 }
 
+// chooseRoute returns the oldest queue to which one of keyHashes is assigned, or else the Router's choice.
+func (w *Writer) chooseRoute(keyHashes, conflictHashes []uint64) (route hotkey.Route, isContended bool) {
+	known := w.directory.ListAssignments(keyHashes...)
+	if len(known) == 0 {
+		return w.config.Router.ChooseRoute(keyHashes, conflictHashes)
+	}
+	route.QueueID = known[0].QueueID
+	for _, assignment := range known {
+		route.KeyHashes = append(route.KeyHashes, assignment.KeyHash)
+	}
+	return route, true
+}
+
 // appendUses appends one use for each target of a bound call.
 func (c *call) appendUses(uses []hotkey.Use, offersAdds bool) []hotkey.Use {
 	for i := range c.targets {
