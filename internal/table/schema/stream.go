@@ -29,7 +29,8 @@ func (r *ListStreamsRequest) Validate() (tableName string, limit int, err error)
 	return getOrDefault(r.TableName, ""), limit, c.getError()
 }
 
-// Validate returns the page size.
+// Validate returns the page size. Without a Limit, one page has all children of a shard,
+// because the Kinesis adapter and Flink ignore LastEvaluatedShardId when they ask for those.
 func (r *DescribeStreamRequest) Validate() (limit int, err error) {
 	var c constraints
 	limit = min(c.checkLimit(r.Limit, unbounded), maxListLimit)
@@ -39,6 +40,9 @@ func (r *DescribeStreamRequest) Validate() (limit int, err error) {
 	if r.ShardFilter != nil {
 		c.checkEnum("shardFilter.type", r.ShardFilter.Type, "CHILD_SHARDS")
 		c.checkText("shardFilter.shardId", r.ShardFilter.ShardID, minShardIDLength, maxShardIDLength)
+		if r.Limit == nil {
+			limit = stream.MaxOpenShards
+		}
 	}
 	return limit, c.getError()
 }

@@ -16,13 +16,25 @@ import (
 // One record in recordsPerSample also appends a load sample to a log shared by
 // all streams. One small read of that log gives the rate of every shard and hot
 // partition, whatever the number of API nodes.
+//
+// Every count and rate in this file is of small records, of which MaxPageRecords
+// fit in a page. A larger record counts as the small ones that it displaces.
 const recordsPerSample = 128
+
+// drawSampleCount returns how many samples a record of pageBytes adds. random is uniformly distributed.
+func drawSampleCount(pageBytes int, random uint64) uint8 {
+	// A page ends with the record that reaches maxPageBytes.
+	recordsPerPage := uint64(min((maxPageBytes+pageBytes-1)/pageBytes, MaxPageRecords))
+	// The mean of the result is MaxPageRecords / divisor.
+	divisor := recordsPerPage * recordsPerSample
+	return uint8((MaxPageRecords + random%divisor) / divisor)
+}
 
 const (
 	// TargetShardRate is the rate in records a second for which new shards are sized.
 	TargetShardRate = 600
 	// maxShardRate is the rate that a shard must significantly exceed to be split.
-	// The Kinesis adapter reads at most 1,000 records a second from a shard.
+	// The Kinesis adapter reads one page a second from a shard.
 	maxShardRate = 800
 	// MaxOpenShards bounds the open shards of one stream.
 	MaxOpenShards = 1024
@@ -33,13 +45,20 @@ const (
 type loadSample struct {
 	streamID      uint32
 	partitionHash uint16
+	// count is at least 1.
+	count uint8
 }
 
-const loadSampleSize = 1 + 4 + 2
+// Stored format: formatVersion, streamID, partitionHash, and count if it is above 1.
+const minLoadSampleSize = 1 + 4 + 2
 
 func (s loadSample) encode() []byte {
-	encoded := append(make([]byte, 0, loadSampleSize), formatVersion)
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(encoded, s.streamID), s.partitionHash)
+	encoded := append(make([]byte, 0, minLoadSampleSize+1), formatVersion)
+	encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(encoded, s.streamID), s.partitionHash)
+	if s.count > 1 {
+		encoded = append(encoded, s.count)
+	}
+	return encoded
 }
 
 // GetLoadSampleRange returns the samples committed in the versions (after, through].
@@ -60,11 +79,16 @@ func ReadLoadSamples(ctx context.Context, store kv.Store, after, through kv.Vers
 	}
 	hashes := map[uint32][]uint16{}
 	for _, row := range results[0].Rows {
-		if len(row.Value) != loadSampleSize || row.Value[0] != formatVersion {
+		if len(row.Value) < minLoadSampleSize || row.Value[0] != formatVersion {
 			return nil, fmt.Errorf("%w: load sample %x", corruption.ErrCorrupt, row.Key)
 		}
-		streamID := binary.BigEndian.Uint32(row.Value[1:])
-		hashes[streamID] = append(hashes[streamID], binary.BigEndian.Uint16(row.Value[5:]))
+		streamID, count := binary.BigEndian.Uint32(row.Value[1:]), uint8(1)
+		if len(row.Value) > minLoadSampleSize {
+			count = row.Value[minLoadSampleSize]
+		}
+		for range count {
+			hashes[streamID] = append(hashes[streamID], binary.BigEndian.Uint16(row.Value[5:]))
+		}
 	}
 	return hashes, nil
 }

@@ -87,3 +87,16 @@ func TestPresplitStreamIsolatesHotKeysAtOnce(t *testing.T) {
 		t.Errorf("%d runs had %d splits after their first, expected at most %d", seedCount, lateSplitCount, seedCount/4)
 	}
 }
+
+func TestFullPageAddsTheSameSampleCountAtEveryRecordSize(t *testing.T) {
+	for pageBytes, recordsPerPage := range map[int]int{50: 1000, 1048: 1000, 8192: 128, 100_000: 11, 820_000: 2, 2 << 20: 1} {
+		sampleCount := 0
+		for random := range uint64(recordsPerPage * recordsPerSample) {
+			sampleCount += int(drawSampleCount(pageBytes, random))
+		}
+		if sampleCount != MaxPageRecords {
+			t.Errorf("%d pages of %d-byte records add %d samples, expected %d",
+				recordsPerSample, pageBytes, sampleCount, MaxPageRecords)
+		}
+	}
+}

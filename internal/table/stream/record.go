@@ -165,13 +165,17 @@ func (d *pageDecoder) decodeRow(row kv.Row) error {
 	}
 	d.records = append(d.records, decoded)
 	if images.newImage.HasChunks() || images.oldImage.HasChunks() {
-		chunkKeys := images.newImage.AppendChunkKeys(images.oldImage.AppendChunkKeys(nil))
-		d.sizeBytes += len(row.Value) + len(chunkKeys)*int(record.DefaultChunkSize)
+		d.sizeBytes += decoded.Keys.Size() + estimateImageBytes(&images.newImage) + estimateImageBytes(&images.oldImage)
 		d.chunked = append(d.chunked, images)
 	} else {
 		d.sizeBytes += d.completeRecord(&images)
 	}
 	return nil
+}
+
+// estimateImageBytes counts each chunk as full, so it needs no read. It is exact for an image without chunks.
+func estimateImageBytes(image *record.Image) int {
+	return image.Inline.Size() + image.GetChunkCount()*int(record.DefaultChunkSize)
 }
 
 // completeRecord copies loaded images into their record and returns its size.

@@ -79,14 +79,15 @@ func AppendMutations(mutations []kv.Mutation, arena *keys.Arena, table *catalog.
 
 	const maxHeaderSize = keys.StreamLogKeySize + 16
 	row := keys.AppendStreamLogKey(arena.Reserve(maxHeaderSize+change.New.Inline.EncodedSize()), stream.ID, shardStart, position)
-	stored := arena.Retain(change.Add.AppendTrailer(appendRecord(row, table, change)))
+	row, pageBytes := appendRecord(row, table, change)
+	stored := arena.Retain(change.Add.AppendTrailer(row))
 	key, value := stored[:keys.StreamLogKeySize:keys.StreamLogKeySize], stored[keys.StreamLogKeySize:]
 	mutation := setStampedKey(key, value)
 	mutation.AddNumber = change.Add.Number
 	mutations = append(mutations, mutation)
 
-	if xxh3.Hash(stored)%recordsPerSample == 0 {
-		sample := loadSample{streamID: stream.ID, partitionHash: change.PartitionHash}
+	if count := drawSampleCount(max(pageBytes, len(stored)), xxh3.Hash(stored)); count > 0 {
+		sample := loadSample{streamID: stream.ID, partitionHash: change.PartitionHash, count: count}
 		mutations = append(mutations, setStampedKey(keys.LoadSample(position), sample.encode()))
 	}
 	return mutations
@@ -101,7 +102,8 @@ func findShardIndex(shardStarts []uint16, partitionHash uint16) int {
 	return index - 1
 }
 
-func appendRecord(dst []byte, table *catalog.Table, change *Change) []byte {
+// appendRecord also returns the size with which the decoded record counts towards maxPageBytes.
+func appendRecord(dst []byte, table *catalog.Table, change *Change) (row []byte, pageBytes int) {
 	kind, keySource := rowModify, change.New
 	switch {
 	case !change.Old.Exists():
@@ -111,24 +113,26 @@ func appendRecord(dst []byte, table *catalog.Table, change *Change) []byte {
 	case !change.New.Exists():
 		kind, keySource = rowRemove, change.Old
 	}
+	var attributes [2]item.Attribute
+	key := appendKeyAttributes(attributes[:0], table.KeySchema, keySource.Inline)
 	var layout byte
+	pageBytes = key.Size()
 	if change.New.Exists() && table.Stream.View.HasNewImage() {
-		layout |= hasNewImage
+		layout, pageBytes = layout|hasNewImage, pageBytes+estimateImageBytes(change.New)
 	}
 	if change.Old.Exists() && table.Stream.View.HasOldImage() {
-		layout |= hasOldImage
+		layout, pageBytes = layout|hasOldImage, pageBytes+estimateImageBytes(change.Old)
 	}
 	dst = binary.AppendUvarint(append(dst, byte(kind), layout), uint64(change.Time.UnixMilli()))
 	switch layout {
 	case hasNewImage | hasOldImage:
-		return record.AppendImageDifference(record.AppendImage(dst, change.New), change.New, change.Old)
+		return record.AppendImageDifference(record.AppendImage(dst, change.New), change.New, change.Old), pageBytes
 	case hasNewImage:
-		return record.AppendImage(dst, change.New)
+		return record.AppendImage(dst, change.New), pageBytes
 	case hasOldImage:
-		return record.AppendImage(dst, change.Old)
+		return record.AppendImage(dst, change.Old), pageBytes
 	default:
-		var attributes [2]item.Attribute
-		return item.Append(dst, appendKeyAttributes(attributes[:0], table.KeySchema, keySource.Inline))
+		return item.Append(dst, key), pageBytes
 	}
 }
 
