@@ -34,6 +34,7 @@ const (
 	backupFindings        = 'a'
 	backupLoss            = 'l'
 	backupNodeOptions     = 'n'
+	backupBoundary        = 'b'
 	restoreProgress       = 'r'
 	restoreCompletion     = 'd'
 	restoreJob            = 'j'
@@ -117,6 +118,14 @@ func BackupLossPrefix() []byte { return []byte{classBackupProgress, backupLoss} 
 
 // BackupNodeOptions returns the key of the backup options of the API nodes.
 func BackupNodeOptions() []byte { return []byte{classBackupProgress, backupNodeOptions} }
+
+// BackupBoundaryPrefix returns the prefix of the rows that map the saved seconds to versions.
+func BackupBoundaryPrefix() []byte { return []byte{classBackupProgress, backupBoundary} }
+
+// BackupBoundary returns the key of the row whose last second is unixSeconds.
+func BackupBoundary(unixSeconds int64) []byte {
+	return binary.BigEndian.AppendUint64(BackupBoundaryPrefix(), uint64(unixSeconds))
+}
 
 // RestoreProgress returns the key that describes the restore which created this cluster.
 func RestoreProgress() []byte { return []byte{classBackupProgress, restoreProgress} }

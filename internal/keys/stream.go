@@ -1,6 +1,10 @@
 package keys
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
 
 // classStream is the first byte of every key in a stream's logs.
 const classStream = 0x03
@@ -8,6 +12,9 @@ const classStream = 0x03
 // StreamPositionSize is the length of a position in a stream log: a 10-byte
 // versionstamp and a 2-byte ordinal within the transaction.
 const StreamPositionSize = 12
+
+// StreamRange returns the keys of the logs of all streams.
+func StreamRange() kv.Range { return kv.PrefixRange([]byte{classStream}) }
 
 // StreamPrefix returns the prefix of all logs of a stream.
 func StreamPrefix(streamID uint32) []byte {

@@ -80,6 +80,9 @@ type system struct {
 	zone string
 	// wrapFeed, unless it is nil, returns the feed of the next API node.
 	wrapFeed func(kv.ChangeFeed) kv.ChangeFeed
+	// wrapStore, unless it is nil, returns the store of the next API node.
+	wrapStore   func(kv.Store) kv.Store
+	shardMaxAge time.Duration
 	// idempotencyKey is the header of every call, unless it is empty.
 	idempotencyKey string
 
@@ -106,8 +109,14 @@ func (s *system) startAPINode() {
 	if s.wrapFeed != nil {
 		options.Feed = s.wrapFeed(connection.Feed)
 	}
+	var store kv.Store = connection
+	if s.wrapStore != nil {
+		store = s.wrapStore(store)
+	}
 	s.service = table.NewService(table.Config{
-		Store: connection, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
+		ShardMaxAge: s.shardMaxAge,
+
+		Store: store, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
 		PeerAddress: s.peerAddress, Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, errors.ErrUnsupported },
 	})
 	s.handler = protocol.NewHandler(s.service)

@@ -115,7 +115,8 @@ func findFiles(ctx context.Context, location blob.Location, point Point, damage 
 				break
 			}
 			found.logs = append(found.logs, file)
-			if file.getEndTime() <= point.Time {
+			// A merged file may end inside the second of its EndTime.
+			if file.Level == 0 || file.EndTime < point.Time {
 				found.version = file.Until
 			}
 		}

@@ -200,6 +200,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		if err := closeChain(transaction, state); err != nil {
 			return err
 		}
+		clearFutureBoundaries(transaction, now)
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
 		state.Cursor, state.CursorTime, state.MissingSince, state.HasEndTimes = at.Version, at.WallTime, 0, true
 		state.ClockSecond = 0
@@ -286,6 +287,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		if isOutvoted {
 			RequestSnapshot(transaction) // The newest one may have that replica's rows.
 		}
+		if err := writeBoundaries(transaction, state, steps, endTime); err != nil {
+			return err
+		}
 		*state = next
 		if isSnapshotComplete {
 			transaction.Write(kv.ClearRange(kv.PrefixRange(keys.SnapshotFilePrefix())))
@@ -317,7 +321,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 // applyPolicy advances the horizon after a round without a failure.
 func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transaction, state *State) (Policy, error) {
 	policy, err := c.updatePolicy(ctx, transaction)
+	previousHorizon := state.Horizon
 	state.updateHorizon(transaction.At.WallTime, policy)
+	expireBoundaries(transaction, previousHorizon, state.Horizon)
 	state.Failure = ""
 	return policy, err
 }

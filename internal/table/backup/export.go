@@ -123,6 +123,10 @@ func (j *job) finishExport(ctx context.Context, isKept bool) error {
 	if err != nil {
 		return markBucketError(err)
 	}
+	streamARN, sequenceNumber, err := j.findStreamBoundary(ctx)
+	if err != nil {
+		return err
+	}
 	files, err := jobs.ListResults[exportedFile](ctx, j.config.Store, j.getFileListPrefix(phaseItems))
 	if err == nil {
 		err = j.claim.Confirm(ctx)
@@ -146,7 +150,7 @@ func (j *job) finishExport(ctx context.Context, isKept bool) error {
 		"tableArn": operation.Export.TableARN, "tableId": operation.Source.UUID,
 		"s3Bucket": operation.Export.Bucket, "s3Prefix": operation.Export.Prefix, "s3SseAlgorithm": encryption, "s3SseKmsKeyId": nil,
 		"manifestFilesS3Key": prefix + "manifest-files.json", "billedSizeBytes": operation.SizeBytes, "itemCount": operation.ItemCount,
-		"outputFormat": "DYNAMODB_JSON",
+		"outputFormat": "DYNAMODB_JSON", "streamArn": streamARN, "streamSequenceNumber": sequenceNumber,
 	})
 	if err := writeManifestFile(ctx, location, prefix+"manifest-files", fileList); err != nil {
 		return markBucketError(err)

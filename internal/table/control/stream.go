@@ -8,6 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
@@ -120,6 +121,9 @@ func (c *Controller) GetShardIterator(ctx context.Context, _ Caller, request *sc
 			return nil, err
 		}
 		shard, err := descriptor.FindShard(ctx, transaction, request.ShardID)
+		if err == nil {
+			start, err = backup.AlignIteratorStart(ctx, transaction, descriptor, start)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -41,6 +41,9 @@ const (
 	AtTimestamp         IteratorType = "AT_TIMESTAMP"
 )
 
+// AfterCommits is not in the protocol. It starts at the first retained record after a position, which may be outside the shard.
+const AfterCommits IteratorType = "after commits"
+
 // IteratorStart is an IteratorType with the argument that it takes, if any.
 type IteratorStart struct {
 	Type      IteratorType
@@ -124,6 +127,8 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 		result.Next = log.end
 	case AtTimestamp:
 		result.Next, err = log.seekTime(ctx, start.Timestamp)
+	case AfterCommits:
+		result.Next, err = log.seekRetainedRecord(ctx, start.Position.getSuccessor())
 	case AtSequenceNumber, AfterSequenceNumber:
 		result.Next, err = log.seekPosition(ctx, start)
 	}
@@ -164,6 +169,22 @@ func (l *shardLog) seekPosition(ctx context.Context, start IteratorStart) (Posit
 		err = ErrTrimmed
 	}
 	return position, err
+}
+
+// seekRetainedRecord returns a position in the shard, after which follow its retained records from position on.
+func (l *shardLog) seekRetainedRecord(ctx context.Context, position Position) (Position, error) {
+	if position.isBefore(l.first) {
+		position = l.first
+	}
+	result, err := l.readRows(ctx, position, 1, maxPageBytes)
+	if len(result.Rows) == 0 {
+		return l.end, err
+	}
+	position = getKeyPosition(result.Rows[0].Key)
+	if getRowKind(result.Rows[0]) == rowTrimMarker {
+		position = position.getSuccessor()
+	}
+	return position, nil
 }
 
 // seekTime returns the position of the first record whose time is at or after

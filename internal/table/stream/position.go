@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"strconv"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -19,6 +20,17 @@ func getPositionAfter(version kv.Version) Position {
 	binary.BigEndian.PutUint64(position[:], uint64(version)+1)
 	return position
 }
+
+// GetLastPosition returns the highest position of the commits up to version.
+func GetLastPosition(version kv.Version) Position {
+	var position Position
+	binary.BigEndian.PutUint64(position[:], uint64(version))
+	binary.BigEndian.PutUint32(position[8:], math.MaxUint32)
+	return position
+}
+
+// GetKeyVersion returns the commit version in the key of a log row.
+func GetKeyVersion(key []byte) kv.Version { return getKeyPosition(key).getVersion() }
 
 // getKeyPosition returns the position that ends key.
 func getKeyPosition(key []byte) Position {

@@ -1,0 +1,29 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// FindBoundary returns a version that separates the rows of keyRange: a row was written at or
+// before it if and only if that write is part of the view's state. v is a result of OpenView.
+// Each key of keyRange must be versionstamped, and getVersion returns the version in it.
+//
+// A merged log file records the second of each write but not its version. So where the state
+// ends inside such a file, the keys supply it.
+func (v *View) FindBoundary(ctx context.Context, keyRange kv.Range, getVersion func([]byte) kv.Version) (kv.Version, error) {
+	var boundary kv.Version
+	err := v.readFiles(ctx, func(files *plan) error {
+		boundary = files.version
+		partial := slices.DeleteFunc(slices.Clone(files.logs), func(file LogFile) bool { return file.Until <= boundary })
+		layers, selected := listLogLayers(v.Location, partial), selection{keyRange: keyRange, endTime: v.endTime}
+		_, err := mergeLayers(ctx, layers, &v.indexes, selected, func(next entry, _ int64, _ *clearSweep) error {
+			boundary = max(boundary, getVersion(next.key))
+			return nil
+		})
+		return err
+	})
+	return boundary, err
+}

@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"context"
+	"errors"
+
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
+)
+
+// This file finds the position at which a stream continues an export.
+
+// findStreamBoundary returns the table's stream at the exported time, and the sequence number up to which the
+// export has its records. That number separates the records of every stream, so it also serves for other
+// tables that are exported at the same time. Both are nil if the table had no stream, or if the backup's
+// copy of the catalog or the streams is damaged, which must not prevent an export of undamaged items.
+func (j *job) findStreamBoundary(ctx context.Context) (streamARN, sequenceNumber *string, err error) {
+	view, err := j.openView(ctx)
+	var saved *catalog.Table
+	if err == nil {
+		saved, err = ReadSavedValue[catalog.Table](ctx, view, keys.TableDescriptor(j.operation.Source.Name))
+	}
+	if err == nil && (saved == nil || saved.ID != j.operation.Source.ID || saved.Stream == nil) {
+		return nil, nil, nil
+	}
+	var version kv.Version
+	if err == nil {
+		version, err = view.FindBoundary(ctx, keys.StreamRange(), stream.GetKeyVersion)
+	}
+	if errors.Is(err, archive.ErrDamaged) {
+		j.config.Logger.Warn("an export's manifest names no stream position", "id", j.operation.ID, "error", err)
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	arn := j.operation.Export.TableARN + "/stream/" + saved.LatestStreamLabel
+	return &arn, new(stream.GetLastPosition(version).String()), nil
+}
+
+// AlignIteratorStart returns the start of an AT_TIMESTAMP iterator that misses no record which an export at the
+// same time lacks. An export has the commits before a whole second, but a record has the time of its evaluation.
+// start is unchanged if the table cannot be exported.
+func AlignIteratorStart(
+	ctx context.Context, transaction *kv.Transaction, descriptor *stream.Descriptor, start stream.IteratorStart,
+) (stream.IteratorStart, error) {
+	if start.Type != stream.AtTimestamp {
+		return start, nil
+	}
+	setting, err := ReadSetting(ctx, transaction, &catalog.Table{Name: descriptor.TableName, ID: descriptor.TableID})
+	if setting == nil {
+		return start, err
+	}
+	second := archive.GetSecond(start.Timestamp)
+	version, err := capture.ReadBoundary(ctx, transaction, second)
+	if version == 0 {
+		// No earlier write can commit in that second.
+		return stream.IteratorStart{Type: stream.AtTimestamp, Timestamp: second.Time().Add(-kv.TransactionLifetime)}, err
+	}
+	return stream.IteratorStart{Type: stream.AfterCommits, Position: stream.GetLastPosition(version)}, nil
+}
