@@ -37,6 +37,19 @@ func (s *slowCommitStore) Commit(ctx context.Context, request *kv.CommitRequest)
 	return s.Store.Commit(ctx, request)
 }
 
+// startSlowPayments returns a system with the table "payments", whose shards roll over every few seconds.
+func startSlowPayments(t *testing.T) (s *system, streamARN document) {
+	s = startStore(t, 1, 0, backup.Options{})
+	s.shardMaxAge = 4 * time.Second
+	s.wrapStore = func(store kv.Store) kv.Store {
+		return &slowCommitStore{Store: store, random: rand.New(rand.NewPCG(1, 1))}
+	}
+	s.startAPINode()
+	s.createTable("payments")
+	s.setRecovery("payments", true)
+	return s, s.call("DescribeTable", `{"TableName":"payments"}`).get("Table.LatestStreamArn")
+}
+
 // listStreamedIDs returns the item id of each record. selectStart returns the members
 // of a shard's GetShardIterator call that follow ShardIteratorType, or "" to skip the shard.
 func (s *system) listStreamedIDs(streamARN document, selectStart func(shard document) string) (ids []string) {
@@ -102,15 +115,7 @@ func countErrors(ids []string, expectedCount int) (missedCount, repeatedCount in
 func TestExportAndStreamHaveEachWriteOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writerCount, writesPerWriter = 16, 28 // This takes about 21 s, so 16 s of the log are merged.
-		s := startStore(t, 1, 0, backup.Options{})
-		s.shardMaxAge = 4 * time.Second
-		s.wrapStore = func(store kv.Store) kv.Store {
-			return &slowCommitStore{Store: store, random: rand.New(rand.NewPCG(1, 1))}
-		}
-		s.startAPINode()
-		s.createTable("payments")
-		s.setRecovery("payments", true)
-		streamARN := s.call("DescribeTable", `{"TableName":"payments"}`).get("Table.LatestStreamArn")
+		s, streamARN := startSlowPayments(t)
 		firstSecond := sleepToNextSecond()
 		var writers sync.WaitGroup
 		for writer := range writerCount {
@@ -162,14 +167,7 @@ func TestExportAndStreamHaveEachWriteOnce(t *testing.T) {
 func TestIteratorAtAnUnsavedTimeMissesNoLaterCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writeCount = 20
-		s := startStore(t, 1, 0, backup.Options{})
-		s.wrapStore = func(store kv.Store) kv.Store {
-			return &slowCommitStore{Store: store, random: rand.New(rand.NewPCG(2, 2))}
-		}
-		s.startAPINode()
-		s.createTable("payments")
-		s.setRecovery("payments", true)
-		streamARN := s.call("DescribeTable", `{"TableName":"payments"}`).get("Table.LatestStreamArn")
+		s, streamARN := startSlowPayments(t)
 		second := sleepToNextSecond() + 1
 		time.Sleep(500 * time.Millisecond)
 		s.location.isDown.Store(true)

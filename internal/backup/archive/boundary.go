@@ -13,7 +13,9 @@ import (
 //
 // A merged log file records the second of each write but not its version. So where the state
 // ends inside such a file, the keys supply it.
-func (v *View) FindBoundary(ctx context.Context, keyRange kv.Range, getVersion func([]byte) kv.Version) (kv.Version, error) {
+func (v *View) FindBoundary(
+	ctx context.Context, keyRange kv.Range, getVersion func(key []byte) kv.Version,
+) (kv.Version, error) {
 	var boundary kv.Version
 	err := v.readFiles(ctx, func(files *plan) error {
 		boundary = files.version

@@ -44,7 +44,7 @@ func writeBoundaries(transaction *kv.Transaction, saved *State, steps []kv.Step,
 	return catalog.WriteValue(transaction, buildBoundaryKey(endTime), next)
 }
 
-// clearFutureBoundaries deletes what an earlier chain has recorded, with a clock that was ahead, for the seconds after now.
+// clearFutureBoundaries deletes the seconds after now, which exist only if an earlier chain's clock was ahead.
 func clearFutureBoundaries(transaction *kv.Transaction, now archive.Second) {
 	transaction.Write(kv.ClearRange(getBoundariesFrom(now + 1)))
 }
@@ -59,7 +59,8 @@ func expireBoundaries(transaction *kv.Transaction, previous, horizon archive.Sec
 // ReadBoundary returns the version whose state is the backup's state at second. It returns 0 if that
 // second is not saved, has expired, or was saved by a release before 0.4.0.
 func ReadBoundary(ctx context.Context, transaction *kv.Transaction, second archive.Second) (kv.Version, error) {
-	found, err := catalog.ReadValues[boundary](ctx, transaction, kv.RangeRead{Range: getBoundariesFrom(second), RowLimit: 1})
+	read := kv.RangeRead{Range: getBoundariesFrom(second), RowLimit: 1}
+	found, err := catalog.ReadValues[boundary](ctx, transaction, read)
 	if len(found) == 0 || found[0].FirstSecond > second {
 		return 0, err
 	}

@@ -41,7 +41,8 @@ const (
 	AtTimestamp         IteratorType = "AT_TIMESTAMP"
 )
 
-// AfterCommits is not in the protocol. It starts at the first retained record after a position, which may be outside the shard.
+// AfterCommits is not in the protocol. It starts at the first retained record after a position,
+// which may be outside the shard.
 const AfterCommits IteratorType = "after commits"
 
 // IteratorStart is an IteratorType with the argument that it takes, if any.

@@ -89,7 +89,8 @@ func TestPresplitStreamIsolatesHotKeysAtOnce(t *testing.T) {
 }
 
 func TestFullPageAddsTheSameSampleCountAtEveryRecordSize(t *testing.T) {
-	for pageBytes, recordsPerPage := range map[int]int{50: 1000, 1048: 1000, 8192: 128, 100_000: 11, 820_000: 2, 2 << 20: 1} {
+	recordsPerPageBySize := map[int]int{50: 1000, 1048: 1000, 8192: 128, 100_000: 11, 820_000: 2, 2 << 20: 1}
+	for pageBytes, recordsPerPage := range recordsPerPageBySize {
 		sampleCount := 0
 		for random := range uint64(recordsPerPage * recordsPerSample) {
 			sampleCount += int(drawSampleCount(pageBytes, random))
