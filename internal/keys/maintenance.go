@@ -17,6 +17,7 @@ const (
 	maintenanceRetention     = 'r'
 	maintenanceLoadSample    = 's'
 	maintenanceTokenClock    = 't'
+	maintenanceConsumer      = 'u'
 )
 
 // JobPrefix returns the prefix of all background jobs.
@@ -53,6 +54,14 @@ func StreamRetentionPrefix() []byte {
 // StreamRetention returns the key under which API nodes announce retention.
 func StreamRetention(retention time.Duration) []byte {
 	return binary.BigEndian.AppendUint64(StreamRetentionPrefix(), uint64(retention))
+}
+
+// StreamConsumerPrefix returns the prefix of the records of the streams' consumers.
+func StreamConsumerPrefix() []byte { return []byte{classMaintenance, maintenanceConsumer} }
+
+// StreamConsumer returns the key that records the reads of one stream by one access key.
+func StreamConsumer(streamID uint32, accessKeyID string) []byte {
+	return append(binary.BigEndian.AppendUint32(StreamConsumerPrefix(), streamID), accessKeyID...)
 }
 
 // LoadSample returns the key of the load sample of the stream record at position.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/beacon-ledger/lamina/internal/health"
 	"github.com/beacon-ledger/lamina/internal/rpc"
@@ -18,11 +17,6 @@ const (
 	maxErrorShare = 0.01
 	// Up to maxThrottledShare, throttling is only a warning, since it is how one client's limit is enforced.
 	maxThrottledShare = 0.1
-	// maxConsumerIdleTime exceeds the polling interval of the usual stream libraries.
-	maxConsumerIdleTime = time.Minute
-	maxConsumerLag      = time.Minute
-	// consumerWindow covers the nodes that serve one consumer's shards at the same time.
-	consumerWindow = windowSampleCount * sampleInterval
 
 	stateUp          = "up"
 	stateDown        = "down"
@@ -46,9 +40,6 @@ const (
 	actionOpenPort    = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
 	actionRefused     = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
 	actionFailed      = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."
-	actionStopped     = "Restart the consumer before the stream's retention passes, or disable the stream if nothing needs it."
-	actionStoppedKey  = "Restart the consumer before the stream's retention passes, or remove its access key if it is retired."
-	actionLagging     = "Give the consumer more workers, and let it call again at once after a full page."
 )
 
 func (r *Report) addProblem(action, format string, arguments ...any) {
@@ -71,7 +62,7 @@ func assembleReport(seen *observation) *Report {
 	report.addStoreFailure(seen)
 	activities := report.addAPINodes(seen)
 	report.addNodeProblems(seen)
-	report.addTables(seen.schema, activities)
+	report.addTables(seen.schema, seen.consumers, activities)
 	report.HotItems = findHotItems(seen.lastSchema, report.ClusterStatus.HotRanges, activities)
 	report.HotRanges = nameRanges(seen.lastSchema, report.ClusterStatus.HotRanges)
 	report.UnavailableRanges = nameRanges(seen.lastSchema, report.ClusterStatus.UnavailableRanges)
@@ -334,49 +325,15 @@ func (r *Report) addNodeProblems(seen *observation) {
 	}
 }
 
-func (r *Report) addTables(current *schema, activities []*activity) {
+func (r *Report) addTables(current *schema, consumers map[uint32]*Consumer, activities []*activity) {
 	if current == nil {
 		return
 	}
 	for _, table := range rankTables(current.tables, activities) {
-		if table.HasStream {
-			table.Consumer = describeConsumer(table.Name, activities)
-		}
+		table.Consumer = consumers[table.id]
 		r.Tables = append(r.Tables, table)
-		switch consumer := table.Consumer; {
-		case consumer == nil:
-		case consumer.isStopped():
-			r.addWarning(actionStopped, "no consumer has read the stream of %s for %s", table.Name, formatSeconds(consumer.IdleSeconds))
-		case consumer.isLagging():
-			r.addWarning(actionLagging, "a consumer of %s is %s behind", table.Name, formatSeconds(consumer.LagSeconds))
-		}
-		if consumer := table.Consumer; consumer != nil && !consumer.isStopped() && len(consumer.StoppedAccessKeys) > 0 {
-			r.addWarning(actionStoppedKey, "the consumer of %s with access key %s has stopped", table.Name, joinNames(consumer.StoppedAccessKeys))
+		if table.Consumer != nil {
+			r.addConsumerWarnings(table.Name, table.Consumer)
 		}
 	}
-}
-
-func (c *Consumer) isStopped() bool { return c.IdleSeconds > maxConsumerIdleTime.Seconds() }
-
-func (c *Consumer) isLagging() bool { return c.LagSeconds > maxConsumerLag.Seconds() }
-
-// describeConsumer ignores the lag on nodes that the consumer has since left.
-func describeConsumer(tableName string, activities []*activity) *Consumer {
-	var nodes []consumerActivity
-	for _, node := range activities {
-		if consumer, hasServed := node.Consumers[tableName]; hasServed {
-			nodes = append(nodes, consumer)
-		}
-	}
-	if len(nodes) == 0 {
-		return nil
-	}
-	idleTime := slices.MinFunc(nodes, func(a, b consumerActivity) int { return cmp.Compare(a.IdleTime, b.IdleTime) }).IdleTime
-	consumer := &Consumer{IdleSeconds: idleTime.Seconds(), StoppedAccessKeys: listStoppedKeys(tableName, activities)}
-	for _, node := range nodes {
-		if node.IdleTime <= idleTime+consumerWindow {
-			consumer.LagSeconds = max(consumer.LagSeconds, node.LagSeconds)
-		}
-	}
-	return consumer
 }

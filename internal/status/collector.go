@@ -63,8 +63,11 @@ type observation struct {
 	// heartbeats says which API nodes still write to the store, unless there is a heartbeatError.
 	heartbeats     map[string]hotkey.Heartbeat
 	heartbeatError error
-	findings       []health.Findings
-	directory      directory
+	// consumers is keyed by table id. Its keys are in another range than the catalog, which may be readable without it.
+	consumers     map[uint32]*Consumer
+	consumerError error
+	findings      []health.Findings
+	directory     directory
 	// reachesPeers means that the collector has a Transport.
 	reachesPeers bool
 	// answers is keyed by address, and local is this process's report.
@@ -83,7 +86,7 @@ type answer struct {
 func (c *Collector) Collect(ctx context.Context) *Report {
 	seen := observation{reachesPeers: c.Transport != nil}
 	c.observeStore(ctx, &seen)
-	seen.readError = cmp.Or(seen.readError, seen.heartbeatError)
+	seen.readError = cmp.Or(seen.readError, seen.heartbeatError, seen.consumerError)
 	c.observeNodes(ctx, &seen)
 	return assembleReport(&seen)
 }
@@ -135,6 +138,12 @@ func (c *Collector) observeStore(ctx context.Context, seen *observation) {
 	running.Go(func() {
 		seen.schema, seen.readError = c.getSchema(ctx)
 		seen.lastSchema = c.schema.Load()
+	})
+	running.Go(func() {
+		seen.consumerError = kv.RunTransaction(ctx, c.Store, kv.PriorityDefault, func(reading *kv.Transaction) (err error) {
+			seen.consumers, err = readConsumers(ctx, reading)
+			return err
+		})
 	})
 	seen.findings = make([]health.Findings, len(c.Checks))
 	for index, check := range c.Checks {

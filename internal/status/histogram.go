@@ -43,14 +43,8 @@ func (h histogram) addHistogram(other histogram) {
 	}
 }
 
-// getRates returns the observations per second between earlier and h. If a count has
-// fallen, the series was removed and created again, and all of h is new.
+// getRates returns the observations per second between earlier and h.
 func (h histogram) getRates(earlier histogram, seconds float64) histogram {
-	for bucket, count := range earlier {
-		if h[bucket] < count {
-			return h.getRates(nil, seconds)
-		}
-	}
 	rates := histogram{}
 	for bucket, count := range h {
 		if increase := count - earlier[bucket]; increase > 0 {

@@ -37,10 +37,9 @@ func TestStoppedConsumerIsReportedWhileAnotherReads(t *testing.T) {
 		startConsumer()
 		stopFirstConsumer()
 		c.requireSuccess("PutItem", `{"TableName":"payments","Item":{"id":{"S":"unread"}}}`)
-		const idleTime = maxConsumerIdleTime + consumerWindow
-		time.Sleep(idleTime)
+		time.Sleep(stoppedTime)
 		view := c.collect().BuildView().String()
 		laminatest.LogExpectedFailure(t, strings.Contains(view, "caught up") && !strings.Contains(view, actionStopped),
-			fmt.Sprintf(`the status is "caught up" %v after one of two consumers stopped, expected a warning`, idleTime))
+			fmt.Sprintf(`the status is "caught up" %v after one of two consumers stopped, expected a warning`, stoppedTime))
 	})
 }

@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
@@ -17,13 +16,10 @@ const (
 	durationMetric = "lamina_api_request_duration_seconds"
 	errorMetric    = "lamina_api_errors_total"
 	tableMetric    = "lamina_api_table_calls_total"
-	lagMetric      = "lamina_stream_consumer_lag_seconds"
 
 	sampleInterval = time.Second
 	// windowSampleCount samples span the five seconds over which rates are measured.
 	windowSampleCount = 6
-	// consumerRetention is how long a node remembers a consumer that has stopped.
-	consumerRetention = 24 * time.Hour
 )
 
 // callKind groups operations.
@@ -57,18 +53,9 @@ type calls struct {
 	Failed  float64 `json:"failed"`
 }
 
-// consumerActivity describes the GetRecords calls for one table on one node.
-type consumerActivity struct {
-	IdleTime time.Duration `json:"idle_time"`
-	// LagSeconds is the highest lag in the last window that had a call.
-	LagSeconds float64 `json:"lag_seconds"`
-}
-
 // activity is what an API node has served recently.
 type activity struct {
-	Calls     map[callKind]calls          `json:"calls"`
-	Consumers map[string]consumerActivity `json:"consumers"`
-	Readers   []readerActivity            `json:"readers"`
+	Calls map[callKind]calls `json:"calls"`
 	// These are rates per second. TableCalls is keyed by name, and IndexReads and IndexWrites by id.
 	TableCalls    map[string]float64 `json:"table_calls"`
 	IndexReads    map[uint32]float64 `json:"index_reads"`
@@ -90,20 +77,13 @@ type LoadSource interface {
 
 // sample holds a node's counters at one time.
 type sample struct {
-	time          time.Time
-	calls         map[callKind]*calls
-	lagsByTable   map[string]histogram
-	callsByTable  map[string]float64
-	pagesByReader map[streamReader]float64
+	time         time.Time
+	calls        map[callKind]*calls
+	callsByTable map[string]float64
 	// These cover only the time since the previous sample.
 	indexReadCounts    map[uint32]int
 	indexWriteRates    map[uint32]float64
 	groupedWriteCounts map[hotkey.Partition]int
-}
-
-type lastPage struct {
-	time       time.Time
-	lagSeconds float64
 }
 
 // Monitor derives an API node's recent activity from its metrics. It is safe for concurrent use.
@@ -111,15 +91,13 @@ type Monitor struct {
 	gatherer prometheus.Gatherer
 	source   LoadSource
 
-	mutex     sync.Mutex
-	window    []sample
-	lastPages map[string]lastPage
-	readers   readIntervals
+	mutex  sync.Mutex
+	window []sample
 }
 
 // NewMonitor returns a Monitor of the API server's and the table layer's metrics in gatherer.
 func NewMonitor(gatherer prometheus.Gatherer, source LoadSource) *Monitor {
-	monitor := &Monitor{gatherer: gatherer, source: source, lastPages: map[string]lastPage{}, readers: readIntervals{}}
+	monitor := &Monitor{gatherer: gatherer, source: source}
 	monitor.window = []sample{monitor.takeSample()}
 	return monitor
 }
@@ -139,8 +117,7 @@ func (m *Monitor) takeSample() sample {
 }
 
 func gatherSample(gatherer prometheus.Gatherer) sample {
-	current := sample{time: time.Now(), calls: map[callKind]*calls{}, lagsByTable: map[string]histogram{}, callsByTable: map[string]float64{}}
-	current.pagesByReader = map[streamReader]float64{}
+	current := sample{time: time.Now(), calls: map[callKind]*calls{}, callsByTable: map[string]float64{}}
 	for _, kind := range []callKind{readCall, writeCall, otherCall} {
 		current.calls[kind] = &calls{Durations: histogram{}}
 	}
@@ -167,12 +144,6 @@ func (s *sample) addSeries(name string, series *dto.Metric) {
 		}
 	case tableMetric:
 		s.callsByTable[getLabel(series, "table")] += series.GetCounter().GetValue()
-	case readerMetric:
-		s.pagesByReader[streamReader{getLabel(series, "table"), getLabel(series, "access_key")}] = series.GetCounter().GetValue()
-	case lagMetric:
-		lags := histogram{}
-		lags.addSeries(series.GetHistogram())
-		s.lagsByTable[getLabel(series, "table")] = lags
 	}
 }
 
@@ -188,19 +159,7 @@ func getLabel(series *dto.Metric, name string) string {
 func (m *Monitor) addSample(current sample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	previous := m.window[len(m.window)-1]
 	m.window = append(m.window[max(0, len(m.window)+1-windowSampleCount):], current)
-	m.readers.addSample(&previous, &current)
-	for tableName, lags := range current.lagsByTable {
-		recentLags := lags.getRates(previous.lagsByTable[tableName], 1)
-		if len(recentLags) > 0 {
-			recentLags.addHistogram(lags.getRates(m.window[0].lagsByTable[tableName], 1))
-		}
-		if highestLag := recentLags.estimateQuantile(1); highestLag != nil {
-			m.lastPages[tableName] = lastPage{current.time, *highestLag}
-		}
-	}
-	maps.DeleteFunc(m.lastPages, func(_ string, page lastPage) bool { return current.time.Sub(page.time) > consumerRetention })
 }
 
 func (m *Monitor) measureActivity() *activity {
@@ -208,7 +167,7 @@ func (m *Monitor) measureActivity() *activity {
 	defer m.mutex.Unlock()
 	first, last := m.window[0], m.window[len(m.window)-1]
 	seconds := max(last.time.Sub(first.time), sampleInterval).Seconds()
-	result := &activity{Calls: map[callKind]calls{}, Consumers: map[string]consumerActivity{}, Readers: m.readers.listActivities()}
+	result := &activity{Calls: map[callKind]calls{}}
 	for kind, counts := range last.calls {
 		earlier := first.calls[kind]
 		result.Calls[kind] = calls{
@@ -216,9 +175,6 @@ func (m *Monitor) measureActivity() *activity {
 			Refused:   (counts.Refused - earlier.Refused) / seconds,
 			Failed:    (counts.Failed - earlier.Failed) / seconds,
 		}
-	}
-	for tableName, page := range m.lastPages {
-		result.Consumers[tableName] = consumerActivity{time.Since(page.time), page.lagSeconds}
 	}
 	result.addTableLoad(m.window, seconds)
 	return result

@@ -108,7 +108,7 @@ type Table struct {
 	Usage     *Usage  `json:"usage"`
 	Indexes   []Index `json:"indexes"`
 	HasStream bool    `json:"has_stream"`
-	// Consumer is nil if no API node has served the stream's records.
+	// Consumer is nil if nobody has read the present stream in the last day.
 	Consumer *Consumer `json:"consumer"`
 }
 
@@ -144,6 +144,15 @@ type Consumer struct {
 	LagSeconds float64 `json:"lag_seconds"`
 	// StoppedAccessKeys read the stream for over a minute, but not in the last one.
 	StoppedAccessKeys []string `json:"stopped_access_keys,omitempty"`
+	OpenShardCount    int      `json:"open_shards"`
+	// PartialReaders have read the stream for over a minute, but not all its open shards in the last one.
+	PartialReaders []PartialReader `json:"partial_readers,omitempty"`
+}
+
+// PartialReader is an access key that reads only some shards of a stream.
+type PartialReader struct {
+	AccessKeyID      string `json:"access_key"`
+	UnreadShardCount int    `json:"unread_shards"`
 }
 
 // NamedRange is a key range.

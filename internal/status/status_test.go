@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/health"
@@ -25,6 +27,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -34,6 +37,8 @@ type testCluster struct {
 	*storetest.Cluster
 	t        *testing.T
 	apiNodes []*testAPINode
+	// retiredAccessKey is the one id that the API nodes no longer accept.
+	retiredAccessKey atomic.Value
 }
 
 // testAPINode has a real table layer, and three metrics of the HTTP server.
@@ -81,7 +86,9 @@ func (c *testCluster) startAPINode(name string) *testAPINode {
 	server, monitor := rpc.NewServer(node.host.Listen(address)), NewMonitor(registry, service)
 	node.reporter.SetMonitor(monitor)
 	node.reporter.Serve(server)
-	ctx, cancel := context.WithCancel(c.t.Context())
+	hasAccessKey := func(id string) bool { return c.retiredAccessKey.Load() != id }
+	gate := admission.NewGate(admission.Config{HasAccessKey: hasAccessKey})
+	ctx, cancel := context.WithCancel(admission.WithGate(c.t.Context(), gate))
 	var running sync.WaitGroup
 	for _, run := range []func(context.Context){service.Run, monitor.Run, node.collector.Run} {
 		running.Go(func() { run(ctx) })
@@ -362,7 +369,7 @@ func TestTablesConsumersAndHotRangesHaveNames(t *testing.T) {
 			iterator = c.requireSuccess("GetRecords", fmt.Sprintf(`{"ShardIterator":%q}`, iterator))["NextShardIterator"]
 		}
 		readPage()
-		time.Sleep(sampleInterval)
+		time.Sleep(stream.ConsumerLagWindow)
 		report := c.collect()
 		requireText(c.t, report, "warning: a consumer of payments is", " s behind, last read ", " ago 0 - 100 2.4 KiB", "payments by-state - 0 0 100 2.4 KiB")
 		if age := report.Tables[0].Usage.AgeSeconds; age == nil || *age <= 0 || *age > 90 {

@@ -196,6 +196,8 @@ func describeConsumers(table *Table) (text string, hasProblem bool) {
 		return "stopped " + formatAge(consumer.IdleSeconds), true
 	case len(consumer.StoppedAccessKeys) > 0:
 		return joinNames(consumer.StoppedAccessKeys) + " stopped, others read", true
+	case len(consumer.PartialReaders) > 0:
+		return consumer.formatPartialReaders(), true
 	case consumer.LagSeconds == 0:
 		return "caught up, last read " + formatAge(consumer.IdleSeconds), false
 	default:

@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
@@ -89,6 +90,8 @@ type Service struct {
 	maintenance  *maintenance.Runner
 	imports      *importer.Runner
 	merger       *bulk.Merger
+	// Consumers gets each page that a caller receives.
+	Consumers stream.ConsumerTracker
 	// Backups is nil unless Config.Backup has a Location.
 	Backups *backup.Runner
 }
@@ -177,6 +180,8 @@ func (s *Service) Run(ctx context.Context) {
 	tasks.Go(func() { s.maintenance.Run(ctx) })
 	tasks.Go(func() { s.growBuckets(ctx) })
 	tasks.Go(func() { s.streams.Run(ctx) })
+	tasks.Go(func() { s.repeatTask(ctx, "save stream reads", stream.ConsumerSaveInterval, s.saveStreamReads) })
+	tasks.Go(func() { s.repeatTask(ctx, "forget stopped consumers", tableMetricsInterval, s.forgetConsumers) })
 	tasks.Go(func() {
 		s.repeatTask(ctx, "remove metrics of deleted tables", tableMetricsInterval, s.removeDeletedTableMetrics)
 	})
@@ -210,6 +215,14 @@ func (s *Service) Run(ctx context.Context) {
 
 // GetIndexWriteRates returns the entries per second that this node has recently set or cleared, by index id.
 func (s *Service) GetIndexWriteRates() map[uint32]float64 { return s.indexMonitor.GetWriteRates() }
+
+func (s *Service) saveStreamReads(ctx context.Context) error {
+	return s.Consumers.SaveReads(ctx, s.config.Store)
+}
+
+func (s *Service) forgetConsumers(ctx context.Context) error {
+	return stream.ForgetConsumers(ctx, s.config.Store, func(id string) bool { return admission.HasAccessKey(ctx, id) })
+}
 
 func (s *Service) growBuckets(ctx context.Context) {
 	previous := time.Now().Add(-bucketGrowthInterval)

@@ -48,6 +48,7 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer page.Release()
+	c.service.Consumers.RecordPage(c.request.AccessKeyID, page)
 	estimatedSize := 0
 	for index := range page.Records {
 		estimatedSize += recordEnvelopeSize + page.Records[index].SizeBytes
