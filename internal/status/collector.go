@@ -140,10 +140,11 @@ func (c *Collector) observeStore(ctx context.Context, seen *observation) {
 		seen.lastSchema = c.schema.Load()
 	})
 	running.Go(func() {
-		seen.consumerError = kv.RunTransaction(ctx, c.Store, kv.PriorityDefault, func(reading *kv.Transaction) (err error) {
-			seen.consumers, err = readConsumers(ctx, reading)
+		read := func(transaction *kv.Transaction) (err error) {
+			seen.consumers, err = readConsumers(ctx, transaction)
 			return err
-		})
+		}
+		seen.consumerError = kv.RunTransaction(ctx, c.Store, kv.PriorityDefault, read)
 	})
 	seen.findings = make([]health.Findings, len(c.Checks))
 	for index, check := range c.Checks {

@@ -81,7 +81,8 @@ func (r *Report) addConsumerWarnings(tableName string, consumer *Consumer) {
 			tableName, joinNames(consumer.StoppedAccessKeys))
 	}
 	for _, reader := range consumer.PartialReaders {
-		r.addWarning(actionUnread, "the consumer of %s with access key %s has not read %d of %d open shards for a minute",
+		r.addWarning(actionUnread,
+			"the consumer of %s with access key %s has not read %d of %d open shards for a minute",
 			tableName, reader.AccessKeyID, reader.UnreadShardCount, consumer.OpenShardCount)
 	}
 }

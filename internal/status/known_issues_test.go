@@ -40,6 +40,6 @@ func TestStoppedConsumerIsReportedWhileAnotherReads(t *testing.T) {
 		time.Sleep(stoppedTime)
 		view := c.collect().BuildView().String()
 		laminatest.LogExpectedFailure(t, strings.Contains(view, "caught up") && !strings.Contains(view, actionStopped),
-			fmt.Sprintf(`the status is "caught up" %v after one of two consumers stopped, expected a warning`, stoppedTime))
+			fmt.Sprintf(`the status is "caught up" %v after a consumer stopped, expected a warning`, stoppedTime))
 	})
 }
