@@ -2,7 +2,7 @@
 
 ## Problem
 
-The Kinesis adapter reads at most 1,000 records a second from a shard, so the peak needs hundreds of shards, while a small table should have one. Each split changes the table descriptor and aborts the writes in flight, and shards cannot merge, because a child names one parent. So splits must be fast, few and rarely wrong.
+The Kinesis adapter reads one page a second from a shard, of 1,000 records [or 1 MiB](bugs/shards-ignore-record-bytes.md), so the peak needs hundreds of shards, while a small table should have one. Each split changes the table descriptor and aborts the writes in flight, and shards cannot merge, because a child names one parent. So splits must be fast, few and rarely wrong.
 
 ## Measuring the load
 

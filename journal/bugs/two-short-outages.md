@@ -10,4 +10,6 @@ Found by a model testing the store.
 
 **Test.** `TestImportOutlastsTwoShortOutages` in `test/backup`.
 
+**A later false alarm.** The original reproduction failed again once S3 requests had a stall timeout of 20 s. Its server is silent for 60 s in each upload, so no upload is ever acknowledged, although the server counts 30 of them. That is an outage of over five minutes, and the export rightly fails with `i/o timeout`. Its control passed only because the server recovered less than five minutes after the first timeout. With `102 Processing` every 10 s, and nothing else changed, 0.3.0 uploaded 20 files between the outages and completed with all 20,000 items (one run of each).
+
 **Cost.** One optional stored member. A single unreadable file now fails the work five minutes after the other jobs have finished.

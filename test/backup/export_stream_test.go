@@ -212,3 +212,18 @@ func TestManifestNamesTheStreamOfTheExportedTime(t *testing.T) {
 		}
 	})
 }
+
+// An export at such a second has its second pass, but a consumer may resume from the first.
+func TestIteratorAtASecondThatAResetRepeatsStartsInItsFirstPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, streamARN := startSlowPayments(t)
+		time.Sleep(10 * time.Second)
+		timestamp := fmt.Sprint(int64(sleepToNextSecond()))
+		s.call("PutItem", `{"TableName":"payments","Item":{"id":{"S":"first"}}}`)
+		s.stepClockBack(8 * time.Second)
+		time.Sleep(15 * time.Second)
+		if ids := s.listStreamedIDs(streamARN, selectStartAt(timestamp)); !slices.Equal(ids, []string{"first"}) {
+			t.Errorf("the stream has the ids %q, expected the one from before the reset", ids)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
@@ -56,9 +57,17 @@ func AlignIteratorStart(
 	}
 	second := archive.GetSecond(start.Timestamp)
 	version, err := capture.ReadBoundary(ctx, transaction, second)
-	if version == 0 {
-		// No earlier write can commit in that second.
-		return stream.IteratorStart{Type: stream.AtTimestamp, Timestamp: second.Time().Add(-kv.TransactionLifetime)}, err
+	if err != nil {
+		return start, err
+	}
+	// After a reset the boundary is that of the second's last pass, but the caller may mean an earlier one.
+	resets, err := transaction.Store.ListClockResets(ctx, transaction.At.Version)
+	isRepeated := slices.ContainsFunc(resets, func(reset kv.ClockReset) bool {
+		return reset.TimeMicros/1e6 <= int64(second) && int64(second) <= reset.PreviousTimeMicros/1e6
+	})
+	if version == 0 || isRepeated || err != nil {
+		start.Timestamp = second.Time().Add(-kv.TransactionLifetime) // No earlier write can commit in that second.
+		return start, err
 	}
 	return stream.IteratorStart{Type: stream.AfterCommits, Position: stream.GetLastPosition(version)}, nil
 }
