@@ -8,6 +8,6 @@ Found by a model testing the store.
 
 **Fix.** A count that has fallen is a reset, and the monitor uses a quantile only if there is one. The other uses of quantiles and of removable series already allowed for both. A reading of the status collector, the stream read-ahead, the split planner, the load exchange and the file reloader found no similar dereference.
 
-**Test.** `TestMonitorFollowsResetLagSeries` in `internal/status`.
+**Test.** None remains: the status [no longer reads that series](status-misreports-consumers.md).
 
 **Cost.** None.
