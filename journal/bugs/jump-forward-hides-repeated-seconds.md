@@ -18,4 +18,6 @@ The sequencer's replicated state now has the last 64 jumps of its wall time: bac
 
 The tests are in `test/backup/clock_jumps_test.go`. `TestWrongClockInAGapCostsNoSecondThatItDidNotPass` guards against needless refusals. `TestSnapshotRetainsTheLastClockJumps` is in `internal/store/sequencer`.
 
-**Still open.** A step is forgotten if 64 more jumps or downtimes follow it in the same gap. Every snapshot contains the list, so it needs a bound. Treating a full list as a pass of every second would refuse the whole backup. `TestSecondThatRecursBeforeManyClockJumpsInAGapIsRefused` is expected to fail. Steps under 0.2.0, or among the records that a forced recovery loses, leave no record either. `TestSecondThatRecursInAGapBeforeTheUpgradeIsRefused` and `TestSecondThatRecursAmongLostCommitsIsRefused` are expected to fail. Counting the time that the list does not explain as passed [refused good seconds](clock-jumps-refuse-good-seconds.md).
+**What remained in 0.3.0.** A step is forgotten if 64 more jumps or downtimes follow it in the same gap. Every snapshot contains the list, so it needs a bound. Treating a full list as a pass of every second would refuse the whole backup. `TestSecondThatRecursBeforeManyClockJumpsInAGapIsRefused` is expected to fail. Steps under 0.2.0, or among the records that a forced recovery loses, leave no record either. `TestSecondThatRecursInAGapBeforeTheUpgradeIsRefused` and `TestSecondThatRecursAmongLostCommitsIsRefused` are expected to fail. Counting the time that the list does not explain as passed [refused good seconds](clock-jumps-refuse-good-seconds.md).
+
+**Closed** by [one cluster time](../cluster-time.md), which replaced the mechanism and the tests above. Its test is the case "many steps follow in a gap" of `TestBackwardClockStepsRepeatNoSecond`.

@@ -29,4 +29,4 @@ After L, the store has the same state in both, and gets the same bytes. It must 
 
 A payment item with `attribute_not_exists` is a record that never expires, and protects against both cases.
 
-**Tests.** Expected failures in `internal/table`: `TestAttemptDelayedUntilItsFutureDateAppliesOnce`, `TestAttemptDelayedAcrossABackwardClockStepAppliesOnce`.
+**Tests.** Expected failures in `internal/table`: `TestAttemptDelayedUntilItsFutureDateAppliesOnce`, `TestAttemptDelayedAcrossAClockResetAppliesOnce`. With [one cluster time](../cluster-time.md), case 2 needs `lamina clock reset` on the built-in store, so `TestAttemptDelayedAcrossABackwardClockStepAppliesOnce` passes.

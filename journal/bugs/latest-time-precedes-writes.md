@@ -13,3 +13,5 @@
 **Cost.** While a clock is wrongly behind, a restore cannot name the seconds that it is behind by. They return when it is corrected, except those that it has passed again.
 
 **Limits.** Until the clock has caught up, `LatestRestorableDateTime` is the last second before the repeated ones, so it is as old as the step is long. `lamina restore --time` and `lamina backup list` read only the location, and still accept a second above the cluster's last clock time: refusing it would leave no time to name after a cluster was lost with a slow clock. `TestOfflineRestoreRefusesASecondAboveTheLostClustersClock` shows it, and is expected to fail.
+
+**Closed** by [one cluster time](../cluster-time.md), which replaced the mechanism and the tests above. Its test is the case "the cluster is lost before its clock has caught up" of `TestBackwardClockStepsRepeatNoSecond`.

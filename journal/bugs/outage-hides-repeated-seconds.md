@@ -12,4 +12,6 @@
 
 **Cost.** A slow clock that is corrected during a restart looks the same, so up to an hour after its last wrong time is refused. One optional member each in the coordinator's state and in a response of the sequencer, and 8 bytes of memory for each retained order record.
 
-**Still open.** Only the first hour of an outage counts as a pass. Otherwise one start with a clock of 1970, corrected in a restart, would exclude the whole backup. So a clock that was over an hour ahead, followed by an outage of over an hour, still leaves first passes restorable. `TestSecondThatRecursLateInAnOutageIsRefused` is expected to fail. Nothing shows what a clock did if it was set back while the store was down.
+**What remained in 0.3.0.** Only the first hour of an outage counts as a pass. Otherwise one start with a clock of 1970, corrected in a restart, would exclude the whole backup. So a clock that was over an hour ahead, followed by an outage of over an hour, still leaves first passes restorable. `TestSecondThatRecursLateInAnOutageIsRefused` is expected to fail. Nothing shows what a clock did if it was set back while the store was down.
+
+**Closed** by [one cluster time](../cluster-time.md), which replaced the mechanism and the tests above. Its test is the case "a long outage follows the correction" of `TestBackwardClockStepsRepeatNoSecond`.

@@ -12,4 +12,6 @@
 
 **Cost.** Each recorded step adds about 7 bytes to the checkpoint and the coordinator's state, which are written every second.
 
-**Still open.** Above 4,096 steps within the retention, the nearest are still joined, and the status warns. That causes refusals, never a wrong state. Starting a new chain instead was rejected, because the latest writes would be unprotected until its snapshot is complete. Removing the limit needs the repeats in rows and files of their own, which was not tried. `TestClockStepsAboveTheLimitCostOnlyTheirOwnSeconds` is its expected failure.
+**What remained in 0.3.0.** Above 4,096 steps within the retention, the nearest are still joined, and the status warns. That causes refusals, never a wrong state. Starting a new chain instead was rejected, because the latest writes would be unprotected until its snapshot is complete. Removing the limit needs the repeats in rows and files of their own, which was not tried. `TestClockStepsAboveTheLimitCostOnlyTheirOwnSeconds` is its expected failure.
+
+**Closed** by [one cluster time](../cluster-time.md), which replaced the mechanism and the tests above. Its test is the case "the clock steps back repeatedly" of `TestBackwardClockStepsRepeatNoSecond`.

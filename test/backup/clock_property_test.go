@@ -170,6 +170,7 @@ func TestBackwardClockStepsRepeatNoSecond(t *testing.T) {
 		survivingDisk := r.Machines[0].Disk.CloneAfterPowerLoss(nil)
 		r.setClockOffset(-40 * time.Second)
 		time.Sleep(5 * time.Second)
+		r.readTime()
 		r.killAPINode()
 		r.Machines[0].Shutdown()
 		r.Machines[0].Disk = survivingDisk
