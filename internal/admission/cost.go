@@ -16,51 +16,67 @@ const (
 	KeyReadCost   = 1 << 10
 	RowReadCost   = 128
 	ItemWriteCost = 3 << 10
+
+	// callOverheadCost is the CPU time of any call. It counts for fair shares, but needs no memory.
+	callOverheadCost = 4 << 10
+	// maxModerateCost is the highest cost of an interactive call.
+	maxModerateCost = 512 << 10
 )
+
+// Kind is how an operation is scheduled.
+type Kind uint8
+
+const (
+	// KindRead and KindWrite calls are interactive up to maxModerateCost.
+	KindRead Kind = iota
+	KindWrite
+	// KindBatch calls are batch work as soon as they are bulk.
+	KindBatch
+	kindCount
+)
+
+// kindWeights are the relative shares of flows that wait for a loop or a slot.
+var kindWeights = [kindCount]float64{KindWrite: 16, KindRead: 4, KindBatch: 1}
 
 // Priority is that of an access key or of one request.
 type Priority uint8
 
 const (
-	// PriorityNormal calls are small or bulk by their cost.
+	// PriorityNormal calls are interactive or batch work by their Kind and cost.
 	PriorityNormal Priority = iota
-	// PriorityHigh bulk calls wait only for memory, and before all others.
+	// PriorityHigh calls are never batch work, and get memory before all others.
 	PriorityHigh
-	// PriorityLow calls are all bulk calls, whatever their cost, and wait behind all others.
+	// PriorityLow calls are all batch work, whatever their cost, and get memory after all others.
 	PriorityLow
-	// priorityJob is that of Pace, and priorityLoad that of PaceLoad.
+	// priorityJob is that of Pace.
 	priorityJob
-	priorityLoad
 )
 
-// class is a queue of bulk calls. Memory goes to the classes in this order. Each is
-// paced by itself, so that the cost of a very large call delays no moderate one.
+// class is a queue of bulk calls. Memory goes to the classes in this order.
 type class uint8
 
 const (
 	classHigh class = iota
 	classModerate
-	classLarge
+	classBatch
 	classLow
 	classJob
-	classLoad
 	classCount
 )
 
-const maxModerateCost = 512 << 10
+// isBatch reports whether the calls of c yield to interactive ones.
+func (c class) isBatch() bool { return c >= classBatch }
 
-func chooseClass(priority Priority, cost int64) class {
-	switch {
+func (t *Ticket) chooseClass(cost int64) class {
+	switch priority := t.caller.Priority; {
 	case priority == PriorityHigh:
 		return classHigh
 	case priority == PriorityLow:
 		return classLow
 	case priority == priorityJob:
 		return classJob
-	case priority == priorityLoad:
-		return classLoad
-	case cost <= maxModerateCost:
+	case cost <= maxModerateCost && t.kind != KindBatch:
 		return classModerate
 	}
-	return classLarge
+	return classBatch
 }

@@ -2,9 +2,12 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 const callTimeout = 5 * time.Second
@@ -18,13 +21,27 @@ func startGate(t *testing.T, config Config) *Gate {
 	return gate
 }
 
-// runCall runs work as one call, as the HTTP server does.
+// startCongestedGate returns a Gate whose CPU is saturated, and that has limited its batch work.
+func startCongestedGate(t *testing.T, requestTimeout time.Duration) *Gate {
+	gate := startGate(t, Config{RequestTimeout: requestTimeout, MeasureCPULoad: func() CPULoad { return CPULoad{IsSaturated: true} }})
+	laminatest.RequireNoError(t, Pace(WithGate(t.Context(), gate), 1))
+	time.Sleep(time.Second + probeInterval/2)
+	return gate
+}
+
+// runCall runs work as one read, as the HTTP server does.
 func runCall(gate *Gate, caller Caller, work func(context.Context) error) error {
+	return runOperation(gate, caller, KindRead, work)
+}
+
+// runOperation is runCall for the one operation of kind.
+func runOperation(gate *Gate, caller Caller, kind Kind, work func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	ticket := new(Ticket)
 	ticket.Open(gate, caller, nil)
 	defer ticket.Release()
+	ticket.SetOperation(int(kind), kind)
 	err := ticket.Start(ctx, time.Now(), false)
 	if err == nil {
 		err = ticket.CheckCallRate()
@@ -36,7 +53,7 @@ func runCall(gate *Gate, caller Caller, work func(context.Context) error) error 
 	if err != nil {
 		outcome = OutcomeThrottled
 	}
-	ticket.Finish(true, outcome, 0, time.Now())
+	ticket.Finish(kind != KindBatch, outcome, 0, time.Now())
 	return err
 }
 
@@ -59,5 +76,41 @@ func repeatUntil(running *sync.WaitGroup, end time.Time, goroutineCount int, ste
 				step()
 			}
 		})
+	}
+}
+
+// callSeries is an open loop of calls, and their results.
+type callSeries struct {
+	mutex        sync.Mutex
+	latencies    []time.Duration
+	successCount int
+}
+
+func (s *callSeries) startCalls(running *sync.WaitGroup, rate int, duration time.Duration, call func() error) {
+	running.Go(func() {
+		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Second / time.Duration(rate)) {
+			running.Go(func() {
+				start := time.Now()
+				s.recordCall(start, call())
+			})
+		}
+	})
+}
+
+func (s *callSeries) recordCall(start time.Time, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latencies = append(s.latencies, time.Since(start))
+	if err == nil {
+		s.successCount++
+	}
+}
+
+// requireServed requires that every call has succeeded, and 99% of them within maxP99.
+func (s *callSeries) requireServed(t *testing.T, maxP99 time.Duration) {
+	t.Helper()
+	slices.Sort(s.latencies)
+	if p99 := s.latencies[len(s.latencies)*99/100]; s.successCount < len(s.latencies) || p99 > maxP99 {
+		t.Errorf("%d of %d calls succeeded with a p99 of %v, expected all within %v", s.successCount, len(s.latencies), p99, maxP99)
 	}
 }

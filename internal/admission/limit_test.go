@@ -40,14 +40,15 @@ func TestLimitsAreClusterWideHoweverCallsAreSpread(t *testing.T) {
 		for _, offeredRates := range [][]int{{1000, 0, 0}, {500, 500, 500}, {1000, 50, 10}, {120, 30, 10}} {
 			t.Run(fmt.Sprint(name, offeredRates), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					cluster, offeredTotal := startCluster(t, len(offeredRates)), 0
+					store, offeredTotal := kvtest.NewModel(), 0
 					var admittedCount atomic.Int64
 					var running sync.WaitGroup
 					const warmup = 5 * time.Second
-					for index, rate := range offeredRates {
+					for _, rate := range offeredRates {
+						gate := startGate(t, Config{Store: store})
 						offeredTotal += rate
 						repeatUntil(&running, time.Now().Add(warmup+duration), min(rate, 1), func() {
-							if err := call(cluster.gates[index]); err == nil {
+							if err := call(gate); err == nil {
 								admittedCount.Add(1)
 							} else if _, isLimit := errors.AsType[*LimitError](err); !isLimit || !errors.Is(err, kv.ErrOverloaded) {
 								t.Error(err)
@@ -68,16 +69,15 @@ func TestLimitsAreClusterWideHoweverCallsAreSpread(t *testing.T) {
 	}
 }
 
-func TestIdleNodeWritesNoReportAndOldReportsAreDeleted(t *testing.T) {
+func TestOnlyLimitedCallsCauseAReportAndOldReportsAreDeleted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewModel()
 		first, second := startGate(t, Config{Store: store}), startGate(t, Config{Store: store})
 		for index, gate := range []*Gate{first, second} {
+			laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(1, 0)))
 			time.Sleep(2 * reportRetention)
 			laminatest.RequireEqual(t, "report count", len(store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))), index)
-			for range 5 {
-				laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(1, 0)))
-			}
+			laminatest.RequireNoError(t, runCall(gate, Caller{MaxCallsPerSecond: 10}, spendFor(1, 0)))
 		}
 		time.Sleep(reportLifetime)
 		rows := store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))

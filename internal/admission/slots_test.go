@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -29,9 +30,10 @@ func TestCallThatEndsInTheQueueLeavesNoSlotTaken(t *testing.T) {
 		slots := &NewGate(Config{MaxSmallCalls: 1}).slots
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		laminatest.RequireEqual(t, "results", []bool{slots.acquireSlot(ctx, time.Now()), slots.acquireSlot(ctx, time.Now())}, []bool{true, false})
-		slots.releaseSlot()
-		laminatest.RequireEqual(t, "counts", []int64{slots.runningCount.Load(), slots.waitingCount.Load()}, []int64{0, 0})
+		ticket := &Ticket{Context: eventloop.Context{Context: ctx}}
+		laminatest.RequireEqual(t, "results", []bool{slots.acquireSlot(ticket), slots.acquireSlot(ticket)}, []bool{true, false})
+		slots.addSlots(-1)
+		laminatest.RequireEqual(t, "counts", []int64{slots.takenCount.Load(), slots.waitingCount.Load()}, []int64{0, 0})
 	})
 }
 
@@ -45,10 +47,45 @@ func TestOverloadedStoreLowersTheConcurrencyAndFullStoreDoesNot(t *testing.T) {
 				running.Go(func() { laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(1, time.Millisecond))) })
 			}
 			synctest.Wait()
-			laminatest.RequireEqual(t, "running calls", gate.slots.runningCount.Load(), expected)
+			laminatest.RequireEqual(t, "running calls", gate.slots.takenCount.Load(), expected)
 			running.Wait()
 		})
 	}
+}
+
+func TestModerateCallsTakeSlotsByTheirCost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{MaxSmallCalls: 40})
+		var running sync.WaitGroup
+		for range 10 {
+			running.Go(func() { laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(10*slotCost, time.Second))) })
+			synctest.Wait()
+		}
+		laminatest.RequireEqual(t, "waiting calls", gate.slots.waitingCount.Load(), 6)
+		running.Wait()
+		laminatest.RequireEqual(t, "slots in use", gate.slots.takenCount.Load(), 0)
+	})
+}
+
+// The store serves 4,000 calls a second. The reads alone are twice that.
+func TestPaymentsGetSlotsBesideAFloodOfReadsWithTheirAccessKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, storeLatency = 3 * time.Second, 10 * time.Millisecond
+		gate := startGate(t, Config{MaxSmallCalls: 40})
+		var running sync.WaitGroup
+		var reads, payments callSeries
+		reads.startCalls(&running, 8000, duration, func() error {
+			return runOperation(gate, Caller{}, KindRead, spendFor(KeyReadCost, storeLatency))
+		})
+		payments.startCalls(&running, 1000, duration, func() error {
+			return runOperation(gate, Caller{}, KindWrite, spendFor(slotCost, storeLatency))
+		})
+		running.Wait()
+		payments.requireServed(t, 5*storeLatency)
+		if reads.successCount < 9000 {
+			t.Errorf("%d reads succeeded, expected the remaining capacity of 9000", reads.successCount)
+		}
+	})
 }
 
 func TestHandshakesStayWithinTheirShareOfTheCPU(t *testing.T) {

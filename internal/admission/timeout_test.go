@@ -10,9 +10,7 @@ import (
 func TestPacingRefusesNoSerialClientAtAnyRequestTimeout(t *testing.T) {
 	for _, timeout := range []time.Duration{time.Second, 3 * time.Second, 5 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := NewGate(Config{RequestTimeout: timeout, MeasureCPULoad: func() CPULoad { return CPULoad{IsSaturated: true} }})
-			go gate.Run(t.Context())
-			time.Sleep(time.Second)
+			gate := startCongestedGate(t, timeout)
 			for index := range 20 {
 				err := runCallWithTimeout(t, gate, timeout, spendFor(32<<20, 0))
 				if err != nil {
@@ -26,12 +24,11 @@ func TestPacingRefusesNoSerialClientAtAnyRequestTimeout(t *testing.T) {
 func TestPacingRefusesNoCallWithALimitedDelayAtAnyRequestTimeout(t *testing.T) {
 	for _, timeout := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := NewGate(Config{})
-			gate.setRates(newRates(1, 1))
+			gate := startCongestedGate(t, time.Minute) // Its debts outlast every wait.
 			for index := range 20 {
 				err := runCallWithTimeout(t, gate, timeout, func(ctx context.Context) error {
 					LimitDelay(ctx, time.Second)
-					return Prepay(ctx, mebibyte)
+					return Prepay(ctx, 32*mebibyte)
 				})
 				if err != nil {
 					t.Fatalf("call %d with timeout %v: %v", index, timeout, err)

@@ -111,6 +111,9 @@ func (c *connection) executeCall() (err error) {
 	}
 	// Only a completely received call starts, so slow senders cannot take the slots of small calls.
 	// It waits before its signature is verified, so that a refusal wastes little.
+	if err := c.loopQueue.WaitForTurn(c.ticket, c.task.GetQueueDelay(), c.startTime); err != nil {
+		return err
+	}
 	if err := c.ticket.Start(s.deadlines.getContext(c.startTime), c.startTime, request.IsStreamRead()); err != nil {
 		return err
 	}
@@ -168,6 +171,7 @@ func (c *connection) openTicket() (key *auth.AccessKey, err error) {
 		c.ticket = new(admission.Ticket)
 	}
 	c.ticket.Open(c.server.gate, caller, c.task)
+	c.ticket.SetOperation(c.request.GetOperationIndex(), c.request.GetKind())
 	c.hasTicket, c.request.Rights = true, rights
 	return key, nil
 }

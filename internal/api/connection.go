@@ -27,6 +27,8 @@ type connection struct {
 	server   *Server
 	task     *eventloop.Task
 	loop     *eventloop.Loop
+	// loopQueue is that of loop.
+	loopQueue *admission.LoopQueue
 	// number counts the Server's connections.
 	number int
 
@@ -91,6 +93,7 @@ func (c *connection) serveOnLoop(loop *eventloop.Loop, socket *eventloop.Socket,
 	loop.StartTask(eventloop.PriorityNormal, func(task *eventloop.Task) {
 		c.transport.mutex.Lock()
 		c.task, c.loop, c.transport.Socket = task, loop, socket
+		c.loopQueue = c.server.loops.queues[loop]
 		err := socket.AttachTask(task)
 		c.transport.mutex.Unlock()
 		hasMoved := err == nil && c.serveRequests(input)

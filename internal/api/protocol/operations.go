@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/table"
@@ -151,7 +152,18 @@ func (r *Request) getOperation() *operation {
 // GetOperationIndex returns 1 plus the operation's index in ListOperations, or 0 if it is unsupported.
 func (r *Request) GetOperationIndex() int { return r.getOperation().index }
 
-// IsInteractive reports whether bulk work should yield to small calls of r's operation.
+// GetKind returns how admission control schedules r's operation. Stream reads must keep up with the writes.
+func (r *Request) GetKind() admission.Kind {
+	switch class := r.getOperation().class; {
+	case class == classControl || class == classBatch || class == classConcurrent:
+		return admission.KindBatch
+	case class == classStream || r.MayWrite():
+		return admission.KindWrite
+	}
+	return admission.KindRead
+}
+
+// IsInteractive reports whether batch work should yield to calls of r's operation.
 func (r *Request) IsInteractive() bool { return r.getOperation().class == classInteractive }
 
 // IsStreamRead reports whether r reads stream records.

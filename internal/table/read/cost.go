@@ -31,8 +31,8 @@ func (p *pageReader) reserveRead(ctx context.Context, rowLimit int) (byteLimit i
 		byteLimit = min(byteLimit, 2*rowLimit*(p.rowBytes/p.rowCount+1))
 	case rowLimit <= maxShortPageRows:
 		if isContinued && p.request.KeyCondition == nil {
-			// A Scan of many pages is bulk work, however short they are.
-			err = admission.Reserve(ctx, admission.SmallCallCost+1)
+			// A Scan of many pages is batch work, however short they are.
+			err = admission.MarkBatch(ctx)
 		}
 		return min(byteLimit, shortPageReadSize), err
 	case !isContinued:

@@ -49,7 +49,7 @@ func TestBulkCallsStayWithinTheirMemoryAndSmallCallsNeverWait(t *testing.T) {
 		if count := completedCount.Load(); count < 100 || count == 500 {
 			t.Errorf("%d of 500 calls completed, expected progress and refusals", count)
 		}
-		laminatest.RequireEqual(t, "state at the end", []int64{gate.heldBytes, gate.waitingBytes, int64(gate.runningCount), gate.slots.runningCount.Load()}, make([]int64, 4))
+		laminatest.RequireEqual(t, "state at the end", []int64{gate.heldBytes, gate.waitingBytes, int64(gate.runningCount), gate.slots.takenCount.Load()}, make([]int64, 4))
 	})
 }
 
@@ -88,34 +88,19 @@ func TestUnsentResponseHoldsMemoryUntilItsRelease(t *testing.T) {
 	})
 }
 
-func TestCallThatGrowsLargeDelaysNoModerateOne(t *testing.T) {
+func TestMemoryIsSharedFairlyAmongAccessKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Config{})
-		gate.setRates(newRates(initialCallRate, jobRate))
-		laminatest.RequireNoError(t, runCall(gate, Caller{}, func(ctx context.Context) error {
-			return errors.Join(Spend(ctx, 2*SmallCallCost), Prepay(ctx, initialCallRate))
-		}))
-		start := time.Now()
-		laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(2*SmallCallCost, 0)))
-		// It waits for the first step of the other call, and not the second that the last step costs.
-		laminatest.RequireEqual(t, "wait of the moderate call", time.Since(start), time.Second*2*SmallCallCost/initialCallRate)
-	})
-}
-
-func TestCallWithALimitedDelayRunsWhilePacingAllowsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Config{})
-		gate.setRates(newRates(1, 1))
-		for _, priority := range []Priority{PriorityNormal, PriorityLow} { // Each leaves its class in debt.
-			laminatest.RequireNoError(t, runCall(gate, Caller{Priority: priority}, spendFor(mebibyte, 0)))
-		}
-		work := func(ctx context.Context) error {
-			LimitDelay(ctx, 5*time.Millisecond)
-			return Prepay(ctx, mebibyte)
-		}
-		start := time.Now()
-		laminatest.RequireNoError(t, runCall(gate, Caller{}, work))
-		laminatest.RequireEqual(t, "wait", time.Since(start), 5*time.Millisecond)
-		laminatest.RequireEqual(t, "error with low priority", runCall(gate, Caller{Priority: PriorityLow}, work), ErrRefused)
+		const workTime = 10 * time.Millisecond
+		gate := startGate(t, Config{MaxBulkBytes: 16 * mebibyte})
+		var running sync.WaitGroup
+		var exports callSeries
+		repeatUntil(&running, time.Now().Add(2*time.Second), 100, func() {
+			_ = runCall(gate, Caller{AccessKeyID: "flood"}, spendFor(8*mebibyte, workTime))
+		})
+		exports.startCalls(&running, 20, 2*time.Second, func() error {
+			return runCall(gate, Caller{AccessKeyID: "export"}, spendFor(8*mebibyte, workTime))
+		})
+		running.Wait()
+		exports.requireServed(t, 3*workTime)
 	})
 }

@@ -1,0 +1,162 @@
+package admission
+
+import (
+	"container/heap"
+	"context"
+	"math"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+// Batch work runs on goroutines and in the store, where nothing orders it behind interactive calls.
+// So while a resource has a queue, its flows share a rate of cost, which falls until the queue is gone.
+
+const (
+	probeInterval = 10 * time.Millisecond
+	// A resource has a queue if work waits maxResourceDelay for it. A timer alone can be 1 ms late.
+	maxResourceDelay = 2 * time.Millisecond
+	// These factors apply once per probe, so about one probe in eight finds a queue under a steady load.
+	rateGrowth    = 1.05
+	rateReduction = 0.7
+	// rateWeight is the weight of one probe in the moving averages of rates.
+	rateWeight = 0.1
+	// After idleProbeCount probes without a call of some kind, such calls have stopped.
+	idleProbeCount = 30
+
+	// Rates are costs per second. One core spends about 400 MB in that time, so maxRatePerThread is no limit.
+	maxRatePerThread = 1 << 30
+	// Batch work always gets minBatchRate plus minBatchShare of the interactive calls' rate, so that
+	// expiry keeps up with the writes. A congested node gives it congestedShare of that.
+	minBatchRate   = 16 << 20
+	minBatchShare  = 0.25
+	congestedShare = 0.25
+
+	// One call delays the next of its flow by at most maxDebtShare of the request timeout, and at most
+	// maxCallDebt. A wait's timeout is longer, so a client that makes one call at a time is never refused.
+	maxDebtShare = 0.25
+	maxCallDebt  = 1250 * time.Millisecond
+)
+
+// batchShare is the rate of batch work. bulkQueue.mutex guards it.
+type batchShare struct {
+	maxRate float64
+	maxDebt time.Duration
+	// used wakes the controller.
+	used chan struct{}
+
+	// rate is +Inf unless a recent probe has found a queue.
+	rate float64
+	// startedCost is what batch work has been charged since the last probe.
+	startedCost float64
+	// These are moving averages.
+	usedRate, interactiveRate float64
+	// These count the probes since the last batch work and the last interactive call.
+	batchIdleCount, interactiveIdleCount int
+}
+
+// probe is the state of the resources after one probeInterval.
+type probe struct {
+	elapsed, cpuDelay time.Duration
+	interactiveCost   int64
+	// isCongested means that calls wait for a slot or long for the CPU, or that the store sheds load.
+	isCongested bool
+}
+
+func (s *batchShare) initialize(requestTimeout time.Duration, threadCount int) {
+	s.maxRate, s.rate, s.used = float64(threadCount)*maxRatePerThread, math.Inf(1), make(chan struct{}, 1)
+	s.maxDebt = min(maxCallDebt, time.Duration(maxDebtShare*float64(requestTimeout)))
+	s.interactiveIdleCount = idleProbeCount
+}
+
+func (s *batchShare) isLimited() bool { return !math.IsInf(s.rate, 1) }
+
+func (s *batchShare) noteUse() {
+	s.batchIdleCount = 0
+	select {
+	case s.used <- struct{}{}:
+	default:
+	}
+}
+
+func (s *batchShare) updateRate(observed probe) {
+	s.usedRate += rateWeight * (s.startedCost/observed.elapsed.Seconds() - s.usedRate)
+	s.interactiveRate += rateWeight * (float64(observed.interactiveCost)/observed.elapsed.Seconds() - s.interactiveRate)
+	s.startedCost, s.batchIdleCount, s.interactiveIdleCount = 0, s.batchIdleCount+1, s.interactiveIdleCount+1
+	if observed.interactiveCost > 0 {
+		s.interactiveIdleCount = 0
+	}
+	hasInteractiveCalls := s.interactiveIdleCount < idleProbeCount
+	minRate, reducedRate := minBatchRate+minBatchShare*s.interactiveRate, rateReduction*min(s.rate, s.usedRate)
+	switch {
+	case observed.isCongested:
+		s.rate = max(reducedRate, congestedShare*minRate)
+	case hasInteractiveCalls && observed.cpuDelay >= maxResourceDelay:
+		s.rate = max(reducedRate, minRate)
+	case hasInteractiveCalls && s.rate < s.maxRate:
+		s.rate = max(rateGrowth*s.rate, minRate)
+	default:
+		s.rate = math.Inf(1)
+	}
+}
+
+// controlBatchShare probes the resources while there is batch work or a limit on it, until ctx ends.
+func (g *Gate) controlBatchShare(ctx context.Context) {
+	for {
+		select {
+		case <-g.batch.used:
+		case <-ctx.Done():
+			return
+		}
+		g.interactiveCost.Store(0)
+		for isActive := true; isActive && ctx.Err() == nil; {
+			isActive = g.applyProbe(g.probeResources(ctx))
+		}
+	}
+}
+
+func (g *Gate) probeResources(ctx context.Context) (observed probe) {
+	start := time.Now()
+	if g.config.MeasureCPUDelay != nil {
+		observed.cpuDelay = g.config.MeasureCPUDelay(ctx, probeInterval)
+	} else {
+		wait.Sleep(ctx, probeInterval)
+	}
+	observed.elapsed, observed.interactiveCost = max(time.Since(start), probeInterval), g.interactiveCost.Swap(0)
+	observed.isCongested = g.isCongested.Load() || g.getStoreShare() < 1
+	return observed
+}
+
+// applyProbe divides the rate of the elapsed time equally among the flows of batch work.
+func (q *bulkQueue) applyProbe(observed probe) (isActive bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	defer q.dispatch()
+	q.batch.updateRate(observed)
+	if !q.batch.isLimited() {
+		return q.batch.batchIdleCount < idleProbeCount
+	}
+	flowCount := 0
+	for index := classBatch; index < classCount; index++ {
+		queue := &q.classes[index]
+		queue.removeIdleFlows(false)
+		queue.virtualTime = max(queue.virtualTime, queue.maxStartTag)
+		flowCount += len(queue.flows)
+	}
+	flowRate := q.batch.rate / float64(max(flowCount, 1))
+	for index := classBatch; index < classCount; index++ {
+		queue := &q.classes[index]
+		queue.maxStartTag = queue.virtualTime + flowRate*observed.elapsed.Seconds()
+		if index != classJob {
+			queue.limitDebts(flowRate * q.batch.maxDebt.Seconds())
+		}
+	}
+	return true
+}
+
+func (q *fairQueue) limitDebts(maxDebt float64) {
+	for _, limited := range q.flows {
+		limited.startTag = min(limited.startTag, q.virtualTime+maxDebt)
+	}
+	heap.Init(&q.backlogged)
+}

@@ -1,0 +1,92 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/eventloop"
+)
+
+const (
+	// A loop has a backlog if a request has waited maxLoopDelay to be read.
+	maxLoopDelay = 5 * time.Millisecond
+	// roundCost is what a loop with a backlog starts at once. It takes a few milliseconds.
+	roundCost = 1 << 20
+)
+
+// LoopQueue replaces the FIFO order of an event loop's backlog by a fair one. Parsing a request
+// is cheap, so the backlog moves here, and calls start in rounds. The next round starts when the
+// loop has run the previous one and the jobs that were queued meanwhile, so it never idles.
+type LoopQueue struct {
+	roundJob *eventloop.Job
+	// isActive means that a round is running or scheduled. It is true while any call waits.
+	isActive atomic.Bool
+
+	mutex sync.Mutex
+	calls fairQueue
+	// unresumedCount counts the calls of the current round that have not run yet.
+	unresumedCount int
+	// delay is the longest wait of a call of the current round.
+	delay time.Duration
+}
+
+// NewLoopQueue returns the queue for the calls of loop. It must precede Run.
+func (g *Gate) NewLoopQueue(loop *eventloop.Loop) *LoopQueue {
+	q := new(LoopQueue)
+	q.roundJob = loop.NewJob(eventloop.PriorityLow, q.startRound)
+	g.loopQueues = append(g.loopQueues, q)
+	return q
+}
+
+// WaitForTurn returns ErrRefused if the call of t, whose request has waited loopDelay to be
+// read, gets no turn within half of the request timeout. It precedes Start.
+func (q *LoopQueue) WaitForTurn(t *Ticket, loopDelay time.Duration, now time.Time) error {
+	if (loopDelay < maxLoopDelay && !q.isActive.Load()) || t.Task.IsDetached() {
+		return nil
+	}
+	queued := &waiter{ticket: t, enqueueTime: now}
+	q.mutex.Lock()
+	q.calls.pushWaiter(queued)
+	if !q.isActive.Swap(true) {
+		q.roundJob.Schedule()
+	}
+	q.mutex.Unlock()
+	queued.dequeued.Wait(t) // t has no deadline before Start.
+	if !queued.isAdmitted {
+		return ErrRefused
+	}
+	t.loopFlow = queued.flow
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.unresumedCount--
+	if q.unresumedCount == 0 {
+		q.roundJob.Schedule()
+	}
+	return nil
+}
+
+func (q *LoopQueue) startRound() {
+	now := time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.delay = 0
+	q.isActive.Store(q.calls.waiterCount > 0)
+	for startedCost := int64(0); startedCost < roundCost && q.calls.waiterCount > 0; q.unresumedCount++ {
+		first, cost := q.calls.admitFirstCall()
+		startedCost, q.delay = startedCost+cost, max(q.delay, now.Sub(first.enqueueTime))
+	}
+}
+
+// GetLoad returns the backlog.
+func (q *LoopQueue) GetLoad() eventloop.Load {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return eventloop.Load{QueueLength: q.calls.waiterCount, QueueDelay: q.delay}
+}
+
+func (q *LoopQueue) expireWaiters(cutoff time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.calls.expireWaiters(cutoff)
+}
