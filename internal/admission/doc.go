@@ -10,8 +10,8 @@
 // A flow is the calls of one access key and operation. Every queue serves its flows fairly
 // by cost (fair.go). A call may wait for:
 //
-//  1. Its event loop, while that has a backlog (loop.go).
-//  2. A slot, which bounds the calls in the store (slots.go).
+//  1. A slot, which bounds the calls in the store (slots.go).
+//  2. Its event loop, while that has a backlog (loop.go).
 //  3. Memory, if it is bulk (bulk.go).
 //  4. Its flow's share, if it is batch work and interactive calls queue for a resource (batch.go).
 //

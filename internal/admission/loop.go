@@ -13,12 +13,15 @@ const (
 	maxLoopDelay = 5 * time.Millisecond
 	// roundCost is what a loop with a backlog starts at once. It takes a few milliseconds.
 	roundCost = 1 << 20
+	// A loop can be 90% busy well below its capacity, because its batches grow.
+	saturatedBusyShare = 0.97
 )
 
 // LoopQueue replaces the FIFO order of an event loop's backlog by a fair one. Parsing a request
 // is cheap, so the backlog moves here, and calls start in rounds. The next round starts when the
 // loop has run the previous one and the jobs that were queued meanwhile, so it never idles.
 type LoopQueue struct {
+	loop     *eventloop.Loop
 	roundJob *eventloop.Job
 	// isActive means that a round is running or scheduled. It is true while any call waits.
 	isActive atomic.Bool
@@ -27,38 +30,42 @@ type LoopQueue struct {
 	calls fairQueue
 	// unresumedCount counts the calls of the current round that have not run yet.
 	unresumedCount int
-	// delay is the longest wait of a call of the current round.
+	// delay is the longest wait of a call of the current round, for its slot and its turn.
 	delay time.Duration
 }
 
 // NewLoopQueue returns the queue for the calls of loop. It must precede Run.
 func (g *Gate) NewLoopQueue(loop *eventloop.Loop) *LoopQueue {
-	q := new(LoopQueue)
+	q := &LoopQueue{loop: loop}
 	q.roundJob = loop.NewJob(eventloop.PriorityLow, q.startRound)
 	g.loopQueues = append(g.loopQueues, q)
 	return q
 }
 
-// WaitForTurn returns ErrRefused if the call of t, whose request has waited loopDelay to be
-// read, gets no turn within half of the request timeout. It precedes Start.
-func (q *LoopQueue) WaitForTurn(t *Ticket, loopDelay time.Duration, now time.Time) error {
-	if (loopDelay < maxLoopDelay && !q.isActive.Load()) || t.Task.IsDetached() {
+// WaitForTurn follows Start, for a call that began at startTime after its request had waited loopDelay
+// to be read. It returns ErrRefused if the call gets no turn within half of the request timeout.
+//
+// A call that has waited for a slot always takes a turn. Otherwise the calls that end would
+// start those, and keep the loop from reading the new requests that should pass them.
+func (q *LoopQueue) WaitForTurn(t *Ticket, loopDelay time.Duration, startTime time.Time) error {
+	if (loopDelay < maxLoopDelay && t.slotFlow == nil && !q.isActive.Load()) || t.Task.IsDetached() {
 		return nil
 	}
-	queued := &waiter{ticket: t, enqueueTime: now}
+	queued := &waiter{ticket: t, enqueueTime: startTime}
 	q.mutex.Lock()
 	q.calls.pushWaiter(queued)
 	if !q.isActive.Swap(true) {
 		q.roundJob.Schedule()
 	}
 	q.mutex.Unlock()
-	queued.dequeued.Wait(t) // t has no deadline before Start.
+	queued.dequeued.Wait(t)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if !queued.isAdmitted {
+		q.calls.removeWaiter(queued)
 		return ErrRefused
 	}
 	t.loopFlow = queued.flow
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	q.unresumedCount--
 	if q.unresumedCount == 0 {
 		q.roundJob.Schedule()
@@ -78,11 +85,14 @@ func (q *LoopQueue) startRound() {
 	}
 }
 
-// GetLoad returns the backlog.
-func (q *LoopQueue) GetLoad() eventloop.Load {
+// GetDelay returns how long the calls wait for the loop's CPU time. They wait for the store instead if the loop has idle time.
+func (q *LoopQueue) GetDelay() time.Duration {
+	if q.loop.GetBusyShare() < saturatedBusyShare {
+		return 0
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return eventloop.Load{QueueLength: q.calls.waiterCount, QueueDelay: q.delay}
+	return q.delay
 }
 
 func (q *LoopQueue) expireWaiters(cutoff time.Time) {

@@ -38,9 +38,12 @@ func (s *simulatedLoop) sendCall(kind Kind, cost int, cpuTime time.Duration) err
 		// A connection's task resumes at PriorityNormal once it has its request.
 		s.loop.StartTask(eventloop.PriorityNormal, func(task *eventloop.Task) {
 			ticket.Task = task
-			err := s.queue.WaitForTurn(ticket, delay, time.Now())
+			startTime := time.Now()
+			err := ticket.Start(context.Background(), startTime, false)
 			if err == nil {
-				_ = ticket.Start(context.Background(), time.Now(), false) // A slot is free.
+				err = s.queue.WaitForTurn(ticket, delay, startTime)
+			}
+			if err == nil {
 				err = spendFor(cost, cpuTime)(ticket)
 			}
 			ticket.Finish(true, OutcomeSuccess, 0, time.Now())
@@ -54,7 +57,7 @@ func (s *simulatedLoop) sendCall(kind Kind, cost int, cpuTime time.Duration) err
 func TestPaymentsPassAFloodOfReadsAndTheLoopStaysBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const duration = 2 * time.Second
-		node, start := startSimulatedLoop(t, Config{}), time.Now()
+		node, start := startSimulatedLoop(t, Config{MaxSmallCalls: slotsPerThread}), time.Now()
 		var running sync.WaitGroup
 		var reads, payments callSeries
 		repeatUntil(&running, start.Add(duration), 2000, func() {
@@ -75,7 +78,7 @@ func TestPaymentsPassAFloodOfReadsAndTheLoopStaysBusy(t *testing.T) {
 func TestCallThatGetsNoTurnIsRefusedBeforeItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = time.Second
-		node := startSimulatedLoop(t, Config{RequestTimeout: timeout})
+		node := startSimulatedLoop(t, Config{RequestTimeout: timeout, MaxSmallCalls: 2000})
 		var running sync.WaitGroup
 		var reads callSeries
 		for range 2000 {
