@@ -13,8 +13,9 @@ const (
 	// MaxBatchLifetime bounds how far a batch's expiry is ahead of its version.
 	MaxBatchLifetime = 2 * kv.TransactionLifetime
 
-	// maxCallBytes of submissions take about half a millisecond, after which the caller can do other work.
-	maxCallBytes = 256 << 10
+	// maxCallBytes of submissions take about 10 ms, after which the caller can do other work. A loop
+	// that also reads the sockets must be able to decide in one turn what it has read in one.
+	maxCallBytes = 4 << 20
 	// maxCorrectionBytes keeps a record far below the size limit of a message.
 	maxCorrectionBytes = 1 << 20
 	// The keys of prefetchCount transactions fit in the first-level cache.

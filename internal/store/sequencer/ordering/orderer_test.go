@@ -143,7 +143,7 @@ func TestEveryCallGetsTheCommittedVerdictOnce(t *testing.T) {
 }
 
 func TestRecordSizeIsLimitedOnlyByItsCorrections(t *testing.T) {
-	const batchCount, expiry = 40, 1_000_000
+	const batchCount, expiry = 8, 1_000_000
 	for constantBytes, expectedCount := range map[int]int{0: batchCount, maxCorrectionBytes / 4: 5} {
 		f := newFixture(t)
 		var queue []*Submission

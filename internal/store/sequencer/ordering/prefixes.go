@@ -1,7 +1,9 @@
 package ordering
 
 import (
+	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -23,7 +25,9 @@ type PrefixTable struct {
 	// keeps uncommitted batches out of the table, where they would repeat reads needlessly.
 	queue chan writtenPrefixes
 
-	mu sync.Mutex
+	mu sync.RWMutex
+	// drainedVersion is set under mu. The table has every batch up to it.
+	drainedVersion atomic.Uint64
 	// oldest precedes the content of queue. Its hashes are nil once they are in the table.
 	oldest      writtenPrefixes
 	byFirstByte [256]kv.Version
@@ -73,13 +77,21 @@ func (t *PrefixTable) FindUnchanged(request wire.ReadVersionRequest, committedVe
 	if request.Since < t.startVersion || request.Since > committedVersion {
 		return nil
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.drainQueueLocked(committedVersion)
-	for i := range request.Prefixes.Len() {
-		if hash := request.Prefixes.Get(i); max(t.byFirstByte[hash.GetFirstByte()], t.byHash[hash%prefixSlotCount]) <= request.Since {
-			unchanged.Add(i)
-		}
+	if t.drainedVersion.Load() < uint64(committedVersion) {
+		t.mu.Lock()
+		t.drainQueueLocked(committedVersion)
+		t.drainedVersion.Store(max(t.drainedVersion.Load(), uint64(committedVersion)))
+		t.mu.Unlock()
+	}
+	unchanged = make(wire.Bitmap, (request.Prefixes.Len()+7)/8)
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	// The loop has no branch on a loaded value, so the processor overlaps the cache misses.
+	for i := range uint(request.Prefixes.Len()) {
+		hash := request.Prefixes.Get(int(i))
+		lastWrite := max(t.byFirstByte[hash.GetFirstByte()], t.byHash[hash%prefixSlotCount])
+		_, isChanged := bits.Sub64(uint64(request.Since), uint64(lastWrite), 0)
+		unchanged[i/8] |= byte(1-isChanged) << (i % 8)
 	}
 	return unchanged
 }
