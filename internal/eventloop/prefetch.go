@@ -1,6 +1,10 @@
 package eventloop
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/beacon-ledger/lamina/internal/cpucache"
+)
 
 // A task's stack leaves the cache while it waits, and the processor cannot predict which
 // runs next. So the worker requests the next task's stack before it runs the current one.
@@ -29,9 +33,9 @@ func (q *runQueue) prefetchNextJob() {
 		return
 	}
 	if address := uintptr(unsafe.Pointer(list.head.next)); address != 0 {
-		prefetchRange(address, address+unsafe.Sizeof(Task{}))
+		cpucache.PrefetchRange(address, address+unsafe.Sizeof(Task{}))
 	}
 	for _, hot := range list.head.hotMemory {
-		prefetchRange(hot.start, hot.end)
+		cpucache.PrefetchRange(hot.start, hot.end)
 	}
 }

@@ -5,6 +5,3 @@ package eventloop
 // GetGoroutineID returns a nonzero value that no other live goroutine has: the
 // address of the runtime's descriptor, which is only compared and never dereferenced.
 func GetGoroutineID() uintptr
-
-// prefetchRange asks the processor to load the addresses from start to end into its cache. It cannot fault.
-func prefetchRange(start, end uintptr)

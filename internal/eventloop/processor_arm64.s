@@ -4,17 +4,3 @@ TEXT ·GetGoroutineID(SB), NOSPLIT, $0-8
 	MOVD g, R0
 	MOVD R0, ret+0(FP)
 	RET
-
-TEXT ·prefetchRange(SB), NOSPLIT, $0-16
-	MOVD start+0(FP), R0
-	MOVD end+8(FP), R1
-	B    check
-
-next:
-	PRFM (R0), PLDL1KEEP
-	ADD  $64, R0
-
-check:
-	CMP R1, R0
-	BLO next
-	RET

@@ -15,5 +15,3 @@ func GetGoroutineID() (id uintptr) {
 	}
 	return id
 }
-
-func prefetchRange(_, _ uintptr) {}

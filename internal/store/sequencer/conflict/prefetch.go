@@ -1,56 +1,76 @@
 package conflict
 
-// prefetcher loads memory in loops that have no branch on a loaded value, so that the processor
-// overlaps the cache misses. Another core has usually written the transactions, so they miss too.
+import (
+	"unsafe"
+
+	"github.com/beacon-ledger/lamina/internal/cpucache"
+)
+
+// bucketLeadCount is about the count of cache misses that a processor can overlap.
+const bucketLeadCount = 24
+
+// prefetcher hides the cache misses of verdicts. Buckets also miss the TLB, so they are
+// requested a few at a time, while earlier transactions are decided.
 type prefetcher struct {
-	readHashes, addHashes []uint64
-	sum                   uint64 // keeps the compiler from removing the loads
+	// addresses has those of the buckets, in the order of use. The first requestedCount have been requested.
+	addresses      []uintptr
+	requestedCount int
+	sum            uint64 // keeps the compiler from removing loads
 }
 
-// PrefetchKeys brings what Decide needs for transactions into the CPU cache.
-// It changes speed, never a verdict.
+func (p *prefetcher) addBuckets(index *hashIndex, hashes []uint64) {
+	for _, hash := range hashes {
+		found := index.shards[hash%shardCount].getBucket(getFingerprint(hash))
+		p.addresses = append(p.addresses, uintptr(unsafe.Pointer(found)))
+	}
+}
+
+// requestBuckets requests the next count buckets. An address that a resize has made stale is harmless.
+func (p *prefetcher) requestBuckets(count int) {
+	for end := min(p.requestedCount+count, len(p.addresses)); p.requestedCount < end; p.requestedCount++ {
+		cpucache.PrefetchRange(p.addresses[p.requestedCount], p.addresses[p.requestedCount]+1)
+	}
+}
+
+// PrefetchKeys brings what Decide needs for transactions into the CPU cache. They must be
+// decided next. It changes speed, never a verdict.
+//
+// Another core has usually written the transactions. Each loop follows one level of their
+// pointers and depends little on the loaded values, so the processor overlaps the misses.
 func (t *Table) PrefetchKeys(transactions []Transaction) {
 	p := &t.prefetcher
-	p.readHashes, p.addHashes = p.readHashes[:0], p.addHashes[:0]
+	p.addresses, p.requestedCount = p.addresses[:0], 0
 	var sum uint64
 	for i := range transactions {
-		sum += uint64(transactions[i].ReadVersion) + uint64(len(transactions[i].Adds)+len(transactions[i].addKeys))
+		transaction := &transactions[i]
+		sum += uint64(transaction.ReadVersion) + uint64(len(transaction.Adds)+len(transaction.addKeys))
+		prefetchSlice(transaction.readHashes)
+		prefetchSlice(transaction.writeHashes)
 	}
-	for i := range transactions {
-		p.readHashes = append(p.readHashes, transactions[i].readHashes...) // Most written keys are also read.
-		p.addHashes = append(p.addHashes, transactions[i].addHashes...)
-	}
-	sum += t.points.loadBuckets(p.readHashes) + t.adds.index.loadBuckets(p.addHashes)
 	for i := range transactions {
 		transaction := &transactions[i]
-		sum += loadBytes(transaction.Writes)
-		for j, key := range transaction.addKeys {
-			sum += loadBytes(key) + uint64(len(transaction.Adds[j].Shape)+len(transaction.Adds[j].Constants))
-		}
+		prefetchSlice(transaction.Writes)
+		prefetchSlice(transaction.Adds)
+		prefetchSlice(transaction.addKeys)
+		p.addBuckets(t.points, transaction.readHashes) // Most written keys are also read.
+		p.addBuckets(t.adds.index, transaction.addHashes)
 	}
+	p.requestBuckets(bucketLeadCount)
 	for i := range transactions {
-		for j := range transactions[i].Adds {
-			add := &transactions[i].Adds[j]
-			sum += loadBytes(add.Constants)
-			if len(add.Counters) > 0 {
-				sum += uint64(add.Counters[0].Max)
-			}
+		for j, key := range transactions[i].addKeys {
+			prefetchSlice(key)
+			prefetchSlice(transactions[i].Adds[j].Constants)
+			prefetchSlice(transactions[i].Adds[j].Counters)
 		}
 	}
 	p.sum += sum
 }
 
-func (x *hashIndex) loadBuckets(hashes []uint64) (sum uint64) {
-	for _, hash := range hashes {
-		sum += x.shards[hash%shardCount].getBucket(getFingerprint(hash))[0]
+// prefetchSlice requests the start of elements. The processor itself continues a longer sequential read.
+func prefetchSlice[T any](elements []T) {
+	const maxBytes, cacheLineBytes = 256, 64
+	if len(elements) > 0 {
+		start, byteCount := uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0])
+		cpucache.PrefetchRange(start&^(cacheLineBytes-1), start+min(byteCount, maxBytes))
 	}
-	return sum
-}
-
-// loadBytes loads the first, middle and last cache lines of data.
-func loadBytes(data []byte) uint64 {
-	if len(data) == 0 {
-		return 0
-	}
-	return uint64(data[0] + data[len(data)/2] + data[len(data)-1])
 }
