@@ -14,7 +14,7 @@ import (
 
 func TestConnectionsBeyondTheThresholdUseOtherLoops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, loop, connectionLoops := simnet.New(1), eventloop.NewPortable(), StartPortableConnectionLoops(2, 3)
+		network, loop, connectionLoops := simnet.New(1), eventloop.NewPortable(), StartPortableConnectionLoops(3, 3)
 		defer loop.Close()
 		defer connectionLoops.Close()
 		server := NewServerOnLoops(loop, connectionLoops, network.NewHost("server").Listen(serverAddress))
@@ -36,6 +36,9 @@ func TestConnectionsBeyondTheThresholdUseOtherLoops(t *testing.T) {
 					t.Fatalf("response %q and error %v, expected %q", response, err, name)
 				}
 				counts[<-handlerLoops]++
+				if workerLoop := server.GetWorkerLoop(); (workerLoop == loop) != (index < 3) || (index >= 3 && counts[workerLoop] > 0) {
+					t.Errorf("with %d connections the worker loop has %d, expected 0 exactly above 3", index+1, counts[workerLoop])
+				}
 			}
 			return counts
 		}

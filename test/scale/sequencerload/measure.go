@@ -138,6 +138,7 @@ func measureAndReport(m *measurement) error {
 		"leader_cores":          getRate(leader.CPUSeconds - firstLeader.CPUSeconds),
 		"leader_loop_busy":      getRate(leader.BusySeconds - firstLeader.BusySeconds),
 		"connection_loops_busy": getRate(leader.ConnectionBusySeconds - firstLeader.ConnectionBusySeconds),
+		"worker_loop_busy":      getRate(leader.WorkerBusySeconds - firstLeader.WorkerBusySeconds),
 		"leader_heap_mib":       leader.LiveHeapBytes >> 20,
 		"follower_cores":        getRate(follower.CPUSeconds - firstFollower.CPUSeconds),
 		"client_cores":          getRate(cpuSeconds),
