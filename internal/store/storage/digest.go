@@ -132,9 +132,7 @@ func (a *applier) computeDigest(request digestRequest, digest *pageDigest) error
 		return fmt.Errorf("the node lacks keys from %s at version %d", formatSpan(request.Span), request.Version)
 	}
 	var iterator engine.Iterator
-	if err := iterator.Open(&at.rows); err != nil {
-		return err
-	}
+	iterator.Open(at.rows.WithPebbleReads())
 	defer iterator.Close()
 	digest.End = request.Span.End
 	for iterator.StartScan(request.Span, false); iterator.ReadRow(); {

@@ -78,27 +78,38 @@ func TestResultsKeepTheirOrderAroundAColdRead(t *testing.T) {
 	})
 }
 
-func TestReadsLeaveTheLoopWhileATableIsUnreadable(t *testing.T) {
+// A damaged sector fails only after the disk's retries, and the loop must not wait for those.
+func TestLoopServesReadsWhileAReadOfATableFails(t *testing.T) {
 	runScenario(t, func(h *harness, n *testNode) {
-		h.commitMutations(parseSet("b=cold"))
+		h.commitMutations(parseSet("b=cold"), parseSet("d=cold"))
 		h.runIdleTicks(0)
 		n.stop()
 		var failsNextRead atomic.Bool
 		n = h.startNode(n.config.ID, errorfs.Wrap(n.config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(operation.Path, ".sst") || !failsNextRead.Load() {
+			if operation.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(operation.Path, ".sst") || !failsNextRead.Swap(false) {
 				return nil
 			}
-			failsNextRead.Store(false)
+			time.Sleep(time.Second)
 			return syscall.EIO
 		})))
 		version := h.commitMutations(parseSet("a=buffered"))
 		h.runIdleTicks(0)
 		failsNextRead.Store(true)
-		if _, err := h.client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, new(newGet(version, []byte("b"))).Append(nil)); err == nil {
+		startTime, failure := time.Now(), make(chan error)
+		go func() {
+			_, err := h.client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, new(newGet(version, []byte("b"))).Append(nil))
+			failure <- err
+		}()
+		time.Sleep(100 * time.Millisecond)
+		n.expectStatus(version, "a", wire.ReadValue)
+		n.expectStatus(version, "c", wire.ReadAbsent) // the filter of the failing table answers
+		n.expectWorkerReads(1)
+		if elapsed := time.Since(startTime); failsNextRead.Load() || elapsed >= time.Second {
+			h.t.Errorf("no read of the table has started, or the other reads have waited for it: %v", elapsed)
+		}
+		if <-failure == nil {
 			h.t.Fatal("the read of the table has not failed")
 		}
-		n.expectStatus(version, "a", wire.ReadValue)
-		n.expectWorkerReads(2)
 	})
 }
 

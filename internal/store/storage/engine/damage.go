@@ -45,9 +45,8 @@ type File struct {
 
 // ListFiles returns the current files.
 func (db *DB) ListFiles() []File {
-	levels, _ := db.tree.SSTables() // without options it reads no file
 	var files []File
-	for _, table := range slices.Concat(levels...) {
+	for _, table := range slices.Concat(db.listTables()...) {
 		files = append(files, File{db.fs.PathJoin(db.config.Directory, table.BackingSSTNum.String()+tableSuffix), getTableSpan(&table), int64(table.Size), false})
 	}
 	snapshot := db.AcquireSnapshot()

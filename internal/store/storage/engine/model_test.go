@@ -79,7 +79,7 @@ func (w *workload) newIngestion(sequence int) kv.Mutation {
 func (w *workload) checkReads(t *testing.T, base *Snapshot, expected model) {
 	ahead := *w // the layers are never flushed
 	frozen, active := ahead.newMutations(), ahead.newMutations()
-	rows := &Rows{[...]Layer{newLayer(active...), newLayer(frozen...)}, base}
+	rows := &Rows{Layers: [...]Layer{newLayer(active...), newLayer(frozen...)}, Base: base}
 	expected = maps.Clone(expected).apply(frozen...).apply(active...)
 	for _, keys := range []kv.Range{allKeys, w.newRange(), w.newRange()} {
 		isReverse := w.IntN(2) == 0

@@ -17,8 +17,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// A memory file system has no page cache, so each miss of the small block cache fails a read
-// inside Pebble. No such failure may be taken for an absent key or for the end of a table.
+// A memory file system has no page cache, so each miss of the small block cache fails a read.
+// No such failure may be taken for an absent key or for the end of a table.
 func TestNonblockingReadsAreRightOrWouldBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowCount = 6000
@@ -54,7 +54,7 @@ func TestNonblockingReadsAreRightOrWouldBlock(t *testing.T) {
 					t.Fatalf("scan of %q, reverse %t: error %v, rows %.16q, expected %.16q", keys, isReverse, scanError, actual, expectedRows)
 				}
 				for _, err := range []error{getError, scanError} {
-					if errors.Is(err, ErrWouldBlock) || errors.Is(err, errNeedsUncachedFile) {
+					if errors.Is(err, ErrWouldBlock) || errors.Is(err, errNeedsBlockingRead) {
 						err = ErrWouldBlock
 					}
 					errorCounts[err]++
@@ -103,39 +103,4 @@ func TestReleaseDoesNotWaitForTheManifest(t *testing.T) {
 		}
 		requireNoError(t, <-flushed)
 	})
-}
-
-// Pebble would return the error of a table's first open to every goroutine that waits for it, a compaction too.
-func TestFirstOpenOfATableIsNotRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		db := openTestDB(t, vfs.NewMem())
-		db.flushMutations(newSets(1, 0, 0, 10)...)
-		db.ReadWithoutBlocking(func() {
-			file, err := observedFS{db.fs, db.DB}.Open(listFiles(t, db.fs, testDirectory, tableSuffix)[0], vfs.RandomReadsOption)
-			requireNoError(t, err)
-			_, err = file.ReadAt(make([]byte, 1), 0)
-			requireNoError(t, errors.Join(err, file.Close()))
-		})
-	})
-}
-
-func TestReadThatWouldBlockDoesNotCountAsAbsent(t *testing.T) {
-	const rowCount = 30_000
-	db := openTestDB(t, vfs.NewMem())
-	db.flushMutations(newSets('i', 0, 0, rowCount)...)
-	rows, blockedCount := &Rows{Base: db.AcquireSnapshot()}, 0
-	defer rows.Base.Release()
-	for i := range 1000 {
-		db.ReadWithoutBlocking(func() {
-			if _, err := rows.ReadValue(getKey('i', 0, i*7919%rowCount), func([]byte) {}); errors.Is(err, ErrWouldBlock) {
-				blockedCount++
-			}
-		})
-	}
-	if blockedCount < minAbsentReadCount {
-		t.Fatalf("%d reads would have blocked, expected at least %d", blockedCount, minAbsentReadCount)
-	}
-	if absentCount, score := db.filters.absentReadCounts['i'].Load(), db.absences.getCounter(getKey('i', 0, 0)).score.Load(); absentCount != 0 || score != 0 {
-		t.Errorf("reads of present keys gave %d absent reads and the absence score %d, expected 0", absentCount, score)
-	}
 }

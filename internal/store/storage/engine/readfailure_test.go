@@ -134,7 +134,7 @@ func readEachKey(db *testDB, rows model) error {
 	base := db.snapshots.latest
 	for index := 55; index < 165; index++ {
 		key, actual := getKey('i', 0, index), ""
-		read := []func([]byte, func([]byte)) (bool, error){base.getValue, base.seekValue}[index%2]
+		read := []func([]byte, func([]byte)) (bool, error){(&Rows{Base: base}).ReadValue, base.seekValue}[index%2]
 		_, err := read(key, func(value []byte) { actual = string(value) })
 		if err == nil && actual != rows[string(key)] {
 			db.t.Fatalf("key %q has the value %.9q, expected %.9q", key, actual, rows[string(key)])

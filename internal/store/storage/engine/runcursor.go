@@ -71,7 +71,7 @@ func (c *runCursor) openNextExtent() (isOpen bool) {
 		return false
 	}
 	if c.base.db.nonblocking.isCaller() {
-		c.err = errNeedsUncachedFile
+		c.err = errNeedsBlockingRead
 		return false
 	}
 	bounds, db := c.current.Intersect(c.remaining), c.base.db

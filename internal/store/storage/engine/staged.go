@@ -56,7 +56,7 @@ type stagedFile struct {
 
 func (f *stagedFile) openReader() (*sstable.Reader, error) {
 	if f.owner.db.nonblocking.isCaller() {
-		return nil, errNeedsUncachedFile
+		return nil, errNeedsBlockingRead
 	}
 	reader, err := f.owner.db.openTable(f.path)
 	if err != nil && f.owner.isRemoved.Load() {

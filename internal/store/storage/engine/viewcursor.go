@@ -1,0 +1,240 @@
+package engine
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+)
+
+// viewCursor merges the sorted runs of a tableView. It reads a table only
+// when that table's bounds show that it may have the next row.
+type viewCursor struct {
+	// Row is valid until the next call of a method. After errNotResident, the scan has
+	// returned every row up to and including Key, which is empty if it has passed no key.
+	kv.Row
+	sequence  pebble.SeqNum
+	isReverse bool
+	// partition contains all keys of the scan, unless it is nil. owner is its prefix.
+	owner, partition []byte
+	// sources starts with the newest.
+	sources []runSource
+	// hasRangeClears is true once a source has entered a table with a range clear.
+	hasRangeClears bool
+	// visitedCount counts the entries of all scans.
+	visitedCount int
+	err          error
+}
+
+type sourceState uint8
+
+const (
+	// beforeTable: the source must enter nextTable.
+	beforeTable sourceState = iota
+	// beforeEntry: the source must seek to tableKeys.
+	beforeEntry
+	atEntry
+	afterLastTable
+)
+
+// runSource visits the entries of one sorted run.
+type runSource struct {
+	run   *sortedRun
+	state sourceState
+	// key is that of cursor in the state atEntry. Otherwise it is a bound
+	// of the source's next key: inclusive in a forward scan, and exclusive in a reverse scan.
+	key []byte
+	// remaining holds the keys of the scan that the source has not passed.
+	remaining kv.Range
+	// table was entered last. It stays after its last entry, since its range clears apply up to nextTable.
+	table, nextTable *viewTable
+	metadata         *fileMetadata
+	// tableKeys is the part of remaining in which table may have entries. It may refer to suffixBounds.
+	tableKeys, suffixBounds kv.Range
+	cursor                  *blockCursor
+}
+
+// startScan positions the cursor before the first row of bounds, among the entries up to sequence.
+func (c *viewCursor) startScan(view *tableView, sequence pebble.SeqNum, bounds kv.Range, isReverse bool) {
+	c.releaseSources()
+	c.Key, c.sequence, c.isReverse, c.hasRangeClears, c.err = c.Key[:0], sequence, isReverse, false, nil
+	c.owner, c.partition = kv.SplitPartition(bounds.Begin)
+	if !endsWithin(bounds, c.partition) {
+		c.partition = nil
+	}
+	for i := range view.runs {
+		if len(c.sources) == cap(c.sources) {
+			c.sources = append(c.sources, runSource{})[:len(c.sources)]
+		}
+		source := &c.sources[:len(c.sources)+1][len(c.sources)]
+		*source = runSource{run: &view.runs[i], remaining: bounds, suffixBounds: source.suffixBounds}
+		c.selectNextTable(source)
+		if source.state == beforeTable && source.nextTable.file.metadata.Load() != nil {
+			c.enterTable(source)
+		}
+		if source.state != afterLastTable || (source.metadata != nil && len(source.metadata.rangeClears) > 0) {
+			c.sources = c.sources[:len(c.sources)+1]
+		}
+	}
+}
+
+// endsWithin reports whether bounds, which begin with prefix, have no key without it. prefix must not be all 0xFF.
+func endsWithin(bounds kv.Range, prefix []byte) bool {
+	if bytes.HasPrefix(bounds.End, prefix) {
+		return true
+	}
+	last := len(prefix) - 1
+	for prefix[last] == 0xFF {
+		last--
+	}
+	return len(bounds.End) == last+1 && bounds.End[last] == prefix[last]+1 && bytes.HasPrefix(bounds.End, prefix[:last])
+}
+
+func (c *viewCursor) releaseSources() {
+	sources := c.sources[:min(len(c.sources)+1, cap(c.sources))] // startScan may have discarded the last
+	for i := range sources {
+		if sources[i].cursor != nil {
+			sources[i].cursor.releaseCursor()
+		}
+		sources[i] = runSource{suffixBounds: sources[i].suffixBounds}
+	}
+	c.sources = c.sources[:0]
+}
+
+func (c *viewCursor) getStart(keys kv.Range) []byte {
+	if c.isReverse {
+		return keys.End
+	}
+	return keys.Begin
+}
+
+func (c *viewCursor) selectNextTable(source *runSource) {
+	source.state, source.nextTable = afterLastTable, nil
+	if !source.remaining.IsEmpty() {
+		source.nextTable = source.run.findFirstTable(source.remaining, c.isReverse)
+	}
+	if source.nextTable != nil {
+		source.state, source.key = beforeTable, c.getStart(source.nextTable.keys.Intersect(source.remaining))
+	}
+}
+
+func (c *viewCursor) leaveTable(source *runSource) {
+	source.remaining = skipSpan(source.remaining, source.table.keys, c.isReverse)
+	c.selectNextTable(source)
+}
+
+// enterTable reads no block.
+func (c *viewCursor) enterTable(source *runSource) {
+	table := source.nextTable
+	source.table, source.metadata = table, table.file.metadata.Load()
+	if source.metadata == nil {
+		c.err = errNotResident
+		return
+	}
+	c.hasRangeClears = c.hasRangeClears || len(source.metadata.rangeClears) > 0
+	source.tableKeys = table.keys.Intersect(source.remaining)
+	if c.partition != nil {
+		source.tableKeys = table.file.narrowScan(source.tableKeys, c.owner, c.partition, &source.suffixBounds)
+	}
+	if table.minSequence > c.sequence || source.tableKeys.IsEmpty() {
+		c.leaveTable(source)
+		return
+	}
+	source.state, source.key = beforeEntry, c.getStart(source.tableKeys)
+}
+
+// observeMove updates source after its cursor has moved.
+func (c *viewCursor) observeMove(source *runSource, err error) {
+	switch {
+	case err != nil:
+		c.err, source.state = err, afterLastTable
+	case source.cursor.isValid:
+		source.state, source.key = atEntry, source.cursor.getKey()
+	default:
+		c.leaveTable(source)
+	}
+}
+
+// findNextSource returns the index of the source with the first key, or -1. Of equal keys it
+// selects a bound before an entry in a forward scan, an entry before a bound in a reverse scan, and then the newest.
+func (c *viewCursor) findNextSource() int {
+	nextIndex := -1
+	for i := range c.sources {
+		source := &c.sources[i]
+		if source.state == afterLastTable {
+			continue
+		}
+		if nextIndex < 0 {
+			nextIndex = i
+			continue
+		}
+		next := &c.sources[nextIndex]
+		order := compareKeys(source.key, next.key, c.isReverse)
+		if order < 0 || (order == 0 && (source.state == atEntry) == c.isReverse && (next.state == atEntry) != c.isReverse) {
+			nextIndex = i
+		}
+	}
+	return nextIndex
+}
+
+// findClear returns the newest visible range clear of key with the index of its source, or the sequence number 0.
+func (c *viewCursor) findClear(key []byte) (span kv.Range, sequence pebble.SeqNum, sourceIndex int) {
+	for i := 0; c.hasRangeClears && i < len(c.sources); i++ {
+		if source := &c.sources[i]; source.metadata != nil {
+			if span, sequence = source.table.findClear(source.metadata, key, c.sequence); sequence > 0 {
+				return span, sequence, i
+			}
+		}
+	}
+	return kv.Range{}, 0, len(c.sources)
+}
+
+// readRow sets c.Row to the next row, unless that is after lastKey. A nil lastKey is no limit.
+func (c *viewCursor) readRow(lastKey []byte) bool {
+	for c.err == nil {
+		index := c.findNextSource()
+		if index < 0 || (lastKey != nil && compareKeys(c.sources[index].key, lastKey, c.isReverse) > 0) {
+			break
+		}
+		next := &c.sources[index]
+		span, clearSequence, clearIndex := c.findClear(next.key)
+		switch {
+		case clearIndex < index && (!c.isReverse || next.state == atEntry || !bytes.Equal(span.Begin, next.key)):
+			next.remaining = skipSpan(next.remaining, span, c.isReverse) // a newer run has cleared all its entries there
+			c.selectNextTable(next)
+		case next.state == beforeTable:
+			c.enterTable(next)
+		case next.state == beforeEntry:
+			if next.cursor == nil {
+				next.cursor = acquireBlockCursor()
+			}
+			c.observeMove(next, next.cursor.seekFirst(next.table, next.metadata, next.tableKeys, c.isReverse))
+		case c.consumeKey(index, clearSequence):
+			return true
+		}
+	}
+	return false
+}
+
+// consumeKey passes all entries with the key of the source at firstIndex, and reports
+// whether the newest visible one is a row that is not below clearSequence.
+func (c *viewCursor) consumeKey(firstIndex int, clearSequence pebble.SeqNum) (isRow bool) {
+	c.Key = append(c.Key[:0], c.sources[firstIndex].key...)
+	minSequence, isValueExternal := clearSequence, false
+	for i := firstIndex; i < len(c.sources); i++ {
+		for source := &c.sources[i]; source.state == atEntry && bytes.Equal(source.key, c.Key); {
+			if sequence := source.cursor.getSequence(); minSequence <= sequence && sequence <= c.sequence {
+				value, isTombstone := source.cursor.getValue()
+				c.Value, isRow, isValueExternal = append(c.Value[:0], value...), !isTombstone, source.cursor.isValueExternal
+				minSequence = sequence + 1
+			}
+			c.visitedCount++
+			c.observeMove(source, source.cursor.advanceEntry())
+		}
+	}
+	if isValueExternal && c.err == nil {
+		c.err = errValueBlock
+	}
+	return isRow && c.err == nil
+}
