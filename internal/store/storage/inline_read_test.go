@@ -57,7 +57,7 @@ func TestWorkerContinuesALongResponse(t *testing.T) {
 	})
 }
 
-// A memory file system never has a page cached, so the cold read fails in every round.
+// A memory file system never has a page cached, so the cold read fails on the loop.
 func TestResultsKeepTheirOrderAroundAColdRead(t *testing.T) {
 	runScenario(t, func(h *harness, n *testNode) {
 		h.commitMutations(parseSet("b=cold"))
