@@ -80,8 +80,13 @@ type system struct {
 	zone string
 	// wrapFeed, unless it is nil, returns the feed of the next API node.
 	wrapFeed func(kv.ChangeFeed) kv.ChangeFeed
+	// wrapStore, unless it is nil, returns the store of the next API node.
+	wrapStore   func(kv.Store) kv.Store
+	shardMaxAge time.Duration
 	// idempotencyKey is the header of every call, unless it is empty.
 	idempotencyKey string
+	// clientClockOffset is added to the date of every call.
+	clientClockOffset time.Duration
 
 	service     *table.Service
 	handler     *protocol.Handler
@@ -106,8 +111,14 @@ func (s *system) startAPINode() {
 	if s.wrapFeed != nil {
 		options.Feed = s.wrapFeed(connection.Feed)
 	}
+	var store kv.Store = connection
+	if s.wrapStore != nil {
+		store = s.wrapStore(store)
+	}
 	s.service = table.NewService(table.Config{
-		Store: connection, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
+		ShardMaxAge: s.shardMaxAge,
+
+		Store: store, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
 		PeerAddress: s.peerAddress, Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, errors.ErrUnsupported },
 	})
 	s.handler = protocol.NewHandler(s.service)
@@ -169,7 +180,8 @@ func (s *system) send(operation, format string, arguments ...any) (protocol.Resp
 	defer cancel()
 	response := s.handler.Handle(ctx, &protocol.Request{
 		Operation: operation, Body: fmt.Appendf(nil, format, arguments...), AccessKeyID: "test", Region: "us-east-1", Rights: s.rights,
-		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount.Add(1)), Time: time.Now(), IdempotencyKey: s.idempotencyKey,
+		InvocationID: fmt.Sprint(time.Now().UnixNano(), s.callCount.Add(1)), Time: time.Now().Add(s.clientClockOffset),
+		IdempotencyKey: s.idempotencyKey,
 	}, nil)
 	var body document
 	requireNoError(s.t, errors.Join(response.InternalError, json.Unmarshal(response.Body, &body.value)))

@@ -41,6 +41,10 @@ const (
 	AtTimestamp         IteratorType = "AT_TIMESTAMP"
 )
 
+// AfterCommits is not in the protocol. It starts at the first retained record after a position,
+// which may be outside the shard.
+const AfterCommits IteratorType = "after commits"
+
 // IteratorStart is an IteratorType with the argument that it takes, if any.
 type IteratorStart struct {
 	Type      IteratorType
@@ -124,6 +128,8 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 		result.Next = log.end
 	case AtTimestamp:
 		result.Next, err = log.seekTime(ctx, start.Timestamp)
+	case AfterCommits:
+		result.Next, err = log.seekRetainedRecord(ctx, start.Position.getSuccessor())
 	case AtSequenceNumber, AfterSequenceNumber:
 		result.Next, err = log.seekPosition(ctx, start)
 	}
@@ -166,11 +172,49 @@ func (l *shardLog) seekPosition(ctx context.Context, start IteratorStart) (Posit
 	return position, err
 }
 
+// seekRetainedRecord returns a position in the shard, after which follow its retained records from position on.
+func (l *shardLog) seekRetainedRecord(ctx context.Context, position Position) (Position, error) {
+	if position.isBefore(l.first) {
+		position = l.first
+	}
+	result, err := l.readRows(ctx, position, 1, maxPageBytes)
+	if len(result.Rows) == 0 {
+		return l.end, err
+	}
+	position = getKeyPosition(result.Rows[0].Key)
+	if getRowKind(result.Rows[0]) == rowTrimMarker {
+		position = position.getSuccessor()
+	}
+	return position, nil
+}
+
 // seekTime returns the position of the first record whose time is at or after
-// timestamp. A record is timed up to kv.TransactionLifetime before it commits,
+// timestamp. The times start anew at each kv.ClockReset, so it searches the spans between them in order.
+func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position, error) {
+	resets, err := l.transaction.Store.ListClockResets(ctx, l.transaction.At.Version)
+	if err != nil {
+		return l.first, err
+	}
+	span := *l
+	for _, reset := range resets {
+		span.end = getPositionAfter(reset.Version)
+		if !span.first.isBefore(span.end) || !span.end.isBefore(l.end) {
+			continue
+		}
+		if position, err := span.seekTimeInSpan(ctx, timestamp); err != nil || position != span.end {
+			return position, err
+		}
+		span.first = span.end
+	}
+	span.end = l.end
+	return span.seekTimeInSpan(ctx, timestamp)
+}
+
+// seekTimeInSpan is seekTime for a log without a reset.
+// A record is timed up to kv.TransactionLifetime before it commits,
 // so times are only nearly sorted: a binary search over versions finds a point
 // that much earlier, and a scan continues from there.
-func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position, error) {
+func (l *shardLog) seekTimeInSpan(ctx context.Context, timestamp time.Time) (Position, error) {
 	low, highVersion := l.first, l.end.getVersion()
 	for low.getVersion()+1 < highVersion {
 		middleVersion := low.getVersion() + (highVersion-low.getVersion())/2
