@@ -54,6 +54,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} had other rows than the other replicas, and may have answered reads wrongly; run `lamina verify` and check its hardware."
+      - alert: LaminaMismatchedRead
+        expr: increase(lamina_storage_mismatched_reads_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} got two results for one read, and may have answered others wrongly; run `lamina verify`, check its hardware and restart it."
       - alert: LaminaFrequentElections
         expr: sum(increase(lamina_sequencer_elections_total[15m])) > 5
         labels: {severity: warning}
