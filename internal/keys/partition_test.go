@@ -26,8 +26,15 @@ func TestStoreFindsThePartitionsOfItemsAndIndexEntries(t *testing.T) {
 					if size < len(prefixes[1]) {
 						expected = [2][]byte{}
 					}
-					if owner, partition := kv.SplitPartition(key[:size]); !bytes.Equal(owner, expected[0]) || !bytes.Equal(partition, expected[1]) {
-						t.Fatalf("key %x has owner %x and partition %x, expected %x", key[:size], owner, partition, expected)
+					if owner, partition := kv.SplitPartition(key[:size]); !bytes.Equal(owner, expected[0]) ||
+						!bytes.Equal(partition, expected[1]) {
+						t.Fatalf(
+							"key %x has owner %x and partition %x, expected %x",
+							key[:size],
+							owner,
+							partition,
+							expected,
+						)
 					}
 				}
 			}

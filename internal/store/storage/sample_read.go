@@ -32,7 +32,8 @@ func (w *readWorker) verifyResult(operation *wire.ReadOperation, resultOffset in
 		w.reader.database.DisableResidentReads()
 		w.reader.metrics.mismatchedReads.Inc()
 		w.reader.logger.Error("a read differs from its repetition by Pebble, which serves all reads until a restart",
-			"key_prefix", fmt.Sprintf("%.6x", operation.Begin), "is_scan", operation.IsScan, "version", operation.Version)
+			"key_prefix", fmt.Sprintf("%.6x", operation.Begin), "is_scan", operation.IsScan,
+			"version", operation.Version)
 	}
 	w.response = append(w.response[:resultOffset], expected...)
 	return nil

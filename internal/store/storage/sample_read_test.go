@@ -43,7 +43,8 @@ func TestSampledReadReturnsPebblesResultAndReportsAMismatch(t *testing.T) {
 					result.Value = result.Rows[0].Value
 				}
 				mismatchCount := testutil.ToFloat64(n.role.metrics.mismatchedReads)
-				if err != nil || len(remaining) > 0 || string(result.Value) != expected || mismatchCount != expectedMismatchCount {
+				if err != nil || len(remaining) > 0 || string(result.Value) != expected ||
+					mismatchCount != expectedMismatchCount {
 					t.Fatalf("value %q, error %v, %d extra bytes and %v mismatches, expected %q and %v mismatches",
 						result.Value, err, len(remaining), mismatchCount, expected, expectedMismatchCount)
 				}
@@ -74,7 +75,11 @@ func TestOneCallInEachSampleIntervalIsVerified(t *testing.T) {
 		for range 20 {
 			n.expectStatus(version, "key", wire.ReadValue)
 		}
-		sampledCount, mismatchCount := testutil.ToFloat64(n.metrics.sampledReads), testutil.ToFloat64(n.metrics.mismatchedReads)
+		sampledCount, mismatchCount := testutil.ToFloat64(
+			n.metrics.sampledReads,
+		), testutil.ToFloat64(
+			n.metrics.mismatchedReads,
+		)
 		if sampledCount != 1 || mismatchCount != 0 {
 			h.t.Errorf("%v samples and %v mismatches, expected 1 and 0", sampledCount, mismatchCount)
 		}

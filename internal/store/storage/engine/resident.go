@@ -178,12 +178,15 @@ func (r *residentTables) countNonresidentFiles() (count int64) {
 	return count
 }
 
+// getCacheCapacity falls twice as fast as the metadata grows. With much more data than
+// memory, the operating system's cache of compressed blocks makes better use of that memory.
 func (r *residentTables) getCacheCapacity() int64 {
-	return r.db.config.Sizes.ResidentBytes - r.metadataBytes.Load()
+	totalBytes := r.db.config.Sizes.ResidentBytes
+	return max(totalBytes-2*r.metadataBytes.Load(), totalBytes/minCacheDivisor)
 }
 
-// hasRoom reports whether the budgets allow more metadata of level. The last load may exceed them.
-// Every read passes through the upper levels, so the bottom level leaves them a quarter, the next one a 16th, and so on.
+// hasRoom reports whether the budgets allow more metadata of level. The last load may exceed them. Every
+// read passes through the upper levels, so the bottom level leaves them a quarter, the next a 16th, and so on.
 func (r *residentTables) hasRoom(level int) bool {
 	sizes := &r.db.config.Sizes
 	isWithin := func(used, limit int64) bool { return used < limit-limit>>(2*(levelCount-level)) }
@@ -226,7 +229,8 @@ func (r *residentTables) loadMissingFiles() {
 	_ = group.Wait() // no goroutine fails
 }
 
-// requestPart sets isNeeded, a field of file, and has that part loaded. file must have its metadata. It does not block.
+// requestPart sets isNeeded, a field of file, and has that part loaded.
+// file must have its metadata. It does not block.
 func (r *residentTables) requestPart(file *residentFile, isNeeded *atomic.Bool) {
 	if isNeeded.Load() || !r.hasRoom(levelCount-2) || isNeeded.Swap(true) {
 		return

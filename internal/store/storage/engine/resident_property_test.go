@@ -162,7 +162,10 @@ func (p *residentProperty) releaseSnapshots(retainedCount int) {
 // damageTable corrupts a table, checks the reads, and repairs it.
 func (p *residentProperty) damageTable() {
 	waitForBackgroundWork()
-	files := slices.DeleteFunc(p.db.ListFiles(), func(file File) bool { return bytes.Compare(file.Span.End, kv.MaxKey) > 0 })
+	files := slices.DeleteFunc(
+		p.db.ListFiles(),
+		func(file File) bool { return bytes.Compare(file.Span.End, kv.MaxKey) > 0 },
+	)
 	if len(files) == 0 {
 		return
 	}
@@ -258,7 +261,8 @@ func (p *residentProperty) checkScan(rows *Rows, keys kv.Range, isReverse bool, 
 		actual = append(actual, string(iterator.Key)+"="+string(iterator.Value))
 	}
 	err := iterator.GetError()
-	if p.checkError(err, mayFail); err != nil {
+	p.checkError(err, mayFail)
+	if err != nil {
 		expected = expected[:min(len(actual), len(expected))]
 	}
 	if !slices.Equal(actual, expected) {
@@ -283,7 +287,8 @@ func (p *residentProperty) checkPointRead(rows *Rows, key []byte, expected model
 	actual := ""
 	isFound, err := rows.ReadValue(key, func(value []byte) { actual = string(value) })
 	value, isPresent := expected[string(key)]
-	if p.checkError(err, mayFail); err == nil && (isFound != isPresent || actual != value) {
+	p.checkError(err, mayFail)
+	if err == nil && (isFound != isPresent || actual != value) {
 		p.t.Fatalf("key %q, only Pebble %t: found %t with value %q, expected %t and %q",
 			key, rows.usesOnlyPebble, isFound, actual, isPresent, value)
 	}
@@ -319,7 +324,9 @@ func TestResidentReadsMatchPebbleAndModel(t *testing.T) {
 				fault = func([]byte) error { return syscall.EIO }
 			}
 			p := &residentProperty{
-				Rand: rand.New(rand.NewPCG(seed, 48)), t: t, disk: &faultyFS{FS: vfs.NewMem(), fault: fault}, rows: model{}, counts: counts,
+				Rand: rand.New(
+					rand.NewPCG(seed, 48),
+				), t: t, disk: &faultyFS{FS: vfs.NewMem(), fault: fault}, rows: model{}, counts: counts,
 			}
 			p.runSteps(120)
 		})

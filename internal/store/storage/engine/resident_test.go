@@ -104,7 +104,10 @@ func (db *testDB) flushHistories() {
 		var sets []kv.Mutation
 		for index := range historyPartitionCount {
 			if index%2 == 0 || index/2%historyFlushCount == flush {
-				sets = append(sets, kv.Set(append(getPartition(kv.BucketedClass, 1, index), byte(flush)), make([]byte, 200)))
+				sets = append(
+					sets,
+					kv.Set(append(getPartition(kv.BucketedClass, 1, index), byte(flush)), make([]byte, 200)),
+				)
 			}
 		}
 		db.flushMutations(sets...)
@@ -120,7 +123,13 @@ func (db *testDB) readNewestRows(parity int) {
 		iterator.StartScan(kv.PrefixRange(getPartition(kv.BucketedClass, 1, index)), true)
 		expected := []int{historyFlushCount - 1, index / 2 % historyFlushCount}[parity]
 		if !iterator.ReadRow() || iterator.Key[len(iterator.Key)-1] != byte(expected) {
-			db.t.Fatalf("partition %d: key %q and error %v, expected the suffix %d", index, iterator.Key, iterator.GetError(), expected)
+			db.t.Fatalf(
+				"partition %d: key %q and error %v, expected the suffix %d",
+				index,
+				iterator.Key,
+				iterator.GetError(),
+				expected,
+			)
 		}
 	}
 }
@@ -138,7 +147,8 @@ func TestPartitionScanReadsOneBlockAlsoAfterARestart(t *testing.T) {
 			waitForBackgroundWork()
 			db.resident.cache.usedBytes.Add(1 << 40) // no block stays in the cache
 			const scanCount = historyPartitionCount / 2
-			if readCount := disk.countReads(func() { db.readNewestRows(parity) }); readCount < scanCount || readCount > scanCount*3/2 {
+			if readCount := disk.countReads(func() { db.readNewestRows(parity) }); readCount < scanCount ||
+				readCount > scanCount*3/2 {
 				t.Errorf("with %s, %d scans caused %d reads", name, scanCount, readCount)
 			}
 			db.close()
@@ -156,7 +166,10 @@ func TestSummaryOfAnotherTableIsIgnored(t *testing.T) {
 		waitForBackgroundWork()
 		db.close()
 		paths := listFiles(t, disk, directory, "")
-		requireNoError(t, errors.Join(disk.Rename(paths[0], paths[len(paths)-1]), disk.Rename(paths[1], directory+"/1")))
+		requireNoError(
+			t,
+			errors.Join(disk.Rename(paths[0], paths[len(paths)-1]), disk.Rename(paths[1], directory+"/1")),
+		)
 		db = openLayeredDB(t, disk)
 		waitForBackgroundWork()
 		db.readNewestRows(0)
@@ -179,7 +192,8 @@ func TestOpenSnapshotKeepsNoCompactedFile(t *testing.T) {
 		requireNoError(t, db.tree.Compact(t.Context(), nil, ownKeys.End, false))
 		waitForBackgroundWork()
 		for _, file := range files {
-			if handleCount := disk.addHandles(file.Path, 0); handleCount > 0 && file.Span.Begin[0] == kv.BucketedClass {
+			if handleCount := disk.addHandles(file.Path, 0); handleCount > 0 &&
+				file.Span.Begin[0] == kv.BucketedClass {
 				t.Errorf("%s has %d handles after its compaction", file.Path, handleCount)
 			}
 		}
@@ -188,7 +202,8 @@ func TestOpenSnapshotKeepsNoCompactedFile(t *testing.T) {
 		}
 		db.readNewestRows(0)
 		db.close()
-		if r := db.resident; r.metadataBytes.Load() != 0 || r.openFileCount.Load() != 0 || r.cache.usedBytes.Load() != 0 {
+		if r := db.resident; r.metadataBytes.Load() != 0 || r.openFileCount.Load() != 0 ||
+			r.cache.usedBytes.Load() != 0 {
 			t.Errorf("Close has left %d bytes of metadata, %d files and %d bytes of blocks",
 				r.metadataBytes.Load(), r.openFileCount.Load(), r.cache.usedBytes.Load())
 		}
@@ -215,7 +230,8 @@ func TestBudgetsLeaveRoomForTheUpperLevels(t *testing.T) {
 			}
 			r := db.resident
 			usedBytes := r.metadataBytes.Load() + r.cache.usedBytes.Load()
-			if db.GetStats().NonresidentFileCount == 0 || usedBytes > sizes.ResidentBytes || r.openFileCount.Load() > sizes.ResidentFileCount {
+			if db.GetStats().NonresidentFileCount == 0 || usedBytes > sizes.ResidentBytes ||
+				r.openFileCount.Load() > sizes.ResidentFileCount {
 				t.Errorf("limited %s: %d files with %d bytes are resident, and %d are not",
 					name, r.openFileCount.Load(), usedBytes, db.GetStats().NonresidentFileCount)
 			}
@@ -241,8 +257,13 @@ func TestNonblockingReadsOpenAndWaitForNoFile(t *testing.T) {
 				})
 			}
 		})
-		if readCount > 0 || len(errorCounts) != 2 || errorCounts[ErrWouldBlock] == 0 || errorCounts[errNeedsBlockingRead] == 0 {
-			t.Errorf("%d blocking reads and the results %v, expected none and both kinds of refusal", readCount, errorCounts)
+		if readCount > 0 || len(errorCounts) != 2 || errorCounts[ErrWouldBlock] == 0 ||
+			errorCounts[errNeedsBlockingRead] == 0 {
+			t.Errorf(
+				"%d blocking reads and the results %v, expected none and both kinds of refusal",
+				readCount,
+				errorCounts,
+			)
 		}
 	})
 }
@@ -308,7 +329,11 @@ func TestTableWithValueBlocksIsReadable(t *testing.T) {
 			}
 		}
 		if valueBlockBytes == 0 || db.RefreshStats().NonresidentFileCount > 0 {
-			t.Errorf("the value blocks have %d bytes, and %d files are not resident", valueBlockBytes, db.GetStats().NonresidentFileCount)
+			t.Errorf(
+				"the value blocks have %d bytes, and %d files are not resident",
+				valueBlockBytes,
+				db.GetStats().NonresidentFileCount,
+			)
 		}
 	})
 }
@@ -329,7 +354,9 @@ func TestBlockIndexMatchesBinarySearch(t *testing.T) {
 		index := builder.finishIndex()
 		for range 200 {
 			key := newKey()
-			if expected, _ := slices.BinarySearchFunc(separators, key, bytes.Compare); index.findBlock(key) != expected {
+			if expected, _ := slices.BinarySearchFunc(separators, key, bytes.Compare); index.findBlock(
+				key,
+			) != expected {
 				t.Fatalf("key %q is in block %d of %q, expected %d", key, index.findBlock(key), separators, expected)
 			}
 		}

@@ -88,7 +88,8 @@ func (b *summaryBuilder) addKey(key []byte) {
 		if partition == nil {
 			return
 		}
-		if isNewOwner = !bytes.Equal(owner, b.owner); isNewOwner {
+		isNewOwner = !bytes.Equal(owner, b.owner)
+		if isNewOwner {
 			b.finishOwner()
 			b.owner = append(b.owner[:0], owner...)
 		}
@@ -196,8 +197,9 @@ func (f *residentFile) loadSummaryFile(metadata *fileMetadata) {
 	}
 	defer file.Close()
 	content, err := io.ReadAll(file)
-	if err == nil && len(content) > checksumSize && bytes.HasPrefix(content, metadata.getSummaryChecksum(content[checksumSize:])) {
-		f.installSummary(content[checksumSize:])
+	encoded := content[min(checksumSize, len(content)):]
+	if err == nil && len(encoded) > 0 && bytes.HasPrefix(content, metadata.getSummaryChecksum(encoded)) {
+		f.installSummary(encoded)
 	}
 }
 
@@ -208,7 +210,8 @@ func (f *residentFile) removeSummaryFile() {
 	}
 }
 
-// removeOrphanedSummaries deletes the summaries of files that are not in the first view. Those that remain are never used.
+// removeOrphanedSummaries deletes the summaries of files that are not in the first view.
+// Those that remain are never used.
 func (r *residentTables) removeOrphanedSummaries() {
 	_ = removeFiles(r.db.config.FS, r.db.fs.PathJoin(r.db.config.Directory, summaryDirectory), func(name string) bool {
 		number, _ := strconv.ParseUint(name, 10, 64)

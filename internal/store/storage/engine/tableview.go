@@ -121,10 +121,8 @@ func (r *sortedRun) searchTable(key []byte) int {
 
 // findFirstTable returns the first table in scan order that overlaps bounds, or nil.
 func (r *sortedRun) findFirstTable(bounds kv.Range, isReverse bool) *viewTable {
-	var index int
-	if !isReverse {
-		index = r.searchTable(bounds.Begin)
-	} else if index = r.searchTable(bounds.End); index == len(r.tables) || isBeyond(r.tables[index].keys.Begin, bounds, false) {
+	index := r.searchTable(getScanStart(bounds, isReverse))
+	if isReverse && (index == len(r.tables) || bytes.Compare(r.tables[index].keys.Begin, bounds.End) >= 0) {
 		index--
 	}
 	if index < 0 || index == len(r.tables) || r.tables[index].keys.Intersect(bounds).IsEmpty() {
@@ -182,7 +180,8 @@ func (v *tableView) readValue(key []byte, sequence pebble.SeqNum, use func(value
 	return false, nil
 }
 
-// readEntry finds the newest entry of key up to sequence, and calls use unless it is a tombstone or below clearSequence.
+// readEntry finds the newest entry of key up to sequence, and calls use
+// unless it is a tombstone or below clearSequence.
 func (t *viewTable) readEntry(
 	metadata *fileMetadata, key []byte, clearSequence, sequence pebble.SeqNum, use func(value []byte),
 ) (hasEntry, isFound bool, err error) {

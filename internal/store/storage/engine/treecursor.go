@@ -84,7 +84,8 @@ func (c *treeCursor) prepareIterator() (err error) {
 		return errNeedsBlockingRead
 	}
 	if c.iterator == nil {
-		if c.iterator, err = c.base.tree.NewIter(nil); err != nil {
+		c.iterator, err = c.base.tree.NewIter(nil)
+		if err != nil {
 			return err
 		}
 	}

@@ -102,8 +102,8 @@ func (c *viewCursor) releaseSources() {
 	c.sources = c.sources[:0]
 }
 
-func (c *viewCursor) getStart(keys kv.Range) []byte {
-	if c.isReverse {
+func getScanStart(keys kv.Range, isReverse bool) []byte {
+	if isReverse {
 		return keys.End
 	}
 	return keys.Begin
@@ -115,7 +115,8 @@ func (c *viewCursor) selectNextTable(source *runSource) {
 		source.nextTable = source.run.findFirstTable(source.remaining, c.isReverse)
 	}
 	if source.nextTable != nil {
-		source.state, source.key = beforeTable, c.getStart(source.nextTable.keys.Intersect(source.remaining))
+		source.state = beforeTable
+		source.key = getScanStart(source.nextTable.keys.Intersect(source.remaining), c.isReverse)
 	}
 }
 
@@ -141,7 +142,7 @@ func (c *viewCursor) enterTable(source *runSource) {
 		c.leaveTable(source)
 		return
 	}
-	source.state, source.key = beforeEntry, c.getStart(source.tableKeys)
+	source.state, source.key = beforeEntry, getScanStart(source.tableKeys, c.isReverse)
 }
 
 // observeMove updates source after its cursor has moved.
@@ -156,8 +157,10 @@ func (c *viewCursor) observeMove(source *runSource, err error) {
 	}
 }
 
-// findNextSource returns the index of the source with the first key, or -1. Of equal keys it
-// selects a bound before an entry in a forward scan, an entry before a bound in a reverse scan, and then the newest.
+// winsTie puts an inclusive bound before an entry with its key, and an exclusive one after it.
+func (c *viewCursor) winsTie(source *runSource) bool { return (source.state == atEntry) == c.isReverse }
+
+// findNextSource returns the index of the newest source with the first key, or -1.
 func (c *viewCursor) findNextSource() int {
 	nextIndex := -1
 	for i := range c.sources {
@@ -171,7 +174,7 @@ func (c *viewCursor) findNextSource() int {
 		}
 		next := &c.sources[nextIndex]
 		order := compareKeys(source.key, next.key, c.isReverse)
-		if order < 0 || (order == 0 && (source.state == atEntry) == c.isReverse && (next.state == atEntry) != c.isReverse) {
+		if order < 0 || (order == 0 && c.winsTie(source) && !c.winsTie(next)) {
 			nextIndex = i
 		}
 	}
@@ -201,7 +204,8 @@ func (c *viewCursor) readRow(lastKey []byte) bool {
 		span, clearSequence, clearIndex := c.findClear(next.key)
 		switch {
 		case clearIndex < index && (!c.isReverse || next.state == atEntry || !bytes.Equal(span.Begin, next.key)):
-			next.remaining = skipSpan(next.remaining, span, c.isReverse) // a newer run has cleared all its entries there
+			// A newer run has cleared all its entries in span.
+			next.remaining = skipSpan(next.remaining, span, c.isReverse)
 			c.selectNextTable(next)
 		case next.state == beforeTable:
 			c.enterTable(next)
@@ -226,8 +230,8 @@ func (c *viewCursor) consumeKey(firstIndex int, clearSequence pebble.SeqNum) (is
 		for source := &c.sources[i]; source.state == atEntry && bytes.Equal(source.key, c.Key); {
 			if sequence := source.cursor.getSequence(); minSequence <= sequence && sequence <= c.sequence {
 				value, isTombstone := source.cursor.getValue()
-				c.Value, isRow, isValueExternal = append(c.Value[:0], value...), !isTombstone, source.cursor.isValueExternal
-				minSequence = sequence + 1
+				c.Value, isRow = append(c.Value[:0], value...), !isTombstone
+				minSequence, isValueExternal = sequence+1, source.cursor.isValueExternal
 			}
 			c.visitedCount++
 			c.observeMove(source, source.cursor.advanceEntry())
