@@ -15,7 +15,8 @@ func TestStoreFindsThePartitionsOfItemsAndIndexEntries(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, value := range []item.Value{item.String("a"), item.String(strings.Repeat("a", 2048)), number, item.Binary([]byte("abc"))} {
+	longString := item.String(strings.Repeat("a", 2048))
+	for _, value := range []item.Value{item.String("a"), longString, number, item.Binary([]byte("abc"))} {
 		for _, id := range []uint32{1, 1 << 20} {
 			itemPartition, _ := AppendItemPartition(nil, id, value)
 			indexPartition, _ := AppendIndexPartition(nil, id, 3, []item.Value{value})

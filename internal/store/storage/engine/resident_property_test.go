@@ -331,7 +331,8 @@ func TestResidentReadsMatchPebbleAndModel(t *testing.T) {
 			p.runSteps(120)
 		})
 	}
-	const caseNames = "repair,replaced span,failed read,scan that Pebble continued,resident scan with range clears,use of a summary"
+	const caseNames = "repair,replaced span,failed read," +
+		"scan that Pebble continued,resident scan with range clears,use of a summary"
 	for name := range strings.SplitSeq(caseNames, ",") {
 		if counts[name] == 0 {
 			t.Errorf("no run has reached the case %q: %v", name, counts)

@@ -220,12 +220,14 @@ func TestBudgetsLeaveRoomForTheUpperLevels(t *testing.T) {
 			limit(&sizes)
 			db, err := tryOpenTestDB(t, vfs.NewMem(), sizes)
 			requireNoError(t, err)
-			for _, mutations := range [][]kv.Mutation{newSets('i', 0, 0, 20_000), {kv.Set(getKey('i', 0, 19_000), []byte("new"))}} {
+			newRow := kv.Set(getKey('i', 0, 19_000), []byte("new"))
+			for _, mutations := range [][]kv.Mutation{newSets('i', 0, 0, 20_000), {newRow}} {
 				db.flushMutations(mutations...)
 				rows.apply(mutations...)
 			}
 			db.expectRows(allKeys, rows)
-			if _, err := db.resident.view.Load().readValue(getKey('i', 0, 19_000), db.snapshots.latest.maxSequence, func([]byte) {}); err != nil {
+			_, err = db.resident.view.Load().readValue(newRow.Key, db.snapshots.latest.maxSequence, func([]byte) {})
+			if err != nil {
 				t.Errorf("limited %s: the read of a new row returned %v", name, err)
 			}
 			r := db.resident

@@ -185,7 +185,8 @@ func (c *viewCursor) findNextSource() int {
 func (c *viewCursor) findClear(key []byte) (span kv.Range, sequence pebble.SeqNum, sourceIndex int) {
 	for i := 0; c.hasRangeClears && i < len(c.sources); i++ {
 		if source := &c.sources[i]; source.metadata != nil {
-			if span, sequence = source.table.findClear(source.metadata, key, c.sequence); sequence > 0 {
+			span, sequence = source.table.findClear(source.metadata, key, c.sequence)
+			if sequence > 0 {
 				return span, sequence, i
 			}
 		}
