@@ -201,8 +201,8 @@ func (r *residentTables) loadFile(table *viewTable) {
 		return
 	}
 	file, bucketedKeys := table.file, kv.PrefixRange([]byte{kv.BucketedClass})
-	hasOnlyBucketedKeys := bucketedKeys.Contains(table.keys.Begin) && bytes.Compare(table.keys.End, bucketedKeys.End) <= 0
-	err := file.loadMetadata(!hasOnlyBucketedKeys)
+	isBucketed := bucketedKeys.Contains(table.keys.Begin) && bytes.Compare(table.keys.End, bucketedKeys.End) <= 0
+	err := file.loadMetadata(!isBucketed)
 	if err != nil && !isMissingFile(err) && !file.hasFailed { // a compaction may have deleted it
 		r.db.config.Logger.Warn("the metadata of a table is unreadable", "path", file.getPath(), "error", err.Error())
 	}

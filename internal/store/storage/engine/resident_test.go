@@ -294,6 +294,33 @@ func TestScanSeeksPastAClearedRange(t *testing.T) {
 	})
 }
 
+func TestRangeClearAppliesExactlyWithinItsTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, rows := newCountingFS(), model{}
+		disk.compactionGate = make(chan struct{})
+		defer close(disk.compactionGate)
+		db := openLayeredDB(t, disk)
+		// The first two clears are in adjacent tables, and an excise then cuts the table of the third.
+		for _, mutations := range [][]kv.Mutation{
+			newSets('i', 0, 0, 100),
+			{kv.ClearRange(getSpan(5, 10))},
+			{kv.ClearRange(getSpan(10, 11))},
+			{kv.ClearRange(getSpan(30, 90))},
+		} {
+			db.flushMutations(mutations...)
+			rows.apply(mutations...)
+		}
+		requireNoError(t, db.exciseSpan(getSpan(40, 50), newSets('i', 0, 40, 50)...))
+		rows.apply(newSets('i', 0, 40, 50)...)
+		for _, isReverse := range []bool{false, true} {
+			actual, err := scanRows(&Rows{Base: db.snapshots.latest}, allKeys, isReverse)
+			if expected := rows.scan(allKeys, isReverse); err != nil || !slices.Equal(actual, expected) {
+				t.Errorf("isReverse %t: error %v, rows %.13q, expected %.13q", isReverse, err, actual, expected)
+			}
+		}
+	})
+}
+
 // Releases up to 0.3.0 let compactions write value blocks.
 func TestTableWithValueBlocksIsReadable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
