@@ -8,4 +8,6 @@
 
 **Fix.** With a `ShardFilter` and no `Limit`, the page has all children. Limiting a split to 100 children would need a second descriptor change, and a second round of leases.
 
+**Measured** with adapter 2.0.1 and its default timing, one run each. After a split into 300, it had 100 leases for 20 to 30 s on 0.3.0, and its lag reached 58 s. It now has all 300 within 10 s, and the lag reached 40 s, which is its own assignment of leases. Flink was not run.
+
 **Test.** `TestOneDescribeStreamCallListsAllChildren` in `internal/table`.

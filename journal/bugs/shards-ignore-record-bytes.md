@@ -20,4 +20,4 @@
 
 **Tests.** `TestShardsSplitUntilOnePageHoldsASecondOfRecords` in `internal/table`, and `TestFullPageAddsTheSameSampleCountAtEveryRecordSize` in `internal/table/stream`.
 
-**Cost.** Each write sums the sizes of its images. A sample has one more byte if it counts more than once.
+**Cost.** Each write sums the sizes of its images: `BenchmarkAppendMutations` went from 1.10, 1.16 and 1.35 µs to 1.21, 1.32 and 1.67 µs on a busy machine. A sample has one more byte if it counts more than once.
