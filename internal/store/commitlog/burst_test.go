@@ -10,7 +10,7 @@ func TestWriteWaitsForAsManyAppendsAsTheLastBurstHad(t *testing.T) {
 	now := time.Now()
 	for burstIndex, expectedWaits := range [][]bool{{false}, {false, false, false}, {true, true, false}, {true}, {false}} {
 		for appendIndex, expected := range expectedWaits {
-			tracker.recordAppend(now)
+			tracker.recordAppend(now, maxBurstDuration)
 			if actual := tracker.expectsAppend(now); actual != expected {
 				t.Errorf("burst %d, append %d: expectsAppend = %t, expected %t", burstIndex, appendIndex, actual, expected)
 			}

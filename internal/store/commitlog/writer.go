@@ -33,6 +33,7 @@ type pendingAppend struct {
 
 // groupWriter syncs one group of appends at a time. Those that arrive meanwhile form the next.
 type groupWriter struct {
+	loop        *eventloop.Loop
 	job         *eventloop.Job
 	queuedBytes atomic.Int64
 
@@ -53,7 +54,7 @@ func (w *groupWriter) queueAppend(pending pendingAppend) error {
 		return fmt.Errorf("%d batches are waiting for the log's disk", maxQueuedAppends)
 	}
 	w.queue = append(w.queue, pending)
-	w.burst.recordAppend(time.Now())
+	w.burst.recordAppend(time.Now(), w.loop.ScaleByLoad(maxBurstDuration))
 	w.queuedBytes.Add(int64(len(pending.encoded)))
 	w.job.Schedule()
 	return nil
