@@ -88,18 +88,18 @@ func TestConnectionsMoveBetweenLoopsAsTheLoadChanges(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("a portable loop keeps its connections")
 	}
-	counts := []int32{1}
+	counts := []int{1}
 	for _, busyLoopCount := range []float64{0.63, 0.7, 1, 0.63, 1.4, 1.1, 0.55, 0} {
 		counts = append(counts, chooseActiveCount(counts[len(counts)-1], busyLoopCount))
 	}
-	laminatest.RequireEqual(t, "active loop counts", counts[1:], []int32{1, 2, 2, 2, 3, 2, 1, 1})
+	laminatest.RequireEqual(t, "active loop counts", counts[1:], []int{1, 2, 2, 2, 3, 2, 1, 1})
 
 	server := startServer(t, Config{Handler: echoHandler})
 	_, receiveResponse := server.startUpload(0, "")
 	receiveResponse().requireContent(t, 200, "")
 	server.sendCall("{}").requireContent(t, 200, "{}")
 	waitUntil(t, "the second connection uses the second loop", func() bool {
-		server.loops.activeCount.Store(2)
+		server.loops.setActiveCount(2)
 		server.sendCall("{}").requireContent(t, 200, "{}")
 		return server.config.Loops[1].GetStatistics().JobCount > 0
 	})
@@ -131,7 +131,7 @@ func TestAuditedCallSurvivesAResetBeforeItsConnectionMoves(t *testing.T) {
 	<-started
 	fmt.Fprint(connection, requestLine+"Host: localhost\r\nX-Amz-Target: DynamoDB_20120810.DeleteTable\r\nContent-Length: 0\r\n\r\n")
 	requireSuccess(t, errors.Join(connection.SetLinger(0), connection.Close()))
-	server.loops.activeCount.Store(2)
+	server.loops.setActiveCount(2)
 	close(unblocked)
 	waitUntil(t, "the connection closes", func() bool { return server.connections.countOpen() == 1 })
 	server.sendCall("{}").requireContent(t, 200, "")

@@ -136,7 +136,7 @@ func TestPipelinedRequestsAreAnsweredInOrderHoweverTheyAreSplit(t *testing.T) {
 			}
 			_, _ = connection.Write(input[:size]) // A failure shows in the responses.
 			input = input[size:]
-			server.loops.activeCount.Store(1 + random.Int32N(2))
+			server.loops.setActiveCount(1 + int(random.Int32N(2)))
 			time.Sleep(100 * time.Microsecond)
 		}
 	}()
