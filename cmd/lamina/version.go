@@ -24,7 +24,7 @@ var formats = []format{
 	{"Data directory", 4, "store/directory.go"},
 	{"Sequencer log", 3, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
-	{"Storage database", 5, "store/storage/engine/format.go"},
+	{"Storage database", 6, "store/storage/engine/format.go"},
 	{"Handoff log", 1, "store/wire/handoff.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
 	{"Table data", 3, "table/catalog/format.go"},
