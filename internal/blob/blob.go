@@ -53,7 +53,7 @@ type Location interface {
 	CheckExists(ctx context.Context, name string) error
 	// Write creates or replaces a file. After an error it may still read content, and take effect.
 	Write(ctx context.Context, name string, content []byte) error
-	// Replace is Write for a file that exists. It creates no directory, so it fails under an empty mount point.
+	// Replace is Write in a directory that exists. It creates no directory, so it fails under an empty mount point.
 	Replace(ctx context.Context, name string, content []byte) error
 	// List returns the files whose names start with prefix, sorted by name.
 	List(ctx context.Context, prefix string) ([]File, error)

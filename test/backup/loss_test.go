@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -125,7 +126,7 @@ func TestLatestTimeSurvivesUnrelatedDamageAndIsNeverAnOlderChain(t *testing.T) {
 		s.setRecovery("accounts", true)
 		s.saveItems(10, "b")
 		s.killAPINode()
-		checkpoints := s.listFiles("checkpoints/")
+		checkpoints := slices.DeleteFunc(s.listFiles("checkpoints/"), func(file blob.File) bool { return strings.Contains(file.Name, ".") })
 		fileSet{checkpoints[0].Name: "x", "checkpoints/.DS_Store": "x", "manifests/.DS_Store": "x"}.writeTo(t, s.location)
 		if reports := s.verifyBackup(restore.Selection{}); reports[0].ItemCount != 10 {
 			t.Errorf("the backup has %+v, expected 10 items", reports)

@@ -70,15 +70,6 @@ func (c Chain) StartsAfter(version kv.Version) bool { return c.ID > fmt.Sprintf(
 // chainIDPattern captures the source, which an id of format version 1 lacks.
 var chainIDPattern = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{8}(?:-([0-9a-f]{16}(?:-[0-9a-f]{8})?))?$`)
 
-// Checkpoint is what the cluster last reported about a chain.
-type Checkpoint struct {
-	Chain
-	// Horizon is the time before which files may have expired. It is 0 in format version 1.
-	Horizon Second `json:",omitempty"`
-	// DamagedFiles names the files of the cluster's chains that it has found damaged.
-	DamagedFiles []string `json:",omitempty"`
-}
-
 // CheckpointDirectoryName is a directory that no deletion removes from a location that is a directory.
 const CheckpointDirectoryName = "checkpoints"
 
@@ -100,19 +91,6 @@ const MaxRoundSeconds = 5
 // IsChainDataFile reports whether name is that of a snapshot's rows or of a log file.
 func IsChainDataFile(name string) bool {
 	return strings.HasPrefix(name, rangeDirectory) || strings.HasPrefix(name, logDirectory)
-}
-
-// GetCheckpointName returns the name of the checkpoint file of a chain.
-func GetCheckpointName(chainID string) string { return checkpointDirectory + chainID }
-
-// WriteCheckpoint publishes how far a chain has been saved.
-func WriteCheckpoint(ctx context.Context, location blob.Location, checkpoint Checkpoint) error {
-	return WriteDocument(ctx, location, checkpointDirectory+checkpoint.ID, checkpoint)
-}
-
-// ReplaceCheckpoint is WriteCheckpoint with blob.Location.Replace.
-func ReplaceCheckpoint(ctx context.Context, location blob.Location, checkpoint Checkpoint) error {
-	return storeDocument(ctx, location.Replace, checkpointDirectory+checkpoint.ID, checkpoint)
 }
 
 func getClockRecordName(chainID string) string { return clockDirectory + chainID + "/record" }
@@ -173,15 +151,6 @@ func HasLaterChain(ctx context.Context, location blob.Location, chain Chain) (bo
 		}
 	}
 	return false, err
-}
-
-// ReadCheckpoint is ReadDocument for the checkpoint of a chain.
-func ReadCheckpoint(ctx context.Context, location blob.Location, chainID string) (Checkpoint, error) {
-	checkpoint, err := ReadDocument[Checkpoint](ctx, location, checkpointDirectory+chainID)
-	if err == nil && checkpoint.ID != chainID {
-		return Checkpoint{}, newDamageError(location, checkpointDirectory+chainID, "it has the checkpoint of chain %q", checkpoint.ID)
-	}
-	return checkpoint, err
 }
 
 // FoundChain is a chain as far as any of its files shows that it was saved. Files may have been lost since.

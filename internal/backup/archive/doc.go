@@ -7,7 +7,7 @@
 // replaying it from the snapshot's start over any mix of those pages gives the exact
 // state at any later version. A View does that as a merge of sorted files.
 //
-//	checkpoints/CHAIN                                document: Checkpoint, rewritten as the log grows
+//	checkpoints/CHAIN[.DEPTH-PERIOD]                 document: Checkpoint, rewritten as the log grows
 //	clocks/CHAIN/record                              document: the Chain with the seconds that it excludes
 //	snapshots/CHAIN/TIME-BEGIN-VERSION               document: the files of one complete Snapshot
 //	ranges/CHAIN/BEGIN/RANDOM                        data: consecutive rows of that snapshot

@@ -96,13 +96,19 @@ func checkPresence(ctx context.Context, location blob.Location, prefix string, f
 
 // DeleteSnapshot removes a snapshot, and the log that its successor does not need.
 // The document goes last, so that a later call finishes an interrupted one.
-func DeleteSnapshot(ctx context.Context, location blob.Location, chainID string, snapshot, successor Snapshot) error {
-	// Both ranges start at the chain's beginning, so they include the files of a snapshot whose document was lost.
-	rangeFiles, err := location.ListRange(ctx, rangeDirectory+chainID+"/", "", GetRangePrefix(chainID, successor.Begin))
+//
+// An earlier call has deleted the files that precede expiredVersion, which may be 0. The listings start there: from
+// snapshot they would miss the files of one whose document was lost, and from the chain's beginning a versioned
+// bucket would scan the delete marker of every file that it has ever had.
+func DeleteSnapshot(
+	ctx context.Context, location blob.Location, chainID string, expiredVersion kv.Version, snapshot, successor Snapshot,
+) error {
+	rangeFiles, err := location.ListRange(ctx, rangeDirectory+chainID+"/",
+		GetRangePrefix(chainID, expiredVersion), GetRangePrefix(chainID, successor.Begin))
 	if err != nil {
 		return err
 	}
-	logFiles, err := listLogFiles(ctx, location, chainID, 0, successor.Begin)
+	logFiles, err := listLogFiles(ctx, location, chainID, expiredVersion, successor.Begin)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (r *Runner) pollPeers(ctx context.Context, call any) (trueCount, falseCount
 func (c *coordinator) createChain(ctx context.Context, chain archive.Chain) error {
 	isKnown, err := archive.HasSnapshotOf(ctx, c.config.Location, chain.Source)
 	if err == nil {
-		err = c.writeCheckpoint(ctx, archive.WriteCheckpoint, chain)
+		err = c.writeCheckpoint(ctx, chain)
 	}
 	if err != nil || isKnown {
 		return err

@@ -242,7 +242,8 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkCheckpoint(ctx, &next); err != nil {
+	storedCheckpoint, err := c.checkCheckpoint(ctx, &next)
+	if err != nil {
 		return err
 	}
 	if err := c.checkLaterChains(ctx, *next.Chain); err != nil {
@@ -272,7 +273,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
+	if err := c.advanceCheckpoint(ctx, storedCheckpoint, *next.Chain); err != nil {
 		return err
 	}
 	isOutvoted := c.updateOutvotedSpanCount(ctx, &next)
@@ -314,45 +315,4 @@ func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transacti
 	state.updateHorizon(transaction.At.WallTime, policy)
 	state.Failure = ""
 	return policy, err
-}
-
-// checkCheckpoint keeps a cluster from adding its commits to a location that lacks the
-// chain, or to a chain that has gone on without it.
-func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	checkpoint, err := archive.ReadCheckpoint(ctx, c.config.Location, state.Chain.ID)
-	switch {
-	case errors.Is(err, blob.ErrNotFound):
-		// A snapshot after state.SnapshotTime proves nothing, since a failed round may have left it under the mount point.
-		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil {
-			return err
-		} else if len(snapshots) > 0 && snapshots[0].Time <= state.SnapshotTime && state.Chain.FirstTime != 0 {
-			return c.writeCheckpoint(ctx, archive.WriteCheckpoint, *state.Chain) // the audit finds any other missing file
-		}
-		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
-	case errors.Is(err, archive.ErrDamaged):
-		return nil // this round rewrites it
-	case err == nil && checkpoint.Version < state.Chain.Version:
-		c.auditor.requestFullAudit() // the location may be an older copy
-		return nil
-	case err != nil || checkpoint.Version <= state.Cursor:
-		return err
-	}
-	// A round that ended before it saved its state leaves a checkpoint at a step of this cluster's order.
-	at, err := c.config.Store.GetReadVersion(ctx)
-	if err != nil {
-		return err
-	}
-	_, err = c.config.Feed.ListSteps(ctx, checkpoint.Version)
-	if checkpoint.Version > at.Version || errors.Is(err, kv.ErrHistoryLost) {
-		return errChainDiverged
-	}
-	return err
-}
-
-func (c *coordinator) writeCheckpoint(ctx context.Context, write func(context.Context, blob.Location, archive.Checkpoint) error, chain archive.Chain) error {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	return write(ctx, c.config.Location, archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (a *auditor) deleteExpiredFiles(ctx context.Context, status *Status, audits
 	if status.Chain == nil {
 		return err
 	}
-	return errors.Join(err, a.deleteSnapshots(ctx, status.Chain.ID, audits[status.Chain.ID].listExpiredSnapshots(status)))
+	return errors.Join(err, a.deleteSnapshots(ctx, status, status.Chain.ID, audits[status.Chain.ID].listExpiredSnapshots(status)))
 }
 
 // deleteChain spares a chain that another cluster, of which this one is a copy, has extended past horizon.
@@ -49,6 +50,9 @@ func (a *auditor) deleteChain(ctx context.Context, chain archive.Chain, horizon 
 		return nil
 	}
 	if err := archive.DeleteChain(ctx, a.config.Location, chain); err != nil {
+		return err
+	}
+	if err := a.saveExpiredVersion(ctx, chain.ID, 0); err != nil {
 		return err
 	}
 	return a.claim.Commit(ctx, func(transaction *kv.Transaction) error {
@@ -74,7 +78,7 @@ func (a *auditor) maintainClosedChain(ctx context.Context, status *Status, chain
 	if err := archive.WriteCheckpoint(ctx, a.config.Location, checkpoint); err != nil && !blob.IsFull(err) {
 		return err
 	}
-	return a.deleteSnapshots(ctx, chain.ID, expired)
+	return a.deleteSnapshots(ctx, status, chain.ID, expired)
 }
 
 // listExpiredSnapshots returns the snapshots up to the newest undamaged one that can restore the horizon.
@@ -88,11 +92,38 @@ func (c chainAudit) listExpiredSnapshots(status *Status) []archive.Snapshot {
 }
 
 // deleteSnapshots deletes all but the last of snapshots.
-func (a *auditor) deleteSnapshots(ctx context.Context, chainID string, snapshots []archive.Snapshot) (err error) {
-	for i := 1; i < len(snapshots) && err == nil; i++ {
-		err = archive.DeleteSnapshot(ctx, a.config.Location, chainID, snapshots[i-1], snapshots[i])
+func (a *auditor) deleteSnapshots(ctx context.Context, status *Status, chainID string, snapshots []archive.Snapshot) error {
+	expiredVersion := status.ExpiredVersions[chainID]
+	for i := 1; i < len(snapshots); i++ {
+		if snapshots[i-1].Begin < expiredVersion { // An operator has copied expired files back.
+			expiredVersion = 0
+		}
+		if err := archive.DeleteSnapshot(ctx, a.config.Location, chainID, expiredVersion, snapshots[i-1], snapshots[i]); err != nil {
+			return err
+		}
+		expiredVersion = snapshots[i].Begin
+		if err := a.saveExpiredVersion(ctx, chainID, expiredVersion); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// saveExpiredVersion updates Findings.ExpiredVersions. Version 0 removes the chain from it.
+func (a *auditor) saveExpiredVersion(ctx context.Context, chainID string, version kv.Version) error {
+	return a.claim.Commit(ctx, func(transaction *kv.Transaction) error {
+		findings, err := readFindings(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		versions := map[string]kv.Version{}
+		maps.Copy(versions, findings.ExpiredVersions)
+		versions[chainID], findings.ExpiredVersions = version, versions
+		if version == 0 {
+			delete(versions, chainID)
+		}
+		return findings.write(transaction)
+	})
 }
 
 // fullExpiryInterval separates one node's expiry passes while the location is full.
