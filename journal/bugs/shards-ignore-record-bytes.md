@@ -6,7 +6,7 @@
 
 **Cause.** The adapter reads one page a second from a shard. The split rule took that for 1,000 records, which holds only up to about 1 kB each.
 
-**Fix.** A record adds load samples in proportion to its share of a page, computed with the reader's own size estimate. The planner is unchanged. A weight of `size / 1 KiB` was considered. It overrates the largest records, since a page ends with the record that *reaches* 1 MiB and so holds at least two. A single such write would have passed for a hot key and got its own shard.
+**Fix.** A record adds load samples in proportion to its share of a page, computed with the reader's own size estimate. The planner [allows for their variance](large-records-keep-splitting-shards.md). A weight of `size / 1 KiB` was considered. It overrates the largest records, since a page ends with the record that *reaches* 1 MiB and so holds at least two. A single such write would have passed for a hot key and got its own shard.
 
 **Measured** with adapter 2.0.1 and its default timing, against `lamina dev` on four busy cores: 2,000 keys, both images, one run each.
 

@@ -28,7 +28,7 @@ type loadMonitor struct {
 	// A window starts before its first version is requested, so that a pause of
 	// this node can only make a rate seem lower.
 	shortWindowStart, longWindowStart time.Time
-	longWindowHashes                  map[uint32][]uint16
+	longWindowRecords                 map[uint32][]stream.SampledRecord
 }
 
 func (m *loadMonitor) splitShards(ctx context.Context, _ kv.ReadVersion, tables []*catalog.Table) error {
@@ -38,32 +38,32 @@ func (m *loadMonitor) splitShards(ctx context.Context, _ kv.ReadVersion, tables 
 		return err
 	}
 	shortWindow, longWindow := time.Since(m.shortWindowStart), time.Since(m.longWindowStart)
-	hashes, err := stream.ReadLoadSamples(ctx, store, m.readThrough, at.Version)
-	if err == nil && len(hashes) > 0 {
+	records, err := stream.ReadLoadSamples(ctx, store, m.readThrough, at.Version)
+	if err == nil && len(records) > 0 {
 		err = m.runner.commitCleanup(ctx, kv.ClearRange(stream.GetLoadSampleRange(m.readThrough, at.Version)).WithoutConflict())
 	}
 	if err != nil {
 		return err
 	}
 	// The first samples predate this coordinator, so their window is unknown.
-	isFirstRead := m.longWindowHashes == nil
+	isFirstRead := m.longWindowRecords == nil
 	m.readThrough, m.shortWindowStart = at.Version, requestTime
 	for _, table := range tables {
 		if table.Stream == nil || isFirstRead {
 			continue
 		}
 		id, shardStarts := table.Stream.ID, table.Stream.ShardStarts
-		m.longWindowHashes[id] = append(m.longWindowHashes[id], hashes[id]...)
-		newStarts := stream.PlanSplits(shardStarts, hashes[id], shortWindow)
+		m.longWindowRecords[id] = append(m.longWindowRecords[id], records[id]...)
+		newStarts := stream.PlanSplits(shardStarts, records[id], shortWindow)
 		if len(newStarts) == 0 && longWindow >= longLoadWindow {
-			newStarts = stream.PlanSplits(shardStarts, m.longWindowHashes[id], longWindow)
+			newStarts = stream.PlanSplits(shardStarts, m.longWindowRecords[id], longWindow)
 		}
 		if len(newStarts) > 0 {
 			err = errors.Join(err, ignoreDropped(m.runner.applySplits(ctx, table, newStarts)))
 		}
 	}
 	if isFirstRead || longWindow >= longLoadWindow {
-		m.longWindowStart, m.longWindowHashes = requestTime, map[uint32][]uint16{}
+		m.longWindowStart, m.longWindowRecords = requestTime, map[uint32][]stream.SampledRecord{}
 	}
 	return err
 }

@@ -43,10 +43,14 @@ const (
 )
 
 type loadSample struct {
-	streamID      uint32
-	partitionHash uint16
-	// count is at least 1.
-	count uint8
+	streamID uint32
+	SampledRecord
+}
+
+// SampledRecord is a record that adds Count samples, which is at least 1.
+type SampledRecord struct {
+	PartitionHash uint16
+	Count         uint8
 }
 
 // Stored format: formatVersion, streamID, partitionHash, and count if it is above 1.
@@ -54,9 +58,9 @@ const minLoadSampleSize = 1 + 4 + 2
 
 func (s loadSample) encode() []byte {
 	encoded := append(make([]byte, 0, minLoadSampleSize+1), formatVersion)
-	encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(encoded, s.streamID), s.partitionHash)
-	if s.count > 1 {
-		encoded = append(encoded, s.count)
+	encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(encoded, s.streamID), s.PartitionHash)
+	if s.Count > 1 {
+		encoded = append(encoded, s.Count)
 	}
 	return encoded
 }
@@ -70,14 +74,16 @@ func GetLoadSampleRange(after, through kv.Version) kv.Range {
 // underestimates the load, which only delays a split.
 const maxSamplesPerRead = 200_000
 
-// ReadLoadSamples returns, by stream id, the sampled partition hashes of the
+// ReadLoadSamples returns, by stream id, the sampled records of the
 // records committed in the versions (after, through].
-func ReadLoadSamples(ctx context.Context, store kv.Store, after, through kv.Version) (map[uint32][]uint16, error) {
+func ReadLoadSamples(
+	ctx context.Context, store kv.Store, after, through kv.Version,
+) (map[uint32][]SampledRecord, error) {
 	results, err := store.GetRanges(ctx, through, []kv.RangeRead{{Range: GetLoadSampleRange(after, through), RowLimit: maxSamplesPerRead}})
 	if err != nil {
 		return nil, err
 	}
-	hashes := map[uint32][]uint16{}
+	records := map[uint32][]SampledRecord{}
 	for _, row := range results[0].Rows {
 		if len(row.Value) < minLoadSampleSize || row.Value[0] != formatVersion {
 			return nil, fmt.Errorf("%w: load sample %x", corruption.ErrCorrupt, row.Key)
@@ -86,29 +92,26 @@ func ReadLoadSamples(ctx context.Context, store kv.Store, after, through kv.Vers
 		if len(row.Value) > minLoadSampleSize {
 			count = row.Value[minLoadSampleSize]
 		}
-		for range count {
-			hashes[streamID] = append(hashes[streamID], binary.BigEndian.Uint16(row.Value[5:]))
-		}
+		records[streamID] = append(records[streamID], SampledRecord{binary.BigEndian.Uint16(row.Value[5:]), count})
 	}
-	return hashes, nil
+	return records, nil
 }
 
 // PlanSplits returns the hashes at which new shards should start, given the
-// partition hashes sampled during window. An overloaded shard is divided into as
+// records sampled during window. An overloaded shard is divided into as
 // many children as its load needs at once, since each split aborts writes. The
 // same plan isolates every hot hash, which would otherwise cause a later split.
-func PlanSplits(shardStarts, sampledHashes []uint16, window time.Duration) []uint16 {
+func PlanSplits(shardStarts []uint16, records []SampledRecord, window time.Duration) []uint16 {
 	samplesPerRate := window.Seconds() / recordsPerSample
-	// Sample counts are Poisson distributed. Shards never merge, so the threshold
-	// is four standard deviations above the count expected at maxShardRate.
-	threshold := maxShardRate*samplesPerRate + 4*math.Sqrt(maxShardRate*samplesPerRate)
 	targetCount := TargetShardRate * samplesPerRate
 
 	countByHash := map[uint16]float64{}
-	for _, hash := range sampledHashes {
-		countByHash[hash]++
-	}
 	loads := make([]shardLoad, len(shardStarts))
+	for _, sampled := range records {
+		count := float64(sampled.Count)
+		countByHash[sampled.PartitionHash] += count
+		loads[findShardIndex(shardStarts, sampled.PartitionHash)].squareSum += count * count
+	}
 	for hash, count := range countByHash {
 		load := &loads[findShardIndex(shardStarts, hash)]
 		load.total, load.hottest = load.total+count, max(load.hottest, count)
@@ -118,8 +121,7 @@ func PlanSplits(shardStarts, sampledHashes []uint16, window time.Duration) []uin
 			load.divisible += count
 		}
 	}
-	// A split cannot help a shard whose load is nearly all one partition's.
-	isOverloaded := func(load shardLoad) bool { return load.total > threshold && load.total-load.hottest > threshold/16 }
+	isOverloaded := func(load shardLoad) bool { return load.isOverloaded(maxShardRate * samplesPerRate) }
 	if !slices.ContainsFunc(loads, isOverloaded) {
 		return nil
 	}
@@ -136,9 +138,24 @@ func PlanSplits(shardStarts, sampledHashes []uint16, window time.Duration) []uin
 // shardLoad holds one shard's sample counts.
 type shardLoad struct {
 	total, hottest float64
+	// squareSum is that of the counts of the sampled records.
+	squareSum float64
 	// divisible is the part of total that is not on hotHashes.
 	divisible float64
 	hotHashes []uint16
+}
+
+// isOverloaded reports whether a split would help a shard that should have a mean of at most maxCount samples.
+func (l shardLoad) isOverloaded(maxCount float64) bool {
+	if l.total == 0 {
+		return false
+	}
+	// The count of sampled records is Poisson distributed, and each adds weight samples. Shards never merge, so
+	// the threshold is four standard deviations above maxCount. The last term covers the skew of heavy records.
+	weight := l.squareSum / l.total
+	threshold := maxCount + 4*math.Sqrt(maxCount*weight) + 2.5*(weight-1)
+	// A split cannot help a shard whose load is nearly all one partition's.
+	return l.total > threshold && l.total-l.hottest > threshold/16
 }
 
 // planChildStarts divides the hashes [begin, end) evenly, and gives each hot

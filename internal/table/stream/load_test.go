@@ -12,12 +12,21 @@ import (
 // coordinator's two windows, and returns the seconds at which it split.
 func simulateSplits(seed uint64, initialShardCount, rate int, drawHash func(*rand.Rand) uint16) (shardStarts []uint16, splitSeconds []int) {
 	random := rand.New(rand.NewPCG(seed, uint64(rate)))
+	return simulateSampledSplits(random, initialShardCount, float64(rate)/recordsPerSample, func() SampledRecord {
+		return SampledRecord{drawHash(random), 1}
+	})
+}
+
+// simulateSampledSplits is simulateSplits for sampledRate results of drawRecord a second.
+func simulateSampledSplits(
+	random *rand.Rand, initialShardCount int, sampledRate float64, drawRecord func() SampledRecord,
+) (shardStarts []uint16, splitSeconds []int) {
 	shardStarts = divideHashRange(0, hashSpaceSize, initialShardCount)
-	var longWindow []uint16
+	var longWindow []SampledRecord
 	for second := 2; second <= 600; second += 2 {
-		var shortWindow []uint16
-		for elapsed := random.ExpFloat64(); elapsed < 2*float64(rate)/recordsPerSample; elapsed += random.ExpFloat64() {
-			shortWindow = append(shortWindow, drawHash(random))
+		var shortWindow []SampledRecord
+		for elapsed := random.ExpFloat64(); elapsed < 2*sampledRate; elapsed += random.ExpFloat64() {
+			shortWindow = append(shortWindow, drawRecord())
 		}
 		newStarts := PlanSplits(shardStarts, shortWindow, 2*time.Second)
 		longWindow = append(longWindow, shortWindow...)
@@ -98,6 +107,21 @@ func TestFullPageAddsTheSameSampleCountAtEveryRecordSize(t *testing.T) {
 		if sampleCount != MaxPageRecords {
 			t.Errorf("%d pages of %d-byte records add %d samples, expected %d",
 				recordsPerSample, pageBytes, sampleCount, MaxPageRecords)
+		}
+	}
+}
+
+// One such record adds up to four samples, so their count varies more than that of small records.
+func TestSteadyLoadOfLargeRecordsStopsSplitting(t *testing.T) {
+	const neededCount = 83 // at TargetShardRate
+	for pageBytes, rate := range map[int]float64{400_000: 150, 800_000: 100} {
+		random := rand.New(rand.NewPCG(1, uint64(pageBytes)))
+		shardStarts, splitSeconds := simulateSampledSplits(random, 1, rate, func() SampledRecord {
+			return SampledRecord{drawUniformHash(random), drawSampleCount(pageBytes, random.Uint64())}
+		})
+		if count := len(shardStarts); count < neededCount*3/4 || count > neededCount*3/2 || len(splitSeconds) > 3 {
+			t.Errorf("%d-byte records have %d shards after splits at seconds %v, expected about %d after at most 3",
+				pageBytes, count, splitSeconds, neededCount)
 		}
 	}
 }

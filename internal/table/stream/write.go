@@ -87,7 +87,7 @@ func AppendMutations(mutations []kv.Mutation, arena *keys.Arena, table *catalog.
 	mutations = append(mutations, mutation)
 
 	if count := drawSampleCount(max(pageBytes, len(stored)), xxh3.Hash(stored)); count > 0 {
-		sample := loadSample{streamID: stream.ID, partitionHash: change.PartitionHash, count: count}
+		sample := loadSample{stream.ID, SampledRecord{change.PartitionHash, count}}
 		mutations = append(mutations, setStampedKey(keys.LoadSample(position), sample.encode()))
 	}
 	return mutations
