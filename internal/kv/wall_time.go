@@ -2,14 +2,25 @@ package kv
 
 import "time"
 
-// MaxWallTimeSlewDivisor bounds how slowly wall time runs while it is ahead of the
-// store's clock: it loses at most one part in this many of the elapsed store time.
-const MaxWallTimeSlewDivisor = 100
+// While wall time is ahead of the store's clock, it loses one part in a divisor of the elapsed store time.
+// Stored format: the replicas of the built-in store derive their times from these.
+const (
+	// MaxWallTimeSlewDivisor applies from an offset of maxTrackingOffset on, which only a step of the clock causes.
+	MaxWallTimeSlewDivisor = 100
+	// trackingSlewDivisor applies below it. Store time is one machine's monotonic clock, which
+	// runs up to 10% fast while a time daemon corrects that machine, and must not advance wall time.
+	trackingSlewDivisor = 10
+	maxTrackingOffset   = time.Second
+)
 
 // AdvanceWallTime returns the wall time that follows previous after elapsed store time, if the
 // store's clock shows clockTime. It follows a forward step of the clock at once, and never decreases.
 func AdvanceWallTime(previous time.Time, elapsed time.Duration, clockTime time.Time) time.Time {
-	maxLoss := (elapsed / MaxWallTimeSlewDivisor).Truncate(time.Microsecond) // Times are stored as microseconds.
+	maxLoss := elapsed / MaxWallTimeSlewDivisor
+	if previous.Add(elapsed).Sub(clockTime) < maxTrackingOffset {
+		maxLoss = elapsed / trackingSlewDivisor
+	}
+	maxLoss = maxLoss.Truncate(time.Microsecond) // Times are stored as microseconds.
 	if earliest := previous.Add(elapsed - maxLoss); clockTime.Before(earliest) {
 		return earliest
 	}

@@ -38,7 +38,8 @@ const (
 	maxExecutionTime = MaxCallDuration + kv.TransactionLifetime
 	// clockMargin covers clock rates, small clock steps and the date's rounding.
 	clockMargin = time.Minute
-	// maxSlew is what wall time loses on store time during a bucket while it is ahead of the store's clock.
+	// maxSlew is what wall time loses on store time during a bucket after a step back of the store's clock.
+	// A clock that runs slowly can cost more, which retention.go covers.
 	maxSlew = BucketSpan / kv.MaxWallTimeSlewDivisor
 
 	// BucketSpan is the store time that one time bucket covers. It is part of the
