@@ -31,6 +31,8 @@ None of the alternatives was built.
 ## Wrong guesses
 
 - The first rule subtracted 1% in nanoseconds and stored microseconds, so a busy cluster lost slightly more than 1%. The test across leaders found it.
+- The elapsed versions are one machine's clock too, and [a fast one advanced the time](bugs/one-clock-advances-cluster-time.md). Within a second of the median, the time now loses up to 10%.
+- The list of resets was only in the sequencer, so [a restored cluster lacked it](bugs/restore-forgets-clock-resets.md).
 - The first status called a cluster healthy while its clocks were still 2 h ahead, because the time agreed with them. It now also compares both with its own machine's clock.
 
 ## Costs and limits

@@ -13,7 +13,16 @@ const (
 	catalogStatistics = 'c'
 	catalogStream     = 's'
 	catalogShard      = 'h'
+	catalogClockReset = 'k'
 )
+
+// ClockResetPrefix returns the prefix of the copies of the store's clock resets.
+func ClockResetPrefix() []byte { return []byte{classCatalog, catalogClockReset} }
+
+// ClockReset returns the key of the clock reset at version.
+func ClockReset(version uint64) []byte {
+	return binary.BigEndian.AppendUint64(ClockResetPrefix(), version)
+}
 
 // LastID returns the key of the counter for table, index and stream ids.
 func LastID() []byte {

@@ -95,6 +95,15 @@ func excludeAfterReset(ctx context.Context, transaction *kv.Transaction, state *
 	return err
 }
 
+// copyClockResets runs at the start of a chain. A reset ends the chain, so each restorable state has all earlier resets.
+func copyClockResets(ctx context.Context, transaction *kv.Transaction) error {
+	resets, err := transaction.Store.ListClockResets(ctx, transaction.At.Version)
+	if err != nil {
+		return err
+	}
+	return catalog.WriteClockResets(transaction, resets...)
+}
+
 // listAllChains includes the chains that have expired or have no snapshot.
 func (s *Status) listAllChains() (chains []archive.Chain) {
 	for _, chain := range slices.Concat(s.closedChains, []*archive.Chain{s.Chain}) {

@@ -199,6 +199,9 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		if err := closeChain(transaction, state); err != nil {
 			return err
 		}
+		if err := copyClockResets(ctx, transaction); err != nil {
+			return err
+		}
 		clearFutureBoundaries(transaction, now)
 		state.Source, state.Location, state.Chain, state.Failure = chain.Source, c.config.Location.String(), new(chain), ""
 		state.Cursor, state.CursorTime, state.MissingSince = at.Version, at.WallTime, 0

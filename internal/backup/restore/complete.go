@@ -45,6 +45,16 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		if err != nil {
 			return err
 		}
+		// The new cluster's time is that of its own clocks, even if the source's time was ahead.
+		reset := kv.ClockReset{
+			Version: firstVersion, TimeMicros: transaction.At.WallTime.UnixMicro(),
+			PreviousTimeMicros: p.Point.Time.Time().UnixMicro(),
+		}
+		if reset.IsSignificant() {
+			if err := catalog.WriteClockResets(transaction, reset); err != nil {
+				return err
+			}
+		}
 		progress.IsComplete = true
 		return catalog.WriteValue(transaction, keys.RestoreProgress(), progress)
 	})

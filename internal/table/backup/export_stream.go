@@ -44,7 +44,7 @@ func (j *job) findStreamBoundary(ctx context.Context) (streamARN, sequenceNumber
 
 // AlignIteratorStart returns the start of an AT_TIMESTAMP iterator that misses no record which an export at the
 // same time lacks. An export has the commits before a whole second, but a record has the time of its evaluation.
-// start is unchanged if the table cannot be exported.
+// start is unchanged if the table has no export of that time or a later one, and cannot be exported.
 func AlignIteratorStart(
 	ctx context.Context, transaction *kv.Transaction, descriptor *stream.Descriptor, start stream.IteratorStart,
 ) (stream.IteratorStart, error) {
@@ -52,16 +52,16 @@ func AlignIteratorStart(
 		return start, nil
 	}
 	setting, err := ReadSetting(ctx, transaction, &catalog.Table{Name: descriptor.TableName, ID: descriptor.TableID})
-	if setting == nil {
+	second := archive.GetSecond(start.Timestamp)
+	if err != nil || (setting == nil && int64(second) > descriptor.LatestExportTime) {
 		return start, err
 	}
-	second := archive.GetSecond(start.Timestamp)
 	version, err := capture.ReadBoundary(ctx, transaction, second)
 	if err != nil {
 		return start, err
 	}
 	// After a reset the boundary is that of the second's last pass, but the caller may mean an earlier one.
-	resets, err := transaction.Store.ListClockResets(ctx, transaction.At.Version)
+	resets, err := catalog.ListClockResets(ctx, transaction)
 	isRepeated := slices.ContainsFunc(resets, func(reset kv.ClockReset) bool {
 		return reset.TimeMicros/1e6 <= int64(second) && int64(second) <= reset.PreviousTimeMicros/1e6
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 // ExportTableToPointInTime starts to write a table's items at one second to a configured bucket.
@@ -37,6 +38,9 @@ func (c *Controller) ExportTableToPointInTime(ctx context.Context, caller Caller
 	response, err := changeFromSource(ctx, c, caller, "ExportTableToPointInTime", request, finder.findSource, func(transaction *kv.Transaction, source restoreSource) (*schema.ExportResponse, error) {
 		operation := backup.NewOperation(transaction, backup.KindExport, source.table)
 		operation.Point, operation.IsTimeRequested, operation.Export = source.point, source.isTimeRequested, target
+		if err := stream.RecordExport(ctx, transaction, source.table, int64(source.point.Time)); err != nil {
+			return nil, err
+		}
 		return describeExport(caller.Account, operation), operation.Start(transaction)
 	})
 	if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal && refusal.Code == apierror.CodeTokenMismatch {

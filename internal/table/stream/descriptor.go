@@ -33,6 +33,9 @@ type Descriptor struct {
 	// serves, to its first store time or, on FoundationDB, to the restore's version.
 	RestoredAt time.Duration `json:",omitempty"`
 
+	// LatestExportTime is the latest time, in Unix seconds, of the exports of the table, or 0.
+	LatestExportTime int64 `json:",omitempty"`
+
 	// OpenShards is ordered by Start, and empty once the stream is disabled.
 	OpenShards []ShardIdentity
 	// NewestShard keeps shard numbers and ids rising.
@@ -72,6 +75,18 @@ func ListDescriptors(ctx context.Context, transaction *kv.Transaction, tableName
 		return nil, nil
 	}
 	return catalog.ReadValues[Descriptor](ctx, transaction, kv.RangeRead{Range: listed, RowLimit: limit})
+}
+
+// RecordExport raises the LatestExportTime of each stream of table to unixSeconds.
+func RecordExport(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, unixSeconds int64) error {
+	descriptors, err := ListDescriptors(ctx, transaction, table.Name, nil, 0)
+	for _, descriptor := range descriptors {
+		if err == nil && descriptor.TableID == table.ID && descriptor.LatestExportTime < unixSeconds {
+			descriptor.LatestExportTime = unixSeconds
+			err = catalog.WriteValue(transaction, descriptor.buildKey(), descriptor)
+		}
+	}
+	return err
 }
 
 // Enable creates a stream with shardCount shards and sets it on table, which the

@@ -12,6 +12,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // IteratorLifetime is the store time for which a shard iterator is valid.
@@ -191,7 +192,7 @@ func (l *shardLog) seekRetainedRecord(ctx context.Context, position Position) (P
 // seekTime returns the position of the first record whose time is at or after
 // timestamp. The times start anew at each kv.ClockReset, so it searches the spans between them in order.
 func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position, error) {
-	resets, err := l.transaction.Store.ListClockResets(ctx, l.transaction.At.Version)
+	resets, err := catalog.ListClockResets(ctx, l.transaction)
 	if err != nil {
 		return l.first, err
 	}
