@@ -13,7 +13,7 @@ import (
 
 // ProtocolVersion covers the framing and every message between nodes. Nodes with
 // different versions refuse each other. The preface itself must never change.
-const ProtocolVersion = 6
+const ProtocolVersion = 7
 
 const (
 	prefaceMagic = "LMNR"
