@@ -54,3 +54,33 @@ The first and last rows alternated. The last is the current design. It is slow f
 the 5 s limit, but at the peak rate the API nodes' in-flight limits keep reads under about
 1 s old. Merging was slow at exactly that age. The first column includes 0.3 to 0.4 µs for
 written prefixes, which read version calls now do on their own goroutines.
+
+## Ten times the peak
+
+The generations were the design up to 0.3.0. At 1,500,000 transactions a second their verdict took 1 µs for a read
+that was 30 ms old, 2 µs at 250 ms and **16 to 22 µs** at 1 s, and their 768 MiB held only 1.3 s. A backlog could
+therefore sustain itself.
+
+The index is now set-associative: a key has one cache line of eight entries, each with 31 bits of the hash and 32 of
+the version. `BenchmarkDecide`, in ns for a transaction of five keys (one run on a busy machine, without hashing):
+
+| Transactions/s | Read 30 ms old | 1 s old | 4.9 s old |
+|---|---|---|---|
+| 150,000 | 525 | 421 | 464 |
+| 1,000,000 | 409 | 489 | 552, and 4% abort at the limit of 512 MiB |
+
+A prototype had one fixed table, with unsorted buckets (570 to 810 ns for a payment). Four things changed.
+
+| Prototype | Now | Why |
+|---|---|---|
+| 512 MiB from the start | 1,024 shards that double when a live entry would be evicted, and shrink in a sweep | A small node stays small, verdicts are exact up to the limit, and no resize moves more than 512 KiB |
+| Versions wrap after 71 minutes, and an entry then looks new | Offsets from a base that each shard moves | A wrapped add could revive counters that a range clear had since removed. That would be a wrong correction, not only an abort |
+| Every lookup scans eight entries | Buckets are sorted by version | Most reads end at the first entry |
+| A parallel array of references to add states | A second index of at most 8 MiB | Half the memory |
+
+The peak resident memory of `lamina dev` at 3,000 calls a second fell from 690 and 710 MB to 589 and 596; idle it
+stayed at 125. The leader's live heap at the peak fell from 384 to 333 MiB. Keys now collide in 41 bits instead of
+64: at the peak, about two transactions in a million whose read is 1 s old abort needlessly.
+
+Range reads still scan the log of keys back to their version, and every read still scans the range writes after its
+version. Payments have neither.
