@@ -1,0 +1,127 @@
+# The leader's threads
+
+## Problem
+
+At twice the peak, the leader's one loop was 93% busy and a write took 90 ms. A record also took at most 1 MiB of
+submissions, and records were 50 µs apart for each storage node. So 400 storage nodes allowed 154,000 transactions a
+second on any hardware. The target was 1,000,000 with 400 clients, in one order and with one deciding thread.
+
+## Method
+
+`test/scale/sequencerload` drives three voter processes with TLS and synced logs. Every 8 ms each client sends a batch
+shaped like captured payments, and a version request with 2.7 read validations for each transaction. A duplicate in
+every eighth batch must abort. The leader had 8 cores of a quiet 32-core machine. Each run measured 3 s after 6 s of
+warm-up, and the builds alternated.
+
+The driver leaves out three costs. Loopback links do not compress. Only 2 of the 400 storage nodes subscribe to the
+order, since the followers could not send it to all. And the runs end before the log holds its full 40 s of records,
+whose index of batch ids is slower to search.
+
+## Each change
+
+With 400 clients and 400 storage nodes, offered 1,000,000 transactions a second. Rows are cumulative.
+
+| Change | Commit | Thousand transactions/s, three runs | Submit p50 (ms) |
+|---|---|---|---|
+| None | 027b95b | 129, 121, 124 | 504 to 527 |
+| No pause after a full record; no scan of all nodes for each batch | f305d6a | 176, 182, 181 | 350 to 372 |
+| The [set-associative index](conflict-table.md#ten-times-the-peak) | 73f4000 | 186, 211, 162 | 297 to 399 |
+| Batches are decided on arrival, 256 KiB in each turn | 35b6014 | **78, 76, 97** | 680 to 836 |
+| Connection loops, with loads of whole transactions ahead of their verdicts | 9e5fb5b | 603, 567, 633 | 93 to 102 |
+| Parallel reads of the prefix table; 4 MiB in each turn (*) | a4a508d | 768, 837, 804 | 58 to 66 |
+| Buckets are requested while earlier transactions are decided (*) | 636b3e5 | 845, 787, 756 | 57 to 67 |
+| The deciding job moves to a loop with no sockets (*) | 96aa3ce | **918, 863, 903** | 53 to 60 |
+
+(*) These ran on a second such machine: the last as 6fa5434, and the others as 6ac0d70 with the later rows reverted.
+
+On one loop, the 400 clients' messages take most of the time, so the index alone shows no gain beyond the noise.
+Neither do the early requests for buckets: the prefetch instruction itself stalls.
+
+| Clients and storage nodes; offered | Build | Thousand transactions/s | Submit p50 (ms) | Leader's cores |
+|---|---|---|---|---|
+| 400; 800,000 | Last row | 795, 791, 796 | 22, 30, 28 | 3.7 to 3.9 |
+| 400; 1,400,000 | Last row | 1,004, 956, 997 | 77, 82, 78 | 3.9 to 4.0 |
+| 40; 150,000 | First row | 150 | 3.7, 3.5, 3.8 | 0.52, 0.46, 0.52 |
+| 40; 150,000 | 6ac0d70 | 150 | 3.3, 3.2, 3.0 | 0.81, 0.74, 0.75 |
+| 3; 10,000 | First row | 10 | 1.3, 1.2, 1.3 | 0.15, 0.13, 0.13 |
+| 3; 10,000 | 6ac0d70 | 10 | 1.3, 1.1, 1.1 | 0.15, 0.14, 0.13 |
+
+Under 1.2% of the transactions aborted in the last build's runs, and no duplicate committed.
+
+## What stands in the way
+
+**The target was missed by a tenth.** The leader holds 800,000 a second, and reaches 1,000,000 only with a backlog and
+larger batches. The deciding thread is then saturated, while the connection loops are 52% busy. Its profile:
+
+| Work | ns for each transaction |
+|---|---|
+| Waiting to request the buckets of about six cold keys | 150 to 200 |
+| Fetching the transaction from the core that decoded it | 140 to 160 |
+| Checking reads and adds | 190 to 240 |
+| Recording writes and adds | 190 to 230 |
+| Corrections, and the work for each batch | 110 to 150 |
+| Raft, applying the record, and replies | 90 to 110 |
+
+Most of it is cache and TLB misses, which one core cannot overlap further. The next steps are to encode an add's state
+on the connection loop, and to look up and insert a record's keys in parallel, with only its repeated keys serial.
+
+## Wrong guesses
+
+- **A small budget for each turn.** 256 KiB was meant to keep Raft's messages prompt. But one turn of a saturated loop
+  reads every socket, so the verdicts got a twentieth of the time. The budget is now 4 MiB.
+- **Leaving the first 32 connections on the deciding loop.** Moving a live TLS connection is hard, and they were only
+  8% of the clients. But their handlers also waited for the prefix table's mutex, and at an offered 2,000,000 the
+  verdicts got half of that loop. The deciding job now moves instead, which needs only a mutex.
+- **One mutex for the prefix table.** Six connection loops were 90% busy and used under three cores. Lookups now share
+  a read lock, and have no branch on a loaded value.
+- **Loading whole transactions before their verdicts** (9e5fb5b against 9bdc0c4, offered 2,000,000) gave 354, 385 and
+  490 thousand against 475, 376 and 537. The mutex hid any gain.
+
+## When the loops are used
+
+Only a node with no other role starts them, since the log and storage need their cores. It uses them from the 33rd
+connection. The count stands for the load, because a connection cannot move once the load is known. A large cluster
+that is idle therefore pays for wake-ups that it does not need.
+
+## Rejected
+
+| Idea | Why |
+|---|---|
+| Conflict checks on several machines or threads | Unsafe with adds: one checker records a credit that another aborts |
+| Read validation on the followers | Saves under 0.3 cores at ten times the peak, and must replicate 35 B for each transaction |
+| Placement off the leader | With 400 nodes a round takes 32 ms of every 200, and not on a loop |
+
+## Early submission stays, up to 30 nodes
+
+One commit protocol for all sizes would be simpler, but neither wins at both. Write p50 in ms in `test/protocolmodel`,
+three runs each:
+
+| API, log, storage nodes; calls/s of each API node | Submit during the append | Submit after it |
+|---|---|---|
+| 3, 3, 3; 500 | **12.0, 12.1, 12.1** | 12.8, 12.9, 12.9 |
+| 3, 3, 3; 13,750 | **15.8, 16.0, 16.3** | 17.3, 17.4, 17.6 |
+| 8, 3, 8; 13,750 | **17.8, 17.9, 17.9** | 18.6, 19.0, 19.0 |
+| 40, 15, 40; 13,750 (on 0.3.0) | 32.8, 32.8, 33.5 | **29.3, 29.9, 30.2** |
+
+In the last row the notices raise the leader's packets from 16,300 to 22,100 a second.
+
+With real processes on one machine (6 store and 2 API nodes, `peak` for 4 to 5 s, 6ac0d70 against 6fa5434), where a
+round trip is short, the two are nearly equal:
+
+| Calls/s | Submit during the append | Submit after it | Server CPU seconds |
+|---|---|---|---|
+| 1,000 | 2.56, 2.62, 2.50 | 2.50, 2.56, 2.56 | 6.7 to 7.1 against 6.4 to 6.6 |
+| 20,000 | 5.76, 6.14, 5.89 | 6.02, 6.14, 6.14 | 26.0 to 26.1 against 25.3 to 26.1 |
+
+If one must go, it is early submission: it needs the other as its fallback, and makes a timeout during the append an
+unknown outcome. Commit 2c29826 removes it, and passed the simulation. It was not kept, because small clusters would
+be 5 to 9% slower in the model of separate machines. A protocol for several regions needs the notices again, but as a condition for
+appending a record, with the submission after the first copies. That is the time to replace both.
+
+## The range map in a flush
+
+Each flush of a storage node stored the whole topology as JSON: 0.2 MB at 40 nodes, and 5.2 MB at 1,000. The plan was
+to store only the epoch and the node's own spans. That cannot work: a change names only the first key of its range, so
+a node that replays changes needs the whole map at its version, and the sequencer may have trimmed that. The topology
+now has its own row, which a flush writes only after a change. The rest of the state is under 500 bytes for one span.
+The gain in CPU time was not measured. A cluster whose ranges change between all flushes gains nothing.
