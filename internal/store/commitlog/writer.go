@@ -27,8 +27,6 @@ type pendingAppend struct {
 	// delivery, if not nil, ends when the batch's slices have reached storage.
 	delivery context.Context
 	reply    rpc.Reply
-	// notifiesLeader means that the batch's submission is already waiting on the leader.
-	notifiesLeader bool
 }
 
 // groupWriter syncs one group of appends at a time. Those that arrive meanwhile form the next.
@@ -104,9 +102,6 @@ func (l *Log) finishGroup(err error) {
 	group := l.writer.group
 	l.syncSeconds.Observe(time.Since(l.writer.startTime).Seconds())
 	l.logError("writing the commit log failed", err)
-	if err == nil {
-		l.notifyLeader(group)
-	}
 	for i := range group {
 		l.writer.queuedBytes.Add(-int64(len(group[i].encoded)))
 		reply := group[i].reply
@@ -125,18 +120,4 @@ func (l *Log) finishGroup(err error) {
 
 func (l *Log) buildResponse(synced *pendingAppend) wire.AppendResponse {
 	return wire.AppendResponse{Holder: l.config.ID, Routing: synced.routing, RegisteredEpoch: l.config.RegisteredEpoch}
-}
-
-// notifyLeader reports the synced batches whose submissions wait on the leader.
-func (l *Log) notifyLeader(group []pendingAppend) {
-	var notices []byte
-	for i := range group {
-		if group[i].notifiesLeader {
-			notice := wire.DurableNotice{ID: group[i].batch.ID, AppendResponse: l.buildResponse(&group[i])}
-			notices = notice.Append(notices)
-		}
-	}
-	if len(notices) > 0 {
-		_ = l.config.Client.Send(l.config.GetLeader(), wire.MethodNotifyDurable, notices) // the client submits again
-	}
 }

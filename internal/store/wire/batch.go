@@ -147,20 +147,12 @@ type AppendResponse struct {
 
 // Encode returns the binary form of r.
 func (r *AppendResponse) Encode() []byte {
-	return r.appendFields(make([]byte, 0, 32))
-}
-
-func (r *AppendResponse) appendFields(buffer []byte) []byte {
-	return appendUint(appendRouting(appendUint(buffer, r.Holder), r.Routing), r.RegisteredEpoch)
-}
-
-func (d *decoder) readAppendResponse() AppendResponse {
-	return AppendResponse{NodeID(d.readUint()), d.readRouting(), Epoch(d.readUint())}
+	return appendUint(appendRouting(appendUint(make([]byte, 0, 32), r.Holder), r.Routing), r.RegisteredEpoch)
 }
 
 // DecodeAppendResponse reverses AppendResponse.Encode.
 func DecodeAppendResponse(input []byte) (AppendResponse, error) {
 	d := decoder{input: input}
-	response := d.readAppendResponse()
+	response := AppendResponse{NodeID(d.readUint()), d.readRouting(), Epoch(d.readUint())}
 	return response, d.finish()
 }

@@ -97,7 +97,6 @@ func listCodecCases() map[string]codecCase {
 		"Batch":            newCodecCase(Batch{ID: id, MinVersion: 7, Expiry: 8, Mutations: encodeMutation(&stamped)}, func(b *Batch) []byte { return b.Append(nil) }, DecodeBatch),
 		"HandoffChunk": newCodecCase(&HandoffChunk{Spans: []kv.Range{{Begin: low, End: high}}, Steps: []HandoffStep{{7, encodeMutation(&stamped), []Change{{Split: low}}}}},
 			func(c **HandoffChunk) []byte { return encodeHandoffChunk(*c) }, DecodeHandoffChunk),
-		"DurableNotices": newCodecCase([]DurableNotice{{BatchID{1, 2}, AppendResponse{7, routing, 8}}}, newListEncoder((*DurableNotice).Append), DecodeDurableNotices),
 		"AppendResponse": newCodecCase(AppendResponse{Holder: 7, Routing: routing, RegisteredEpoch: 8}, (*AppendResponse).Encode, DecodeAppendResponse),
 		"Slices":         newCodecCase(slices, encodeSlices, DecodeSlices),
 		"PullRequest": newCodecCase(PullRequest{Holder: 9, IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},

@@ -62,24 +62,3 @@ func (t *Topology) SelectCurrentHolders(current []NodeID, request *SubmitRequest
 	}
 	return current
 }
-
-// DurableNotice tells the leader that a holder has synced the batch with ID.
-type DurableNotice struct {
-	ID BatchID
-	AppendResponse
-}
-
-// Append adds n to an encoded list of notices.
-func (n *DurableNotice) Append(buffer []byte) []byte {
-	return n.appendFields(appendBatchID(buffer, n.ID))
-}
-
-// DecodeDurableNotices decodes a list built with DurableNotice.Append.
-func DecodeDurableNotices(input []byte) ([]DurableNotice, error) {
-	d := decoder{input: input}
-	var notices []DurableNotice
-	for d.hasMore() {
-		notices = append(notices, DurableNotice{d.readBatchID(), d.readAppendResponse()})
-	}
-	return notices, d.finish()
-}
