@@ -57,8 +57,10 @@ type batchShare struct {
 
 // probe is the state of the resources after one probeInterval.
 type probe struct {
-	elapsed, cpuDelay time.Duration
-	interactiveCost   int64
+	elapsed time.Duration
+	// delay is the wait for the CPU, or the mean wait of reads at the storage nodes if that is longer.
+	delay           time.Duration
+	interactiveCost int64
 	// isCongested means that calls wait for a slot or long for the CPU, or that the store sheds load.
 	isCongested bool
 }
@@ -91,7 +93,7 @@ func (s *batchShare) updateRate(observed probe) {
 	switch {
 	case observed.isCongested:
 		s.rate = max(reducedRate, congestedShare*minRate)
-	case hasInteractiveCalls && observed.cpuDelay >= maxResourceDelay:
+	case hasInteractiveCalls && observed.delay >= maxResourceDelay:
 		s.rate = max(reducedRate, minRate)
 	case hasInteractiveCalls && s.rate < s.maxRate:
 		s.rate = max(rateGrowth*s.rate, minRate)
@@ -116,12 +118,13 @@ func (g *Gate) controlBatchShare(ctx context.Context) {
 }
 
 func (g *Gate) probeResources(ctx context.Context) (observed probe) {
-	start := time.Now()
+	start, readQueues := time.Now(), g.getReadQueues()
 	if g.config.MeasureCPUDelay != nil {
-		observed.cpuDelay = g.config.MeasureCPUDelay(ctx, probeInterval)
+		observed.delay = g.config.MeasureCPUDelay(ctx, probeInterval)
 	} else {
 		wait.Sleep(ctx, probeInterval)
 	}
+	observed.delay = max(observed.delay, g.getReadQueues().getMeanWaitSince(readQueues))
 	observed.elapsed, observed.interactiveCost = max(time.Since(start), probeInterval), g.interactiveCost.Swap(0)
 	observed.isCongested = g.isCongested.Load() || g.getStoreShare() < 1
 	return observed

@@ -16,6 +16,13 @@ import (
 type sharedResource struct {
 	mutex    sync.Mutex
 	idleTime time.Time
+	queues   ReadQueues
+}
+
+func (r *sharedResource) getQueues() ReadQueues {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.queues
 }
 
 // useFor returns how long the use has waited.
@@ -25,6 +32,10 @@ func (r *sharedResource) useFor(duration time.Duration) time.Duration {
 	r.idleTime = time.Now().Add(delay + duration)
 	r.mutex.Unlock()
 	time.Sleep(delay + duration)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queues.MessageCount++
+	r.queues.TotalWait += delay
 	return delay
 }
 
@@ -104,6 +115,20 @@ func TestBatchWorkYieldsToPaymentsAndUsesMostOfTheRest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBatchWorkYieldsToAQueueAtTheStorageNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const warmup, duration = 2 * time.Second, 3 * time.Second
+		node := &sharedNode{resource: new(sharedResource)}
+		node.gate = startGate(t, Config{GetReadQueues: node.resource.getQueues})
+		node.startPayments(warmup, slotCost, getNoLatency)
+		repeatUntil(&node.running, time.Now().Add(warmup+duration), 50, func() { _ = node.scanPage(Caller{}) })
+		time.Sleep(warmup)
+		payments := node.startPayments(duration, slotCost, getNoLatency)
+		node.running.Wait()
+		payments.requireServed(t, 20*time.Millisecond)
+	})
 }
 
 func TestBatchWorkAloneIsNotLimited(t *testing.T) {
@@ -194,7 +219,7 @@ func TestMinimumRateFollowsTheInteractiveCalls(t *testing.T) {
 	var share batchShare
 	share.initialize(callTimeout, 1)
 	for range 200 {
-		share.updateRate(probe{elapsed: time.Second, cpuDelay: maxResourceDelay, interactiveCost: 400 * mebibyte})
+		share.updateRate(probe{elapsed: time.Second, delay: maxResourceDelay, interactiveCost: 400 * mebibyte})
 	}
 	laminatest.RequireEqual(t, "rate in MiB", int(share.rate/mebibyte+0.5), 116)
 }

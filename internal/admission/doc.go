@@ -14,6 +14,7 @@
 //  2. Its event loop, while that has a backlog (loop.go).
 //  3. Memory, if it is bulk (bulk.go).
 //  4. Its flow's share, if it is batch work and interactive calls queue for a resource (batch.go).
+//  5. The bulkhead, if it reads an overloaded range (bulkhead.go).
 //
 // New connections have a CPU budget (connections.go). Optional rate limits (limit.go) refuse
 // without waiting, and are cluster-wide because nodes exchange their demands (exchange.go).

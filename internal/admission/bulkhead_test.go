@@ -1,0 +1,53 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+func readOverloadedRange(ctx context.Context) error {
+	leave, err := EnterBulkhead(ctx)
+	if err == nil {
+		time.Sleep(time.Second)
+		leave()
+	}
+	return err
+}
+
+func TestCallThatWaitsInTheBulkheadHasNoSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount = 2 * minBulkheadLimit
+		gate := startGate(t, Config{MaxSmallCalls: slotCount})
+		var running sync.WaitGroup
+		var reads callSeries
+		for range 3 * slotCount {
+			running.Go(func() { reads.recordCall(time.Now(), runCall(gate, Caller{}, readOverloadedRange)) })
+			synctest.Wait()
+		}
+		laminatest.RequireEqual(t, "slots in use", gate.slots.takenCount.Load(), minBulkheadLimit)
+		laminatest.RequireNoError(t, runCall(gate, Caller{}, func(ctx context.Context) error {
+			MarkCommitted(ctx) // Its reads must not be refused.
+			return readOverloadedRange(ctx)
+		}))
+		running.Wait()
+		laminatest.RequireEqual(t, "successful reads", reads.successCount, minBulkheadLimit)
+		laminatest.RequireEqual(t, "slots at the end", []int64{gate.slots.takenCount.Load(), gate.bulkhead.takenCount.Load()}, []int64{0, 0})
+	})
+}
+
+func TestBriefStallOfStorageLeavesMostOfTheBulkhead(t *testing.T) {
+	const slotCount = 4000
+	queue := &NewGate(Config{MaxSmallCalls: slotCount}).bulkhead
+	queue.addSlots(1)
+	var limits []int64
+	for _, overloadCount := range []int64{100, 100, 100, 100, 100} {
+		queue.adjustLimit(overloadCount, slotCount)
+		limits = append(limits, queue.limit.Load()/100)
+	}
+	laminatest.RequireEqual(t, "limits in hundreds", limits, []int64{14, 15, 16, 18, 20})
+}

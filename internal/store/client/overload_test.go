@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+// slowReader replaces a node's reads. It has no key, and takes operationTime for each operation that starts with 'h'.
+type slowReader struct {
+	mutex                     sync.Mutex
+	idleTime                  time.Time
+	servedCount, refusedCount *atomic.Int64
+}
+
+const operationTime, maxReaderQueue = 2 * time.Millisecond, 150 * time.Millisecond
+
+func (r *slowReader) handleRead(request []byte, reply rpc.Reply) {
+	operations, _ := wire.DecodeReadOperations(nil, request)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queueTime, status, count := max(time.Until(r.idleTime), 0), wire.ReadAbsent, r.servedCount
+	if queueTime > maxReaderQueue {
+		queueTime, status, count = 0, wire.ReadBusy, r.refusedCount
+	}
+	var response []byte
+	workTime := time.Duration(0)
+	for _, operation := range operations {
+		response = wire.AppendReadStatus(response, status)
+		if operation.Begin[0] == 'h' {
+			count.Add(1)
+			workTime += operationTime
+		}
+	}
+	if status == wire.ReadBusy {
+		reply.Send(response)
+		return
+	}
+	r.idleTime = time.Now().Add(queueTime + workTime)
+	time.AfterFunc(queueTime+workTime, func() { reply.Send(wire.ReadDelays{ExecutionWait: queueTime}.Append(response)) })
+}
+
+// readSeries is an open loop of calls that each read one key.
+type readSeries struct {
+	mutex        sync.Mutex
+	latencies    []time.Duration
+	failureCount int
+}
+
+func (s *readSeries) sendReads(f *fixture, gate *admission.Gate, kind admission.Kind, prefix string, rate int, duration time.Duration) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for index := range rate * int(duration.Seconds()) {
+		time.Sleep(time.Second / time.Duration(rate))
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(f.t.Context(), 5*time.Second)
+			defer cancel()
+			ticket, start := new(admission.Ticket), time.Now()
+			ticket.Open(gate, admission.Caller{}, nil)
+			defer ticket.Release()
+			ticket.SetOperation(int(kind), kind)
+			err := ticket.Start(ctx, start, false)
+			if err == nil {
+				_, _, err = f.client.GetCapabilities().FreshReader.GetFresh(ticket, [][]byte{strconv.AppendInt([]byte(prefix), int64(index), 10)})
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.latencies = append(s.latencies, time.Since(start))
+			if err != nil {
+				s.failureCount++
+			}
+		})
+	}
+}
+
+func (s *readSeries) requireServed(t *testing.T, name string, maxP99 time.Duration) {
+	slices.Sort(s.latencies)
+	p99 := s.latencies[len(s.latencies)*99/100]
+	t.Logf("%s: %d of %d calls failed, and p99 is %v", name, s.failureCount, len(s.latencies), p99)
+	if s.failureCount > 0 || p99 > maxP99 {
+		t.Errorf("%s: expected no failure and a p99 of at most %v", name, maxP99)
+	}
+}
+
+// The replicas of one range serve 1,500 reads a second together, and get twice that.
+func TestOverloadedRangeDelaysOnlyItsOwnReads(t *testing.T) {
+	runFixture(t, storetest.Options{NodeCount: 6}, func(t *testing.T, f *fixture) {
+		const onset, duration, capacity = 2 * time.Second, 3 * time.Second, 1500
+		coldPrefix := f.findKeyOnOtherNodes("hot")
+		var servedCount, refusedCount atomic.Int64
+		for _, machine := range f.Machines {
+			machine.GetServer().Handle(wire.MethodRead, (&slowReader{servedCount: &servedCount, refusedCount: &refusedCount}).handleRead)
+		}
+		gate := admission.NewGate(admission.Config{MaxSmallCalls: 256, GetReadQueues: f.client.(*store.Connection).GetReadQueues})
+		go gate.Run(t.Context())
+		var hotReads, coldReads, hotWrites readSeries
+		var series sync.WaitGroup
+		series.Go(func() { hotReads.sendReads(f, gate, admission.KindRead, "hot", 2*capacity, onset+duration) })
+		time.Sleep(onset) // The limit of the bulkhead falls meanwhile.
+		refusedCount.Store(0)
+		series.Go(func() { coldReads.sendReads(f, gate, admission.KindRead, coldPrefix, 100, duration) })
+		series.Go(func() { hotWrites.sendReads(f, gate, admission.KindWrite, "hot-account", 100, duration) })
+		series.Wait()
+		coldReads.requireServed(t, "reads of another range", 50*time.Millisecond)
+		hotWrites.requireServed(t, "writes to the range", 2*maxReaderQueue)
+		successCount := len(hotReads.latencies) - hotReads.failureCount + len(hotWrites.latencies)
+		t.Logf("%d calls succeeded; the replicas served %d reads and refused %d", successCount, servedCount.Load(), refusedCount.Load())
+		if successCount < capacity*int((onset+duration).Seconds())*9/10 || refusedCount.Load() > int64(successCount/100) {
+			t.Error("expected 90% of the capacity, and at most one refusal for 100 successful calls")
+		}
+	})
+}
+
+// findKeyOnOtherNodes splits the key space, and returns the start of a range that shares no replica with that of hotKey.
+func (f *fixture) findKeyOnOtherNodes(hotKey string) string {
+	boundaries := [][]byte{[]byte(hotKey)}
+	for index := range 40 {
+		boundaries = append(boundaries, fmt.Appendf(nil, "cold-%02d", index))
+	}
+	laminatest.RequireNoError(f.t, f.Admin.SplitAt(f.newContext(5*time.Second), boundaries))
+	time.Sleep(10 * time.Second) // lets placement scatter the ranges
+	f.requireCommit(f.client, "second")
+	topology := f.client.(*store.Connection).Locator.GetTopology()
+	hotReplicas := topology.Ranges[topology.FindRange([]byte(hotKey))].Replicas
+	for _, key := range boundaries {
+		replicas := topology.Ranges[topology.FindRange(key)].Replicas
+		if !slices.ContainsFunc(replicas, func(id wire.NodeID) bool { return slices.Contains(hotReplicas, id) }) {
+			return string(key)
+		}
+	}
+	f.t.Fatalf("every range has one of the replicas %v", hotReplicas)
+	return ""
+}
