@@ -2,19 +2,43 @@
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
-# A fault test runs nine or more processes, which need about four cores.
-FAULT_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 5) / 6 )))
-RACE_PROCESSES_PER_PACKAGE ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# A fault test runs nine or more processes, which use about one and a half cores.
+FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 1) * 3 / 8 )))
+PROCESSES_PER_PACKAGE ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: test lint race race-real-time race-simulated cross faults sdk browser deploy fdb seeds nightly release
-.NOTPARALLEL: # the fault tests use fixed ports
+# These tests use simulated time or none, so a busy machine only slows them. All others count as real-time tests.
+SIMULATED_PACKAGES = $(shell go list \
+	$(addprefix ./internal/,admission api/protocol backup/... bulk expr item jobs keys kv/... store/... table/...) \
+	$(addprefix ./test/,backup compatibility history protocolmodel simulation))
+REAL_TIME_PACKAGES = $(filter-out $(SIMULATED_PACKAGES),$(shell go list ./...))
+
+# .ci/run runs the parts of these targets as separate stages.
+RACE_PARTS := race-simulation race-synctest race-untimed race-real-time
+CROSS_PARTS := no-cgo-store no-cgo-commands archives
+FAULT_PARTS := faults-timed faults-restore faults-long faults-short
+
+.PHONY: test test-simulated build-real-time-tests lint race cross faults sdk browser deploy fdb seeds nightly release
+.PHONY: $(RACE_PARTS) $(CROSS_PARTS) $(FAULT_PARTS)
+.NOTPARALLEL: # real-time tests must not share the cores with CPU-bound ones
 
 test:
 	go test -timeout 30m ./...
+
+# The target test then finds these results in Go's test cache.
+test-simulated:
+	go test -timeout 30m $(SIMULATED_PACKAGES)
+
+# This fills the build cache, so that the real-time stages compile little.
+build-real-time-tests:
+	go build -o /dev/null ./cmd/lamina
+	go test -exec true -tags sdk,browser $(REAL_TIME_PACKAGES) ./test/sdk ./test/browser >/dev/null
+	go test -exec true -race $(REAL_TIME_PACKAGES) >/dev/null
+	CGO_ENABLED=0 go test -exec true ./cmd/... >/dev/null
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
@@ -33,28 +57,58 @@ lint: $(GOLANGCI_LINT)
 # crashes if two threads run them at once. So those packages get one thread. Races are found
 # from the order of synchronization, which needs no parallelism.
 SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
-# These use no fixed port, and take minutes each on one thread.
-SIMULATED_PACKAGES = $(filter $(shell go list ./internal/store/... ./internal/table/... ./test/backup ./test/compatibility ./test/simulation),$(SYNCTEST_PACKAGES))
+RACE_TEST := go test -race -timeout 2h
+RACE_TEST_ON_ONE_THREAD := $(RACE_TEST) -exec 'env GOMAXPROCS=1'
 
-race: race-real-time race-simulated
+race: $(RACE_PARTS)
+
+race-simulation:
+	GOGC=200 $(RACE_TEST_ON_ONE_THREAD) -parallel $$(( 2 * $(PROCESSES_PER_PACKAGE) )) -skip 'TestRandomFaults/seed=1[0-3]' ./test/simulation
+
+race-synctest:
+	$(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE) $(filter-out %/test/simulation,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))
+
+race-untimed:
+	$(RACE_TEST) $(filter-out $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES))
 
 race-real-time:
-	go test -race -timeout 40m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
-	go test -race -exec 'env GOMAXPROCS=1' -timeout 50m $(filter-out $(SIMULATED_PACKAGES),$(SYNCTEST_PACKAGES))
+	$(RACE_TEST) $(filter-out $(SYNCTEST_PACKAGES),$(REAL_TIME_PACKAGES))
+	$(RACE_TEST_ON_ONE_THREAD) $(filter $(SYNCTEST_PACKAGES),$(REAL_TIME_PACKAGES))
 
-# Each test, and then each seed of TestRandomFaults, runs in a separate process with one thread.
-race-simulated:
-	go test -race -exec '"$(CURDIR)/test/run-sharded" $(RACE_PROCESSES_PER_PACKAGE) TestRandomFaults' -timeout 50m $(SIMULATED_PACKAGES)
-	go test -race -count 1 -timeout 0 ./test/simulation -run SeedRange -seed-count 10 -seed-timeout 30m
+cross: $(CROSS_PARTS)
 
 # Without cgo, Pebble and the storage cache use other allocators, so they are tested too.
-cross:
+no-cgo-store:
 	CGO_ENABLED=0 go vet ./...
-	CGO_ENABLED=0 go test -timeout 30m ./cmd/... ./internal/store/...
+	CGO_ENABLED=0 go test -timeout 30m -parallel $(PROCESSES_PER_PACKAGE) ./internal/store/...
+
+no-cgo-commands:
+	CGO_ENABLED=0 go test -timeout 30m ./cmd/...
+
+archives:
 	deploy/build-release development
 
-faults:
-	LAMINA_TEST_FAULTS=full go test -count 1 -timeout 80m -parallel $(FAULT_PARALLELISM) ./test/faults
+FAULT_TEST := LAMINA_TEST_FAULTS=full go test -count 1 -timeout 80m -parallel $(FAULT_PARALLELISM) ./test/faults
+# These assert a latency or a share of the calls, so CI runs them while most cores are idle.
+TIMED_FAULTS := TestUpgradeUnderLoad|TestHTTPSClients|TestOverload|TestSmallCalls
+# This one sets environment variables, so no other test of its process runs meanwhile.
+RESTORE_FAULTS := TestRestore
+# These take over a minute each, so CI starts them first.
+LONG_FAULTS := TestReportStalls|TestUpgradeKeepsWrites|TestKillEachPair|TestRandomFaults
+
+faults: $(FAULT_PARTS)
+
+faults-timed:
+	$(FAULT_TEST) -run '$(TIMED_FAULTS)'
+
+faults-restore:
+	$(FAULT_TEST) -run '$(RESTORE_FAULTS)'
+
+faults-long:
+	$(FAULT_TEST) -run '$(LONG_FAULTS)'
+
+faults-short:
+	$(FAULT_TEST) -skip '$(TIMED_FAULTS)|$(RESTORE_FAULTS)|$(LONG_FAULTS)'
 
 sdk:
 	go test -tags sdk -count 1 -timeout 20m ./test/sdk

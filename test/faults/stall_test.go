@@ -23,9 +23,10 @@ func (c *cluster) listNodeFaults() []nodeFault {
 }
 
 // TestReportStalls checks the history, and only logs the stalls and elections.
-// It does not run in parallel with other tests.
+// For figures that other tests do not disturb, run it alone.
 func TestReportStalls(t *testing.T) {
 	requireFullSet(t)
+	t.Parallel()
 	c := startCluster(t, clusterOptions{usesProxies: true, workload: history.Config{ClientCount: 24, MaxPayloadBytes: 1000}})
 	type interval struct {
 		name       string

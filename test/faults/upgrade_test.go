@@ -47,7 +47,7 @@ func buildRelease(t *testing.T, old release) string {
 		t.Skipf("this test needs commit %s in the git history: %v", old.commit, err)
 	}
 	directory := t.TempDir()
-	build := exec.Command("bash", "-o", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -o lamina ./cmd/lamina`, "bash", old.commit, directory)
+	build := exec.Command("bash", "-o", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2" && nice go build -trimpath -C "$2" -o lamina ./cmd/lamina`, "bash", old.commit, directory)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building commit %s: %v\n%s", old.commit, err, output)
 	}
