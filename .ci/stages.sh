@@ -9,8 +9,9 @@ run_stage() {
   local command="$*" start_seconds=$SECONDS result=ok
   local name=${command#nice -n * }
   local log=$log_directory/${name//[^a-z0-9_]/-}
-  "$@" </dev/null >"$log.log" 2>&1 || result=FAILED
-  printf '%-6s start %4d s, duration %4d s: %s\n' "$result" "$start_seconds" $((SECONDS - start_seconds)) "$name" >"$log.$result"
+  local times TIMEFORMAT='duration %0R s, CPU %0U+%0S s'
+  times=$({ time "$@" </dev/null >"$log.log" 2>&1; } 2>&1) || result=FAILED
+  printf '%-6s start %4d s, %-34s %s\n' "$result" "$start_seconds" "$times" "$name" >"$log.$result"
   if [[ $result == ok ]]; then
     cat "$log.ok" "$log.log"
   else

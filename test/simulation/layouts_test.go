@@ -2,10 +2,8 @@ package simulation
 
 import (
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/placement"
@@ -59,21 +57,15 @@ func TestLargeCluster(t *testing.T) {
 
 // runSeedsOnLayouts runs runRounds under the history workload, on one of layouts for each seed.
 func runSeedsOnLayouts(t *testing.T, seedCount uint64, layouts []storetest.Options, runRounds func(*randomRun)) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				r := &randomRun{random: rand.New(rand.NewPCG(seed, 5)), diskImages: map[*storetest.Machine][]diskImage{}}
-				options := layouts[seed%uint64(len(layouts))]
-				options.Seed, options.SyncLatency = seed, r.drawDuration(200*time.Microsecond, 10*time.Millisecond)
-				options.Policy = placement.Policy{RebuildDelay: r.drawDuration(2*time.Second, 20*time.Second), MaxRangeBytes: drawElement(r, []int64{64 << 10, 0})}
-				r.system = startSystem(t, options, 2, table.Config{})
-				t.Cleanup(r.operations.Wait)
-				r.startWorkload(seed, 0)
-				runRounds(r)
-				r.checkResults()
-			})
-		})
-	}
+	runSeeds(t, seedCount, func(t *testing.T, seed uint64) {
+		r := &randomRun{random: rand.New(rand.NewPCG(seed, 5)), diskImages: map[*storetest.Machine][]diskImage{}}
+		options := layouts[seed%uint64(len(layouts))]
+		options.Seed, options.SyncLatency = seed, r.drawDuration(200*time.Microsecond, 10*time.Millisecond)
+		options.Policy = placement.Policy{RebuildDelay: r.drawDuration(2*time.Second, 20*time.Second), MaxRangeBytes: drawElement(r, []int64{64 << 10, 0})}
+		r.system = startSystem(t, options, 2, table.Config{})
+		t.Cleanup(r.operations.Wait)
+		r.startWorkload(seed, 0)
+		runRounds(r)
+		r.checkResults()
+	})
 }

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,14 +29,7 @@ var loadSeedCount = flag.Uint64("load-seed-count", 2, "the count of seeds that T
 
 // Each round starts an import or a table restore, and then splits ranges and injects faults.
 // The backup runs throughout, so the final checks restore the loaded tables too.
-func TestLoadsUnderFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*loadSeedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runLoadSeed(t, seed) })
-		})
-	}
-}
+func TestLoadsUnderFaults(t *testing.T) { runSeeds(t, *loadSeedCount, runLoadSeed) }
 
 func runLoadSeed(t *testing.T, seed uint64) {
 	r := &randomRun{random: rand.New(rand.NewPCG(seed, 4)), diskImages: map[*storetest.Machine][]diskImage{}, backups: newBackupCheck(seed)}
