@@ -5,7 +5,8 @@ GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A fault test runs nine or more processes, which use about one and a half cores.
 FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 1) * 3 / 8 )))
-PROCESSES_PER_PACKAGE ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# Several packages run at once, and a simulated test needs up to 5 GB with the race detector.
+PROCESSES_PER_PACKAGE ?= $(shell echo $$(( $(CORE_COUNT) / 3 + 2 )))
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 
@@ -29,9 +30,9 @@ FAULT_PARTS := faults-timed faults-restore faults-long faults-short
 test:
 	go test -timeout 30m ./...
 
-# The target test then finds these results in Go's test cache.
+# The target test then finds these results in Go's test cache, whose key would include -parallel.
 test-simulated:
-	go test -timeout 30m $(SIMULATED_PACKAGES)
+	GOMAXPROCS=$(PROCESSES_PER_PACKAGE) go test -timeout 30m $(SIMULATED_PACKAGES)
 
 # This fills the build cache, so that the real-time stages compile little.
 build-real-time-tests:
@@ -63,7 +64,7 @@ RACE_TEST_ON_ONE_THREAD := $(RACE_TEST) -exec 'env GOMAXPROCS=1'
 race: $(RACE_PARTS)
 
 race-simulation:
-	GOGC=200 $(RACE_TEST_ON_ONE_THREAD) -parallel $$(( 2 * $(PROCESSES_PER_PACKAGE) )) -skip 'TestRandomFaults/seed=1[0-3]' ./test/simulation
+	$(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE) -skip 'TestRandomFaults/seed=1[0-3]' ./test/simulation
 
 race-synctest:
 	$(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE) $(filter-out %/test/simulation,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))

@@ -13,5 +13,11 @@ func TestMain(m *testing.M) {
 	laminatest.RunTestsInShards(m, slices.Concat(
 		laminatest.NameSeedTests("TestAbsentNodesCatchUpThroughCrashesSplitsAndMoves", 0, *catchUpSeedCount),
 		laminatest.NameSeedTests("TestRandomFaultsOfOneDiskChangeNoResult", 0, *damageSeedCount),
+		[]string{
+			"TestUnavailableRangeLosesNoWrite", "TestAbsentReplicasDependOnNoOtherStorageNode",
+			"TestRejoinedNodeServesNoDeletedRow", "TestVoterWithAFullDiskTakesPartInAColdStart",
+			"TestRebuildEndsOnNodesWithManySublevels", "TestReadErrorDuringARangeCopyLosesNoOtherRow",
+			"TestRetainedRowsSurviveADiskError", "TestStorageNodesReturnFromUnmountedVolumes",
+		},
 	)...)
 }
