@@ -4,7 +4,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A fault test runs nine or more processes, which use about one and a half cores.
-FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 1) * 3 / 8 )))
+FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) * 3 + 5) / 8 )))
 # Several packages run at once, and a simulated test needs up to 5 GB with the race detector.
 PROCESSES_PER_PACKAGE ?= $(shell echo $$(( $(CORE_COUNT) / 3 + 2 )))
 FIRST_SEED ?= 0
