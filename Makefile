@@ -21,7 +21,7 @@ REAL_TIME_PACKAGES = $(filter-out $(SIMULATED_PACKAGES),$(shell go list ./...))
 # .ci/run runs the parts of these targets as separate stages.
 RACE_PARTS := race-simulation race-synctest race-untimed race-real-time
 CROSS_PARTS := no-cgo-store no-cgo-commands archives
-FAULT_PARTS := faults-timed faults-restore faults-long faults-short
+FAULT_PARTS := faults-timed faults-upgrade faults-restore faults-long faults-short
 
 .PHONY: test test-simulated build-real-time-tests lint race cross faults sdk browser deploy fdb seeds nightly release
 .PHONY: $(RACE_PARTS) $(CROSS_PARTS) $(FAULT_PARTS)
@@ -40,6 +40,7 @@ build-real-time-tests:
 	go test -exec true -tags sdk,browser $(REAL_TIME_PACKAGES) ./test/sdk ./test/browser >/dev/null
 	go test -exec true -race $(REAL_TIME_PACKAGES) >/dev/null
 	CGO_ENABLED=0 go test -exec true ./cmd/... >/dev/null
+	$(FAULT_TEST) -run TestEarlierReleasesBuild
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
@@ -91,7 +92,8 @@ archives:
 
 FAULT_TEST := LAMINA_TEST_FAULTS=full go test -count 1 -timeout 80m -parallel $(FAULT_PARALLELISM) ./test/faults
 # These assert a latency or a share of the calls, so CI runs them while most cores are idle.
-TIMED_FAULTS := TestUpgradeUnderLoad|TestHTTPSClients|TestOverload|TestSmallCalls
+UPGRADE_FAULTS := TestUpgradeUnderLoad
+TIMED_FAULTS := TestHTTPSClients|TestOverload|TestSmallCalls
 # This one sets environment variables, so no other test of its process runs meanwhile.
 RESTORE_FAULTS := TestRestore
 # These take over a minute each, so CI starts them first.
@@ -102,6 +104,9 @@ faults: $(FAULT_PARTS)
 faults-timed:
 	$(FAULT_TEST) -run '$(TIMED_FAULTS)'
 
+faults-upgrade:
+	$(FAULT_TEST) -run '$(UPGRADE_FAULTS)'
+
 faults-restore:
 	$(FAULT_TEST) -run '$(RESTORE_FAULTS)'
 
@@ -109,7 +114,7 @@ faults-long:
 	$(FAULT_TEST) -run '$(LONG_FAULTS)'
 
 faults-short:
-	$(FAULT_TEST) -skip '$(TIMED_FAULTS)|$(RESTORE_FAULTS)|$(LONG_FAULTS)'
+	$(FAULT_TEST) -skip '$(TIMED_FAULTS)|$(UPGRADE_FAULTS)|$(RESTORE_FAULTS)|$(LONG_FAULTS)'
 
 sdk:
 	go test -tags sdk -count 1 -timeout 20m ./test/sdk

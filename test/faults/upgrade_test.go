@@ -35,7 +35,9 @@ type release struct {
 
 var (
 	firstRelease    = release{name: "0.1.0", commit: "345d2ec", protocol: 4, lacksPartiQL: true}
-	previousRelease = release{name: "0.2.0", commit: "1574be4", protocol: 5}
+	handoffRelease  = release{name: "0.2.0", commit: "1574be4", protocol: 5}
+	previousRelease = release{name: "0.3.0", commit: "e059c36", protocol: 6}
+	releases        = []release{firstRelease, handoffRelease, previousRelease}
 )
 
 // buildRelease builds old from the history. $LAMINA_TEST_OLD_BINARY replaces the build of previousRelease.
@@ -47,11 +49,20 @@ func buildRelease(t *testing.T, old release) string {
 		t.Skipf("this test needs commit %s in the git history: %v", old.commit, err)
 	}
 	directory := t.TempDir()
-	build := exec.Command("bash", "-o", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2" && nice go build -trimpath -C "$2" -o lamina ./cmd/lamina`, "bash", old.commit, directory)
+	build := exec.Command("bash", "-o", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2" && nice go build -C "$2" -trimpath -o lamina ./cmd/lamina`, "bash", old.commit, directory)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building commit %s: %v\n%s", old.commit, err, output)
 	}
 	return filepath.Join(directory, "lamina")
+}
+
+// CI runs this first, so that the other tests find the releases in the build cache.
+func TestEarlierReleasesBuild(t *testing.T) {
+	requireFullSet(t)
+	t.Parallel()
+	for _, old := range releases {
+		buildRelease(t, old)
+	}
 }
 
 // restartAllNodes follows docs/operate/upgrades.md. As under systemd, each node starts as soon as it has stopped.
@@ -93,7 +104,7 @@ func measureOutage(recorded *history.History) time.Duration {
 // TestUpgradeUnderLoad does not run in parallel with other tests, since it measures time.
 func TestUpgradeUnderLoad(t *testing.T) {
 	requireFullSet(t)
-	for _, old := range []release{firstRelease, previousRelease} {
+	for _, old := range releases {
 		t.Run(old.name, func(t *testing.T) { upgradeUnderLoad(t, old) })
 	}
 }
@@ -142,7 +153,7 @@ func TestUpgradeKeepsWritesThatAreOnlyInHandoffLogs(t *testing.T) {
 	c := startCluster(t, clusterOptions{
 		// Release 0.2.0 evicts a replica that is behind for the rebuild delay while the two others
 		// count as live, which killed nodes do for 2 s. An evicted replica gets no handoff log.
-		executable: buildRelease(t, previousRelease), storeArguments: []string{"--rebuild-delay=10s"},
+		executable: buildRelease(t, handoffRelease), storeArguments: []string{"--rebuild-delay=10s"},
 		storeRoles: slices.Concat(slices.Repeat([]string{"sequencer,log"}, 3), slices.Repeat([]string{"storage"}, 3)),
 		workload:   history.Config{CallInterval: 40 * time.Millisecond},
 	})

@@ -46,12 +46,16 @@ func TestLargeCluster(t *testing.T) {
 		for _, node := range r.apiNodes { // ticks follow the read latency
 			r.Network.SetDelay(node.name, r.drawDuration(time.Millisecond, 5*time.Millisecond))
 		}
+		otherFaults := []func(){r.changeMembership, r.damageDuringMoves, r.followTolerance}
 		r.runRound(func() {
 			r.saveDiskImages()
 			r.injectToleratedFaults()
 		})
-		r.runRound(drawElement(r, []func(){r.changeMembership, r.damageDuringMoves, r.followTolerance}))
-		r.runRound(r.injectOverlappingFaults)
+		r.runRound(drawElement(r, otherFaults))
+		r.runRound(func() {
+			r.saveDiskImages()
+			r.injectOverlappingFaults()
+		})
 	})
 }
 
