@@ -19,7 +19,7 @@ SIMULATED_PACKAGES = $(shell go list \
 REAL_TIME_PACKAGES = $(filter-out $(SIMULATED_PACKAGES),$(shell go list ./...))
 
 # .ci/run runs the parts of these targets as separate stages.
-RACE_PARTS := race-simulation race-synctest race-untimed race-real-time
+RACE_PARTS := race-simulation race-store race-synctest race-untimed race-real-time race-real-time-synctest
 CROSS_PARTS := no-cgo-store no-cgo-commands archives
 FAULT_PARTS := faults-timed faults-upgrade faults-restore faults-long faults-short
 
@@ -61,20 +61,26 @@ lint: $(GOLANGCI_LINT)
 SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
 RACE_TEST := go test -race -timeout 2h
 RACE_TEST_ON_ONE_THREAD := $(RACE_TEST) -exec 'env GOMAXPROCS=1'
+RACE_TEST_IN_SHARDS := $(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE)
 
 race: $(RACE_PARTS)
 
 race-simulation:
-	$(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE) -skip 'TestRandomFaults/seed=1[0-3]' ./test/simulation
+	$(RACE_TEST_IN_SHARDS) -skip 'TestRandomFaults/seed=1[0-3]' ./test/simulation
+
+race-store:
+	$(RACE_TEST_IN_SHARDS) ./internal/store
 
 race-synctest:
-	$(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE) $(filter-out %/test/simulation,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))
+	$(RACE_TEST_IN_SHARDS) $(filter-out %/test/simulation %/internal/store,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))
 
 race-untimed:
 	$(RACE_TEST) $(filter-out $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES))
 
 race-real-time:
 	$(RACE_TEST) $(filter-out $(SYNCTEST_PACKAGES),$(REAL_TIME_PACKAGES))
+
+race-real-time-synctest:
 	$(RACE_TEST_ON_ONE_THREAD) $(filter $(SYNCTEST_PACKAGES),$(REAL_TIME_PACKAGES))
 
 cross: $(CROSS_PARTS)

@@ -105,7 +105,10 @@ func measureOutage(recorded *history.History) time.Duration {
 func TestUpgradeUnderLoad(t *testing.T) {
 	requireFullSet(t)
 	for _, old := range releases {
-		t.Run(old.name, func(t *testing.T) { upgradeUnderLoad(t, old) })
+		t.Run(old.name, func(t *testing.T) {
+			t.Parallel()
+			upgradeUnderLoad(t, old)
+		})
 	}
 }
 
