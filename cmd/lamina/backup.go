@@ -129,8 +129,8 @@ func newBackupCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return options.verifyBackup(command) },
 	}
 	options.addFlags(verify)
-	command := &cobra.Command{Use: "backup", Short: "Inspect a backup, start a snapshot, or restore one table"}
-	command.AddCommand(list, verify, newSnapshotCommand(), newRestoreTableCommand())
+	command := &cobra.Command{Use: "backup", Short: "Prepare or inspect a backup, start a snapshot, or restore one table"}
+	command.AddCommand(newBackupInitCommand(), list, verify, newSnapshotCommand(), newRestoreTableCommand())
 	return command
 }
 

@@ -57,6 +57,7 @@ func TestOperatorRestoresATableWithoutRecovery(t *testing.T) {
 	directory, backupDirectory := t.TempDir(), t.TempDir()
 	target, location := "--data-dir="+directory, "--backup-url="+backupDirectory
 	server, endpoint := startDev(t, directory, location)
+	requireContains(t, runCommand(t, 0, "backup", "init", location), "is ready")
 	createAccount(t, endpoint)
 	creditAccount(t, endpoint)
 	laminatest.WaitUntil(t, "the first snapshot, before which CreateBackup must be retried", func() error {
@@ -107,6 +108,7 @@ func findFiles(matches *[]string, minCount int, elements ...string) (err error) 
 func TestCopyOfDevDirectoryHasItsOwnBackup(t *testing.T) {
 	t.Parallel()
 	original, copied, backupDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	runCommand(t, 0, "backup", "init", "--backup-url", backupDirectory)
 	location := blob.NewDirectory(vfs.Default, backupDirectory)
 	runUntilSourceCount := func(directory string, expected int) {
 		server := startServer(t, "dev", "--data-dir", directory, "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0", "--backup-url", backupDirectory)

@@ -30,6 +30,9 @@ func newClusterCommand() *cobra.Command {
 				return err
 			}
 			options.APIArguments = append(getBackupArguments(options.Directory, backupURL, options.APIArguments), options.APIArguments...)
+			if backupURL == "" {
+				options.PrepareDirectory = func() error { return createLocalBackupDirectory(command.Context(), options.Directory) }
+			}
 			return localcluster.Run(command.Context(), options, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 		},
 	}

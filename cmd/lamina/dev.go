@@ -47,6 +47,9 @@ func (o *devOptions) run(ctx context.Context) error {
 	local := devStore{directory: o.dataDirectory, logger: logger, registerer: prometheus.DefaultRegisterer, reporter: o.process.reporter}
 	return local.run(ctx, func(ctx context.Context, backend kv.Store) error {
 		clusterID, err := resolveDevClusterID(ctx, backend, o.dataDirectory, hasBackupURL)
+		if err == nil && !hasBackupURL {
+			err = createLocalBackupDirectory(ctx, o.dataDirectory)
+		}
 		if err != nil {
 			return err
 		}

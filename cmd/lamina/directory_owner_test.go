@@ -14,6 +14,7 @@ func TestOfflineCommandsCreateNoFilesOfRootForAnotherUser(t *testing.T) {
 	const otherUserID = 54321
 	directory, certificateDirectory := t.TempDir(), t.TempDir()
 	target, certificates, location := "--data-dir="+directory, "--certs-dir="+certificateDirectory, "--backup-url="+t.TempDir()
+	runCommand(t, 0, "backup", "init", location)
 	runCommand(t, 0, "certs", "create", certificates)
 	server, endpoint := startDev(t, directory, location)
 	createAccount(t, endpoint)

@@ -64,10 +64,6 @@ type Location interface {
 	Delete(ctx context.Context, name string) error
 	// DeletePartial removes what unfinished writes have left of the names that start with prefix and precede before, unless that is empty.
 	DeletePartial(ctx context.Context, prefix, before string) error
-	// FindMountPoint returns the directory at which the file system of the files is mounted, without symbolic links, or "" for an S3 bucket.
-	FindMountPoint(ctx context.Context) (string, error)
-	// CountLinks returns the number of symbolic links that the path of the files passes.
-	CountLinks(ctx context.Context) (int, error)
 	// String returns a URL from which Open returns the same location. It holds no secret.
 	String() string
 }

@@ -34,29 +34,6 @@ func NewDirectory(fs vfs.FS, root string) Location {
 
 func (d *directory) String() string { return d.root }
 
-func (d *directory) FindMountPoint(ctx context.Context) (string, error) {
-	return callFileSystem(ctx, d, 0, func() (mountPoint string, err error) {
-		var deviceID vfs.DeviceID
-		resolvedRoot := resolveLinks(d.root)
-		d.limiter.setPath(resolvedRoot)
-		for current, previous := resolvedRoot, ""; current != previous; current, previous = d.fs.PathDir(current), current {
-			switch information, err := d.fs.Stat(current); {
-			case isAbsent(err):
-				if target, err := os.Readlink(current); err == nil {
-					return "", fmt.Errorf("the symbolic link %s leads to %s, which does not exist; mount its volume, or create it", current, target)
-				}
-			case err != nil:
-				return "", err
-			case mountPoint != "" && information.DeviceID() != deviceID:
-				return mountPoint, nil
-			default:
-				mountPoint, deviceID = current, information.DeviceID()
-			}
-		}
-		return mountPoint, nil
-	})
-}
-
 // useFile calls use, which moves byteCount bytes, with the path of a valid name, and describes its error.
 func (d *directory) useFile(ctx context.Context, name string, byteCount int, use func(filePath string) error) error {
 	if err := CheckName(name); err != nil {
@@ -110,6 +87,7 @@ func (d *directory) Write(ctx context.Context, name string, content []byte) erro
 
 func (d *directory) Replace(ctx context.Context, name string, content []byte) error {
 	return d.useFile(ctx, name, len(content), func(filePath string) error {
+		d.limiter.setPath(resolveLinks(d.root)) // It may block, so NewDirectory cannot call it.
 		// Several nodes may write one name at the same time.
 		return durable.WriteFileVia(d.fs, filePath, fmt.Sprintf("%s.%x%s", filePath, rand.Uint64(), temporarySuffix), content)
 	})

@@ -27,6 +27,8 @@ type Options struct {
 	BasePort       int
 	// APIArguments and StoreArguments are appended to each node's command line.
 	APIArguments, StoreArguments []string
+	// PrepareDirectory, unless it is nil, runs once Directory is checked and locked, before any node starts.
+	PrepareDirectory func() error
 }
 
 func (o *Options) validate() error {

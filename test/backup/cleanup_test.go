@@ -41,7 +41,7 @@ func TestExpiryEmptiesAFullLocationOfWholeAndPartialFiles(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, fs := startStore(t, 1, 0, backup.Options{IsOnDemand: true, Retention: time.Minute}), vfs.NewMem()
 				var isFull atomic.Bool
-				s.location.Location = hookedLocation{blob.NewDirectory(fs, "/backup"), func(string) error {
+				s.location.Location = hookedLocation{initializeLocation(t, blob.NewDirectory(fs, "/backup")), func(string) error {
 					if isFull.Load() {
 						return syscall.ENOSPC
 					}

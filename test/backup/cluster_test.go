@@ -25,7 +25,7 @@ import (
 )
 
 func (s *system) tryPlan(selection restore.Selection) (*restore.Plan, error) {
-	return restore.NewPlan(s.t.Context(), restore.Config{Location: s.location, Scratch: newLocation(), Concurrency: 2, Logger: s.Logger}, selection)
+	return restore.NewPlan(s.t.Context(), restore.Config{Location: s.location, Scratch: newEmptyLocation(), Concurrency: 2, Logger: s.Logger}, selection)
 }
 
 func (s *system) planRestore(selection restore.Selection) *restore.Plan {

@@ -84,7 +84,7 @@ func TestEmptiedLocationStartsANewBackup(t *testing.T) {
 		second := sleepToNextSecond()
 		time.Sleep(2500 * time.Millisecond)
 		requireNoError(t, blob.DeleteAll(t.Context(), s.location, ""))
-		s.waitForHealth("no longer holds")
+		s.waitForHealth("lacks the backup's files")
 		s.waitForHealth(onlyPastLoss)
 		s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
 		s.call("RestoreTableToPointInTime", restoreToLatest, "accounts", "copy")
@@ -105,7 +105,7 @@ func TestEmptiedLocationDiscardsTheTimesBeforeAGap(t *testing.T) {
 		s.waitForHealth("Last backup gap")
 		s.waitForHealth(noProblems)
 		requireNoError(t, blob.DeleteAll(t.Context(), s.location, ""))
-		s.waitForHealth("no longer holds")
+		s.waitForHealth("lacks the backup's files")
 		s.waitForHealth(onlyPastLoss)
 
 		description := s.call("DescribeContinuousBackups", `{"TableName":"accounts"}`).get("ContinuousBackupsDescription.PointInTimeRecoveryDescription")
@@ -116,7 +116,7 @@ func TestEmptiedLocationDiscardsTheTimesBeforeAGap(t *testing.T) {
 func TestNodeWithAnotherLocationIsReportedAndDoesNoHarm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := startStore(t, 1, 0, backup.Options{})
-		misconfigured := &system{Cluster: first.Cluster, t: t, location: newLocation(), peerAddress: "misconfigured"}
+		misconfigured := &system{Cluster: first.Cluster, t: t, location: initializeLocation(t, newEmptyLocation()), peerAddress: "misconfigured"}
 		first.peerAddress, first.options.CallPeer = "first", func(ctx context.Context, _ string, message []byte) ([]byte, error) {
 			return misconfigured.service.Backups.HandleCall(ctx, message)
 		}
@@ -131,7 +131,7 @@ func TestNodeWithAnotherLocationIsReportedAndDoesNoHarm(t *testing.T) {
 		first.killAPINode()
 		first.waitUntil("the other node has failed", func() bool {
 			status, err := capture.GetStatus(t.Context(), first.Admin)
-			return err == nil && strings.Contains(status.Failure, "no longer holds")
+			return err == nil && strings.Contains(status.Failure, "lacks the backup's files")
 		})
 		first.startAPINode()
 		misconfigured.killAPINode()

@@ -41,8 +41,14 @@ type faultyLocation struct {
 
 var errLocationDown = errors.New("the location is down")
 
-func newLocation() *faultyLocation {
+func newEmptyLocation() *faultyLocation {
 	return &faultyLocation{Location: blob.NewDirectory(vfs.NewMem(), "/backup")}
+}
+
+// initializeLocation does what `lamina backup init` does.
+func initializeLocation[L blob.Location](t *testing.T, location L) L {
+	requireNoError(t, archive.InitializeLocation(t.Context(), location))
+	return location
 }
 
 func (l *faultyLocation) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
@@ -102,7 +108,8 @@ func startSystem(t *testing.T, options backup.Options) *system {
 
 func startStore(t *testing.T, nodeCount int, firstVersion kv.Version, options backup.Options) *system {
 	cluster := storetest.Start(t, storetest.Options{NodeCount: nodeCount, FirstVersion: firstVersion})
-	return &system{Cluster: cluster, t: t, location: newLocation(), exports: newLocation(), options: options, rights: auth.GrantAll()}
+	return &system{Cluster: cluster, t: t, location: initializeLocation(t, newEmptyLocation()), exports: newEmptyLocation(),
+		options: options, rights: auth.GrantAll()}
 }
 
 func (s *system) startAPINode() {

@@ -3,26 +3,12 @@ package backup
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
-
-func TestSingleNodeWritesNoBackupBeforeItsVolumeIsFirstMounted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startStore(t, 1, 0, backup.Options{})
-		mount := mountLocation(s.location, s.location.Location)
-		mount.isUnmounted.Store(true)
-		s.startAPINode()
-		time.Sleep(time.Minute)
-		fileCount := len(readFiles(t, mount.local, ""))
-		laminatest.LogExpectedFailure(t, fileCount > 0, fmt.Sprintf("%d files are under the mount point, expected none", fileCount))
-	})
-}
 
 func TestSlowChainOfAnEarlierReleaseTakesNoSecondFromOneWithADowntime(t *testing.T) {
 	// The versions of the first chain account for 1,000 of its 5,000 seconds. The second one began 1,000 s behind.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"os"
 	"testing"
@@ -14,32 +13,16 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
 
-// linkOnVolume is on targetMountPoint while the symbolic link linkPath exists, and otherwise on parentMountPoint.
-type linkOnVolume struct {
-	blob.Location
-	linkPath, targetMountPoint, parentMountPoint string
-}
-
-func (l linkOnVolume) FindMountPoint(context.Context) (string, error) {
-	if _, err := os.Readlink(l.linkPath); err == nil {
-		return l.targetMountPoint, nil
-	}
-	return l.parentMountPoint, nil
-}
-
 // var is a file system, and var/backups is a volume whose only entry is the link to the backup's files.
 func TestSingleNodeWritesNoBackupAfterTheVolumeWithItsLinkIsUnmounted(t *testing.T) {
-	for name, testCase := range map[string]struct{ locationPath, targetMountPoint string }{
-		"target on the root file system": {"/var/backups/lamina", ""},
-		"two links":                      {"/link/lamina", "/target"},
-	} {
+	for name, locationPath := range map[string]string{"one link": "/var/backups/lamina", "two links": "/link/lamina"} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				root := t.TempDir()
 				volume, linkPath := root+"/var/backups", root+"/var/backups/lamina"
 				requireNoError(t, errors.Join(os.MkdirAll(volume, 0o700), os.Mkdir(root+"/target", 0o700), os.Symlink(root+"/target", linkPath), os.Symlink(volume, root+"/link")))
 				s := startStore(t, 1, 0, backup.Options{})
-				s.location.Location = linkOnVolume{blob.NewDirectory(vfs.Default, root+testCase.locationPath), linkPath, root + testCase.targetMountPoint, root + "/var"}
+				s.location.Location = initializeLocation(t, blob.NewDirectory(vfs.Default, root+locationPath))
 				s.startAPINode()
 				s.waitForHealth(noProblems)
 				s.killAPINode()

@@ -32,8 +32,7 @@ func TestS3URLOfRelease020IsMigratedWhileNoChainRuns(t *testing.T) {
 				s.setRecovery("accounts", false)
 				s.waitUntil("the chain has stopped", func() bool { return s.getStatus().Chain == nil })
 				restartWithURL(configuredURL)
-				s.waitUntil("the new node coordinates", func() bool { return s.getStatus().MountedLocation == configuredURL })
-				time.Sleep(5 * time.Second)
+				time.Sleep(30 * time.Second) // The earlier coordinator's lease ends.
 				if actualURL := s.getStatus().Location; actualURL != expectedURL {
 					t.Errorf("State.Location is %q, expected %q", actualURL, expectedURL)
 				}

@@ -22,14 +22,12 @@ type mountPoint struct {
 	blob.Location
 	local       blob.Location
 	isUnmounted atomic.Bool
-	// isSameDevice means that nothing but its files tells local from the shared location.
-	isSameDevice bool
 	// unmountPrefix is a string. The next write of a name that starts with it sets isUnmounted first.
 	unmountPrefix atomic.Value
 }
 
 func mountLocation(location *faultyLocation, shared blob.Location) *mountPoint {
-	mount := &mountPoint{Location: shared, local: newLocation()}
+	mount := &mountPoint{Location: shared, local: newEmptyLocation()}
 	location.Location = mount
 	return mount
 }
@@ -71,13 +69,6 @@ func (m *mountPoint) ListRange(ctx context.Context, prefix, after, before string
 
 func (m *mountPoint) CheckExists(ctx context.Context, name string) error {
 	return m.getTarget("").CheckExists(ctx, name)
-}
-
-func (m *mountPoint) FindMountPoint(context.Context) (string, error) {
-	if m.isUnmounted.Load() && !m.isSameDevice {
-		return "/", nil
-	}
-	return m.String(), nil
 }
 
 // newPeer returns a second API node with the locations of s. The caller starts both, s first.
@@ -203,7 +194,7 @@ func TestUnmountAroundARestartLeavesNoGap(t *testing.T) {
 		s.createTable("accounts")
 		s.waitForHealth(noProblems)
 		mount.isUnmounted.Store(true)
-		s.waitForHealth("no longer holds")
+		s.waitForHealth("lacks the backup's files")
 		s.killAPINode()
 		time.Sleep(35 * time.Second)
 		s.startAPINode()
@@ -248,7 +239,7 @@ func TestSingleNodeWritesNoBackupUnderItsMountPoint(t *testing.T) {
 				itemCounts := s.saveEachSecond(3)
 				time.Sleep(time.Minute)
 				s.requireRefusal(backupBehind, "CreateBackup", backupRequest)
-				s.waitForHealth("no volume is mounted at /backup")
+				s.waitForHealth("/backup is not a backup directory")
 				if files := readFiles(t, mount.local, ""); len(files) > 0 {
 					t.Errorf("%d files are under the mount point", len(files))
 				}
@@ -262,6 +253,22 @@ func TestSingleNodeWritesNoBackupUnderItsMountPoint(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSingleNodeWritesNoBackupBeforeItsVolumeIsFirstMounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		mount := mountLocation(s.location, s.location.Location)
+		mount.isUnmounted.Store(true)
+		s.startAPINode()
+		time.Sleep(time.Minute)
+		if fileCount := len(readFiles(t, mount.local, "")); fileCount > 0 {
+			t.Errorf("%d files are under the mount point, expected none", fileCount)
+		}
+		s.waitForHealth("lamina backup init")
+		mount.isUnmounted.Store(false)
+		s.waitForHealth(noProblems)
+	})
 }
 
 func TestFirstOnDemandBackupIsRefusedAfterAnUnmount(t *testing.T) {
@@ -290,8 +297,8 @@ func TestOperatorCanGiveUpAnUnmountedVolume(t *testing.T) {
 		s.startAPINode()
 		s.waitForHealth(noProblems)
 		mount.isUnmounted.Store(true)
-		s.waitForHealth("create the directory /backup/checkpoints")
-		fileSet{"checkpoints/file": ""}.writeTo(t, mount.local)
+		s.waitForHealth("lamina backup init --backup-url /backup")
+		initializeLocation(t, mount.local)
 		s.waitForHealth(onlyPastLoss)
 	})
 }
@@ -303,7 +310,6 @@ func TestUnmountedNodeNeitherFailsNorHidesAnOnDemandBackup(t *testing.T) {
 		peer := s.newPeer()
 		peer.options.IsOnDemand = true
 		mount := mountLocation(s.location, s.location.Location)
-		mount.isSameDevice = true
 		for _, node := range []*system{s, peer} {
 			node.startAPINode()
 			time.Sleep(5 * time.Second)

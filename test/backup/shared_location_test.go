@@ -37,7 +37,7 @@ func (f *deniedFS) List(name string) ([]string, error) {
 
 func newSharedLocation(t *testing.T) (*deniedFS, blob.Location) {
 	fs := &deniedFS{FS: vfs.NewMem()}
-	location := blob.NewDirectory(fs, "/backup")
+	location := initializeLocation(t, blob.NewDirectory(fs, "/backup"))
 	for _, chainID := range []string{earlierForeignChain, laterForeignChain} {
 		fileSet{"snapshots/" + chainID + "/file": "", "logs/" + chainID + "/file": ""}.writeTo(t, location)
 	}

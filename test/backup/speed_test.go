@@ -96,7 +96,8 @@ func writeLongLog(ctx context.Context, location blob.Location, snapshotRowCount,
 			return err
 		})
 	}
-	return chain, errors.Join(writes.Wait(), archive.WriteCheckpoint(ctx, location, archive.Checkpoint{Chain: chain}), writeSnapshot(ctx, location, chain, snapshotRowCount))
+	return chain, errors.Join(writes.Wait(), archive.InitializeLocation(ctx, location),
+		archive.WriteCheckpoint(ctx, location, archive.Checkpoint{Chain: chain}), writeSnapshot(ctx, location, chain, snapshotRowCount))
 }
 
 // mergeLongLog runs the merges that a cluster would have. It keeps the last keptCount of the files that they replace.
@@ -129,11 +130,11 @@ func mergeLongLog(ctx context.Context, location blob.Location, chain archive.Cha
 func TestRestoreMakesFewRequestsForManyLogFiles(t *testing.T) {
 	const fileCount, maxRequestCount = 3000, 100
 	synctest.Test(t, func(t *testing.T) {
-		location := &countingLocation{Location: newLocation()}
+		location := &countingLocation{Location: newEmptyLocation()}
 		chain, err := writeLongLog(t.Context(), location, 0, fileCount, 1)
 		requireNoError(t, errors.Join(err, mergeLongLog(t.Context(), location, chain, 0)))
 		location.requestCount.Store(0)
-		plan, err := restore.NewPlan(t.Context(), restore.Config{Location: location, Scratch: newLocation(), Concurrency: 2, Logger: slog.Default()}, restore.Selection{})
+		plan, err := restore.NewPlan(t.Context(), restore.Config{Location: location, Scratch: newEmptyLocation(), Concurrency: 2, Logger: slog.Default()}, restore.Selection{})
 		requireNoError(t, err)
 		itemCount, err := countRestoredItems(t.Context(), plan)
 		if requestCount := location.requestCount.Load(); err != nil || itemCount != fileCount || requestCount > maxRequestCount {

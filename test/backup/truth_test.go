@@ -148,7 +148,7 @@ func (l *recordingLocation) Open(ctx context.Context, name string, offset, lengt
 
 // openOffline returns a system that has only a location with files.
 func (r *damageRun) openOffline(files fileSet) *system {
-	offline := &system{Cluster: r.Cluster, t: r.t, location: newLocation()}
+	offline := &system{Cluster: r.Cluster, t: r.t, location: newEmptyLocation()}
 	files.writeTo(r.t, offline.location)
 	return offline
 }

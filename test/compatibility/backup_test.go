@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"bytes"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,6 +30,7 @@ func TestRecordBackup(t *testing.T) {
 		s.writeHotIndexValue(4 * time.Second)
 	})
 	t.Run("during the backup", func(t *testing.T) {
+		laminatest.RequireNoError(t, exec.Command(laminatest.BuildLamina(t), "backup", "init", "--backup-url", directory).Run())
 		s.client = startDevClient(t, "--data-dir", dataDirectory, "--backup-url", directory)
 		s.addEarlyRecords()
 		s.writeLastPart()

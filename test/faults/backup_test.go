@@ -204,6 +204,9 @@ func TestRestoreAfterBenchmarkUnderFaults(t *testing.T) {
 	if _, err := exec.LookPath("weed"); err == nil {
 		locationURL = blobtest.StartS3(t)
 	}
+	if output, err := exec.Command(laminatest.BuildLamina(t), "backup", "init", "--backup-url", locationURL).CombinedOutput(); err != nil {
+		t.Fatalf("lamina backup init: %v: %s", err, output)
+	}
 	source := startCluster(t, clusterOptions{
 		usesProxies: true, hasNoWorkload: true, shardMaxAge: time.Hour,
 		storeArguments: []string{shortRebuildDelay, "--max-range-size=4MiB"}, apiArguments: []string{"--backup-url", locationURL},

@@ -31,6 +31,9 @@ const (
 // newBackupCheck returns a backup on a location that fails too.
 func newBackupCheck(seed uint64) *backupCheck {
 	files := blob.NewDirectory(vfs.NewMem(), "/backup")
+	if err := archive.InitializeLocation(context.Background(), files); err != nil {
+		panic(err) // The directory is in memory.
+	}
 	return &backupCheck{files: files, location: &unreliableLocation{Location: files, random: rand.New(rand.NewPCG(seed, 3))}}
 }
 

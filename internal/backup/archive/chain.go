@@ -70,7 +70,7 @@ func (c Chain) StartsAfter(version kv.Version) bool { return c.ID > fmt.Sprintf(
 // chainIDPattern captures the source, which an id of format version 1 lacks.
 var chainIDPattern = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{8}(?:-([0-9a-f]{16}(?:-[0-9a-f]{8})?))?$`)
 
-// CheckpointDirectoryName is a directory that no deletion removes from a location that is a directory.
+// CheckpointDirectoryName marks a directory as a backup location. Only InitializeLocation creates it, and nothing removes it.
 const CheckpointDirectoryName = "checkpoints"
 
 const (

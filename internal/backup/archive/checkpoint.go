@@ -45,10 +45,19 @@ func formatCheckpointName(chainID string, depth int, latestTime Second) string {
 	return fmt.Sprintf("%s.%d-%d", GetCheckpointName(chainID), depth, int64(latestTime/checkpointPeriods[depth]))
 }
 
-// WriteCheckpoint publishes how far a chain has been saved, in one file.
+// InitializeLocation creates the directory CheckpointDirectoryName, and checks that location is writable.
+func InitializeLocation(ctx context.Context, location blob.Location) error {
+	const probeName = checkpointDirectory + "probe"
+	if err := location.Write(ctx, probeName, nil); err != nil {
+		return err
+	}
+	return location.Delete(ctx, probeName)
+}
+
+// WriteCheckpoint publishes how far a chain has been saved, in one file. It needs InitializeLocation.
 func WriteCheckpoint(ctx context.Context, location blob.Location, checkpoint Checkpoint) error {
 	checkpoint.IsInPath = false
-	return WriteDocument(ctx, location, GetCheckpointName(checkpoint.ID), checkpoint)
+	return storeDocument(ctx, location.Replace, GetCheckpointName(checkpoint.ID), checkpoint)
 }
 
 // AdvanceCheckpoint publishes next in place of stored, the result of ReadCheckpoint or else the zero Checkpoint.

@@ -31,6 +31,7 @@ func (l *versionedLocation) Replace(ctx context.Context, name string, content []
 
 func newVersionedLocation(t *testing.T, latestTime archive.Second) *versionedLocation {
 	location := &versionedLocation{Location: blob.NewDirectory(vfs.NewMem(), "/backup"), versionCounts: map[string]int{}}
+	requireNoError(t, archive.InitializeLocation(t.Context(), location))
 	requireNoError(t, archive.WriteCheckpoint(t.Context(), location, buildCheckpoint(latestTime)))
 	return location
 }

@@ -25,6 +25,7 @@ func TestDocumentedCleanupSelectsOnlyTheOldSource(t *testing.T) {
 	sources := []string{"0123456789abcdef", "0123456789abcdef-00000001", "0123456789abcdef-00000002", "fedcba9876543210"}
 	for _, source := range sources {
 		chain := NewChain(source, kv.ReadVersion{Version: 1})
+		laminatest.RequireNoError(t, InitializeLocation(t.Context(), location))
 		laminatest.RequireNoError(t, WriteCheckpoint(t.Context(), location, Checkpoint{Chain: chain}))
 		content := laminatest.ReadFile(t, filepath.Join(directory, GetCheckpointName(chain.ID)))
 		for _, oldSource := range append([]string{""}, sources...) {

@@ -52,7 +52,7 @@ func TestFormatIsPinned(t *testing.T) {
 	logFile.Size = size
 	_, mergeError := archive.Merge{Inputs: []archive.LogFile{logFile}}.Write(ctx, location, skipPacing)
 	chain := archive.Chain{ID: "c", Source: "s", FirstTime: 1700000000, LatestTime: 1700000001, Version: 9}
-	requireNoError(t, errors.Join(err, mergeError,
+	requireNoError(t, errors.Join(err, mergeError, archive.InitializeLocation(ctx, location),
 		archive.WriteCheckpoint(ctx, location, archive.Checkpoint{Chain: chain, Horizon: 1600000000, DamagedFiles: []string{"f"}}),
 		archive.WriteSnapshot(ctx, location, "c", archive.Snapshot{Time: 1700000000, Begin: 5, Version: 5}, []archive.File{pinnedBase})))
 	for name, expected := range pinnedFiles[2] {

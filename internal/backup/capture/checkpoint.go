@@ -27,6 +27,9 @@ func (c *coordinator) compareCheckpoint(ctx context.Context, state *State, check
 		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil {
 			return err
 		} else if len(snapshots) > 0 && snapshots[0].Time <= state.SnapshotTime && state.Chain.FirstTime != 0 {
+			if err := archive.InitializeLocation(ctx, c.config.Location); err != nil { // The snapshot identifies the location.
+				return err
+			}
 			return c.writeCheckpoint(ctx, *state.Chain) // the audit finds any other missing file
 		}
 		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)

@@ -30,8 +30,8 @@ const (
 )
 
 var (
-	// errChainMissing means that the location was emptied or replaced.
-	errChainMissing = errors.New("the location no longer holds the earlier files")
+	// errChainMissing means that the location was emptied, replaced or unmounted, or is not initialized.
+	errChainMissing = errors.New("the location lacks the backup's files")
 	// errChainDiverged follows a forced recovery, or a start from a copy of the data directories.
 	errChainDiverged = errors.New("the backup has commits that this cluster lacks")
 )
@@ -130,9 +130,6 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 	if policy.IsRequired {
 		return c.startChain(ctx, nil)
 	}
-	if err := c.recordMountPoint(ctx); err != nil {
-		return err
-	}
 	if err := c.migrateLocationURL(ctx); err != nil {
 		return err
 	}
@@ -150,7 +147,7 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 // startChain replaces the chain, if there is one, by a new one that starts now.
 func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	// This precedes the new hold, so that the chain can continue if its volume returns.
-	if err := c.checkMounted(ctx, &c.claim.State); err != nil {
+	if err := c.checkInitialized(ctx); err != nil {
 		return err
 	}
 	hasOtherHistory, err := c.findOtherHistory(ctx)
@@ -178,13 +175,8 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}
-	mount, err := findMount(ctx, c.config.Location)
-	if err != nil {
-		return err
-	}
 	c.timeline = timeline{}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
-		state.Mount = mount
 		if state.Chain == nil {
 			state.UnprotectedSince, state.GapCause = now, ""
 		} else if state.Chain.FirstTime != 0 {
@@ -268,11 +260,6 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		if err := c.publishSnapshot(ctx, &next); err != nil {
 			return err
 		}
-	}
-	// The next write fails if the volume has been unmounted before this.
-	next.Mount, err = findMount(ctx, c.config.Location)
-	if err != nil {
-		return err
 	}
 	if err := c.advanceCheckpoint(ctx, storedCheckpoint, *next.Chain); err != nil {
 		return err

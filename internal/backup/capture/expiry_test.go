@@ -25,6 +25,7 @@ func TestExpiredChainIsKeptUntilTheRunningOneHasASnapshot(t *testing.T) {
 	location, closed := blob.NewDirectory(vfs.NewMem(), "/backup"), archive.Chain{ID: "closed", FirstTime: 1, LatestTime: 2}
 	status := &Status{State: State{Horizon: 100, Chain: &archive.Chain{ID: "running"}}, closedChains: []*archive.Chain{&closed}}
 	err := errors.Join(
+		archive.InitializeLocation(t.Context(), location),
 		archive.WriteCheckpoint(t.Context(), location, archive.Checkpoint{Chain: closed}),
 		newAuditor(&Runner{config: Config{Location: location}}, nil).deleteExpiredFiles(t.Context(), status, nil),
 	)

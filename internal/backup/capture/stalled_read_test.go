@@ -45,6 +45,9 @@ func TestSnapshotWhoseReadIsUnansweredIsReported(t *testing.T) {
 			t.Fatal(err)
 		}
 		runner := NewRunner(Config{Store: store, Feed: singleReplicaFeed{}, Location: blob.NewDirectory(vfs.NewMem(), "/backup"), Logger: slog.New(slog.DiscardHandler)})
+		if err := archive.InitializeLocation(t.Context(), runner.config.Location); err != nil {
+			t.Fatal(err)
+		}
 		if err := archive.WriteCheckpoint(t.Context(), runner.config.Location, archive.Checkpoint{Chain: archive.Chain{ID: "chain"}}); err != nil {
 			t.Fatal(err)
 		}

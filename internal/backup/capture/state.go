@@ -20,8 +20,6 @@ type State struct {
 	// Source is the owner id: a hash of Config.ClusterID and a random id. After errChainDiverged or a reset of the time, "-" and another random id follow.
 	Source   string
 	Location string `json:",omitempty"`
-	// Mount is that of the last checkpoint, or else of when the coordinator first had its location.
-	Mount
 	// Chain is nil while nothing requires a backup.
 	Chain *archive.Chain `json:",omitempty"`
 	// Cursor is the last step of the log that is saved. No backed-up key changed from Chain.Version to it.
