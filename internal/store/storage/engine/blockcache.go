@@ -51,6 +51,12 @@ func (f *fileBlocks) acquireBlock(index int) *cachedBlock {
 	return cached
 }
 
+func (f *fileBlocks) hasBlock(index int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.byIndex[index] != nil
+}
+
 // blockCache evicts by the CLOCK algorithm. Once it is full, it admits a block only at its
 // second miss within a short time, so a cold read allocates nothing and evicts nothing.
 type blockCache struct {

@@ -103,11 +103,10 @@ func (c *blockCursor) getValue() (value []byte, isTombstone bool) {
 	return entry.InPlaceValue(), kind != sstable.InternalKeyKindSet && kind != sstable.InternalKeyKindSetWithDelete
 }
 
-// seekFirst moves to the first entry of bounds in scan order.
-func (c *blockCursor) seekFirst(table *viewTable, metadata *fileMetadata, bounds kv.Range, isReverse bool) error {
+// startScan selects the first block of bounds in scan order. seekInBlocks must follow.
+func (c *blockCursor) startScan(table *viewTable, metadata *fileMetadata, bounds kv.Range, isReverse bool) {
 	c.table, c.metadata, c.bounds, c.isReverse, c.stepCount = table, metadata, bounds, isReverse, 0
 	c.blockIndex = metadata.findFirstBlock(bounds, isReverse)
-	return c.seekInBlocks()
 }
 
 // findFirstBlock returns the block in which a scan starts. It is out of range if there is none.
@@ -173,6 +172,21 @@ func (c *blockCursor) stepBlock() {
 	isWindowStart := bits.OnesCount(uint(windowSize)) == 1 && c.stepCount%windowSize == 0
 	if isWindowStart && end-begin > 1 && !c.table.file.owner.db.nonblocking.isCaller() {
 		_ = c.metadata.handle.Prefetch(c.metadata.getExtent(begin, end)) // the reads report any error
+	}
+}
+
+// startRead makes the disk read a block of any file, and does not wait. It uses only the cursor's buffer.
+func (c *blockCursor) startRead(file *residentFile, blockIndex int) {
+	metadata := file.metadata.Load()
+	if blockIndex < 0 || blockIndex >= metadata.countBlocks() || file.blocks.hasBlock(blockIndex) {
+		return
+	}
+	offset, size := metadata.getExtent(blockIndex, blockIndex+1)
+	if file.owner.db.nonblocking.isCaller() { // Prefetch may wait for the file's extents
+		c.stored = slices.Grow(c.stored[:0], int(size))[:size]
+		readCached(metadata.handle, c.stored, offset)
+	} else {
+		_ = metadata.handle.Prefetch(offset, size) // the read reports any error
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 // countingFS counts the reads of tables, and the open handles of each.
 type countingFS struct {
 	vfs.FS
-	readCount atomic.Int32
+	readCount, prefetchCount atomic.Int32
 	// Compactions wait for compactionGate to be closed, unless it is nil.
 	compactionGate chan struct{}
 
@@ -66,6 +66,11 @@ func (fs *countingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fs.readCount.Add(1)
 	return f.File.ReadAt(buffer, offset)
+}
+
+func (f countingFile) Prefetch(offset, size int64) error {
+	f.fs.prefetchCount.Add(1)
+	return f.File.Prefetch(offset, size)
 }
 
 func (f countingFile) Close() error {
@@ -152,6 +157,26 @@ func TestPartitionScanReadsOneBlockAlsoAfterARestart(t *testing.T) {
 				t.Errorf("with %s, %d scans caused %d reads", name, scanCount, readCount)
 			}
 			db.close()
+		}
+	})
+}
+
+func TestScanStartsTheReadsOfOverlappingTablesTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newCountingFS()
+		db := openLayeredDB(t, disk)
+		db.resident.cache.usedBytes.Add(1 << 40) // no block stays in the cache
+		db.flushHistories()
+		db.readNewestRows(0)
+		const withoutSummaries = historyFlushCount - 1
+		if disk.prefetchCount.Load() < withoutSummaries {
+			t.Errorf("%d reads were started early, expected at least %d", disk.prefetchCount.Load(), withoutSummaries)
+		}
+		waitForBackgroundWork()
+		disk.prefetchCount.Store(0)
+		db.readNewestRows(0)
+		if disk.prefetchCount.Load() > 0 {
+			t.Errorf("%d reads were started in tables whose summaries show only later rows", disk.prefetchCount.Load())
 		}
 	})
 }

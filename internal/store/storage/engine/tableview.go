@@ -188,7 +188,8 @@ func (t *viewTable) readEntry(
 	cursor := acquireBlockCursor()
 	defer cursor.releaseCursor()
 	cursor.pointEnd = append(append(cursor.pointEnd[:0], key...), 0)
-	err = cursor.seekFirst(t, metadata, kv.Range{Begin: cursor.pointEnd[:len(key)], End: cursor.pointEnd}, false)
+	cursor.startScan(t, metadata, kv.Range{Begin: cursor.pointEnd[:len(key)], End: cursor.pointEnd}, false)
+	err = cursor.seekInBlocks()
 	for err == nil && cursor.isValid && cursor.getSequence() > sequence {
 		err = cursor.advanceEntry()
 	}

@@ -45,7 +45,8 @@ func (c *treeCursor) closeCursor() {
 	if c.iterator != nil {
 		_ = c.iterator.Close() // c.err has reported any failure
 	}
-	*c = treeCursor{limit: c.limit, resident: viewCursor{Row: c.resident.Row, sources: c.resident.sources}}
+	buffers := viewCursor{Row: c.resident.Row, sources: c.resident.sources, queue: c.resident.queue}
+	*c = treeCursor{limit: c.limit, resident: buffers}
 }
 
 func (c *treeCursor) countVisitedEntries() int {

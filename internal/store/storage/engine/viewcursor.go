@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,6 +21,8 @@ type viewCursor struct {
 	owner, partition []byte
 	// sources starts with the newest.
 	sources []runSource
+	// queue has the indexes of the sources that have not ended, in the order of isBefore. Only the first one moves.
+	queue []int
 	// hasRangeClears is true once a source has entered a table with a range clear.
 	hasRangeClears bool
 	// visitedCount counts the entries of all scans.
@@ -53,6 +56,8 @@ type runSource struct {
 	// tableKeys is the part of remaining in which table may have entries. It may refer to suffixBounds.
 	tableKeys, suffixBounds kv.Range
 	cursor                  *blockCursor
+	// hasStartedRead means that the disk read of the first block of tableKeys has been started.
+	hasStartedRead bool
 }
 
 // startScan positions the cursor before the first row of bounds, among the entries up to sequence.
@@ -74,7 +79,8 @@ func (c *viewCursor) startScan(view *tableView, sequence pebble.SeqNum, bounds k
 			c.enterTable(source)
 		}
 		if source.state != afterLastTable || (source.metadata != nil && len(source.metadata.rangeClears) > 0) {
-			c.sources = c.sources[:len(c.sources)+1]
+			c.sources, c.queue = c.sources[:len(c.sources)+1], slices.Insert(c.queue, 0, len(c.sources))
+			c.requeueFirst()
 		}
 	}
 }
@@ -99,7 +105,7 @@ func (c *viewCursor) releaseSources() {
 		}
 		sources[i] = runSource{suffixBounds: sources[i].suffixBounds}
 	}
-	c.sources = c.sources[:0]
+	c.sources, c.queue = c.sources[:0], c.queue[:0]
 }
 
 func getScanStart(keys kv.Range, isReverse bool) []byte {
@@ -128,7 +134,7 @@ func (c *viewCursor) leaveTable(source *runSource) {
 // enterTable reads no block.
 func (c *viewCursor) enterTable(source *runSource) {
 	table := source.nextTable
-	source.table, source.metadata = table, table.file.metadata.Load()
+	source.table, source.metadata, source.hasStartedRead = table, table.file.metadata.Load(), false
 	if source.metadata == nil {
 		c.err = errNotResident
 		return
@@ -145,6 +151,32 @@ func (c *viewCursor) enterTable(source *runSource) {
 	source.state, source.key = beforeEntry, getScanStart(source.tableKeys, c.isReverse)
 }
 
+// seekSource moves next to its first entry.
+func (c *viewCursor) seekSource(next *runSource) {
+	if next.cursor == nil {
+		next.cursor = acquireBlockCursor()
+	}
+	next.cursor.startScan(next.table, next.metadata, next.tableKeys, c.isReverse)
+	if !next.table.file.blocks.hasBlock(next.cursor.blockIndex) {
+		c.startLikelyReads(next)
+	}
+	c.observeMove(next, next.cursor.seekInBlocks())
+}
+
+// startLikelyReads starts the disk reads of the sources that will probably follow next before the
+// next row: those that precede a known entry or, if there is none, have the bound of next.
+func (c *viewCursor) startLikelyReads(next *runSource) {
+	end := slices.IndexFunc(c.queue, func(index int) bool { return c.sources[index].state == atEntry })
+	for position, index := range c.queue {
+		source := &c.sources[index]
+		isLikely := position < end || bytes.Equal(source.key, next.key)
+		if isLikely && source != next && source.state == beforeEntry && !source.hasStartedRead {
+			source.hasStartedRead = true
+			next.cursor.startRead(source.table.file, source.metadata.findFirstBlock(source.tableKeys, c.isReverse))
+		}
+	}
+}
+
 // observeMove updates source after its cursor has moved.
 func (c *viewCursor) observeMove(source *runSource, err error) {
 	switch {
@@ -157,28 +189,30 @@ func (c *viewCursor) observeMove(source *runSource, err error) {
 	}
 }
 
-// winsTie puts an inclusive bound before an entry with its key, and an exclusive one after it.
-func (c *viewCursor) winsTie(source *runSource) bool { return (source.state == atEntry) == c.isReverse }
-
-// findNextSource returns the index of the newest source with the first key, or -1.
-func (c *viewCursor) findNextSource() int {
-	nextIndex := -1
-	for i := range c.sources {
-		source := &c.sources[i]
-		if source.state == afterLastTable {
-			continue
-		}
-		if nextIndex < 0 {
-			nextIndex = i
-			continue
-		}
-		next := &c.sources[nextIndex]
-		order := compareKeys(source.key, next.key, c.isReverse)
-		if order < 0 || (order == 0 && c.winsTie(source) && !c.winsTie(next)) {
-			nextIndex = i
-		}
+// isBefore orders sources by key. An inclusive bound precedes an entry with
+// its key, and an exclusive one follows it. Otherwise the newer source is first.
+func (c *viewCursor) isBefore(index, otherIndex int) bool {
+	source, other := &c.sources[index], &c.sources[otherIndex]
+	if order := compareKeys(source.key, other.key, c.isReverse); order != 0 {
+		return order < 0
 	}
-	return nextIndex
+	if isEntry := source.state == atEntry; isEntry != (other.state == atEntry) {
+		return isEntry == c.isReverse
+	}
+	return index < otherIndex
+}
+
+// requeueFirst follows a move of the first source. It is cheapest while one run has most rows, as the bottom level does.
+func (c *viewCursor) requeueFirst() {
+	queue, index := c.queue, c.queue[0]
+	if c.sources[index].state == afterLastTable {
+		c.queue = slices.Delete(queue, 0, 1)
+		return
+	}
+	for len(queue) > 1 && c.isBefore(queue[1], index) {
+		queue[0], queue = queue[1], queue[1:]
+	}
+	queue[0] = index
 }
 
 // findClear returns the newest visible range clear of key with the index of its source, or the sequence number 0.
@@ -196,12 +230,12 @@ func (c *viewCursor) findClear(key []byte) (span kv.Range, sequence pebble.SeqNu
 
 // readRow sets c.Row to the next row, unless that is after lastKey. A nil lastKey is no limit.
 func (c *viewCursor) readRow(lastKey []byte) bool {
-	for c.err == nil {
-		index := c.findNextSource()
-		if index < 0 || (lastKey != nil && compareKeys(c.sources[index].key, lastKey, c.isReverse) > 0) {
+	for c.err == nil && len(c.queue) > 0 {
+		index := c.queue[0]
+		next := &c.sources[index]
+		if lastKey != nil && compareKeys(next.key, lastKey, c.isReverse) > 0 {
 			break
 		}
-		next := &c.sources[index]
 		span, clearSequence, clearIndex := c.findClear(next.key)
 		switch {
 		case clearIndex < index && (!c.isReverse || next.state == atEntry || !bytes.Equal(span.Begin, next.key)):
@@ -211,31 +245,37 @@ func (c *viewCursor) readRow(lastKey []byte) bool {
 		case next.state == beforeTable:
 			c.enterTable(next)
 		case next.state == beforeEntry:
-			if next.cursor == nil {
-				next.cursor = acquireBlockCursor()
-			}
-			c.observeMove(next, next.cursor.seekFirst(next.table, next.metadata, next.tableKeys, c.isReverse))
-		case c.consumeKey(index, clearSequence):
+			c.seekSource(next)
+		case c.consumeKey(clearSequence):
 			return true
+		default:
+			continue
 		}
+		c.requeueFirst()
 	}
 	return false
 }
 
-// consumeKey passes all entries with the key of the source at firstIndex, and reports
+// consumeKey passes all entries with the key of the first source, and reports
 // whether the newest visible one is a row that is not below clearSequence.
-func (c *viewCursor) consumeKey(firstIndex int, clearSequence pebble.SeqNum) (isRow bool) {
-	c.Key = append(c.Key[:0], c.sources[firstIndex].key...)
-	minSequence, isValueExternal := clearSequence, false
-	for i := firstIndex; i < len(c.sources); i++ {
-		for source := &c.sources[i]; source.state == atEntry && bytes.Equal(source.key, c.Key); {
-			if sequence := source.cursor.getSequence(); minSequence <= sequence && sequence <= c.sequence {
-				value, isTombstone := source.cursor.getValue()
-				c.Value, isRow = append(c.Value[:0], value...), !isTombstone
-				minSequence, isValueExternal = sequence+1, source.cursor.isValueExternal
-			}
-			c.visitedCount++
-			c.observeMove(source, source.cursor.advanceEntry())
+func (c *viewCursor) consumeKey(clearSequence pebble.SeqNum) (isRow bool) {
+	source, minSequence, isValueExternal := &c.sources[c.queue[0]], clearSequence, false
+	c.Key = append(c.Key[:0], source.key...)
+	for {
+		if sequence := source.cursor.getSequence(); minSequence <= sequence && sequence <= c.sequence {
+			value, isTombstone := source.cursor.getValue()
+			c.Value, isRow = append(c.Value[:0], value...), !isTombstone
+			minSequence, isValueExternal = sequence+1, source.cursor.isValueExternal
+		}
+		c.visitedCount++
+		c.observeMove(source, source.cursor.advanceEntry())
+		c.requeueFirst()
+		if len(c.queue) == 0 {
+			break
+		}
+		source = &c.sources[c.queue[0]]
+		if source.state != atEntry || !bytes.Equal(source.key, c.Key) {
+			break
 		}
 	}
 	if isValueExternal && c.err == nil {
