@@ -26,7 +26,7 @@ const (
 // residentTables keeps a view of Pebble's tables current, and their metadata in memory within Sizes.
 type residentTables struct {
 	db *DB
-	// view is nil once the resident reads are disabled. It includes the change of every snapshot.
+	// view is nil once the resident reads are disabled. Outside its stale spans, it has every snapshot's rows.
 	view atomic.Pointer[tableView]
 	// refreshLock is a semaphore that guards files and the replacement of view.
 	refreshLock chan struct{}
@@ -34,7 +34,7 @@ type residentTables struct {
 	files map[uint64]*residentFile
 
 	// Each of these wakes one goroutine.
-	hasDeletedTable, hasNewView, hasRequest chan struct{}
+	needsRefresh, hasNewView, hasRequest chan struct{}
 
 	cache                        blockCache
 	metadataBytes, openFileCount atomic.Int64
@@ -48,7 +48,7 @@ func newResidentTables(db *DB) *residentTables {
 	sizes := &db.config.Sizes
 	return &residentTables{
 		db: db, refreshLock: make(chan struct{}, 1),
-		hasDeletedTable: make(chan struct{}, 1), hasNewView: make(chan struct{}, 1), hasRequest: make(chan struct{}, 1),
+		needsRefresh: make(chan struct{}, 1), hasNewView: make(chan struct{}, 1), hasRequest: make(chan struct{}, 1),
 		cache: blockCache{recentMisses: make([]atomic.Uint32, 1+sizes.ResidentBytes/int64(sizes.BlockBytes)/2)},
 	}
 }
@@ -70,7 +70,7 @@ func (r *residentTables) startLoading() pebble.SeqNum {
 	sendSignal(r.hasNewView)
 	r.startWorker(r.hasNewView, r.loadMissingFiles)
 	r.startWorker(r.hasRequest, r.serveRequests)
-	r.startWorker(r.hasDeletedTable, func() {
+	r.startWorker(r.needsRefresh, func() {
 		startTime := time.Now()
 		r.refreshView()
 		wait.Sleep(r.db.background, min(4*time.Since(startTime), time.Second))
@@ -121,13 +121,12 @@ func (db *DB) DisableResidentReads() {
 }
 
 // refreshView lists Pebble's tables again. Reads use the previous view until the new files are loaded.
-// It returns the highest sequence number in the tables.
-func (r *residentTables) refreshView() pebble.SeqNum {
+func (r *residentTables) refreshView() {
 	r.refreshLock <- struct{}{}
 	defer func() { <-r.refreshLock }()
 	previous := r.acquireView()
 	if previous == nil {
-		return 0
+		return
 	}
 	defer r.releaseView(previous)
 	previousFiles := r.files
@@ -146,7 +145,17 @@ func (r *residentTables) refreshView() pebble.SeqNum {
 		r.releaseView(next)
 	}
 	sendSignal(r.hasNewView)
-	return next.maxSequence
+}
+
+// invalidateSpan follows a change of only span. It leaves the refresh, whose
+// time grows with the count of tables, to the background: a refill makes many small changes.
+func (r *residentTables) invalidateSpan(span kv.Range) {
+	r.refreshLock <- struct{}{} // a refresh in progress may have listed the tables before the change
+	defer func() { <-r.refreshLock }()
+	if view := r.view.Load(); view != nil {
+		view.stale.addSpan(span)
+		sendSignal(r.needsRefresh)
+	}
 }
 
 // buildView replaces r.files, to which the caller must hold references.

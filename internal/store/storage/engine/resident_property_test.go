@@ -37,6 +37,8 @@ type residentProperty struct {
 	disk *faultyFS
 	db   *testDB
 	rows model
+	// source encodes the copies.
+	source *testDB
 	// snapshots starts with the oldest. Compactions keep the old entries that they see.
 	snapshots []modelSnapshot
 	// clock rises, and most suffixes are near it.
@@ -192,7 +194,13 @@ func (p *residentProperty) changeDatabase() {
 	case choice < 73:
 		mutations = []kv.Mutation{newIngestion(p.newReplacement())}
 		p.db.flushMutations(mutations...)
-	case choice < 82:
+	case choice < 78:
+		span, sets := p.newReplacement()
+		p.source.flushMutations(append([]kv.Mutation{kv.ClearRange(allKeys)}, sets...)...)
+		payload, _ := p.source.encodeCopy(span, 1<<20)
+		requireNoError(p.t, p.db.IngestCopy(span, payload))
+		mutations = append([]kv.Mutation{kv.ClearRange(span)}, sets...)
+	case choice < 84:
 		span, sets := p.newReplacement()
 		requireNoError(p.t, p.db.exciseSpan(span, sets...))
 		mutations = append([]kv.Mutation{kv.ClearRange(span)}, sets...)
@@ -295,6 +303,7 @@ func (p *residentProperty) checkPointRead(rows *Rows, key []byte, expected model
 }
 
 func (p *residentProperty) runSteps(stepCount int) {
+	p.source = openTestDB(p.t, vfs.NewMem())
 	p.reopenDatabase()
 	defer p.releaseSnapshots(0)
 	for range stepCount {

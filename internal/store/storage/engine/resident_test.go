@@ -235,6 +235,29 @@ func TestOpenSnapshotKeepsNoCompactedFile(t *testing.T) {
 	})
 }
 
+func TestCopiedRowsAreReadableBeforeAndAfterTheRefresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, source, copied := openTestDB(t, vfs.NewMem()), openTestDB(t, vfs.NewMem()), newSets('i', 0, 15, 30)
+		source.flushMutations(copied...)
+		db.flushMutations(newSets('i', 0, 0, 20)...)
+		waitForBackgroundWork()
+		sendSignal(db.resident.needsRefresh)
+		synctest.Wait() // the next refresh waits for the clock
+		payload, _ := source.encodeCopy(getSpan(10, 30), 1<<20)
+		requireNoError(t, db.IngestCopy(getSpan(10, 30), payload))
+		for _, isStale := range []bool{true, false} {
+			if db.resident.view.Load().stale.overlapsKeys(allKeys) != isStale {
+				t.Errorf("the view is stale: %t, expected %t", !isStale, isStale)
+			}
+			db.expectRows(allKeys, model{}.apply(newSets('i', 0, 0, 10)...).apply(copied...))
+			if db.hasKey(getKey('i', 0, 12)) || !db.hasKey(getKey('i', 0, 25)) {
+				t.Errorf("with isStale %t, a point read returns the state before the copy", isStale)
+			}
+			waitForBackgroundWork()
+		}
+	})
+}
+
 func TestBudgetsLeaveRoomForTheUpperLevels(t *testing.T) {
 	for name, limit := range map[string]func(*Sizes){
 		"memory":      func(sizes *Sizes) { sizes.ResidentBytes = 64 << 10 },

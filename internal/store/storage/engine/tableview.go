@@ -24,6 +24,8 @@ type tableView struct {
 	runs        []sortedRun
 	files       []*residentFile
 	maxSequence pebble.SeqNum
+	// stale holds the keys that were copied in after the tables were listed. Pebble serves them.
+	stale replacedSpans
 }
 
 // sortedRun holds disjoint tables in key order: a level, or a sublevel of level 0.
@@ -152,6 +154,9 @@ func (t *viewTable) findClear(metadata *fileMetadata, key []byte, sequence pebbl
 // readValue is Rows.ReadValue for the entries up to sequence. It reads
 // one data block if key exists, and one for each false positive of a filter.
 func (v *tableView) readValue(key []byte, sequence pebble.SeqNum, use func(value []byte)) (isFound bool, err error) {
+	if v.stale.overlapsKeys(kv.Range{Begin: key}) {
+		return false, errNotResident
+	}
 	for i := range v.runs {
 		run := &v.runs[i]
 		index := run.searchTable(key)

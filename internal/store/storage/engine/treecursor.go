@@ -58,7 +58,7 @@ func (c *treeCursor) countVisitedEntries() int {
 
 // startScan positions the cursor before the first row of bounds.
 func (c *treeCursor) startScan(bounds kv.Range, isReverse bool) {
-	c.isReverse, c.usesPebble, c.err = isReverse, c.view == nil, nil
+	c.isReverse, c.usesPebble, c.err = isReverse, c.view == nil || c.view.stale.overlapsKeys(bounds), nil
 	c.seekRange(bounds)
 }
 
