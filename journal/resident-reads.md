@@ -1,0 +1,89 @@
+# Reading tables through resident metadata
+
+## Problem
+
+In production almost no data fits in memory. One store node of 0.3.0 with 30 million payments (14 GB) in 800 MiB spent 488 µs of engine CPU per payment and replica, against an estimated limit of 48. Two thirds of that was reads, and it read 52 kB from the disk per payment. A profile showed three causes:
+
+1. **A Query read a block of every sorted run.** One by order id returned one row from 3.2 blocks, one after another.
+2. **Each miss of the page cache repeated the whole operation,** 3.8 times for that Query, and each attempt built Pebble's iterators again. Allocation was 13% of the read CPU, opening table iterators 16%, and decompression only 6%.
+3. **A restart lost the key filters,** for about three hours at full size.
+
+Pebble cannot pin indexes and filters in memory, and its first read of a table opens it on the caller's thread, which could be the event loop.
+
+## Method
+
+`test/measure/large-storage-node` runs one store node, which applies every write and serves every read, in a memory cgroup. `test/measure/summarize-storage-cost` divides its counters and its profile by the payments. The data was loaded through commits by 0.3.0, with 250,000 accounts. The load is `peak` at 1,000 payments a second, and every sample starts 10 s after a restart with an empty page cache. These runs end before the benchmark's final checks.
+
+## Result
+
+0.3.0 with and without this change to package `storage` (0abc912), in three alternating pairs of 20 s on the same 14 GB. The store node had two cores of a machine with a load average of about 250. That inflates the latencies, and those of 0.3.0 most, so they show no target as met. Just after a restart, 0.3.0 also lacks its key filter of the items.
+
+| Per payment | 0.3.0 | Resident reads | Ratio | Target |
+|---|---|---|---|---|
+| Read CPU, µs | 955, 1,093, 843 | 359, 386, 321 | 0.38, 0.35, 0.38 | 0.4 |
+| Whole process, µs | 1,431, 1,465, 1,213 | 663, 714, 665 | 0.46, 0.49, 0.55 | 0.6 |
+| Of that, compaction | 106, 0, 25 | 0, 1, 16 | | |
+| Disk read, kB | 58, 52, 52 | 18.6, 18.3, 18.3 | | 20 |
+| Read p99, ms | 885, 1,671, 737 | 70, 86, 164 | | A third |
+| Write p99, ms | 983, 1,737, 786 | 96, 113, 188 | | A half |
+
+Samples this short have less than the steady share of compaction. Two other runs with bursts of it read 24 and 43 kB. The summaries of the tables existed; the first start after an upgrade builds them, and meanwhile read 113 to 170 kB per payment for about a minute.
+
+## Each part's own gain
+
+From a prototype, in µs per payment at 750 payments a second. Each row adds to the one above, and each figure is one run.
+
+| Change | Point reads | Scans | Disk kB |
+|---|---|---|---|
+| 0.3.0 | 295, 327 | 488, 365 | 48 |
+| Resident indexes and key filters | 130 | 421 | 47 |
+| Scans through them | 132 | 245 | 41 |
+| A filter of partitions in each table | 137 | 182 | 25 |
+| Each table's highest sort key, and tables read only when needed | 153, 197 | 129, 155 | 18 |
+| *Rejected:* 4 KiB blocks above level 5 | 152 | 174 | 23 |
+| *Rejected:* those blocks uncompressed | 138 | 154 | 22 |
+| *0.3.0 with everything in memory* | *94* | *59* | *0* |
+
+A tiered engine of our own would have rewritten 1.8 to 2.9 kB per payment instead of 4.6, which saves about 30 µs. But with 30 sorted runs the disk reads rose from 17 to 32 kB. So Pebble still writes and compacts.
+
+## Decisions
+
+**One view for all snapshots.** The prototype gave each snapshot its own list of tables, in which the newest entry of a key is its state. That is simpler, but a snapshot then keeps compacted files open, and on a full disk the flush that would end it waits for their space. The view now follows the compactions, and a read compares sequence numbers.
+
+**One attempt on the event loop.** We built both designs, and e4e9468 has the repeated attempts. The machine's load average was over 100, so the latencies could not be compared.
+
+| After a miss | Read CPU, µs per payment | Messages that leave the loop |
+|---|---|---|
+| The loop repeats the operation up to five times | 312, 299 | 7%, 9% |
+| **A worker finishes the message** | 333, 347 | 63%, 55% |
+
+The worker costs about 35 µs more, a twentieth of the process. It has no retry timer, which the slowest 1% of the prototype's messages waited for a third of their time. It also continues a scan that the loop would restart at each miss.
+
+**Summaries are side files, built on demand.** As a table property a summary would be cheaper to write, but Pebble keeps the properties of each open table in the Go heap, outside any budget, and released tables would need side files anyway. A table that no Query reaches gets none. The cost is one more scan of the table: 18 to 37 µs per payment beside 133 to 247 of compaction. The first start on 14 GB of 0.3.0's tables took about 15 CPU-seconds for them, at half a core.
+
+**A small cache of blocks.** With all the remaining 112 MB for decompressed blocks, the node read 19.3 and 20.8 kB per payment. With 29 MB it read 17.7, at equal CPU, because the page cache holds compressed blocks. So the cache shrinks twice as fast as the metadata grows. Once full, it admits a block at its second miss.
+
+**Separators share their prefixes.** That took the metadata from the prototype's 175 MB to 121, or 0.85% of the tables.
+
+**A scan starts its likely reads together.** In `BenchmarkScan`, a cold scan of six overlapping runs fell from 878 µs to 356, 456 and 451. Pebble takes 780 to 970. Tables whose bounds follow the known rows are left alone, so a Query of the newest rows reads nothing extra. With all blocks cached the first version was up to a quarter slower than Pebble; a sorted queue of the runs made them equal.
+
+**A copy does not list the tables.** That takes 0.9 µs a table (`BenchmarkRefreshView`), or 120 ms for each page of a terabyte's refill. The copy marks its span as stale instead.
+
+## Checks
+
+`TestResidentReadsMatchPebbleAndModel` compares both readers with a model, through ingestions, copies, excises, range clears, compactions, old snapshots, restarts with small budgets, damage and read errors. Of 15 deliberate faults in the reader it and the test of summary files found 13. The other two, at the bounds of a table with a range clear, led to `TestRangeClearAppliesExactlyWithinItsTable`.
+
+The prototype failed four tests of package `storage`:
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestDiskReadsOfOneCallOverlap` | Its cache of 1,024 blocks ignored the budget and held all the test's data | Passes unchanged |
+| `TestResultsKeepTheirOrderAroundAColdRead`, `TestWorkerWaitsForAnExecutionSlot` | With its copies of stored tables, loading a table cached its first block, so no read was cold | Pass unchanged |
+| `TestReadsLeaveTheLoopWhileATableIsUnreadable` | It repeated a failed read through Pebble, and so hid the failure | The failure is returned and reported. The loop never calls Pebble, so it need not give up its reads. `TestLoopServesReadsWhileAReadOfATableFails` replaces the test |
+
+## What stands in the way
+
+- **System calls** are 30% of the read CPU, and filter probes, which miss the CPU's cache and TLB, 10%. Batched direct reads cost 10 µs each instead of 45 in a separate measurement.
+- **A message waits for its coldest scan,** and compactions are not paced.
+- **Beyond the budget, reads fall back to Pebble with a small cache.** At 30 times the memory, 525 tables were not resident. Reads took 971 µs against 0.3.0's 1,426, in one run each, in which both were overloaded.
+- **Each flush and compaction lists all tables.** A background refresh pauses for four times its duration, up to 1 s.
