@@ -24,7 +24,7 @@ var formats = []format{
 	{"Data directory", 4, "store/directory.go"},
 	{"Sequencer log", 3, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
-	{"Storage database", 5, "store/storage/engine/format.go"},
+	{"Storage database", 6, "store/storage/engine/format.go"},
 	{"Handoff log", 1, "store/wire/handoff.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
 	{"Table data", 3, "table/catalog/format.go"},
@@ -39,8 +39,8 @@ var formats = []format{
 	{"API node load report", 1, "admission/exchange.go"},
 	{"Backup files", 2, "backup/archive/doc.go"},
 	{"Backup documents", 1, "backup/archive/document.go"},
-	{"Protocol between nodes", 6, "rpc/preface.go"},
-	{"Forwarded write", 3, "table/write/forward.go"},
+	{"Protocol between nodes", 7, "rpc/preface.go"},
+	{"Forwarded write", 4, "table/write/forward.go"},
 	{"Credentials file", 1, "api/auth/credentials.go"},
 }
 

@@ -53,7 +53,7 @@ type Location interface {
 	CheckExists(ctx context.Context, name string) error
 	// Write creates or replaces a file. After an error it may still read content, and take effect.
 	Write(ctx context.Context, name string, content []byte) error
-	// Replace is Write for a file that exists. It creates no directory, so it fails under an empty mount point.
+	// Replace is Write in a directory that exists. It creates no directory, so it fails under an empty mount point.
 	Replace(ctx context.Context, name string, content []byte) error
 	// List returns the files whose names start with prefix, sorted by name.
 	List(ctx context.Context, prefix string) ([]File, error)
@@ -64,10 +64,6 @@ type Location interface {
 	Delete(ctx context.Context, name string) error
 	// DeletePartial removes what unfinished writes have left of the names that start with prefix and precede before, unless that is empty.
 	DeletePartial(ctx context.Context, prefix, before string) error
-	// FindMountPoint returns the directory at which the file system of the files is mounted, without symbolic links, or "" for an S3 bucket.
-	FindMountPoint(ctx context.Context) (string, error)
-	// CountLinks returns the number of symbolic links that the path of the files passes.
-	CountLinks(ctx context.Context) (int, error)
 	// String returns a URL from which Open returns the same location. It holds no secret.
 	String() string
 }

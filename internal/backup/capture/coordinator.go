@@ -30,8 +30,8 @@ const (
 )
 
 var (
-	// errChainMissing means that the location was emptied or replaced.
-	errChainMissing = errors.New("the location no longer holds the earlier files")
+	// errChainMissing means that the location was emptied, replaced or unmounted, or is not initialized.
+	errChainMissing = errors.New("the location lacks the backup's files")
 	// errChainDiverged follows a forced recovery, or a start from a copy of the data directories.
 	errChainDiverged = errors.New("the backup has commits that this cluster lacks")
 )
@@ -130,9 +130,6 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 	if policy.IsRequired {
 		return c.startChain(ctx, nil)
 	}
-	if err := c.recordMountPoint(ctx); err != nil {
-		return err
-	}
 	if err := c.migrateLocationURL(ctx); err != nil {
 		return err
 	}
@@ -150,7 +147,7 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 // startChain replaces the chain, if there is one, by a new one that starts now.
 func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	// This precedes the new hold, so that the chain can continue if its volume returns.
-	if err := c.checkMounted(ctx, &c.claim.State); err != nil {
+	if err := c.checkInitialized(ctx); err != nil {
 		return err
 	}
 	hasOtherHistory, err := c.findOtherHistory(ctx)
@@ -178,13 +175,8 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err := c.createChain(ctx, chain); err != nil {
 		return err
 	}
-	mount, err := findMount(ctx, c.config.Location)
-	if err != nil {
-		return err
-	}
 	c.timeline = timeline{}
 	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
-		state.Mount = mount
 		if state.Chain == nil {
 			state.UnprotectedSince, state.GapCause = now, ""
 		} else if state.Chain.FirstTime != 0 {
@@ -197,6 +189,9 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 			}
 		}
 		if err := closeChain(transaction, state); err != nil {
+			return err
+		}
+		if err := copyClockResets(ctx, transaction); err != nil {
 			return err
 		}
 		clearFutureBoundaries(transaction, now)
@@ -243,7 +238,8 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkCheckpoint(ctx, &next); err != nil {
+	storedCheckpoint, err := c.checkCheckpoint(ctx, &next)
+	if err != nil {
 		return err
 	}
 	if err := c.checkLaterChains(ctx, *next.Chain); err != nil {
@@ -268,12 +264,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 			return err
 		}
 	}
-	// The next write fails if the volume has been unmounted before this.
-	next.Mount, err = findMount(ctx, c.config.Location)
-	if err != nil {
-		return err
-	}
-	if err := c.writeCheckpoint(ctx, archive.ReplaceCheckpoint, *next.Chain); err != nil {
+	if err := c.advanceCheckpoint(ctx, storedCheckpoint, *next.Chain); err != nil {
 		return err
 	}
 	isOutvoted := c.updateOutvotedSpanCount(ctx, &next)
@@ -320,45 +311,4 @@ func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transacti
 	expireBoundaries(transaction, previousHorizon, state.Horizon)
 	state.Failure = ""
 	return policy, err
-}
-
-// checkCheckpoint keeps a cluster from adding its commits to a location that lacks the
-// chain, or to a chain that has gone on without it.
-func (c *coordinator) checkCheckpoint(ctx context.Context, state *State) error {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	checkpoint, err := archive.ReadCheckpoint(ctx, c.config.Location, state.Chain.ID)
-	switch {
-	case errors.Is(err, blob.ErrNotFound):
-		// A snapshot after state.SnapshotTime proves nothing, since a failed round may have left it under the mount point.
-		if snapshots, err := archive.ListSnapshots(ctx, c.config.Location, state.Chain.ID); err != nil {
-			return err
-		} else if len(snapshots) > 0 && snapshots[0].Time <= state.SnapshotTime && state.Chain.FirstTime != 0 {
-			return c.writeCheckpoint(ctx, archive.WriteCheckpoint, *state.Chain) // the audit finds any other missing file
-		}
-		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
-	case errors.Is(err, archive.ErrDamaged):
-		return nil // this round rewrites it
-	case err == nil && checkpoint.Version < state.Chain.Version:
-		c.auditor.requestFullAudit() // the location may be an older copy
-		return nil
-	case err != nil || checkpoint.Version <= state.Cursor:
-		return err
-	}
-	// A round that ended before it saved its state leaves a checkpoint at a step of this cluster's order.
-	at, err := c.config.Store.GetReadVersion(ctx)
-	if err != nil {
-		return err
-	}
-	_, err = c.config.Feed.ListSteps(ctx, checkpoint.Version)
-	if checkpoint.Version > at.Version || errors.Is(err, kv.ErrHistoryLost) {
-		return errChainDiverged
-	}
-	return err
-}
-
-func (c *coordinator) writeCheckpoint(ctx context.Context, write func(context.Context, blob.Location, archive.Checkpoint) error, chain archive.Chain) error {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	return write(ctx, c.config.Location, archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles})
 }
