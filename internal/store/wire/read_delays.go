@@ -9,8 +9,11 @@ type ReadDelays struct {
 	VersionWait, ExecutionWait time.Duration
 }
 
-// Append adds d to a response that has all its results.
+// Append adds d to a response that has all its results, unless d is zero.
 func (d ReadDelays) Append(response []byte) []byte {
+	if d == (ReadDelays{}) {
+		return response
+	}
 	return appendUint(appendUint(response, uint64(d.VersionWait)), uint64(d.ExecutionWait))
 }
 
