@@ -36,7 +36,25 @@ type waiter struct {
 	// total is the cost that a bulk call waits to reserve.
 	total      int64
 	isAdmitted bool
-	dequeued   eventloop.Event
+	// If task is nil, the call waits for dequeued. Otherwise it parks until isDone.
+	dequeued eventloop.Event
+	task     *eventloop.Task
+	isDone   atomic.Bool
+	// nextQueue, unless it is nil, takes over the waiter once that has a slot. The call then wakes only once.
+	nextQueue *LoopQueue
+}
+
+func (w *waiter) wakeCall() {
+	switch nextQueue := w.nextQueue; {
+	case nextQueue != nil && w.isAdmitted:
+		w.ticket.slotFlow, w.ticket.slotCount, w.nextQueue, w.isAdmitted = w.flow, 1, nil, false
+		nextQueue.pushWaiter(w)
+	case w.task != nil:
+		w.isDone.Store(true)
+		w.task.Wake()
+	default:
+		w.dequeued.Set()
+	}
 }
 
 // fairQueue is start-time fair queueing (Goyal, Vin and Cheng, 1996): flows that have waiters
@@ -94,7 +112,7 @@ func (q *fairQueue) removeWaiter(queued *waiter) {
 	if queued.flow.waiters.Len() == 0 {
 		heap.Remove(&q.backlogged, queued.flow.heapIndex)
 	}
-	queued.dequeued.Set()
+	queued.wakeCall()
 }
 
 // chargeFlow delays the later calls of charged. A negative amount is a refund.

@@ -42,35 +42,51 @@ func (g *Gate) NewLoopQueue(loop *eventloop.Loop) *LoopQueue {
 	return q
 }
 
-// WaitForTurn follows Start, for a call that began at startTime after its request had waited loopDelay
-// to be read. It returns ErrRefused if the call gets no turn within half of the request timeout.
-//
-// A call that has waited for a slot always takes a turn. Otherwise the calls that end would
-// start those, and keep the loop from reading the new requests that should pass them.
-func (q *LoopQueue) WaitForTurn(t *Ticket, loopDelay time.Duration, startTime time.Time) error {
-	if (loopDelay < maxLoopDelay && t.slotFlow == nil && !q.isActive.Load()) || t.Task.IsDetached() {
-		return nil
+// SetLoopQueue makes Start wait in queue if its loop has a backlog. The call's request has waited loopDelay to be read.
+func (t *Ticket) SetLoopQueue(queue *LoopQueue, loopDelay time.Duration) {
+	if !t.Task.IsDetached() {
+		t.loopQueue, t.wasReadLate = queue, loopDelay >= maxLoopDelay
 	}
-	queued := &waiter{ticket: t, enqueueTime: startTime}
+}
+
+func (q *LoopQueue) pushWaiter(queued *waiter) {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.calls.pushWaiter(queued)
 	if !q.isActive.Swap(true) {
 		q.roundJob.Schedule()
 	}
-	q.mutex.Unlock()
-	queued.dequeued.Wait(t)
+}
+
+// waitForTurn first waits for a slot, unless t has one. Gate.Run ends a wait that is too long.
+//
+// A call that has waited for a slot always takes a turn. Otherwise the calls that end would
+// start those, and keep the loop from reading the new requests that should pass them.
+func (q *LoopQueue) waitForTurn(t *Ticket, startTime time.Time) (isAdmitted bool) {
+	if t.slotCount > 0 && !t.wasReadLate && !q.isActive.Load() {
+		return true
+	}
+	queued := &waiter{ticket: t, task: t.Task, enqueueTime: startTime}
+	if t.slotCount > 0 {
+		q.pushWaiter(queued)
+	} else {
+		queued.nextQueue = q
+		t.gate.slots.pushWaiter(queued)
+	}
+	for !queued.isDone.Load() {
+		t.Task.Park()
+	}
+	if !queued.isAdmitted {
+		return false
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !queued.isAdmitted {
-		q.calls.removeWaiter(queued)
-		return ErrRefused
-	}
 	t.loopFlow = queued.flow
 	q.unresumedCount--
 	if q.unresumedCount == 0 {
 		q.roundJob.Schedule()
 	}
-	return nil
+	return true
 }
 
 func (q *LoopQueue) startRound() {

@@ -38,15 +38,13 @@ func (s *simulatedLoop) sendCall(kind Kind, cost int, cpuTime time.Duration) err
 		// A connection's task resumes at PriorityNormal once it has its request.
 		s.loop.StartTask(eventloop.PriorityNormal, func(task *eventloop.Task) {
 			ticket.Task = task
-			startTime := time.Now()
-			err := ticket.Start(context.Background(), startTime, false)
-			if err == nil {
-				err = s.queue.WaitForTurn(ticket, delay, startTime)
-			}
+			ticket.SetLoopQueue(s.queue, delay)
+			err := ticket.Start(context.Background(), time.Now(), false)
 			if err == nil {
 				err = spendFor(cost, cpuTime)(ticket)
 			}
 			ticket.Finish(true, OutcomeSuccess, 0, time.Now())
+			ticket.Release()
 			result <- err
 		})
 	})

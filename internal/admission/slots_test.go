@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -30,8 +29,7 @@ func TestCallThatEndsInTheQueueLeavesNoSlotTaken(t *testing.T) {
 		slots := &NewGate(Config{MaxSmallCalls: 1}).slots
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		ticket := &Ticket{Context: eventloop.Context{Context: ctx}}
-		laminatest.RequireEqual(t, "results", []bool{slots.acquireSlot(ticket), slots.acquireSlot(ticket)}, []bool{true, false})
+		laminatest.RequireEqual(t, "results", []bool{slots.tryAcquireSlot(), slots.waitForSlot(ctx, new(Ticket)) != nil}, []bool{true, false})
 		slots.addSlots(-1)
 		laminatest.RequireEqual(t, "counts", []int64{slots.takenCount.Load(), slots.waitingCount.Load()}, []int64{0, 0})
 	})

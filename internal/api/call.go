@@ -111,11 +111,8 @@ func (c *connection) executeCall() (err error) {
 	}
 	// Only a completely received call starts, so slow senders cannot take the slots of small calls.
 	// It waits before its signature is verified, so that a refusal wastes little.
-	loopDelay := c.task.GetQueueDelay()
+	c.ticket.SetLoopQueue(c.loopQueue, c.task.GetQueueDelay())
 	if err := c.ticket.Start(s.deadlines.getContext(c.startTime), c.startTime, request.IsStreamRead()); err != nil {
-		return err
-	}
-	if err := c.loopQueue.WaitForTurn(c.ticket, loopDelay, c.startTime); err != nil {
 		return err
 	}
 	if err := c.authenticateCall(key, &signature); err != nil {
