@@ -1,5 +1,7 @@
 # Admission control by cost
 
+[Fair queueing](fair-queueing.md) has replaced the pacer of this file. Costs and the memory budget remain.
+
 ## Problem
 
 0.1.0 counted calls and body bytes, and treated a 16 MB Scan like a payment. On 2 API and 3 store nodes with 6 cores, beside 300 payments a second, three runs of 12 s each gave:
