@@ -63,7 +63,7 @@ The pacer bought that by idling: in one run it left `scans` 10 pages a second. O
 
 With one API and three store nodes on two cores, beside 3,000 calls a second, a backfill of 100,000 items took 2.5 to 3.9 s against 3.1 to 3.5, with a write p99 of 16 to 19. Their expiry took 8.7 to 11.6 s against 6.2 to 7.1, with a write p99 of 62 to 147 against 36 to 254. Where other processes saturated those cores, neither finished in 8 and 14 s: a queue for the CPU holds batch work at its minimum, whoever causes it.
 
-The bulkhead's own gain is from simulated time (`TestOverloadedRangeDelaysOnlyItsOwnReads`): a range that serves 1,500 reads a second gets 3,000. The first two rows cover 4 s from the onset, and the last starts 2 s after it.
+The bulkhead's own gain is from simulated time (`TestOverloadedRangeDelaysOnlyItsOwnReads`): a range that serves 1,500 reads a second gets 3,000. The first two rows cover 4 s from the onset. The last covers 5 s, but its latency and refusals omit the first 2.
 
 | | Other ranges' reads | Successful calls to the range, a second | Refused reads |
 |---|---|---|---|

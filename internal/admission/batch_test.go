@@ -101,7 +101,9 @@ func TestBatchWorkYieldsToPaymentsAndUsesMostOfTheRest(t *testing.T) {
 				const warmup, duration = 2 * time.Second, 5 * time.Second
 				node := startSharedNode(t)
 				node.startPayments(warmup, slotCost, getNoLatency)
-				repeatUntil(&node.running, time.Now().Add(warmup+duration), 50, func() { runStep(WithGate(t.Context(), node.gate), node) })
+				repeatUntil(&node.running, time.Now().Add(warmup+duration), 50, func() {
+					runStep(WithGate(t.Context(), node.gate), node)
+				})
 				time.Sleep(warmup)
 				node.batchTime.Store(0)
 				payments := node.startPayments(duration, slotCost, getNoLatency)
@@ -134,7 +136,9 @@ func TestBatchWorkYieldsToAQueueAtTheStorageNodes(t *testing.T) {
 func TestBatchWorkAloneIsNotLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, start := startSharedNode(t), time.Now()
-		repeatUntil(&node.running, start.Add(2*time.Second), 50, func() { laminatest.RequireNoError(t, node.scanPage(Caller{})) })
+		repeatUntil(&node.running, start.Add(2*time.Second), 50, func() {
+			laminatest.RequireNoError(t, node.scanPage(Caller{}))
+		})
 		node.running.Wait()
 		laminatest.RequireEqual(t, "busy time", time.Duration(node.batchTime.Load()), time.Since(start))
 	})
@@ -146,7 +150,9 @@ func TestRisingLatencyWithoutAQueueDelaysNoCall(t *testing.T) {
 		node, start := startSharedNode(t), time.Now()
 		node.startPayments(duration, slotCost, func() time.Duration { return time.Since(start) / 30 })
 		var scans callSeries
-		scans.startCalls(&node.running, 1000, duration, func() error { return runOperation(node.gate, Caller{}, KindBatch, spendFor(pageCost, 0)) })
+		scans.startCalls(&node.running, 1000, duration, func() error {
+			return runOperation(node.gate, Caller{}, KindBatch, spendFor(pageCost, 0))
+		})
 		node.running.Wait()
 		scans.requireServed(t, 0)
 	})
@@ -156,13 +162,14 @@ func TestInteractiveCallsAreNotLimitedAtAnyModerateCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := startCongestedGate(t, callTimeout)
 		laminatest.RequireNoError(t, runCall(gate, Caller{}, func(ctx context.Context) error {
-			return errors.Join(Spend(ctx, 2*SmallCallCost), Prepay(ctx, 32*mebibyte)) // Its debt must delay no moderate call.
+			// Its debt must delay no moderate call.
+			return errors.Join(Spend(ctx, 2*SmallCallCost), Prepay(ctx, 32*mebibyte))
 		}))
-		start := time.Now()
+		start, high := time.Now(), Caller{Priority: PriorityHigh}
 		for range 100 {
 			laminatest.RequireNoError(t, runOperation(gate, Caller{}, KindRead, spendFor(maxModerateCost, 0)))
 			laminatest.RequireNoError(t, runOperation(gate, Caller{}, KindWrite, spendFor(maxModerateCost, 0)))
-			laminatest.RequireNoError(t, runOperation(gate, Caller{Priority: PriorityHigh}, KindBatch, spendFor(mebibyte, 0)))
+			laminatest.RequireNoError(t, runOperation(gate, high, KindBatch, spendFor(mebibyte, 0)))
 		}
 		laminatest.RequireEqual(t, "wait", time.Since(start), 0)
 	})
@@ -173,13 +180,14 @@ func TestLimitEndsSoonAfterTheQueue(t *testing.T) {
 		node := startSharedNode(t)
 		node.startPayments(5*time.Second, slotCost, getNoLatency)
 		repeatUntil(&node.running, time.Now().Add(time.Second), 50, func() { _ = node.scanPage(Caller{}) })
-		for _, isExpected := range []bool{true, false} {
-			time.Sleep(map[bool]time.Duration{true: time.Second, false: 3 * time.Second}[isExpected])
+		isLimitedAfter := func(duration time.Duration) bool {
+			time.Sleep(duration)
 			node.gate.mutex.Lock()
-			isLimited := node.gate.batch.isLimited()
-			node.gate.mutex.Unlock()
-			laminatest.RequireEqual(t, "isLimited", isLimited, isExpected)
+			defer node.gate.mutex.Unlock()
+			return node.gate.batch.isLimited()
 		}
+		laminatest.RequireEqual(t, "isLimited beside the scans", isLimitedAfter(time.Second), true)
+		laminatest.RequireEqual(t, "isLimited after them", isLimitedAfter(3*time.Second), false)
 		node.running.Wait()
 	})
 }
@@ -234,7 +242,7 @@ func TestCallWithALimitedDelayPassesItsFlowsDebt(t *testing.T) {
 				LimitDelay(ctx, 5*time.Millisecond)
 				return Prepay(ctx, mebibyte)
 			}))
-			laminatest.RequireEqual(t, "the wait is the limit", time.Since(start) == 5*time.Millisecond, isExpectedToPass)
+			laminatest.RequireEqual(t, "has passed", time.Since(start) == 5*time.Millisecond, isExpectedToPass)
 		}
 	})
 }

@@ -36,7 +36,8 @@ func TestCallThatWaitsInTheBulkheadHasNoSlot(t *testing.T) {
 		}))
 		running.Wait()
 		laminatest.RequireEqual(t, "successful reads", reads.successCount, minBulkheadLimit)
-		laminatest.RequireEqual(t, "slots at the end", []int64{gate.slots.takenCount.Load(), gate.bulkhead.takenCount.Load()}, []int64{0, 0})
+		takenCounts := []int64{gate.slots.takenCount.Load(), gate.bulkhead.takenCount.Load()}
+		laminatest.RequireEqual(t, "slots at the end", takenCounts, []int64{0, 0})
 	})
 }
 

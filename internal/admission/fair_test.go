@@ -36,7 +36,8 @@ func TestBackloggedFlowsGetCostInProportionToTheirWeights(t *testing.T) {
 		laminatest.RequireEqual(t, "served flows", len(shares), flowCount)
 		for id, share := range shares {
 			if math.Abs(share-queue.virtualTime) > SmallCallCost+callOverheadCost {
-				t.Errorf("seed %d: flow %v has a share of %.0f, expected %.0f within one call", seed, id, share, queue.virtualTime)
+				t.Errorf("seed %d: flow %v has a share of %.0f, expected %.0f within one call",
+					seed, id, share, queue.virtualTime)
 			}
 		}
 	}
@@ -60,7 +61,8 @@ func TestIdleFlowSavesNoCreditAndIsRemoved(t *testing.T) {
 	}
 	laminatest.RequireEqual(t, "admitted calls", counts, map[string]int{"busy": 10, "late": 11})
 	queue.expireWaiters(time.Now())
-	laminatest.RequireEqual(t, "waiters and flows", []int{queue.waiterCount, len(queue.backlogged), len(queue.flows)}, []int{0, 0, 0})
+	lengths := []int{queue.waiterCount, len(queue.backlogged), len(queue.flows)}
+	laminatest.RequireEqual(t, "waiters and flows", lengths, []int{0, 0, 0})
 }
 
 func TestFlowIsChargedTheCostOfItsFinishedCalls(t *testing.T) {

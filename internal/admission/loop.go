@@ -101,7 +101,8 @@ func (q *LoopQueue) startRound() {
 	}
 }
 
-// GetDelay returns how long the calls wait for the loop's CPU time. They wait for the store instead if the loop has idle time.
+// GetDelay returns how long the calls wait for the loop's CPU time.
+// They wait for the store instead if the loop has idle time.
 func (q *LoopQueue) GetDelay() time.Duration {
 	if q.loop.GetBusyShare() < saturatedBusyShare {
 		return 0

@@ -62,11 +62,14 @@ func TestPaymentsPassAFloodOfReadsAndTheLoopStaysBusy(t *testing.T) {
 			reads.recordCall(time.Now(), node.sendCall(KindRead, KeyReadCost, readTime))
 		})
 		time.Sleep(100 * time.Millisecond)
-		payments.startCalls(&running, 1000, duration/2, func() error { return node.sendCall(KindWrite, slotCost, paymentTime) })
+		payments.startCalls(&running, 1000, duration/2, func() error {
+			return node.sendCall(KindWrite, slotCost, paymentTime)
+		})
 		running.Wait()
 		payments.requireServed(t, 70*time.Millisecond)
 		reads.requireServed(t, time.Second)
-		usedTime := time.Duration(reads.successCount)*(parseTime+readTime) + time.Duration(payments.successCount)*(parseTime+paymentTime)
+		usedTime := time.Duration(reads.successCount)*(parseTime+readTime) +
+			time.Duration(payments.successCount)*(parseTime+paymentTime)
 		if elapsed := time.Since(start); usedTime != elapsed {
 			t.Errorf("the calls used %v of %v, expected no idle time", usedTime, elapsed)
 		}
@@ -83,8 +86,10 @@ func TestCallThatGetsNoTurnIsRefusedBeforeItsDeadline(t *testing.T) {
 			running.Go(func() { reads.recordCall(time.Now(), node.sendCall(KindRead, KeyReadCost, time.Millisecond)) })
 		}
 		running.Wait()
-		if last := reads.latencies[len(reads.latencies)-1]; reads.successCount < 500 || reads.successCount == 2000 || last > timeout {
-			t.Errorf("%d of 2000 calls succeeded, and the last ended after %v, expected refusals within %v", reads.successCount, last, timeout)
+		last := reads.latencies[len(reads.latencies)-1]
+		if reads.successCount < 500 || reads.successCount == 2000 || last > timeout {
+			t.Errorf("%d of 2000 calls succeeded, and the last ended after %v, expected refusals within %v",
+				reads.successCount, last, timeout)
 		}
 		if err := node.sendCall(KindRead, KeyReadCost, readTime); err != nil || node.queue.isActive.Load() {
 			t.Errorf("the next call has the error %v, and isActive is %t", err, node.queue.isActive.Load())

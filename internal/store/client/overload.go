@@ -73,7 +73,8 @@ func (c *Client) GetReadQueues() admission.ReadQueues {
 		t.endTimes.Store(nil) // Reads skip their check again.
 	}
 	return admission.ReadQueues{
-		MessageCount: t.messageCount.Load(), TotalWait: time.Duration(t.totalWait.Load()), OverloadCount: t.overloadCount.Load(),
+		MessageCount: t.messageCount.Load(), TotalWait: time.Duration(t.totalWait.Load()),
+		OverloadCount: t.overloadCount.Load(),
 	}
 }
 
@@ -91,7 +92,8 @@ func (c *Client) needsOverloadedRange(operations []readOperation) bool {
 	}
 	for i := range operations {
 		replicas := topology.Ranges[topology.FindRange(operations[i].Begin)].Replicas
-		if !operations[i].IsBulk && slices.ContainsFunc(replicas, isOverloaded) && !slices.ContainsFunc(replicas, isAvailable) {
+		if !operations[i].IsBulk && slices.ContainsFunc(replicas, isOverloaded) &&
+			!slices.ContainsFunc(replicas, isAvailable) {
 			return true
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,7 +48,8 @@ func (r *slowReader) handleRead(request []byte, reply rpc.Reply) {
 		return
 	}
 	r.idleTime = time.Now().Add(queueTime + workTime)
-	time.AfterFunc(queueTime+workTime, func() { reply.Send(wire.ReadDelays{ExecutionWait: queueTime}.Append(response)) })
+	response = wire.ReadDelays{ExecutionWait: queueTime}.Append(response)
+	time.AfterFunc(queueTime+workTime, func() { reply.Send(response) })
 }
 
 // readSeries is an open loop of calls that each read one key.
@@ -59,7 +59,9 @@ type readSeries struct {
 	failureCount int
 }
 
-func (s *readSeries) sendReads(f *fixture, gate *admission.Gate, kind admission.Kind, prefix string, rate int, duration time.Duration) {
+func (s *readSeries) sendReads(
+	f *fixture, gate *admission.Gate, kind admission.Kind, prefix string, rate int, duration time.Duration,
+) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for index := range rate * int(duration.Seconds()) {
@@ -73,7 +75,8 @@ func (s *readSeries) sendReads(f *fixture, gate *admission.Gate, kind admission.
 			ticket.SetOperation(int(kind), kind)
 			err := ticket.Start(ctx, start, false)
 			if err == nil {
-				_, _, err = f.client.GetCapabilities().FreshReader.GetFresh(ticket, [][]byte{strconv.AppendInt([]byte(prefix), int64(index), 10)})
+				key := fmt.Append([]byte(prefix), index)
+				_, _, err = f.client.GetCapabilities().FreshReader.GetFresh(ticket, [][]byte{key})
 			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -101,9 +104,11 @@ func TestOverloadedRangeDelaysOnlyItsOwnReads(t *testing.T) {
 		coldPrefix := f.findKeyOnOtherNodes("hot")
 		var servedCount, refusedCount atomic.Int64
 		for _, machine := range f.Machines {
-			machine.GetServer().Handle(wire.MethodRead, (&slowReader{servedCount: &servedCount, refusedCount: &refusedCount}).handleRead)
+			reader := &slowReader{servedCount: &servedCount, refusedCount: &refusedCount}
+			machine.GetServer().Handle(wire.MethodRead, reader.handleRead)
 		}
-		gate := admission.NewGate(admission.Config{MaxSmallCalls: 256, GetReadQueues: f.client.(*store.Connection).GetReadQueues})
+		connection := f.client.(*store.Connection)
+		gate := admission.NewGate(admission.Config{MaxSmallCalls: 256, GetReadQueues: connection.GetReadQueues})
 		go gate.Run(t.Context())
 		var hotReads, coldReads, hotWrites readSeries
 		var series sync.WaitGroup
@@ -116,14 +121,17 @@ func TestOverloadedRangeDelaysOnlyItsOwnReads(t *testing.T) {
 		coldReads.requireServed(t, "reads of another range", 50*time.Millisecond)
 		hotWrites.requireServed(t, "writes to the range", 2*maxReaderQueue)
 		successCount := len(hotReads.latencies) - hotReads.failureCount + len(hotWrites.latencies)
-		t.Logf("%d calls succeeded; the replicas served %d reads and refused %d", successCount, servedCount.Load(), refusedCount.Load())
-		if successCount < capacity*int((onset+duration).Seconds())*9/10 || refusedCount.Load() > int64(successCount/100) {
+		t.Logf("%d calls succeeded; the replicas served %d reads and refused %d",
+			successCount, servedCount.Load(), refusedCount.Load())
+		if successCount < capacity*int((onset+duration).Seconds())*9/10 ||
+			refusedCount.Load() > int64(successCount/100) {
 			t.Error("expected 90% of the capacity, and at most one refusal for 100 successful calls")
 		}
 	})
 }
 
-// findKeyOnOtherNodes splits the key space, and returns the start of a range that shares no replica with that of hotKey.
+// findKeyOnOtherNodes splits the key space, and returns the start of a range that
+// shares no replica with that of hotKey.
 func (f *fixture) findKeyOnOtherNodes(hotKey string) string {
 	boundaries := [][]byte{[]byte(hotKey)}
 	for index := range 40 {
