@@ -15,6 +15,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/control"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 // runFastClock runs the store's clock ahead by offset for 5 s, and corrects it. The cluster time stays ahead.
@@ -216,4 +217,19 @@ func TestAtTimestampSkipsNoRecordAfterABackwardClockStep(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The recovery skips 3 hours of store time, which exceeds a token's lifetime.
+func TestTokenOutlastsAForcedRecoveryAfterASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &clockRun{system: startLedger(t)}
+		r.setClockOffset(-3 * time.Hour)
+		time.Sleep(token.RetentionUpdateInterval)
+		r.call("TransactWriteItems", ledgerPayment, "first")
+		balance := r.readBalance()
+		r.forceRecovery(5 * time.Second)
+		time.Sleep(2 * time.Minute) // The periodic tasks run.
+		r.call("TransactWriteItems", ledgerPayment, "first")
+		r.requireBalance(balance)
+	})
 }
