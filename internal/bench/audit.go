@@ -26,6 +26,8 @@ type tableSummary struct {
 	Declined        digest.Digest // payments with an amount that no balance covers
 	ExpectedEntries [indexCount]digest.Digest
 	Entries         [indexCount]digest.Digest
+	// AccountEntries holds the entries of the accounts' index, which equal their items.
+	AccountEntries digest.Digest
 	// SampledCount counts the payments that were looked up in every index.
 	SampledCount int64
 }
@@ -54,6 +56,7 @@ func (s *tableSummary) merge(other *tableSummary) {
 	s.ItemBytes += other.ItemBytes
 	s.SampledCount += other.SampledCount
 	s.Balances.Merge(&other.Balances)
+	s.AccountEntries.Merge(&other.AccountEntries)
 	s.Declined.Merge(&other.Declined)
 	for index := range s.Entries {
 		s.ExpectedEntries[index].Merge(&other.ExpectedEntries[index])
@@ -61,21 +64,28 @@ func (s *tableSummary) merge(other *tableSummary) {
 	}
 }
 
-// scanSource is a table, or an index of the payments table.
+// scanSource is a table or an index.
 type scanSource struct {
 	table tableID
-	index int // into paymentIndexes, or noIndex
+	index int // into paymentIndexes, or noIndex or accountIndex
 }
 
-const noIndex = -1
+const noIndex, accountIndex int = -1, -2
 
-func listScanSources() []scanSource {
+func (g *generator) listAccountSources() []scanSource {
+	if g.data.accountIndexKey == nil || g.config.ReuseAccounts {
+		return []scanSource{{accountsTable, noIndex}}
+	}
+	return []scanSource{{accountsTable, noIndex}, {accountsTable, accountIndex}}
+}
+
+func listPaymentSources() []scanSource {
 	var sources []scanSource
 	// The indexes with hot values come first because their segments are the least even.
 	for _, index := range [indexCount]int{merchantIndex, statusIndex, payerIndex, orderIndex, deviceIndex} {
 		sources = append(sources, scanSource{paymentsTable, index})
 	}
-	return append(sources, scanSource{paymentsTable, noIndex}, scanSource{accountsTable, noIndex})
+	return append(sources, scanSource{paymentsTable, noIndex})
 }
 
 // summaryGroup merges the summaries of concurrent reads.
@@ -107,9 +117,9 @@ func (s *summaryGroup) startPart(tableName string, read func() (*tableSummary, e
 // summarizeTables returns this generator's part of auditInput.After.
 func (g *generator) summarizeTables(ctx context.Context) (*tableSummary, error) {
 	if !g.config.ReuseHistory {
-		return g.scanSources(ctx, listScanSources()...)
+		return g.scanSources(ctx, append(listPaymentSources(), g.listAccountSources()...)...)
 	}
-	accounts, err := g.scanSources(ctx, scanSource{accountsTable, noIndex})
+	accounts, err := g.scanSources(ctx, g.listAccountSources()...)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +148,10 @@ func (g *generator) scanSegment(ctx context.Context, source scanSource, segment 
 	var summary tableSummary
 	prefix := fmt.Sprintf(`{"TableName":%q,"Segment":%d,"TotalSegments":%d`, g.tableNames[source.table], segment, segmentsPerGenerator*g.config.GeneratorCount)
 	visit := func(item *image) { summary.addItem(g.data, source.table, item) }
-	if source.index != noIndex {
+	if source.index == accountIndex {
+		prefix += fmt.Sprintf(`,"IndexName":%q`, accountIndexName)
+		visit = func(item *image) { summary.AccountEntries.Add(g.data.newElement(source.table, item), 1) }
+	} else if source.index != noIndex {
 		prefix += fmt.Sprintf(`,"IndexName":%q`, paymentIndexes[source.index].name)
 		visit = func(item *image) { summary.Entries[source.index].Add(g.data.newElement(source.table, item), 1) }
 	}
@@ -207,6 +220,10 @@ func (g *generator) auditTables(input *auditInput) {
 			continue // It was checked by sample.
 		}
 		g.compareDigests(CheckIndex, "entries of "+definition.name+", against the table", paymentsTable, &after.ExpectedEntries[index], &after.Entries[index])
+	}
+	if len(g.listAccountSources()) > 1 {
+		subject := "entries of " + accountIndexName + ", against the table"
+		g.compareDigests(CheckIndex, subject, accountsTable, &after.Items[accountsTable], &after.AccountEntries)
 	}
 	// In an unbroken chain each old image cancels the previous new image, which leaves the final item.
 	for table := range tableCount {

@@ -36,10 +36,21 @@ const (
 	HighVarietyStatus Workload = "high-variety-status"
 	Writes            Workload = "writes"
 	PartiQLWrites     Workload = "partiql-writes"
+	FeeShards         Workload = "fee-shards"
+	FeeShardsEdited   Workload = "fee-shards-edited"
+	FeeShardsChecked  Workload = "fee-shards-checked"
+	FeeShardsNested   Workload = "fee-shards-nested"
+	Wallets           Workload = "wallets"
+	WalletsTotals     Workload = "wallets-totals"
+	WalletsIndexed    Workload = "wallets-indexed"
+	Transfers         Workload = "transfers"
 )
 
 // Workloads lists every payment workload.
-var Workloads = []Workload{Peak, Uniform, TokenOnly, HotAccount, HotProjected, HotOrdinary, LargeItems, HighVarietyStatus, Writes, PartiQLWrites}
+var Workloads = []Workload{
+	Peak, Uniform, TokenOnly, HotAccount, HotProjected, HotOrdinary, LargeItems, HighVarietyStatus, Writes, PartiQLWrites,
+	FeeShards, FeeShardsEdited, FeeShardsChecked, FeeShardsNested, Wallets, WalletsTotals, WalletsIndexed, Transfers,
+}
 
 // hasHotAccount reports whether every payment credits or debits one account.
 func (w Workload) hasHotAccount() bool {
@@ -47,7 +58,7 @@ func (w Workload) hasHotAccount() bool {
 }
 
 // hasReads reports whether the GetItem and Query calls of arrivalMix are sent.
-func (w Workload) hasReads() bool { return w != Writes && w != PartiQLWrites }
+func (w Workload) hasReads() bool { return w != Writes && w != PartiQLWrites && w != Transfers }
 
 // Step is a period of constant offered load.
 type Step struct {

@@ -45,12 +45,12 @@ func hashAttribute(name []byte, valueType byte, value []byte) uint64 {
 	return digest.Mix(3*xxh3.Hash(name) + uint64(valueType) + xxh3.Hash(value))
 }
 
-// decode reads an item whose attributes have the types S and N.
+// decode reads an item whose attributes have the types S and N, or are maps of one such value.
 func (i *image) decode(decoder *wire.Decoder) {
 	*i = image{}
 	for name := range decoder.Members() {
 		for valueType := range decoder.Members() {
-			value := decoder.ReadString()
+			value := readScalar(decoder, valueType)
 			if len(valueType) == 0 {
 				continue
 			}
@@ -65,6 +65,19 @@ func (i *image) decode(decoder *wire.Decoder) {
 			}
 		}
 	}
+}
+
+// readScalar reads a value of valueType, or the last one in a map.
+func readScalar(decoder *wire.Decoder, valueType []byte) (value []byte) {
+	if string(valueType) != "M" {
+		return decoder.ReadString()
+	}
+	for range decoder.Members() {
+		for memberType := range decoder.Members() {
+			value = readScalar(decoder, memberType)
+		}
+	}
+	return value
 }
 
 func (i *image) exists() bool { return i.size > 0 }

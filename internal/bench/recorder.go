@@ -176,7 +176,7 @@ func (r *recorder) recordCall(call *scheduledCall, answered bool, now time.Durat
 		r.getPeriod(call.intendedAt).addCount(counterFailedCalls, 1)
 		return
 	}
-	if call.kind == callOldestPending {
+	if call.kind >= callOldestPending {
 		return
 	}
 	r.getPeriod(now).addCount(counterCalls, 1)

@@ -113,10 +113,10 @@ func (g *generator) createTables(ctx context.Context) error {
 	}
 	accounts := wire.NewTableDefinition(g.tableNames[accountsTable], "account_id")
 	accounts["WarmThroughput"] = g.newWarmThroughput(8, 12)
-	if g.config.Workload == HotProjected {
-		accounts["AttributeDefinitions"] = wire.DefineStringAttributes("account_id", "email")
+	if key := g.data.accountIndexKey; key != nil {
+		accounts["AttributeDefinitions"] = wire.DefineStringAttributes(append([]string{"account_id"}, key...)...)
 		accounts["GlobalSecondaryIndexes"] = []wire.Object{{
-			"IndexName": "by_email", "KeySchema": wire.NewKeySchema("email"),
+			"IndexName": accountIndexName, "KeySchema": wire.NewKeySchema(key...),
 			"Projection": wire.Object{"ProjectionType": "ALL"}, "WarmThroughput": g.newWarmThroughput(0, 6),
 		}}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 )
@@ -38,18 +37,6 @@ func (g *generator) appendPaymentKey(body []byte, p *payment) []byte {
 	return append(g.data.appendPaymentID(body, p.number), `"}}`...)
 }
 
-func (g *generator) appendBalanceUpdate(body []byte, p *payment, account int64, operator, condition string) []byte {
-	body = g.appendAccountKey(append(body, `,{"Update":{`...), account)
-	extraAction := ""
-	if g.config.Workload == HotOrdinary {
-		extraAction = ", currency = if_not_exists(currency, :now)" // It changes nothing, but rules out a commit-time add.
-	}
-	body = wire.Append(body, condition, `,"UpdateExpression":"SET balance = balance `, operator, ` :amount, updated_at = :now`, extraAction,
-		`","ExpressionAttributeValues":{":amount":{"N":"`)
-	body = append(strconv.AppendInt(body, p.amount, 10), `"},":now":{"S":"`...)
-	return append(g.data.appendTimestamp(body, p.createdAt), `"}}}}`...)
-}
-
 func (w *worker) setPaymentHashes(p *payment, pendingItem []byte) {
 	w.item.decode(wire.NewDecoder(pendingItem))
 	p.pendingHash = w.item.hash
@@ -61,18 +48,21 @@ func (w *worker) buildPayRequest(p *payment) wire.Request {
 	if w.config.Workload == PartiQLWrites {
 		return w.buildPartiQLPayRequest(p)
 	}
-	putCondition, debitCondition := `,"ConditionExpression":"attribute_not_exists(payment_id)"`, `,"ConditionExpression":"balance >= :amount"`
+	putCondition := `,"ConditionExpression":"attribute_not_exists(payment_id)"`
 	if w.config.Workload == TokenOnly {
-		putCondition, debitCondition = "", ""
+		putCondition = ""
 	}
 	body := append(append(w.body[:0], `{"ClientRequestToken":"`...), w.generateToken()...)
 	body = wire.Append(body, `","TransactItems":[{"Put":{"TableName":"`, w.tableNames[paymentsTable], `"`, putCondition, `,"Item":`)
 	itemOffset := len(body)
 	body = w.data.appendPaymentItem(body, p)
 	w.setPaymentHashes(p, body[itemOffset:])
-	body = w.appendBalanceUpdate(append(body, "}}"...), p, p.payer, "-", debitCondition)
-	body = w.appendBalanceUpdate(body, p, p.merchant, "+", "")
-	w.body = append(body, "]}"...)
+	body = append(body, "}}"...)
+	postings := w.data.appendPostings(make([]posting, 0, 3), p)
+	for _, posting := range postings {
+		body = w.appendBalanceUpdate(body, p, posting)
+	}
+	w.body = append(w.appendMerchantCheck(body, postings), "]}"...)
 	return wire.Request{Operation: wire.TransactWriteItems, Body: w.body}
 }
 
@@ -105,7 +95,12 @@ func isDecline(err error) bool {
 		return false
 	}
 	reasons := output.CancellationReasons
-	return len(reasons) == 3 && reasons[0].Code == "None" && reasons[1].Code == "ConditionalCheckFailed" && reasons[2].Code == "None"
+	for i, reason := range reasons {
+		if (i == 1 && reason.Code != "ConditionalCheckFailed") || (i != 1 && reason.Code != "None") {
+			return false
+		}
+	}
+	return len(reasons) >= 3
 }
 
 func (w *worker) sendSettle(ctx context.Context, call *scheduledCall) {
