@@ -102,7 +102,8 @@ func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 		var callCount, doneCount atomic.Int64
 		startCall := func() {
 			payer := formatID("payer", int(callCount.Add(1)))
-			request := &WriteRequest{Operation: TransactWriteItems, Actions: []Action{makeCredit(payer, 1), makeCredit("hot", 1)}}
+			request := makeExclusive(makeTransfer("accounts", payer, "accounts", "hot"))
+			request.Identity.InvocationID = payer
 			calls.Go(func() {
 				must(owner.Write(t.Context(), request))
 				doneCount.Add(1)

@@ -19,7 +19,8 @@ import (
 // Invariant: an item can fall back to an exclusive write at any point of the evaluation. It was evaluated
 // on the stored head either way, and a trailer with no correction changes nothing.
 
-// maxMergedAddCount leaves some of kv.MaxAddCount for new links.
+// maxMergedAddCount leaves some of kv.MaxAddCount for links. It ends a group, because an item that is
+// rare in the queue may be hot outside it, where an exclusive write or a reservation would abort its adds.
 const maxMergedAddCount int = kv.MaxAddCount - 32
 
 // mergedAdd is an item's part in the adds of a group.
@@ -48,30 +49,21 @@ func (c *attemptCall) cancelMerges() {
 	}
 }
 
-// planMergedAdds precedes the evaluation of a group. If its additive items are too many, it prefers the most used.
+// planMergedAdds precedes the evaluation of a group.
 func (a *attempt) planMergedAdds() {
-	d := a.dependencies
-	if d == nil || len(d.additiveItems) == 0 {
+	if a.dependencies == nil {
 		return
 	}
-	var candidates []*itemState
+	adds := make([]mergedAdd, 0, len(a.dependencies.additiveItems))
 	for i := range a.states {
-		if _, isAdditive := d.additiveItems[a.states[i].KeyHash]; isAdditive {
-			candidates = append(candidates, &a.states[i])
+		// Of two items with one hash, only the first is merged.
+		state := &a.states[i]
+		if _, isAdditive := a.dependencies.additiveItems[state.KeyHash]; isAdditive && a.statesByHash[state.KeyHash] == state {
+			adds = append(adds, mergedAdd{number: uint8(len(adds) + 1)})
+			state.merged = &adds[len(adds)-1]
 		}
 	}
-	if freeCount := max(0, maxMergedAddCount-len(d.inheritedItems)); len(candidates) > freeCount {
-		slices.SortStableFunc(candidates, compareUseCounts)
-		candidates = candidates[:freeCount]
-	}
-	adds := make([]mergedAdd, len(candidates))
-	for i, state := range candidates {
-		adds[i].number, state.merged = uint8(i+1), &adds[i]
-	}
 }
-
-// compareUseCounts orders the most used item first.
-func compareUseCounts(x, y *itemState) int { return cmp.Compare(y.useCount, x.useCount) }
 
 // mergeAdd adds one call's add, with the trailer's shape and names, to the group's add of the item.
 func (s *itemState) mergeAdd(add kv.Add, shape []byte, names []string) {

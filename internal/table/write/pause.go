@@ -25,12 +25,6 @@ func (w *Writer) waitForTurn(q *queue, first *call) {
 	}
 }
 
-// limitGroupSize returns how many of a queue's first members the next group takes. The chance
-// that some member's other item conflicts grows with the group, so it is halved.
-func limitGroupSize(members []*member) int {
-	return max(1, len(members)>>max(0, members[0].call.memberConflictCount-1))
-}
-
 // pauseCompetitors follows the abort, by keyHashes, of a group that took duration.
 func (w *Writer) pauseCompetitors(ctx context.Context, queueID uint64, first *call, keyHashes []uint64, duration time.Duration) {
 	if first.state.IsFinal() || first.failureCount < kv.ReservationThreshold {

@@ -60,6 +60,11 @@ type member struct {
 	ordinal uint64
 	// skipCount is the number of groups that could not take the call.
 	skipCount int
+	// conflictCount counts the call's groups that conflicted, and memberConflictCount those of
+	// them that only unreserved items aborted, which are not busy.
+	conflictCount, memberConflictCount int
+	// maxGroupSize bounds a group whose first member this is.
+	maxGroupSize int
 	// blockedCount is the number of reservations that another writer's kept from one of the call's keys.
 	blockedCount int
 	// isRecorded is true once the queue's Usage has counted the call.
@@ -87,7 +92,7 @@ const (
 
 func newMember(c *call) *member {
 	m := &member{call: *c, request: *c.request, initialFailureCount: c.failureCount, done: make(chan struct{})}
-	m.call.request = &m.request
+	m.call.request, m.maxGroupSize = &m.request, maxGroupWeight
 	m.call.conflictHashes = slices.Clone(c.conflictHashes)
 	m.call.refusedAddHashes = slices.Clone(c.refusedAddHashes)
 	// Body and the table names refer to the caller's buffer.
@@ -181,10 +186,10 @@ func (s *queueSet) takeArrivals(q *queue) []*member {
 	return arrivals
 }
 
-func (s *queueSet) measureQueue(q *queue) (memberCount, weight int) {
+func (s *queueSet) countMembers(q *queue) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return q.memberCount, q.weight
+	return q.memberCount
 }
 
 // pauseQueue asks a busy queue to start no group for duration.

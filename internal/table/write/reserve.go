@@ -25,9 +25,6 @@ const (
 	starvingBlockedCount  int = 4
 )
 
-// fullReservationConflictCount is the count of aborted groups from which a member's adds are reserved too.
-const fullReservationConflictCount int = 6
-
 // reserver is the state of a dispatcher's reservations.
 type reserver struct {
 	// unreserved holds, in order of arrival, the members that may need a reservation.
@@ -54,7 +51,7 @@ func (w *Writer) newReservationID(queueID uint64) uint64 {
 }
 
 func (m *member) isStarving() bool {
-	return m.call.groupConflictCount >= starvingConflictCount || m.blockedCount >= starvingBlockedCount
+	return m.conflictCount >= starvingConflictCount || m.blockedCount >= starvingBlockedCount
 }
 
 func (d *dispatcher) hasStarvingMember() bool {
@@ -85,15 +82,13 @@ func (d *dispatcher) reserveKeys() {
 	members := d.unreserved
 	d.unreserved = nil
 	// The abort of a lone call reserves its keys in the same time.
-	memberCount, weight := w.queues.measureQueue(d.queue)
 	isStarving := d.hasStarvingMember() || members[0].isStarving()
-	if !w.capabilities.Reservations || memberCount == 1 || (!isStarving && !d.usage.HasRecentConflict()) {
+	if !w.capabilities.Reservations || (!isStarving && !d.usage.HasRecentConflict()) || w.queues.countMembers(d.queue) == 1 {
 		d.waiting = mergeMembers(d.waiting, members)
 		return
 	}
 	ctx, cancel := context.WithTimeout(d.queue.ctx, kv.TransactionLifetime)
-	coversAdds := weight > maxMergedAddCount || members[0].call.groupConflictCount >= fullReservationConflictCount
-	commit := d.buildReservation(ctx, members, coversAdds)
+	commit := d.buildReservation(ctx, members)
 	if len(commit.ReadKeys) == 0 {
 		cancel()
 		d.waiting = mergeMembers(d.waiting, members)
@@ -118,9 +113,8 @@ func (d *dispatcher) reserveKeys() {
 }
 
 // buildReservation binds members, and returns a request for their exclusive items. It has no keys
-// after an error, which the group then meets itself. With coversAdds it also has the other items that
-// are not busy: a large group cannot merge all their adds, and may conflict on another of them each time.
-func (d *dispatcher) buildReservation(ctx context.Context, members []*member, coversAdds bool) *kv.CommitRequest {
+// after an error, which the group then meets itself.
+func (d *dispatcher) buildReservation(ctx context.Context, members []*member) *kv.CommitRequest {
 	at, err := d.writer.store.GetRecentReadVersion(ctx)
 	for i := 0; i < len(members) && err == nil; i++ {
 		err = d.writer.bindCall(ctx, at, &members[i].call)
@@ -140,7 +134,7 @@ func (d *dispatcher) buildReservation(ctx context.Context, members []*member, co
 				continue
 			}
 			isSeen[target.KeyHash] = true
-			if isExclusive, isBusy := d.usage.ClassifyItem(target.KeyHash, now); isExclusive || (coversAdds && !isBusy) {
+			if isExclusive, _ := d.usage.ClassifyItem(target.KeyHash, now); isExclusive {
 				commit.ReadKeys = append(commit.ReadKeys, target.Key)
 				size += kv.ConflictKeySize(target.Key)
 			}
