@@ -41,9 +41,11 @@ type Use struct {
 }
 
 type itemUsage struct {
-	useCount                int
-	shapeID                 uint64
-	lastUse, exclusiveUntil time.Time
+	useCount int
+	shapeID  uint64
+	lastUse  time.Time
+	// An assignment outlasts exclusiveUntil, because the groups in flight then would still abort outside adds.
+	exclusiveUntil, assignableUntil time.Time
 	// addConflictCount counts conflicts of groups that started after the previous one, at lastAddConflict.
 	addConflictCount int
 	lastAddConflict  time.Time
@@ -86,13 +88,17 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 			item.useCount, item.shapeID = 0, use.ShapeID
 		}
 		if use.ShapeID == 0 || use.ShapeID != item.shapeID {
-			item.exclusiveUntil = now.Add(u.holdDuration)
+			u.markExclusive(item, now)
 		}
 		if !isRepeated {
 			item.useCount++
 		}
 		item.shapeID, item.lastUse = use.ShapeID, now
 	}
+}
+
+func (u *Usage) markExclusive(item *itemUsage, now time.Time) {
+	item.exclusiveUntil, item.assignableUntil = now.Add(u.holdDuration/2), now.Add(u.holdDuration)
 }
 
 // RecordAddConflict records that an add of the item aborted a group that started at startTime.
@@ -109,7 +115,7 @@ func (u *Usage) RecordAddConflict(keyHash uint64, startTime time.Time) {
 	item.lastAddConflict = now
 	item.addConflictCount++
 	if item.addConflictCount >= exclusiveConflictCount {
-		item.exclusiveUntil = now.Add(u.holdDuration)
+		u.markExclusive(item, now)
 	}
 }
 
@@ -125,7 +131,7 @@ func (u *Usage) MarkExclusive(keyHash uint64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if item := u.items[keyHash]; item != nil {
-		item.exclusiveUntil = time.Now().Add(u.holdDuration)
+		u.markExclusive(item, time.Now())
 	}
 }
 
@@ -183,7 +189,7 @@ func (u *Usage) AssignItems(
 	isStarving := u.starvingUntil.After(now)
 	findAssignable := func(keyHash uint64) *itemUsage {
 		item := u.items[keyHash]
-		if item != nil && (isStarving || item.useCount >= busyUseCount) && item.exclusiveUntil.After(now) {
+		if item != nil && (isStarving || item.useCount >= busyUseCount) && item.assignableUntil.After(now) {
 			return item
 		}
 		return nil
@@ -193,7 +199,7 @@ func (u *Usage) AssignItems(
 		source = known[0].Assignment
 	}
 	if root := findAssignable(u.queueID); root != nil && slices.ContainsFunc(uses, u.isRoot) {
-		source.Expiry = root.exclusiveUntil
+		source.Expiry = root.assignableUntil
 	}
 	if u.starvingUntil.After(source.Expiry) {
 		source.Expiry = u.starvingUntil
@@ -208,11 +214,11 @@ func (u *Usage) AssignItems(
 			continue
 		}
 		assignment := ItemAssignment{use.KeyHash, source}
-		if item.exclusiveUntil.Before(source.Expiry) {
-			assignment.Expiry = item.exclusiveUntil
+		if item.assignableUntil.Before(source.Expiry) {
+			assignment.Expiry = item.assignableUntil
 		}
 		assigned = append(assigned, assignment)
-		if !u.isRoot(use) && assignment.Expiry.Sub(item.publishedExpiry) > u.holdDuration/2 {
+		if !u.isRoot(use) && assignment.Expiry.Sub(item.publishedExpiry) > u.holdDuration/4 {
 			unpublished, item.publishedExpiry = append(unpublished, assignment), assignment.Expiry
 		}
 	}
