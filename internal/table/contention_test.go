@@ -21,11 +21,16 @@ type commitCounts struct {
 	evaluatedCount, committedCount atomic.Int64
 	// mergedAddCount counts the adds, other than links, of the groups of several calls that committed.
 	mergedAddCount atomic.Int64
+	// wideCommitCount counts the transactions that read merchantCount keys beside their calls' tokens.
+	wideCommitCount atomic.Int64
 }
 
 func (c *commitCounts) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
 	stamp, err := c.Store.Commit(ctx, request)
 	c.evaluatedCount.Add(int64(request.CallCount))
+	if request.CallCount > 0 && len(request.ReadKeys) >= merchantCount+request.CallCount {
+		c.wideCommitCount.Add(1)
+	}
 	if err != nil {
 		return stamp, err
 	}
@@ -62,6 +67,7 @@ func (c *simulatedCluster) runPhase(
 	for _, counts := range c.commitCounts {
 		counts.evaluatedCount.Store(0)
 		counts.committedCount.Store(0)
+		counts.wideCommitCount.Store(0)
 	}
 	var clients sync.WaitGroup
 	for client := range clientCount {
@@ -194,6 +200,33 @@ func TestUnrelatedHotItemsUseSeveralNodes(t *testing.T) {
 		counts := cluster.runPhase(t, clientCount, 300*time.Millisecond, drawWithinPair)
 		if counts.evaluationsPerCall > 1.1 || counts.busiestNodeShare > 0.9 {
 			t.Errorf("the counts are %+v, expected several nodes to commit the calls with few aborts", counts)
+		}
+	})
+}
+
+// The payout's adds have another shape than the payments', which abort them on different merchants each time.
+func TestPayoutCommitsBesideTheAddsOfItsAccounts(t *testing.T) {
+	const maxEvaluationCount = 8
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startBuiltInCluster(t)
+		cluster.createMarketplace(t)
+		payout := &WriteRequest{Operation: TransactWriteItems}
+		for i := range merchantCount {
+			debit := makeCredit(formatID("merchant", i), -1)
+			debit.Update = compileUpdate("SET risk = :0 ADD balance :1", 1, -1)
+			payout.Actions = append(payout.Actions, debit)
+		}
+		time.AfterFunc(100*time.Millisecond, func() { cluster.sendWrite(t, cluster.nodes[0], payout) })
+		cluster.runPhase(t, 48, 700*time.Millisecond, func(random *rand.Rand) *WriteRequest {
+			return makeSingleWrite(makeCredit(formatID("merchant", random.IntN(merchantCount)), 1))
+		})
+		var evaluationCount int64
+		for _, counts := range cluster.commitCounts {
+			evaluationCount += counts.wideCommitCount.Load()
+		}
+		risk, _ := mustGetItem(t, cluster.nodes[0], "accounts", payout.Actions[0].Item).Get("risk")
+		if risk != toValue(1) || evaluationCount > maxEvaluationCount {
+			t.Errorf("the payout set risk to %s in %d evaluations, expected 1 in at most %d", risk.Text(), evaluationCount, maxEvaluationCount)
 		}
 	})
 }

@@ -23,6 +23,10 @@ import (
 // rare in the queue may be hot outside it, where an exclusive write or a reservation would abort its adds.
 const maxMergedAddCount int = kv.MaxAddCount - 32
 
+// maxAddConflictCount is how many of a call's adds conflict before all its items are exclusive, and so can
+// be reserved. A call with many items may otherwise lose on another of them each time.
+const maxAddConflictCount int = 12
+
 // mergedAdd is an item's part in the adds of a group.
 type mergedAdd struct {
 	// number is the AddNumber of the item's mutations until setAdds.
@@ -130,5 +134,17 @@ func (c *attemptCall) recordMergedAdds() {
 		if state.isMerged() {
 			c.addedHashes = append(c.addedHashes, state.KeyHash)
 		}
+	}
+}
+
+// countAddConflicts follows the abort of the call's group.
+func (c *attemptCall) countAddConflicts() {
+	for _, state := range c.states {
+		if state.hasAddConflict {
+			c.member.addConflictCount++
+		}
+	}
+	if c.member.addConflictCount >= maxAddConflictCount {
+		c.refusedAddHashes = c.listKeyHashes()
 	}
 }

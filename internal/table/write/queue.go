@@ -63,6 +63,8 @@ type member struct {
 	// conflictCount counts the call's groups that conflicted, and memberConflictCount those of
 	// them that only unreserved items aborted, which are not busy.
 	conflictCount, memberConflictCount int
+	// addConflictCount counts the call's adds that conflicted, over all its groups.
+	addConflictCount int
 	// maxGroupSize bounds a group whose first member this is.
 	maxGroupSize int
 	// blockedCount is the number of reservations that another writer's kept from one of the call's keys.
