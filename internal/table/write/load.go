@@ -24,16 +24,9 @@ const (
 	maxLoadedChunkSize = 128 << 20
 )
 
-// loadItems sets the current record of each item that will be evaluated. It removes the calls
+// loadItems reads the chunks of each decoded item that will be evaluated. It removes the calls
 // that do not fit from a.calls, and throttles those that would wait too long.
 func (a *attempt) loadItems(ctx context.Context) error {
-	for i := range a.calls {
-		a.decodeItems(&a.calls[i])
-	}
-	a.compactBeforeLoad(ctx)
-	if len(a.calls) == 0 {
-		return nil
-	}
 	a.markSharedChunks()
 	var unloaded []*record.Image
 	var callCount, loadedSize, evaluatedSize int

@@ -54,22 +54,6 @@ func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin tok
 	return nil
 }
 
-// checkRecordTables returns token.ErrMismatch if origin has a table that c does not name. A client
-// can forge the hash of a record from before format version 3, and its rights cover only its own tables.
-func (a *attempt) checkRecordTables(ctx context.Context, c *call, origin token.Origin) error {
-	if origin.TableIDs == nil || slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
-		return nil
-	}
-	tables, err := catalog.List(ctx, kv.NewTransaction(a.writer.store, a.at), "", 0)
-	for _, table := range tables {
-		isNamed := slices.ContainsFunc(c.request.Actions, func(action Action) bool { return action.TableName == table.Name })
-		if !isNamed && slices.Contains(origin.TableIDs, table.ID) {
-			return token.ErrMismatch
-		}
-	}
-	return err
-}
-
 func newTableReplacedError(table *catalog.Table, writeTime time.Time) *apierror.Error {
 	replacement := "created again"
 	if table.RestoredFrom != nil {

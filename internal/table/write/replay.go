@@ -1,7 +1,6 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,31 +105,12 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 			continue
 		}
 		keyCount := len(c.tokenKeys.Lookup)
-		found, err := c.token.FindRecord(&c.tokenKeys, tokenValues[:keyCount])
+		found, err := a.lookUpRecord(ctx, c, tokenValues[:keyCount])
 		tokenValues = tokenValues[keyCount:]
-		if err == nil && found != nil && found.PrecedesVersion3 {
-			err = a.checkRecordTables(ctx, c.call, found.Origin)
-			if err != nil && !errors.Is(err, token.ErrMismatch) {
-				return err
-			}
-		}
 		switch {
-		case errors.Is(err, token.ErrMismatch):
-			answer, err := a.explainMismatch(ctx, c.call, found)
-			if err != nil {
-				return err
-			}
-			c.applyEvent(outcome.Answer, answer)
 		case err != nil:
-			c.applyEvent(outcome.Stop, err)
+			return err
 		case found == nil:
-			mayMissRecord, err := a.mayMissVersion2Record(ctx, c)
-			if err != nil {
-				return err
-			}
-			if mayMissRecord {
-				c.applyEvent(outcome.Stop, cmp.Or(c.request.Refusal, errVersion2RecordUnknown))
-			}
 		case a.dependencies != nil && refersToOtherRows(found):
 			c.leaveQueue()
 		default:

@@ -1,7 +1,9 @@
 package write
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -19,6 +22,52 @@ import (
 
 var errVersion2RecordUnknown error = &apierror.Error{Code: apierror.CodeOutcomeUnknown, Message: "An earlier release may have applied this transaction, " +
 	"and a table has been deleted since. This attempt wrote nothing. Read the items, and send it with a ClientRequestToken if it is missing"}
+
+// lookUpRecord returns the record of c in values, in any format. It returns nil if there is none, and also
+// if it has ended c, as for another request's record. Its errors are those of the store.
+func (a *attempt) lookUpRecord(ctx context.Context, c *attemptCall, values [][]byte) (*token.Record, error) {
+	found, err := c.token.FindRecord(&c.tokenKeys, values)
+	if err == nil && found != nil && found.PrecedesVersion3 {
+		err = a.checkRecordTables(ctx, c.call, found.Origin)
+		if err != nil && !errors.Is(err, token.ErrMismatch) {
+			return nil, err
+		}
+	}
+	switch {
+	case errors.Is(err, token.ErrMismatch):
+		answer, err := a.explainMismatch(ctx, c.call, found)
+		if err == nil {
+			c.applyEvent(outcome.Answer, answer)
+		}
+		return nil, err
+	case err != nil:
+		c.applyEvent(outcome.Stop, err)
+		return nil, nil
+	case found == nil:
+		mayMissRecord, err := a.mayMissVersion2Record(ctx, c)
+		if mayMissRecord {
+			c.applyEvent(outcome.Stop, cmp.Or(c.request.Refusal, errVersion2RecordUnknown))
+		}
+		return nil, err
+	}
+	return found, nil
+}
+
+// checkRecordTables returns token.ErrMismatch if origin has a table that c does not name. A client
+// can forge the hash of a record from before format version 3, and its rights cover only its own tables.
+func (a *attempt) checkRecordTables(ctx context.Context, c *call, origin token.Origin) error {
+	if origin.TableIDs == nil || slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
+		return nil
+	}
+	tables, err := catalog.List(ctx, kv.NewTransaction(a.writer.store, a.at), "", 0)
+	for _, table := range tables {
+		isNamed := slices.ContainsFunc(c.request.Actions, func(action Action) bool { return action.TableName == table.Name })
+		if !isNamed && slices.Contains(origin.TableIDs, table.ID) {
+			return token.ErrMismatch
+		}
+	}
+	return err
+}
 
 // isIncomparable reports whether found, which did not match c, may be c's record all the same.
 func (c *call) isIncomparable(ctx context.Context, transaction *kv.Transaction, found *token.Record) (bool, error) {
