@@ -9,7 +9,7 @@ import (
 // Reservation ids form series, so that one writer can have several transactions in flight on the
 // same keys. The low bits of an id name its series, and the high bits count within it.
 // Reservations of one series never block each other. The end of one also ends the consecutive
-// ones before it.
+// ones before it. A store should decide one client's transactions of a series in the order of their Commit calls.
 
 const reservationStep uint64 = 1 << 40
 
@@ -23,6 +23,9 @@ func GetNextReservationID(id uint64) uint64 { return id + reservationStep }
 
 // GetPreviousReservationID returns the predecessor of id in its series.
 func GetPreviousReservationID(id uint64) uint64 { return id - reservationStep }
+
+// GetReservationSeries returns the part of id that names its series.
+func GetReservationSeries(id uint64) uint64 { return id % reservationStep }
 
 // IsSameReservationSeries reports whether two reservation ids belong to one series.
 func IsSameReservationSeries(id, otherID uint64) bool { return (id^otherID)%reservationStep == 0 }

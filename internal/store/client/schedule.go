@@ -28,6 +28,8 @@ type batchScheduler struct {
 	activeCount int
 	// previousSize is the transaction count of the last batch, which predicts the next.
 	previousSize int
+	// lastBySeries holds the batch of the latest unfinished transaction of each reservation series.
+	lastBySeries map[uint64]*batch
 }
 
 func (c *Client) openBatchLocked() {
