@@ -22,7 +22,7 @@ import (
 // countingFS counts the reads of tables, and the open handles of each.
 type countingFS struct {
 	vfs.FS
-	readCount atomic.Int32
+	readCount, prefetchCount atomic.Int32
 	// Compactions wait for compactionGate to be closed, unless it is nil.
 	compactionGate chan struct{}
 
@@ -66,6 +66,11 @@ func (fs *countingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fs.readCount.Add(1)
 	return f.File.ReadAt(buffer, offset)
+}
+
+func (f countingFile) Prefetch(offset, size int64) error {
+	f.fs.prefetchCount.Add(1)
+	return f.File.Prefetch(offset, size)
 }
 
 func (f countingFile) Close() error {
@@ -156,6 +161,26 @@ func TestPartitionScanReadsOneBlockAlsoAfterARestart(t *testing.T) {
 	})
 }
 
+func TestScanStartsTheReadsOfOverlappingTablesTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newCountingFS()
+		db := openLayeredDB(t, disk)
+		db.resident.cache.usedBytes.Add(1 << 40) // no block stays in the cache
+		db.flushHistories()
+		db.readNewestRows(0)
+		const withoutSummaries = historyFlushCount - 1
+		if disk.prefetchCount.Load() < withoutSummaries {
+			t.Errorf("%d reads were started early, expected at least %d", disk.prefetchCount.Load(), withoutSummaries)
+		}
+		waitForBackgroundWork()
+		disk.prefetchCount.Store(0)
+		db.readNewestRows(0)
+		if disk.prefetchCount.Load() > 0 {
+			t.Errorf("%d reads were started in tables whose summaries show only later rows", disk.prefetchCount.Load())
+		}
+	})
+}
+
 func TestSummaryOfAnotherTableIsIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const directory = testDirectory + "/" + summaryDirectory
@@ -206,6 +231,29 @@ func TestOpenSnapshotKeepsNoCompactedFile(t *testing.T) {
 			r.cache.usedBytes.Load() != 0 {
 			t.Errorf("Close has left %d bytes of metadata, %d files and %d bytes of blocks",
 				r.metadataBytes.Load(), r.openFileCount.Load(), r.cache.usedBytes.Load())
+		}
+	})
+}
+
+func TestCopiedRowsAreReadableBeforeAndAfterTheRefresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, source, copied := openTestDB(t, vfs.NewMem()), openTestDB(t, vfs.NewMem()), newSets('i', 0, 15, 30)
+		source.flushMutations(copied...)
+		db.flushMutations(newSets('i', 0, 0, 20)...)
+		waitForBackgroundWork()
+		sendSignal(db.resident.needsRefresh)
+		synctest.Wait() // the next refresh waits for the clock
+		payload, _ := source.encodeCopy(getSpan(10, 30), 1<<20)
+		requireNoError(t, db.IngestCopy(getSpan(10, 30), payload))
+		for _, isStale := range []bool{true, false} {
+			if db.resident.view.Load().stale.overlapsKeys(allKeys) != isStale {
+				t.Errorf("the view is stale: %t, expected %t", !isStale, isStale)
+			}
+			db.expectRows(allKeys, model{}.apply(newSets('i', 0, 0, 10)...).apply(copied...))
+			if db.hasKey(getKey('i', 0, 12)) || !db.hasKey(getKey('i', 0, 25)) {
+				t.Errorf("with isStale %t, a point read returns the state before the copy", isStale)
+			}
+			waitForBackgroundWork()
 		}
 	})
 }
