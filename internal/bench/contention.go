@@ -109,12 +109,14 @@ func (g *generator) appendBalanceUpdate(body []byte, p *payment, posting posting
 	case !isDebit && data.isTransfer:
 		body = append(body, `,"ConditionExpression":"attribute_not_exists(closed_at)"`...)
 	}
-	body = wire.Append(body, `,"UpdateExpression":"SET `, path, " = ", path, " ", operator, " :amount, updated_at = :now")
+	body = wire.Append(body, `,"UpdateExpression":"SET `, path, " = ", path, " ", operator, " :amount")
+	body = append(body, ", updated_at = :now"...)
 	if isDebit && data.isTransfer {
 		body = append(body, ", debited_at = :now"...)
 	}
 	if data.workload == HotOrdinary {
-		body = append(body, ", currency = if_not_exists(currency, :now)"...) // It changes nothing, but rules out a commit-time add.
+		// It changes nothing, but rules out a commit-time add.
+		body = append(body, ", currency = if_not_exists(currency, :now)"...)
 	}
 	if data.hasTotals {
 		body = wire.Append(body, " ADD ", totalName, " :amount")

@@ -33,7 +33,8 @@ func IsSameReservationSeries(id, otherID uint64) bool { return (id^otherID)%rese
 // IsReservableRead reports whether an abort may reserve the read at readIndex of a transaction with adds.
 // The key of an Add with a Shape is not reserved, since that would abort all its other adds.
 func IsReservableRead(adds []Add, readIndex int) bool {
-	i, isFound := slices.BinarySearchFunc(adds, readIndex, func(add Add, index int) int { return cmp.Compare(add.ReadIndex, index) })
+	compareIndex := func(add Add, index int) int { return cmp.Compare(add.ReadIndex, index) }
+	i, isFound := slices.BinarySearchFunc(adds, readIndex, compareIndex)
 	return !isFound || len(adds[i].Shape) == 0
 }
 
@@ -43,7 +44,8 @@ func (r *CommitRequest) validateReservation(offered Capabilities) error {
 		return nil
 	case !offered.Reservations:
 		return errors.New("the store does not offer reservations")
-	case r.ReservationID == 0 || r.ChangesMetadata || len(r.ReadRanges)+len(r.WriteKeys)+len(r.Mutations)+len(r.Adds) > 0:
+	case r.ReservationID == 0 || r.ChangesMetadata,
+		len(r.ReadRanges)+len(r.WriteKeys)+len(r.Mutations)+len(r.Adds) > 0:
 		return errors.New("a request with IsReservation needs a ReservationID, and may have only ReadKeys")
 	}
 	return nil

@@ -96,7 +96,8 @@ func (r *contendedRun) generateContendedRequest(writer int) *WriteRequest {
 		request.ReturnValues = ReturnValues(r.random.IntN(5))
 	}
 	if len(ids) > 1 {
-		marker := Action{TableName: "counters", Item: makeItem("id", contendedItemCount+writer, "writer", writer, "is_marker", 1)}
+		marker := Action{TableName: "counters"}
+		marker.Item = makeItem("id", contendedItemCount+writer, "writer", writer, "is_marker", 1)
 		request = &WriteRequest{Operation: TransactWriteItems, Actions: []Action{marker}}
 		for _, id := range ids {
 			request.Actions = append(request.Actions, r.generateContendedAction(id, writer, true))
@@ -111,7 +112,8 @@ func (r *contendedRun) sendUntilAnswered(call *contendedCall, nodeIndex int) {
 	for ; ; nodeIndex++ {
 		response, err := r.cluster.tryWriteWithResponse(r.T, r.nodes[nodeIndex%len(r.nodes)], new(*call.request))
 		failure, _ := errors.AsType[*Error](err)
-		if failure != nil && slices.Contains([]ErrorCode{CodeUnavailable, CodeThrottling, CodeOutcomeUnknown}, failure.Code) {
+		retryableCodes := []ErrorCode{CodeUnavailable, CodeThrottling, CodeOutcomeUnknown}
+		if failure != nil && slices.Contains(retryableCodes, failure.Code) {
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
@@ -182,7 +184,8 @@ func (r *contendedRun) sendCalls(backend *storetest.Cluster) {
 func (r *contendedRun) executeInStreamOrder(iterator string) {
 	var records []stream.Record
 	for hasMore := true; hasMore; {
-		page := must(r.nodes[0].GetRecords(r.Context(), parseRequest[schema.GetRecordsRequest](`{"ShardIterator": %q}`, iterator)))
+		request := parseRequest[schema.GetRecordsRequest](`{"ShardIterator": %q}`, iterator)
+		page := must(r.nodes[0].GetRecords(r.Context(), request))
 		records, iterator, hasMore = append(records, page.Records...), page.NextShardIterator, len(page.Records) > 0
 	}
 	var latestStart time.Time
@@ -192,7 +195,7 @@ func (r *contendedRun) executeInStreamOrder(iterator string) {
 		call := &r.calls[writer]
 		change, isApplied := r.naive.applyActions(r.table.KeySchema, call.request.Actions)
 		if !isApplied || call.position >= 0 || call.endTime.Before(latestStart) {
-			r.Fatalf("call %d has a stream record, but fails its condition, has an earlier one or is out of order", writer)
+			r.Fatalf("call %d has a stream record, but fails its condition, is repeated or is out of order", writer)
 		}
 		call.position = len(r.states) - 1
 		if call.startTime.After(latestStart) {
@@ -204,7 +207,8 @@ func (r *contendedRun) executeInStreamOrder(iterator string) {
 		}
 		for _, outcome := range call.outcomes {
 			if outcome.err != nil || !outcome.response.Attributes.Equal(expected) {
-				r.Fatalf("call %d returned %v and %v, expected %v", writer, outcome.response.Attributes, outcome.err, expected)
+				r.Fatalf("call %d returned %v and %v, expected %v",
+					writer, outcome.response.Attributes, outcome.err, expected)
 			}
 		}
 	}
@@ -292,11 +296,14 @@ func (r *contendedRun) checkIndex(descriptor *catalog.Index) {
 
 func runContendedWrites(t *testing.T, seed uint64) {
 	cluster, backend := startBuiltInCluster(t)
-	r := &contendedRun{cluster: cluster, calls: make([]contendedCall, contendedCallCount), indexScans: map[string][][]item.Item{}}
+	r := &contendedRun{cluster: cluster, calls: make([]contendedCall, contendedCallCount)}
+	r.indexScans = map[string][][]item.Item{}
 	r.propertyRun = propertyRun{T: t, random: rand.New(rand.NewPCG(seed, 1)), nodes: cluster.nodes}
 	r.store, r.naive.items = kvtest.NewFaultStore(backend.Admin), map[string]item.Item{}
 	indexes := []*catalog.Index{
-		makeKindIndex(catalog.ProjectAll), makeKindIndex(catalog.ProjectInclude, "note"), makeKindIndex(catalog.ProjectInclude, "balance"),
+		makeKindIndex(catalog.ProjectAll),
+		makeKindIndex(catalog.ProjectInclude, "note"),
+		makeKindIndex(catalog.ProjectInclude, "balance"),
 	}
 	for i, descriptor := range indexes {
 		descriptor.Name = fmt.Sprint("index", i)
@@ -329,7 +336,8 @@ func runContendedWrites(t *testing.T, seed uint64) {
 	for _, counts := range cluster.commitCounts {
 		mergedAddCount += counts.mergedAddCount.Load()
 	}
-	t.Logf("%d calls applied, %d were forwarded, and groups had %d merged adds", len(r.states)-1, cluster.forwardCount.Load(), mergedAddCount)
+	t.Logf("%d calls applied, %d were forwarded, and groups had %d merged adds",
+		len(r.states)-1, cluster.forwardCount.Load(), mergedAddCount)
 	if mergedAddCount == 0 || len(r.states) < contendedCallCount/10 {
 		t.Error("the run has no merged add, or too few calls that apply")
 	}

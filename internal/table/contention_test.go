@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 )
 
 // commitCounts counts the calls in the store transactions of one node.
@@ -154,7 +155,8 @@ func TestEditsAndChecksOfAMerchantDoNotSpreadToFeeAccounts(t *testing.T) {
 				merchant.Update = compileUpdate("SET risk = :0", random.IntN(1000))
 				return makeSingleWrite(*merchant)
 			case 1:
-				merchant.Kind, merchant.Update, merchant.Condition = ActionConditionCheck, nil, compileCondition("risk >= :0", 0)
+				merchant.Kind, merchant.Update = ActionConditionCheck, nil
+				merchant.Condition = compileCondition("risk >= :0", 0)
 			}
 			return request
 		})
@@ -188,7 +190,8 @@ func TestUnrelatedHotItemsUseSeveralNodes(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, cluster *simulatedCluster) {
 		drawTransfer := func(random *rand.Rand, secondPair func(firstPair int) int) *WriteRequest {
 			pair := random.IntN(pairCount)
-			return makeExclusive(makeTransfer("accounts", fmt.Sprint("a", pair), "accounts", fmt.Sprint("b", secondPair(pair))))
+			first, second := fmt.Sprint("a", pair), fmt.Sprint("b", secondPair(pair))
+			return makeExclusive(makeTransfer("accounts", first, "accounts", second))
 		}
 		cluster.runPhase(t, clientCount, 500*time.Millisecond, func(random *rand.Rand) *WriteRequest {
 			return drawTransfer(random, func(int) int { return random.IntN(pairCount) })
@@ -226,7 +229,31 @@ func TestPayoutCommitsBesideTheAddsOfItsAccounts(t *testing.T) {
 		}
 		risk, _ := mustGetItem(t, cluster.nodes[0], "accounts", payout.Actions[0].Item).Get("risk")
 		if risk != toValue(1) || evaluationCount > maxEvaluationCount {
-			t.Errorf("the payout set risk to %s in %d evaluations, expected 1 in at most %d", risk.Text(), evaluationCount, maxEvaluationCount)
+			t.Errorf("the payout set risk to %s in %d evaluations, expected 1 in at most %d",
+				risk.Text(), evaluationCount, maxEvaluationCount)
 		}
 	})
+}
+
+// An outside add between the group's read and its commit changes the result of only a later call.
+func TestMergedAddKeepsTheBoundsOfEveryCall(t *testing.T) {
+	for outsideAmount, expectedBalance := range map[int]int{-5: 5, -20: 20, 50: 15} {
+		model := kvtest.NewCapableModel()
+		f := buildPaymentFixture(t, model, model.NewClient())
+		hasInterfered := false
+		f.faults.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
+			if commit.CallCount > 1 && !hasInterfered {
+				hasInterfered = true
+				mustWrite(t, f.otherNode, makeSingleWrite(makeCredit("payer", outsideAmount)))
+			}
+			return kvtest.NoFault
+		})
+		var requests []*WriteRequest
+		for i, amount := range []int{60, 30, 45} {
+			requests = append(requests, makePayment(formatID("payment", i), "payer", "shop", amount))
+			requests[i].Actions[1].ReturnOldOnFailure = false // It would rule out the add of a declined call.
+		}
+		writeAsGroup(t, Config{Store: f.faults}, absentAccountDeletion, requests)
+		checkBalance(t, f.otherNode, "payer", expectedBalance)
+	}
 }

@@ -20,7 +20,7 @@ func hasSeries(request *kv.CommitRequest) bool {
 	return request.ReservationID != 0 && !request.IsReservation
 }
 
-// appendToSeriesLocked makes b, which has not started, follow the batch of the previous transaction of request's series.
+// appendToSeriesLocked makes b, which has not started, follow the last batch of request's series.
 func (c *Client) appendToSeriesLocked(b *batch, request *kv.CommitRequest) {
 	q, series := &c.commits, kv.GetReservationSeries(request.ReservationID)
 	if previous := q.lastBySeries[series]; previous != nil && previous != b {

@@ -25,7 +25,8 @@ type Assignment struct {
 
 // compareAssignments is negative if x wins over y.
 func compareAssignments(x, y Assignment) int {
-	return cmp.Or(cmp.Compare(x.StartVersion, y.StartVersion), cmp.Compare(x.QueueID, y.QueueID), y.Expiry.Compare(x.Expiry))
+	return cmp.Or(cmp.Compare(x.StartVersion, y.StartVersion), cmp.Compare(x.QueueID, y.QueueID),
+		y.Expiry.Compare(x.Expiry))
 }
 
 // ItemAssignment is the Assignment of the item with KeyHash.

@@ -182,7 +182,8 @@ func (u *Usage) HasRecentConflict() bool {
 // the result of directory.ListAssignments for them. It appends to unpublished the assignments that
 // the owners of those items' own queues need, since a node with no assignment sends its calls there.
 func (u *Usage) AssignItems(
-	unpublished []ItemAssignment, directory *Directory, uses []Use, known []ItemAssignment, version kv.Version, now time.Time,
+	unpublished []ItemAssignment, directory *Directory, uses []Use, known []ItemAssignment,
+	version kv.Version, now time.Time,
 ) []ItemAssignment {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

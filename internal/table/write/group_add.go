@@ -62,7 +62,8 @@ func (a *attempt) planMergedAdds() {
 	for i := range a.states {
 		// Of two items with one hash, only the first is merged.
 		state := &a.states[i]
-		if _, isAdditive := a.dependencies.additiveItems[state.KeyHash]; isAdditive && a.statesByHash[state.KeyHash] == state {
+		_, isAdditive := a.dependencies.additiveItems[state.KeyHash]
+		if isAdditive && a.statesByHash[state.KeyHash] == state {
 			adds = append(adds, mergedAdd{number: uint8(len(adds) + 1)})
 			state.merged = &adds[len(adds)-1]
 		}
@@ -96,7 +97,10 @@ func (s *itemState) mergeAdd(add kv.Add, shape []byte, names []string) {
 
 // finishMerge follows the evaluation. The store takes an add whose deltas sum to 0 for a read.
 func (s *itemState) finishMerge() {
-	if s.isMerged() && (s.readIndex < 0 || s.merged.add.Counters == nil || s.merged.add.IsWrite() != (s.headIndex >= 0)) {
+	if !s.isMerged() {
+		return
+	}
+	if add := &s.merged.add; s.readIndex < 0 || add.Counters == nil || add.IsWrite() != (s.headIndex >= 0) {
 		s.cancelMerge()
 	}
 }

@@ -26,7 +26,9 @@ func (w *Writer) waitForTurn(q *queue, first *call) {
 }
 
 // pauseCompetitors follows the abort, by keyHashes, of a group that took duration.
-func (w *Writer) pauseCompetitors(ctx context.Context, queueID uint64, first *call, keyHashes []uint64, duration time.Duration) {
+func (w *Writer) pauseCompetitors(
+	ctx context.Context, queueID uint64, first *call, keyHashes []uint64, duration time.Duration,
+) {
 	if first.state.IsFinal() || first.failureCount < kv.ReservationThreshold {
 		return
 	}

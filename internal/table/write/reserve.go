@@ -83,7 +83,8 @@ func (d *dispatcher) reserveKeys() {
 	d.unreserved = nil
 	// The abort of a lone call reserves its keys in the same time.
 	isStarving := d.hasStarvingMember() || members[0].isStarving()
-	if !w.capabilities.Reservations || (!isStarving && !d.usage.HasRecentConflict()) || w.queues.countMembers(d.queue) == 1 {
+	expectsConflict := isStarving || d.usage.HasRecentConflict()
+	if !w.capabilities.Reservations || !expectsConflict || w.queues.countMembers(d.queue) == 1 {
 		d.waiting = mergeMembers(d.waiting, members)
 		return
 	}
