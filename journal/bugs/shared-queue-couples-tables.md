@@ -11,3 +11,5 @@
 **Tests.** `TestSharedQueueOfOneTableDoesNotWaitForAnother`, `TestSharedQueuesOfSeveralTablesDoNotStarveEachOther`, `TestPauseReachesEachOtherSharedQueueThatUsesTheTable`.
 
 **Cost.** Calls that shared a hot item but started with different tables were in two queues, until [a later fix](shared-queues-conflict-across-tables.md). Calls with several hot items of one table still share a queue, whatever they cost.
+
+Shared queues and their tests were replaced in 0.4.0 by [the assignment of items to queues](../contended-items.md), which `TestUnrelatedHotItemsUseSeveralNodes` and `TestQueuesThatShareItemsBecomeOne` cover.

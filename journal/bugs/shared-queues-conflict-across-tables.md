@@ -11,3 +11,5 @@
 **Tests.** `TestCallsThatConnectTablesShareOneQueue` and `TestTablesShareAQueueOnlyWhileCallsConnectThem`.
 
 **Cost.** One call with hot items in two tables makes their calls share a queue for up to two seconds.
+
+Shared queues and their tests were replaced in 0.4.0 by [the assignment of items to queues](../contended-items.md), which `TestUnrelatedHotItemsUseSeveralNodes` and `TestQueuesThatShareItemsBecomeOne` cover.
