@@ -5,8 +5,10 @@ import (
 	"os"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
 	"github.com/beacon-ledger/lamina/internal/runtimetune"
 )
@@ -19,9 +21,19 @@ const (
 
 // addRuntimeTuning makes a command that serves or generates load tune its process first.
 func addRuntimeTuning(command *cobra.Command) *cobra.Command {
-	isEnabled := command.Flags().Bool("runtime-tuning", true, "use a heap ballast, huge pages and timer slack; turn it off to rule them out as the cause of a problem")
+	isEnabled := command.Flags().Bool("runtime-tuning", true,
+		"use a heap ballast, huge pages, timer slack and pinned event loops; turn it off to rule them out as the cause of a problem")
 	command.PreRunE = func(*cobra.Command, []string) error { return runtimetune.Apply(*isEnabled) }
 	return command
+}
+
+// superviseLoops exports the metrics of all the process's loops, and schedules their threads until stop is called.
+func superviseLoops(loops ...*eventloop.Loop) (stop func()) {
+	eventloop.RegisterMetrics(prometheus.DefaultRegisterer, loops...)
+	if !runtimetune.IsEnabled() {
+		return func() {}
+	}
+	return eventloop.ScheduleThreads(loops...)
 }
 
 // chooseCacheSize returns the default --cache-size of a store node that shares the memory equally among nodeCount nodes.

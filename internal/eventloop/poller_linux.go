@@ -43,6 +43,7 @@ type epollPoller struct {
 	processorCount  int32
 	shortSleepCount int
 	hasRequests     atomic.Bool
+	binding         atomic.Pointer[threadBinding] // nil without ScheduleThreads
 	events          []unix.EpollEvent
 
 	mutex    sync.Mutex
@@ -105,6 +106,7 @@ func (p *epollPoller) wake() {
 func (p *epollPoller) collectEvents(timeout time.Duration, includesRequests bool) {
 	includesRequests = includesRequests && p.hasRequests.Load()
 	if timeout == 0 {
+		p.followThread()
 		p.collectReadyEvents(includesRequests)
 		return
 	}
@@ -112,6 +114,7 @@ func (p *epollPoller) collectEvents(timeout time.Duration, includesRequests bool
 	// One processor always remains for the goroutines.
 	isBusy := p.shortSleepCount >= minShortSleepCount && busyPollerCount.Load() < p.processorCount
 	p.setParkingEnabled(!isBusy)
+	p.followThread()
 	switch {
 	case !isBusy:
 		p.parkUntilEvent(min(timeout, maxSleep), includesRequests)
@@ -124,6 +127,12 @@ func (p *epollPoller) collectEvents(timeout time.Duration, includesRequests bool
 		p.setShortSleepCount(p.shortSleepCount + 1)
 	} else {
 		p.setShortSleepCount(0)
+	}
+}
+
+func (p *epollPoller) followThread() {
+	if binding := p.binding.Load(); binding != nil {
+		binding.followThread(p.isParkingEnabled)
 	}
 }
 
