@@ -22,7 +22,7 @@ type threadScheduler struct {
 	namespace string
 	bindings  []*threadBinding
 
-	mutex sync.Mutex // guards the fields below, and those of the bindings
+	mutex     sync.Mutex // guards the fields below, and those of the bindings
 	isStopped bool
 	// allowed is the process's affinity, which every thread has unless it runs a pinned loop.
 	allowed unix.CPUSet
@@ -131,14 +131,19 @@ func (b *threadBinding) updateWaitTimeLocked() {
 }
 
 func (b *threadBinding) configureLocked() {
-	cores := b.scheduler.allowed
-	if b.claim != nil {
-		cores.Zero()
-		cores.Set(b.claim.core)
-	}
 	if threadID := int(b.threadID.Load()); threadID != 0 {
-		configureThread(threadID, &cores, loopTimeSlice)
+		configureThread(threadID, b.scheduler.getCoresLocked(b.claim), loopTimeSlice)
 	}
+}
+
+// getCoresLocked returns the affinity of a thread that has claim, which may be nil.
+func (s *threadScheduler) getCoresLocked(claim *coreClaim) *unix.CPUSet {
+	if claim == nil {
+		return &s.allowed
+	}
+	cores := new(unix.CPUSet)
+	cores.Set(claim.core)
+	return cores
 }
 
 func (s *threadScheduler) resetThreadLocked(threadID int) {
