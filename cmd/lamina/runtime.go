@@ -27,7 +27,7 @@ func addRuntimeTuning(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-// superviseLoops exports the metrics of all the process's loops, and schedules their threads until stop is called.
+// superviseLoops exports the metrics of loops, and schedules their threads until stop is called.
 func superviseLoops(loops ...*eventloop.Loop) (stop func()) {
 	eventloop.RegisterMetrics(prometheus.DefaultRegisterer, loops...)
 	if !runtimetune.IsEnabled() {

@@ -47,8 +47,8 @@ type threadBinding struct {
 	busyTime time.Duration
 }
 
-// ScheduleThreads keeps the busy ones of loops, which must be all of the process, out of the kernel's
-// run queues until stop is called. It changes only speed, and only on Linux.
+// ScheduleThreads keeps the busy ones of loops out of the kernel's run queues until stop is
+// called. A process has one such call at a time. It changes only speed, and only on Linux.
 func ScheduleThreads(loops ...*Loop) (stop func()) {
 	s, stopped := newThreadScheduler(claimNamespace, loops), make(chan struct{})
 	var controller sync.WaitGroup

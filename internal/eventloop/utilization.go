@@ -10,11 +10,6 @@ const (
 	// The busy share is a moving average with this time constant, of samples of at least minSampleInterval.
 	busyShareTimeConstant = 40 * time.Millisecond
 	minSampleInterval     = 5 * time.Millisecond
-
-	// From minBatchingShare to fullBatchingShare, a loop goes from spending idle time on latency
-	// to spending latency on larger messages.
-	minBatchingShare  = 0.3
-	fullBatchingShare = 0.6
 )
 
 // busyShareAverage is updated under the mutex of its Loop, and read without it.
@@ -41,13 +36,16 @@ func (a *busyShareAverage) addSample(now instant, busyTime time.Duration) {
 // its last poll. It takes no lock. In a synctest bubble jobs take no time, so the result is 0.
 func (l *Loop) GetBusyShare() float64 { return l.busyShare.getValue() }
 
-// ScaleByLoad returns the time for which work should gather before it is sent or written: 0 while l is
-// mostly idle, and up to maxInterval as l gets busy.
-func (l *Loop) ScaleByLoad(maxInterval time.Duration) time.Duration {
-	return scaleByBusyShare(maxInterval, l.GetBusyShare())
+// BusyRange is the busy shares over which a loop goes from spending idle time on latency to spending
+// latency on larger messages. Start is less than End.
+type BusyRange struct{ Start, End float64 }
+
+// ScaleByLoad returns the time for which work should gather before it is sent or written. It grows
+// from 0 to maxInterval as the busy share of l crosses busyRange.
+func (l *Loop) ScaleByLoad(maxInterval time.Duration, busyRange BusyRange) time.Duration {
+	return busyRange.scaleInterval(maxInterval, l.GetBusyShare())
 }
 
-func scaleByBusyShare(maxInterval time.Duration, busyShare float64) time.Duration {
-	factor := (busyShare - minBatchingShare) / (fullBatchingShare - minBatchingShare)
-	return time.Duration(float64(maxInterval) * min(max(factor, 0), 1))
+func (r BusyRange) scaleInterval(maxInterval time.Duration, busyShare float64) time.Duration {
+	return time.Duration(float64(maxInterval) * min(max((busyShare-r.Start)/(r.End-r.Start), 0), 1))
 }

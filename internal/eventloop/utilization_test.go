@@ -33,9 +33,9 @@ func TestBusyShareFollowsTheLoad(t *testing.T) {
 
 func TestIntervalGrowsWithTheBusyShare(t *testing.T) {
 	for busyShare, expected := range map[float64]time.Duration{
-		0: 0, minBatchingShare: 0, (minBatchingShare + fullBatchingShare) / 2: time.Second / 2, 1: time.Second,
+		0: 0, 0.2: 0, 0.3: time.Second / 4, 0.6: time.Second, 1: time.Second,
 	} {
-		if actual := scaleByBusyShare(time.Second, busyShare); actual.Round(time.Millisecond) != expected {
+		if actual := (BusyRange{0.2, 0.6}).scaleInterval(time.Second, busyShare); actual.Round(time.Millisecond) != expected {
 			t.Errorf("busy share %v: interval = %v, expected %v", busyShare, actual, expected)
 		}
 	}

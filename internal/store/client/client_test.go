@@ -13,14 +13,14 @@ func TestChooseIntervals(t *testing.T) {
 	}{
 		"few calls":                   {clientLoad{4, 60, 4 * ms, busyTick}, intervals{}},
 		"eight callers, busy loop":    {clientLoad{8, 3, ms / 4, busyTick}, intervals{0, 2 * ms}},
-		"light load":                  {clientLoad{10, 3, ms / 4, 0}, intervals{0, ms}},
+		"light load":                  {clientLoad{9, 3, ms / 4, 0}, intervals{0, ms}},
 		"moderate load":               {clientLoad{16, 3, ms / 4, ms}, intervals{ms / 2, ms}},
 		"moderate load, one node":     {clientLoad{16, 1, ms / 4, busyTick}, intervals{}},
-		"moderate load, slow network": {clientLoad{12, 60, 4 * ms, 0}, intervals{2 * ms, 8 * ms}},
+		"moderate load, slow network": {clientLoad{6, 60, 4 * ms, 0}, intervals{2 * ms, 8 * ms}},
 		"busy loop":                   {clientLoad{100, 3, ms / 4, busyTick}, intervals{2 * ms, 2 * ms}},
 		"busy store":                  {clientLoad{100, 12, 6 * ms, 0}, intervals{4 * ms, 4 * ms}},
 		"large cluster":               {clientLoad{100, 100, 8 * ms, 0}, intervals{16 * ms, 16 * ms}},
-		"large cluster, fast network": {clientLoad{100, 60, ms / 2, 0}, intervals{2 * ms, 2 * ms}},
+		"large cluster, fast network": {clientLoad{12, 60, ms / 2, 0}, intervals{2 * ms, 2 * ms}},
 		"congestion":                  {clientLoad{100, 60, 100 * ms, 0}, intervals{maxTick, maxTick}},
 	} {
 		if actual := chooseIntervals(test.load); actual != test.expected {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/pacing"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -54,7 +55,7 @@ func (w *groupWriter) queueAppend(pending pendingAppend) error {
 		return fmt.Errorf("%d batches are waiting for the log's disk", maxQueuedAppends)
 	}
 	w.queue = append(w.queue, pending)
-	w.burst.recordAppend(time.Now(), w.loop.ScaleByLoad(maxBurstDuration))
+	w.burst.recordAppend(time.Now(), pacing.ScaleStoreWait(w.loop, maxBurstDuration))
 	w.queuedBytes.Add(int64(len(pending.encoded)))
 	w.job.Schedule()
 	return nil

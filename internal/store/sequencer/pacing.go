@@ -3,12 +3,13 @@ package sequencer
 import (
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/pacing"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 const (
-	// recordInterval is the least time between order records. It doubles after a
-	// record of more than busyTransactionCount transactions.
+	// recordInterval is the least time between the order records of a busy loop. It doubles
+	// after a record of more than busyTransactionCount transactions.
 	recordInterval       = time.Millisecond
 	busyTransactionCount = 4
 	// Every storage node receives every record, so the interval is also at least this
@@ -17,16 +18,16 @@ const (
 )
 
 // chooseRecordInterval returns the least time between a record of transactionCount transactions and the next.
-func chooseRecordInterval(topology *wire.Topology, transactionCount int) time.Duration {
-	storageCount := 0
+func (l *leader) chooseRecordInterval(transactionCount int) time.Duration {
+	topology, storageCount := l.state.Topology, 0
 	for i := range topology.Nodes {
 		if topology.Nodes[i].HasRole(wire.RoleStorage) {
 			storageCount++
 		}
 	}
-	interval := recordInterval
+	interval := pacing.ScaleStoreWait(l.config.Server.GetWorkerLoop(), recordInterval)
 	if transactionCount > busyTransactionCount {
 		interval *= 2
 	}
-	return min(max(interval, time.Duration(storageCount)*recordIntervalPerStorageNode), wire.IdleTickInterval/2)
+	return min(max(interval, time.Duration(max(storageCount, 1))*recordIntervalPerStorageNode), wire.IdleTickInterval/2)
 }
