@@ -45,7 +45,8 @@ func (c *treeCursor) closeCursor() {
 	if c.iterator != nil {
 		_ = c.iterator.Close() // c.err has reported any failure
 	}
-	*c = treeCursor{limit: c.limit, resident: viewCursor{Row: c.resident.Row, sources: c.resident.sources}}
+	buffers := viewCursor{Row: c.resident.Row, sources: c.resident.sources, queue: c.resident.queue}
+	*c = treeCursor{limit: c.limit, resident: buffers}
 }
 
 func (c *treeCursor) countVisitedEntries() int {
@@ -57,7 +58,7 @@ func (c *treeCursor) countVisitedEntries() int {
 
 // startScan positions the cursor before the first row of bounds.
 func (c *treeCursor) startScan(bounds kv.Range, isReverse bool) {
-	c.isReverse, c.usesPebble, c.err = isReverse, c.view == nil, nil
+	c.isReverse, c.usesPebble, c.err = isReverse, c.view == nil || c.view.stale.overlapsKeys(bounds), nil
 	c.seekRange(bounds)
 }
 
