@@ -19,7 +19,7 @@ SIMULATED_PACKAGES = $(shell go list \
 REAL_TIME_PACKAGES = $(filter-out $(SIMULATED_PACKAGES),$(shell go list ./...))
 
 # .ci/run runs the parts of these targets as separate stages.
-RACE_PARTS := race-simulation race-store race-synctest race-untimed race-real-time race-real-time-synctest
+RACE_PARTS := race-simulation race-table race-store race-synctest race-untimed race-real-time race-real-time-synctest
 CROSS_PARTS := no-cgo-store no-cgo-commands archives
 FAULT_PARTS := faults-timed faults-upgrade faults-restore faults-long faults-short
 
@@ -68,11 +68,15 @@ race: $(RACE_PARTS)
 race-simulation:
 	$(RACE_TEST_IN_SHARDS) -skip 'TestRandomFaults/seed=1[0-3]' ./test/simulation
 
+# Its tests of large transactions must meet a write's deadline in real time, so CI gives it the highest priority.
+race-table:
+	$(RACE_TEST_IN_SHARDS) ./internal/table
+
 race-store:
 	$(RACE_TEST_IN_SHARDS) ./internal/store
 
 race-synctest:
-	$(RACE_TEST_IN_SHARDS) $(filter-out %/test/simulation %/internal/store,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))
+	$(RACE_TEST_IN_SHARDS) $(filter-out %/test/simulation %/internal/table %/internal/store,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))
 
 race-untimed:
 	$(RACE_TEST) $(filter-out $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES))
