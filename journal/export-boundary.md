@@ -26,7 +26,7 @@ An unmerged log file has one second, so its name gives the cut. Only the last fi
 
 The coordinator already has the steps of each second and commits once a round, so this adds one small row a second and no commit. The rows expire with the backup's horizon. Only a table with point-in-time recovery uses them, or one that [was exported while it had it](bugs/export-then-disable-recovery.md). There an iterator starts at a whole second, as the export ends at one, so a fractional time returns up to a second of earlier records. That was preferred to a silent gap.
 
-The fallback applies to a second that is not saved yet, that 0.3.0 saved, or that a clock reset repeated. The first version lacked the last case, and skipped the records of the first pass. The fallback can still miss a write if the clock jumps forward between its evaluation and its commit. The manifest's number has no such case.
+The fallback applies to a second that is not saved yet, that 0.3.0 saved, or that a clock reset repeated. The first version lacked the last case, and skipped the records of the first pass. The fallback starts 6 s earlier, and relies on the sequencer to [abort a write across a jump of the time](bugs/commit-across-time-jump.md). The manifest's number needs no such rule.
 
 ## Results
 

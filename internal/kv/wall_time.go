@@ -27,6 +27,10 @@ func AdvanceWallTime(previous time.Time, elapsed time.Duration, clockTime time.T
 	return clockTime
 }
 
+// MaxCommitDelay bounds the wall time from a transaction's read version to its commit, on the built-in store.
+// It exceeds TransactionLifetime by the forward steps of the clock that are too small to abort transactions.
+const MaxCommitDelay = TransactionLifetime + time.Second
+
 // ClockReset is a version whose wall time is below that of its predecessor. `lamina clock reset`
 // causes one, and so did a backward step of the clocks up to release 0.3.0.
 //

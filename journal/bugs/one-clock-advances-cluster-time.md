@@ -13,3 +13,11 @@ The time never decreases, so an error that 0.3.0 corrected at the next round now
 **What remains.** While the time is over a second ahead for another reason, such a leader increases the offset.
 
 **Test.** `TestFastMonotonicClockOfTheLeaderDoesNotAdvanceTheClusterTime` in `internal/store/sequencer`.
+
+## The node that creates the cluster
+
+**Cause.** The first leader is the only voter until it has recruited the others, so its own clock was a majority. That estimate was still in force at the first order record. With that one clock an hour ahead, a new cluster of three was an hour ahead. A restore creates its cluster in the same way, and would then have expired an hour of items.
+
+**Fix.** Until the first record, a round needs a majority of the voters that the cluster is created with.
+
+**Test.** `TestWrongClockOfTheFirstLeaderDoesNotSetTheClusterTime` in the same package.

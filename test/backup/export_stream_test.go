@@ -19,6 +19,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
 
+func isPayment(mutation kv.Mutation) bool { return strings.Contains(string(mutation.Value), "payment-") }
+
 // slowCommitStore delays each commit of a stream record by up to 1.5 s.
 type slowCommitStore struct {
 	kv.Store
@@ -27,7 +29,6 @@ type slowCommitStore struct {
 }
 
 func (s *slowCommitStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
-	isPayment := func(mutation kv.Mutation) bool { return strings.Contains(string(mutation.Value), "payment-") }
 	if slices.ContainsFunc(request.Mutations, isPayment) {
 		s.mutex.Lock()
 		delay := time.Duration(s.random.IntN(1500)) * time.Millisecond

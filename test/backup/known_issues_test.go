@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/test/laminatest"
@@ -30,4 +34,45 @@ func TestSlowChainOfAnEarlierReleaseTakesNoSecondFromOneWithADowntime(t *testing
 	second := archive.Chain{ID: "00000000ffffffff-00000000", FirstTime: 5000, LatestTime: 7000}
 	windows := archive.ExcludeAmbiguousTimes([]archive.Window{{Chain: second, EarliestTime: 5000, LatestTime: 7000}}, []archive.Chain{first, second})
 	laminatest.LogExpectedFailure(t, hasTime(windows, 5500), fmt.Sprintf("the windows %v of the second chain include a second of the first", windows))
+}
+
+// jumpingStore commits a payment after jump has run, as the store of release 0.3.0 did.
+type jumpingStore struct {
+	kv.Store
+	jump func()
+}
+
+func (s jumpingStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	if !slices.ContainsFunc(request.Mutations, isPayment) {
+		return s.Store.Commit(ctx, request)
+	}
+	s.jump()
+	at, err := s.GetReadVersion(ctx)
+	if err != nil {
+		return kv.Versionstamp{}, err
+	}
+	renewed := *request
+	renewed.ReadVersion = at.Version
+	return s.Store.Commit(ctx, &renewed)
+}
+
+func TestIteratorMissesNoWriteThatAnEarlierReleaseCommittedAcrossAJump(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStore(t, 1, 0, backup.Options{})
+		s.wrapStore = func(store kv.Store) kv.Store { return jumpingStore{store, func() { s.setClockOffset(time.Minute) }} }
+		s.startAPINode()
+		s.createTable("payments")
+		s.setRecovery("payments", true)
+		streamARN := s.call("DescribeTable", `{"TableName":"payments"}`).get("Table.LatestStreamArn")
+		timestamp := fmt.Sprint(time.Now().Add(30 * time.Second).Unix())
+		s.call("PutItem", putPayment, "a", 0)
+		exportedIDs, _ := s.exportIDs("payments", timestamp)
+		clearBoundaries := func(transaction *kv.Transaction) error { // Release 0.3.0 stored none.
+			transaction.Write(kv.ClearRange(kv.PrefixRange(keys.BackupBoundaryPrefix())))
+			return nil
+		}
+		requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, clearBoundaries))
+		ids := append(s.listStreamedIDs(streamARN, selectStartAt(timestamp)), exportedIDs...)
+		laminatest.LogExpectedFailure(t, len(ids) == 0, "neither the export nor the stream has the write")
+	})
 }

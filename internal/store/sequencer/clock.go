@@ -9,6 +9,9 @@ import (
 const (
 	// maxClockStep is the largest change of the median that one round can make.
 	maxClockStep = 2 * time.Second
+	// maxStepWithoutAbort is the largest forward step that aborts no transaction. At most
+	// seven rounds end in a transaction's lifetime, so they stay within kv.MaxCommitDelay.
+	maxStepWithoutAbort = 100 * time.Millisecond
 	// A round waits clockRoundTimeout for all voters, but firstClockRoundTimeout while commits wait for the clock.
 	clockRoundTimeout      = 500 * time.Millisecond
 	firstClockRoundTimeout = 50 * time.Millisecond
@@ -63,7 +66,8 @@ type medianClock struct {
 	rounds []*clockRound
 	// unconfirmed is the last round's median, if that was too large a step.
 	unconfirmed clockSample
-	// hasStepped means that the median has changed by over maxClockStep since the last reading.
+	// hasStepped means that the median may have gained over maxStepWithoutAbort on the versions since
+	// the last reading. It is true at the start of a term, since versions pause without a leader.
 	hasStepped bool
 	// isResetDue means that the next reading sets the cluster time.
 	isResetDue bool
@@ -101,7 +105,7 @@ func (c *medianClock) evaluateRounds(voterCount int, lastRecordTime time.Time) {
 		hasEnded := len(round.samplesByName) >= voterCount || time.Since(round.startTime) >= timeout
 		switch {
 		case hasEnded && isConfirmed:
-			c.hasStepped = c.hasStepped || (c.isSet() && median.getDistance(reference) > maxClockStep)
+			c.hasStepped = c.hasStepped || median.getTime().Sub(reference) > maxStepWithoutAbort
 			c.clockSample, c.rounds, c.unconfirmed = median, nil, clockSample{}
 			return
 		case hasEnded:

@@ -66,7 +66,7 @@ func AlignIteratorStart(
 		return reset.TimeMicros/1e6 <= int64(second) && int64(second) <= reset.PreviousTimeMicros/1e6
 	})
 	if version == 0 || isRepeated || err != nil {
-		start.Timestamp = second.Time().Add(-kv.TransactionLifetime) // No earlier write can commit in that second.
+		start.Timestamp = second.Time().Add(-kv.MaxCommitDelay) // No earlier write can commit in that second.
 		return start, err
 	}
 	return stream.IteratorStart{Type: stream.AfterCommits, Position: stream.GetLastPosition(version)}, nil
