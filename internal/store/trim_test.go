@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,7 +50,8 @@ func TestAbsentReplicasDependOnNoOtherStorageNode(t *testing.T) {
 }
 
 // The storage nodes restart 150 ms apart without their volumes, and later with them.
-// No volume is lost, and no write is made meanwhile.
+// No volume is lost, and no write is made meanwhile. Depending on the phase of placement's rounds, an early node can
+// rebuild a range from a late one. Its volumes are then outdated, as in TestOutdatedVolumesOfAllReplicasAnswerNoRead.
 func TestStorageNodesReturnFromUnmountedVolumes(t *testing.T) {
 	runLoadedCluster(t, storetest.Options{NodeCount: 9, StorageNodeCount: 6}, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
 		time.Sleep(longOutage) // an empty disk can no longer replay the order from its start
@@ -61,15 +64,51 @@ func TestStorageNodesReturnFromUnmountedVolumes(t *testing.T) {
 			_ = machine.TryStart() // a refusal is a correct outcome
 			time.Sleep(150 * time.Millisecond)
 		}
-		time.Sleep(longAbsence)
-		crashMachines(machines)
-		for index, machine := range machines {
-			machine.Disk = volumes[index]
+		rebuiltKeys := listKeysReadableAfter(t, cluster, longAbsence, keys)
+		if len(rebuiltKeys) == len(keys) {
+			t.Fatal("every key is readable without the volumes, so the test checks none of them")
 		}
-		startMachines(machines)
-		time.Sleep(time.Minute)
-		expectReadableKeys(t, cluster, keys...)
+		swapDisks := func() {
+			crashMachines(machines)
+			for index, machine := range machines {
+				machine.Disk, volumes[index] = volumes[index], machine.Disk
+			}
+			startMachines(machines)
+			time.Sleep(time.Minute)
+		}
+		swapDisks()
+		isRebuilt := func(key string) bool { return slices.Contains(rebuiltKeys, key) }
+		expectReadableKeys(t, cluster, slices.DeleteFunc(slices.Clone(keys), isRebuilt)...)
+		if len(rebuiltKeys) > 0 {
+			swapDisks()
+			expectReadableKeys(t, cluster, rebuiltKeys...)
+		}
 	})
+}
+
+// listKeysReadableAfter returns after duration, with the keys whose reads succeeded in its last second.
+func listKeysReadableAfter(t *testing.T, cluster *storetest.Cluster, duration time.Duration, keys []string) []string {
+	time.Sleep(duration - time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	at, err := cluster.Admin.GetReadVersion(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	readable := make([]string, len(keys))
+	var readers sync.WaitGroup
+	for index, key := range keys {
+		readers.Go(func() {
+			if values, err := cluster.Admin.Get(ctx, at.Version, [][]byte{[]byte(key)}); err == nil && values[0] == nil {
+				t.Errorf("the acknowledged key %q is absent", key)
+			} else if err == nil {
+				readable[index] = key
+			}
+		})
+	}
+	readers.Wait()
+	<-ctx.Done()
+	return slices.DeleteFunc(readable, func(key string) bool { return key == "" })
 }
 
 // The two replicas are up, but on empty disks, when the removed third one returns.

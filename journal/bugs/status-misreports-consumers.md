@@ -18,3 +18,5 @@
 **Tests.** `consumer_test.go` in `internal/status` and in `internal/table/stream`.
 
 **Cost.** One commit every 2 s on each node that serves pages, with about 15 bytes for each shard. Nodes conflict on that row and retry, which was not measured at full size. The status is up to 3 s late. A consumer whose workers have different access keys is reported as several partial ones.
+
+**Contention.** Simulated, with 40 API nodes that each serve six consumers of 400 shards. With commits of 3 ms, 10% of the saves' attempts conflict, and they write 0.7 MB/s. At 20 ms that is 49% and 1.3 MB/s, and at 100 ms 97% and 6.4 MB/s. No save timed out. A row for each node would remove the conflicts, and was not built.
