@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -45,7 +47,8 @@ func (s jumpingStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv
 func TestIteratorMissesNoWriteThatAnEarlierReleaseCommittedAcrossAJump(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startStore(t, 1, 0, backup.Options{})
-		s.wrapStore = func(store kv.Store) kv.Store { return jumpingStore{store, func() { s.setClockOffset(time.Minute) }} }
+		jump := func() { s.setClockOffset(time.Minute) }
+		s.wrapStore = func(store kv.Store) kv.Store { return jumpingStore{store, jump} }
 		s.startAPINode()
 		s.createTable("payments")
 		s.setRecovery("payments", true)
