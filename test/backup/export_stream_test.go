@@ -19,7 +19,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
 
-func isPayment(mutation kv.Mutation) bool { return strings.Contains(string(mutation.Value), "payment-") }
+func isPayment(mutation kv.Mutation) bool {
+	return strings.Contains(string(mutation.Value), "payment-")
+}
 
 // slowCommitStore delays each commit of a stream record by up to 1.5 s.
 type slowCommitStore struct {
