@@ -235,7 +235,7 @@ func TestStatusPageDuringIncidents(t *testing.T) {
 	p.waitForText("recovered", "!NOT HEALTHY", "!UNAVAILABLE", "throttled 0 failed 0")
 
 	signalNodes(syscall.SIGKILL, "api-1", "store-2")
-	p.waitForText("dead-nodes", "NOT HEALTHY", "API node api-1 in zone "+markupZone+" does not answer; .* 1 of 2, so one more failure stops every call Restart", `tolerated: 0 node store-2 is down Start it`, "!discard-ranges",
+	p.waitForText("dead-nodes", "NOT HEALTHY", "API node api-1 in zone "+markupZone+" does not answer; .* 1 of 2, so one more failure stops every call Restart", `tolerated: 0 store nodes, 0 API nodes node store-2 is down Start it`, "!discard-ranges",
 		`storage down - \d+ - - - - - -`, `reads (3\d|4\d)`)
 
 	writeToken(secondToken)
