@@ -121,3 +121,27 @@ Each part was removed in turn, with both scenarios on 32 MiB disks.
 A disk that another program fills completely still needs space to be freed, and so may one whose reserve is smaller than the writes between two admission rounds.
 
 [invariant-guards.md](invariant-guards.md) measures what the seeds can detect.
+
+## Large clusters
+
+The simulation had at most 12 nodes and 5 clients. The store stops submitting early above 30 nodes, queues repeated reads above 18, and lengthens its ticks with the node count, but only from 24 concurrent calls.
+
+A seed of `TestRandomFaults` costs up to 70 CPU-seconds with 12 nodes or fewer, mostly in its long round. So `TestLargeCluster` has three short rounds, on 33 or 41 nodes. Its 64 clients call together twice a second, which gives concurrency at a low rate. A seed takes about 20 CPU-seconds. Coverage counts of seed 0 showed no early submission in 546 batches, 1,355 busy ticks and 2 queued repetitions. The first version had only 5 ranges on 30 storage nodes, so the tables are now pre-split.
+
+Seeds 2 to 41 found one bug, in the test: a rollback of a node that had joined after the last disk image. Seeds 0 to 39 then passed.
+
+## Replay
+
+Seed 1 once made 655, 617 and 635 commits on one thread. `build-replayable` edits Go's sources in an overlay. Each row compares the event logs of two runs.
+
+| Added | Equal logs |
+|---|---|
+| Seeded map order, `select`, timer ties and `crypto/rand`; no preemption, mutex starvation mode or garbage collection | 3 of 6 seeds in a first trial; later none of seeds 0, 9 and 11 |
+| A fixed heap base, tried from the start of the second trial | No help, and removed |
+| `simnet` keys its pipes by id; the scheduler does not poll the global queue on every 61st tick | 1 of those 3 |
+| A context cancels its children in creation order | 6 of 6 |
+| A collection in each simulated minute, while no goroutine runs | Seeds 0 to 13, and two seeds each of the large and the load tests, in at most 4.1 GB |
+
+The main cause was maps with pointer keys: above eight entries, their order depends on addresses. Pebble and the event loop still have such maps, so some seed may differ.
+
+The normal build stays the default. It needs no edited runtime, tests two threads and cgo, and can end a seed that hangs.
