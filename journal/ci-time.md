@@ -37,7 +37,7 @@ Sharding alone, on the busy machine: `test/simulation` took 81 s instead of 269,
 
 ## What failed
 
-- `TestHTTPSClientsRecoverFromStalls` failed before its first stall on four overloaded cores: 250 calls a second never became normal. It failed again in the pass above, and so did `TestOverloadKeepsThePaymentsShareAndEnds`, with no successful call. Both need idle cores, so they run in the quiet phase. All other fault tests passed at that load, the 12 parallel scenarios in 190 s.
+- `TestHTTPSClientsRecoverFromStalls` failed before its first stall on four overloaded cores: 250 calls a second never became normal. It failed again in the pass above, and so did `TestOverloadKeepsThePaymentsShareAndEnds`, with no successful call. On four busy cores the second had 1 successful call with 0.3.0, and 0 to 141 in four later runs, one of which failed. Both run in the quiet phase. All other fault tests passed at that load, the 12 parallel scenarios in 190 s.
 - We took all of `internal/table` for simulated. `TestLargeTransactionsFitInOneCommit` runs in real time, and missed a write's deadline of 35 s with 3% of a core under the race detector. That package now has the highest priority.
 - The output of the shards lacked the marker before the final `PASS`, so `go test -json` gave a package's result to its last test.
 
