@@ -46,7 +46,7 @@ In a flood, 8,000 connections offered twice what 512 had just got, beside 1,000 
 | 3 store nodes on one core; `BatchGetItem` of 50 | Before | 1,114, 1,081, 983 | 3,473 to 3,670 | 1,837, 1,747, 1,390 | 137, 91, 72 |
 | | Now | 111, 106, 104 | 434, 344, 303 | 0 | **75, 65, 89** |
 
-So **the goodput of a flood missed 90%.** In the second case the served reads were 3,811 to 4,417 a second against 4,293 to 5,319, while all writes were served too. In the first, a call was woken three times. It is now woken once, and admission takes about 8% of the profile. On a busy machine that gave 19,600 to 34,700 reads a second in six runs (mean 28,400, which is 83% of the mean capacity), and 0.3.0 gave 26,600 to 33,200 in five (mean 29,100). That is too noisy to show the gain.
+So **the goodput of a flood missed 90%.** In the second case the served reads were 3,811 to 4,417 a second against 4,293 to 5,319, while all writes were served too. In the first, a call was woken three times. It is now woken once, and admission takes about 8% of the profile. On a busy machine that gave 19,600 to 34,700 reads a second in six runs (mean 28,400, which is 83% of the mean capacity), and 0.3.0 gave 26,600 to 33,200 in five (mean 29,100). Once that machine was calmer, three alternated runs gave 86, 90 and 92% for e2c4425, with a write median of 36 to 43, and 92, 93 and 106% for 0.3.0, with 193 to 229.
 
 `test/measure/overload api-limit`, which offers `peak` at three times the capacity, kept 93, 93 and 86% of the calls, against 94, 101 and 91% before. It precedes the single wake-up too. `peak` at 15,000 calls a second did 769, 904 and 821 payments per CPU-second, against 783, 893 and 877.
 
