@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/beacon-ledger/lamina/internal/experiment"
 )
 
 const claimNamespace = "lamina-loop-core-"
@@ -22,7 +24,7 @@ type threadScheduler struct {
 	namespace string
 	bindings  []*threadBinding
 
-	mutex sync.Mutex // guards the fields below, and those of the bindings
+	mutex     sync.Mutex // guards the fields below, and those of the bindings
 	isStopped bool
 	// allowed is the process's affinity, which every thread has unless it runs a pinned loop.
 	allowed unix.CPUSet
@@ -94,7 +96,7 @@ func newThreadScheduler(namespace string, loops []*Loop) *threadScheduler {
 // followThread runs on the loop at each poll. A loop that parks changes its thread too often to be followed.
 func (b *threadBinding) followThread(isParking bool) {
 	threadID := 0
-	if !isParking {
+	if !isParking && experiment.Get(experiment.Pin)+experiment.Get(experiment.Slice) > 0 {
 		threadID = unix.Gettid()
 	}
 	if int64(threadID) == b.threadID.Load() {
@@ -137,7 +139,7 @@ func (b *threadBinding) configureLocked() {
 		cores.Set(b.claim.core)
 	}
 	if threadID := int(b.threadID.Load()); threadID != 0 {
-		configureThread(threadID, &cores, loopTimeSlice)
+		configureThread(threadID, &cores, time.Duration(experiment.Get(experiment.Slice))*time.Microsecond)
 	}
 }
 
@@ -149,20 +151,33 @@ func (s *threadScheduler) resetThreadLocked(threadID int) {
 
 // runInterval runs on a thread that has the process's affinity.
 func (s *threadScheduler) runInterval(elapsed time.Duration) {
+	if threadID := experiment.FlushThreadID.Load(); threadID != 0 {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, int(threadID), experiment.Get(experiment.FlushNice))
+	}
 	for _, b := range s.bindings {
+		if experiment.Get(experiment.Pin) == 0 {
+			b.policy = pinningPolicy{}
+		}
 		busyTime := b.loop.GetStatistics().BusyTime
 		s.mutex.Lock()
 		_ = unix.SchedGetaffinity(0, &s.allowed)
+		previousClaim := b.claim
 		b.updateWaitTimeLocked()
-		b.setPinnedLocked(b.policy.shouldPin(pinningSample{
+		b.setPinnedLocked(experiment.Get(experiment.Pin) > 0 && b.policy.shouldPin(pinningSample{
 			isPinned:  b.claim != nil,
-			busyShare: float64(busyTime-b.busyTime) / float64(elapsed), waitShare: float64(b.waitTime) / float64(elapsed),
+			busyShare: float64(busyTime-b.busyTime) / float64(elapsed), waitShare: float64(b.waitTime) / float64(elapsed) / float64(experiment.Get(experiment.Pin)),
 		}))
+		if b.claim != previousClaim || experiment.Get(experiment.Slice) != previousSlice {
+			b.configureLocked()
+		}
 		b.busyTime, b.waitTime = busyTime, 0
 		s.mutex.Unlock()
 	}
+	previousSlice = experiment.Get(experiment.Slice)
 	s.resetNewThreads()
 }
+
+var previousSlice int
 
 // setPinnedLocked leaves the loop unpinned if every core is claimed.
 func (b *threadBinding) setPinnedLocked(isPinned bool) {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/experiment"
 )
 
 const (
@@ -48,6 +50,7 @@ func (l *Loop) ScaleByLoad(maxInterval time.Duration) time.Duration {
 }
 
 func scaleByBusyShare(maxInterval time.Duration, busyShare float64) time.Duration {
-	factor := (busyShare - minBatchingShare) / (fullBatchingShare - minBatchingShare)
+	low, high := experiment.GetShare(experiment.Low, minBatchingShare), experiment.GetShare(experiment.High, fullBatchingShare)
+	factor := (busyShare - low) / (high - low)
 	return time.Duration(float64(maxInterval) * min(max(factor, 0), 1))
 }
