@@ -20,7 +20,7 @@ func TestKeyLogMatchesModelInSortedAndUnsortedChunks(t *testing.T) {
 			writes = writes.Append(append(encodeKey(key), make([]byte, random.IntN(200))...), nil)
 			writeVersions[key] = version
 		}
-		log.add(writes, version)
+		log.add(writes, nil, version)
 		log.expire(0)
 
 		first, after := random.IntN(keyCount-5), log.horizon+kv.Version(random.IntN(int(version-log.horizon)))

@@ -118,14 +118,14 @@ func (c modelCase) generateTransaction(random *rand.Rand, m model, readVersion k
 	return x
 }
 
-// With ample memory the table must equal the model. With less it may abort more, but what commits must be right.
+// With ample memory the table must equal the model. With less it may return TooOld instead of any verdict.
 // Each case passes several multiples of 2^32 versions, at which the offsets of a shard overflow.
 func TestTableMatchesNaiveModel(t *testing.T) {
 	for name, c := range map[string]modelCase{
 		"few keys":        {48, 30_000, 50_000, 10, ampleBytes},
 		"slow versions":   {48, 30_000, 2, 50, ampleBytes},
 		"growing shards":  {1_000_000, 100_000, 100, 200, ampleBytes},
-		"evicted entries": {1_000_000, 100_000, 100, 200, 1},
+		"evicted entries": {1_000_000, 100_000, 100, 200, 2*chunkBytes - 1}, // one bucket in each shard
 	} {
 		t.Run(name, func(t *testing.T) { c.run(t) })
 	}
@@ -150,7 +150,7 @@ func (c modelCase) run(t *testing.T) {
 		}
 		actual, actualIndexes := decideTransaction(table, &x.Transaction, version)
 		if actual != expected || !slices.Equal(actualIndexes, expectedIndexes) {
-			if actual == Committed || c.maxBytes == ampleBytes {
+			if actual != TooOld || c.maxBytes == ampleBytes {
 				t.Fatalf("step %d: verdict %d %v, expected %d %v", step, actual, actualIndexes, expected, expectedIndexes)
 			}
 			needlessAbortCount++
