@@ -12,11 +12,30 @@ Pebble cannot pin indexes and filters in memory, and its first read of a table o
 
 ## Method
 
-`test/measure/large-storage-node` runs one store node, which applies every write and serves every read, in a memory cgroup. `test/measure/summarize-storage-cost` divides its counters and its profile by the payments. The data was loaded through commits by 0.3.0, with 250,000 accounts. The load is `peak` at 1,000 payments a second, and every sample starts 10 s after a restart with an empty page cache. These runs end before the benchmark's final checks.
+`test/measure/large-storage-node` runs one store node, which applies every write and serves every read, in a memory cgroup. `test/measure/summarize-storage-cost` divides its counters and its profile by the payments. The data was loaded through commits by 0.3.0, with 250,000 accounts. The load is `peak` at 1,000 payments a second, and every sample starts 6 or 10 s after a restart with an empty page cache. These runs end before the benchmark's final checks.
 
 ## Result
 
-0.3.0 with and without this change to package `storage` (0abc912), in three alternating pairs of 20 s on the same 14 GB. The store node had two cores of a machine with a load average of about 250. That inflates the latencies, and those of 0.3.0 most, so they show no target as met. Just after a restart, 0.3.0 also lacks its key filter of the items.
+Both series compare 0.3.0 with and without this change to package `storage` (0abc912), in three alternating pairs. Just after a restart, 0.3.0 also lacks its key filter of the items.
+
+**A quiet 32-core machine,** with 22 million payments (10.4 GB) and 185,000 accounts in 600 MiB, three cores for the store node, and samples of 13 s from 6 s after the start. Each run began from the same files, and none compacted.
+
+| Per payment | 0.3.0 | Resident reads | Ratio | Target |
+|---|---|---|---|---|
+| Read CPU, µs | 804, 671, 806 | 264, 231, 315 | 0.33, 0.34, 0.39 | 0.4 |
+| Whole process, µs | 1,121, 1,021, 1,060 | 902, 997, 970 | 0.80, 0.98, 0.92 | 0.6: **missed** |
+| Of that, messages, log, sequencer and scheduler | 173, 160, 150 | 387, 607, 482 | | |
+| Read messages | 0.39, 0.38, 0.40 | 1.7, 2.5, 1.3 | | |
+| Disk read, kB | 46, 50, 46 | 16.5, 16.7, 16.3 | | 20 |
+| Read p50, ms | 13.1, 12.0, 12.3 | 2.2, 2.0, 3.6 | | |
+| Read p99, ms | 31, 32, 27 | 6.5, 13, 28 | 0.21, 0.41, 1.04 | A third: met once |
+| Write p99, ms | 46, 46, 40 | 12, 25, 38 | 0.27, 0.54, 0.95 | A half: met once |
+
+The client's tick follows the latency, so faster replies made three to six times as many messages, which took back most of the saved CPU.
+
+A second node ran beside it with 0.3 GB, all in memory, at 2,000 payments a second. Its CPU fell from 306, 265 and 308 µs per payment to 223, 232 and 275. Its read p99 was 9.7, 6.8 and 8.5 ms before, and 5.9, 9.7 and 22 after. The tails of the two independent nodes rose in the same runs, which suggests a cause in the machine, but we did not find it.
+
+**A busy machine,** with the 14 GB, two cores for the store node, samples of 20 s, and a load average of about 250. That keeps the batches large, and inflates the latencies, those of 0.3.0 most.
 
 | Per payment | 0.3.0 | Resident reads | Ratio | Target |
 |---|---|---|---|---|
@@ -59,7 +78,7 @@ A tiered engine of our own would have rewritten 1.8 to 2.9 kB per payment instea
 
 The worker costs about 35 µs more, a twentieth of the process. It has no retry timer, which the slowest 1% of the prototype's messages waited for a third of their time. It also continues a scan that the loop would restart at each miss.
 
-**Summaries are side files, built on demand.** As a table property a summary would be cheaper to write, but Pebble keeps the properties of each open table in the Go heap, outside any budget, and released tables would need side files anyway. A table that no Query reaches gets none. The cost is one more scan of the table: 18 to 37 µs per payment beside 133 to 247 of compaction. The first start on 14 GB of 0.3.0's tables took about 15 CPU-seconds for them, at half a core.
+**Summaries are side files, built on demand.** As a table property a summary would be cheaper to write, but Pebble keeps the properties of each open table in the Go heap, outside any budget, and released tables would need side files anyway. A table that no Query reaches gets none. The cost is one more scan of the table: 18 to 37 µs per payment beside 133 to 247 of compaction. The first start on 14 GB of 0.3.0's tables spent over 11 CPU-seconds on them, at half a core.
 
 **A small cache of blocks.** With all the remaining 112 MB for decompressed blocks, the node read 19.3 and 20.8 kB per payment. With 29 MB it read 17.7, at equal CPU, because the page cache holds compressed blocks. So the cache shrinks twice as fast as the metadata grows. Once full, it admits a block at its second miss.
 
@@ -83,6 +102,7 @@ The prototype failed four tests of package `storage`:
 
 ## What stands in the way
 
+- **Small messages** cost more than the reads on a node with idle cores, as above.
 - **System calls** are 30% of the read CPU, and filter probes, which miss the CPU's cache and TLB, 10%. Batched direct reads cost 10 µs each instead of 45 in a separate measurement.
 - **A message waits for its coldest scan,** and compactions are not paced.
 - **Beyond the budget, reads fall back to Pebble with a small cache.** At 30 times the memory, 525 tables were not resident. Reads took 971 µs against 0.3.0's 1,426, in one run each, in which both were overloaded.
