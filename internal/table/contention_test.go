@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 )
 
 // commitCounts counts the calls in the store transactions of one node.
@@ -21,11 +22,16 @@ type commitCounts struct {
 	evaluatedCount, committedCount atomic.Int64
 	// mergedAddCount counts the adds, other than links, of the groups of several calls that committed.
 	mergedAddCount atomic.Int64
+	// wideCommitCount counts the transactions that read merchantCount keys beside their calls' tokens.
+	wideCommitCount atomic.Int64
 }
 
 func (c *commitCounts) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
 	stamp, err := c.Store.Commit(ctx, request)
 	c.evaluatedCount.Add(int64(request.CallCount))
+	if request.CallCount > 0 && len(request.ReadKeys) >= merchantCount+request.CallCount {
+		c.wideCommitCount.Add(1)
+	}
 	if err != nil {
 		return stamp, err
 	}
@@ -62,6 +68,7 @@ func (c *simulatedCluster) runPhase(
 	for _, counts := range c.commitCounts {
 		counts.evaluatedCount.Store(0)
 		counts.committedCount.Store(0)
+		counts.wideCommitCount.Store(0)
 	}
 	var clients sync.WaitGroup
 	for client := range clientCount {
@@ -148,7 +155,8 @@ func TestEditsAndChecksOfAMerchantDoNotSpreadToFeeAccounts(t *testing.T) {
 				merchant.Update = compileUpdate("SET risk = :0", random.IntN(1000))
 				return makeSingleWrite(*merchant)
 			case 1:
-				merchant.Kind, merchant.Update, merchant.Condition = ActionConditionCheck, nil, compileCondition("risk >= :0", 0)
+				merchant.Kind, merchant.Update = ActionConditionCheck, nil
+				merchant.Condition = compileCondition("risk >= :0", 0)
 			}
 			return request
 		})
@@ -182,7 +190,8 @@ func TestUnrelatedHotItemsUseSeveralNodes(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, cluster *simulatedCluster) {
 		drawTransfer := func(random *rand.Rand, secondPair func(firstPair int) int) *WriteRequest {
 			pair := random.IntN(pairCount)
-			return makeExclusive(makeTransfer("accounts", fmt.Sprint("a", pair), "accounts", fmt.Sprint("b", secondPair(pair))))
+			first, second := fmt.Sprint("a", pair), fmt.Sprint("b", secondPair(pair))
+			return makeExclusive(makeTransfer("accounts", first, "accounts", second))
 		}
 		cluster.runPhase(t, clientCount, 500*time.Millisecond, func(random *rand.Rand) *WriteRequest {
 			return drawTransfer(random, func(int) int { return random.IntN(pairCount) })
@@ -196,4 +205,55 @@ func TestUnrelatedHotItemsUseSeveralNodes(t *testing.T) {
 			t.Errorf("the counts are %+v, expected several nodes to commit the calls with few aborts", counts)
 		}
 	})
+}
+
+// The payout's adds have another shape than the payments', which abort them on different merchants each time.
+func TestPayoutCommitsBesideTheAddsOfItsAccounts(t *testing.T) {
+	const maxEvaluationCount = 8
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startBuiltInCluster(t)
+		cluster.createMarketplace(t)
+		payout := &WriteRequest{Operation: TransactWriteItems}
+		for i := range merchantCount {
+			debit := makeCredit(formatID("merchant", i), -1)
+			debit.Update = compileUpdate("SET risk = :0 ADD balance :1", 1, -1)
+			payout.Actions = append(payout.Actions, debit)
+		}
+		time.AfterFunc(100*time.Millisecond, func() { cluster.sendWrite(t, cluster.nodes[0], payout) })
+		cluster.runPhase(t, 48, 700*time.Millisecond, func(random *rand.Rand) *WriteRequest {
+			return makeSingleWrite(makeCredit(formatID("merchant", random.IntN(merchantCount)), 1))
+		})
+		var evaluationCount int64
+		for _, counts := range cluster.commitCounts {
+			evaluationCount += counts.wideCommitCount.Load()
+		}
+		risk, _ := mustGetItem(t, cluster.nodes[0], "accounts", payout.Actions[0].Item).Get("risk")
+		if risk != toValue(1) || evaluationCount > maxEvaluationCount {
+			t.Errorf("the payout set risk to %s in %d evaluations, expected 1 in at most %d",
+				risk.Text(), evaluationCount, maxEvaluationCount)
+		}
+	})
+}
+
+// An outside add between the group's read and its commit changes the result of only a later call.
+func TestMergedAddKeepsTheBoundsOfEveryCall(t *testing.T) {
+	for outsideAmount, expectedBalance := range map[int]int{-5: 5, -20: 20, 50: 15} {
+		model := kvtest.NewCapableModel()
+		f := buildPaymentFixture(t, model, model.NewClient())
+		hasInterfered := false
+		f.faults.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
+			if commit.CallCount > 1 && !hasInterfered {
+				hasInterfered = true
+				mustWrite(t, f.otherNode, makeSingleWrite(makeCredit("payer", outsideAmount)))
+			}
+			return kvtest.NoFault
+		})
+		var requests []*WriteRequest
+		for i, amount := range []int{60, 30, 45} {
+			requests = append(requests, makePayment(formatID("payment", i), "payer", "shop", amount))
+			requests[i].Actions[1].ReturnOldOnFailure = false // It would rule out the add of a declined call.
+		}
+		writeAsGroup(t, Config{Store: f.faults}, absentAccountDeletion, requests)
+		checkBalance(t, f.otherNode, "payer", expectedBalance)
+	}
 }
