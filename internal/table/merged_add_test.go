@@ -1,0 +1,146 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+)
+
+// mergedAddCase is one group of adds near their limits, and an outside add between its read and its commit.
+type mergedAddCase struct {
+	items    []item.Item
+	outside  *WriteRequest
+	requests []*WriteRequest
+}
+
+func generateMergedAddCase(random *rand.Rand) (c mergedAddCase) {
+	// The paddings end near a capacity unit, the largest inline index entry and the largest head.
+	padding := strings.Repeat("p", pickOne(random, 0, 0, 0, 900, 1950, 8060)+random.IntN(80))
+	start, unit := pickOne(random, "0", "0", "99999999999990", "-99999999999990"), pickOne(random, "", "", "e-4", "e13")
+	drawAmount := func() item.Value { return must(item.ParseNumber(fmt.Sprint(random.IntN(19)-9, unit))) }
+	maxNoteSize, hasTwoCounters := pickOne(random, 1, 1, 40, 270), random.IntN(2) == 0
+	drawAdd := func(id, writer int) Action {
+		note := strings.Repeat("n", random.IntN(1+maxNoteSize))
+		if hasTwoCounters {
+			return makeCounterUpdate(id, writer, ", note = :1 ADD balance :2, hits :3", note, drawAmount(), random.IntN(3)-1)
+		}
+		return makeCounterUpdate(id, writer, ", note = :1 ADD balance :2", note, drawAmount())
+	}
+	drawConditionalAdd := func(id, writer int) Action {
+		action := drawAdd(id, writer)
+		action.ReturnOldOnFailure = random.IntN(8) == 0
+		action.Condition = pickOne(random, nil, nil, compileCondition("balance >= :0", drawAmount()),
+			compileCondition("balance <> :0", drawAmount()), compileCondition("balance < :0 OR hits > :1", drawAmount(), 2))
+		return action
+	}
+	for id := range 2 {
+		c.items = append(c.items, makeItem("id", id, "writer", -1, "balance", must(item.ParseNumber(start)),
+			"hits", 0, "kind", "a", "note", "", "padding", padding))
+	}
+	c.outside = &WriteRequest{Operation: TransactWriteItems, Actions: []Action{drawAdd(0, -2), drawAdd(1, -2)}}
+	c.outside.Identity.ClientToken = "outside"
+	for i := range 2 + random.IntN(4) {
+		id := random.IntN(2)
+		request := makeSingleWrite(drawConditionalAdd(id, i))
+		if random.IntN(3) == 0 {
+			request.Operation, request.Actions = TransactWriteItems, append(request.Actions, drawConditionalAdd(1-id, i))
+		} else {
+			request.ReturnValues = ReturnValues(random.IntN(5))
+		}
+		if random.IntN(3) == 0 {
+			request.ReturnCapacity = CapacityIndexes
+		}
+		request.Identity.ClientToken = formatID("token", i)
+		c.requests = append(c.requests, request)
+	}
+	return c
+}
+
+// describeExecution returns the answers of execute on a new store, their replays, and every item, entry and image.
+func (c *mergedAddCase) describeExecution(t *testing.T, execute func(*kvtest.Model) []writeOutcome) (lines []string) {
+	model := kvtest.NewCapableModel()
+	service := NewService(Config{Store: model})
+	indexes := []*catalog.Index{
+		makeKindIndex(catalog.ProjectAll),
+		makeKindIndex(catalog.ProjectInclude, "note"),
+		makeKindIndex(catalog.ProjectInclude, "hits"),
+	}
+	indexNames := []string{""}
+	for i, descriptor := range indexes {
+		descriptor.Name = fmt.Sprint("index", i)
+		indexNames = append(indexNames, descriptor.Name)
+	}
+	storePaymentDescriptors(t, model)
+	run := &propertyRun{T: t, store: kvtest.NewFaultStore(model), nodes: []*Service{service}}
+	run.table = storeDescriptor(t, model, "counters", makeKeySchema(1, "id:N"), indexes...)
+	for _, it := range c.items {
+		mustWrite(t, service, makeSingleWrite(Action{TableName: "counters", Item: it}))
+	}
+	iterator := run.openStream(catalog.ViewNewAndOldImages)
+	describeAnswer := func(response WriteResponse, err error) {
+		lines = append(lines, fmt.Sprintf("answer %q %+v %#v", encodeItem(response.Attributes), response.Capacity, err))
+	}
+	for _, outcome := range execute(model) {
+		describeAnswer(outcome.response, outcome.err)
+		describeAnswer(service.Write(t.Context(), outcome.request))
+	}
+	for _, name := range indexNames {
+		for _, entry := range must(service.Scan(t.Context(), &PageRequest{TableName: "counters", IndexName: name})).Items {
+			lines = append(lines, fmt.Sprintf("scan %q %q", name, encodeItem(entry)))
+		}
+	}
+	request := parseRequest[schema.GetRecordsRequest](`{"ShardIterator": %q}`, iterator)
+	for _, change := range must(service.GetRecords(t.Context(), request)).Records {
+		lines = append(lines, fmt.Sprintf("record %q %q", encodeItem(change.OldImage), encodeItem(change.NewImage)))
+	}
+	return lines
+}
+
+func TestMergedAddsAfterAnOutsideAddEqualSerialExecution(t *testing.T) {
+	const caseCount = 250
+	correctedCount := 0
+	for seed := range uint64(caseCount) {
+		c := generateMergedAddCase(rand.New(rand.NewPCG(seed, 0)))
+		expected := c.describeExecution(t, func(model *kvtest.Model) (outcomes []writeOutcome) {
+			service := NewService(Config{Store: model})
+			mustWrite(t, service, c.outside)
+			for _, request := range c.requests {
+				response, err := service.Write(t.Context(), request)
+				outcomes = append(outcomes, writeOutcome{request, response, err})
+			}
+			return outcomes
+		})
+		attemptCount := 0
+		actual := c.describeExecution(t, func(model *kvtest.Model) []writeOutcome {
+			store := kvtest.NewFaultStore(model.NewClient())
+			store.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
+				if commit.CallCount > 1 {
+					if attemptCount++; attemptCount == 1 {
+						mustWrite(t, NewService(Config{Store: model}), c.outside)
+					}
+				}
+				return kvtest.NoFault
+			})
+			return writeAsGroup(t, Config{Store: store}, absentAccountDeletion, c.requests)
+		})
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("seed %d:\n%s\nexpected:\n%s", seed, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
+		}
+		if attemptCount == 1 {
+			correctedCount++
+		}
+	}
+	t.Logf("%d of %d groups committed despite the outside add", correctedCount, caseCount)
+	if correctedCount < caseCount/20 {
+		t.Errorf("expected at least %d such groups", caseCount/20)
+	}
+}
