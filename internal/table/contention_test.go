@@ -24,10 +24,14 @@ type commitCounts struct {
 	mergedAddCount atomic.Int64
 	// wideCommitCount counts the transactions that read merchantCount keys beside their calls' tokens.
 	wideCommitCount atomic.Int64
+	// overlappingCount counts the calls that committed in a transaction which started while another was active.
+	activeCount, overlappingCount atomic.Int64
 }
 
 func (c *commitCounts) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	isOverlapping := c.activeCount.Add(1) > 1
 	stamp, err := c.Store.Commit(ctx, request)
+	c.activeCount.Add(-1)
 	c.evaluatedCount.Add(int64(request.CallCount))
 	if request.CallCount > 0 && len(request.ReadKeys) >= merchantCount+request.CallCount {
 		c.wideCommitCount.Add(1)
@@ -36,6 +40,9 @@ func (c *commitCounts) Commit(ctx context.Context, request *kv.CommitRequest) (k
 		return stamp, err
 	}
 	c.committedCount.Add(int64(request.CallCount))
+	if isOverlapping {
+		c.overlappingCount.Add(int64(request.CallCount))
+	}
 	for _, add := range request.Adds {
 		if request.CallCount > 1 && len(add.Shape) > 0 {
 			c.mergedAddCount.Add(1)
@@ -57,7 +64,9 @@ type phaseCounts struct {
 	evaluationsPerCall float64
 	// busiestNodeShare is the fraction of the calls that the busiest node committed.
 	busiestNodeShare float64
-	forwardCount     int64
+	// overlapShare is the fraction of the calls whose commit started during another of the same node.
+	overlapShare float64
+	forwardCount int64
 }
 
 // runPhase has clientCount clients write in a closed loop for duration of simulated time.
@@ -69,6 +78,7 @@ func (c *simulatedCluster) runPhase(
 		counts.evaluatedCount.Store(0)
 		counts.committedCount.Store(0)
 		counts.wideCommitCount.Store(0)
+		counts.overlappingCount.Store(0)
 	}
 	var clients sync.WaitGroup
 	for client := range clientCount {
@@ -80,13 +90,15 @@ func (c *simulatedCluster) runPhase(
 		})
 	}
 	clients.Wait()
-	var evaluated, committed, busiest float64
+	var evaluated, committed, busiest, overlapping float64
 	for _, counts := range c.commitCounts {
 		evaluated += float64(counts.evaluatedCount.Load())
 		committed += float64(counts.committedCount.Load())
+		overlapping += float64(counts.overlappingCount.Load())
 		busiest = max(busiest, float64(counts.committedCount.Load()))
 	}
-	counts := phaseCounts{evaluated / committed, busiest / committed, c.forwardCount.Load() - firstForwardCount}
+	forwardCount := c.forwardCount.Load() - firstForwardCount
+	counts := phaseCounts{evaluated / committed, busiest / committed, overlapping / committed, forwardCount}
 	t.Logf("%v calls in %v: %+v", committed, duration, counts)
 	return counts
 }
@@ -256,4 +268,24 @@ func TestMergedAddKeepsTheBoundsOfEveryCall(t *testing.T) {
 		writeAsGroup(t, Config{Store: f.faults}, absentAccountDeletion, requests)
 		checkBalance(t, f.otherNode, "payer", expectedBalance)
 	}
+}
+
+// Two of these calls fill a group with adds, so each of the others is passed by many groups.
+func TestGroupsOverlapWhileWideCallsWait(t *testing.T) {
+	const clientCount, creditCount = 32, 99
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startBuiltInCluster(t)
+		cluster.createAccounts(t, "payer", payerCount)
+		drawWrite := func(random *rand.Rand) *WriteRequest {
+			request := &WriteRequest{Operation: TransactWriteItems, Actions: makeOrdinaryUpdate("hot", 0).Actions}
+			for _, index := range random.Perm(payerCount)[:creditCount] {
+				request.Actions = append(request.Actions, makeCredit(formatID("payer", index), 1))
+			}
+			return request
+		}
+		counts := cluster.runPhase(t, clientCount, 600*time.Millisecond, drawWrite)
+		if counts.overlapShare < 0.8 {
+			t.Errorf("the counts are %+v, expected most groups to start before the previous one ends", counts)
+		}
+	})
 }

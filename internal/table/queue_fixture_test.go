@@ -21,7 +21,7 @@ func (r fixedRouter) ChooseRoute(_, _ []uint64) (hotkey.Route, bool) {
 
 func (fixedRouter) RecordWrite(uint64, bool) {}
 
-func (fixedRouter) RecordAdd(uint64) {}
+func (fixedRouter) ResetScore(uint64) {}
 
 // groupingRouter names a queue that belongs to no item, so its calls always run in groups.
 var groupingRouter = fixedRouter{queueID: 2}

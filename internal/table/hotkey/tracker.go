@@ -30,7 +30,7 @@ const (
 type Router interface {
 	ChooseRoute(keyHashes, conflictHashes []uint64) (Route, bool)
 	RecordWrite(keyHash uint64, wasContended bool)
-	RecordAdd(keyHash uint64)
+	ResetScore(keyHash uint64)
 }
 
 // Tracker holds the contention scores of the most written items, by key hash, in
@@ -101,9 +101,9 @@ func (t *Tracker) RecordWrite(keyHash uint64, wasContended bool) {
 	slot.Store(statistics.pack())
 }
 
-// RecordAdd records that a queue has committed a write of the item as an add, so the item needs no
-// queue. By RecordWrite alone, a score would outlast its cause by minutes on an item with few writes.
-func (t *Tracker) RecordAdd(keyHash uint64) {
+// ResetScore records that a queue has found that the item needs no queue, as after an add.
+// By RecordWrite alone, a score would outlast its cause by minutes on an item with few writes.
+func (t *Tracker) ResetScore(keyHash uint64) {
 	if slot, statistics := t.findSlot(keyHash); slot != nil {
 		statistics.score = 0
 		slot.Store(statistics.pack())

@@ -11,7 +11,8 @@ import (
 // This file is the owner's decision of which items belong to its queue.
 //
 // An item is *exclusive* while its recent uses in the queue would conflict as commit-time adds, and
-// *busy* while they follow each other closely. Only an item that is both is assigned to the queue.
+// *busy* while its writes follow each other closely. Only an item that is both is assigned to the queue.
+// Checks do not conflict with each other, so an item that calls only check connects no queues.
 //
 // Invariant: only starvation or a use of the *root*, the item whose hash is the queue's id, yields a new expiry.
 // Every other item inherits the expiry of an item in the same call. So an assignment lasts only while
@@ -22,9 +23,9 @@ const (
 	minHoldDuration time.Duration = 500 * time.Millisecond
 	maxHoldDuration time.Duration = 2 * time.Second
 	holdRoundCount  time.Duration = 4
-	// busyUseCount uses, each within the hold duration of the previous one, make an item busy. An item that
+	// busyWriteCount writes, each within the hold duration of the previous one, make an item busy. An item that
 	// two queues share less often costs them only a wait for each other's reservations.
-	busyUseCount int = 4
+	busyWriteCount int = 4
 	// exclusiveConflictCount conflicts of an item's adds, each within the hold duration of the previous one, make
 	// it exclusive. One outside write causes up to two. If those sufficed, queues would keep each other exclusive.
 	exclusiveConflictCount int = 6
@@ -38,12 +39,16 @@ type Use struct {
 	KeyHash uint64
 	// ShapeID identifies the attributes of a commit-time add. It is 0 for any other action.
 	ShapeID uint64
+	// IsCheck is true for a ConditionCheck.
+	IsCheck bool
 }
 
 type itemUsage struct {
-	useCount int
-	shapeID  uint64
-	lastUse  time.Time
+	shapeID uint64
+	lastUse time.Time
+	// writeCount counts the queue's writes, and the outside writes that aborted its checks, until lastWrite.
+	writeCount int
+	lastWrite  time.Time
 	// An assignment outlasts exclusiveUntil, because the groups in flight then would still abort outside adds.
 	exclusiveUntil, assignableUntil time.Time
 	// addConflictCount counts conflicts of groups that started after the previous one, at lastAddConflict.
@@ -85,13 +90,19 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 			u.items[use.KeyHash] = item
 		}
 		if item.lastUse.Before(oldest) {
-			item.useCount, item.shapeID = 0, use.ShapeID
+			item.shapeID = use.ShapeID
+		}
+		if item.lastWrite.Before(oldest) {
+			item.writeCount = 0
 		}
 		if use.ShapeID == 0 || use.ShapeID != item.shapeID {
 			u.markExclusive(item, now)
 		}
-		if !isRepeated {
-			item.useCount++
+		if !use.IsCheck {
+			item.lastWrite = now
+			if !isRepeated {
+				item.writeCount++
+			}
 		}
 		item.shapeID, item.lastUse = use.ShapeID, now
 	}
@@ -119,6 +130,16 @@ func (u *Usage) RecordAddConflict(keyHash uint64, startTime time.Time) {
 	}
 }
 
+// RecordReadConflict records that an outside write aborted a group that started at startTime, and only read the item.
+func (u *Usage) RecordReadConflict(keyHash uint64, startTime time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if item := u.items[keyHash]; item != nil && !startTime.Before(item.lastWrite) {
+		item.writeCount++
+		item.lastWrite = time.Now()
+	}
+}
+
 // RecordStarvation records that a call keeps losing to other writers.
 func (u *Usage) RecordStarvation(now time.Time) {
 	u.mutex.Lock()
@@ -140,7 +161,7 @@ func (u *Usage) ClassifyItem(keyHash uint64, now time.Time) (isExclusive, isBusy
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	item := u.items[keyHash]
-	return item == nil || item.exclusiveUntil.After(now), item != nil && item.useCount >= busyUseCount
+	return item == nil || item.exclusiveUntil.After(now), item != nil && item.writeCount >= busyWriteCount
 }
 
 // RecordGroup records the duration of a group.
@@ -190,7 +211,10 @@ func (u *Usage) AssignItems(
 	isStarving := u.starvingUntil.After(now)
 	findAssignable := func(keyHash uint64) *itemUsage {
 		item := u.items[keyHash]
-		if item != nil && (isStarving || item.useCount >= busyUseCount) && item.assignableUntil.After(now) {
+		if item == nil || !item.assignableUntil.After(now) {
+			return nil
+		}
+		if item.writeCount >= busyWriteCount || (isStarving && now.Sub(item.lastWrite) < u.holdDuration) {
 			return item
 		}
 		return nil

@@ -47,10 +47,14 @@ func (w *Writer) chooseRoute(keyHashes, conflictHashes []uint64) (route hotkey.R
 	return route, true
 }
 
+func (c *call) isCheck(actionIndex int) bool {
+	return c.request.Actions[actionIndex].Kind == ActionConditionCheck
+}
+
 // appendUses appends one use for each target of a bound call.
 func (c *call) appendUses(uses []hotkey.Use, offersAdds bool) []hotkey.Use {
 	for i := range c.targets {
-		use := hotkey.Use{KeyHash: c.targets[i].KeyHash}
+		use := hotkey.Use{KeyHash: c.targets[i].KeyHash, IsCheck: c.isCheck(i)}
 		if offersAdds && c.allowsAdd(i) && !slices.Contains(c.refusedAddHashes, use.KeyHash) {
 			for _, name := range c.request.Actions[i].Update.AttributeNames() {
 				use.ShapeID = xxh3.HashStringSeed(name, use.ShapeID)

@@ -132,11 +132,11 @@ func (a *attempt) setAdds(links []kv.Add) {
 	}
 }
 
-// recordMergedAdds follows a commit that succeeded.
-func (c *attemptCall) recordMergedAdds() {
-	for _, state := range c.states {
-		if state.isMerged() {
-			c.addedHashes = append(c.addedHashes, state.KeyHash)
+// recordUncontendedItems follows a commit that succeeded.
+func (c *attemptCall) recordUncontendedItems() {
+	for i, state := range c.states {
+		if state.isMerged() || (c.member != nil && c.isCheck(i) && state.headIndex < 0 && !state.isBusy) {
+			c.uncontendedHashes = append(c.uncontendedHashes, state.KeyHash)
 		}
 	}
 }

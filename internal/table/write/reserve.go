@@ -134,8 +134,13 @@ func (d *dispatcher) buildReservation(ctx context.Context, members []*member) *k
 			if isSeen[target.KeyHash] {
 				continue
 			}
+			// Queues that reserved an item which they only check would block each other for no reason.
+			isExclusive, isBusy := d.usage.ClassifyItem(target.KeyHash, now)
+			if !isBusy && m.call.isCheck(i) && !m.isStarving() {
+				continue
+			}
 			isSeen[target.KeyHash] = true
-			if isExclusive, _ := d.usage.ClassifyItem(target.KeyHash, now); isExclusive {
+			if isExclusive {
 				commit.ReadKeys = append(commit.ReadKeys, target.Key)
 				size += kv.ConflictKeySize(target.Key)
 			}
