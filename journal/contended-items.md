@@ -33,7 +33,7 @@ In simulated time: the real table layer and store, 3 API nodes, 2.4 ms round tri
 | Change | Before | After |
 |---|---|---|
 | Assignment and merged adds (edits and checks, 48 clients) | 2.5 evaluations a call, and 2.9 after the last edit | 1.02, and 1.00 |
-| A starving queue assigns every exclusive item, so that queues merge in a storm | 0.5 to 1.5 s until the full rate | Under 0.25 s |
+| A starving call's exclusive items are assigned at once, so that queues merge in a storm | 0.5 to 1.5 s until the full rate | Under 0.25 s |
 | Reserving for four groups' time, doubled while conflicts return, in place of 2 s | Checked 75%, nested 63% | 93%, 94% |
 | A large group is followed only by one of half its size | Nested 91% | 96% |
 
@@ -50,6 +50,7 @@ On real processes on 4 busy cores:
 - **Making an item exclusive at its first lost add.** Two queues then keep each other exclusive, and the collapse returns.
 - **Treating an item that is rare in a queue as cold.** Large groups wrote their surplus items exclusively, and reserved them. A merchant that is rare in a fee account's queue is hot outside it. With 2,048 clients this collapsed even a workload of only adds, in one run of three. Commit `db76c35` has it.
 - **Ending an assignment with the item's exclusive use.** The groups still in flight aborted the returning adds, which made it exclusive again.
+- **Letting a starving queue renew assignments without its root.** When a merged queue separated, its waiting calls lost to the new queues and took their items back, again and again. `TestUnrelatedHotItemsUseSeveralNodes` failed in about 2 of 100 runs, and in 0 of 241 without it.
 - **A wrong measurement.** The half-size rule was removed for a loss of a quarter, which a panic in the measuring code had caused.
 - The guess that outside writes cause most aborts of a merged queue was wrong. Most were groups that overtook their predecessor on the way to the sequencer.
 
@@ -67,6 +68,8 @@ On a quiet 32-core machine, with 2 API nodes, 3 store nodes and the generator on
 | `wallets`, edited | 15, 17, 17% | 65, 69, 73% |
 
 `peak` at 25,000 calls a second on 8 cores made 787 to 852 payments per CPU-second before, and 839 to 855 after, in six runs each.
+
+That build still lost most of its rate in some runs under overload, for the second reason under "What failed". After the fix, single runs on 4 busy cores gave 11,700 checked payments a second with 2,048 clients, beside a control of 10,900, and held 5,000 offered a second in every second during and after 3 s of edits. The table was not measured again, and `transfers` was not run on 32 cores.
 
 ## What stands in the way
 - A forwarded call is parsed twice, and its group runs outside the event loop. That is the rest of the gap on saturated cores.

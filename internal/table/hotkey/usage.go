@@ -13,7 +13,7 @@ import (
 // An item is *exclusive* while its recent uses in the queue would conflict as commit-time adds, and
 // *busy* while they follow each other closely. Only an item that is both is assigned to the queue.
 //
-// Invariant: only starvation or a use of the *root*, the item whose hash is the queue's id, yields a new expiry.
+// Invariant: only a use of the *root*, the item whose hash is the queue's id, yields a new expiry.
 // Every other item inherits the expiry of an item in the same call. So an assignment lasts only while
 // calls connect its item to the root, and merged queues separate again with no further decision.
 
@@ -64,9 +64,6 @@ type Usage struct {
 	// conflictPeriod is the duration of the latest period that ends at conflictPeriodEnd.
 	conflictPeriod    time.Duration
 	conflictPeriodEnd time.Time
-	// starvingUntil ends the time in which the queue assigns every exclusive item, with no root. Queues that
-	// abort each other commit too little for their shared items to become busy.
-	starvingUntil time.Time
 }
 
 // RecordUses records the actions of one call. isRepeated is true if it has recorded them before.
@@ -117,13 +114,6 @@ func (u *Usage) RecordAddConflict(keyHash uint64, startTime time.Time) {
 	if item.addConflictCount >= exclusiveConflictCount {
 		u.markExclusive(item, now)
 	}
-}
-
-// RecordStarvation records that a call keeps losing to other writers.
-func (u *Usage) RecordStarvation(now time.Time) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.starvingUntil = now.Add(u.holdDuration)
 }
 
 // MarkExclusive records that the item's content rules out adds, or that another queue has it.
@@ -181,13 +171,14 @@ func (u *Usage) HasRecentConflict() bool {
 // AssignItems assigns the busy, exclusive items of a recorded call to the queue, in directory. known is
 // the result of directory.ListAssignments for them. It appends to unpublished the assignments that
 // the owners of those items' own queues need, since a node with no assignment sends its calls there.
+//
+// The items of a starving call need not be busy: queues that abort each other commit too little for that.
 func (u *Usage) AssignItems(
 	unpublished []ItemAssignment, directory *Directory, uses []Use, known []ItemAssignment,
-	version kv.Version, now time.Time,
+	isStarving bool, version kv.Version, now time.Time,
 ) []ItemAssignment {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	isStarving := u.starvingUntil.After(now)
 	findAssignable := func(keyHash uint64) *itemUsage {
 		item := u.items[keyHash]
 		if item != nil && (isStarving || item.useCount >= busyUseCount) && item.assignableUntil.After(now) {
@@ -201,9 +192,6 @@ func (u *Usage) AssignItems(
 	}
 	if root := findAssignable(u.queueID); root != nil && slices.ContainsFunc(uses, u.isRoot) {
 		source.Expiry = root.assignableUntil
-	}
-	if u.starvingUntil.After(source.Expiry) {
-		source.Expiry = u.starvingUntil
 	}
 	if source.QueueID != u.queueID || !source.Expiry.After(now) {
 		return unpublished

@@ -88,10 +88,7 @@ func (d *dispatcher) assignItems(members []*member, version kv.Version, now time
 				d.usage.MarkExclusive(assignment.KeyHash)
 			}
 		}
-		if m.isStarving() {
-			d.usage.RecordStarvation(now)
-		}
-		unpublished = d.usage.AssignItems(unpublished, &w.directory, uses, known, version, now)
+		unpublished = d.usage.AssignItems(unpublished, &w.directory, uses, known, m.isStarving(), version, now)
 	}
 	w.publishAssignments(d.queue.ctx, unpublished)
 }
