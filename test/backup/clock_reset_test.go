@@ -233,3 +233,24 @@ func TestTokenOutlastsAForcedRecoveryAfterASlowClock(t *testing.T) {
 		r.requireBalance(balance)
 	})
 }
+
+// An interrupted restore continues with the chain and the second that it had chosen.
+func TestRestoreResumesAtASecondThatAResetHasExcluded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.runFastClock(time.Minute)
+		_, items := s.saveItems(3, "a")
+		time.Sleep(3 * time.Second)
+		point := s.planRestore(restore.Selection{}).Point
+		s.resetClock()
+		s.waitForSecondChain()
+		if _, err := s.tryPlan(restore.Selection{Time: point.Time, Source: point.Chain.Source}); err == nil {
+			t.Fatalf("%v can be named, expected an excluded second", point.Time)
+		}
+		resumed := s.planRestore(restore.Selection{Time: point.Time, ChainID: point.Chain.ID})
+		if itemCount := s.countPlannedItems(resumed); resumed.Point.Chain.ID != point.Chain.ID || itemCount != len(items) {
+			t.Errorf("the plan has %d items of the chain %s, expected %d of %s",
+				itemCount, resumed.Point.Chain.ID, len(items), point.Chain.ID)
+		}
+	})
+}

@@ -73,3 +73,26 @@ func TestSecondsAfterAQuickRecoveryHaveTheirWrites(t *testing.T) {
 		s.requireItemCounts(itemCounts)
 	})
 }
+
+// recoverFromSlowClock calls write while the store's clock is two days behind. It then corrects
+// the clock and forces a recovery, which advances store time by those two days.
+func (s *system) recoverFromSlowClock(write func()) {
+	s.setClockOffset(-48 * time.Hour)
+	write()
+	s.killAPINode()
+	s.Machines[0].Shutdown()
+	s.Machines[0].SetClockOffset(0)
+	s.recoverStore(false)
+}
+
+func TestForcedRecoveryAfterSlowClocksKeepsTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLedger(t)
+		s.recoverFromSlowClock(func() { s.call("TransactWriteItems", ledgerPayment, "first") })
+		for _, delay := range []time.Duration{5 * time.Second, 2 * time.Minute} { // The tokens' expiry runs meanwhile.
+			time.Sleep(delay)
+			s.call("TransactWriteItems", ledgerPayment, "first")
+			s.requireBalance(99)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -63,5 +64,34 @@ func TestIteratorMissesNoWriteThatAnEarlierReleaseCommittedAcrossAJump(t *testin
 		requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, clearBoundaries))
 		ids := append(s.listStreamedIDs(streamARN, selectStartAt(timestamp)), exportedIDs...)
 		laminatest.LogExpectedFailure(t, len(ids) == 0, "neither the export nor the stream has the write")
+	})
+}
+
+func TestForcedRecoveryAfterSlowClocksKeepsStreamRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLedger(t)
+		streamARN := s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn")
+		time.Sleep(2 * time.Minute) // The stream's trimming records a version at a store time.
+		s.recoverFromSlowClock(func() {})
+		time.Sleep(2 * time.Minute)
+		ids := s.listStreamedIDs(streamARN, func(document) string { return `"TRIM_HORIZON"` })
+		laminatest.LogExpectedFailure(t, len(ids) == 0, "a stream record was trimmed within 4 minutes")
+	})
+}
+
+func TestLocationRefusesASecondAfterAResetThatItHasNotReceived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.runFastClock(time.Minute)
+		s.putItems("accounts", 3, "a")
+		time.Sleep(3 * time.Second)
+		s.location.isDown.Store(true)
+		s.resetClock()
+		second := sleepToNextSecond()
+		s.killAPINode()
+		s.location.isDown.Store(false)
+		plan, err := s.tryPlan(restore.Selection{Time: second})
+		laminatest.LogExpectedFailure(t, err == nil && s.countPlannedItems(plan) < 3,
+			fmt.Sprintf("%v restores the state from before the jump, expected a refusal", second))
 	})
 }

@@ -25,6 +25,10 @@ func TestDelayedProbeRepliesDoNotShiftWallTime(t *testing.T) {
 				if err != nil || offset.Abs() > time.Millisecond {
 					t.Errorf("the median is off by %v with the error %v, although most clocks are correct", offset, err)
 				}
+				// The last applied record is older by its delayed replication.
+				if offset := time.Until(leader.getLeaderState(leader.view.Load()).WallTime); offset > time.Millisecond {
+					t.Errorf("the cluster time is %v ahead, although most clocks are correct", offset)
+				}
 			})
 		})
 	}

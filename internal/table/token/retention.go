@@ -46,10 +46,11 @@ func getBucketStart(number uint32) time.Duration {
 func (s bucketSample) getExpiry() time.Duration { return getBucketStart(s.number) + MaxLifetime }
 
 // isRetained reports whether the bucket has expired by store time, but not by wall time. It is
-// false if the latter would take more than maxRetention.
+// false if the latter would take more than maxRetention, unless a forced recovery has made store time jump.
 func (s bucketSample) isRetained(at kv.ReadVersion) bool {
 	remaining := s.endTime.Add(wallLifetime).Sub(getLatestWallTime(at))
-	return at.StoreTime >= s.getExpiry() && remaining > 0 && remaining < s.getExpiry()+maxRetention-at.StoreTime
+	maxRemaining := max(s.getExpiry()+maxRetention-at.StoreTime, MaxLifetime)
+	return at.StoreTime >= s.getExpiry() && remaining > 0 && remaining < maxRemaining
 }
 
 // ReadRetention returns the Retention that is stored at version.
