@@ -29,6 +29,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [One exit for errors, and the tokens of PartiQL](error-exit.md) | Current |
 | [Hot items: group commit](hot-item-group-commit.md) | Current, except that [groups now overlap](hot-items-in-ordinary-schemas.md) |
 | [Hot items: commit-time add beside group commit](hot-item-commit-time-add.md) | Current, and [extended](hot-items-in-ordinary-schemas.md) |
+| [Contended items: merged queues and reservations](contended-items.md) | Current; it replaces the routing of the other entries on hot items |
 | [Hot items: starvation among lanes that share items](hot-item-starvation.md) | Current |
 | [Hot items in ordinary schemas](hot-items-in-ordinary-schemas.md) | Current |
 
@@ -39,6 +40,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Stream sequencing](stream-sequencing.md) | Current |
 | [Splitting stream shards](stream-shard-splits.md) | Current |
 | [Stream consumers at the peak](stream-consumers.md) | Current |
+| [Where an export ends in its stream](export-boundary.md) | Current |
 | [Stream records in their own files](stream-files.md) | Current |
 
 ## API nodes
@@ -50,7 +52,10 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [JSON tokenizer](json-tokenizer.md) | Current |
 | [Round trips and CPU of the API node](api-cost.md) | Current, except that pooled attempts and lazy deadlines were removed |
 | [Overload of the API nodes' CPU](overload.md) | Current for small calls; [admission control](admission-control.md) covers the others |
-| [Admission control by cost](admission-control.md) | Current |
+| [Admission control by cost](admission-control.md) | Its pacer is replaced by fair queueing |
+| [Fair queueing](fair-queueing.md) | Current |
+| [Scheduling the event loops](loop-scheduling.md) | Current |
+| [Self-clocked messages](self-clocked-messages.md) | Current |
 | [The Go runtime's monitor thread](runtime-monitor.md) | Current |
 
 ## Ordering commits
@@ -59,6 +64,8 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 |---|---|
 | [The design of the built-in store](store-design.md) | Current |
 | [The conflict table](conflict-table.md) | Current |
+| [The leader's threads](leader-threads.md) | Current |
+| [One cluster time](cluster-time.md) | Current |
 | [The sequencer's Raft loop](sequencer-loop.md) | It now runs on the [event loop](store-loop.md) |
 | [When a restarted sequencer may vote](sequencer-restart.md) | Current |
 | [A copy of a cluster](cluster-copies.md) | Current |
@@ -74,7 +81,8 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [A write buffer before Pebble's memtable](write-buffer.md) | Replaced by [ingestion](storage-cost.md) |
 | [The cost and pauses of a storage node](storage-cost.md) | Partly replaced by [stream files](stream-files.md), [rarer flushes](write-amplification.md) and [cold reads](cold-reads.md) |
 | [Scans over the deleted head of a queue](queue-tombstones.md) | Current |
-| [Reads of data that is not in memory](cold-reads.md) | Current |
+| [Reads of data that is not in memory](cold-reads.md) | Partly replaced by resident reads |
+| [Reads from resident table metadata](resident-reads.md) | Current |
 | [Disk writes of a large node](write-amplification.md) | Current |
 | [Moving ranges, balancing and admission](range-moves.md) | Its copying is replaced by [table files](range-copies.md), and its rebuild delay by [handoff logs](absent-nodes.md) |
 | [Copying ranges as table files, and repairing damage](range-copies.md) | Its repair is [replaced](damage-repair.md) |
@@ -119,6 +127,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 |---|---|
 | [Checking histories](history-checker.md) | Current |
 | [Simulating the whole system](simulation.md) | Current |
+| [The time of CI](ci-time.md) | Current |
 | [Invariants, their guards and their tests](invariant-guards.md) | Current |
 | [Audit of the finished code](audit.md) | Of 0.1.0 |
 | [Audit of 0.2.0](audit-0.2.0.md) | Of 0.2.0 |

@@ -1,28 +1,48 @@
 package table
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-func TestItemCountIsExactWithUnevenSegments(t *testing.T) {
-	const partitionCount, itemsPerPartition = 1000, 25
-	synctest.Test(t, func(t *testing.T) {
-		node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
-		node.createTable(`"AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "S"}, {"AttributeName": "line", "AttributeType": "N"}],
-			"KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}, {"AttributeName": "line", "KeyType": "RANGE"}]`)
-		for partition := range partitionCount {
-			request := &WriteRequest{Operation: BatchWriteItem}
-			for line := range itemsPerPartition {
-				request.Actions = append(request.Actions, Action{TableName: "orders", Item: makeItem("id", formatID("order", partition), "line", line)})
-			}
-			mustWrite(t, node.Service, request)
+// measureItemCount returns the ItemCount of a new table whose partitions have these counts of items.
+func measureItemCount(t *testing.T, partitionSizes []int) int64 {
+	const batchSize = 25
+	node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
+	node.createTable(`"AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "S"}, {"AttributeName": "line", "AttributeType": "N"}],
+		"KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}, {"AttributeName": "line", "KeyType": "RANGE"}]`)
+	var actions []Action
+	for partition, size := range partitionSizes {
+		for line := range size {
+			item := makeItem("id", formatID("order", partition), "line", line)
+			actions = append(actions, Action{TableName: "orders", Item: item})
 		}
-		node.start()
-		time.Sleep(time.Millisecond)
-		requireEqual(t, "ItemCount", node.describeTable().ItemCount, partitionCount*itemsPerPartition)
+	}
+	for batch := range slices.Chunk(actions, batchSize) {
+		mustWrite(t, node.Service, &WriteRequest{Operation: BatchWriteItem, Actions: batch})
+	}
+	node.start()
+	time.Sleep(time.Millisecond)
+	return node.describeTable().ItemCount
+}
+
+func TestItemCountIsExactWithUnevenSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requireEqual(t, "ItemCount", measureItemCount(t, slices.Repeat([]int{25}, 1000)), 25_000)
+	})
+}
+
+func TestItemCountIncludesAPartitionWithMuchOfTheTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expected = 60_000
+		itemCount := measureItemCount(t, append(slices.Repeat([]int{1}, 45_000), 15_000))
+		isWrong := itemCount < expected*9/10 || itemCount > expected*11/10
+		laminatest.LogExpectedFailure(t, isWrong, fmt.Sprintf("ItemCount is %d for %d items", itemCount, expected))
 	})
 }

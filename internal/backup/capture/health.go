@@ -40,7 +40,12 @@ func CheckHealth(ctx context.Context, store kv.Store) (findings health.Findings,
 		return findings, nil
 	}
 	newest := windows[len(windows)-1]
-	findings.Facts = []health.Fact{{Name: "Backup", Value: fmt.Sprintf("%s restores %v (source %s)", status.Location, newest, newest.Chain.Source)}}
+	state := "restores"
+	if status.Failure != "" {
+		state = "is failing, and may have lost its files. It held"
+	}
+	summary := fmt.Sprintf("%s %s %v (source %s)", status.Location, state, newest, newest.Chain.Source)
+	findings.Facts = []health.Fact{{Name: "Backup", Value: summary}}
 	if status.isRunningChain(newest.Chain.ID) {
 		snapshot := health.Fact{Name: "Last backup snapshot", Value: status.SnapshotTime.String()}
 		if status.Copying != nil {
