@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// drawCheckedCredit returns a credit of a random payer, on condition that the item "settings0" has a risk.
+// drawCheckedCredit returns a credit of a random payer, on condition that the one settings item has a risk.
 func drawCheckedCredit(random *rand.Rand) *WriteRequest {
-	check := Action{Kind: ActionConditionCheck, TableName: "accounts", Item: makeItem("account_id", formatID("settings", 0))}
-	check.Condition = compileCondition("risk >= :0", 0)
+	check := Action{Kind: ActionConditionCheck, TableName: "accounts", Condition: compileCondition("risk >= :0", 0)}
+	check.Item = makeItem("account_id", formatID("settings", 0))
 	credit := makeCredit(formatID("payer", random.IntN(payerCount)), 1)
 	return &WriteRequest{Operation: TransactWriteItems, Actions: []Action{credit, check}}
 }
@@ -49,7 +49,8 @@ func TestQueueOfACheckedItemEndsAfterItsEdit(t *testing.T) {
 		if counts.forwardCount == 0 {
 			t.Fatal("the edit moved no call to a queue")
 		}
-		if counts = cluster.runPhase(t, 24, 300*time.Millisecond, drawCheckedCredit); counts.busiestNodeShare > 0.6 {
+		counts = cluster.runPhase(t, 24, 300*time.Millisecond, drawCheckedCredit)
+		if counts.busiestNodeShare > 0.6 {
 			t.Errorf("after the edit the counts are %+v, expected each node to commit its own calls", counts)
 		}
 	})

@@ -31,7 +31,8 @@ func generateMergedAddCase(random *rand.Rand) (c mergedAddCase) {
 	drawAdd := func(id, writer int) Action {
 		note := strings.Repeat("n", random.IntN(1+maxNoteSize))
 		if hasTwoCounters {
-			return makeCounterUpdate(id, writer, ", note = :1 ADD balance :2, hits :3", note, drawAmount(), random.IntN(3)-1)
+			hits := random.IntN(3) - 1
+			return makeCounterUpdate(id, writer, ", note = :1 ADD balance :2, hits :3", note, drawAmount(), hits)
 		}
 		return makeCounterUpdate(id, writer, ", note = :1 ADD balance :2", note, drawAmount())
 	}
@@ -39,7 +40,8 @@ func generateMergedAddCase(random *rand.Rand) (c mergedAddCase) {
 		action := drawAdd(id, writer)
 		action.ReturnOldOnFailure = random.IntN(8) == 0
 		action.Condition = pickOne(random, nil, nil, compileCondition("balance >= :0", drawAmount()),
-			compileCondition("balance <> :0", drawAmount()), compileCondition("balance < :0 OR hits > :1", drawAmount(), 2))
+			compileCondition("balance <> :0", drawAmount()),
+			compileCondition("balance < :0 OR hits > :1", drawAmount(), 2))
 		return action
 	}
 	for id := range 2 {
@@ -94,7 +96,8 @@ func (c *mergedAddCase) describeExecution(t *testing.T, execute func(*kvtest.Mod
 		describeAnswer(service.Write(t.Context(), outcome.request))
 	}
 	for _, name := range indexNames {
-		for _, entry := range must(service.Scan(t.Context(), &PageRequest{TableName: "counters", IndexName: name})).Items {
+		page := must(service.Scan(t.Context(), &PageRequest{TableName: "counters", IndexName: name}))
+		for _, entry := range page.Items {
 			lines = append(lines, fmt.Sprintf("scan %q %q", name, encodeItem(entry)))
 		}
 	}
@@ -105,42 +108,63 @@ func (c *mergedAddCase) describeExecution(t *testing.T, execute func(*kvtest.Mod
 	return lines
 }
 
+// compareWithSerialExecution returns the number of attempts that the group took.
+func (c *mergedAddCase) compareWithSerialExecution(t *testing.T, name string) (attemptCount int) {
+	expected := c.describeExecution(t, func(model *kvtest.Model) (outcomes []writeOutcome) {
+		service := NewService(Config{Store: model})
+		mustWrite(t, service, c.outside)
+		for _, request := range c.requests {
+			response, err := service.Write(t.Context(), request)
+			outcomes = append(outcomes, writeOutcome{request, response, err})
+		}
+		return outcomes
+	})
+	actual := c.describeExecution(t, func(model *kvtest.Model) []writeOutcome {
+		store := kvtest.NewFaultStore(model.NewClient())
+		store.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
+			if commit.CallCount > 1 {
+				attemptCount++
+				if attemptCount == 1 {
+					mustWrite(t, NewService(Config{Store: model}), c.outside)
+				}
+			}
+			return kvtest.NoFault
+		})
+		return writeAsGroup(t, Config{Store: store}, absentAccountDeletion, c.requests)
+	})
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("%s:\n%s\nexpected:\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
+	}
+	return attemptCount
+}
+
 func TestMergedAddsAfterAnOutsideAddEqualSerialExecution(t *testing.T) {
-	const caseCount = 250
+	const caseCount, minCorrectedCount = 250, 12
 	correctedCount := 0
 	for seed := range uint64(caseCount) {
 		c := generateMergedAddCase(rand.New(rand.NewPCG(seed, 0)))
-		expected := c.describeExecution(t, func(model *kvtest.Model) (outcomes []writeOutcome) {
-			service := NewService(Config{Store: model})
-			mustWrite(t, service, c.outside)
-			for _, request := range c.requests {
-				response, err := service.Write(t.Context(), request)
-				outcomes = append(outcomes, writeOutcome{request, response, err})
-			}
-			return outcomes
-		})
-		attemptCount := 0
-		actual := c.describeExecution(t, func(model *kvtest.Model) []writeOutcome {
-			store := kvtest.NewFaultStore(model.NewClient())
-			store.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
-				if commit.CallCount > 1 {
-					if attemptCount++; attemptCount == 1 {
-						mustWrite(t, NewService(Config{Store: model}), c.outside)
-					}
-				}
-				return kvtest.NoFault
-			})
-			return writeAsGroup(t, Config{Store: store}, absentAccountDeletion, c.requests)
-		})
-		if !slices.Equal(actual, expected) {
-			t.Fatalf("seed %d:\n%s\nexpected:\n%s", seed, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
-		}
-		if attemptCount == 1 {
+		if c.compareWithSerialExecution(t, fmt.Sprint("seed ", seed)) == 1 {
 			correctedCount++
 		}
 	}
-	t.Logf("%d of %d groups committed despite the outside add", correctedCount, caseCount)
-	if correctedCount < caseCount/20 {
-		t.Errorf("expected at least %d such groups", caseCount/20)
+	if correctedCount < minCorrectedCount {
+		t.Errorf("%d groups committed despite the outside add, expected at least %d", correctedCount, minCorrectedCount)
+	}
+}
+
+func TestAddsThatCannotBeMergedEqualSerialExecution(t *testing.T) {
+	const addBalance, addHits = ", hits = :1 ADD balance :2", ", balance = :1 ADD hits :2"
+	for name, second := range map[string]Action{
+		"deltas sum to 0":                    makeCounterUpdate(0, 2, addBalance, 2, -5),
+		"counter and constant are exchanged": makeCounterUpdate(0, 2, addHits, 2, 3),
+	} {
+		c := mergedAddCase{items: []item.Item{makeItem("id", 0, "writer", -1, "balance", 0, "hits", 0, "kind", "a")}}
+		outside, first := makeCounterUpdate(0, 0, addBalance, 0, 100), makeCounterUpdate(0, 1, addBalance, 1, 5)
+		for i, action := range []Action{outside, first, second} {
+			c.requests = append(c.requests, makeSingleWrite(action))
+			c.requests[i].Identity.ClientToken = formatID("token", i)
+		}
+		c.outside, c.requests = c.requests[0], c.requests[1:]
+		requireEqual(t, name+": attempt count", c.compareWithSerialExecution(t, name), 2)
 	}
 }
