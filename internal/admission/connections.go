@@ -48,7 +48,24 @@ type connectionBudget struct {
 	costCorrection time.Duration
 	// nextAcceptTime is when the earlier connections have been paid for.
 	nextAcceptTime time.Time
+	// permits has an element for each handshake that is computing. The Go scheduler has no priorities,
+	// so without this bound each step of a call would wait for all runnable handshakes.
+	permits chan struct{}
 }
+
+func (b *connectionBudget) initialize(threadCount int, usesTLS bool) {
+	b.share = maxConnectionShare
+	b.permits = make(chan struct{}, max(int(maxConnectionShare*float64(threadCount)), 1))
+	if usesTLS {
+		b.handshakeCost = initialHandshakeCost
+	}
+}
+
+// AcquireHandshakePermit waits until a handshake may compute. The caller releases the permit before it blocks.
+func (g *Gate) AcquireHandshakePermit() { g.connections.permits <- struct{}{} }
+
+// ReleaseHandshakePermit follows AcquireHandshakePermit.
+func (g *Gate) ReleaseHandshakePermit() { <-g.connections.permits }
 
 func (b *connectionBudget) adjustShare(cpu CPULoad, threadCount float64) {
 	b.mutex.Lock()
@@ -92,6 +109,9 @@ func (g *Gate) applyCostCorrection() {
 // WaitToAccept returns true when the node may take one more connection, or false if ctx ends
 // first. Only one goroutine may call it.
 func (g *Gate) WaitToAccept(ctx context.Context) bool {
+	// While handshakes wait for a permit, connections stay in the listen backlog, whose age is bounded.
+	g.AcquireHandshakePermit()
+	g.ReleaseHandshakePermit()
 	g.applyCostCorrection()
 	now := time.Now()
 	delay := max(g.connections.nextAcceptTime.Sub(now), -acceptBurst)

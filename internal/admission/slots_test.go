@@ -131,3 +131,34 @@ func TestShortQueuesLowerTheHandshakeBudgetOnlyWithoutSpareCPU(t *testing.T) {
 		laminatest.RequireEqual(t, "share", budget.share, expected)
 	}
 }
+
+// Each handshake takes ten times its estimate, as it does if other processes use the cores.
+func TestConcurrentHandshakesAreBoundedAndDelayAccepts(t *testing.T) {
+	for threadCount, expectedCount := range map[int]int64{1: 1, 2: 1, 10: 8} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := NewGate(Config{})
+			gate.threadCount = threadCount
+			gate.connections.initialize(threadCount, true)
+			var running sync.WaitGroup
+			var openCount, computingCount atomic.Int64
+			for range 100 {
+				gate.WaitToAccept(t.Context())
+				openCount.Add(1)
+				running.Go(func() {
+					gate.AcquireHandshakePermit()
+					computingCount.Add(1)
+					time.Sleep(10 * initialHandshakeCost)
+					computingCount.Add(-1)
+					openCount.Add(-1)
+					gate.ReleaseHandshakePermit()
+				})
+				synctest.Wait()
+				if computingCount.Load() > expectedCount || openCount.Load() > expectedCount+1 {
+					t.Errorf("%d of %d handshakes compute with threadCount %d, expected at most %d of %d",
+						computingCount.Load(), openCount.Load(), threadCount, expectedCount, expectedCount+1)
+				}
+			}
+			running.Wait()
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 )
 
@@ -64,9 +65,14 @@ func (t *transport) Write(data []byte) (int, error) {
 
 // cpuTimer sums the CPU time of a goroutine, which must not block between start and stop. Elapsed
 // time would count the wait for a core, and so lower the budget exactly when handshakes queue.
-type cpuTimer struct{ total time.Duration }
+// Between start and stop the goroutine holds one of gate's handshake permits.
+type cpuTimer struct {
+	gate  *admission.Gate
+	total time.Duration
+}
 
 func (t *cpuTimer) start() {
+	t.gate.AcquireHandshakePermit()
 	runtime.LockOSThread()
 	t.total -= getThreadCPUTime()
 }
@@ -74,6 +80,7 @@ func (t *cpuTimer) start() {
 func (t *cpuTimer) stop() {
 	t.total += getThreadCPUTime()
 	runtime.UnlockOSThread()
+	t.gate.ReleaseHandshakePermit()
 }
 
 func getThreadCPUTime() time.Duration {
@@ -87,6 +94,7 @@ func (c *connection) runHandshake(backlogTime time.Duration) error {
 	s, encrypted := c.server, tls.Server(&c.transport, c.server.tlsConfig)
 	c.Conn, c.transport.isHandshaking, c.transport.joinsBatch = encrypted, true, backlogTime > longBacklogTime
 	_ = c.SetDeadline(time.Now().Add(s.config.TransferTimeout)) // If it fails, so does the handshake.
+	c.transport.handshakeTimer.gate = s.gate
 	c.transport.handshakeTimer.start()
 	err := encrypted.Handshake()
 	c.transport.handshakeTimer.stop()
