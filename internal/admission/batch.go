@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/wait"
@@ -13,16 +14,21 @@ import (
 // So while a resource has a queue, its flows share a rate of cost, which falls until the queue is gone.
 
 const (
-	probeInterval = 10 * time.Millisecond
+	// The work of one probeInterval starts at once, so an interactive call can wait that long behind it.
+	probeInterval = 4 * time.Millisecond
 	// A resource has a queue if work waits maxResourceDelay for it. A timer alone can be 1 ms late.
 	maxResourceDelay = 2 * time.Millisecond
 	// These factors apply once per probe, so about one probe in eight finds a queue under a steady load.
 	rateGrowth    = 1.05
 	rateReduction = 0.7
+	// Beside interactive calls, batch work starts at initialBatchRate, which grows by initialRateGrowth
+	// until a probe finds a queue. Otherwise it could start all that fits in memory before the first probe.
+	initialBatchRate  = 64 << 20
+	initialRateGrowth = 1.15
 	// rateWeight is the weight of one probe in the moving averages of rates.
 	rateWeight = 0.1
 	// After idleProbeCount probes without a call of some kind, such calls have stopped.
-	idleProbeCount = 30
+	idleProbeCount = int(300 * time.Millisecond / probeInterval)
 
 	// Rates are costs per second. One core spends about 400 MB in that time, so maxRatePerThread is no limit.
 	maxRatePerThread = 1 << 30
@@ -45,8 +51,10 @@ type batchShare struct {
 	// used wakes the controller.
 	used chan struct{}
 
-	// rate is +Inf unless a recent probe has found a queue.
-	rate float64
+	// rate is +Inf unless a recent probe has found a queue, or batch work has just started.
+	rate, growth float64
+	// startsLimited means that an interactive call has finished in the last control interval.
+	startsLimited atomic.Bool
 	// startedCost is what batch work has been charged since the last probe.
 	startedCost float64
 	// These are moving averages.
@@ -68,12 +76,18 @@ type probe struct {
 func (s *batchShare) initialize(requestTimeout time.Duration, threadCount int) {
 	s.maxRate, s.rate, s.used = float64(threadCount)*maxRatePerThread, math.Inf(1), make(chan struct{}, 1)
 	s.maxDebt = min(maxCallDebt, time.Duration(maxDebtShare*float64(requestTimeout)))
-	s.interactiveIdleCount = idleProbeCount
+	s.batchIdleCount, s.interactiveIdleCount = idleProbeCount, idleProbeCount
 }
 
 func (s *batchShare) isLimited() bool { return !math.IsInf(s.rate, 1) }
 
-func (s *batchShare) noteUse() {
+// noteBatchUse precedes the dispatch of batch work. The caller holds q.mutex.
+func (q *bulkQueue) noteBatchUse() {
+	s := &q.batch
+	if s.batchIdleCount >= idleProbeCount && !s.isLimited() && s.startsLimited.Load() {
+		s.rate, s.growth, s.interactiveIdleCount = initialBatchRate, initialRateGrowth, 0
+		q.divideRate(probeInterval)
+	}
 	s.batchIdleCount = 0
 	select {
 	case s.used <- struct{}{}:
@@ -92,11 +106,11 @@ func (s *batchShare) updateRate(observed probe) {
 	minRate, reducedRate := minBatchRate+minBatchShare*s.interactiveRate, rateReduction*min(s.rate, s.usedRate)
 	switch {
 	case observed.isCongested:
-		s.rate = max(reducedRate, congestedShare*minRate)
+		s.rate, s.growth = max(reducedRate, congestedShare*minRate), rateGrowth
 	case hasInteractiveCalls && observed.delay >= maxResourceDelay:
-		s.rate = max(reducedRate, minRate)
+		s.rate, s.growth = max(reducedRate, minRate), rateGrowth
 	case hasInteractiveCalls && s.rate < s.maxRate:
-		s.rate = max(rateGrowth*s.rate, minRate)
+		s.rate = max(s.growth*s.rate, minRate)
 	default:
 		s.rate = math.Inf(1)
 	}
@@ -110,7 +124,6 @@ func (g *Gate) controlBatchShare(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		g.interactiveCost.Store(0)
 		for isActive := true; isActive && ctx.Err() == nil; {
 			isActive = g.applyProbe(g.probeResources(ctx))
 		}
@@ -118,19 +131,19 @@ func (g *Gate) controlBatchShare(ctx context.Context) {
 }
 
 func (g *Gate) probeResources(ctx context.Context) (observed probe) {
-	start, readQueues := time.Now(), g.getReadQueues()
+	start, readQueues, earlierCost := time.Now(), g.getReadQueues(), g.interactiveCost.Load()
 	if g.config.MeasureCPUDelay != nil {
 		observed.delay = g.config.MeasureCPUDelay(ctx, probeInterval)
 	} else {
 		wait.Sleep(ctx, probeInterval)
 	}
 	observed.delay = max(observed.delay, g.getReadQueues().getMeanWaitSince(readQueues))
-	observed.elapsed, observed.interactiveCost = max(time.Since(start), probeInterval), g.interactiveCost.Swap(0)
+	observed.elapsed = max(time.Since(start), probeInterval)
+	observed.interactiveCost = g.interactiveCost.Load() - earlierCost
 	observed.isCongested = g.isCongested.Load() || g.getStoreShare() < 1
 	return observed
 }
 
-// applyProbe divides the rate of the elapsed time equally among the flows of batch work.
 func (q *bulkQueue) applyProbe(observed probe) (isActive bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -139,6 +152,12 @@ func (q *bulkQueue) applyProbe(observed probe) (isActive bool) {
 	if !q.batch.isLimited() {
 		return q.batch.batchIdleCount < idleProbeCount
 	}
+	q.divideRate(observed.elapsed)
+	return true
+}
+
+// divideRate divides the rate of the elapsed time equally among the flows of batch work.
+func (q *bulkQueue) divideRate(elapsed time.Duration) {
 	flowCount := 0
 	for index := classBatch; index < classCount; index++ {
 		queue := &q.classes[index]
@@ -149,12 +168,11 @@ func (q *bulkQueue) applyProbe(observed probe) (isActive bool) {
 	flowRate := q.batch.rate / float64(max(flowCount, 1))
 	for index := classBatch; index < classCount; index++ {
 		queue := &q.classes[index]
-		queue.maxStartTag = queue.virtualTime + flowRate*observed.elapsed.Seconds()
+		queue.maxStartTag = queue.virtualTime + flowRate*elapsed.Seconds()
 		if index != classJob {
 			queue.limitDebts(flowRate * q.batch.maxDebt.Seconds())
 		}
 	}
-	return true
 }
 
 func (q *fairQueue) limitDebts(maxDebt float64) {

@@ -3,12 +3,15 @@ package admission
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -117,6 +120,63 @@ func TestBatchWorkYieldsToPaymentsAndUsesMostOfTheRest(t *testing.T) {
 			})
 		})
 	}
+}
+
+const quietP99 = 6 * time.Millisecond
+
+// newNetworkLatency returns a source of latencies of 3 ms to quietP99.
+func newNetworkLatency() func() time.Duration {
+	var mutex sync.Mutex
+	random := rand.New(rand.NewPCG(1, 2))
+	return func() time.Duration {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return quietP99/2 + time.Duration(random.Int64N(int64(quietP99/2)))
+	}
+}
+
+// With a quiet start, the measured payments include those beside the first pages.
+func TestBatchWorkKeepsPaymentsWithinTwiceTheirQuietLatency(t *testing.T) {
+	for _, hasQuietStart := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasQuietStart=", hasQuietStart), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const warmup, duration = time.Second, 4 * time.Second
+				node, latency := startSharedNode(t), newNetworkLatency()
+				node.startPayments(warmup, slotCost, latency)
+				end := time.Now().Add(warmup + duration)
+				if hasQuietStart {
+					time.Sleep(warmup)
+				}
+				repeatUntil(&node.running, end, 50, func() { _ = node.scanPage(Caller{}) })
+				time.Sleep(time.Until(end) - duration)
+				node.batchTime.Store(0)
+				payments := node.startPayments(duration, slotCost, latency)
+				node.running.Wait()
+				payments.requireServed(t, 2*quietP99)
+				if batchTime := time.Duration(node.batchTime.Load()); batchTime < duration/2 {
+					t.Errorf("batch work used the resource for %v of %v, expected half", batchTime, duration)
+				}
+			})
+		})
+	}
+}
+
+func TestNodeWithOnlyBatchWorkYieldsToThePaymentsOfAnotherNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 2 * time.Second
+		resource := new(sharedResource)
+		config := Config{GetReadQueues: resource.getQueues, Store: kvtest.NewModel()}
+		batchNode := &sharedNode{resource: resource, gate: startGate(t, config)}
+		paymentNode := &sharedNode{resource: resource, gate: startGate(t, config)}
+		paymentNode.startPayments(duration, slotCost, newNetworkLatency())
+		repeatUntil(&batchNode.running, time.Now().Add(2*duration), 50, func() { _ = batchNode.scanPage(Caller{}) })
+		time.Sleep(duration)
+		payments := paymentNode.startPayments(duration, slotCost, newNetworkLatency())
+		paymentNode.running.Wait()
+		batchNode.running.Wait()
+		laminatest.LogExpectedFailure(t, payments.computeP99() > 2*quietP99,
+			"an API node with only batch work does not yield to the payments of other nodes")
+	})
 }
 
 func TestBatchWorkYieldsToAQueueAtTheStorageNodes(t *testing.T) {

@@ -41,7 +41,7 @@ func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout ti
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if ticket.class.isBatch() {
-		q.batch.noteUse()
+		q.noteBatchUse()
 	}
 	queue.pushWaiter(queued)
 	q.dispatch()
@@ -72,9 +72,11 @@ func (q *bulkQueue) dispatch() {
 			if index.isBatch() && q.batch.isLimited() && startTag > queue.maxStartTag {
 				break
 			}
-			if !q.tryReserve(first.ticket, first.total, q.getStartLimit(index)) {
+			if index == classJob { // A job bounds its own memory, so calls that wait for memory do not delay it.
+				first.ticket.reserved = first.total
+			} else if q.isShortOfMemory || !q.tryReserve(first.ticket, first.total, q.getStartLimit(index)) {
 				q.isShortOfMemory = true
-				return
+				break
 			}
 			// A call may still grow, so until it ends it counts as at least a mean one.
 			q.setCharge(first.ticket, max(first.total, first.flow.meanCost.Load()))

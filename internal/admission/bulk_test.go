@@ -104,3 +104,20 @@ func TestMemoryIsSharedFairlyAmongAccessKeys(t *testing.T) {
 		exports.requireServed(t, 3*workTime)
 	})
 }
+
+func TestJobsRunWhileCallsWaitForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 5 * time.Second
+		gate, start := startGate(t, Config{MaxBulkBytes: 16 * mebibyte}), time.Now()
+		var running sync.WaitGroup
+		repeatUntil(&running, start.Add(duration), 20, func() {
+			laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(mebibyte, 10*time.Millisecond)))
+		})
+		synctest.Wait()
+		laminatest.RequireNoError(t, Pace(WithGate(t.Context(), gate), mebibyte))
+		laminatest.RequireEqual(t, "wait of the job", time.Since(start), 0)
+		laminatest.RequireEqual(t, "IsShortOfMemory", gate.IsShortOfMemory(), true)
+		running.Wait()
+		laminatest.RequireEqual(t, "heldBytes at the end", gate.heldBytes, 0)
+	})
+}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -40,6 +41,9 @@ func (q ReadQueues) getMeanWaitSince(earlier ReadQueues) time.Duration {
 
 type bulkhead struct {
 	slotQueue
+	// waitingBytes is the cost of the calls that wait. Above maxWaitingBytes, further calls keep their slots.
+	waitingBytes    atomic.Int64
+	maxWaitingBytes int64
 	// Only adjustLimit uses these.
 	exactLimit    float64
 	overloadCount int64
@@ -68,10 +72,13 @@ func EnterBulkhead(ctx context.Context) (leave func(), err error) {
 	slots := &t.gate.bulkhead
 	if !slots.tryAcquireSlot() {
 		t.mutex.Lock()
-		slotCount := t.slotCount
-		t.setSlotCount(0)
+		slotCount, usedBytes := t.slotCount, t.spent.Load()
+		if slots.waitingBytes.Add(usedBytes) <= slots.maxWaitingBytes {
+			t.setSlotCount(0)
+		}
 		t.mutex.Unlock()
 		waitedFlow := slots.waitForSlot(ctx, t)
+		slots.waitingBytes.Add(-usedBytes)
 		if waitedFlow == nil {
 			return nil, ErrRefused
 		}

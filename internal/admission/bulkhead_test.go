@@ -2,7 +2,9 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,4 +53,25 @@ func TestBriefStallOfStorageLeavesMostOfTheBulkhead(t *testing.T) {
 		limits = append(limits, queue.limit.Load()/100)
 	}
 	laminatest.RequireEqual(t, "limits in hundreds", limits, []int64{14, 15, 16, 18, 20})
+}
+
+func TestCallsWithoutASlotHoldBoundedMemoryInTheBulkhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, maxWaiterCount = 2 * minBulkheadLimit, 10
+		gate := startGate(t, Config{MaxSmallCalls: slotCount, MaxBulkBytes: 4 * maxWaiterCount * SmallCallCost})
+		var running sync.WaitGroup
+		var startedCount atomic.Int64
+		for range 10 * slotCount {
+			running.Go(func() {
+				_ = runCall(gate, Caller{}, func(ctx context.Context) error {
+					startedCount.Add(1)
+					return errors.Join(Spend(ctx, SmallCallCost), readOverloadedRange(ctx))
+				})
+			})
+			synctest.Wait()
+		}
+		laminatest.RequireEqual(t, "calls that hold memory", startedCount.Load(), slotCount+maxWaiterCount)
+		running.Wait()
+		laminatest.RequireEqual(t, "slots at the end", gate.slots.takenCount.Load(), 0)
+	})
 }

@@ -106,11 +106,15 @@ func (s *callSeries) recordCall(start time.Time, err error) {
 	}
 }
 
+func (s *callSeries) computeP99() time.Duration {
+	slices.Sort(s.latencies)
+	return s.latencies[len(s.latencies)*99/100]
+}
+
 // requireServed requires that every call has succeeded, and 99% of them within maxP99.
 func (s *callSeries) requireServed(t *testing.T, maxP99 time.Duration) {
 	t.Helper()
-	slices.Sort(s.latencies)
-	if p99 := s.latencies[len(s.latencies)*99/100]; s.successCount < len(s.latencies) || p99 > maxP99 {
+	if p99 := s.computeP99(); s.successCount < len(s.latencies) || p99 > maxP99 {
 		t.Errorf("%d of %d calls succeeded with a p99 of %v, expected all within %v", s.successCount, len(s.latencies), p99, maxP99)
 	}
 }
