@@ -50,13 +50,16 @@ type threadBinding struct {
 // ScheduleThreads keeps the busy ones of loops out of the kernel's run queues until stop is
 // called. A process has one such call at a time. It changes only speed, and only on Linux.
 func ScheduleThreads(loops ...*Loop) (stop func()) {
-	s, stopped := newThreadScheduler(claimNamespace, loops), make(chan struct{})
+	started, stopped := make(chan struct{}), make(chan struct{})
 	var controller sync.WaitGroup
 	controller.Go(func() {
-		// No loop runs on this thread, so its affinity is the one that the operator or the container has set.
+		// This thread is locked before the scheduler exists, and is never configured. So its
+		// affinity is the one that the operator or the container has set.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		s := newThreadScheduler(claimNamespace, loops)
 		defer s.stop()
+		close(started)
 		ticker := time.NewTicker(pinningInterval)
 		defer ticker.Stop()
 		for previousTime := time.Now(); ; {
@@ -70,6 +73,7 @@ func ScheduleThreads(loops ...*Loop) (stop func()) {
 			s.runInterval(elapsed)
 		}
 	})
+	<-started
 	return func() {
 		close(stopped)
 		controller.Wait()
@@ -154,10 +158,10 @@ func (s *threadScheduler) resetThreadLocked(threadID int) {
 
 // runInterval runs on a thread that has the process's affinity.
 func (s *threadScheduler) runInterval(elapsed time.Duration) {
+	s.followAffinity()
 	for _, b := range s.bindings {
 		busyTime := b.loop.GetStatistics().BusyTime
 		s.mutex.Lock()
-		_ = unix.SchedGetaffinity(0, &s.allowed)
 		b.updateWaitTimeLocked()
 		b.setPinnedLocked(b.policy.shouldPin(pinningSample{
 			isPinned:  b.claim != nil,
@@ -167,6 +171,27 @@ func (s *threadScheduler) runInterval(elapsed time.Duration) {
 		s.mutex.Unlock()
 	}
 	s.resetNewThreads()
+}
+
+// followAffinity applies a change of the calling thread's affinity to all other threads. From Linux 6.2,
+// a thread stays within the mask that configureThread last set, even after its cpuset has grown.
+func (s *threadScheduler) followAffinity() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.allowed
+	_ = unix.SchedGetaffinity(0, &s.allowed)
+	if s.allowed == previous {
+		return
+	}
+	for _, threadID := range listThreadIDs() {
+		if threadID != unix.Gettid() {
+			s.resetThreadLocked(threadID)
+		}
+	}
+	for _, b := range s.bindings {
+		b.setPinnedLocked(b.claim != nil)
+		b.configureLocked()
+	}
 }
 
 // setPinnedLocked leaves the loop unpinned if every core is claimed.

@@ -97,6 +97,28 @@ func TestNewThreadLosesAnInheritedPin(t *testing.T) {
 	child.requireCores(t, s, nil)
 }
 
+func TestAllThreadsFollowAChangeOfTheAffinity(t *testing.T) {
+	controller, idle := startTestThread(t), startTestThread(t)
+	pinned, unpinned := startTestThread(t), startTestThread(t)
+	s, first, second := newTestScheduler(t)
+	unpinned.pollLoop(second, false)
+	pinned.pollLoop(first, false)
+	first.setPinnedLocked(true)
+	allCores, otherCores := s.allowed, s.allowed
+	otherCores.Clear(first.claim.core)
+
+	for _, cores := range []unix.CPUSet{otherCores, allCores} {
+		configureThread(controller.id, &cores, 0)
+		controller.runCall(s.followAffinity)
+		if s.allowed != cores || first.claim == nil || !cores.IsSet(first.claim.core) {
+			t.Errorf("allowed = %x and claim = %v, expected %x and one of its cores", s.allowed[0], first.claim, cores[0])
+		}
+		pinned.requireCores(t, s, first.claim)
+		unpinned.requireCores(t, s, nil)
+		idle.requireCores(t, s, nil)
+	}
+}
+
 func TestEachCoreHasOneClaim(t *testing.T) {
 	var allowed unix.CPUSet
 	allowed.Set(2)
