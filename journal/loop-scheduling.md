@@ -69,4 +69,23 @@ A loop that waits less sends smaller messages, which probably explains the CPU t
 
 **That series proves nothing:** each variant's worst step was up to twice its median. Balancing thus has no measured gain of its own yet. A series at 32,000 fell into overload, and in an earlier one the host withheld 7 to 12 cores. Spare processors were among the best three variants in both usable series. They were left out because a node under a CPU quota could then be throttled.
 
-The rate inside the gates has not been measured for the final code.
+## Against 0.3.0
+
+4a30c08, which also has the [self-clocked messages](self-clocked-messages.md) and unrelated changes, against 0.3.0's servers with the same generator. 2 API and 3 store nodes had 8 cores of a quiet 32-core machine. `test/measure/cost` ran over HTTPS with 300,000 accounts, in steps of 5 or 6 s, three times alternately. No answer was wrong.
+
+| | 0.3.0 | 4a30c08 |
+|---|---|---|
+| Payments a second in the last step inside the gates | 2,720, 3,800, 5,950 | 4,860, 5,890, 5,950 |
+| Write at 3,000 calls a second | 6.1 / 11.5, 5.1 / 9.7, 5.0 / 9.7 | 2.6 / 6.5, 2.8 / 6.8, 2.4 / 5.6 |
+| Read | 2.0 / 4.4, 1.6 / 3.5, 1.6 / 3.5 | 0.56 / 2.8, 0.61 / 2.9, 0.53 / 2.0 |
+| Read p99 at 36,000 | 10.2, 23.0, 7.9 | 6.0, 6.4, 6.0 |
+| Read p99 at 52,000 | 217, 57, 17 | 17, 27, 14 |
+| Payments per CPU-second at 3,000 | 190, 210, 234 | 153, 152, 161 |
+| ... at 20,000 | 818, 773, 850 | 761, 699, 756 |
+| ... at 44,000 | 875, 1,068, 1,168 | 1,094, 1,167, 1,123 |
+
+Steps were 1,090 payments a second apart. In the last pair 0.3.0 passed the same step, so the first two pairs may overstate the gain. The runs are too short for steady compaction.
+
+## What stands in the way of 8,100 payments a second
+
+CPU time. At that rate the servers did 1,090 to 1,120 payments per CPU-second, which is 7.1 to 7.4 of the 8 cores, and read p99 was about 200 ms. The gates held up to 5.3 cores. At that utilization 8,100 payments need 1,530 per CPU-second, so a payment must cost about a quarter less.

@@ -71,3 +71,5 @@ b63e78c with everything merged up to it, so the gain includes [pinned loops](loo
 | PutItem, 1 caller | 600, 550, 350 | 620, 620, 630 |
 | 8 callers | 2,260, 2,120, 2,360 | 3,450, 2,950, 3,210 |
 | 32 callers | 5,710, 7,120, 5,040 | 7,960, 5,560, 6,430 |
+
+**The price is CPU time at light and moderate loads:** on [8 cores](loop-scheduling.md#against-030), 24 to 45% more at 3,000 calls a second, and 7 to 12% more at 20,000. The cost on 32 cores has not been measured again.
