@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -114,5 +115,41 @@ func TestBusyLoopSendsFewerRounds(t *testing.T) {
 			t.Errorf("%d rounds on a busy loop and %d on an idle one, expected at most half as many", busyCount, idleCount)
 		}
 		time.Sleep(time.Until(busyEnd) + time.Millisecond)
+	})
+}
+
+// A late or lost reply must delay later calls by no more than the reply timeout.
+func TestLateRepliesDoNotDelayLaterRoundsOrBatches(t *testing.T) {
+	runFixture(t, storetest.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		const roundTrip, callCount, maxDelay = 60 * time.Millisecond, 30, 20 * time.Millisecond
+		const interval = roundTrip / 7
+		f.Network.SetDelay(clientHost, roundTrip)
+		// Until the mean latency has adapted, every voter is suspect and a round takes two round trips.
+		for range 200 {
+			f.requireReadVersion()
+		}
+		version := f.getVersion()
+		for step, call := range map[string]func(index int){
+			"version": func(int) { f.requireReadVersion() },
+			"submit": func(index int) {
+				if err := f.commitKey(fmt.Sprint(index), version, time.Second); err != nil {
+					t.Error(err)
+				}
+			},
+		} {
+			durations := make([]time.Duration, callCount)
+			f.runArrivals(step, callCount, interval, func(index int) {
+				if index%2 == 0 { // The next call then arrives within the reply timeout of this one.
+					time.Sleep(interval - 10*time.Microsecond)
+				}
+				startTime := time.Now()
+				call(index)
+				durations[index] = time.Since(startTime)
+			})
+			if longest := slices.Max(durations); longest > durations[0]+maxDelay {
+				t.Errorf("%s: a call took %v of simulated time, expected at most %v more than the first call's %v",
+					step, longest, maxDelay, durations[0])
+			}
+		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/ordering"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -15,17 +17,23 @@ type channelReply chan []byte
 func (r channelReply) Send(payload []byte) { r <- bytes.Clone(payload) }
 func (r channelReply) Fail(error)          { r <- nil }
 
+// prepareUpdate returns a submission that the leader can decide at once.
+func prepareUpdate(t *testing.T, seed conflict.Seed, readVersion kv.Version) (*ordering.Submission, channelReply) {
+	request, reply := buildUpdate(readVersion, "key"), make(channelReply, 1)
+	submitted, err := ordering.DecodeSubmission(request.Append(nil), seed, reply)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Microsecond) // frees a version
+	return submitted, reply
+}
+
 func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
-		node, reply := c.waitUntilHealthy(), make(channelReply, 1)
+		node := c.waitUntilHealthy()
 		before := c.commitUpdate("other").response.State
-		request := buildUpdate(before.Version, "key")
-		submitted, err := ordering.DecodeSubmission(request.Append(nil), node.hashSeed, reply)
-		if err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(time.Microsecond) // frees a version
+		submitted, reply := prepareUpdate(t, node.hashSeed, before.Version)
 		c.inspectRaftMember(node, func(r *raftMember) {
 			l := r.leader
 			l.queue, l.minRecordInterval = append(l.queue, submitted), wire.IdleTickInterval
@@ -41,6 +49,22 @@ func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 		}
 		if response := c.submitToLeader(buildUpdate(response.Version, "third")); response.Committed.Contains(0) {
 			t.Errorf("a transaction that read before the step has committed: %+v", response)
+		}
+	})
+}
+
+func TestBatchThatArrivesBeforeADueStepIsDecidedAfterIt(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		node := c.waitUntilHealthy()
+		submitted, reply := prepareUpdate(t, node.hashSeed, c.commitUpdate("other").response.State.Version)
+		c.inspectRaftMember(node, func(r *raftMember) {
+			l := r.leader
+			l.clock.wallTime, l.clock.hasStepped = l.clock.wallTime.Add(time.Hour), true
+			l.queue = append(l.queue, submitted)
+		})
+		if response, err := wire.DecodeSubmitResponse(<-reply); err != nil || response.Committed.Contains(0) {
+			t.Errorf("response %+v and error %v, expected an abort of the read from before the step", response, err)
 		}
 	})
 }

@@ -14,8 +14,8 @@ func TestFingerprintCollisionNamesNoKey(t *testing.T) {
 	key, counters := wire.Conflicts{}.Append(encodeKey(1), nil), []kv.Counter{{Delta: 1}}
 	for name, adds := range map[string][]kv.Add{"read": nil, "add": {{Counters: counters}}} {
 		table := NewTable(1, ampleBytes)
-		writer := Transaction{Transaction: &wire.Transaction{ReadVersion: 1, Writes: key}, writeHashes: []uint64{writtenHash}}
-		table.Decide(&writer, 2)
+		writer := wire.Transaction{ReadVersion: 1, Writes: key}
+		table.Decide(&Transaction{Transaction: &writer, writeHashes: []uint64{writtenHash}}, 2)
 		for hash, expected := range map[uint64]Verdict{writtenHash: Conflicted, collidingHash: TooOld} {
 			reader := Seed(1).PrepareTransactions([]wire.Transaction{{ReadVersion: 1, Reads: key, Adds: adds}})[0]
 			reader.readHashes[0], reader.addHashes = hash, []uint64{hash}

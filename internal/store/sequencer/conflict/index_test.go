@@ -76,3 +76,13 @@ func TestHashIndexMemoryFollowsTheEntryCount(t *testing.T) {
 		t.Errorf("%d buckets after every entry has expired, expected %d", bucketCount, shardCount)
 	}
 }
+
+func TestHashIndexBoundsARecordWhoseOffsetHasOverflowed(t *testing.T) {
+	const firstHash, secondHash = 1 << 33, 2 << 33 // in one shard
+	index := newHashIndex(0, ampleBytes)
+	index.add(firstHash, 1, true)
+	index.add(secondHash, 1<<32, true)
+	if position, hasFlag := index.findLast(firstHash, 0); position < 1 || hasFlag {
+		t.Errorf("position %d and flag %t, expected an upper bound of 1 without the flag", position, hasFlag)
+	}
+}

@@ -106,3 +106,15 @@ func TestReservationCoversKeysThatHaveNotConflicted(t *testing.T) {
 		t.Errorf("keyCount is %d and byKey has %d entries after the commit, expected 0", set.keyCount, len(set.byKey))
 	}
 }
+
+func TestRangeReadBeforeDroppedKeysIsTooOld(t *testing.T) {
+	table, rangeRead := NewTable(1, 1), wire.Conflicts{}.Append(encodeKey(0), encodeKey(2))
+	decideTransaction(table, &wire.Transaction{ReadVersion: 1, Writes: wire.Conflicts{}.Append(encodeKey(1), nil)}, 2)
+	table.Expire(3)
+	for readVersion, expected := range map[kv.Version]Verdict{1: TooOld, 2: Committed} {
+		reader := wire.Transaction{ReadVersion: readVersion, Reads: rangeRead}
+		if actual, _ := decideTransaction(table, &reader, 3); actual != expected {
+			t.Errorf("read version %d: verdict %d, expected %d", readVersion, actual, expected)
+		}
+	}
+}
