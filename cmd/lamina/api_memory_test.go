@@ -7,8 +7,8 @@ import (
 )
 
 func TestDefaultLimitsOfAnAPINodeFitItsMemory(t *testing.T) {
-	// Running calls, waiting ones, and the two budgets of unauthenticated bodies.
-	const bulkBytes = admission.DefaultMaxBulkBytes * (8 + 2 + 2 + 1) / 8
+	// Running calls, those that wait for memory or for a range, and the two budgets of unauthenticated bodies.
+	const bulkBytes = admission.DefaultMaxBulkBytes * (8 + 2 + 1 + 2 + 1) / 8
 	for _, memoryBytes := range []uint64{2 << 30, 4 << 30, 64 << 30} {
 		limits := computeAPIMemoryLimits(memoryBytes, 64*512)
 		totalBytes := int64(bulkBytes + limits.smallCallCount*admission.SmallCallCost + int(limits.connectionBytes))

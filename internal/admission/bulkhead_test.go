@@ -58,7 +58,7 @@ func TestBriefStallOfStorageLeavesMostOfTheBulkhead(t *testing.T) {
 func TestCallsWithoutASlotHoldBoundedMemoryInTheBulkhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slotCount, maxWaiterCount = 2 * minBulkheadLimit, 10
-		gate := startGate(t, Config{MaxSmallCalls: slotCount, MaxBulkBytes: 4 * maxWaiterCount * SmallCallCost})
+		gate := startGate(t, Config{MaxSmallCalls: slotCount, MaxBulkBytes: 8 * maxWaiterCount * SmallCallCost})
 		var running sync.WaitGroup
 		var startedCount atomic.Int64
 		for range 10 * slotCount {
