@@ -28,6 +28,14 @@ func prepareUpdate(t *testing.T, seed conflict.Seed, readVersion kv.Version) (*o
 	return submitted, reply
 }
 
+func (l *leader) decideIntoOpenRecord(t *testing.T, submitted *ordering.Submission) {
+	l.queue, l.minRecordInterval = append(l.queue, submitted), wire.IdleTickInterval
+	l.proposeEntries()
+	if !l.orderer.HasOpenBatches() {
+		t.Error("the batch is not in the open record")
+	}
+}
+
 func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
@@ -36,11 +44,7 @@ func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 		submitted, reply := prepareUpdate(t, node.hashSeed, before.Version)
 		c.inspectRaftMember(node, func(r *raftMember) {
 			l := r.leader
-			l.queue, l.minRecordInterval = append(l.queue, submitted), wire.IdleTickInterval
-			l.proposeEntries()
-			if !l.orderer.HasOpenBatches() {
-				t.Error("the batch is not in the open record")
-			}
+			l.decideIntoOpenRecord(t, submitted)
 			l.clock.wallTime, l.clock.hasStepped = l.clock.wallTime.Add(time.Hour), true
 		})
 		response, err := wire.DecodeSubmitResponse(<-reply)
@@ -67,4 +71,35 @@ func TestBatchThatArrivesBeforeADueStepIsDecidedAfterIt(t *testing.T) {
 			t.Errorf("response %+v and error %v, expected an abort of the read from before the step", response, err)
 		}
 	})
+}
+
+// Raft drops proposals during a transfer, so the open record must wait for the transfer's end.
+func TestOpenRecordCommitsOnceAcrossALeadershipTransfer(t *testing.T) {
+	for name, isSuccessful := range map[string]bool{"successful": true, "failed": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+				node := c.waitUntilHealthy()
+				successor, readVersion := c.getOthers(node)[0], c.commitUpdate("other").response.State.Version
+				submitted, reply := prepareUpdate(t, node.hashSeed, readVersion)
+				request := submitted.Request
+				if !isSuccessful {
+					c.partitionNodes(successor)
+				}
+				successorID := successor.view.Load().voterID
+				c.inspectRaftMember(node, func(r *raftMember) {
+					r.leader.decideIntoOpenRecord(t, submitted)
+					r.node.TransferLeadership(successorID)
+				})
+				if encoded := <-reply; (encoded == nil) != isSuccessful {
+					t.Errorf("response %x, expected a verdict only from a leader that has kept its term", encoded)
+				}
+				first, second := c.submitToLeader(request), c.submitToLeader(request)
+				if first.Version != second.Version || first.Committed.Contains(0) != second.Committed.Contains(0) ||
+					(!isSuccessful && !first.Committed.Contains(0)) {
+					t.Errorf("responses %+v and %+v, expected equal verdicts, and a commit if the term was kept", first, second)
+				}
+			})
+		})
+	}
 }

@@ -3,10 +3,15 @@ package storage
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -58,4 +63,29 @@ func TestStateOfRelease030HasItsOwnTopology(t *testing.T) {
 	layer := n.flusher.newActiveLayer(n.spans)
 	requireNoError(t, n.database.Flush(layer, state))
 	n.requireStoredTopology(n.topology)
+}
+
+// No flush writes an unchanged topology, so only the repair replaces its damaged row.
+func TestCorruptTopologyRowIsRepairedBeforeARestart(t *testing.T) {
+	runScenario(t, func(h *harness, node *testNode) {
+		h.commitMutations(parseSet("a=1"))
+		h.runIdleTicks(2 * cheapFlushInterval)
+		var offset int64
+		for _, path := range slices.Sorted(slices.Values(listFiles(t, node.config.FS, ".sst"))) {
+			file, err := node.config.FS.Open(path)
+			requireNoError(t, err)
+			content, err := io.ReadAll(file)
+			requireNoError(t, errors.Join(err, file.Close()))
+			if index := bytes.Index(content, []byte("attachment")); index >= 0 {
+				node.corruptBlock(offset + int64(index))
+			}
+			offset += int64(len(content))
+		}
+		h.runIdleTicks(firstScrubDelay + 10*time.Second)
+		if testutil.ToFloat64(node.metrics.damagedSpans) == 0 {
+			t.Fatal("the scrub has found no damaged span")
+		}
+		node = h.startNode(1, node.cutPower())
+		node.expectRows(h.runIdleTicks(time.Second), kv.PrefixRange([]byte("a")), "a=1")
+	})
 }
