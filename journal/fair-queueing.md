@@ -13,7 +13,7 @@ Small calls shared one FIFO queue, so a flood of reads delayed payments. At full
 | The store | All slots are taken | Start-time fair queueing over (access key, operation), charged with each flow's mean cost |
 | An event loop | A request has waited 5 ms to be read | The same order. Calls start in rounds of 1 MiB, each of which follows the loop's queued jobs, so it needs no limit or timer |
 | Memory | A bulk call does not fit | The same order within each class |
-| Threads, cores and storage nodes | A timer on the loop is 2 ms late, or reads report a mean wait of 2 ms | Batch work shares a rate: times 0.7 for each such probe, times 1.05 for any other, every 10 ms |
+| Threads, cores and storage nodes | A timer on the loop is 2 ms late, or reads report a mean wait of 2 ms | Batch work shares a rate: times 0.7 for each such probe, times 1.05 for any other, every 4 ms |
 | One range | All replicas report a wait of 20 ms for a thread | Its reads wait in a bulkhead, without a slot |
 
 Nodes no longer tell each other about their load. They exchange reports only while a configured rate limit applies to their calls.
@@ -78,10 +78,24 @@ The bulkhead's own gain is from simulated time (`TestOverloadedRangeDelaysOnlyIt
 3. **Marking a node as overloaded only at 20 ms.** The bulkhead removed the queue, the mark expired, and the flood returned. A wait of 2 ms now prolongs it.
 4. **Cutting the bulkhead to its current use.** One brief stall would have left 16 reads in flight on a healthy node. The limit now takes about a second to fall.
 
+## The start of batch work
+
+Batch work first started without a limit, and got its share every 10 ms. In the pacer's simulated test, payments then had a p99 of 106 ms in the first 5 s and 16 ms afterwards, where the pacer allowed 12. Now it starts at 64 MiB a second beside interactive calls, grows by 15% for each probe until one finds a queue, and is probed every 4 ms. Both figures are 10 ms, and batch work has 83% of the resource instead of 80% (`TestBatchWorkKeepsPaymentsWithinTwiceTheirQuietLatency`).
+
+On a busy machine, with 2 API and 3 store nodes on two cores and three alternated runs, only `scans` showed a gain:
+
+| Load | Write p99 before, ms | After |
+|---|---|---|
+| `scans` | 184, 442, 90 | 30, 32, 225 |
+| `large-gets` | 34, 32, 41 | 26, 35, 41 |
+| `batch-gets`, which is interactive | 84, 125, 100 | 100, 80, 102 |
+
+With both generators on one core, `scans`, `large-gets`, `batch-gets` and `large-transactions` gave 35, 45, 111 and 121 before in one run, and 40 and 44, 82 and 33, 92 and 82, and 180 and 135 after in two.
+
 ## What remains
 
-- Batch work starts without a limit, so a sudden load can start 128 MiB of cost on each node before the first probe. That is the likely cause of the longer tails. Starting at the CPU's nominal rate would bound it.
-- An API node with only batch work cannot know of payments elsewhere, and yields only when the store sheds load. That and the bulkhead are not measured on separate machines.
+- The 13 loads have not run on a quiet machine since batch work starts with a limit. Loads of interactive calls have no such limit, so their tails remain.
+- An API node with only batch work [cannot know of payments elsewhere](bugs/batch-only-node-does-not-yield.md), and yields only when the store sheds load. That and the bulkhead are not measured on separate machines.
 - `BatchGetItem` is interactive, so 200 clients keep their whole cost in the store's queues.
 - All overloaded ranges share one bulkhead.
 - Under CPU overload, new connections are shed without regard to their access key, which is not known yet.

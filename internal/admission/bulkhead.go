@@ -23,7 +23,7 @@ type ReadQueues struct {
 	MessageCount int64
 	// TotalWait sums the messages' waits at their nodes.
 	TotalWait time.Duration
-	// OverloadCount counts the messages whose wait shows an overloaded node.
+	// OverloadCount counts the messages whose wait shows a standing queue at a node.
 	OverloadCount int64
 }
 

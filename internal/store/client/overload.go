@@ -19,6 +19,9 @@ const (
 	maxExecutionWait = 20 * time.Millisecond
 	minExecutionWait = 2 * time.Millisecond
 	overloadDuration = 2 * time.Second
+	// Only a queue that lasts standingQueueDuration lowers the bulkhead's limit. A node near its
+	// capacity has single long waits, and a limit that fell for each would hold it below that capacity.
+	standingQueueDuration = 50 * time.Millisecond
 	// A read goes to an overloaded node only if the others have longer queues, to which an early hedge would add.
 	overloadedHedgeDelay = 250 * time.Millisecond
 )
@@ -26,42 +29,68 @@ const (
 // overloadTracker collects the wire.ReadDelays of the shared read messages.
 type overloadTracker struct {
 	messageCount, totalWait, overloadCount atomic.Int64
-	// endTimes has the end of each recently overloaded node's state. It is nil if there is no such
-	// node. A stored map does not change, and mutex serializes its replacement.
-	endTimes atomic.Pointer[map[wire.NodeID]time.Time]
-	mutex    sync.Mutex
+	// nodes has each recently overloaded node. It is nil if there is none.
+	// A stored map does not change, and mutex serializes its replacement. Of concurrent updates of a node, one wins.
+	nodes atomic.Pointer[map[wire.NodeID]overloadedNode]
+	mutex sync.Mutex
+}
+
+type overloadedNode struct {
+	endTime time.Time
+	// Every message since queueStartTime has waited minExecutionWait. It is zero after one that has not.
+	queueStartTime time.Time
 }
 
 func (t *overloadTracker) recordDelays(id wire.NodeID, delays wire.ReadDelays) {
 	t.messageCount.Add(1)
 	t.totalWait.Add(int64(delays.VersionWait + delays.ExecutionWait))
-	if delays.ExecutionWait >= maxExecutionWait {
-		t.overloadCount.Add(1)
-	} else if delays.ExecutionWait < minExecutionWait || !t.isOverloaded(id, time.Now()) {
+	isLongWait := delays.ExecutionWait >= maxExecutionWait
+	if !isLongWait && t.nodes.Load() == nil {
 		return
 	}
+	now := time.Now()
+	node := t.getNode(id)
+	switch {
+	case !isLongWait && !now.Before(node.endTime):
+		return
+	case delays.ExecutionWait < minExecutionWait && node.queueStartTime.IsZero():
+		return
+	case delays.ExecutionWait < minExecutionWait:
+		node.queueStartTime = time.Time{}
+	case node.queueStartTime.IsZero() || !now.Before(node.endTime):
+		node.queueStartTime = now
+	case isLongWait && now.Sub(node.queueStartTime) >= standingQueueDuration:
+		t.overloadCount.Add(1)
+	}
+	node.endTime = now.Add(overloadDuration)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	endTimes := t.copyCurrentLocked()
-	endTimes[id] = time.Now().Add(overloadDuration)
-	t.endTimes.Store(&endTimes)
+	nodes := t.copyCurrentLocked()
+	nodes[id] = node
+	t.nodes.Store(&nodes)
 }
 
-func (t *overloadTracker) copyCurrentLocked() map[wire.NodeID]time.Time {
-	current, now := map[wire.NodeID]time.Time{}, time.Now()
-	if previous := t.endTimes.Load(); previous != nil {
-		for id, endTime := range *previous {
-			if now.Before(endTime) {
-				current[id] = endTime
+func (t *overloadTracker) copyCurrentLocked() map[wire.NodeID]overloadedNode {
+	current, now := map[wire.NodeID]overloadedNode{}, time.Now()
+	if previous := t.nodes.Load(); previous != nil {
+		for id, node := range *previous {
+			if now.Before(node.endTime) {
+				current[id] = node
 			}
 		}
 	}
 	return current
 }
 
+func (t *overloadTracker) getNode(id wire.NodeID) (node overloadedNode) {
+	if nodes := t.nodes.Load(); nodes != nil {
+		node = (*nodes)[id]
+	}
+	return node
+}
+
 func (t *overloadTracker) isOverloaded(id wire.NodeID, now time.Time) bool {
-	endTimes := t.endTimes.Load()
-	return endTimes != nil && now.Before((*endTimes)[id])
+	return now.Before(t.getNode(id).endTime)
 }
 
 // GetReadQueues implements admission.Config.GetReadQueues.
@@ -69,8 +98,8 @@ func (c *Client) GetReadQueues() admission.ReadQueues {
 	t := &c.reads.overload
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.endTimes.Load() != nil && len(t.copyCurrentLocked()) == 0 {
-		t.endTimes.Store(nil) // Reads skip their check again.
+	if t.nodes.Load() != nil && len(t.copyCurrentLocked()) == 0 {
+		t.nodes.Store(nil) // Reads skip their check again.
 	}
 	return admission.ReadQueues{
 		MessageCount: t.messageCount.Load(), TotalWait: time.Duration(t.totalWait.Load()),
@@ -81,7 +110,7 @@ func (c *Client) GetReadQueues() admission.ReadQueues {
 // needsOverloadedRange reports whether one of operations has an overloaded replica, and no healthy one.
 // Bulk reads do not count, since they have their own windows.
 func (c *Client) needsOverloadedRange(operations []readOperation) bool {
-	if c.reads.overload.endTimes.Load() == nil {
+	if c.reads.overload.nodes.Load() == nil {
 		return false
 	}
 	topology, now := c.locator.GetTopology(), time.Now()
