@@ -14,6 +14,8 @@
 
 **Wrong guess.** Following the path with three reads in sequence tripled a round's time on a slow location, and `TestRetrySucceedsWhileTheBackupStaysBehind` failed. The coordinator knows which path to expect, and reads its files together. A round makes two more reads than before.
 
-**Expiry.** Each expiry listed the files from the chain's beginning, so on a versioned bucket it scanned a delete marker for every file that the chain had ever had. That can exceed a request's timeout for good; it was not shown on a real bucket. The audit now stores the version up to which it has deleted, and lists from there. The deletion of a whole chain still lists all of it.
+**Expiry.** Each expiry listed the files from the chain's beginning, so on a versioned bucket it scanned a delete marker for every file that the chain had ever had. That can exceed a request's timeout for good; it was not shown on a real bucket. The audit now stores the version of the last snapshot that it has deleted, and lists from there. The deletion of a whole chain still lists all of it.
 
-**Tests.** `TestNoCheckpointFileHasManyVersions` and `TestInterruptedCheckpointLeavesThePreviousOne` in `internal/backup/archive`. `TestExpiryScansNoDeleteMarkerOfAnEarlierExpiry` in `test/backup` fails without the stored version.
+A first fix listed from the oldest remaining snapshot. It never deleted files that appeared after their expiry: a whole snapshot without its document, if [a move](../../docs/operate/disaster-recovery.md#move-it) overlapped an expiry, or a paused node's write. Listing each range of names twice covers those. A file that appears more than one expiry late, without its snapshot's document, still stays until its chain is deleted. So does a checkpoint file whose deletion a crash has prevented.
+
+**Tests.** `TestNoCheckpointFileHasManyVersions` and `TestInterruptedCheckpointLeavesThePreviousOne` in `internal/backup/archive`. In `test/backup`: `TestFaultAtACheckpointPeriodBoundaryLosesNoSecond`, `TestExpiryDeletesFilesThatAppearAfterTheirExpiry`, and `TestExpiryScansTheDeleteMarkersOfOneEarlierExpiry`, which fails without the stored version.

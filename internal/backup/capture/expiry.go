@@ -95,13 +95,14 @@ func (c chainAudit) listExpiredSnapshots(status *Status) []archive.Snapshot {
 func (a *auditor) deleteSnapshots(ctx context.Context, status *Status, chainID string, snapshots []archive.Snapshot) error {
 	expiredVersion := status.ExpiredVersions[chainID]
 	for i := 1; i < len(snapshots); i++ {
-		if snapshots[i-1].Begin < expiredVersion { // An operator has copied expired files back.
+		if snapshots[i-1].Begin <= expiredVersion { // An operator has copied expired files back.
 			expiredVersion = 0
 		}
 		if err := archive.DeleteSnapshot(ctx, a.config.Location, chainID, expiredVersion, snapshots[i-1], snapshots[i]); err != nil {
 			return err
 		}
-		expiredVersion = snapshots[i].Begin
+		// The next expiry lists these names once more, since a copy or a delayed write can still add files among them.
+		expiredVersion = snapshots[i-1].Begin
 		if err := a.saveExpiredVersion(ctx, chainID, expiredVersion); err != nil {
 			return err
 		}
