@@ -51,7 +51,7 @@ func TestAbsentReplicasDependOnNoOtherStorageNode(t *testing.T) {
 
 // The storage nodes restart 150 ms apart without their volumes, and later with them.
 // No volume is lost, and no write is made meanwhile. Depending on the phase of placement's rounds, an early node can
-// rebuild a range from a late one. Its volumes are then outdated, as in TestOutdatedVolumesOfAllReplicasAnswerNoRead.
+// rebuild a range from a late one. Only its temporary disk then has that range, which the runbook's steps recover.
 func TestStorageNodesReturnFromUnmountedVolumes(t *testing.T) {
 	runLoadedCluster(t, storetest.Options{NodeCount: 9, StorageNodeCount: 6}, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
 		time.Sleep(longOutage) // an empty disk can no longer replay the order from its start
@@ -68,25 +68,30 @@ func TestStorageNodesReturnFromUnmountedVolumes(t *testing.T) {
 		if len(rebuiltKeys) == len(keys) {
 			t.Fatal("every key is readable without the volumes, so the test checks none of them")
 		}
-		swapDisks := func() {
-			crashMachines(machines)
-			for index, machine := range machines {
-				machine.Disk, volumes[index] = volumes[index], machine.Disk
+		swapDisks := func(begin, end int) {
+			crashMachines(machines[begin:end])
+			for index := begin; index < end; index++ {
+				machines[index].Disk, volumes[index] = volumes[index], machines[index].Disk
 			}
-			startMachines(machines)
-			time.Sleep(time.Minute)
+			startMachines(machines[begin:end])
+			listKeysReadableAfter(t, cluster, time.Minute, keys)
 		}
-		swapDisks()
+		swapDisks(0, len(machines))
 		isRebuilt := func(key string) bool { return slices.Contains(rebuiltKeys, key) }
 		expectReadableKeys(t, cluster, slices.DeleteFunc(slices.Clone(keys), isRebuilt)...)
-		if len(rebuiltKeys) > 0 {
-			swapDisks()
-			expectReadableKeys(t, cluster, rebuiltKeys...)
+		for index, machine := range machines {
+			isListed := func(status wire.RangeStatus) bool { return slices.Contains(status.Replicas, machine.Name) }
+			if slices.ContainsFunc(cluster.GetStatus().UnavailableRanges, isListed) {
+				swapDisks(index, index+1)
+				swapDisks(index, index+1)
+			}
 		}
+		expectReadableKeys(t, cluster, keys...)
 	})
 }
 
 // listKeysReadableAfter returns after duration, with the keys whose reads succeeded in its last second.
+// It fails the test if one of keys reads as absent.
 func listKeysReadableAfter(t *testing.T, cluster *storetest.Cluster, duration time.Duration, keys []string) []string {
 	time.Sleep(duration - time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

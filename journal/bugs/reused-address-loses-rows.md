@@ -10,4 +10,4 @@
 
 **Tests.** `TestReplacementAtAReusedAddressAppliesOnlyItsOwnSlices`, `TestCloneWithTheOriginalConfigurationLeavesTheOriginalRunning`, `TestStorageNodesReturnFromUnmountedVolumes`.
 
-**Limit.** If all replicas of a range are rebuilt on unmounted volumes, one after another, the real volumes are outdated. That loses nothing and gives no wrong answer: if all return at once, calls fail until the volumes are unmounted again (`TestOutdatedVolumesOfAllReplicasAnswerNoRead`). Refusing an empty directory would prevent it, but a replaced disk must rejoin unattended. Restarts 150 ms apart can reach this limit for some ranges, depending on the phase of placement's rounds. `TestStorageNodesReturnFromUnmountedVolumes` passed only in its own phase, and failed in 2 of 16 runs with shifts of up to 175 ms. It now reads such ranges from the disks that rebuilt them.
+**Limit.** If all replicas of a range are rebuilt on unmounted volumes, one after another, the real volumes are outdated. That loses nothing and gives no wrong answer: if all return at once, calls fail until the volumes are unmounted again (`TestOutdatedVolumesOfAllReplicasAnswerNoRead`). Refusing an empty directory would prevent it, but a replaced disk must rejoin unattended. Restarts 150 ms apart can reach this limit for some ranges, depending on the phase of placement's rounds. `TestStorageNodesReturnFromUnmountedVolumes` passed only in its own phase, and failed in 2 of 16 runs with shifts of up to 175 ms. Such a range can have one replica, on the temporary disk of the first node, because the other nodes leave the range when they restart empty. The test now follows the runbook: it runs each node that the status lists once more without its volume, and then requires every key on the real volumes.
