@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/ordering"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -15,24 +17,34 @@ type channelReply chan []byte
 func (r channelReply) Send(payload []byte) { r <- bytes.Clone(payload) }
 func (r channelReply) Fail(error)          { r <- nil }
 
+// prepareUpdate returns a submission that the leader can decide at once.
+func prepareUpdate(t *testing.T, seed conflict.Seed, readVersion kv.Version) (*ordering.Submission, channelReply) {
+	request, reply := buildUpdate(readVersion, "key"), make(channelReply, 1)
+	submitted, err := ordering.DecodeSubmission(request.Append(nil), seed, reply)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Microsecond) // frees a version
+	return submitted, reply
+}
+
+func (l *leader) decideIntoOpenRecord(t *testing.T, submitted *ordering.Submission) {
+	l.queue, l.minRecordInterval = append(l.queue, submitted), wire.IdleTickInterval
+	l.proposeEntries()
+	if !l.orderer.HasOpenBatches() {
+		t.Error("the batch is not in the open record")
+	}
+}
+
 func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
-		node, reply := c.waitUntilHealthy(), make(channelReply, 1)
+		node := c.waitUntilHealthy()
 		before := c.commitUpdate("other").response.State
-		request := buildUpdate(before.Version, "key")
-		submitted, err := ordering.DecodeSubmission(request.Append(nil), node.hashSeed, reply)
-		if err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(time.Microsecond) // frees a version
+		submitted, reply := prepareUpdate(t, node.hashSeed, before.Version)
 		c.inspectRaftMember(node, func(r *raftMember) {
 			l := r.leader
-			l.queue, l.minRecordInterval = append(l.queue, submitted), wire.IdleTickInterval
-			l.proposeEntries()
-			if !l.orderer.HasOpenBatches() {
-				t.Error("the batch is not in the open record")
-			}
+			l.decideIntoOpenRecord(t, submitted)
 			l.clock.wallTime, l.clock.hasStepped = l.clock.wallTime.Add(time.Hour), true
 		})
 		response, err := wire.DecodeSubmitResponse(<-reply)
@@ -43,4 +55,51 @@ func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 			t.Errorf("a transaction that read before the step has committed: %+v", response)
 		}
 	})
+}
+
+func TestBatchThatArrivesBeforeADueStepIsDecidedAfterIt(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		node := c.waitUntilHealthy()
+		submitted, reply := prepareUpdate(t, node.hashSeed, c.commitUpdate("other").response.State.Version)
+		c.inspectRaftMember(node, func(r *raftMember) {
+			l := r.leader
+			l.clock.wallTime, l.clock.hasStepped = l.clock.wallTime.Add(time.Hour), true
+			l.queue = append(l.queue, submitted)
+		})
+		if response, err := wire.DecodeSubmitResponse(<-reply); err != nil || response.Committed.Contains(0) {
+			t.Errorf("response %+v and error %v, expected an abort of the read from before the step", response, err)
+		}
+	})
+}
+
+// Raft drops proposals during a transfer, so the open record must wait for the transfer's end.
+func TestOpenRecordCommitsOnceAcrossALeadershipTransfer(t *testing.T) {
+	for name, isSuccessful := range map[string]bool{"successful": true, "failed": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+				node := c.waitUntilHealthy()
+				successor, readVersion := c.getOthers(node)[0], c.commitUpdate("other").response.State.Version
+				submitted, reply := prepareUpdate(t, node.hashSeed, readVersion)
+				request := submitted.Request
+				if !isSuccessful {
+					c.partitionNodes(successor)
+				}
+				successorID := successor.view.Load().voterID
+				c.inspectRaftMember(node, func(r *raftMember) {
+					r.leader.decideIntoOpenRecord(t, submitted)
+					r.node.TransferLeadership(successorID)
+				})
+				if encoded := <-reply; (encoded == nil) != isSuccessful {
+					t.Errorf("response %x, expected a verdict only from a leader that has kept its term", encoded)
+				}
+				first, second := c.submitToLeader(request), c.submitToLeader(request)
+				if first.Version != second.Version || first.Committed.Contains(0) != second.Committed.Contains(0) ||
+					(!isSuccessful && !first.Committed.Contains(0)) {
+					t.Errorf("responses %+v and %+v, expected equal verdicts, and a commit if the term was kept", first, second)
+				}
+			})
+		})
+	}
 }
