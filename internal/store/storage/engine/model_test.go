@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -81,19 +80,18 @@ func (w *workload) checkReads(t *testing.T, base *Snapshot, expected model) {
 	frozen, active := ahead.newMutations(), ahead.newMutations()
 	rows := &Rows{Layers: [...]Layer{newLayer(active...), newLayer(frozen...)}, Base: base}
 	expected = maps.Clone(expected).apply(frozen...).apply(active...)
+	p := &residentProperty{t: t, counts: map[string]int{}}
 	for _, keys := range []kv.Range{allKeys, w.newRange(), w.newRange()} {
 		isReverse := w.IntN(2) == 0
-		actual, err := scanRows(rows, keys, isReverse)
-		if !errors.Is(err, ErrReplaced) && (err != nil || !slices.Equal(actual, expected.scan(keys, isReverse))) {
-			t.Fatalf("scan of %q, reverse %t: error %v, rows %.16q, expected %.16q", keys, isReverse, err, actual, expected.scan(keys, isReverse))
+		expectedRows := expected.scan(keys, isReverse)
+		for _, reader := range listReaders(rows) {
+			p.checkScan(reader, keys, isReverse, expectedRows, false)
 		}
 	}
 	for range 20 {
-		key, actual := w.newKey(), ""
-		isFound, err := rows.ReadValue(key, func(value []byte) { actual = string(value) })
-		value, isPresent := expected[string(key)]
-		if !errors.Is(err, ErrReplaced) && (err != nil || isFound != isPresent || actual != value) {
-			t.Fatalf("key %q: error %v, found %t, value %.9q, expected %t, %.9q", key, err, isFound, actual, isPresent, value)
+		key := w.newKey()
+		for _, reader := range listReaders(rows) {
+			p.checkPointRead(reader, key, expected, false)
 		}
 	}
 }

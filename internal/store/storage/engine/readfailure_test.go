@@ -71,12 +71,10 @@ func getSpan(begin, end int) kv.Range {
 
 // expectNoWrongRow lets each read of keys fail, but not return other rows than expected.
 func expectNoWrongRow(t *testing.T, base *Snapshot, keys kv.Range, expected model) {
-	rows := &Rows{Base: base}
-	for _, isReverse := range []bool{false, true} {
-		actual, err := scanRows(rows, keys, isReverse)
-		all := expected.scan(keys, isReverse)
-		if len(actual) > len(all) || !slices.Equal(actual, all[:len(actual)]) || (err == nil && len(actual) < len(all)) {
-			t.Fatalf("a scan returned the rows %.20q and the error %v, expected %.20q", actual, err, all)
+	p := &residentProperty{t: t, counts: map[string]int{}}
+	for _, rows := range listReaders(&Rows{Base: base}) {
+		for _, isReverse := range []bool{false, true} {
+			p.checkScan(rows, keys, isReverse, expected.scan(keys, isReverse), true)
 		}
 	}
 }

@@ -238,7 +238,7 @@ func (p *residentProperty) checkSnapshots(mayFail bool) {
 				expected[key] = snapshot.rows[key]
 			}
 			expected.apply(overrides...)
-			for _, reader := range []*Rows{rows, rows.WithPebbleReads()} {
+			for _, reader := range listReaders(rows) {
 				p.checkScan(reader, keys, isReverse, expected.scan(keys, isReverse), mayFail)
 				p.checkPointRead(reader, keys.Begin, expected, mayFail)
 				for _, key := range snapshot.sorted[begin:min(end, begin+4)] {
