@@ -90,7 +90,7 @@ The worker costs about 35 µs more, a twentieth of the process. It has no retry 
 
 ## Checks
 
-`TestResidentReadsMatchPebbleAndModel` compares both readers with a model, through ingestions, copies, excises, range clears, compactions, old snapshots, restarts with small budgets, damage and read errors. Of 15 deliberate faults in the reader it and the test of summary files found 13. The other two, at the bounds of a table with a range clear, led to `TestRangeClearAppliesExactlyWithinItsTable`.
+`TestResidentReadsMatchPebbleAndModel` compares both readers with a model, through ingestions, copies, excises, range clears, compactions, old snapshots, restarts with small budgets, damage and read errors. Of 15 deliberate faults in the reader it and the test of summary files found 13. The other two, at the bounds of a table with a range clear, led to `TestRangeClearAppliesExactlyWithinItsTable`. Two later ones also passed all tests: a summary that ignores a read error, and a copy that does not wait for a refresh. `TestFailedLoadOfMetadataHidesNoRow` and `TestCopyDuringARefreshIsVisible` find them.
 
 The prototype failed four tests of package `storage`:
 

@@ -28,6 +28,8 @@ type residentTables struct {
 	db *DB
 	// view is nil once the resident reads are disabled. Outside its stale spans, it has every snapshot's rows.
 	view atomic.Pointer[tableView]
+	// hasWrongResult makes the release of a file delete its summary.
+	hasWrongResult atomic.Bool
 	// refreshLock is a semaphore that guards files and the replacement of view.
 	refreshLock chan struct{}
 	// files holds those of view, by number.
@@ -113,10 +115,16 @@ func (r *residentTables) releaseView(view *tableView) {
 	})
 }
 
-// DisableResidentReads makes all reads use Pebble until the database is closed.
+// DisableResidentReads follows a wrong result. It makes all reads use Pebble until the database
+// is closed, and deletes the files of the loaded summaries, which would repeat the fault after that.
 func (db *DB) DisableResidentReads() {
-	if view := db.resident.view.Swap(nil); view != nil {
-		db.resident.releaseView(view)
+	db.resident.hasWrongResult.Store(true)
+	db.resident.removeView()
+}
+
+func (r *residentTables) removeView() {
+	if view := r.view.Swap(nil); view != nil {
+		r.releaseView(view)
 	}
 }
 

@@ -171,3 +171,29 @@ func TestCopyDuringARefreshIsVisible(t *testing.T) {
 		db.expectRows(allKeys, model{}.apply(sets...))
 	})
 }
+
+// A fault of the memory during the build gives a wrong summary with a valid checksum.
+func TestWrongSummaryDoesNotSurviveAMismatchAndARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, rows := newSummarizedDisk(t)
+		db := openLayeredDB(t, disk)
+		waitForBackgroundWork()
+		for _, file := range db.resident.view.Load().files {
+			requireNoError(t, file.saveSummaryFile(appendField(nil, nil))) // it has no partition
+		}
+		db.close()
+
+		db = openLayeredDB(t, disk)
+		waitForBackgroundWork()
+		if actual, err := db.scanLatest(kv.PrefixRange(getPartition(kv.BucketedClass, 1, 0))); len(actual) > 0 {
+			t.Fatalf("the scan returned %d rows and error %v, expected that the summary hides them", len(actual), err)
+		}
+		db.DisableResidentReads()
+		db.checkPartitions(rows, false)
+		db.close()
+
+		db = openLayeredDB(t, disk)
+		waitForBackgroundWork()
+		db.checkPartitions(rows, false)
+	})
+}

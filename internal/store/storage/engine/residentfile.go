@@ -95,7 +95,7 @@ func (f *residentFile) releaseReference() {
 		_ = metadata.handle.Close() // it was only read
 		f.owner.openFileCount.Add(-1)
 	}
-	if f.isDeleted.Load() {
+	if f.isDeleted.Load() || f.owner.hasWrongResult.Load() {
 		f.removeSummaryFile()
 	}
 }
