@@ -69,7 +69,31 @@ On a quiet 32-core machine, with 2 API nodes, 3 store nodes and the generator on
 
 `peak` at 25,000 calls a second on 8 cores made 787 to 852 payments per CPU-second before, and 839 to 855 after, in six runs each.
 
-That build still lost most of its rate in some runs under overload, for the second reason under "What failed". After the fix, single runs on 4 busy cores gave 11,700 checked payments a second with 2,048 clients, beside a control of 10,900, and held 5,000 offered a second in every second during and after 3 s of edits. The table was not measured again, and `transfers` was not run on 32 cores.
+That build still lost most of its rate in some runs under overload, for the second reason under "What failed". After the fix, single runs on 4 busy cores gave 11,700 checked payments a second with 2,048 clients, beside a control of 10,900, and held 5,000 offered a second in every second during and after 3 s of edits.
+
+Commit `90e4e7a` has that fix. It ran in the same way, alternately with 0.3.0, whose checked payments made 12, 12 and 11% of their control. The host withheld 1.3 cores in the first run.
+
+| Workload | Payments a second | Share of the control |
+|---|---|---|
+| `fee-shards` (control) | 7,395, 9,670, 11,385 | |
+| `fee-shards-edited` | 8,064, 10,418, 11,565 | 109, 108, 102% |
+| `fee-shards-checked` | 8,631, 9,427, 10,089 | 117, 97, 89% |
+| `fee-shards-nested` | 9,098, 7,643, 11,174 | 123, 79, 98% |
+| `wallets` (control) | 9,626, 9,462, 14,326 | |
+| `wallets-totals` | 6,203, 6,446, 9,974 | 64, 68, 70% |
+| `wallets-indexed` | 6,767, 6,366, 9,139 | 70, 67, 64% |
+
+`fee-shards` ran first on a new cluster, which may explain the shares above 100%.
+
+The same runs sent `lamina bench --workload transfers` for 8 s over HTTPS, to 3 API and 6 store nodes on all 32 cores. No answer was wrong.
+
+| Offered a second | Build | Committed a second | Write p50 / p99, ms |
+|---|---|---|---|
+| 10,000 | 0.3.0 | 9,719, 908, 7,245 | Over 2,000 |
+| 10,000 | `90e4e7a` | 9,864, 9,915, 9,878 | 57 / 156, 12 / 41, 20 / 53 |
+| 25,000 | `90e4e7a` | 10,008, 16,635, 19,091 | Over 2,000; 246 to 394 calls failed |
+
+At 25,000 the servers used only 6.5 to 7.8 cores, so the limit is probably the one queue. It has not been profiled.
 
 ## What stands in the way
 - A forwarded call is parsed twice, and its group runs outside the event loop. That is the rest of the gap on saturated cores.

@@ -86,6 +86,8 @@ A loop that waits less sends smaller messages, which probably explains the CPU t
 
 Steps were 1,090 payments a second apart. In the last pair 0.3.0 passed the same step, so the first two pairs may overstate the gain. The runs are too short for steady compaction.
 
+A later series of `70aaffd` was disturbed: the host withheld 0.8 to 5 cores in two of its three pairs. At 3,000 calls a second, writes took 5.0 / 15, 7.4 / 19 and 2.6 / 6.0 against 6.1 / 18, 11 / 27 and 5.1 / 11, and a CPU-second served 165 to 171 payments against 194 to 253. Its runs at 60,000 calls a second are in [Performance](../docs/performance.md#one-machine).
+
 ## What stands in the way of 8,100 payments a second
 
 CPU time. At that rate the servers did 1,090 to 1,120 payments per CPU-second, which is 7.1 to 7.4 of the 8 cores, and read p99 was about 200 ms. The gates held up to 5.3 cores. At that utilization 8,100 payments need 1,530 per CPU-second, so a payment must cost about a quarter less.
