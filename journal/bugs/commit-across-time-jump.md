@@ -14,3 +14,5 @@
 **What remains.** Releases up to 0.3.0 had no such rule and stored no boundary. Their records can be missed until they are trimmed.
 
 **Tests.** `TestNoTransactionCommitsAcrossAnOutage` and `TestNoTransactionCommitsAcrossASmallForwardStep` in `internal/store/sequencer`. `TestIteratorMissesNoWriteThatAnEarlierReleaseCommittedAcrossAJump` in `test/backup` is expected to fail.
+
+**The search in a shard** still assumed 5 s of disorder. With clocks that gained 9.5% and a commit that took 4.85 s, an iterator skipped all 16 later writes that committed before it. The search now allows for `kv.MaxCommitDelay` (`TestAtTimestampSkipsNoRecordBeforeACommitAcrossSmallSteps`).

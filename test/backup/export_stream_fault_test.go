@@ -119,3 +119,41 @@ func TestAtTimestampSkipsNoRecordAfterRestoringAClusterThatWasAhead(t *testing.T
 		})
 	}
 }
+
+// The later writes have times before the export's, and their shards have no record near that time.
+func TestAtTimestampContinuesAnExportWhoseSecondIsRepeated(t *testing.T) {
+	for name, lowerTime := range map[string]func(s *system) *system{
+		"reset": func(s *system) *system {
+			s.stepClockBack(0)
+			return s
+		},
+		"restore": func(s *system) *system {
+			return s.startRestoredSystem(restore.Selection{Source: s.getStatus().Source})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const writeCount, clockError = 3, time.Minute
+				s := startSystem(t, backup.Options{})
+				s.createTable("payments")
+				s.setRecovery("payments", true)
+				streamARN := s.call("DescribeTable", `{"TableName":"payments"}`).get("Table.LatestStreamArn")
+				s.setClockOffset(clockError)
+				time.Sleep(3 * time.Second)
+				timestamp := fmt.Sprint(time.Now().Add(clockError).Unix())
+				time.Sleep(3 * time.Second)
+				s.exportIDs("payments", timestamp)
+				time.Sleep(3 * time.Second)
+
+				s = lowerTime(s)
+				for i := range writeCount {
+					s.call("PutItem", putPayment, "a", i)
+				}
+				time.Sleep(clockError) // A timestamp in the future is refused.
+				if ids := s.listStreamedIDs(streamARN, selectStartAt(timestamp)); len(ids) != writeCount {
+					t.Errorf("the stream has %d of the %d writes after the export", len(ids), writeCount)
+				}
+			})
+		})
+	}
+}

@@ -62,10 +62,14 @@ func AlignIteratorStart(
 	}
 	// After a reset the boundary is that of the second's last pass, but the caller may mean an earlier one.
 	resets, err := catalog.ListClockResets(ctx, transaction)
-	isRepeated := slices.ContainsFunc(resets, func(reset kv.ClockReset) bool {
-		return reset.TimeMicros/1e6 <= int64(second) && int64(second) <= reset.PreviousTimeMicros/1e6
+	resets = slices.DeleteFunc(resets, func(reset kv.ClockReset) bool {
+		return int64(second) < reset.TimeMicros/1e6 || reset.PreviousTimeMicros/1e6 < int64(second)
 	})
-	if version == 0 || isRepeated || err != nil {
+	// An export from before a reset lacks the writes after it, although their times are earlier.
+	if err == nil && len(resets) > 0 && int64(second) <= descriptor.LatestExportTime {
+		start.IncludedVersion, err = descriptor.FindRetainedReset(ctx, transaction, resets)
+	}
+	if version == 0 || len(resets) > 0 || err != nil {
 		start.Timestamp = second.Time().Add(-kv.MaxCommitDelay) // No earlier write can commit in that second.
 		return start, err
 	}

@@ -51,6 +51,8 @@ type IteratorStart struct {
 	Type      IteratorType
 	Position  Position
 	Timestamp time.Time
+	// IncludedVersion is 0, or the version from which AtTimestamp includes every record, whatever its time.
+	IncludedVersion kv.Version
 }
 
 const iteratorFormatVersion = 2
@@ -129,6 +131,10 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 		result.Next = log.end
 	case AtTimestamp:
 		result.Next, err = log.seekTime(ctx, start.Timestamp)
+		if err == nil && start.IncludedVersion != 0 {
+			log.end = result.Next
+			result.Next, err = log.seekRetainedRecord(ctx, getPositionAfter(start.IncludedVersion-1))
+		}
 	case AfterCommits:
 		result.Next, err = log.seekRetainedRecord(ctx, start.Position.getSuccessor())
 	case AtSequenceNumber, AfterSequenceNumber:
@@ -138,6 +144,20 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 		return "", err
 	}
 	return result.formatIterator(d.formatIteratorScope()), nil
+}
+
+// FindRetainedReset returns the version of the first of resets that follows the opening of the oldest
+// retained shard, or 0. So a large reset causes repeated records only until its own records are trimmed.
+func (d *Descriptor) FindRetainedReset(
+	ctx context.Context, transaction *kv.Transaction, resets []kv.ClockReset,
+) (kv.Version, error) {
+	oldest, err := d.ListShards(ctx, transaction, GetAllShardNumbers(), 1)
+	for _, reset := range resets {
+		if len(oldest) > 0 && oldest[0].First.getVersion() < reset.Version {
+			return reset.Version, nil
+		}
+	}
+	return 0, err
 }
 
 // shardLog is the part of a log that belongs to one shard, at one version.
@@ -212,7 +232,7 @@ func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position,
 }
 
 // seekTimeInSpan is seekTime for a log without a reset.
-// A record is timed up to kv.TransactionLifetime before it commits,
+// A record is timed up to kv.MaxCommitDelay before it commits,
 // so times are only nearly sorted: a binary search over versions finds a point
 // that much earlier, and a scan continues from there.
 func (l *shardLog) seekTimeInSpan(ctx context.Context, timestamp time.Time) (Position, error) {
@@ -223,7 +243,7 @@ func (l *shardLog) seekTimeInSpan(ctx context.Context, timestamp time.Time) (Pos
 		if err != nil {
 			return low, err
 		}
-		if len(result.Rows) > 0 && isRowBefore(result.Rows[0], timestamp.Add(-kv.TransactionLifetime)) {
+		if len(result.Rows) > 0 && isRowBefore(result.Rows[0], timestamp.Add(-kv.MaxCommitDelay)) {
 			low = getKeyPosition(result.Rows[0].Key).getSuccessor()
 		} else {
 			highVersion = middleVersion
