@@ -119,3 +119,14 @@ func TestReplayThatWaitsOrGainsShedsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestNewClusterShedsNothingBeforeItsFirstAppliedVersion(t *testing.T) {
+	m := newModel(t, 3)
+	m.state.Topology.FirstVersion = m.Version
+	m.changeLeader()
+	m.editReport = func(report *wire.Report) { report.Storage.AppliedVersion = 0 }
+	m.runFor(planInterval)
+	if m.admission.ShedsBackground {
+		t.Errorf("bulk commits are shed because %s", m.admission.reason)
+	}
+}
