@@ -41,7 +41,7 @@ func (q ReadQueues) getMeanWaitSince(earlier ReadQueues) time.Duration {
 
 type bulkhead struct {
 	slotQueue
-	// waitingBytes is the cost of the calls that wait. Above maxWaitingBytes, further calls keep their slots.
+	// waitingBytes is the cost of the small calls that wait. Above maxWaitingBytes, further calls keep their slots.
 	waitingBytes    atomic.Int64
 	maxWaitingBytes int64
 	// Only adjustLimit uses these.
@@ -73,6 +73,9 @@ func EnterBulkhead(ctx context.Context) (leave func(), err error) {
 	if !slots.tryAcquireSlot() {
 		t.mutex.Lock()
 		slotCount, usedBytes := t.slotCount, t.spent.Load()
+		if t.isBulk {
+			usedBytes = 0 // bulkQueue.heldBytes already bounds its memory.
+		}
 		if slots.waitingBytes.Add(usedBytes) <= slots.maxWaitingBytes {
 			t.setSlotCount(0)
 		}

@@ -75,3 +75,32 @@ func TestCallsWithoutASlotHoldBoundedMemoryInTheBulkhead(t *testing.T) {
 		laminatest.RequireEqual(t, "slots at the end", gate.slots.takenCount.Load(), 0)
 	})
 }
+
+// The bulk calls cost more than maxWaitingBytes, and the small ones outnumber the slots.
+func TestBulkCallsInTheBulkheadDoNotMakeSmallCallsKeepTheirSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, bulkCallCount, bulkCost = 2 * minBulkheadLimit, 9, 8 * mebibyte
+		gate := startGate(t, Config{MaxSmallCalls: slotCount})
+		var running sync.WaitGroup
+		startCalls := func(callCount, cost int) {
+			for range callCount {
+				running.Go(func() {
+					_ = runCall(gate, Caller{}, func(ctx context.Context) error {
+						return errors.Join(Spend(ctx, cost), readOverloadedRange(ctx))
+					})
+				})
+				synctest.Wait()
+			}
+		}
+		startCalls(minBulkheadLimit, KeyReadCost)
+		startCalls(bulkCallCount, bulkCost)
+		startCalls(2*slotCount, KeyReadCost)
+		start := time.Now()
+		err := runCall(gate, Caller{}, spendFor(KeyReadCost, 0))
+		waitDuration := time.Since(start)
+		running.Wait()
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireEqual(t, "wait of a call that reads no overloaded range", waitDuration, 0)
+		laminatest.RequireEqual(t, "waitingBytes at the end", gate.bulkhead.waitingBytes.Load(), 0)
+	})
+}
