@@ -35,6 +35,12 @@ The CPU-bound stages add up to 16,800 s, or 8.8 minutes of 32 cores, and the rac
 
 Sharding alone, on the busy machine: `test/simulation` took 81 s instead of 269, and `test/backup` 30 s instead of 304. The eleven sharded packages ran the same 1,434 tests and subtests as before, by `go test -json`. The race stages have the same packages and thread counts, and the same seeds 0 to 9.
 
+## Whole passes
+
+Commit `90e4e7a` passed in 1,182 s beside other work, at a load average of 70 to 150. Its CPU-bound stages ended after 745 s, the real-time stages 338 s later, and seed 3 under the race detector last.
+
+With `492f477`, on a nearly idle machine, the CPU-bound stages took 543 s and 11,600 CPU-seconds, besides the simulation under the race detector. The real-time stages need over 240 s more, so **the target of 12 minutes is missed**. Next: give the race stages less to do, by skipping idle ticks, and shard `internal/bench` and `cmd/lamina` under the detector, which take 250 to 270 s each.
+
 ## What failed
 
 - `TestHTTPSClientsRecoverFromStalls` failed before its first stall on four overloaded cores: 250 calls a second never became normal. It failed again in the pass above, and so did `TestOverloadKeepsThePaymentsShareAndEnds`, with no successful call. On four busy cores the second had 1 successful call with 0.3.0, and 0 to 141 in four later runs, one of which failed. Both run in the quiet phase. All other fault tests passed at that load, the 12 parallel scenarios in 190 s.
