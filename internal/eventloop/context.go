@@ -132,7 +132,7 @@ func (w *waitList) wakeLongWaiters() {
 func (t *Task) waitForFlag(ctx context.Context, isSet *atomic.Bool, deadline instant) error {
 	sequence := t.wait.sequence.Add(1)
 	if !t.wait.isListed.Load() && !t.wait.isListed.Swap(true) {
-		t.job.loop.waits.addTask(t)
+		t.job.GetLoop().waits.addTask(t)
 	}
 	err := ctx.Err()
 	for err == nil && !isSet.Load() && t.wait.longSequence.Load() != sequence {
@@ -158,7 +158,7 @@ func (t *Task) parkForFlag(ctx context.Context, isSet *atomic.Bool, deadline ins
 	switch {
 	case isSet.Load():
 		return nil
-	case deadline != never && t.job.loop.readClock() >= deadline:
+	case deadline != never && t.job.GetLoop().readClock() >= deadline:
 		return ErrTimeout
 	}
 	return ctx.Err()

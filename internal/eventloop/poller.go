@@ -34,6 +34,8 @@ type stream interface {
 	// write returns an error if it has not sent all of data. The next call then starts with the same remaining bytes.
 	write(data []byte) (int, error)
 	setDeferrable(isDeferrable bool) error
+	// setPoller moves a stream that is not deferrable. The observer is then notified if the stream is ready.
+	setPoller(target poller) error
 	close()
 }
 
@@ -170,6 +172,7 @@ func (s *portableStream) write(data []byte) (int, error) {
 }
 
 func (s *portableStream) setDeferrable(bool) error { return nil }
+func (s *portableStream) setPoller(poller) error { return nil }
 
 func (s *portableStream) close() {
 	close(s.readSignal)

@@ -255,7 +255,9 @@ func (p *epollPoller) addDescriptor(epoll, descriptor int, events uint32, handle
 func (p *epollPoller) removeDescriptor(epoll, descriptor int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.handlers[descriptor] = nil
+	if descriptor < len(p.handlers) { // addDescriptor may have failed.
+		p.handlers[descriptor] = nil
+	}
 	if !p.isClosed {
 		_ = controlEpoll(epoll, unix.EPOLL_CTL_DEL, descriptor, 0) // It fails only if the descriptor is absent.
 	}

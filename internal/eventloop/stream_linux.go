@@ -61,6 +61,13 @@ func (s *epollStream) setDeferrable(isDeferrable bool) error {
 	return s.register()
 }
 
+func (s *epollStream) setPoller(target poller) error {
+	s.poller.removeDescriptor(s.epoll, s.descriptor)
+	s.poller = target.(*epollPoller)
+	s.epoll = s.poller.mainEpoll
+	return s.register()
+}
+
 func (s *epollStream) close() {
 	s.poller.removeDescriptor(s.epoll, s.descriptor)
 	_ = unix.Close(s.descriptor)

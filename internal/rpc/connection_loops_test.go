@@ -21,7 +21,7 @@ func TestConnectionsBeyondTheThresholdUseOtherLoops(t *testing.T) {
 		defer server.Close()
 		handlerLoops := make(chan *eventloop.Loop, 1)
 		server.Handle(methodEcho, func(request []byte, reply Reply) {
-			handlerLoops <- reply.link.loop
+			handlerLoops <- reply.GetLoop()
 			loop.NewJob(eventloop.PriorityHigh, func() { reply.Send(request) }).Schedule()
 		})
 		// countLoopUses opens clientCount connections, and closes them afterwards.

@@ -299,7 +299,7 @@ func TestNonblockingReadsOpenAndWaitForNoFile(t *testing.T) {
 		rows, errorCounts := &Rows{Base: db.snapshots.latest}, map[error]int{}
 		readCount := disk.countReads(func() {
 			for index := 0; index < 5000; index += 50 {
-				db.ReadWithoutBlocking(func() {
+				db.NewNonblockingReader().Run(func() {
 					_, getErr := rows.ReadValue(getKey('i', 0, index), func([]byte) {})
 					_, scanErr := scanRows(rows, getSpan(index, index+1), false)
 					errorCounts[getErr]++

@@ -39,7 +39,7 @@ func TestStagedRowsAreReadableUntilTheirFlushRemovesThem(t *testing.T) {
 		}
 	}
 	expectError(nil)
-	db.ReadWithoutBlocking(func() { expectError(errNeedsBlockingRead) })
+	db.NewNonblockingReader().Run(func() { expectError(errNeedsBlockingRead) })
 	requireNoError(t, db.Flush(rows.Layers[0], []byte("state")))
 	expectError(ErrReplaced)
 	db.expectRows(allKeys, model{}.apply(stagedRow))
