@@ -38,7 +38,7 @@ func connectToMockLeader(t *testing.T, replies []error) *store.Connection {
 			return []byte("null"), err
 		})
 	}
-	connection := store.Connect(network.NewHost("operator").Dial, []string{address}, "")
+	connection := store.Connect(network.NewHost("operator").Dial, []string{address}, wire.Location{})
 	t.Cleanup(connection.Close)
 	connection.Locator.ObserveLeader(1, address, nil)
 	return connection

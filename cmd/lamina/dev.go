@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 const defaultDevDirectory = "lamina-data"
@@ -38,7 +39,7 @@ func (o *devOptions) run(ctx context.Context) error {
 	}
 	hasBackupURL := o.serve.backup.locationURL != ""
 	o.serve.backup.setLocalDefault(o.dataDirectory)
-	logger := o.process.startProcess(devNodeName, devNodeName)
+	logger := o.process.startProcess(devNodeName, wire.Location{Zone: devNodeName})
 	defer o.process.stopProcess()
 	defer o.serve.closeLoops()
 	if err := o.serve.startLoops(eventloop.New); err != nil {

@@ -78,7 +78,7 @@ func (s devStore) run(ctx context.Context, body func(context.Context, kv.Store) 
 		<-node.Stopped()
 	}()
 	addresses := []string{devNodeName}
-	connection := store.Connect(dial, addresses, devNodeName)
+	connection := store.Connect(dial, addresses, wire.Location{Zone: devNodeName})
 	defer connection.Close()
 	if err := checkSequencerState(ctx, connection); err != nil {
 		return err
@@ -167,5 +167,5 @@ func connectToDev(directory string) (*store.Connection, error) {
 		return nil, err
 	}
 	dial := func(ctx context.Context, _ string) (net.Conn, error) { return identity.Dial(ctx, string(address)) }
-	return store.Connect(dial, []string{devNodeName}, devNodeName), nil
+	return store.Connect(dial, []string{devNodeName}, wire.Location{Zone: devNodeName}), nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 func newInitCommand() *cobra.Command {
@@ -17,7 +18,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster from the empty store nodes listed in --join",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			connection, err := options.connect("")
+			connection, err := options.connect(wire.Location{})
 			if err != nil {
 				return err
 			}

@@ -23,6 +23,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/status"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 func requireFlags(command *cobra.Command, names ...string) {
@@ -101,7 +102,7 @@ func (o *clusterOptions) loadIdentity() (*pki.Identity, error) {
 	return identity, nil
 }
 
-func (o *clusterOptions) connect(zone string) (*store.Connection, error) {
+func (o *clusterOptions) connect(location wire.Location) (*store.Connection, error) {
 	if err := o.validateSeeds(); err != nil {
 		return nil, err
 	}
@@ -110,9 +111,9 @@ func (o *clusterOptions) connect(zone string) (*store.Connection, error) {
 		return nil, err
 	}
 	if o.loop != nil {
-		return store.ConnectOnLoop(o.loop, identity.Dial, o.seeds, zone), nil
+		return store.ConnectOnLoop(o.loop, identity.Dial, o.seeds, location), nil
 	}
-	return store.Connect(identity.Dial, o.seeds, zone), nil
+	return store.Connect(identity.Dial, o.seeds, location), nil
 }
 
 // processOptions are common to the commands that run a node.
@@ -139,12 +140,12 @@ func (o *processOptions) addFlags(flags *pflag.FlagSet) {
 
 // startProcess waits for the start gate, if there is one, and returns the node's logger.
 // The caller calls stopProcess after its last use of that.
-func (o *processOptions) startProcess(name, zone string) *slog.Logger {
+func (o *processOptions) startProcess(name string, location wire.Location) *slog.Logger {
 	if os.Getenv(localcluster.StartGateVariable) != "" {
 		_, _ = io.Copy(io.Discard, os.Stdin) // an error also ends the wait
 	}
 	o.nodeName = name
-	o.reporter = status.NewReporter(name, zone, describeBuild().Version)
+	o.reporter = status.NewReporter(name, location, describeBuild().Version)
 	o.apiMetrics = prometheus.NewRegistry()
 	o.log = logbuffer.NewWriter(os.Stderr)
 	o.reporter.AddCheck(o.listLogProblems)
@@ -199,7 +200,8 @@ func (o *processOptions) runWithAdmin(config admin.Config, logger *slog.Logger, 
 type memberOptions struct {
 	processOptions
 	clusterOptions
-	name, zone, advertisedAddress string
+	name, advertisedAddress string
+	location                wire.Location
 }
 
 func (o *memberOptions) addFlags(command *cobra.Command) {
@@ -207,7 +209,8 @@ func (o *memberOptions) addFlags(command *cobra.Command) {
 	o.clusterOptions.addFlags(command)
 	hostname, _ := os.Hostname() // without one, --name has no default
 	command.Flags().StringVar(&o.name, "name", hostname, "name of this node, unique in the cluster")
-	command.Flags().StringVar(&o.zone, "zone", "", "failure zone of this node")
+	command.Flags().StringVar(&o.location.Region, "region", "", "region of this node, in a cluster that spans regions")
+	command.Flags().StringVar(&o.location.Zone, "zone", "", "failure zone of this node")
 	command.Flags().StringVar(&o.advertisedAddress, "advertise", "", "HOST:PORT at which other nodes reach this one (default: the listening address, or the host name if that is a wildcard)")
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 const restoreProgressInterval = 5 * time.Second
@@ -81,7 +82,7 @@ func (o *restoreOptions) useCluster(command *cobra.Command, firstVersion kv.Vers
 			return use(ctx, backend.(*store.Connection))
 		})
 	}
-	connection, err := o.cluster.connect("")
+	connection, err := o.cluster.connect(wire.Location{})
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -86,7 +87,7 @@ func (o *targetOptions) openTarget(command *cobra.Command, body func(context.Con
 	} else if o.dataDirectory != "" {
 		return errors.New("--data-dir, --join and --fdb-cluster-file each select a store; set one of them, as a flag or a LAMINA_ variable")
 	}
-	target, closeTarget, err := o.backend.openStore(&cluster, "", false, logger)
+	target, closeTarget, err := o.backend.openStore(&cluster, wire.Location{}, false, logger)
 	if err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func openClusterDirectory(ctx context.Context, directory string, nodes []localcl
 		}
 		return identity.Dial(ctx, address)
 	}
-	connection := store.Connect(dial, localcluster.ListAddresses(nodes), "")
+	connection := store.Connect(dial, localcluster.ListAddresses(nodes), wire.Location{})
 	defer connection.Close()
 	return body(ctx, connection)
 }

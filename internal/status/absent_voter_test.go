@@ -16,7 +16,7 @@ func TestOutageNamesAVoterWhoseAddressAnotherNodeHas(t *testing.T) {
 		replacement.Address, c.Seeds = lost.Address, c.Seeds[:3]
 		for _, machine := range []*storetest.Machine{restarted, replacement} {
 			machine.Start()
-			NewReporter(machine.Name, machine.Zone, "v1.2.3").Serve(machine.GetServer())
+			NewReporter(machine.Name, machine.GetLocation(), "v1.2.3").Serve(machine.GetServer())
 		}
 		time.Sleep(5 * time.Second)
 		requireText(c.t, c.collect(), "no node answers under the name of a voter (store-2)", "Start a store node under each of these names")

@@ -16,7 +16,7 @@ func TestOutageAfterAForcedRecoveryNamesTheMissingVoters(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		startMachine := func(machine *storetest.Machine) {
 			machine.Start()
-			NewReporter(machine.Name, machine.Zone, "v1.2.3").Serve(machine.GetServer())
+			NewReporter(machine.Name, machine.GetLocation(), "v1.2.3").Serve(machine.GetServer())
 			time.Sleep(5 * time.Second)
 		}
 		for _, node := range c.apiNodes {

@@ -24,6 +24,7 @@ type nodeReport struct {
 	// ProcessID is random. It identifies a process that is reached in two ways.
 	ProcessID uint64           `json:"process_id"`
 	Name      string           `json:"name"`
+	Region    string           `json:"region,omitempty"`
 	Zone      string           `json:"zone"`
 	Version   string           `json:"version"`
 	Problems  []health.Problem `json:"problems,omitempty"`
@@ -59,13 +60,15 @@ type Reporter struct {
 }
 
 // NewReporter returns the Reporter of a node that runs the release version.
-func NewReporter(name, zone, version string) *Reporter {
-	return &Reporter{identity: nodeReport{ProcessID: rand.Uint64(), Name: name, Zone: zone, Version: version}}
+func NewReporter(name string, location wire.Location, version string) *Reporter {
+	return &Reporter{identity: nodeReport{
+		ProcessID: rand.Uint64(), Name: name, Region: location.Region, Zone: location.Zone, Version: version,
+	}}
 }
 
-// GetIdentity returns the node's name and zone.
+// GetIdentity returns the node's name, region and zone.
 func (r *Reporter) GetIdentity() hotkey.Identity {
-	return hotkey.Identity{Name: r.identity.Name, Zone: r.identity.Zone}
+	return hotkey.Identity{Name: r.identity.Name, Region: r.identity.Region, Zone: r.identity.Zone}
 }
 
 // AddCheck adds a source of this node's problems. check runs for each report, so it must not block.

@@ -59,7 +59,7 @@ func runCluster(t *testing.T, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{Cluster: storetest.Start(t, storetest.Options{NodeCount: 3}), t: t}
 		for _, machine := range c.Machines {
-			NewReporter(machine.Name, machine.Zone, "v1.2.3").Serve(machine.GetServer())
+			NewReporter(machine.Name, machine.GetLocation(), "v1.2.3").Serve(machine.GetServer())
 		}
 		c.apiNodes = []*testAPINode{c.startAPINode("api-0"), c.startAPINode("api-1")}
 		laminatest.WaitUntil(t, "a healthy cluster", func() error {
@@ -77,7 +77,7 @@ func (c *testCluster) startAPINode(name string) *testAPINode {
 	service := table.NewService(table.Config{Store: connection, Registerer: registry, PeerAddress: address, Identity: hotkey.Identity{Name: name, Zone: "zone-0"},
 		Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, io.EOF }})
 	node := &testAPINode{
-		host: c.Network.NewHost(name), reporter: NewReporter(name, "zone-0", "v1.2.4"), handler: protocol.NewHandler(service), registry: registry,
+		host: c.Network.NewHost(name), reporter: NewReporter(name, wire.Location{Zone: "zone-0"}, "v1.2.4"), handler: protocol.NewHandler(service), registry: registry,
 		durations:  promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{Name: durationMetric, NativeHistogramBucketFactor: 1.1}, []string{"operation"}),
 		errors:     promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: errorMetric}, []string{"operation", "code"}),
 		tableCalls: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: tableMetric}, []string{"table"}),

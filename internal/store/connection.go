@@ -22,19 +22,19 @@ type Connection struct {
 	Seeds     []string
 }
 
-// Connect returns a connection that prefers the replicas in zone. It does not wait for the store.
-func Connect(dial rpc.Dialer, seeds []string, zone string) *Connection {
-	return newConnection(rpc.NewClient(dial), dial, seeds, zone)
+// Connect returns a connection that prefers the replicas near location. It does not wait for the store.
+func Connect(dial rpc.Dialer, seeds []string, location wire.Location) *Connection {
+	return newConnection(rpc.NewClient(dial), dial, seeds, location)
 }
 
 // ConnectOnLoop is Connect for callers that are tasks of loop, which must outlive the connection.
-func ConnectOnLoop(loop *eventloop.Loop, dial rpc.Dialer, seeds []string, zone string) *Connection {
-	return newConnection(rpc.NewClientOnLoop(loop, dial), dial, seeds, zone)
+func ConnectOnLoop(loop *eventloop.Loop, dial rpc.Dialer, seeds []string, location wire.Location) *Connection {
+	return newConnection(rpc.NewClientOnLoop(loop, dial), dial, seeds, location)
 }
 
-func newConnection(transport *rpc.Client, dial rpc.Dialer, seeds []string, zone string) *Connection {
+func newConnection(transport *rpc.Client, dial rpc.Dialer, seeds []string, location wire.Location) *Connection {
 	cluster := locator.New(transport, seeds)
-	return &Connection{client.New(transport, cluster, zone), transport, cluster, feed.New(dial, cluster, zone), seeds}
+	return &Connection{client.New(transport, cluster, location), transport, cluster, feed.New(dial, cluster, location), seeds}
 }
 
 // InitializeAndWait is InitializeAbove, unless the cluster exists. It waits until the cluster serves.

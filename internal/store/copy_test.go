@@ -75,7 +75,7 @@ func (c *clusterCopy) stopNodes() {
 }
 
 func (c *clusterCopy) connect(t *testing.T) *store.Connection {
-	connection := store.Connect(c.original.Network.NewHost("copy-client").Dial, c.seeds, "")
+	connection := store.Connect(c.original.Network.NewHost("copy-client").Dial, c.seeds, wire.Location{})
 	t.Cleanup(connection.Close)
 	return connection
 }

@@ -37,6 +37,12 @@ func InitializeAbove(ctx context.Context, client *rpc.Client, addresses []string
 		if slices.ContainsFunc(nodes[:index], func(other wire.Node) bool { return other.Name == node.Name }) {
 			return fmt.Errorf("two store nodes are named %q; give each its own --name", node.Name)
 		}
+		if node.Region == "" && slices.ContainsFunc(nodes, func(other wire.Node) bool { return other.Region != "" }) {
+			return fmt.Errorf("store node %q has no region, but others have one; give --region to all or to none", node.Name)
+		}
+		if err := placement.CheckLocation(&node, nodes); err != nil {
+			return err
+		}
 	}
 	request, err := planCluster(nodes)
 	if err != nil {

@@ -88,7 +88,7 @@ func TestOpensKilledClusterOfEarlierReleases(t *testing.T) {
 	runForEachRelease(t, releases, "cluster", func(t *testing.T, directory string, recorded transcript) {
 		disks, network := extractCluster(t, directory), simnet.New(1)
 		stopCluster := startCluster(t, disks, network)
-		connection := store.Connect(network.NewHost("api").Dial, storeAddresses, "")
+		connection := store.Connect(network.NewHost("api").Dial, storeAddresses, wire.Location{})
 		defer connection.Close()
 		waitUntilReadable(t, connection)
 		checkReads(newServiceClient(t, connection), recorded)

@@ -58,7 +58,7 @@ func TestPowerLossDuringFirstStartLosesNothing(t *testing.T) {
 		for index, survivor := range survivors {
 			network := simnet.New(1)
 			stopCluster := startCluster(t, survivor, network)
-			connection := store.Connect(network.NewHost("api").Dial, storeAddresses, "")
+			connection := store.Connect(network.NewHost("api").Dial, storeAddresses, wire.Location{})
 			waitUntilReadable(t, connection)
 			checkReads(newServiceClient(t, connection), recorded)
 			connection.Close()

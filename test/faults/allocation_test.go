@@ -32,6 +32,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -57,7 +58,7 @@ func (c *cluster) startLocalAPINode() (net.Conn, *eventloop.Loop) {
 	loop, err := eventloop.New()
 	laminatest.RequireNoError(t, err)
 	t.Cleanup(loop.Close)
-	backend := store.ConnectOnLoop(loop, identity.Dial, strings.Split(c.getSeeds(), ","), "zone-0")
+	backend := store.ConnectOnLoop(loop, identity.Dial, strings.Split(c.getSeeds(), ","), wire.Location{Zone: "zone-0"})
 	t.Cleanup(backend.Close)
 
 	config := api.Config{

@@ -102,7 +102,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		options.createArguments = []string{"init"}
 	}
 	c.runAdminCommand(append(options.createArguments, "--timeout", laminatest.WaitTimeout.String())...)
-	c.connection = store.Connect(identity.Dial, strings.Split(c.getSeeds(), ","), "")
+	c.connection = store.Connect(identity.Dial, strings.Split(c.getSeeds(), ","), wire.Location{})
 	t.Cleanup(c.connection.Close)
 	for range 3 {
 		c.addAPINode()

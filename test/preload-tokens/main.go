@@ -17,6 +17,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/pki"
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -36,7 +37,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	connection := store.Connect(identity.Dial, strings.Split(*seeds, ","), "")
+	connection := store.Connect(identity.Dial, strings.Split(*seeds, ","), wire.Location{})
 	start := time.Now()
 	commits, ctx := errgroup.WithContext(context.Background())
 	commits.SetLimit(concurrency)

@@ -52,7 +52,7 @@ func (n *apiNode) startProcess() {
 	}
 	host := n.cluster.Network.NewHost(n.name)
 	loop := eventloop.NewPortable()
-	connection := store.ConnectOnLoop(loop, host.Dial, n.cluster.Seeds, n.zone)
+	connection := store.ConnectOnLoop(loop, host.Dial, n.cluster.Seeds, n.cluster.GetLocation(n.zone))
 	config := n.config
 	config.Store, config.DecodeWrite = connection, protocol.NewWriteDecoder()
 	config.Logger, config.PeerAddress = n.cluster.Logger.With("node", n.name), n.name+":7000"

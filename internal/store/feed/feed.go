@@ -32,7 +32,7 @@ type Feed struct {
 	// transport has its own connections, so that large replies do not delay commits.
 	transport *rpc.Client
 	locator   *locator.Locator
-	zone      string
+	location  wire.Location
 	peers     peerhealth.Tracker
 
 	mu sync.Mutex
@@ -43,9 +43,9 @@ type Feed struct {
 
 var _ kv.ChangeFeed = (*Feed)(nil)
 
-// New returns a Feed that prefers the nodes in zone. It connects on first use.
-func New(dial rpc.Dialer, cluster *locator.Locator, zone string) *Feed {
-	return &Feed{transport: rpc.NewClient(dial), locator: cluster, zone: zone, holdsInFlight: map[string]bool{}}
+// New returns a Feed that prefers the nodes near location. It connects on first use.
+func New(dial rpc.Dialer, cluster *locator.Locator, location wire.Location) *Feed {
+	return &Feed{transport: rpc.NewClient(dial), locator: cluster, location: location, holdsInFlight: map[string]bool{}}
 }
 
 // Close fails the calls in progress.
@@ -139,7 +139,7 @@ func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit f
 func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.OrderRecord, *wire.ReadOrderResponse, error) {
 	topology, leader, voters := f.locator.GetTopology(), f.locator.GetLeader(), slices.Clone(f.locator.GetVoters())
 	rankVoter := func(address string) int64 {
-		isInZone := slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.Address == address && node.Zone == f.zone })
+		isInZone := slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.Address == address && node.Zone == f.location.Zone })
 		return f.peers.RankPeer(address, address == leader, !isInZone)
 	}
 	slices.SortStableFunc(voters, func(a, b string) int { return cmp.Compare(rankVoter(a), rankVoter(b)) })

@@ -33,7 +33,7 @@ func choosePullMode(age time.Duration) wire.PullMode {
 }
 
 func (f *Feed) visitRecords(ctx context.Context, records []wire.OrderRecord, mode wire.PullMode, visit func(kv.Version, []kv.Mutation) error) error {
-	reader := logreader.New(logreader.Config{Client: f.transport, Zone: f.zone, GetTopology: f.locator.GetTopology, Holders: &f.peers, MinTimeout: callTimeout})
+	reader := logreader.New(logreader.Config{Client: f.transport, Location: f.location, GetTopology: f.locator.GetTopology, Holders: &f.peers, MinTimeout: callTimeout})
 	reader.Mode = mode
 	allKeys := &spanset.Set{{Begin: []byte{}, End: kv.MaxKey}}
 	var window []logreader.Slice

@@ -85,8 +85,8 @@ func (s *Slice) VisitCommitted(visit func(kv.Mutation) error) error {
 // Config holds the dependencies of a Reader.
 type Config struct {
 	Client *rpc.Client
-	// Zone is that of the preferred holders.
-	Zone        string
+	// Location is that of the reader, which prefers near holders.
+	Location    wire.Location
 	GetTopology func() *wire.Topology
 	Holders     *peerhealth.Tracker
 	MinTimeout  time.Duration
@@ -239,7 +239,7 @@ func (r *Reader) chooseHolder(s *Slice) (best *wire.Node) {
 		}
 		call := r.activePulls[id]
 		isBusy := r.Mode == wire.PullPaced && !call.canAdd(s)
-		rank := r.config.Holders.RankPeer(node.Address, node.IsDown, isBusy, node.Zone != r.config.Zone)
+		rank := r.config.Holders.RankPeer(node.Address, node.IsDown, isBusy, node.Zone != r.config.Location.Zone)
 		if call != nil && call.isReleased {
 			rank = math.MaxInt64
 		}

@@ -66,7 +66,7 @@ func startHolders(t *testing.T, sliceCount int, holders ...*holder) (*Reader, []
 		requested[i] = Slice{Batch: &wire.OrderedBatch{ID: wire.BatchID{Sequence: uint64(i)}, Holders: ids}, Keys: keys}
 	}
 	getTopology := func() *wire.Topology { return topology }
-	return New(Config{Client: client, Zone: "log-0", GetTopology: getTopology, Holders: &peerhealth.Tracker{}, MinTimeout: 20 * time.Millisecond}), requested
+	return New(Config{Client: client, Location: wire.Location{Zone: "log-0"}, GetTopology: getTopology, Holders: &peerhealth.Tracker{}, MinTimeout: 20 * time.Millisecond}), requested
 }
 
 func TestPacedPullsUseEveryHolderAndAreNotRepeated(t *testing.T) {

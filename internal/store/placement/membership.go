@@ -42,7 +42,7 @@ func (c *cluster) checkRegistration(node *wire.Node) error {
 			return fmt.Errorf("node %q registered at epoch %d, after epoch %d of this request", other.Name, other.RegisteredEpoch, node.RegisteredEpoch)
 		}
 	}
-	return nil
+	return CheckLocation(node, c.Topology.Nodes)
 }
 
 // planRegistration requires that node has answered at its address.

@@ -75,7 +75,10 @@ func openRaftMember(s *Sequencer) (*raftMember, error) {
 	r := &raftMember{
 		Sequencer: s, memory: raft.NewMemoryStorage(), state: newState(), recordLog: newOrderRecordLog(0), probeSources: map[string]string{},
 		ended: make(chan error, 1),
-		self:  membership.Member{Name: self.Name, Zone: self.Zone, Address: self.Address, IsPreferred: self.HasRole(wire.RoleSequencer)},
+		self: membership.Member{
+			Name: self.Name, Region: self.Region, Zone: self.Zone, Address: self.Address,
+			IsPreferred: self.HasRole(wire.RoleSequencer),
+		},
 	}
 	log, content, err := raftlog.Open(s.config.FS, s.config.Directory)
 	r.isCorrupt = errors.Is(err, raftlog.ErrCorrupt) && !isOnlyCopy(content.Snapshot)

@@ -49,7 +49,7 @@ type pipeline struct {
 func newPipeline(s *Storage, current *assignment) *pipeline {
 	p := &pipeline{role: s, assignment: current}
 	p.log = logreader.New(logreader.Config{
-		Client: s.config.Client, Zone: s.config.Zone, Holders: &peerhealth.Tracker{}, MinTimeout: minPullTimeout,
+		Client: s.config.Client, Location: wire.Location{Region: s.config.Region, Zone: s.config.Zone}, Holders: &peerhealth.Tracker{}, MinTimeout: minPullTimeout,
 		GetTopology: func() *wire.Topology { return s.getNewestTopology(p.assignment.topology) },
 	})
 	return p

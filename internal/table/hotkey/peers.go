@@ -28,8 +28,9 @@ const (
 
 // Identity names an API node to operators.
 type Identity struct {
-	Name string `json:"name"`
-	Zone string `json:"zone"`
+	Name   string `json:"name"`
+	Region string `json:"region,omitempty"`
+	Zone   string `json:"zone"`
 }
 
 // Heartbeat is the last one of an API node.

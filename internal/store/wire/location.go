@@ -1,0 +1,58 @@
+package wire
+
+import "slices"
+
+// Location is where a process runs. Region is empty in a cluster without regions.
+// A zone belongs to one region, so nodes with equal zones have equal regions.
+type Location struct {
+	Region string
+	Zone   string
+}
+
+// GetLocation returns where n runs.
+func (n *Node) GetLocation() Location { return Location{Region: n.Region, Zone: n.Zone} }
+
+// Distance orders nodes by the cost of a message to them.
+type Distance int
+
+// The distances, nearest first.
+const (
+	SameZone Distance = iota
+	SameRegion
+	OtherRegion
+)
+
+// GetDistance returns the distance to node. Without a region on both sides, it is at most SameRegion.
+func (l Location) GetDistance(node *Node) Distance {
+	switch {
+	case l.IsRemote(node):
+		return OtherRegion
+	case l.Zone != node.Zone:
+		return SameRegion
+	default:
+		return SameZone
+	}
+}
+
+// IsRemote reports whether node is known to be in another region.
+func (l Location) IsRemote(node *Node) bool {
+	return l.Region != "" && node.Region != "" && l.Region != node.Region
+}
+
+// ListLeaderRegions returns every region that has a node, the best one for the sequencer's
+// leader first: those of t.LeaderRegions, and then the others in the order of their node ids.
+// It is empty in a cluster without regions.
+func (t *Topology) ListLeaderRegions() []string {
+	var regions []string
+	for _, region := range t.LeaderRegions {
+		if slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.Region == region }) {
+			regions = append(regions, region)
+		}
+	}
+	for i := range t.Nodes {
+		if region := t.Nodes[i].Region; region != "" && !slices.Contains(regions, region) {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
