@@ -30,6 +30,11 @@ func addRuntimeTuning(command *cobra.Command) *cobra.Command {
 // superviseLoops exports the metrics of loops, and schedules their threads until stop is called.
 func superviseLoops(loops ...*eventloop.Loop) (stop func()) {
 	eventloop.RegisterMetrics(prometheus.DefaultRegisterer, loops...)
+	return scheduleLoops(loops...)
+}
+
+// scheduleLoops is superviseLoops without the metrics.
+func scheduleLoops(loops ...*eventloop.Loop) (stop func()) {
 	if !runtimetune.IsEnabled() {
 		return func() {}
 	}

@@ -172,7 +172,7 @@ func (s *portableStream) write(data []byte) (int, error) {
 }
 
 func (s *portableStream) setDeferrable(bool) error { return nil }
-func (s *portableStream) setPoller(poller) error { return nil }
+func (s *portableStream) setPoller(poller) error   { return nil }
 
 func (s *portableStream) close() {
 	close(s.readSignal)

@@ -29,7 +29,7 @@ type ConnectionLoops struct {
 	minConnectionCount       int64
 	openCount, assignedCount atomic.Int64
 
-	balanced []*eventloop.Loop
+	balanced          []*eventloop.Loop
 	chooseActiveCount func(loopLoad) int
 }
 
@@ -61,7 +61,7 @@ func startLoops(count int) (loops []*eventloop.Loop, err error) {
 // busy. So the count of the loops in use cycles from 0 to loopCount, and connections keep moving.
 func StartPortableBalancedLoops(loopCount int) *ConnectionLoops {
 	return &ConnectionLoops{
-		balanced: StartPortableConnectionLoops(loopCount, 0).loops,
+		balanced:          StartPortableConnectionLoops(loopCount, 0).loops,
 		chooseActiveCount: func(load loopLoad) int { return (load.activeCount + 1) % (loopCount + 1) },
 	}
 }
@@ -95,6 +95,14 @@ func (c *ConnectionLoops) GetBusySeconds() (workerSeconds, connectionSeconds flo
 		}
 	}
 	return workerSeconds, connectionSeconds
+}
+
+// SumBalancedBusySeconds returns the time for which the balanced loops were not sleeping.
+func (c *ConnectionLoops) SumBalancedBusySeconds() (seconds float64) {
+	for _, loop := range c.balanced {
+		seconds += loop.GetStatistics().BusyTime.Seconds()
+	}
+	return seconds
 }
 
 // acquireLoop returns the loop for a new connection, which may be serverLoop. releaseLoop must follow.

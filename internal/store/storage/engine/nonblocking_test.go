@@ -28,7 +28,7 @@ func TestNonblockingReadsAreRightOrWouldBlock(t *testing.T) {
 			return kv.Range{Begin: getKey(class, 0, begin), End: getKey(class, 0, begin+1+random.IntN(40))}
 		}
 		mutations := slices.Concat(newSets(kv.AppendClass-1, 0, 0, rowCount), newSets(kv.AppendClass, 0, 0, rowCount/10))
-		errorCounts := map[error]int{}
+		errorCounts, nonblocking := map[error]int{}, db.NewNonblockingReader()
 		for range 12 {
 			db.flushMutations(mutations...)
 			expected.apply(mutations...)
@@ -63,7 +63,7 @@ func TestNonblockingReadsAreRightOrWouldBlock(t *testing.T) {
 			for range 1000 {
 				checkRead()
 				errorCounts[nil] -= 2
-				db.ReadWithoutBlocking(checkRead)
+				nonblocking.Run(checkRead)
 			}
 			rows.Base.Release()
 
