@@ -2,13 +2,13 @@ package api
 
 import (
 	"bytes"
-	"compress/gzip"
 	"errors"
 	"io"
 	"net"
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zlib"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
@@ -78,22 +78,43 @@ func (b *buffer) decompressBody(ticket *admission.Ticket, encoding, compressed [
 	return b.readBody(ticket, source)
 }
 
-// gzipWriters are the standard library's. The faster one of klauspost/compress stores text
-// without repeats, such as UUIDs, at its full size.
-var gzipWriters = sync.Pool{New: func() any {
-	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
-	return writer
-}}
+// gzipEncoder is a pool of writers of one level.
+type gzipEncoder struct {
+	level   int
+	writers sync.Pool
+}
 
-// compressBody fills b with the gzip form of content. The HTTP library's own
-// functions return no output, and no error, when their work queue is full.
-func (b *buffer) compressBody(content []byte) {
-	writer, output := gzipWriters.Get().(*gzip.Writer), bytes.NewBuffer(b.data)
+var (
+	matchingEncoder *gzipEncoder = &gzipEncoder{level: gzip.BestSpeed}
+	huffmanEncoder  *gzipEncoder = &gzipEncoder{level: gzip.HuffmanOnly}
+)
+
+// appendCompressed does not use the HTTP library's functions, which return no
+// output, and no error, when their work queue is full.
+func (e *gzipEncoder) appendCompressed(dst, content []byte) []byte {
+	writer, isPooled := e.writers.Get().(*gzip.Writer)
+	if !isPooled {
+		writer, _ = gzip.NewWriterLevel(nil, e.level) // The level is valid.
+	}
+	output := bytes.NewBuffer(dst)
 	writer.Reset(output)
 	_, _ = writer.Write(content) // A bytes.Buffer cannot fail.
 	_ = writer.Close()
-	b.data, *output = output.Bytes(), bytes.Buffer{} // The pooled writer must not retain the memory.
-	gzipWriters.Put(writer)
+	dst, *output = output.Bytes(), bytes.Buffer{} // The pooled writer must not retain the memory.
+	e.writers.Put(writer)
+	return dst
+}
+
+// compressBody fills b with the gzip form of content. matchingEncoder stores text without repeats, such
+// as UUIDs or Base64, at its full size, so content that it cannot halve is also given to huffmanEncoder.
+func (b *buffer) compressBody(content []byte) {
+	b.data = matchingEncoder.appendCompressed(b.data, content)
+	if matchedSize := len(b.data); matchedSize > len(content)/2 {
+		both := huffmanEncoder.appendCompressed(b.data, content)
+		if len(both)-matchedSize < matchedSize {
+			b.data = slices.Delete(both, 0, matchedSize)
+		}
+	}
 }
 
 func translateReadError(err error) error {

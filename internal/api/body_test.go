@@ -1,6 +1,10 @@
 package api
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"io"
 	"math/rand/v2"
 	"testing"
 
@@ -8,13 +12,33 @@ import (
 )
 
 func TestGzipShrinksTextWithoutRepeats(t *testing.T) {
-	var content []byte
-	for random := rand.NewChaCha8([32]byte{}); len(content) < 200_000; {
-		content = append(content, uuid.Must(uuid.NewRandomFromReader(random)).String()...)
+	random := rand.NewChaCha8([32]byte{})
+	var uuids []byte
+	for len(uuids) < 200_000 {
+		uuids = append(uuids, uuid.Must(uuid.NewRandomFromReader(random)).String()...)
 	}
-	var compressed buffer
-	compressed.compressBody(content)
-	if size := len(compressed.data); size > 120_000 {
-		t.Errorf("200 kB of UUIDs compress to %d bytes, expected at most 120,000", size)
+	noise := make([]byte, 150_000)
+	_, _ = random.Read(noise)
+	encodedNoise := base64.StdEncoding.AppendEncode(nil, noise)
+	for name, testCase := range map[string]struct {
+		content []byte
+		maxSize int
+	}{
+		"UUIDs":  {uuids, 120_000},
+		"Base64": {encodedNoise, 152_000},
+		// Matching leaves 60%, which is still less than Huffman coding alone.
+		"partly repeated": {append(encodedNoise[:12_000:12_000], encodedNoise[:3000]...), 10_000},
+	} {
+		var compressed buffer
+		compressed.compressBody(testCase.content)
+		if size := len(compressed.data); size > testCase.maxSize {
+			t.Errorf("%s: %d bytes compress to %d, expected at most %d", name, len(testCase.content), size, testCase.maxSize)
+		}
+		reader, err := gzip.NewReader(bytes.NewReader(compressed.data))
+		requireSuccess(t, err)
+		decompressed, err := io.ReadAll(reader)
+		if err != nil || !bytes.Equal(decompressed, testCase.content) {
+			t.Errorf("%s: the decompressed content differs, error %v", name, err)
+		}
 	}
 }
