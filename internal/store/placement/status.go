@@ -140,6 +140,7 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 			addProblem(!c.isLost(node), actionWait, "node %s is catching up", node.Name)
 		}
 	}
+	c.addSlowMachines(status)
 	c.addReplicaMismatches(status)
 	addProblem(status.UnavailableRangeCount > 0, c.chooseUnavailableAction(), "ranges with no current replica: %d", status.UnavailableRangeCount)
 	knownCount := status.UnderReplicatedRangeCount - status.UnknownRangeCount
