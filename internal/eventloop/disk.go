@@ -27,7 +27,7 @@ type pageWrite struct {
 }
 
 func (w pageWrite) execute() error {
-	if _, err := w.file.WriteAt(w.pages, w.offset); err != nil {
+	if _, err := w.file.WriteAt(w.pages, w.offset); err != nil || w.isDirect {
 		return err
 	}
 	return w.file.SyncData()

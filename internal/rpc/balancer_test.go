@@ -123,7 +123,7 @@ func TestMovingConnectionKeepsItsFramesInOrder(t *testing.T) {
 		nextIndex++
 		callCounts[reply.GetLoop()]++
 		go func() {
-			reply.link.moveToLoop(loops[rand.N(len(loops))])
+			reply.link.(*link).moveToLoop(loops[rand.N(len(loops))])
 			finishedMoves <- struct{}{}
 		}()
 		reply.Send(request)
