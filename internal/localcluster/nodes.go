@@ -22,6 +22,7 @@ const (
 type Node struct {
 	Name         string   `json:"name"`
 	Roles        []string `json:"roles"`
+	Region       string   `json:"region,omitempty"`
 	Zone         string   `json:"zone"`
 	PID          int      `json:"pid"`
 	Address      string   `json:"address"`

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 const (
@@ -24,7 +26,9 @@ type Options struct {
 	Directory      string
 	APINodeCount   int
 	StoreNodeCount int
-	BasePort       int
+	// RegionCount is 1 for a cluster without regions, or 3. 0 selects that of the last run, or else 1.
+	RegionCount int
+	BasePort    int
 	// APIArguments and StoreArguments are appended to each node's command line.
 	APIArguments, StoreArguments []string
 	// PrepareDirectory, unless it is nil, runs once Directory is checked and locked, before any node starts.
@@ -37,6 +41,10 @@ func (o *Options) validate() error {
 		return errors.New("--api-nodes must be at least 1")
 	case o.StoreNodeCount != 1 && o.StoreNodeCount < 3:
 		return errors.New("--store-nodes must be 1 (no replication) or at least 3")
+	case !slices.Contains([]int{0, 1, wire.MinRegionCount}, o.RegionCount):
+		return errors.New("--regions must be 1 or 3; of two regions, one would hold a majority of the voters")
+	case o.RegionCount > o.StoreNodeCount:
+		return errors.New("--regions 3 needs at least 3 --store-nodes")
 	case o.BasePort < 1 || o.BasePort+portCount > 1<<16:
 		return fmt.Errorf("--base-port must be between 1 and %d, because the cluster uses %d ports", 1<<16-portCount, portCount)
 	}
@@ -47,6 +55,9 @@ func (o *Options) validate() error {
 func (o *Options) validateRestart(previous []Node) error {
 	if len(previous) == 1 && o.StoreNodeCount > 1 {
 		return fmt.Errorf("the cluster in %s was created without replication; pass --store-nodes 1, or use a new --data-dir", o.Directory)
+	}
+	if count := o.getRegionCount(previous); o.RegionCount != 0 && o.RegionCount != count {
+		return fmt.Errorf("the cluster in %s was created with --regions %d; omit --regions, or use a new --data-dir", o.Directory, count)
 	}
 	for index, node := range slices.Backward(previous) {
 		directory := filepath.Join(o.Directory, node.Name)
@@ -65,6 +76,18 @@ func (o *Options) validateRestart(previous []Node) error {
 
 func (o *Options) getAddress(portOffset int) string {
 	return fmt.Sprintf("127.0.0.1:%d", o.BasePort+portOffset)
+}
+
+// getRegionCount returns the count of regions, which is fixed when a cluster is created.
+func (o *Options) getRegionCount(previous []Node) int {
+	switch {
+	case len(previous) == 0:
+		return max(1, o.RegionCount)
+	case previous[0].Region == "":
+		return 1
+	default:
+		return wire.MinRegionCount
+	}
 }
 
 // getSequencerCount returns the voter count, which is fixed when a cluster is created.
@@ -97,10 +120,14 @@ func (o *Options) planNodes(previous []Node) ([]Node, error) {
 	adminAddresses, peerAddresses := allocateAddresses(o.APINodeCount+o.StoreNodeCount), allocateAddresses(o.APINodeCount)
 	storeAddresses = append(storeAddresses, allocateAddresses(o.StoreNodeCount-len(previous))...)
 
-	sequencerCount := o.getSequencerCount(previous)
+	sequencerCount, regionCount := o.getSequencerCount(previous), o.getRegionCount(previous)
 	var nodes []Node
 	addNode := func(command string, index int, node Node, arguments ...string) {
-		node.Name, node.Zone = fmt.Sprintf("%s-%d", command, index), fmt.Sprintf("zone-%c", 'a'+index%zoneCount)
+		node.Name, node.Zone = fmt.Sprintf("%s-%d", command, index), fmt.Sprintf("zone-%c", 'a'+index/regionCount%zoneCount)
+		if regionCount > 1 {
+			node.Region = fmt.Sprintf("region-%d", 1+index%regionCount)
+			node.Zone, arguments = node.Region+"-"+node.Zone, append([]string{"--region", node.Region}, arguments...)
+		}
 		node.AdminAddress = adminAddresses[len(nodes)]
 		node.Argv = append([]string{
 			o.Executable, command, "--name", node.Name, "--zone", node.Zone, "--listen", node.Address, "--admin-listen", node.AdminAddress,

@@ -61,6 +61,7 @@ func assembleReport(seen *observation) *Report {
 	report.addStoreNodes(seen)
 	report.addStoreFailure(seen)
 	activities := report.addAPINodes(seen)
+	report.addAPIRegionWarnings()
 	report.addNodeProblems(seen)
 	report.addTables(seen.schema, seen.consumers, activities)
 	report.HotItems = findHotItems(seen.lastSchema, report.ClusterStatus.HotRanges, activities)
@@ -217,11 +218,14 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 	for address, node := range seen.listReports() {
 		if node.Activity != nil {
 			activities = append(activities, node.Activity)
-			r.APINodes = append(r.APINodes, APINode{node.Name, node.Zone, address, stateUp, node.Version, sumTraffic(node.Activity)})
+			r.APINodes = append(r.APINodes, APINode{
+				node.Name, node.Region, node.Zone, address, stateUp, node.Version, sumTraffic(node.Activity),
+			})
 		}
 	}
 	slices.SortFunc(r.APINodes, func(a, b APINode) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Zone, b.Zone),
+			cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	})
 	r.Traffic = sumTraffic(activities...)
 	r.addErrorRate(actionRefused, "are throttled", maxThrottledShare, func(traffic *Traffic) float64 { return traffic.Refused })
@@ -230,7 +234,7 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 	var unreachable []string
 	for _, address := range seen.directory.listAPIAddresses() {
 		identity := seen.directory.APINodes[address]
-		node := APINode{Name: identity.Name, Zone: identity.Zone, Address: address, State: stateSilent}
+		node := APINode{Name: identity.Name, Region: identity.Region, Zone: identity.Zone, Address: address, State: stateSilent}
 		heartbeat, hasHeartbeat := seen.heartbeats[address]
 		switch err := seen.answers[address].err; {
 		case err == nil:
@@ -254,6 +258,28 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 		r.addProblem("Start an API node.", "no API node answers")
 	}
 	return activities
+}
+
+// addAPIRegionWarnings checks the API nodes that answer against the regions of the store.
+func (r *Report) addAPIRegionWarnings() {
+	var outsideNames []string
+	regions := map[string]bool{}
+	for _, node := range r.APINodes {
+		if node.State == stateSilent || len(r.Regions) == 0 {
+			continue
+		}
+		regions[node.Region] = true
+		if !slices.ContainsFunc(r.Regions, func(region wire.RegionStatus) bool { return region.Name == node.Region }) {
+			outsideNames = append(outsideNames, cmp.Or(node.Name, node.Address))
+		}
+	}
+	if len(outsideNames) > 0 {
+		r.addWarning("Restart each with the --region of the store nodes beside it.",
+			"API nodes that are in none of the store's regions, and so read across regions: %s", joinNames(outsideNames))
+	} else if len(regions) == 1 {
+		r.addWarning("Run API nodes in a second region.",
+			"every API node is in region %s, so its loss stops every call", slices.Collect(maps.Keys(regions))[0])
+	}
 }
 
 // describeSilentNode names an API node that does not answer, and says what is left of all nodes.

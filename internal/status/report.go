@@ -76,6 +76,7 @@ func sumTraffic(activities ...*activity) *Traffic {
 // APINode describes one API node. If it did not answer, it has no Version or Traffic.
 type APINode struct {
 	Name    string   `json:"name"`
+	Region  string   `json:"region,omitempty"`
 	Zone    string   `json:"zone"`
 	Address string   `json:"address"`
 	State   string   `json:"state"`

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // unknown stands for a figure that is not current.
@@ -107,6 +108,9 @@ func (r *Report) listFacts() (facts []health.Fact) {
 	}
 	addFact("Throttling", "%s", cmp.Or(strings.Join(causes, "; "), "none"))
 	addFact("Sequencer", "leader %s, term %d, %d of %d voters active", r.Leader, r.Term, r.ActiveVoterCount, r.TargetVoterCount)
+	if len(r.Regions) > 0 {
+		addFact("Regions", "%s", formatRegions(r.Regions))
+	}
 	addFact("Ranges", "%d with %d replicas; %d moving, %d under-replicated, %d unavailable",
 		r.RangeCount, r.ReplicationFactor, r.MovingRangeCount, r.UnderReplicatedRangeCount-r.UnknownRangeCount, r.UnavailableRangeCount)
 	if r.UnknownRangeCount > 0 {
@@ -115,12 +119,26 @@ func (r *Report) listFacts() (facts []health.Fact) {
 	return facts
 }
 
+func formatRegions(regions []wire.RegionStatus) string {
+	var names, losses []string
+	for _, region := range regions {
+		names = append(names, region.Name)
+		if !region.CanBeLost {
+			losses = append(losses, fmt.Sprintf("%s cannot be lost now (%s)", region.Name, region.Risk))
+		}
+	}
+	return strings.Join(names, ", ") + "; " + cmp.Or(strings.Join(losses, "; "), "any one can be lost now")
+}
+
+// formatZone returns the zone of a node, after its region if it has one.
+func formatZone(region, zone string) string { return strings.TrimSpace(region + " " + zone) }
+
 func (r *Report) formatAPINodes() Section {
 	section := Section{Title: "API nodes", TextColumnCount: 5, Headings: []string{
 		"API node", "Zone", "Address", "State", "Version", "Reads/s", "Writes/s", "Throttled/s", "Failed/s", "Read p99", "Write p99",
 	}}
 	for _, node := range r.APINodes {
-		cells := []string{node.Name, node.Zone, node.Address, node.State, node.Version}
+		cells := []string{node.Name, formatZone(node.Region, node.Zone), node.Address, node.State, node.Version}
 		traffic := node.Traffic
 		if traffic == nil {
 			section.addRow(true, cells...)
@@ -137,8 +155,9 @@ func (r *Report) formatStoreNodes() Section {
 	section := Section{Title: "Store nodes", TextColumnCount: 5, Headings: []string{
 		"Store node", "Zone", "Roles", "State", "Version", "Replicas", "Data", "Log", "Disk free", "Lag", "Keys written/s", "Reads/s",
 	}}
-	for _, node := range slices.SortedStableFunc(slices.Values(r.Nodes), func(a, b StoreNode) int { return cmp.Compare(a.Zone, b.Zone) }) {
-		cells := []string{node.Name, node.Zone, strings.Trim(fmt.Sprint(node.Roles), "[]"), node.State, node.Version}
+	compareZones := func(a, b StoreNode) int { return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Zone, b.Zone)) }
+	for _, node := range slices.SortedStableFunc(slices.Values(r.Nodes), compareZones) {
+		cells := []string{node.Name, formatZone(node.Region, node.Zone), strings.Trim(fmt.Sprint(node.Roles), "[]"), node.State, node.Version}
 		if r.HasStoreStatus {
 			cells = append(cells, strconv.Itoa(node.ReplicaCount))
 		}

@@ -109,20 +109,24 @@ func planCluster(nodes []wire.Node) (wire.BootstrapRequest, error) {
 	if len(nodesByRole[wire.RoleSequencer]) >= 5 {
 		voterCount = 5
 	}
-	return wire.BootstrapRequest{
-		Voters:  chooseAcrossZones(nodesByRole[wire.RoleSequencer], voterCount),
+	request := wire.BootstrapRequest{
+		Voters:  placement.ChooseAcrossDomains(nodesByRole[wire.RoleSequencer], voterCount),
 		Genesis: placement.NewGenesis(nodes, replicationFactor),
-	}, nil
+	}
+	return request, checkRegionLayout(&request)
 }
 
-// chooseAcrossZones takes count of candidates, each from the least used zone.
-func chooseAcrossZones(candidates []wire.Node, count int) []wire.Node {
-	countByZone := map[string]int{}
-	for i := range count {
-		slices.SortStableFunc(candidates[i:], func(a, b wire.Node) int { return countByZone[a.Zone] - countByZone[b.Zone] })
-		countByZone[candidates[i].Zone]++
+// checkRegionLayout refuses a cluster that has several regions, but would not survive the loss of each.
+func checkRegionLayout(request *wire.BootstrapRequest) error {
+	topology := new(wire.Topology).Apply(request.Genesis)
+	var voterNames []string
+	for _, voter := range request.Voters {
+		voterNames = append(voterNames, voter.Name)
 	}
-	return candidates[:count]
+	if risk := placement.DescribeLayoutRisk(topology, voterNames); risk != "" && len(topology.ListLeaderRegions()) > 1 {
+		return fmt.Errorf("%s; list equal numbers of store nodes of each role in three regions", risk)
+	}
+	return nil
 }
 
 func (n *Node) isInitialized() bool {

@@ -190,16 +190,7 @@ func (r *randomRun) killAPINode(node *apiNode) func() {
 	return r.newRepair("start "+node.name, node.startProcess)
 }
 
-func (r *randomRun) listHosts() []string {
-	var hosts []string
-	for _, machine := range r.members {
-		hosts = append(hosts, machine.Host)
-	}
-	for _, node := range r.apiNodes {
-		hosts = append(hosts, node.name)
-	}
-	return hosts
-}
+func (r *randomRun) listHosts() []string { return nodeSet{r.members, r.apiNodes}.listHosts() }
 
 // pauseHost stops all input and output of host, and buffers what others send it.
 func (r *randomRun) pauseHost(host string) func() {

@@ -65,7 +65,8 @@ func startSystem(t *testing.T, options storetest.Options, apiNodeCount int, conf
 	s := &system{Cluster: storetest.Start(t, options), t: t, options: options}
 	s.members = slices.Clone(s.Machines)
 	for index := range apiNodeCount {
-		node := &apiNode{name: fmt.Sprintf("api-%d", index), zone: storetest.GetZone(index), cluster: s.Cluster, config: config}
+		node := &apiNode{name: fmt.Sprintf("api-%d", index), zone: s.ChooseZone(index), cluster: s.Cluster, config: config}
+		s.PlaceHost(node.name, node.zone)
 		node.startProcess()
 		t.Cleanup(node.killProcess)
 		s.apiNodes = append(s.apiNodes, node)

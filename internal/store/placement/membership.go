@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,19 +15,34 @@ import (
 // and assign the whole key space to replicationFactor of their storage nodes.
 func NewGenesis(nodes []wire.Node, replicationFactor int) []wire.Change {
 	changes := []wire.Change{{Initialize: replicationFactor}}
-	var candidates []wire.NodeID
-	rankInZone, countByZone := map[wire.NodeID]int{}, map[string]int{}
+	var candidates []wire.Node
 	for i, node := range nodes {
 		node.ID, node.ProcessID = wire.NodeID(i+1), 0 // no process has registered yet
 		changes = append(changes, wire.Change{PutNode: &node})
 		if node.HasRole(wire.RoleStorage) {
-			candidates, rankInZone[node.ID] = append(candidates, node.ID), countByZone[node.Zone]
-			countByZone[node.Zone]++
+			candidates = append(candidates, node)
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b wire.NodeID) int { return rankInZone[a] - rankInZone[b] })
-	replicas := candidates[:min(replicationFactor, len(candidates))]
-	return append(changes, wire.Change{Assign: &wire.KeyRange{Begin: []byte{}, Replicas: replicas}})
+	assignment := &wire.KeyRange{Begin: []byte{}}
+	for _, node := range ChooseAcrossDomains(candidates, min(replicationFactor, len(candidates))) {
+		assignment.Replicas = append(assignment.Replicas, node.ID)
+	}
+	return append(changes, wire.Change{Assign: assignment})
+}
+
+// ChooseAcrossDomains takes count of candidates, each the first from the least used region and then zone.
+func ChooseAcrossDomains(candidates []wire.Node, count int) (chosen []wire.Node) {
+	countByRegion, countByZone := map[string]int{}, map[string]int{}
+	for range count {
+		next := slices.MinFunc(candidates, func(a, b wire.Node) int {
+			return cmp.Or(countByRegion[a.Region]-countByRegion[b.Region], countByZone[a.Zone]-countByZone[b.Zone])
+		})
+		countByRegion[next.Region]++
+		countByZone[next.Zone]++
+		chosen = append(chosen, next)
+		candidates = selectMatches(candidates, func(node wire.Node) bool { return node.Name != next.Name })
+	}
+	return chosen
 }
 
 func (c *cluster) checkRegistration(node *wire.Node) error {

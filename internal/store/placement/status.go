@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/health"
@@ -18,7 +17,7 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 		Epoch: c.Topology.Epoch, Version: c.Version, TrimVersion: c.TrimVersion,
 		Admission: c.admission.Admission, ThrottleReason: c.admission.reason,
 		ReplicationFactor: c.Topology.ReplicationFactor, RangeCount: len(c.ranges),
-		Nodes: c.describeNodes(), HotRanges: c.describeHotRanges(),
+		Nodes: c.describeNodes(), HotRanges: c.describeHotRanges(), Regions: c.describeRegions(),
 	}
 	silentVoterCount := countMatches(c.nodes, func(node *nodeState) bool { return !c.isLive(node) && slices.Contains(c.ActiveVoterNames, node.Name) })
 	tolerance := min(c.ActiveVoterCount-silentVoterCount-len(c.Voters)/2-1, c.getLogTolerance())
@@ -61,31 +60,34 @@ func (c *cluster) isStateUnknown(id wire.NodeID) bool {
 
 // getLogTolerance returns how many log nodes can fail before a new batch finds no holders, or an unflushed one has no copy.
 func (c *cluster) getLogTolerance() int {
-	var writable []wire.NodeID
-	zones := map[string]bool{}
-	for _, node := range c.nodes {
-		if !node.AcceptsBatches() {
-			continue
+	logNodes := selectMatches(c.nodes, func(node *nodeState) bool { return node.AcceptsBatches() })
+	writable, minCopyCount := c.listWritableLogNodes(logNodes), c.Topology.GetMinBatchCopies()
+	tolerance := len(writable) - minCopyCount
+	if minCopyCount > 1 && c.countDomains(logNodes) > 1 { // see wire.Topology.IsSafePlacement
+		for _, node := range logNodes {
+			tolerance = min(tolerance, len(writable)-c.countInDomain(writable, c.getDomain(node.ID))-1)
 		}
-		zones[node.Zone] = true
-		if c.isLive(node) && !node.isLogFailing() {
+	}
+	return min(tolerance, max(0, minCopyCount-1-countMatches(c.nodes, c.mayHaveLostBatches)))
+}
+
+func (c *cluster) listWritableLogNodes(nodes []*nodeState) (writable []wire.NodeID) {
+	for _, node := range nodes {
+		if node.AcceptsBatches() && c.isLive(node) && !node.isLogFailing() {
 			writable = append(writable, node.ID)
 		}
 	}
-	minCopyCount := c.Topology.GetMinBatchCopies()
-	tolerance := len(writable) - minCopyCount
-	if minCopyCount > 1 && len(zones) > 1 { // see wire.Topology.IsSafePlacement
-		for zone := range zones {
-			tolerance = min(tolerance, len(writable)-c.countInZone(writable, zone)-1)
-		}
-	}
-	lostCopyCount := countMatches(c.nodes, func(node *nodeState) bool {
-		isUnknown := node.HasRole(wire.RoleLog) && !node.IsDown && !c.isLive(node)
-		// A batch that the node took before it failed can be ordered until it expires.
-		mayHoldBatches := node.HasRole(wire.RoleLog) && node.IsDown && node.DownVersion+wire.VersionsIn(kv.TransactionLifetime) > c.TrimVersion
-		return c.mayLackBatches(node) || isUnknown || mayHoldBatches || (node.isLogFailing() && node.report.Log.MaxExpiry > c.TrimVersion)
-	})
-	return min(tolerance, max(0, minCopyCount-1-lostCopyCount))
+	return writable
+}
+
+// mayHaveLostBatches reports whether the node may be a holder of an untrimmed batch that it cannot serve.
+func (c *cluster) mayHaveLostBatches(node *nodeState) bool {
+	isUnknown := node.HasRole(wire.RoleLog) && !node.IsDown && !c.isLive(node)
+	// A batch that the node took before it failed can be ordered until it expires.
+	mayHoldBatches := node.HasRole(wire.RoleLog) && node.IsDown &&
+		node.DownVersion+wire.VersionsIn(kv.TransactionLifetime) > c.TrimVersion
+	return c.mayLackBatches(node) || isUnknown || mayHoldBatches ||
+		(node.isLogFailing() && node.report.Log.MaxExpiry > c.TrimVersion)
 }
 
 func (n *nodeState) isLogFailing() bool { return n.report.Log != nil && n.report.Log.IsFailing }
@@ -106,6 +108,7 @@ const (
 	actionDisk          = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
 	actionLogDisk       = "Read that node's log, and repair or replace its disk. Restart no other node meanwhile."
 	actionZones         = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
+	actionRegions       = "Run equal numbers of store nodes of each role in three regions, or all in one, and give each its --region."
 )
 
 // addProblems lists the causes, which are the states of nodes, before their effects.
@@ -154,9 +157,14 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	if hasFailure {
 		spreadAction = actionRebuild
 	}
-	addProblem(concentratedCount > 0, spreadAction, "ranges that are not spread over the zones: %d", concentratedCount)
-	if risk := describeZoneRisk(status, c.Topology.GetMinBatchCopies()); risk != "" && !hasFailure {
-		status.Details = append(status.Details, health.Problem{Message: risk, Action: actionZones, IsWarning: true})
+	addProblem(concentratedCount > 0, spreadAction, "ranges that are not spread over the %ss: %d",
+		c.Topology.GetDomainKind(), concentratedCount)
+	if risk := DescribeLayoutRisk(c.Topology, c.VoterNames); risk != "" && !hasFailure {
+		action := actionZones
+		if slices.ContainsFunc(c.nodes, func(node *nodeState) bool { return node.Region != c.nodes[0].Region }) {
+			action = actionRegions
+		}
+		status.Details = append(status.Details, health.Problem{Message: risk, Action: action, IsWarning: true})
 	}
 }
 
@@ -176,51 +184,7 @@ func (c *cluster) chooseUnavailableAction() string {
 	}
 }
 
-// describeZoneRisk returns "" unless the loss of one zone would stop a replicated cluster.
-func describeZoneRisk(status *wire.ClusterStatus, minBatchCopies int) string {
-	if status.ReplicationFactor == 1 {
-		return ""
-	}
-	totals, countsByZone := map[string]int{}, map[string]map[string]int{}
-	for _, node := range status.Nodes {
-		if countsByZone[node.Zone] == nil {
-			countsByZone[node.Zone] = map[string]int{}
-		}
-		for part, isPresent := range map[string]bool{"voter": node.IsVoter, "log": node.AcceptsBatches(), "storage": node.HasRole(wire.RoleStorage) && !node.IsDraining} {
-			if isPresent {
-				totals[part]++
-				countsByZone[node.Zone][part]++
-			}
-		}
-	}
-	logZoneCount := countMatches(slices.Collect(maps.Values(countsByZone)), func(counts map[string]int) bool { return counts["log"] > 0 })
-	for _, zone := range slices.Sorted(maps.Keys(countsByZone)) {
-		switch counts := countsByZone[zone]; {
-		case counts["storage"] == totals["storage"] || counts["log"] == totals["log"]:
-			return fmt.Sprintf("every copy of the data or of the commit log is in zone %s, so the loss of that zone loses data", zone)
-		case 2*counts["voter"] >= totals["voter"]:
-			return fmt.Sprintf("zone %s has %d of the %d sequencer voters, so the loss of that zone stops the cluster", zone, counts["voter"], totals["voter"])
-		case counts["log"] > 0 && (totals["log"]-counts["log"] < minBatchCopies || logZoneCount < 3):
-			return fmt.Sprintf("zone %s has %d of the %d log nodes, and a write needs %d in two zones, so the loss of that zone stops writes",
-				zone, counts["log"], totals["log"], minBatchCopies)
-		}
-	}
-	return ""
-}
-
 func (c *cluster) mayLackBatches(node *nodeState) bool { return node.BatchLossVersion > c.TrimVersion }
-
-func (c *cluster) countConcentratedRanges() int {
-	zones := map[string]bool{}
-	for _, node := range c.nodes {
-		if node.HasRole(wire.RoleStorage) && !node.IsDraining {
-			zones[node.Zone] = true
-		}
-	}
-	return countMatches(c.ranges, func(r *rangeState) bool {
-		return slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool { return c.isConcentrated(r, c.findNode(id).Zone, len(zones)) })
-	})
-}
 
 func (c *cluster) describeNodes() []wire.NodeStatus {
 	nodes := make([]wire.NodeStatus, len(c.nodes))

@@ -11,23 +11,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-func TestZoneRiskIsDescribed(t *testing.T) {
-	for zones, expected := range map[string]string{
-		"aaaaaa": "every copy of the data or of the commit log is in zone a",
-		"ababab": "zone a has 3 of the 5 sequencer voters",
-		"abcabc": "",
-	} {
-		status := wire.ClusterStatus{ReplicationFactor: 3}
-		for index, zone := range zones {
-			node := wire.Node{Zone: string(zone), Roles: []wire.Role{wire.RoleLog, wire.RoleStorage}}
-			status.Nodes = append(status.Nodes, wire.NodeStatus{Node: node, IsVoter: index < 5})
-		}
-		if actual := describeZoneRisk(&status, 3); !strings.HasPrefix(actual, expected) || (actual == "") != (expected == "") {
-			t.Errorf("nodes in the zones %s have the risk %q, expected %q", zones, actual, expected)
-		}
-	}
-}
-
 func TestEachProblemHasAnAction(t *testing.T) {
 	m := newModel(t, 6)
 	m.runFor(downTimeout)

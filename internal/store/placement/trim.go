@@ -58,32 +58,45 @@ func (n *nodeState) getDurableVersion() kv.Version {
 	return 0
 }
 
-// getReplicatedVersion returns the version up to which minDurableCopies other live replicas have flushed each range of node.
+// getReplicatedVersion returns the version up to which an independent pair of other live replicas has flushed each range of node.
 func (c *cluster) getReplicatedVersion(node *nodeState) kv.Version {
 	version := c.Version
-	var durableVersions []kv.Version
 	for _, r := range node.memberOf {
-		durableVersions = durableVersions[:0]
-		for _, id := range r.Replicas {
-			if id != node.ID && c.hasCurrentCopy(r, id) {
-				durableVersions = append(durableVersions, c.findNode(id).getDurableVersion())
-			}
+		version = min(version, c.getPairVersion(r, func(id wire.NodeID) bool {
+			return id != node.ID && c.hasCurrentCopy(r, id)
+		}))
+		if version == 0 {
+			break
 		}
-		if len(durableVersions) < minDurableCopies {
-			return 0
-		}
-		slices.Sort(durableVersions)
-		version = min(version, durableVersions[len(durableVersions)-minDurableCopies])
 	}
 	return version
 }
 
-// assertSafeTrim checks that a higher trim version is flushed by all replicas of each range, or by minDurableCopies.
+// getPairVersion returns the highest version that two replicas of r which satisfy isCounted have
+// flushed, or 0. The two are in different failure domains, unless all replicas are in one.
+func (c *cluster) getPairVersion(r *rangeState, isCounted func(wire.NodeID) bool) (version kv.Version) {
+	counted := make([]wire.NodeID, 0, 8)
+	for _, id := range r.Replicas {
+		if !isCounted(id) {
+			continue
+		}
+		for _, other := range counted {
+			if c.getDomain(id) != c.getDomain(other) || c.isInOneDomain(r.Replicas) {
+				version = max(version, min(c.findNode(id).getDurableVersion(), c.findNode(other).getDurableVersion()))
+			}
+		}
+		counted = append(counted, id)
+	}
+	return version
+}
+
+// assertSafeTrim checks that a higher trim version is flushed by all replicas of each range, or by an independent pair.
 func (p *planner) assertSafeTrim() {
 	for _, r := range p.ranges {
-		flushedCount := countMatches(r.Replicas, func(id wire.NodeID) bool { return p.findNode(id).getDurableVersion() >= p.trimVersion })
-		if p.trimVersion > p.TrimVersion && flushedCount < min(len(r.Replicas), minDurableCopies) {
-			invariants.Failf("only %d of the replicas %v have flushed trim version %d", flushedCount, r.Replicas, p.trimVersion)
+		hasFlushed := func(id wire.NodeID) bool { return p.findNode(id).getDurableVersion() >= p.trimVersion }
+		flushed := selectMatches(r.Replicas, hasFlushed)
+		if p.trimVersion > p.TrimVersion && len(flushed) < len(r.Replicas) && p.getPairVersion(r, hasFlushed) == 0 {
+			invariants.Failf("only %v of the replicas %v have flushed trim version %d", flushed, r.Replicas, p.trimVersion)
 		}
 	}
 }

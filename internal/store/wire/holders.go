@@ -3,37 +3,39 @@ package wire
 import "slices"
 
 // IsSafePlacement reports whether holders are at least copyCount nodes, and
-// survive the loss of any one zone if the cluster has log nodes in two.
+// survive the loss of any one failure domain if the cluster has log nodes in two.
 func (t *Topology) IsSafePlacement(holders []*Node, copyCount int) bool {
-	return isSafePlacement(holders, copyCount, t.hasLogNodeOutside)
+	return t.isSafePlacement(holders, copyCount, t.hasLogNodeOutside)
 }
 
-func isSafePlacement(holders []*Node, copyCount int, hasLogNodeOutside func(zone string) bool) bool {
+func (t *Topology) isSafePlacement(holders []*Node, copyCount int, hasLogNodeOutside func(domain string) bool) bool {
 	if len(holders) < copyCount {
 		return false
 	}
-	zone := holders[0].Zone
+	domain := t.GetDomain(holders[0])
 	return copyCount == 1 ||
-		slices.ContainsFunc(holders, func(holder *Node) bool { return holder.Zone != zone }) ||
-		!hasLogNodeOutside(zone)
+		slices.ContainsFunc(holders, func(holder *Node) bool { return t.GetDomain(holder) != domain }) ||
+		!hasLogNodeOutside(domain)
 }
 
-func (t *Topology) hasLogNodeOutside(zone string) bool {
-	return slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.AcceptsBatches() && node.Zone != zone })
+func (t *Topology) hasLogNodeOutside(domain string) bool {
+	return slices.ContainsFunc(t.Nodes, func(node Node) bool {
+		return node.AcceptsBatches() && t.GetDomain(&node) != domain
+	})
 }
 
 // HolderRule checks the holders of batches against one topology, without a scan of its nodes for each.
 type HolderRule struct {
-	Topology        *Topology
-	minCopyCount    int
-	hasSeveralZones bool // among the nodes that accept batches
+	Topology          *Topology
+	minCopyCount      int
+	hasSeveralDomains bool // among the nodes that accept batches
 }
 
 // NewHolderRule returns the rule of topology.
 func NewHolderRule(topology *Topology) HolderRule {
 	first := slices.IndexFunc(topology.Nodes, func(node Node) bool { return node.AcceptsBatches() })
-	hasSeveralZones := first >= 0 && topology.hasLogNodeOutside(topology.Nodes[first].Zone)
-	return HolderRule{topology, topology.GetMinBatchCopies(), hasSeveralZones}
+	hasSeveralDomains := first >= 0 && topology.hasLogNodeOutside(topology.GetDomain(&topology.Nodes[first]))
+	return HolderRule{topology, topology.GetMinBatchCopies(), hasSeveralDomains}
 }
 
 // AcceptsHolders reports whether a batch that is durable on ids may commit. A draining
@@ -45,7 +47,8 @@ func (r HolderRule) AcceptsHolders(ids []NodeID) bool {
 			holders = append(holders, node)
 		}
 	}
-	return len(holders) > 0 && isSafePlacement(holders, r.minCopyCount, func(string) bool { return r.hasSeveralZones })
+	return len(holders) > 0 &&
+		r.Topology.isSafePlacement(holders, r.minCopyCount, func(string) bool { return r.hasSeveralDomains })
 }
 
 // SelectCurrentHolders appends to current those of request.Holders whose copy was confirmed by the registered process.

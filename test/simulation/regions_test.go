@@ -1,0 +1,179 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/test/history"
+)
+
+const (
+	regionCount = 3
+	// maxRegionStall bounds the time without a commit in a region that neither is lost nor has been absent.
+	maxRegionStall = 1500 * time.Millisecond
+	probeInterval  = 30 * time.Millisecond
+	probeTable     = "probes"
+)
+
+var regionSeedCount = flag.Uint64("region-seed-count", 2, "the count of seeds that TestLossOfARegion runs")
+
+var regionLayouts = []storetest.Options{
+	{NodeCount: 9, RegionCount: regionCount},
+	{NodeCount: 6, RegionCount: regionCount},
+	{NodeCount: 12, RegionCount: regionCount, StorageNodeCount: 6},
+	{NodeCount: 3, RegionCount: regionCount},
+	{NodeCount: 17, RegionCount: regionCount, GetRoles: getDedicatedRoles},
+}
+
+var regionRoundTrips = []storetest.RoundTrips{
+	{12 * time.Millisecond, 65 * time.Millisecond, 50 * time.Millisecond},
+	{30 * time.Millisecond, 30 * time.Millisecond, 30 * time.Millisecond},
+}
+
+func TestLossOfARegion(t *testing.T) {
+	runSeedsOnLayouts(t, *regionSeedCount, regionLayouts, func(r *randomRun) {
+		r.requireSuccess("CreateTable", `{"TableName":"`+probeTable+`","BillingMode":"PAY_PER_REQUEST",`+
+			`"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],`+
+			`"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`)
+		r.SetRoundTrips(drawElement(r, regionRoundTrips))
+		order := []string{storetest.GetRegion(r.random.IntN(regionCount))}
+		if _, err := locator.CallLeader(r.t.Context(), r.Admin.Locator, wire.SetLeaderRegions, order); err != nil {
+			r.t.Fatal(err)
+		}
+		r.splitRanges()
+		if r.drawChance(30) {
+			r.hasLatentCorruption = true // no disk is lost or corrupted before the region
+			r.runRound(r.injectOverlappingFaults)
+		}
+		r.runRound(r.loseRegion)
+	})
+}
+
+// loseRegion destroys a region with its disks, and replaces it. Another may be absent until that instant.
+func (r *randomRun) loseRegion() {
+	r.waitUntil("the status allows the loss of any region", recoveryTimeout, func() bool {
+		status, err := r.fetchStatus()
+		return err == nil && len(status.Regions) == regionCount &&
+			!slices.ContainsFunc(status.Regions, func(region wire.RegionStatus) bool { return !region.CanBeLost })
+	})
+	absent, reconnect := "", func() {}
+	if r.drawChance(60) {
+		absent = r.drawMachine(30).Region
+		reconnect = r.cutOffRegion(absent)
+		time.Sleep(r.drawDuration(3*time.Second, 40*time.Second))
+	}
+	lost := absent
+	for lost == absent {
+		lost = r.drawMachine(60).Region
+	}
+	probe := r.apiNodes[slices.IndexFunc(r.apiNodes, func(node *apiNode) bool {
+		return !slices.Contains([]string{absent, lost}, r.GetLocation(node.zone).Region)
+	})]
+	stopProbe := r.startProbe(probe)
+	time.Sleep(r.drawDuration(100*time.Millisecond, time.Second))
+	reconnect()
+	if r.drawChance(50) {
+		time.Sleep(r.drawDuration(time.Millisecond, 3*time.Second))
+	}
+	replace := r.destroyRegion(lost)
+	time.Sleep(r.drawDuration(4*time.Second, 15*time.Second))
+	stall := stopProbe()
+	r.t.Logf("%d nodes, absent %q, lost %s: commits stalled for %v", r.options.NodeCount, absent, lost, stall)
+	if stall > maxRegionStall {
+		r.t.Errorf("commits through %s stalled for %v, expected at most %v", probe.name, stall, maxRegionStall)
+	}
+	r.waitForCommits("commits resume without " + lost)
+	r.waitUntil("every range has a current replica", resumeTimeout, func() bool {
+		status, err := r.fetchStatus()
+		return err == nil && status.UnavailableRangeCount+status.UnknownRangeCount == 0
+	})
+	replace()
+}
+
+func (r *randomRun) listRegionNodes(region string) nodeSet {
+	return nodeSet{
+		slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool { return machine.Region != region }),
+		slices.DeleteFunc(slices.Clone(r.apiNodes), func(node *apiNode) bool { return r.GetLocation(node.zone).Region != region }),
+	}
+}
+
+func (s nodeSet) listHosts() (hosts []string) {
+	for _, machine := range s.machines {
+		hosts = append(hosts, machine.Host)
+	}
+	for _, node := range s.apiNodes {
+		hosts = append(hosts, node.name)
+	}
+	return hosts
+}
+
+// cutOffRegion blocks the links of region to the other regions. Its nodes still reach each other.
+func (r *randomRun) cutOffRegion(region string) (reconnect func()) {
+	inside := r.listRegionNodes(region).listHosts()
+	outside := slices.DeleteFunc(r.listHosts(), func(host string) bool { return slices.Contains(inside, host) })
+	return r.blockLinks(inside, outside, true)
+}
+
+// destroyRegion drops the messages in flight too. replace starts new nodes, and drains the lost ones.
+func (r *randomRun) destroyRegion(region string) (replace func()) {
+	r.logEvent("destroy %s", region)
+	nodes := r.listRegionNodes(region)
+	for _, host := range nodes.listHosts() {
+		r.Network.SetIsolated(host, true)
+	}
+	for _, machine := range nodes.machines {
+		machine.CutPower()
+	}
+	for _, node := range nodes.apiNodes {
+		node.killProcess()
+	}
+	for _, machine := range nodes.machines {
+		machine.Crash()
+	}
+	return func() {
+		for _, machine := range nodes.machines {
+			r.replaceMachine(machine)
+		}
+		for _, node := range nodes.apiNodes {
+			r.Network.SetIsolated(node.name, false)
+			node.startProcess()
+		}
+	}
+}
+
+// startProbe writes through node, one call at a time. stop returns the longest time without an acknowledgement.
+func (r *randomRun) startProbe(node *apiNode) (stop func() time.Duration) {
+	var longestStall time.Duration
+	var probing sync.WaitGroup
+	stopped, commitTime := make(chan struct{}), time.Now()
+	probing.Go(func() {
+		for {
+			id := fmt.Sprint("probe-", r.lastTokenID.Add(1))
+			body := fmt.Sprintf(`{"TableName":%q,"Item":{"id":{"S":%q}}}`, probeTable, id)
+			request := history.Request{Operation: "PutItem", Body: []byte(body), InvocationID: id}
+			response, err := node.sendRequest(request, time.Now())
+			longestStall = max(longestStall, time.Since(commitTime))
+			if err == nil && response.Status == http.StatusOK {
+				commitTime = time.Now()
+			}
+			select {
+			case <-stopped:
+				return
+			case <-time.After(probeInterval):
+			}
+		}
+	})
+	return func() time.Duration {
+		close(stopped)
+		probing.Wait()
+		return longestStall
+	}
+}
