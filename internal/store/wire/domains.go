@@ -6,7 +6,7 @@ import "slices"
 // Topology.SpansRegions, and otherwise a zone. Three rules give every commit a copy outside each:
 //
 //   - A batch is durable in two domains before it is ordered (IsSafePlacement).
-//   - No domain gains a majority of the voters (GetMaxVotersPerDomain).
+//   - The voters are spread over the domains, and no region gains a majority (GetMaxVotersPerDomain).
 //   - The commit log is kept until replicas in two domains have flushed it (package placement).
 
 // MinRegionCount is the least count of regions of which any one can be lost.
@@ -44,25 +44,12 @@ func (t *Topology) updateSpansRegions() {
 	}
 }
 
-// GetMaxVotersPerDomain returns how many of voterCount voters one failure domain may gain. That is
-// a minority, even if a voter then stays missing, since nodes that are down count. Only zones
-// that have too few nodes for that get more.
+// GetMaxVotersPerDomain returns how many of voterCount voters one failure domain may gain. For
+// a region that is a minority, even if a voter then stays missing. A zone has no limit, because
+// the missing voter would lower the tolerance of node failures (journal/regions.md).
 func (t *Topology) GetMaxVotersPerDomain(voterCount int) int {
-	nodeCounts := map[string]int{}
-	for i := range t.Nodes {
-		if node := &t.Nodes[i]; !node.IsDraining {
-			nodeCounts[t.GetDomain(node)]++
-		}
+	if t.SpansRegions {
+		return max(1, voterCount/2)
 	}
-	limit := max(1, voterCount/2)
-	for ; limit < voterCount && !t.SpansRegions; limit++ {
-		capacity := 0
-		for _, nodeCount := range nodeCounts {
-			capacity += min(nodeCount, limit)
-		}
-		if capacity >= voterCount {
-			break
-		}
-	}
-	return limit
+	return voterCount
 }

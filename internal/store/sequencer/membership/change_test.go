@@ -15,14 +15,13 @@ func TestVotersAreSpreadOverDomains(t *testing.T) {
 		layout, expected string
 		areRegions       bool
 	}{
-		{layout: "AbcAbcbc", expected: "Abbcc"},
+		{layout: "AbcAbcb", expected: "bbbcc"},
 		{layout: "AbcAbcbc", expected: "Abbcc", areRegions: true},
 		{layout: "abCabCab", expected: "Caabb", areRegions: true},
 		{layout: "Abcaba", expected: "aabbc"},
 		{layout: "aaaaabbcc", expected: "aabbc", areRegions: true},
 		{layout: "ccbbaa", expected: "aabbc", areRegions: true}, // the first leader regions get two
 		{layout: "aaAbca", expected: "aaabc", areRegions: true},
-		{layout: "aaBAcaa", expected: "Baaac"},
 		{layout: "aaaAAaa", expected: "aaaaa"},
 	} {
 		topology := &wire.Topology{SpansRegions: test.areRegions}
@@ -35,7 +34,7 @@ func TestVotersAreSpreadOverDomains(t *testing.T) {
 			if test.areRegions {
 				node.RegionRank = int(domain[0] - 'a')
 			}
-			nodes, topology.Nodes = append(nodes, node), append(topology.Nodes, wire.Node{Region: domain, Zone: domain})
+			nodes = append(nodes, node)
 			if index < 5 {
 				current.Voters = append(current.Voters, member)
 			}
