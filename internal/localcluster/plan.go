@@ -57,7 +57,8 @@ func (o *Options) validateRestart(previous []Node) error {
 		return fmt.Errorf("the cluster in %s was created without replication; pass --store-nodes 1, or use a new --data-dir", o.Directory)
 	}
 	if count := o.getRegionCount(previous); o.RegionCount != 0 && o.RegionCount != count {
-		return fmt.Errorf("the cluster in %s was created with --regions %d; omit --regions, or use a new --data-dir", o.Directory, count)
+		return fmt.Errorf("the cluster in %s was created with --regions %d; omit --regions, or use a new --data-dir",
+			o.Directory, count)
 	}
 	for index, node := range slices.Backward(previous) {
 		directory := filepath.Join(o.Directory, node.Name)

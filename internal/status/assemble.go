@@ -234,7 +234,9 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 	var unreachable []string
 	for _, address := range seen.directory.listAPIAddresses() {
 		identity := seen.directory.APINodes[address]
-		node := APINode{Name: identity.Name, Region: identity.Region, Zone: identity.Zone, Address: address, State: stateSilent}
+		node := APINode{
+			Name: identity.Name, Region: identity.Region, Zone: identity.Zone, Address: address, State: stateSilent,
+		}
 		heartbeat, hasHeartbeat := seen.heartbeats[address]
 		switch err := seen.answers[address].err; {
 		case err == nil:

@@ -155,9 +155,12 @@ func (r *Report) formatStoreNodes() Section {
 	section := Section{Title: "Store nodes", TextColumnCount: 5, Headings: []string{
 		"Store node", "Zone", "Roles", "State", "Version", "Replicas", "Data", "Log", "Disk free", "Lag", "Keys written/s", "Reads/s",
 	}}
-	compareZones := func(a, b StoreNode) int { return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Zone, b.Zone)) }
+	compareZones := func(a, b StoreNode) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Zone, b.Zone))
+	}
 	for _, node := range slices.SortedStableFunc(slices.Values(r.Nodes), compareZones) {
-		cells := []string{node.Name, formatZone(node.Region, node.Zone), strings.Trim(fmt.Sprint(node.Roles), "[]"), node.State, node.Version}
+		roles := strings.Trim(fmt.Sprint(node.Roles), "[]")
+		cells := []string{node.Name, formatZone(node.Region, node.Zone), roles, node.State, node.Version}
 		if r.HasStoreStatus {
 			cells = append(cells, strconv.Itoa(node.ReplicaCount))
 		}

@@ -100,8 +100,12 @@ func (r *randomRun) loseRegion() {
 
 func (r *randomRun) listRegionNodes(region string) nodeSet {
 	return nodeSet{
-		slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool { return machine.Region != region }),
-		slices.DeleteFunc(slices.Clone(r.apiNodes), func(node *apiNode) bool { return r.GetLocation(node.zone).Region != region }),
+		slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool {
+			return machine.Region != region
+		}),
+		slices.DeleteFunc(slices.Clone(r.apiNodes), func(node *apiNode) bool {
+			return r.GetLocation(node.zone).Region != region
+		}),
 	}
 }
 

@@ -41,7 +41,8 @@ func TestEveryRangeGetsAReplicaInEachRegion(t *testing.T) {
 	m.runFor(time.Minute)
 	m.expectSettled()
 	for _, r := range m.ranges {
-		if slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool { return m.countInDomain(r.Replicas, m.getDomain(id)) > 1 }) {
+		sharesRegion := func(id wire.NodeID) bool { return m.countInDomain(r.Replicas, m.getDomain(id)) > 1 }
+		if slices.ContainsFunc(r.Replicas, sharesRegion) {
 			t.Errorf("the range at %x has the replicas %v", r.Begin, r.Replicas)
 		}
 	}

@@ -108,7 +108,7 @@ const (
 	actionDisk          = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
 	actionLogDisk       = "Read that node's log, and repair or replace its disk. Restart no other node meanwhile."
 	actionZones         = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
-	actionRegions       = "Run equal numbers of store nodes of each role in three regions, or all in one, and give each its --region."
+	actionRegions       = "Run equal numbers of store nodes of each role in three regions, and give each its --region."
 )
 
 // addProblems lists the causes, which are the states of nodes, before their effects.

@@ -58,7 +58,8 @@ func (n *nodeState) getDurableVersion() kv.Version {
 	return 0
 }
 
-// getReplicatedVersion returns the version up to which an independent pair of other live replicas has flushed each range of node.
+// getReplicatedVersion returns the version up to which an independent pair of other live replicas
+// has flushed each range of node.
 func (c *cluster) getReplicatedVersion(node *nodeState) kv.Version {
 	version := c.Version
 	for _, r := range node.memberOf {

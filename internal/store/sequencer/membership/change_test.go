@@ -46,7 +46,8 @@ func TestVotersAreSpreadOverDomains(t *testing.T) {
 		for _, voter := range current.Voters {
 			letters = append(letters, voter.Name[0])
 		}
-		if slices.Sort(letters); string(letters) != test.expected {
+		slices.Sort(letters)
+		if string(letters) != test.expected {
 			t.Errorf("%+v: the voters are %s", test, letters)
 		}
 	}
