@@ -32,10 +32,6 @@ func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 			cluster.Network.Block(machine.Host, leader.Host)
 			cluster.Network.Block(leader.Host, machine.Host)
 		}
-		time.Sleep(10 * time.Second)
-		if cluster.FindLeader() != leader {
-			t.Fatal("the leader changed, although no commit has shown that a log node runs")
-		}
 		for range 20 {
 			writeKey(t, client, "during")
 			time.Sleep(time.Second)
@@ -46,12 +42,30 @@ func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 	})
 }
 
+func TestLeaderStaysWhileNodesAreDown(t *testing.T) {
+	const voterCount = 3
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		term := cluster.GetStatus().Term
+		for _, machine := range cluster.Machines[voterCount:] {
+			cluster.Network.SetIsolated(machine.Host, true)
+			time.Sleep(2300 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		cluster.Network.Heal()
+		time.Sleep(10 * time.Second)
+		if actual := cluster.GetStatus().Term; actual != term {
+			t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
+		}
+	})
+}
+
 func TestLeadersThatReachNoLogNodeCauseFewElections(t *testing.T) {
 	const voterCount = 3
 	for name, test := range map[string]struct{ connectedIndex, maxElectionCount int }{
-		"only the first follower reaches them":  {0, 2},
-		"only the second follower reaches them": {1, 2},
-		"no voter reaches them":                 {-1, voterCount},
+		"only the first follower reaches them":  {0, 1},
+		"only the second follower reaches them": {1, 1},
+		"no voter reaches them":                 {-1, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -91,7 +105,7 @@ func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
 	const voterCount = 3
 	for name, test := range map[string]struct{ cutOffCount, expectedElectionCount int }{
 		"it reaches one log node":  {2, 1},
-		"it reaches two log nodes": {1, 0},
+		"it reaches two log nodes": {1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -119,4 +133,48 @@ func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDedicatedLeaderThatReachesOneLogNodeIsReplacedWithoutWrites(t *testing.T) {
+	const voterCount = 3
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		client := cluster.Connect("client", "")
+		writeKey(t, client, "before")
+		time.Sleep(5 * time.Second)
+		leader := cluster.FindLeader()
+		for _, machine := range cluster.Machines[voterCount+1:] {
+			cluster.Network.Block(machine.Host, leader.Host)
+			cluster.Network.Block(leader.Host, machine.Host)
+		}
+		time.Sleep(30 * time.Second)
+		if status := cluster.GetStatus(); status.Leader == leader.Name || len(status.Problems) > 0 {
+			t.Errorf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems)
+		}
+	})
+}
+
+func TestLeaderThatReachesOneReplicaOfARangeIsReplaced(t *testing.T) {
+	const voterCount = 5
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		client := cluster.Connect("client", "")
+		writeKey(t, client, "before")
+		time.Sleep(5 * time.Second)
+		leader := cluster.FindLeader()
+		replicas := slices.DeleteFunc(cluster.GetStatus().Nodes, func(node wire.NodeStatus) bool { return node.ReplicaCount == 0 })
+		for _, machine := range cluster.Machines {
+			if slices.ContainsFunc(replicas[:2], func(node wire.NodeStatus) bool { return node.Name == machine.Name }) {
+				cluster.Network.Block(machine.Host, leader.Host)
+				cluster.Network.Block(leader.Host, machine.Host)
+			}
+		}
+		for range 20 {
+			writeKey(t, client, "during")
+			time.Sleep(time.Second)
+		}
+		if status := cluster.GetStatus(); status.Leader == leader.Name || len(status.Problems) > 0 {
+			t.Errorf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems)
+		}
+	})
 }

@@ -18,11 +18,15 @@ func (r *randomRun) listTransientFaults() []machineFault {
 	applyToHost := func(fault func(host string) func()) machineFault {
 		return func(machine *storetest.Machine) func() { return fault(machine.Host) }
 	}
-	return []machineFault{
+	faults := []machineFault{
 		r.crashMachine, r.crashMachine, r.crashDuringSync, r.shutDownMachine, r.slowDownDisk, r.fillDisk, r.injectIOErrors,
 		applyToHost(r.pauseHost), applyToHost(r.holdConnections),
 		applyToHost(r.isolateHost), applyToHost(r.blockOneDirection), applyToHost(r.delayHost), applyToHost(r.resetConnections),
 	}
+	if r.hasSlowMachines {
+		faults = append(faults, r.slowDownMachine)
+	}
+	return faults
 }
 
 // listDiskLosses returns the faults that destroy synced data.

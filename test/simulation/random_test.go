@@ -52,6 +52,7 @@ type randomRun struct {
 	// exceedsTolerance adds two faults that may stop the service: the loss of
 	// an oversized zone, and unmounted volumes whose temporary disks come into use.
 	exceedsTolerance bool
+	hasSlowMachines  bool
 }
 
 type diskImage struct {
@@ -61,6 +62,7 @@ type diskImage struct {
 
 func runSeed(t *testing.T, seed uint64) {
 	r := &randomRun{random: rand.New(rand.NewPCG(seed, 2)), diskImages: map[*storetest.Machine][]diskImage{}, exceedsTolerance: seed >= fixedSeedCount}
+	r.hasSlowMachines = seed >= fixedSeedCount
 	options := storetest.Options{
 		NodeCount: []int{1, 3, 6, 3, 6, 12, 3, 6, 5, 7}[seed%10], Seed: seed,
 		SyncLatency: r.drawDuration(200*time.Microsecond, 10*time.Millisecond),

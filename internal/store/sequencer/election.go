@@ -47,6 +47,7 @@ type electionTimer struct {
 
 func (r *raftMember) handleTick() {
 	r.tickCount++
+	r.measureReach()
 	switch {
 	case r.leader != nil && r.leader.hasLostQuorum():
 		// A heartbeat of this tick would arrive after the resignation, and so cancel it.

@@ -12,6 +12,7 @@ var verdictLabels = [...]string{conflict.Committed: "committed", conflict.Confli
 
 type metrics struct {
 	transactions                        [len(verdictLabels)]prometheus.Counter
+	transfers                           *prometheus.CounterVec
 	unsafeHolders                       prometheus.Counter
 	elections, diskErrors               prometheus.Counter
 	term, activeVoters, retainedRecords prometheus.Gauge
@@ -31,6 +32,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		syncSeconds:     factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + "sync_seconds", Help: "Duration of a synced Raft log write.", Buckets: buckets}),
 		commitSeconds:   factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + "commit_seconds", Help: "Time from proposing an order record to sending its verdicts.", Buckets: buckets}),
 	}
+	m.transfers = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "transfers_total", Help: "Transfers of the leadership that this node started.",
+	}, []string{"reason"})
 	transactions := factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "transactions_total", Help: "Decided transactions."}, []string{"verdict"})
 	for verdict, label := range verdictLabels {
 		m.transactions[verdict] = transactions.WithLabelValues(label)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/leadership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/ordering"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
@@ -58,8 +59,8 @@ type raftMember struct {
 	// minColdStartTime lets other nodes go first after a disk error. A leader that
 	// depends on this disk would soon fail, and delay their cold starts until then.
 	minColdStartTime time.Time
-	// cutOffTransferTime is when this node last gave up its leadership because too few log nodes reported.
-	cutOffTransferTime time.Time
+	leadership       leadership.Policy
+	reachRounds      reachRounds
 	// minCandidateLog is set by a cold start.
 	minCandidateLog membership.LogPosition
 	leader          *leader // nil unless this node leads

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/leadership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -50,8 +51,8 @@ func (t *transferRequests) recordRequest(l *leader, nodeName string) {
 	}
 	t.lastRequestTime = time.Now()
 	needsTransfer := l.state.Configuration.HasQuorum(isRequester) || time.Since(t.majorityStartTime) >= disconnectedVoterDelay
-	if needsTransfer && l.startTransferAmong(isRequester) {
-		l.config.Logger.Warn("sequencer transfers its leadership, because a client and a majority of the voters cannot open a connection to it")
+	if needsTransfer && l.leaveRole(leadership.ReasonConnections, isRequester) {
+		l.leadership.RecordRefusal(time.Now())
 	}
 }
 

@@ -2,7 +2,6 @@ package ordering
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
@@ -74,7 +73,6 @@ func (o *Orderer) decideBatch(submitted *Submission, version kv.Version) error {
 	if statistics := &o.open.statistics; len(request.Holders) == 0 || o.holderRule.AcceptsHolders(currentHolders) {
 		o.decideTransactions(submitted.transactions, response)
 		o.prefixes.recordWrites(request.Written, version)
-		statistics.HasDownHolder = statistics.HasDownHolder || slices.ContainsFunc(request.Holders, o.isNodeDown)
 	} else {
 		// The client's topology is stale. The batch is ordered with no commit, so that a duplicate gets the same verdict.
 		statistics.UnsafeHolderCount += len(submitted.transactions)
@@ -85,11 +83,6 @@ func (o *Orderer) decideBatch(submitted *Submission, version kv.Version) error {
 		Committed: response.Committed, Corrections: response.Corrections,
 	})
 	return nil
-}
-
-func (o *Orderer) isNodeDown(id wire.NodeID) bool {
-	node := o.committed.Topology.FindNode(id)
-	return node != nil && node.IsDown
 }
 
 // decideTransactions fills response, which has the batch's version.

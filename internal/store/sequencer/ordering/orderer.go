@@ -93,8 +93,6 @@ type Statistics struct {
 	VerdictCounts    [conflict.TooOld + 1]int
 	// UnsafeHolderCount counts those that aborted because their batch had too few copies.
 	UnsafeHolderCount int
-	// HasDownHolder means that a log node that is marked as down has stored a batch.
-	HasDownHolder bool
 }
 
 // New returns an Orderer that aborts every transaction that read before config.Committed.Version.

@@ -1,0 +1,90 @@
+package store_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// writeFor returns the mean and the longest duration of writes that follow each other for duration.
+func writeFor(t *testing.T, cluster *storetest.Cluster, duration time.Duration) (mean, longest time.Duration) {
+	t.Helper()
+	var total, count time.Duration
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); count++ {
+		startTime := time.Now()
+		writeKey(t, cluster.Admin, "during")
+		total, longest = total+time.Since(startTime), max(longest, time.Since(startTime))
+		time.Sleep(37 * time.Millisecond)
+	}
+	return total / count, longest
+}
+
+func TestLeaderLeavesASlowMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, 3)
+		time.Sleep(5 * time.Second)
+		normal, _ := writeFor(t, cluster, time.Second)
+		leader, term := cluster.FindLeader(), cluster.GetStatus().Term
+		leader.StartStopCycle(80*time.Millisecond, 100*time.Millisecond)
+		if _, longest := writeFor(t, cluster, 7*time.Second); longest > 400*time.Millisecond {
+			t.Errorf("a write took %v, expected no stall of an election", longest)
+		}
+		if mean, _ := writeFor(t, cluster, 3*time.Second); mean > 2*normal {
+			t.Errorf("writes take %v, expected about %v", mean, normal)
+		}
+		status := cluster.GetStatus()
+		namesMachine := func(problem health.Problem) bool {
+			return strings.HasPrefix(problem.Message, "the machine of node "+leader.Name+" is slow")
+		}
+		if status.Term != term+1 || !slices.ContainsFunc(status.Details, namesMachine) {
+			t.Errorf("term %d with %+v, expected term %d and a warning about %s", status.Term, status.Details, term+1, leader.Name)
+		}
+	})
+}
+
+func TestLeaderStaysWhileAllMachinesAreSlow(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		term := cluster.GetStatus().Term
+		for index, machine := range cluster.Machines {
+			machine.StartStopCycle(time.Duration(80-10*index)*time.Millisecond, 100*time.Millisecond)
+		}
+		writeFor(t, cluster, 15*time.Second)
+		if actual := cluster.GetStatus().Term; actual != term {
+			t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
+		}
+	})
+}
+
+func TestLeaderFollowsTheListOfRegions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := storetest.Start(t, storetest.Options{NodeCount: 6, RegionCount: 3})
+		expectLeaderRegion := func(region string, delay time.Duration) {
+			t.Helper()
+			writeFor(t, cluster, delay)
+			if leader := cluster.FindLeader(); leader.Region != region {
+				t.Fatalf("the leader %s is in %s, expected %s", leader.Name, leader.Region, region)
+			}
+		}
+		first, second := storetest.GetRegion(2), storetest.GetRegion(1)
+		_, err := wire.SetLeaderRegions.Call(t.Context(), cluster.Admin.Locator, cluster.FindLeader().Address, []string{first, second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectLeaderRegion(first, 10*time.Second)
+		setIsolated := func(isIsolated bool) {
+			for _, machine := range cluster.Machines {
+				cluster.Network.SetIsolated(machine.Host, isIsolated && machine.Region == first)
+			}
+		}
+		setIsolated(true)
+		expectLeaderRegion(second, 10*time.Second)
+		setIsolated(false)
+		expectLeaderRegion(first, 10*time.Second)
+	})
+}

@@ -1,0 +1,177 @@
+// Package leadership decides which voter should lead, from facts that every voter measures in the same way.
+// It does no I/O, and changes only speed and availability: Raft keeps any choice safe.
+//
+// The facts give each voter a rank that does not depend on who leads, and the role moves only to a strictly
+// better rank. So constant facts cause at most one transfer, and the intervals below bound those of changing facts.
+package leadership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/scheduling"
+)
+
+const (
+	// HoldDuration is how long a voter must outrank the leader. It exceeds the time
+	// between the moments at which two voters notice the same failed node.
+	HoldDuration time.Duration = 3 * time.Second
+	// MinTransferInterval is the least time between two transfers in the cluster, apart from
+	// those to an earlier region, which cannot repeat without a transfer or an election between them.
+	MinTransferInterval time.Duration = 30 * time.Second
+	// retryInterval is the least time between two transfers by one voter. A failed one stalls commits.
+	retryInterval time.Duration = 10 * time.Second
+	// refusalRetention is how long a voter that has accepted no connection ranks last.
+	// Only clients of a leader can show that it does so again.
+	refusalRetention time.Duration = 10 * time.Minute
+
+	// A scheduling delay is worth a transfer within a region from slowMargin, and to a later one from stallMargin.
+	slowMargin  time.Duration = 2 * time.Millisecond
+	stallMargin time.Duration = 20 * time.Millisecond
+)
+
+// Reason is the cause of a transfer, for the log and as a metric's label.
+type Reason string
+
+// The first four are differences in rank. With the others, the leader must leave whatever its rank.
+const (
+	ReasonConnections Reason = "refused_connections"
+	ReasonReach       Reason = "unreached_nodes"
+	ReasonSlowMachine Reason = "slow_machine"
+	ReasonRegion      Reason = "region"
+	ReasonStalledDisk Reason = "stalled_disk"
+	ReasonRemoval     Reason = "removal"
+	ReasonShutdown    Reason = "shutdown"
+)
+
+// Facts is what a voter reports about itself.
+type Facts struct {
+	// ReachedNodeCount counts the store nodes that have recently answered the voter, itself included.
+	ReachedNodeCount int `json:"reached_node_count,omitempty"`
+	// SchedulingDelay is the measure of package scheduling.
+	SchedulingDelay       time.Duration `json:"scheduling_delay,omitempty"`
+	HasRefusedConnections bool          `json:"has_refused_connections,omitempty"`
+	// HasRecentTransfer means that the voter has started a MinTransferInterval, which has not ended.
+	HasRecentTransfer bool `json:"has_recent_transfer,omitempty"`
+}
+
+// Voter is the leader's view of itself or of a responsive voter.
+type Voter struct {
+	Facts
+	RaftID uint64
+	// RegionIndex is the index of its region in the list of leader regions.
+	RegionIndex int
+	MatchIndex  uint64
+	// IsReady means that its log is current, and that it is not about to leave the group.
+	IsReady bool
+}
+
+// criteria lists what a rank compares, the most important first. A lower value is better.
+var criteria = []struct {
+	reason   Reason
+	getValue func(voter Voter, minDelay time.Duration) int
+}{
+	{ReasonConnections, func(v Voter, _ time.Duration) int { return convertToInt(v.HasRefusedConnections) }},
+	{ReasonReach, func(v Voter, _ time.Duration) int { return -v.ReachedNodeCount }},
+	{ReasonSlowMachine, func(v Voter, minDelay time.Duration) int {
+		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, minDelay, stallMargin))
+	}},
+	{ReasonRegion, func(v Voter, _ time.Duration) int { return v.RegionIndex }},
+	{ReasonSlowMachine, func(v Voter, minDelay time.Duration) int {
+		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, minDelay, slowMargin))
+	}},
+}
+
+func convertToInt(isTrue bool) int {
+	if isTrue {
+		return 1
+	}
+	return 0
+}
+
+// compareRanks is negative if x is the better leader, and then names the criterion that decides.
+func compareRanks(x, y Voter, minDelay time.Duration) (int, Reason) {
+	for _, criterion := range criteria {
+		if order := cmp.Compare(criterion.getValue(x, minDelay), criterion.getValue(y, minDelay)); order != 0 {
+			return order, criterion.reason
+		}
+	}
+	return 0, ""
+}
+
+// findMinDelay requires at least one voter.
+func findMinDelay(voters []Voter) time.Duration {
+	compareDelays := func(x, y Voter) int { return cmp.Compare(x.SchedulingDelay, y.SchedulingDelay) }
+	return slices.MinFunc(voters, compareDelays).SchedulingDelay
+}
+
+func findBest(voters []Voter, minDelay time.Duration) Voter {
+	return slices.MinFunc(voters, func(x, y Voter) int {
+		order, _ := compareRanks(x, y, minDelay)
+		return cmp.Or(cmp.Compare(convertToInt(y.IsReady), convertToInt(x.IsReady)), order,
+			cmp.Compare(x.SchedulingDelay.Milliseconds(), y.SchedulingDelay.Milliseconds()),
+			cmp.Compare(y.MatchIndex, x.MatchIndex))
+	})
+}
+
+// ChooseSuccessor returns the best of followers for a leader that must leave. followers must not be empty.
+func ChooseSuccessor(followers []Voter) Voter { return findBest(followers, findMinDelay(followers)) }
+
+// Policy is the state of one voter, across its terms. The zero Policy is ready to use.
+type Policy struct {
+	// These are the times of this voter's last transfer, of the last one that
+	// has started a MinTransferInterval, and of the last RecordRefusal.
+	transferTime, intervalStartTime, refusalTime time.Time
+	// betterTimes holds, by Raft id, since when each follower has outranked this voter as the leader of term.
+	betterTimes map[uint64]time.Time
+	term        uint64
+}
+
+// BuildFacts adds the voter's past transfers to its measurements.
+func (p *Policy) BuildFacts(reachedNodeCount int, schedulingDelay time.Duration, now time.Time) Facts {
+	return Facts{
+		ReachedNodeCount: reachedNodeCount, SchedulingDelay: schedulingDelay,
+		HasRefusedConnections: now.Sub(p.refusalTime) < refusalRetention,
+		HasRecentTransfer:     now.Sub(p.intervalStartTime) < MinTransferInterval,
+	}
+}
+
+// RecordTransfer notes that this voter has started a transfer.
+func (p *Policy) RecordTransfer(reason Reason, now time.Time) {
+	p.transferTime = now
+	if reason != ReasonRegion && reason != ReasonRemoval && reason != ReasonShutdown {
+		p.intervalStartTime = now
+	}
+}
+
+// RecordRefusal notes that clients and a majority of the voters cannot open a connection to this voter.
+func (p *Policy) RecordRefusal(now time.Time) { p.refusalTime = now }
+
+// PlanTransfer returns the follower that should replace the leader of term, or an empty reason if none should.
+// The leader calls it several times in each HoldDuration.
+func (p *Policy) PlanTransfer(term uint64, leader Voter, followers []Voter, now time.Time) (Voter, Reason) {
+	hasRecentTransfer := func(voter Voter) bool { return voter.HasRecentTransfer }
+	isInInterval := leader.HasRecentTransfer || slices.ContainsFunc(followers, hasRecentTransfer)
+	voters := slices.DeleteFunc(slices.Clone(followers), func(voter Voter) bool { return !voter.IsReady })
+	voters = append(voters, leader)
+	minDelay, betterTimes := findMinDelay(voters), map[uint64]time.Time{}
+	for _, voter := range voters {
+		if order, _ := compareRanks(voter, leader, minDelay); order < 0 {
+			betterTimes[voter.RaftID] = now
+			if earlierTime, isFound := p.betterTimes[voter.RaftID]; isFound && term == p.term {
+				betterTimes[voter.RaftID] = earlierTime
+			}
+		}
+	}
+	p.term, p.betterTimes = term, betterTimes
+
+	best := findBest(voters, minDelay)
+	_, reason := compareRanks(best, leader, minDelay)
+	betterTime, isBetter := betterTimes[best.RaftID]
+	mayTransfer := now.Sub(p.transferTime) >= retryInterval && (!isInInterval || reason == ReasonRegion)
+	if !isBetter || now.Sub(betterTime) < HoldDuration || !mayTransfer {
+		return Voter{}, ""
+	}
+	return best, reason
+}
