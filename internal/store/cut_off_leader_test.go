@@ -19,6 +19,20 @@ func startWithDedicatedVoters(t *testing.T, voterCount int) *storetest.Cluster {
 	}})
 }
 
+func cutLinks(cluster *storetest.Cluster, voter *storetest.Machine, machines ...*storetest.Machine) {
+	for _, machine := range machines {
+		cluster.Network.Block(machine.Host, voter.Host)
+		cluster.Network.Block(voter.Host, machine.Host)
+	}
+}
+
+func expectHealthySuccessor(t *testing.T, cluster *storetest.Cluster, formerLeader *storetest.Machine) {
+	t.Helper()
+	if status := cluster.GetStatus(); status.Leader == formerLeader.Name || len(status.Problems) > 0 {
+		t.Errorf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems)
+	}
+}
+
 // Such a leader gets no report, so the commit log would grow until it stops all commits.
 func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 	const voterCount = 3
@@ -28,17 +42,12 @@ func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 		writeKey(t, client, "before")
 		time.Sleep(5 * time.Second)
 		leader := cluster.FindLeader()
-		for _, machine := range cluster.Machines[voterCount:] {
-			cluster.Network.Block(machine.Host, leader.Host)
-			cluster.Network.Block(leader.Host, machine.Host)
-		}
+		cutLinks(cluster, leader, cluster.Machines[voterCount:]...)
 		for range 20 {
 			writeKey(t, client, "during")
 			time.Sleep(time.Second)
 		}
-		if status := cluster.GetStatus(); status.Leader == leader.Host || len(status.Problems) > 0 {
-			t.Errorf("the leader is %s, with the problems %q; expected another than %s, and no problem", status.Leader, status.Problems, leader.Host)
-		}
+		expectHealthySuccessor(t, cluster, leader)
 	})
 }
 
@@ -81,10 +90,7 @@ func TestLeadersThatReachNoLogNodeCauseFewElections(t *testing.T) {
 						cluster.Network.SetDelay(voter.Host, 60*time.Millisecond) // gives it the lowest match index
 						continue
 					}
-					for _, machine := range cluster.Machines[voterCount:] {
-						cluster.Network.Block(machine.Host, voter.Host)
-						cluster.Network.Block(voter.Host, machine.Host)
-					}
+					cutLinks(cluster, voter, cluster.Machines[voterCount:]...)
 				}
 				for range 45 {
 					writeKey(t, client, "during")
@@ -115,10 +121,7 @@ func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
 				writeKey(t, client, "before")
 				time.Sleep(5 * time.Second)
 				leader, term := cluster.FindLeader(), cluster.GetStatus().Term
-				for _, machine := range cluster.Machines[voterCount : voterCount+test.cutOffCount] {
-					cluster.Network.Block(machine.Host, leader.Host)
-					cluster.Network.Block(leader.Host, machine.Host)
-				}
+				cutLinks(cluster, leader, cluster.Machines[voterCount:voterCount+test.cutOffCount]...)
 				for range 30 {
 					writeKey(t, client, "during")
 					time.Sleep(time.Second)
@@ -143,14 +146,9 @@ func TestDedicatedLeaderThatReachesOneLogNodeIsReplacedWithoutWrites(t *testing.
 		writeKey(t, client, "before")
 		time.Sleep(5 * time.Second)
 		leader := cluster.FindLeader()
-		for _, machine := range cluster.Machines[voterCount+1:] {
-			cluster.Network.Block(machine.Host, leader.Host)
-			cluster.Network.Block(leader.Host, machine.Host)
-		}
+		cutLinks(cluster, leader, cluster.Machines[voterCount+1:]...)
 		time.Sleep(30 * time.Second)
-		if status := cluster.GetStatus(); status.Leader == leader.Name || len(status.Problems) > 0 {
-			t.Errorf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems)
-		}
+		expectHealthySuccessor(t, cluster, leader)
 	})
 }
 
@@ -165,16 +163,13 @@ func TestLeaderThatReachesOneReplicaOfARangeIsReplaced(t *testing.T) {
 		replicas := slices.DeleteFunc(cluster.GetStatus().Nodes, func(node wire.NodeStatus) bool { return node.ReplicaCount == 0 })
 		for _, machine := range cluster.Machines {
 			if slices.ContainsFunc(replicas[:2], func(node wire.NodeStatus) bool { return node.Name == machine.Name }) {
-				cluster.Network.Block(machine.Host, leader.Host)
-				cluster.Network.Block(leader.Host, machine.Host)
+				cutLinks(cluster, leader, machine)
 			}
 		}
 		for range 20 {
 			writeKey(t, client, "during")
 			time.Sleep(time.Second)
 		}
-		if status := cluster.GetStatus(); status.Leader == leader.Name || len(status.Problems) > 0 {
-			t.Errorf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems)
-		}
+		expectHealthySuccessor(t, cluster, leader)
 	})
 }

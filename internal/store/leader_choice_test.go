@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -43,7 +44,8 @@ func TestLeaderLeavesASlowMachine(t *testing.T) {
 			return strings.HasPrefix(problem.Message, "the machine of node "+leader.Name+" is slow")
 		}
 		if status.Term != term+1 || !slices.ContainsFunc(status.Details, namesMachine) {
-			t.Errorf("term %d with %+v, expected term %d and a warning about %s", status.Term, status.Details, term+1, leader.Name)
+			t.Errorf("term %d with %+v, expected term %d and a warning about %s",
+				status.Term, status.Details, term+1, leader.Name)
 		}
 	})
 }
@@ -72,7 +74,7 @@ func TestLeaderFollowsTheListOfRegions(t *testing.T) {
 			}
 		}
 		first, second := storetest.GetRegion(2), storetest.GetRegion(1)
-		_, err := wire.SetLeaderRegions.Call(t.Context(), cluster.Admin.Locator, cluster.FindLeader().Address, []string{first, second})
+		_, err := locator.CallLeader(t.Context(), cluster.Admin.Locator, wire.SetLeaderRegions, []string{first, second})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,7 +6,7 @@ Found by a model reading the code, and shown in a simulated cluster.
 
 **Cause.** Storage nodes read the order from the followers, but placement runs beside the leader, and trims nothing without reports. Raft had no reason to replace the leader.
 
-**Fix.** The leader transfers its role if every log node is down while clients have, over 5 s, submitted batches that log nodes stored. Log nodes that have really stopped store none, so their outage moves no leader.
+**First fix.** The leader transfers its role if every log node is down while clients have, over 5 s, submitted batches that log nodes stored. Log nodes that have really stopped store none, so their outage moves no leader.
 
 **A regression of the first fix**, found by a model reading it. The successor was the voter with the longest log, so voters that were cut off passed the role to each other every 5 s, and could leave out one that was not. It now goes to the next voter in turn, and each node gives it up at most once a minute.
 
@@ -14,4 +14,4 @@ Found by a model reading the code, and shown in a simulated cluster.
 
 **Test.** `TestDedicatedLeaderThatReachesNoLogNodeIsReplaced`, `TestDedicatedLeaderThatReachesOneLogNodeIsReplaced` and `TestLeadersThatReachNoLogNodeCauseFewElections`.
 
-**Limit.** A leader that reaches enough log nodes for a batch stays, and the others [count as failed](partly-cut-off-leader-throttles-writes.md). A cluster without writes keeps its leader, since only a batch shows that a down node runs; `TestDedicatedLeaderThatReachesOneLogNodeIsReplacedWithoutWrites` is expected to fail. While no voter reaches enough and clients still write, each voter causes one election a minute.
+**Final fix.** Those rules missed a cluster without writes, and a leader that reached enough log nodes for a batch. [A comparison of the nodes that each voter reaches](../leader-choice.md) replaced them. `TestDedicatedLeaderThatReachesOneLogNodeIsReplacedWithoutWrites` and `TestLeaderStaysWhileNodesAreDown` check it.

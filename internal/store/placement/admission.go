@@ -105,14 +105,11 @@ func (c *cluster) updateAdmission() wire.Admission {
 	return a.Admission
 }
 
-func (c *cluster) getReplicaSignal(node *nodeState, ignoresStall bool) signal {
+func (c *cluster) getReplicaSignal(node *nodeState) signal {
 	// The network delay to the leader is part of lag, but shedding commits does not shorten it.
 	lagPressure := float64(max(0, node.lag-node.report.RoundTrip)) / float64(targetLag)
 	if !node.hasCaughtUp && node.slowReportCount < slowReportLimit {
 		lagPressure = 0 // it is gaining, or waits for another node, so commits are not the cause
-	}
-	if ignoresStall && c.now.Sub(node.appliedTime) >= maxCurrentLag {
-		lagPressure = 0 // it may wait for a batch whose holders are all down, and shedding does not end that
 	}
 	switch backlogPressure := float64(node.getStorage().BacklogPercent) / targetBacklogPercent; {
 	case c.isDiskFull(node):
@@ -130,13 +127,11 @@ func (c *cluster) getStorageSignal() signal {
 	var worst signal
 	var signals []signal
 	isRecovering := func(s signal) bool { return !s.node.hasCaughtUp && !math.IsInf(s.pressure, 1) }
-	isLogOverBudget := c.isLogOverBudget() // A stalled replica needs disk space for its backlog before the log can be trimmed.
 	for _, r := range c.ranges {
 		signals = signals[:0]
-		hasDownReplica := slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool { return c.findNode(id).IsDown })
 		for _, id := range r.Replicas {
 			if node := c.findNode(id); c.isLive(node) && node.getStorage() != nil {
-				signals = append(signals, c.getReplicaSignal(node, hasDownReplica && !isLogOverBudget))
+				signals = append(signals, c.getReplicaSignal(node))
 			}
 		}
 		slices.SortFunc(signals, compareSignals)

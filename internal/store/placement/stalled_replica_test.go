@@ -1,29 +1,26 @@
 package placement
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-func TestAdmissionIgnoresTheLagOfAStalledReplicaBesideDownReplicas(t *testing.T) {
+func TestAdmissionShedsForALaggingLastReplica(t *testing.T) {
 	for name, test := range map[string]struct {
 		downIDs []wire.NodeID
 		// appliedPercent is the share of new versions that each live node applies.
 		appliedPercent kv.Version
 		edit           func(*wire.Report)
-		expectsShed    bool
 	}{
-		"stalled":                 {[]wire.NodeID{2, 3}, 0, func(*wire.Report) {}, false},
-		"slow":                    {[]wire.NodeID{2, 3}, 10, func(*wire.Report) {}, true},
-		"stalled by compactions":  {[]wire.NodeID{2, 3}, 0, reportBacklog, true},
-		"stalled by a full disk":  {[]wire.NodeID{2, 3}, 0, reportFullDisk, true},
-		"stalled with a long log": {[]wire.NodeID{2, 3}, 0, func(report *wire.Report) { report.Log.RetainedBytes = 2 * int64(report.DiskFreeBytes) }, true},
-		"stalled with no failure": {nil, 0, func(*wire.Report) {}, true},
+		"stalled":                 {[]wire.NodeID{2, 3}, 0, func(*wire.Report) {}},
+		"slow":                    {[]wire.NodeID{2, 3}, 10, func(*wire.Report) {}},
+		"stalled by compactions":  {[]wire.NodeID{2, 3}, 0, reportBacklog},
+		"stalled by a full disk":  {[]wire.NodeID{2, 3}, 0, reportFullDisk},
+		"stalled with a long log": {[]wire.NodeID{2, 3}, 0, func(report *wire.Report) { report.Log.RetainedBytes = 2 * int64(report.DiskFreeBytes) }},
+		"stalled with no failure": {nil, 0, func(*wire.Report) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(t, 3)
@@ -38,8 +35,8 @@ func TestAdmissionIgnoresTheLagOfAStalledReplicaBesideDownReplicas(t *testing.T)
 			}
 			m.runFor(10 * time.Second)
 			for range 20 {
-				if admission := m.getStatus().Admission; (admission.ShedPercent > 0) != test.expectsShed || admission.ShedsBackground != test.expectsShed {
-					t.Fatalf("the admission is %+v, expected shedding: %t", admission, test.expectsShed)
+				if admission := m.getStatus().Admission; admission.ShedPercent == 0 || !admission.ShedsBackground {
+					t.Fatalf("the admission is %+v, expected shedding", admission)
 				}
 				m.runFor(time.Second)
 			}
@@ -61,6 +58,7 @@ func TestAdmissionShedsBeforeAStalledReplicasBacklogExceedsItsDisk(t *testing.T)
 		}
 	}
 	m.runFor(20 * time.Second)
-	admission := m.getStatus().Admission
-	laminatest.LogExpectedFailure(t, admission.ShedPercent == 0, fmt.Sprintf("the admission is %+v, expected shedding", admission))
+	if admission := m.getStatus().Admission; admission.ShedPercent == 0 {
+		t.Errorf("the admission is %+v, expected shedding", admission)
+	}
 }

@@ -25,8 +25,9 @@ func newGroup(voters ...Voter) *group {
 	return &group{voters: voters, policies: make([]Policy, len(voters)), now: time.Unix(1e9, 0)}
 }
 
-func newVoter(reachedNodeCount, regionIndex int, delayMilliseconds time.Duration) Voter {
-	facts := Facts{ReachedNodeCount: reachedNodeCount, SchedulingDelay: delayMilliseconds * time.Millisecond}
+func newVoter(reachedNodeCount, regionIndex, delayMilliseconds int) Voter {
+	delay := time.Duration(delayMilliseconds) * time.Millisecond
+	facts := Facts{ReachedNodeCount: reachedNodeCount, SchedulingDelay: delay}
 	return Voter{Facts: facts, RegionIndex: regionIndex, IsReady: true}
 }
 
@@ -94,7 +95,8 @@ func TestConstantFactsCauseAtMostOneTransfer(t *testing.T) {
 			voters = append(voters, newVoter(9-random.IntN(4)/3, random.IntN(3), 1<<random.IntN(8)/2))
 		}
 		g := newGroup(voters...)
-		if g.runFor(3 * MinTransferInterval); len(g.reasons) > 1 {
+		g.runFor(3 * MinTransferInterval)
+		if len(g.reasons) > 1 {
 			t.Fatalf("the voters %+v made the transfers %q, expected at most one", voters, g.reasons)
 		}
 	}
