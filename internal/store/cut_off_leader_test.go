@@ -19,6 +19,20 @@ func startWithDedicatedVoters(t *testing.T, voterCount int) *storetest.Cluster {
 	}})
 }
 
+func cutLinks(cluster *storetest.Cluster, voter *storetest.Machine, machines ...*storetest.Machine) {
+	for _, machine := range machines {
+		cluster.Network.Block(machine.Host, voter.Host)
+		cluster.Network.Block(voter.Host, machine.Host)
+	}
+}
+
+func expectHealthySuccessor(t *testing.T, cluster *storetest.Cluster, formerLeader *storetest.Machine) {
+	t.Helper()
+	if status := cluster.GetStatus(); status.Leader == formerLeader.Name || len(status.Problems) > 0 {
+		t.Errorf("the leader %s has the problems %q, expected another leader and none", status.Leader, status.Problems)
+	}
+}
+
 // Such a leader gets no report, so the commit log would grow until it stops all commits.
 func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 	const voterCount = 3
@@ -28,20 +42,29 @@ func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 		writeKey(t, client, "before")
 		time.Sleep(5 * time.Second)
 		leader := cluster.FindLeader()
-		for _, machine := range cluster.Machines[voterCount:] {
-			cluster.Network.Block(machine.Host, leader.Host)
-			cluster.Network.Block(leader.Host, machine.Host)
-		}
-		time.Sleep(10 * time.Second)
-		if cluster.FindLeader() != leader {
-			t.Fatal("the leader changed, although no commit has shown that a log node runs")
-		}
+		cutLinks(cluster, leader, cluster.Machines[voterCount:]...)
 		for range 20 {
 			writeKey(t, client, "during")
 			time.Sleep(time.Second)
 		}
-		if status := cluster.GetStatus(); status.Leader == leader.Host || len(status.Problems) > 0 {
-			t.Errorf("the leader is %s, with the problems %q; expected another than %s, and no problem", status.Leader, status.Problems, leader.Host)
+		expectHealthySuccessor(t, cluster, leader)
+	})
+}
+
+func TestLeaderStaysWhileNodesAreDown(t *testing.T) {
+	const voterCount = 3
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		term := cluster.GetStatus().Term
+		for _, machine := range cluster.Machines[voterCount:] {
+			cluster.Network.SetIsolated(machine.Host, true)
+			time.Sleep(2300 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		cluster.Network.Heal()
+		time.Sleep(10 * time.Second)
+		if actual := cluster.GetStatus().Term; actual != term {
+			t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
 		}
 	})
 }
@@ -49,9 +72,9 @@ func TestDedicatedLeaderThatReachesNoLogNodeIsReplaced(t *testing.T) {
 func TestLeadersThatReachNoLogNodeCauseFewElections(t *testing.T) {
 	const voterCount = 3
 	for name, test := range map[string]struct{ connectedIndex, maxElectionCount int }{
-		"only the first follower reaches them":  {0, 2},
-		"only the second follower reaches them": {1, 2},
-		"no voter reaches them":                 {-1, voterCount},
+		"only the first follower reaches them":  {0, 1},
+		"only the second follower reaches them": {1, 1},
+		"no voter reaches them":                 {-1, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,10 +90,7 @@ func TestLeadersThatReachNoLogNodeCauseFewElections(t *testing.T) {
 						cluster.Network.SetDelay(voter.Host, 60*time.Millisecond) // gives it the lowest match index
 						continue
 					}
-					for _, machine := range cluster.Machines[voterCount:] {
-						cluster.Network.Block(machine.Host, voter.Host)
-						cluster.Network.Block(voter.Host, machine.Host)
-					}
+					cutLinks(cluster, voter, cluster.Machines[voterCount:]...)
 				}
 				for range 45 {
 					writeKey(t, client, "during")
@@ -91,7 +111,7 @@ func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
 	const voterCount = 3
 	for name, test := range map[string]struct{ cutOffCount, expectedElectionCount int }{
 		"it reaches one log node":  {2, 1},
-		"it reaches two log nodes": {1, 0},
+		"it reaches two log nodes": {1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -101,10 +121,7 @@ func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
 				writeKey(t, client, "before")
 				time.Sleep(5 * time.Second)
 				leader, term := cluster.FindLeader(), cluster.GetStatus().Term
-				for _, machine := range cluster.Machines[voterCount : voterCount+test.cutOffCount] {
-					cluster.Network.Block(machine.Host, leader.Host)
-					cluster.Network.Block(leader.Host, machine.Host)
-				}
+				cutLinks(cluster, leader, cluster.Machines[voterCount:voterCount+test.cutOffCount]...)
 				for range 30 {
 					writeKey(t, client, "during")
 					time.Sleep(time.Second)
@@ -119,4 +136,40 @@ func TestDedicatedLeaderThatReachesOneLogNodeIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDedicatedLeaderThatReachesOneLogNodeIsReplacedWithoutWrites(t *testing.T) {
+	const voterCount = 3
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		client := cluster.Connect("client", "")
+		writeKey(t, client, "before")
+		time.Sleep(5 * time.Second)
+		leader := cluster.FindLeader()
+		cutLinks(cluster, leader, cluster.Machines[voterCount+1:]...)
+		time.Sleep(30 * time.Second)
+		expectHealthySuccessor(t, cluster, leader)
+	})
+}
+
+func TestLeaderThatReachesOneReplicaOfARangeIsReplaced(t *testing.T) {
+	const voterCount = 5
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		client := cluster.Connect("client", "")
+		writeKey(t, client, "before")
+		time.Sleep(5 * time.Second)
+		leader := cluster.FindLeader()
+		replicas := slices.DeleteFunc(cluster.GetStatus().Nodes, func(node wire.NodeStatus) bool { return node.ReplicaCount == 0 })
+		for _, machine := range cluster.Machines {
+			if slices.ContainsFunc(replicas[:2], func(node wire.NodeStatus) bool { return node.Name == machine.Name }) {
+				cutLinks(cluster, leader, machine)
+			}
+		}
+		for range 20 {
+			writeKey(t, client, "during")
+			time.Sleep(time.Second)
+		}
+		expectHealthySuccessor(t, cluster, leader)
+	})
 }
