@@ -14,8 +14,8 @@ type Disk interface {
 type directMode struct {
 	// isDirect means that the file's descriptor has O_DIRECT and O_DSYNC, so a write is durable when it ends.
 	isDirect bool
-	// writeFlags are those of an asynchronous write.
-	writeFlags uint32
+	// An asynchronous write within the first nonblockingBytes of the file needs no flag to keep it from waiting.
+	nonblockingBytes int64
 }
 
 // pageWrite is a durable write of aligned pages.

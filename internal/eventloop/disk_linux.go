@@ -40,14 +40,16 @@ func enableDirectWrites(file vfs.File, reservedBytes int64) directMode {
 		return directMode{}
 	}
 	// A write beyond the file's size or over a cached page has to block, and so costs a goroutine.
-	_ = unix.Fallocate(descriptor, 0, 0, reservedBytes)
+	isAllocated := unix.Fallocate(descriptor, 0, 0, reservedBytes) == nil
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
-	// XFS refuses RWF_NOWAIT whenever it has to update the file's time stamp, which is nearly always.
+	// XFS refuses RWF_NOWAIT whenever it has to update the file's time stamp, and ext4 if a write
+	// continues from a written page into an unwritten one. Under load, either is nearly always.
 	var fileSystem unix.Statfs_t
-	if err := unix.Fstatfs(descriptor, &fileSystem); err == nil && fileSystem.Type == unix.XFS_SUPER_MAGIC {
-		return directMode{isDirect: true}
+	_ = unix.Fstatfs(descriptor, &fileSystem)
+	if isAllocated && (fileSystem.Type == unix.XFS_SUPER_MAGIC || fileSystem.Type == unix.EXT4_SUPER_MAGIC) {
+		return directMode{isDirect: true, nonblockingBytes: reservedBytes}
 	}
-	return directMode{isDirect: true, writeFlags: unix.RWF_NOWAIT}
+	return directMode{isDirect: true}
 }
 
 // reopenDescriptor replaces the flags of descriptor. F_SETFL would ignore O_DSYNC, and vfs.FS takes no flags.
@@ -134,8 +136,12 @@ func (d *asynchronousDisk) startWrite(write pageWrite, done func(error)) {
 }
 
 func (d *asynchronousDisk) buildControlBlock() *controlBlock {
+	var writeFlags uint32
+	if d.write.offset+int64(len(d.write.pages)) > d.write.nonblockingBytes {
+		writeFlags = unix.RWF_NOWAIT
+	}
 	return &controlBlock{
-		command: commandWrite, writeFlags: d.write.writeFlags, descriptor: uint32(d.write.file.Fd()),
+		command: commandWrite, writeFlags: writeFlags, descriptor: uint32(d.write.file.Fd()),
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(d.write.pages)))), // d.write keeps the pages alive
 		size:    uint64(len(d.write.pages)), offset: uint64(d.write.offset),
 		flags: flagSignalsEvent, eventDescriptor: uint32(d.eventDescriptor),

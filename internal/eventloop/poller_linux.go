@@ -48,7 +48,10 @@ type epollPoller struct {
 
 	mutex    sync.Mutex
 	handlers []func(events uint32) // by descriptor
-	isClosed bool
+	// wakeMutex keeps wakeDescriptor open during a write. The loop never takes it: the write can preempt
+	// its caller in favor of the loop, which would then block, and continue on another thread.
+	wakeMutex sync.RWMutex
+	isClosed  bool // changes under both mutexes
 }
 
 func newSystemPoller(mayHoldProcessor bool) (poller, error) {
@@ -87,6 +90,8 @@ func controlEpoll(epoll, operation, descriptor int, events uint32) error {
 func (p *epollPoller) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.wakeMutex.Lock()
+	defer p.wakeMutex.Unlock()
 	p.isClosed = true
 	p.setShortSleepCount(0)
 	_ = p.parkingFile.Close()
@@ -96,8 +101,8 @@ func (p *epollPoller) close() {
 }
 
 func (p *epollPoller) wake() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.wakeMutex.RLock()
+	defer p.wakeMutex.RUnlock()
 	if increment := uint64(1); !p.isClosed { // The counter cannot overflow, so the write cannot fail.
 		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	}
