@@ -53,6 +53,7 @@ func (n *apiNode) startProcess() {
 	host := n.cluster.Network.NewHost(n.name)
 	loop := eventloop.NewPortable()
 	connection := store.ConnectOnLoop(loop, host.Dial, n.cluster.Seeds, n.cluster.GetLocation(n.zone))
+	n.cluster.ConfigureRelays(connection)
 	config := n.config
 	config.Store, config.DecodeWrite = connection, protocol.NewWriteDecoder()
 	config.Logger, config.PeerAddress = n.cluster.Logger.With("node", n.name), n.name+":7000"

@@ -66,6 +66,7 @@ func runSeedsOnLayouts(t *testing.T, seedCount uint64, layouts []storetest.Optio
 		options := layouts[seed%uint64(len(layouts))]
 		options.Seed, options.SyncLatency = seed, r.drawDuration(200*time.Microsecond, 10*time.Millisecond)
 		options.Policy = placement.Policy{RebuildDelay: r.drawDuration(2*time.Second, 20*time.Second), MaxRangeBytes: drawElement(r, []int64{64 << 10, 0})}
+		options.ForcesRelays = shouldForceRelays(seed + 1)
 		r.system = startSystem(t, options, 2, table.Config{})
 		t.Cleanup(r.operations.Wait)
 		r.startWorkload(seed, 0)

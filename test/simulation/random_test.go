@@ -59,11 +59,15 @@ type diskImage struct {
 	time time.Time
 }
 
+// shouldForceRelays selects half of the seeds, and each layout in turn.
+func shouldForceRelays(seed uint64) bool { return (seed+seed/10)%2 == 1 }
+
 func runSeed(t *testing.T, seed uint64) {
 	r := &randomRun{random: rand.New(rand.NewPCG(seed, 2)), diskImages: map[*storetest.Machine][]diskImage{}, exceedsTolerance: seed >= fixedSeedCount}
 	options := storetest.Options{
 		NodeCount: []int{1, 3, 6, 3, 6, 12, 3, 6, 5, 7}[seed%10], Seed: seed,
-		SyncLatency: r.drawDuration(200*time.Microsecond, 10*time.Millisecond),
+		ForcesRelays: shouldForceRelays(seed),
+		SyncLatency:  r.drawDuration(200*time.Microsecond, 10*time.Millisecond),
 		Policy: placement.Policy{
 			RebuildDelay:  r.drawDuration(2*time.Second, 20*time.Second),
 			MaxRangeBytes: drawElement(r, []int64{64 << 10, 0}),

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/pacing"
+	"github.com/beacon-ledger/lamina/internal/store/relay"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -12,8 +13,8 @@ const (
 	// after a record of more than busyTransactionCount transactions.
 	recordInterval       = time.Millisecond
 	busyTransactionCount = 4
-	// Every storage node receives every record, so the interval is also at least this
-	// much for each of them. The followers then send at most 20,000 messages a second.
+	// Every storage node receives every record, so the interval is also at least this much for each of
+	// them, until the order tree takes over. The followers then send at most 20,000 messages a second.
 	recordIntervalPerStorageNode = 50 * time.Microsecond
 )
 
@@ -29,5 +30,5 @@ func (l *leader) chooseRecordInterval(transactionCount int) time.Duration {
 	if transactionCount > busyTransactionCount {
 		interval *= 2
 	}
-	return min(max(interval, time.Duration(max(storageCount, 1))*recordIntervalPerStorageNode), wire.IdleTickInterval/2)
+	return max(interval, time.Duration(min(max(storageCount, 1), relay.MinTreeNodeCount))*recordIntervalPerStorageNode)
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/beacon-ledger/lamina/internal/store/relay"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/ordering"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
@@ -63,7 +64,7 @@ type raftMember struct {
 	// minCandidateLog is set by a cold start.
 	minCandidateLog membership.LogPosition
 	leader          *leader // nil unless this node leads
-	subscriptions   []*subscription
+	subscriptions   relay.Subscriptions
 }
 
 // generateID returns a random id that is not reserved by the Raft library and

@@ -5,21 +5,11 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/relay"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-const (
-	subscriptionTicks = int(wire.SubscriptionDuration / tickInterval)
-	maxPartBytes      = 256 << 10
-)
-
-type subscription struct {
-	reply rpc.Reply
-	// after is the version of the last record that the subscriber has.
-	after         kv.Version
-	sentByteCount int
-	endTick       int
-}
+const maxPartBytes = 256 << 10
 
 func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 	request, err := wire.DecodeSubscribeRequest(payload)
@@ -29,10 +19,8 @@ func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 				reply.Fail(err)
 				return
 			}
-			added := &subscription{reply: reply, after: request.After, endTick: r.tickCount + subscriptionTicks}
-			if !r.serveSubscription(added) {
-				r.subscriptions = append(r.subscriptions, added)
-			}
+			r.subscriptions.Add(request, reply)
+			r.serveSubscriptions()
 		})
 	}
 	if err != nil {
@@ -40,38 +28,33 @@ func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 	}
 }
 
-func (r *raftMember) serveSubscriptions() {
-	r.subscriptions = slices.DeleteFunc(r.subscriptions, r.serveSubscription)
-}
+func (r *raftMember) serveSubscriptions() { r.subscriptions.Serve(r.findPart) }
 
-// serveSubscription sends the records that s lacks, and reports whether s has ended.
-func (r *raftMember) serveSubscription(s *subscription) (hasEnded bool) {
-	if !r.view.Load().isServing {
-		s.reply.Fail(errNoLeader)
-		return true
+// findPart is a relay.FindPartFunc.
+func (r *raftMember) findPart(after kv.Version) (relay.Part, error) {
+	switch {
+	case !r.view.Load().isServing:
+		return relay.Part{}, errNoLeader
+	case after < r.recordLog.baseVersion:
+		return relay.Part{}, relay.ErrTrimmed
+	case after >= r.state.Version:
+		return relay.Part{}, nil
 	}
-	isTrimmed := s.after < r.recordLog.baseVersion
-	for !isTrimmed && s.after < r.state.Version && s.sentByteCount < wire.SubscriptionBytes {
-		records := r.recordLog.getRecordsAfter(s.after)
-		r.buffer = r.buffer[:0]
-		for i := 0; i < len(records) && len(r.buffer) < maxPartBytes; i++ {
-			encoded, err := r.encodeSuccessor(s.after, &records[i])
-			if err != nil {
-				s.reply.Fail(err)
-				return true
-			}
-			r.buffer, s.after = append(r.buffer, encoded...), records[i].version
+	var part []byte
+	records := r.recordLog.getRecordsAfter(after)
+	for i := 0; i < len(records) && len(part) < maxPartBytes; i++ {
+		encoded, err := r.encodeSuccessor(after, &records[i])
+		if err != nil {
+			return relay.Part{}, err
 		}
-		s.sentByteCount += len(r.buffer)
-		if !s.reply.SendPartial(r.buffer) {
-			return true
+		if i == 0 {
+			part = slices.Clip(encoded) // a subscriber that is current needs no copy
+		} else {
+			part = append(part, encoded...)
 		}
+		after = records[i].version
 	}
-	hasEnded = isTrimmed || s.sentByteCount >= wire.SubscriptionBytes || r.tickCount >= s.endTick
-	if hasEnded {
-		s.reply.Send(wire.SubscribeEnd{IsTrimmed: isTrimmed}.Encode())
-	}
-	return hasEnded
+	return relay.Part{Records: rpc.NewSharedPayload(part), Version: after}, nil
 }
 
 // encodeSuccessor returns record for a subscriber at version after. If that is

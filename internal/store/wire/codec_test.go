@@ -116,7 +116,7 @@ func listCodecCases() map[string]codecCase {
 			{PreviousVersion: 20, Version: 30, MetadataVersion: 7, TrimVersion: 8, Batches: []OrderedBatch{{ID: id, Version: 29, Holders: []NodeID{9}, Routing: routing, Committed: Bitmap{10}}}},
 			{PreviousVersion: 30, Version: 31, Batches: []OrderedBatch{}, Changes: []Change{{Split: high}}},
 		}, newListEncoder((*OrderRecord).Append), DecodeOrderRecords),
-		"SubscribeRequest": newCodecCase(SubscribeRequest{After: 7, GroupID: 6}, (*SubscribeRequest).Encode, DecodeSubscribeRequest),
+		"SubscribeRequest": newCodecCase(SubscribeRequest{After: 7, GroupID: 6, IsHedge: true}, (*SubscribeRequest).Encode, DecodeSubscribeRequest),
 		"SubscribeEnd":     newCodecCase(SubscribeEnd{IsTrimmed: true}, (*SubscribeEnd).Encode, DecodeSubscribeEnd),
 		"ReadOperations": newCodecCase([]ReadOperation{
 			{Version: 7, RangeRead: kv.RangeRead{Range: kv.Range{Begin: low}}},

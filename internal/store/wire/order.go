@@ -82,19 +82,26 @@ const (
 	SubscriptionBytes    = 4 << 20
 )
 
+// HedgeSubscriptionDuration is short, so that a voter soon loses a subscriber whose usual source works again.
+const HedgeSubscriptionDuration = 250 * time.Millisecond
+
 // SubscribeRequest asks for the committed order records that follow After.
 type SubscribeRequest struct {
 	After   kv.Version
 	GroupID uint64
+	// IsHedge selects HedgeSubscriptionDuration.
+	IsHedge bool
 }
 
 // Encode returns the binary form of r.
-func (r SubscribeRequest) Encode() []byte { return appendUint(appendUint(nil, r.After), r.GroupID) }
+func (r SubscribeRequest) Encode() []byte {
+	return appendBool(appendUint(appendUint(nil, r.After), r.GroupID), r.IsHedge)
+}
 
 // DecodeSubscribeRequest reverses SubscribeRequest.Encode.
 func DecodeSubscribeRequest(input []byte) (SubscribeRequest, error) {
 	d := decoder{input: input}
-	request := SubscribeRequest{d.readVersion(), d.readUint()}
+	request := SubscribeRequest{d.readVersion(), d.readUint(), d.readBool()}
 	return request, d.finish()
 }
 

@@ -2,6 +2,9 @@ package wire
 
 import "github.com/beacon-ledger/lamina/internal/rpc"
 
+// MethodSubscribeRelay is MethodSubscribeOrder on a storage node, which has only the newest records.
+const MethodSubscribeRelay rpc.Method = 62
+
 // RelayRequest is a call that a store node forwards to the leader at the address Leader.
 type RelayRequest struct {
 	Leader  string

@@ -1,0 +1,99 @@
+// Package relay lets store nodes pass on messages for others, so that the packets of the
+// sequencer do not grow with the size of a cluster. docs/design/relays.md has the design.
+//
+// A relay is a hint. It creates no message, and a node that uses one also has a direct path, which it
+// takes after a hedge delay. A relay is always in the region of the node that uses it.
+package relay
+
+import (
+	"math"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// MinTreeNodeCount is the count of storage nodes in a cluster from which order records go down a tree.
+const MinTreeNodeCount = 48
+
+// Layout assigns the relays of one topology. Every process derives it for itself, and two may disagree.
+// It is immutable.
+type Layout struct {
+	topology       *wire.Topology
+	nodesByAddress map[string]*wire.Node
+	// groups maps each storage node to some of its zone, which share an order relay. It is empty in a small cluster.
+	// Every list of nodes is sorted by ID.
+	groups          map[wire.NodeID][]*wire.Node
+	storageByRegion map[string][]*wire.Node
+}
+
+// NewLayout returns the Layout of topology. With isForced, it has relays however small the cluster is.
+func NewLayout(topology *wire.Topology, isForced bool) *Layout {
+	l := &Layout{
+		topology: topology, nodesByAddress: make(map[string]*wire.Node, len(topology.Nodes)),
+		groups: map[wire.NodeID][]*wire.Node{}, storageByRegion: map[string][]*wire.Node{},
+	}
+	storageByZone, storageCount := map[wire.Location][]*wire.Node{}, 0
+	for i := range topology.Nodes {
+		node := &topology.Nodes[i]
+		l.nodesByAddress[node.Address] = node
+		if location := node.GetLocation(); node.HasRole(wire.RoleStorage) {
+			storageByZone[location] = append(storageByZone[location], node)
+			l.storageByRegion[node.Region] = append(l.storageByRegion[node.Region], node)
+			storageCount++
+		}
+	}
+	if isForced || storageCount >= MinTreeNodeCount {
+		for _, nodes := range storageByZone {
+			l.addGroups(nodes)
+		}
+	}
+	return l
+}
+
+// addGroups divides nodes so that a group has about as many members as there are groups.
+func (l *Layout) addGroups(nodes []*wire.Node) {
+	groups := make([][]*wire.Node, computeSquareRoot(len(nodes)))
+	for index, node := range nodes {
+		groups[index%len(groups)] = append(groups[index%len(groups)], node)
+	}
+	for index, node := range nodes {
+		l.groups[node.ID] = groups[index%len(groups)]
+	}
+}
+
+func computeSquareRoot(count int) int { return int(math.Sqrt(float64(count))) }
+
+// GetTopology returns the topology of l.
+func (l *Layout) GetTopology() *wire.Topology { return l.topology }
+
+// FindNode returns the node at address, or nil.
+func (l *Layout) FindNode(address string) *wire.Node { return l.nodesByAddress[address] }
+
+// HasLiveVoter reports whether one of the addresses in voters is that of a node in region that is not down.
+func (l *Layout) HasLiveVoter(region string, voters []string) bool {
+	return slices.ContainsFunc(voters, func(address string) bool {
+		node := l.FindNode(address)
+		return node != nil && node.Region == region && !node.IsDown
+	})
+}
+
+// FindOrderRelay returns the address of the storage node that passes the order records to the
+// node with id, or "" if a voter does. In a region with no live voter, one node receives them for all.
+//
+// Invariant: a node's relay has a lower ID, so there is no cycle even if the nodes' layouts differ.
+func (l *Layout) FindOrderRelay(id wire.NodeID, voters []string) string {
+	address := findLivePredecessor(l.groups[id], id)
+	if self := l.topology.FindNode(id); address == "" && self != nil && !l.HasLiveVoter(self.Region, voters) {
+		return findLivePredecessor(l.storageByRegion[self.Region], id)
+	}
+	return address
+}
+
+// findLivePredecessor returns the address of the first of nodes that is not down, if its ID is below id.
+func findLivePredecessor(nodes []*wire.Node, id wire.NodeID) string {
+	index := slices.IndexFunc(nodes, func(node *wire.Node) bool { return !node.IsDown })
+	if index < 0 || nodes[index].ID >= id {
+		return ""
+	}
+	return nodes[index].Address
+}

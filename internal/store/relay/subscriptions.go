@@ -1,0 +1,95 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// ErrTrimmed ends a subscription with wire.SubscribeEnd.IsTrimmed. Only a voter can know that.
+var ErrTrimmed = errors.New("the order record is trimmed")
+
+// Part is an encoded list of consecutive committed order records.
+type Part struct {
+	Records *rpc.SharedPayload
+	// Version is that of the last record.
+	Version kv.Version
+}
+
+// FindPartFunc returns a Part that has the successor of the record at version after, or the
+// zero Part if there is none yet.
+type FindPartFunc func(after kv.Version) (Part, error)
+
+// Subscriptions holds the order streams that a voter or a relay serves. Its zero value is empty.
+// It is not safe for concurrent use.
+type Subscriptions struct{ open []*subscription }
+
+type subscription struct {
+	reply rpc.Reply
+	// after is the version of the last record that the subscriber has.
+	after         kv.Version
+	sentByteCount int
+	endTime       time.Time
+}
+
+// Add opens a subscription. Serve must follow.
+func (s *Subscriptions) Add(request wire.SubscribeRequest, reply rpc.Reply) {
+	duration := wire.SubscriptionDuration
+	if request.IsHedge {
+		duration = wire.HedgeSubscriptionDuration
+	}
+	s.open = append(s.open, &subscription{reply: reply, after: request.After, endTime: time.Now().Add(duration)})
+}
+
+// Count returns the number of open subscriptions.
+func (s *Subscriptions) Count() int { return len(s.open) }
+
+// Serve sends each subscriber the records that it lacks, and ends the subscriptions that are over.
+// Subscribers at the same version share one Part, which is compressed once.
+func (s *Subscriptions) Serve(findPart FindPartFunc) {
+	if len(s.open) == 0 {
+		return
+	}
+	var last Part
+	var lastAfter kv.Version
+	findSharedPart := func(after kv.Version) (Part, error) {
+		if last.Records != nil && after == lastAfter {
+			return last, nil
+		}
+		part, err := findPart(after)
+		if part.Records != nil {
+			last, lastAfter = part, after
+		}
+		return part, err
+	}
+	now := time.Now()
+	s.open = slices.DeleteFunc(s.open, func(open *subscription) bool { return open.sendParts(findSharedPart, now) })
+}
+
+func (s *subscription) sendParts(findPart FindPartFunc, now time.Time) (hasEnded bool) {
+	for s.sentByteCount < wire.SubscriptionBytes {
+		part, err := findPart(s.after)
+		switch {
+		case errors.Is(err, ErrTrimmed):
+			s.reply.Send(wire.SubscribeEnd{IsTrimmed: true}.Encode())
+			return true
+		case err != nil:
+			s.reply.Fail(err)
+			return true
+		case part.Records == nil && now.Before(s.endTime):
+			return false
+		case part.Records == nil:
+			s.reply.Send(wire.SubscribeEnd{}.Encode())
+			return true
+		case !s.reply.SendSharedPartial(part.Records):
+			return true
+		}
+		s.after, s.sentByteCount = part.Version, s.sentByteCount+part.Records.GetSize()
+	}
+	s.reply.Send(wire.SubscribeEnd{}.Encode())
+	return true
+}
