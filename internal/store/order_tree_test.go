@@ -52,7 +52,10 @@ func runRelayFaults(t *testing.T, scenario func(*testing.T, *storetest.Cluster, 
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				cluster := storetest.Start(t, storetest.Options{NodeCount: 15, GetRoles: getSeparateRoles, ForcesRelays: true})
+				cluster := storetest.Start(
+					t,
+					storetest.Options{NodeCount: 15, GetRoles: getSeparateRoles, ForcesRelays: true},
+				)
 				time.Sleep(3 * time.Second)
 				writeKey(t, cluster.Admin, "first")
 				scenario(t, cluster, fault)
@@ -93,8 +96,13 @@ func findRelayedNode(t *testing.T, cluster *storetest.Cluster) (node, relay *sto
 	return nil, nil
 }
 
-// measureOrderDelay makes commitCount commits, and returns the longest simulated time until node served the version of one.
-func measureOrderDelay(t *testing.T, cluster *storetest.Cluster, node *storetest.Machine, commitCount int) (maxDelay time.Duration) {
+// measureOrderDelay returns the longest simulated time until node served the version of one of commitCount commits.
+func measureOrderDelay(
+	t *testing.T,
+	cluster *storetest.Cluster,
+	node *storetest.Machine,
+	commitCount int,
+) (maxDelay time.Duration) {
 	for range commitCount {
 		writeKey(t, cluster.Admin, "key")
 		at, err := cluster.Admin.GetReadVersion(t.Context())
@@ -103,7 +111,12 @@ func measureOrderDelay(t *testing.T, cluster *storetest.Cluster, node *storetest
 		}
 		startTime, operation := time.Now(), wire.ReadOperation{Version: at.Version}
 		operation.Begin = []byte("key")
-		response, err := cluster.Admin.Transport.Call(t.Context(), node.Address, wire.MethodRead, operation.Append(nil))
+		response, err := cluster.Admin.Transport.Call(
+			t.Context(),
+			node.Address,
+			wire.MethodRead,
+			operation.Append(nil),
+		)
 		if result, _, _ := wire.DecodeReadResult(response); err != nil || result.Status == wire.ReadBehind {
 			t.Fatalf("a read at version %d returned status %d, error %v", at.Version, result.Status, err)
 		}
@@ -124,8 +137,13 @@ func TestFailedOrderRelayCostsOneHedge(t *testing.T) {
 		expectRelayedRecords := func() {
 			t.Helper()
 			directCount.Store(0)
-			if delay := measureOrderDelay(t, cluster, node, commitCount); delay > maxDelay || directCount.Load() > commitCount/10 {
-				t.Fatalf("with a working relay, the delay was %v and the followers sent %d packets", delay, directCount.Load())
+			if delay := measureOrderDelay(t, cluster, node, commitCount); delay > maxDelay ||
+				directCount.Load() > commitCount/10 {
+				t.Fatalf(
+					"with a working relay, the delay was %v and the followers sent %d packets",
+					delay,
+					directCount.Load(),
+				)
 			}
 		}
 		expectRelayedRecords()

@@ -23,7 +23,10 @@ func publishRecords(relay *OrderRelay, changes []wire.Change, versions ...kv.Ver
 	for i, version := range versions[1:] {
 		// The bitmap makes the part large enough to be compressed.
 		batches := []wire.OrderedBatch{{Version: version, Committed: make(wire.Bitmap, 4<<10)}}
-		records = append(records, wire.OrderRecord{PreviousVersion: versions[i], Version: version, Batches: batches, Changes: changes})
+		records = append(
+			records,
+			wire.OrderRecord{PreviousVersion: versions[i], Version: version, Batches: batches, Changes: changes},
+		)
 		encoded = records[i].Append(encoded)
 	}
 	relay.Publish(encoded, records)
@@ -37,22 +40,41 @@ func TestOrderRelaySendsOnlyASectionOfTheOrder(t *testing.T) {
 		before, after func(*OrderRelay)
 		expected      []string
 	}{
-		"current subscriber":    {request: wire.SubscribeRequest{After: 30}, after: publishOneMore, expected: []string{"40"}},
-		"subscriber behind":     {request: wire.SubscribeRequest{After: 10}, after: publishOneMore, expected: []string{"20", "30", "40"}},
+		"current subscriber": {
+			request:  wire.SubscribeRequest{After: 30},
+			after:    publishOneMore,
+			expected: []string{"40"},
+		},
+		"subscriber behind": {
+			request:  wire.SubscribeRequest{After: 10},
+			after:    publishOneMore,
+			expected: []string{"20", "30", "40"},
+		},
 		"subscriber ahead":      {request: wire.SubscribeRequest{After: 40}, after: publishOneMore},
 		"subscriber far behind": {request: wire.SubscribeRequest{After: 5}, expected: []string{"error"}},
-		"other group":           {request: wire.SubscribeRequest{After: 10, GroupID: testGroupID + 1}, expected: []string{"error"}},
+		"other group": {
+			request:  wire.SubscribeRequest{After: 10, GroupID: testGroupID + 1},
+			expected: []string{"error"},
+		},
 		"expired records": {
-			request: wire.SubscribeRequest{After: 10}, before: func(*OrderRelay) { time.Sleep(2 * orderRetention) }, expected: []string{"error"},
+			request: wire.SubscribeRequest{
+				After: 10,
+			}, before: func(*OrderRelay) { time.Sleep(2 * orderRetention) }, expected: []string{"error"},
 		},
 		"gap after a restart of the applier": {
-			request: wire.SubscribeRequest{After: 10}, before: func(relay *OrderRelay) { publishRecords(relay, nil, 50, 60) }, expected: []string{"error"},
+			request: wire.SubscribeRequest{
+				After: 10,
+			}, before: func(relay *OrderRelay) { publishRecords(relay, nil, 50, 60) }, expected: []string{"error"},
 		},
 		"record that replaces the topology": {
 			request: wire.SubscribeRequest{After: 30}, expected: []string{"error"},
 			after: func(relay *OrderRelay) { publishRecords(relay, []wire.Change{{Replace: &wire.Topology{}}}, 30, 40) },
 		},
-		"stopped relay": {request: wire.SubscribeRequest{After: 30}, after: (*OrderRelay).Stop, expected: []string{"error"}},
+		"stopped relay": {
+			request:  wire.SubscribeRequest{After: 30},
+			after:    (*OrderRelay).Stop,
+			expected: []string{"error"},
+		},
 		"hedge": {
 			request: wire.SubscribeRequest{After: 30, IsHedge: true}, expected: []string{"40", "end"},
 			after: func(relay *OrderRelay) {
@@ -65,7 +87,11 @@ func TestOrderRelaySendsOnlyASectionOfTheOrder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network, relay := simnet.New(1), new(OrderRelay)
-				server, client := rpc.NewServer(network.NewHost("relay").Listen("relay:1")), rpc.NewClient(network.NewHost("node").Dial)
+				server, client := rpc.NewServer(
+					network.NewHost("relay").Listen("relay:1"),
+				), rpc.NewClient(
+					network.NewHost("node").Dial,
+				)
 				defer server.Close()
 				defer client.Close()
 				relay.Serve(server, func() uint64 { return testGroupID })
