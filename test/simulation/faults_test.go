@@ -18,11 +18,15 @@ func (r *randomRun) listTransientFaults() []machineFault {
 	applyToHost := func(fault func(host string) func()) machineFault {
 		return func(machine *storetest.Machine) func() { return fault(machine.Host) }
 	}
-	return []machineFault{
+	faults := []machineFault{
 		r.crashMachine, r.crashMachine, r.crashDuringSync, r.shutDownMachine, r.slowDownDisk, r.fillDisk, r.injectIOErrors,
 		applyToHost(r.pauseHost), applyToHost(r.holdConnections),
 		applyToHost(r.isolateHost), applyToHost(r.blockOneDirection), applyToHost(r.delayHost), applyToHost(r.resetConnections),
 	}
+	if r.hasSlowMachines {
+		faults = append(faults, r.slowDownMachine)
+	}
+	return faults
 }
 
 // listDiskLosses returns the faults that destroy synced data.
@@ -190,16 +194,7 @@ func (r *randomRun) killAPINode(node *apiNode) func() {
 	return r.newRepair("start "+node.name, node.startProcess)
 }
 
-func (r *randomRun) listHosts() []string {
-	var hosts []string
-	for _, machine := range r.members {
-		hosts = append(hosts, machine.Host)
-	}
-	for _, node := range r.apiNodes {
-		hosts = append(hosts, node.name)
-	}
-	return hosts
-}
+func (r *randomRun) listHosts() []string { return nodeSet{r.members, r.apiNodes}.listHosts() }
 
 // pauseHost stops all input and output of host, and buffers what others send it.
 func (r *randomRun) pauseHost(host string) func() {
