@@ -98,8 +98,8 @@ func (c *ConnectionLoops) GetBusySeconds() (workerSeconds, connectionSeconds flo
 }
 
 // SumBalancedBusySeconds returns the time for which the balanced loops were not sleeping.
-func (c *ConnectionLoops) SumBalancedBusySeconds() (seconds float64) {
-	for _, loop := range c.balanced {
+func (s *Server) SumBalancedBusySeconds() (seconds float64) {
+	for _, loop := range s.connectionLoops.balanced {
 		seconds += loop.GetStatistics().BusyTime.Seconds()
 	}
 	return seconds

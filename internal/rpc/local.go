@@ -99,6 +99,8 @@ func (l *localLink) push(f frame) error {
 
 func (l *localLink) getLoop() *eventloop.Loop { return l.reader.GetLoop() }
 
+func (l *localLink) isOnThisHost() bool { return true }
+
 func (l *localLink) getError() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -16,10 +16,7 @@ func (p *SharedPayload) GetSize() int { return len(p.data) }
 
 // SendSharedPartial is SendPartial for a SharedPayload.
 func (r Reply) SendSharedPartial(payload *SharedPayload) bool {
-	r.link.mu.Lock()
-	isLocal := r.link.isLocal
-	r.link.mu.Unlock()
-	if isLocal || !isCompressible(payload.data) {
+	if r.link.isOnThisHost() || !isCompressible(payload.data) {
 		return r.SendPartial(payload.data)
 	}
 	if payload.block == nil {
