@@ -31,9 +31,9 @@ func TestOldViewVisitsOneEntryOfAHotKeyForEachLaterStep(t *testing.T) {
 		}
 	}
 	_, leaf := buffer.lockLeaf(newKeyPrefix(key), key)
-	index, _ := buffer.searchNode(leaf, newKeyPrefix(key), key)
+	index := buffer.searchNode(leaf, newKeyPrefix(key), key).index
 	entryCount := 0
-	for offset := leaf.slots[index].offset; offset != 0; offset = buffer.getEntry(offset).getPreviousOffset() {
+	for offset := leaf.offsets[index]; offset != 0; offset = buffer.getEntry(offset).getPreviousOffset() {
 		entryCount++
 	}
 	if entryCount != stepCount {

@@ -1,17 +1,15 @@
 package writebuffer
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
+	"math"
 	"sync"
 )
 
 const (
-	nodeCapacity = 32
+	// A node's arrays have one unused element, which lets a binary search take a fixed count of steps.
+	nodeCapacity = 31
 	nodesPerSlab = 64
-	// slotsPerLine slots fit in a CPU cache line.
-	slotsPerLine = 2
 )
 
 // keyPrefix is the first 16 bytes of a key, padded with zeros.
@@ -24,12 +22,6 @@ func newKeyPrefix(key []byte) keyPrefix {
 		key = padded[:]
 	}
 	return keyPrefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
-}
-
-// slot refers to an entry. In a leaf it is the newest entry of its key.
-type slot struct {
-	keyPrefix
-	offset int
 }
 
 // nodeID is 0 for no node.
@@ -46,8 +38,13 @@ type node struct {
 	isInner   bool
 	// previous and next link the leaves.
 	previous, next nodeID
-	slots          [nodeCapacity]slot
-	// In an inner node, slots[i] has the first key of children[i+1].
+	_              [16]byte // Each array starts a cache line.
+
+	// Slot i is the keyPrefix {highs[i], lows[i]} of the entry at offsets[i]. In a leaf that is the newest entry of
+	// its key. The arrays are separate because most searches need only highs, whose unused elements are MaxUint64.
+	highs, lows [nodeCapacity + 1]uint64
+	offsets     [nodeCapacity + 1]int
+	// In an inner node, slot i has the first key of children[i+1].
 	children [nodeCapacity + 1]nodeID
 }
 
@@ -60,44 +57,14 @@ func (b *Buffer) addNode() (nodeID, *node) {
 	if int(b.lastNodeID) >= len(b.slabs.blocks)*nodesPerSlab {
 		b.slabs.addBlock(nodesPerSlab)
 	}
-	return b.lastNodeID, b.getNode(b.lastNodeID)
-}
-
-// searchNode returns the index of the first slot of n at or above key.
-func (b *Buffer) searchNode(n *node, prefix keyPrefix, key []byte) (index int, isFound bool) {
-	// A linear search lets the CPU fetch the node's cache lines in parallel.
-	slots := n.slots[:n.slotCount]
-	for index < len(slots) && slots[index].high < prefix.high {
-		index++
-	}
-	end := index
-	for end < len(slots) && slots[end].high == prefix.high && slots[end].low <= prefix.low {
-		end++
-	}
-	// Keys with a long common prefix mostly arrive in order, so the last is compared first.
-	for middle := end - 1; index < end; middle = (index + end) / 2 {
-		order := cmp.Compare(slots[middle].low, prefix.low)
-		if order == 0 {
-			order = bytes.Compare(b.getEntry(slots[middle].offset).getKey(), key)
-		}
-		switch {
-		case order < 0:
-			index = middle + 1
-		case order > 0:
-			end = middle
-		default:
-			return middle, true
-		}
-	}
-	return index, false
+	added := b.getNode(b.lastNodeID)
+	added.truncateSlots(0)
+	return b.lastNodeID, added
 }
 
 func (b *Buffer) findChild(n *node, prefix keyPrefix, key []byte) (index int, child *node) {
-	index, isFound := b.searchNode(n, prefix, key)
-	if isFound {
-		index++
-	}
-	return index, b.getNode(n.children[index])
+	s := b.searchNode(n, prefix, key)
+	return s.getChildIndex(), b.getNode(n.children[s.getChildIndex()])
 }
 
 // lockLeaf returns the leaf of key with its read lock held. The tree must have a root.
@@ -106,6 +73,7 @@ func (b *Buffer) lockLeaf(prefix keyPrefix, key []byte) (nodeID, *node) {
 	n.mu.RLock()
 	for n.isInner {
 		index, child := b.findChild(n, prefix, key)
+		child.prefetchHighs()
 		child.mu.RLock()
 		id = n.children[index]
 		n.mu.RUnlock()
@@ -119,9 +87,11 @@ func (b *Buffer) findLeafWithSpace(prefix keyPrefix, key []byte) *node {
 	n := b.getNode(rootID)
 	if n.slotCount == nodeCapacity {
 		id, child := b.addNode()
-		child.isInner, child.slotCount, child.slots, child.children = n.isInner, n.slotCount, n.slots, n.children
+		child.isInner, child.children = n.isInner, n.children
+		child.copySlots(n, 0)
 		n.mu.Lock()
-		n.isInner, n.slotCount, n.children[0] = true, 0, id
+		n.isInner, n.children[0] = true, id
+		n.truncateSlots(0)
 		n.mu.Unlock()
 		b.height++
 	}
@@ -144,9 +114,9 @@ func (b *Buffer) splitChild(parent *node, index int) {
 	defer parent.mu.Unlock()
 	lower.mu.Lock()
 	defer lower.mu.Unlock()
-	lower.slotCount, upper.isInner = middle, lower.isInner
+	upper.isInner = lower.isInner
 	if !lower.isInner {
-		upper.slotCount = copy(upper.slots[:], lower.slots[middle:])
+		upper.copySlots(lower, middle)
 		upper.previous, upper.next, lower.next = parent.children[index], lower.next, upperID
 		if upper.next != 0 {
 			next := b.getNode(upper.next)
@@ -155,16 +125,34 @@ func (b *Buffer) splitChild(parent *node, index int) {
 			next.mu.Unlock()
 		}
 	} else {
-		upper.slotCount = copy(upper.slots[:], lower.slots[middle+1:])
+		upper.copySlots(lower, middle+1)
 		copy(upper.children[:], lower.children[middle+1:])
 	}
 	copy(parent.children[index+2:], parent.children[index+1:])
 	parent.children[index+1] = upperID
-	parent.insertSlot(index, lower.slots[middle])
+	parent.insertSlot(index, keyPrefix{lower.highs[middle], lower.lows[middle]}, lower.offsets[middle])
+	lower.truncateSlots(middle)
 }
 
-func (n *node) insertSlot(index int, added slot) {
-	copy(n.slots[index+1:], n.slots[index:n.slotCount])
-	n.slots[index] = added
+func (n *node) insertSlot(index int, prefix keyPrefix, offset int) {
+	for i := n.slotCount; i > index; i-- {
+		n.highs[i], n.lows[i], n.offsets[i] = n.highs[i-1], n.lows[i-1], n.offsets[i-1]
+	}
+	n.highs[index], n.lows[index], n.offsets[index] = prefix.high, prefix.low, offset
 	n.slotCount++
+}
+
+// copySlots fills an empty node with the slots of source from firstIndex on.
+func (n *node) copySlots(source *node, firstIndex int) {
+	n.slotCount = source.slotCount - firstIndex
+	copy(n.highs[:], source.highs[firstIndex:])
+	copy(n.lows[:], source.lows[firstIndex:])
+	copy(n.offsets[:], source.offsets[firstIndex:])
+}
+
+func (n *node) truncateSlots(slotCount int) {
+	n.slotCount = slotCount
+	for i := slotCount; i < len(n.highs); i++ {
+		n.highs[i] = math.MaxUint64
+	}
 }
