@@ -104,30 +104,9 @@ func (c *startupCheck) Handle(ctx context.Context, request *protocol.Request, bu
 
 // checkReady succeeds if the check has passed and the store answers.
 func (c *startupCheck) checkReady(ctx context.Context) error {
-	_, err := c.guardStore().GetReadVersion(ctx)
-	return err
-}
-
-// guardStore returns the store for work that starts before the check passes.
-func (c *startupCheck) guardStore() kv.Store { return guardedStore{c.store, c} }
-
-// guardedStore gives out no version, and so starts no transaction, until check has passed.
-type guardedStore struct {
-	kv.Store
-	check *startupCheck
-}
-
-func (s guardedStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
-	return s.getVersion(ctx, s.Store.GetReadVersion)
-}
-
-func (s guardedStore) GetRecentReadVersion(ctx context.Context) (kv.ReadVersion, error) {
-	return s.getVersion(ctx, s.Store.GetRecentReadVersion)
-}
-
-func (s guardedStore) getVersion(ctx context.Context, get func(context.Context) (kv.ReadVersion, error)) (kv.ReadVersion, error) {
-	if !s.check.waitUntilOpen(ctx) {
-		return kv.ReadVersion{}, fmt.Errorf("%w: %w", kv.ErrUnavailable, ctx.Err())
+	if !c.waitUntilOpen(ctx) {
+		return fmt.Errorf("%w: %w", kv.ErrUnavailable, ctx.Err())
 	}
-	return get(ctx)
+	_, err := c.store.GetReadVersion(ctx)
+	return err
 }

@@ -53,7 +53,7 @@ type batchShare struct {
 
 	// rate is +Inf unless a recent probe has found a queue, or batch work has just started.
 	rate, growth float64
-	// startsLimited means that an interactive call has finished in the last control interval.
+	// startsLimited means that an interactive call has finished in the last control interval, or on another node.
 	startsLimited atomic.Bool
 	// startedCost is what batch work has been charged since the last probe.
 	startedCost float64
@@ -66,9 +66,10 @@ type batchShare struct {
 // probe is the state of the resources after one probeInterval.
 type probe struct {
 	elapsed time.Duration
-	// delay is the wait for the CPU, or the mean wait of reads at the storage nodes if that is longer.
-	delay           time.Duration
-	interactiveCost int64
+	// cpuDelay is the wait for this node's CPU, and storeDelay the mean wait of its reads at the storage nodes.
+	cpuDelay, storeDelay time.Duration
+	interactiveCost      int64
+	peerInteractiveRate  int64
 	// isCongested means that calls wait for a slot or long for the CPU, or that the store sheds load.
 	isCongested bool
 }
@@ -102,12 +103,17 @@ func (s *batchShare) updateRate(observed probe) {
 	if observed.interactiveCost > 0 {
 		s.interactiveIdleCount = 0
 	}
-	hasInteractiveCalls := s.interactiveIdleCount < idleProbeCount
-	minRate, reducedRate := minBatchRate+minBatchShare*s.interactiveRate, rateReduction*min(s.rate, s.usedRate)
+	// The calls of other nodes share only the store with this node's batch work.
+	hasInteractiveCalls, delay := observed.peerInteractiveRate > 0, observed.storeDelay
+	if s.interactiveIdleCount < idleProbeCount {
+		hasInteractiveCalls, delay = true, max(delay, observed.cpuDelay)
+	}
+	minRate := minBatchRate + minBatchShare*max(s.interactiveRate, float64(observed.peerInteractiveRate))
+	reducedRate := rateReduction * min(s.rate, s.usedRate)
 	switch {
 	case observed.isCongested:
 		s.rate, s.growth = max(reducedRate, congestedShare*minRate), rateGrowth
-	case hasInteractiveCalls && observed.delay >= maxResourceDelay:
+	case hasInteractiveCalls && delay >= maxResourceDelay:
 		s.rate, s.growth = max(reducedRate, minRate), rateGrowth
 	case hasInteractiveCalls && s.rate < s.maxRate:
 		s.rate = max(s.growth*s.rate, minRate)
@@ -133,11 +139,12 @@ func (g *Gate) controlBatchShare(ctx context.Context) {
 func (g *Gate) probeResources(ctx context.Context) (observed probe) {
 	start, readQueues, earlierCost := time.Now(), g.getReadQueues(), g.interactiveCost.Load()
 	if g.config.MeasureCPUDelay != nil {
-		observed.delay = g.config.MeasureCPUDelay(ctx, probeInterval)
+		observed.cpuDelay = g.config.MeasureCPUDelay(ctx, probeInterval)
 	} else {
 		wait.Sleep(ctx, probeInterval)
 	}
-	observed.delay = max(observed.delay, g.getReadQueues().getMeanWaitSince(readQueues))
+	observed.storeDelay = g.getReadQueues().getMeanWaitSince(readQueues)
+	observed.peerInteractiveRate = g.peerInteractiveRate.Load()
 	observed.elapsed = max(time.Since(start), probeInterval)
 	observed.interactiveCost = g.interactiveCost.Load() - earlierCost
 	observed.isCongested = g.isCongested.Load() || g.getStoreShare() < 1

@@ -165,18 +165,51 @@ func TestNodeWithOnlyBatchWorkYieldsToThePaymentsOfAnotherNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const duration = 2 * time.Second
 		resource := new(sharedResource)
-		config := Config{GetReadQueues: resource.getQueues, Store: kvtest.NewModel()}
-		batchNode := &sharedNode{resource: resource, gate: startGate(t, config)}
-		paymentNode := &sharedNode{resource: resource, gate: startGate(t, config)}
+		store, config := kvtest.NewModel(), Config{GetReadQueues: resource.getQueues}
+		batchNode := &sharedNode{resource: resource, gate: startGateOnStore(t, config, store)}
+		paymentNode := &sharedNode{resource: resource, gate: startGateOnStore(t, config, store)}
 		paymentNode.startPayments(duration, slotCost, newNetworkLatency())
 		repeatUntil(&batchNode.running, time.Now().Add(2*duration), 50, func() { _ = batchNode.scanPage(Caller{}) })
 		time.Sleep(duration)
 		payments := paymentNode.startPayments(duration, slotCost, newNetworkLatency())
 		paymentNode.running.Wait()
 		batchNode.running.Wait()
-		laminatest.LogExpectedFailure(t, payments.computeP99() > 2*quietP99,
-			"an API node with only batch work does not yield to the payments of other nodes")
+		payments.requireServed(t, 2*quietP99)
+		if batchTime := time.Duration(batchNode.batchTime.Load()); batchTime < duration {
+			t.Errorf("batch work used the resource for %v of %v, expected half", batchTime, 2*duration)
+		}
 	})
+}
+
+func TestBatchWorkYieldsOnlyTheStoreToAnotherNodeAndOnlyWhileItHasPayments(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStoreShared bool
+		startDelay    time.Duration
+	}{
+		"its own CPU is busy":     {false, time.Second},
+		"the payments have ended": {true, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, batchNode := kvtest.NewModel(), &sharedNode{resource: new(sharedResource)}
+				config := Config{MeasureCPUDelay: batchNode.resource.measureDelay}
+				if test.isStoreShared {
+					config = Config{GetReadQueues: batchNode.resource.getQueues}
+				}
+				batchNode.gate = startGateOnStore(t, config, store)
+				paymentNode := &sharedNode{resource: new(sharedResource), gate: startGateOnStore(t, Config{}, store)}
+				paymentNode.startPayments(4*time.Second, slotCost, getNoLatency)
+				time.Sleep(test.startDelay)
+				start := time.Now()
+				repeatUntil(&batchNode.running, start.Add(2*time.Second), 50, func() { _ = batchNode.scanPage(Caller{}) })
+				batchNode.running.Wait()
+				if batchTime := time.Duration(batchNode.batchTime.Load()); batchTime < time.Since(start)*95/100 {
+					t.Errorf("batch work used the resource for %v of %v, expected all", batchTime, time.Since(start))
+				}
+				paymentNode.running.Wait()
+			})
+		})
+	}
 }
 
 func TestBatchWorkYieldsToAQueueAtTheStorageNodes(t *testing.T) {
@@ -287,7 +320,7 @@ func TestMinimumRateFollowsTheInteractiveCalls(t *testing.T) {
 	var share batchShare
 	share.initialize(callTimeout, 1)
 	for range 200 {
-		share.updateRate(probe{elapsed: time.Second, delay: maxResourceDelay, interactiveCost: 400 * mebibyte})
+		share.updateRate(probe{elapsed: time.Second, cpuDelay: maxResourceDelay, interactiveCost: 400 * mebibyte})
 	}
 	laminatest.RequireEqual(t, "rate in MiB", int(share.rate/mebibyte+0.5), 116)
 }

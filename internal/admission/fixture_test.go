@@ -2,11 +2,14 @@ package admission
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/heartbeat"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -17,6 +20,15 @@ func startGate(t *testing.T, config Config) *Gate {
 	gate := NewGate(config)
 	var running sync.WaitGroup
 	running.Go(func() { gate.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return gate
+}
+
+// startGateOnStore is startGate for a node that sends heartbeats through store.
+func startGateOnStore(t *testing.T, config Config, store kv.Store) *Gate {
+	gate, sender := startGate(t, config), heartbeat.NewSender(store, heartbeat.Node{}, func([]heartbeat.Node) {})
+	var running sync.WaitGroup
+	running.Go(func() { sender.Run(t.Context(), NewLoadSource(WithGate(t.Context(), gate)), slog.Default()) })
 	t.Cleanup(running.Wait)
 	return gate
 }

@@ -8,10 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/heartbeat"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// limitKind values appear in load reports.
 type limitKind string
 
 const (
@@ -45,11 +47,8 @@ func (e *LimitError) Error() string {
 // Is makes e match kv.ErrOverloaded.
 func (e *LimitError) Is(target error) bool { return target == kv.ErrOverloaded }
 
-// demand is a subject's attempted calls and used units per second.
-type demand struct {
-	Subject         limitSubject
-	Attempts, Units float64
-}
+// demand counts a subject's attempted calls and used units.
+type demand struct{ Attempts, Units float64 }
 
 // maxLimitDebt bounds what a burst of concurrent costly calls takes from later ones, as a duration of the limit.
 const maxLimitDebt = time.Minute
@@ -57,6 +56,8 @@ const maxLimitDebt = time.Minute
 // limiter is this node's token bucket for one subject. A call's units are known only after it
 // has run, so it is admitted while balance is not negative, and may leave a debt.
 type limiter struct {
+	// id is the hash of the subject, which is the same on every node.
+	id         uint64
 	balance    float64
 	refillTime time.Time
 	// own and peers are the last reported rates. counted grows until the next report.
@@ -84,7 +85,7 @@ func (s *limitSet) tryAdmit(subject limitSubject, limit int64) bool {
 	}
 	found := s.bySubject[subject]
 	if found == nil {
-		found = &limiter{}
+		found = &limiter{id: xxh3.Hash(fmt.Appendf(nil, "%q", subject))}
 		subject.Name, subject.Index = strings.Clone(subject.Name), strings.Clone(subject.Index)
 		s.bySubject[subject] = found
 	}
@@ -106,15 +107,16 @@ func (s *limitSet) charge(subject limitSubject, units float64) {
 }
 
 // takeDemands returns the rates since its last call, elapsed ago, and forgets idle subjects.
-func (s *limitSet) takeDemands(elapsed time.Duration) (demands []demand) {
+func (s *limitSet) takeDemands(elapsed time.Duration) map[uint64]heartbeat.Demand {
 	const idleTimeout = time.Minute
+	demands := map[uint64]heartbeat.Demand{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for subject, found := range s.bySubject {
-		found.own = demand{subject, found.counted.Attempts / elapsed.Seconds(), found.counted.Units / elapsed.Seconds()}
+		found.own = demand{found.counted.Attempts / elapsed.Seconds(), found.counted.Units / elapsed.Seconds()}
 		found.counted = demand{}
 		if found.own.Attempts > 0 {
-			demands = append(demands, found.own)
+			demands[found.id] = heartbeat.Demand{Attempts: float32(found.own.Attempts), Units: float32(found.own.Units)}
 		} else if time.Since(found.refillTime) > idleTimeout {
 			delete(s.bySubject, subject)
 		}
@@ -122,17 +124,23 @@ func (s *limitSet) takeDemands(elapsed time.Duration) (demands []demand) {
 	return demands
 }
 
-func (s *limitSet) setPeerDemands(demands []demand) {
+// hasAttempts reports whether takeDemands would return any.
+func (s *limitSet) hasAttempts() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, found := range s.bySubject {
-		found.peers = demand{}
-	}
-	for _, reported := range demands {
-		if found := s.bySubject[reported.Subject]; found != nil {
-			found.peers.Attempts += reported.Attempts
-			found.peers.Units += reported.Units
+		if found.counted.Attempts > 0 {
+			return true
 		}
+	}
+	return false
+}
+
+func (s *limitSet) setPeerDemands(demands map[uint64]heartbeat.Demand) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, found := range s.bySubject {
+		found.peers = demand{float64(demands[found.id].Attempts), float64(demands[found.id].Units)}
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/test/laminatest"
@@ -45,7 +44,7 @@ func TestLimitsAreClusterWideHoweverCallsAreSpread(t *testing.T) {
 					var running sync.WaitGroup
 					const warmup = 5 * time.Second
 					for _, rate := range offeredRates {
-						gate := startGate(t, Config{Store: store})
+						gate := startGateOnStore(t, Config{}, store)
 						offeredTotal += rate
 						repeatUntil(&running, time.Now().Add(warmup+duration), min(rate, 1), func() {
 							if err := call(gate); err == nil {
@@ -67,22 +66,6 @@ func TestLimitsAreClusterWideHoweverCallsAreSpread(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestOnlyLimitedCallsCauseAReportAndOldReportsAreDeleted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := kvtest.NewModel()
-		first, second := startGate(t, Config{Store: store}), startGate(t, Config{Store: store})
-		for index, gate := range []*Gate{first, second} {
-			laminatest.RequireNoError(t, runCall(gate, Caller{}, spendFor(1, 0)))
-			time.Sleep(2 * reportRetention)
-			laminatest.RequireEqual(t, "report count", len(store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))), index)
-			laminatest.RequireNoError(t, runCall(gate, Caller{MaxCallsPerSecond: 10}, spendFor(1, 0)))
-		}
-		time.Sleep(reportLifetime)
-		rows := store.ListRows(kv.PrefixRange(keys.LoadReportPrefix()))
-		laminatest.RequireEqual(t, "report count", len(rows), 1)
-	})
 }
 
 func TestUsageSeriesAreBoundedAndEndWithTheirTable(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/heartbeat"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
@@ -61,7 +61,7 @@ type observation struct {
 	schema, lastSchema *schema
 	readError          error
 	// heartbeats says which API nodes still write to the store, unless there is a heartbeatError.
-	heartbeats     map[string]hotkey.Heartbeat
+	heartbeats     map[string]heartbeat.Heartbeat
 	heartbeatError error
 	// consumers is keyed by table id. Its keys are in another range than the catalog, which may be readable without it.
 	consumers     map[uint32]*Consumer
@@ -93,22 +93,32 @@ func (c *Collector) Collect(ctx context.Context) *Report {
 
 // Run keeps Local's list of nodes current until ctx ends, for the reports during an outage.
 func (c *Collector) Run(ctx context.Context) {
+	var knownHash uint64
 	for delay := sampleInterval; wait.Sleep(ctx, delay); delay = min(2*delay, directoryInterval) {
 		readContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
-		_, _ = c.readHeartbeats(readContext) // After a failure the last list stays.
+		hash, err := heartbeat.ReadNodesHash(readContext, c.Store)
+		if err == nil && (hash == 0 || hash != knownHash) {
+			_, err = c.readHeartbeats(readContext)
+		}
+		if err == nil { // After a failure the last list stays.
+			knownHash = hash
+			c.recordStoreNodes()
+		}
 		cancel()
 	}
 }
 
-func (c *Collector) readHeartbeats(ctx context.Context) (map[string]hotkey.Heartbeat, error) {
-	heartbeats, err := hotkey.ReadHeartbeats(ctx, c.Store)
+func (c *Collector) recordStoreNodes() {
+	if builtIn, isBuiltIn := c.Store.(BuiltInStore); isBuiltIn && c.Local != nil {
+		c.Local.updateDirectory(func(known *directory) { known.StoreNodes = builtIn.ListNodes() })
+	}
+}
+
+func (c *Collector) readHeartbeats(ctx context.Context) (map[string]heartbeat.Heartbeat, error) {
+	heartbeats, err := heartbeat.ReadAll(ctx, c.Store)
 	if err == nil && c.Local != nil {
-		c.Local.updateDirectory(func(known *directory) {
-			known.setAPINodes(heartbeats)
-			if builtIn, isBuiltIn := c.Store.(BuiltInStore); isBuiltIn {
-				known.StoreNodes = builtIn.ListNodes()
-			}
-		})
+		c.Local.updateDirectory(func(known *directory) { known.setAPINodes(heartbeats) })
+		c.recordStoreNodes()
 	}
 	return heartbeats, err
 }

@@ -8,9 +8,9 @@ import (
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/heartbeat"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 )
 
 // The methods that every node serves.
@@ -37,13 +37,13 @@ type nodeReport struct {
 type directory struct {
 	StoreNodes []wire.Node `json:"store_nodes"`
 	// APINodes is keyed by peer address.
-	APINodes map[string]hotkey.Identity `json:"api_nodes"`
+	APINodes map[string]heartbeat.Identity `json:"api_nodes"`
 }
 
 func (d *directory) listAPIAddresses() []string { return slices.Sorted(maps.Keys(d.APINodes)) }
 
-func (d *directory) setAPINodes(heartbeats map[string]hotkey.Heartbeat) {
-	d.APINodes = map[string]hotkey.Identity{}
+func (d *directory) setAPINodes(heartbeats map[string]heartbeat.Heartbeat) {
+	d.APINodes = map[string]heartbeat.Identity{}
 	for address, heartbeat := range heartbeats {
 		d.APINodes[address] = heartbeat.Identity
 	}
@@ -67,8 +67,8 @@ func NewReporter(name string, location wire.Location, version string) *Reporter 
 }
 
 // GetIdentity returns the node's name, region and zone.
-func (r *Reporter) GetIdentity() hotkey.Identity {
-	return hotkey.Identity{Name: r.identity.Name, Region: r.identity.Region, Zone: r.identity.Zone}
+func (r *Reporter) GetIdentity() heartbeat.Identity {
+	return heartbeat.Identity{Name: r.identity.Name, Region: r.identity.Region, Zone: r.identity.Zone}
 }
 
 // AddCheck adds a source of this node's problems. check runs for each report, so it must not block.

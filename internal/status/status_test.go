@@ -20,13 +20,13 @@ import (
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/heartbeat"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
-	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/laminatest"
@@ -74,7 +74,7 @@ func runCluster(t *testing.T, test func(*testCluster)) {
 
 func (c *testCluster) startAPINode(name string) *testAPINode {
 	registry, connection, address := prometheus.NewRegistry(), c.Connect(name, "zone-0"), name+":7100"
-	service := table.NewService(table.Config{Store: connection, Registerer: registry, PeerAddress: address, Identity: hotkey.Identity{Name: name, Zone: "zone-0"},
+	service := table.NewService(table.Config{Store: connection, Registerer: registry, PeerAddress: address, Identity: heartbeat.Identity{Name: name, Zone: "zone-0"},
 		Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, io.EOF }})
 	node := &testAPINode{
 		host: c.Network.NewHost(name), reporter: NewReporter(name, wire.Location{Zone: "zone-0"}, "v1.2.4"), handler: protocol.NewHandler(service), registry: registry,

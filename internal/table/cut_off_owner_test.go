@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/heartbeat"
 )
 
 func TestOwnerThatCannotReadItsItemsLosesItsQueues(t *testing.T) {
@@ -49,7 +51,7 @@ func TestCallWithAShortTimeoutExposesACutOffOwner(t *testing.T) {
 		cluster := startSimulatedCluster(t, 1)
 		router := &fixedRouter{queueID: 2}
 		sender := NewService(Config{Store: cluster, PeerAddress: "sender", Forward: cluster.forward, router: router})
-		must(0, sender.peers.Refresh(t.Context()))
+		must(0, sendHeartbeat(t, sender))
 		for sender.peers.FindOwner(router.queueID) == nil {
 			router.queueID++
 		}
@@ -67,4 +69,9 @@ func TestCallWithAShortTimeoutExposesACutOffOwner(t *testing.T) {
 			requireEqual(t, "success", err == nil, expectsSuccess)
 		}
 	})
+}
+
+func sendHeartbeat(t *testing.T, node *Service) error {
+	_, err := node.heartbeats.SendHeartbeat(t.Context(), heartbeat.Load{})
+	return err
 }

@@ -115,7 +115,7 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	}
 	var tasks sync.WaitGroup
 	for _, node := range cluster.nodes {
-		tasks.Go(func() { node.sendHeartbeats(t.Context()) })
+		tasks.Go(func() { node.heartbeats.Run(t.Context(), nil, node.config.Logger) })
 		tasks.Go(func() { node.peers.ProbePeers(t.Context(), node.config.Logger, node.SendProbe) })
 		tasks.Go(func() { node.growBuckets(t.Context()) })
 	}

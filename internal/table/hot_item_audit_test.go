@@ -59,8 +59,8 @@ func checkQueuedWriteIsAudited(t *testing.T, endsBeforeReply bool) {
 				return reply, errors.Join(err, ctx.Err())
 			}
 			sender := NewService(Config{Store: commitObserver{f.faults, afterCommit}, PeerAddress: "sender", Forward: forward, router: fixedRouter{2 + queueID}})
-			must(0, owner.peers.Refresh(t.Context()))
-			must(0, sender.peers.Refresh(t.Context()))
+			must(0, sendHeartbeat(t, owner))
+			must(0, sendHeartbeat(t, sender))
 			must(0, kv.RunTransaction(t.Context(), model, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 				table := must(catalog.Read(t.Context(), transaction, "accounts"))
 				must(0, catalog.WriteValue(transaction, keys.TableTags(table.ID), map[string]string{catalog.AuditWritesTag: "true"}))

@@ -12,7 +12,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
-	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
@@ -91,9 +90,9 @@ func TestForwardThatWaitedInAPausedOwnerDoesNotRunAgain(t *testing.T) {
 				return nil, errors.New("no reply")
 			}})
 			for i := range 50 { // One of these almost surely owns the item.
-				must(0, hotkey.NewPeers(model, formatID("owner", i), hotkey.Identity{}).Refresh(t.Context()))
+				must(0, sendHeartbeat(t, NewService(Config{Store: model, PeerAddress: formatID("owner", i)})))
 			}
-			must(0, sender.peers.Refresh(t.Context()))
+			must(0, sendHeartbeat(t, sender))
 			mustWrite(t, sender, request)
 
 			model.AdvanceStoreTime(token.MaxLifetime)

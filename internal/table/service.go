@@ -26,6 +26,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
+	"github.com/beacon-ledger/lamina/internal/heartbeat"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
@@ -59,7 +60,7 @@ type Config struct {
 	// is empty, writes to contended items are grouped on this node only.
 	PeerAddress string
 	// Identity names the node in the cluster's status after it has died.
-	Identity hotkey.Identity
+	Identity heartbeat.Identity
 	// Forward passes message to HandleForward on the node at address.
 	Forward func(ctx context.Context, address string, message []byte) (reply []byte, err error)
 	// DecodeWrite parses the WriteRequest.Body of a forwarded call.
@@ -87,6 +88,7 @@ type Service struct {
 	tokens       token.Layout
 	indexMonitor index.Monitor
 	peers        *hotkey.Peers
+	heartbeats   *heartbeat.Sender
 	maintenance  *maintenance.Runner
 	imports      *importer.Runner
 	merger       *bulk.Merger
@@ -107,7 +109,9 @@ func NewService(config Config) *Service {
 	if config.router == nil {
 		config.router = new(hotkey.Tracker)
 	}
-	s := &Service{config: config, catalog: catalog.NewCache(config.Store), peers: hotkey.NewPeers(config.Store, config.PeerAddress, config.Identity)}
+	s := &Service{config: config, catalog: catalog.NewCache(config.Store), peers: hotkey.NewPeers(config.Store, config.PeerAddress)}
+	self := heartbeat.Node{Identity: config.Identity, Address: config.PeerAddress}
+	s.heartbeats = heartbeat.NewSender(config.Store, self, s.setPeers)
 	s.streams = stream.NewReader(config.Store, config.Registerer)
 	s.Reader = read.NewReader(config.Store, s.catalog, config.ChunkSize)
 	s.Writer = write.NewWriter(write.Config{
@@ -162,7 +166,6 @@ const (
 	lossCheckInterval    = time.Minute
 	returnCheckInterval  = 10 * time.Second
 	tokenProbeInterval   = time.Minute
-	withdrawalTimeout    = 500 * time.Millisecond
 )
 
 // HasTable reports whether the named table exists, or the store cannot say.
@@ -207,8 +210,10 @@ func (s *Service) Run(ctx context.Context) {
 			})
 		})
 	}
+	if source := admission.NewLoadSource(ctx); source != nil || s.config.PeerAddress != "" {
+		tasks.Go(func() { s.heartbeats.Run(ctx, source, s.config.Logger) })
+	}
 	if s.config.PeerAddress != "" {
-		tasks.Go(func() { s.sendHeartbeats(ctx) })
 		tasks.Go(func() { s.peers.ProbePeers(ctx, s.config.Logger, s.SendProbe) })
 	}
 }
@@ -233,11 +238,11 @@ func (s *Service) growBuckets(ctx context.Context) {
 	})
 }
 
-func (s *Service) sendHeartbeats(ctx context.Context) {
-	s.repeatTask(ctx, "send heartbeat", hotkey.HeartbeatInterval, s.peers.Refresh)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
-	defer cancel()
-	_ = s.peers.ClearHeartbeat(ctx) // Otherwise the heartbeat times out.
+// setPeers leaves a node without an address alone, since it can call no other.
+func (s *Service) setPeers(nodes []heartbeat.Node) {
+	if s.config.PeerAddress != "" {
+		s.peers.SetNodes(nodes)
+	}
 }
 
 // repeatTask runs task now and then about once per interval. The jitter keeps

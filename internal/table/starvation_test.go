@@ -30,7 +30,7 @@ func startBuiltInCluster(t *testing.T) (*simulatedCluster, *storetest.Cluster) {
 		backend.Network.SetDelay(fmt.Sprint("store-", i), oneWayDelay)
 		node := NewService(Config{Store: cluster.countCommits(backend.Connect(host, storetest.GetZone(i))), PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite})
 		cluster.nodes = append(cluster.nodes, node)
-		tasks.Go(func() { node.sendHeartbeats(t.Context()) })
+		tasks.Go(func() { node.heartbeats.Run(t.Context(), nil, node.config.Logger) })
 	}
 	t.Cleanup(tasks.Wait)
 	time.Sleep(3 * time.Second)
