@@ -95,7 +95,7 @@ With both generators on one core, `scans`, `large-gets`, `batch-gets` and `large
 ## What remains
 
 - The 13 loads have not run on a quiet machine since batch work starts with a limit. Loads of interactive calls have no such limit, so their tails remain.
-- An API node with only batch work [cannot know of payments elsewhere](bugs/batch-only-node-does-not-yield.md), and yields only when the store sheds load. That and the bulkhead are not measured on separate machines.
+- An API node with only batch work [could not know of payments elsewhere](bugs/batch-only-node-does-not-yield.md) until [the heartbeat](api-heartbeat.md) told it. That and the bulkhead are not measured on separate machines.
 - `BatchGetItem` is interactive, so 200 clients keep their whole cost in the store's queues.
 - All overloaded ranges share one bulkhead.
 - Under CPU overload, new connections are shed without regard to their access key, which is not known yet.

@@ -200,8 +200,8 @@ func TestBatchWorkYieldsOnlyTheStoreToAnotherNodeAndOnlyWhileItHasPayments(t *te
 				paymentNode := &sharedNode{resource: new(sharedResource), gate: startGateOnStore(t, Config{}, store)}
 				paymentNode.startPayments(4*time.Second, slotCost, getNoLatency)
 				time.Sleep(test.startDelay)
-				start := time.Now()
-				repeatUntil(&batchNode.running, start.Add(2*time.Second), 50, func() { _ = batchNode.scanPage(Caller{}) })
+				start, scanPage := time.Now(), func() { _ = batchNode.scanPage(Caller{}) }
+				repeatUntil(&batchNode.running, start.Add(2*time.Second), 50, scanPage)
 				batchNode.running.Wait()
 				if batchTime := time.Duration(batchNode.batchTime.Load()); batchTime < time.Since(start)*95/100 {
 					t.Errorf("batch work used the resource for %v of %v, expected all", batchTime, time.Since(start))

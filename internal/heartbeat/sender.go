@@ -47,7 +47,8 @@ type writtenLoad struct {
 
 // NewSender returns the Sender of self. It calls setPeers at least whenever the live nodes have changed.
 func NewSender(store kv.Store, self Node, setPeers func([]Node)) *Sender {
-	s := &Sender{store: store, self: self, id: 1 + rand.Uint64N(1<<53), key: keys.Heartbeat(self.Address), setPeers: setPeers}
+	s := &Sender{store: store, self: self, id: 1 + rand.Uint64N(1<<53), setPeers: setPeers}
+	s.key = keys.Heartbeat(self.Address)
 	if self.Address == "" {
 		s.key = keys.AnonymousHeartbeat(s.id)
 	}

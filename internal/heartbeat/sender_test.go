@@ -172,7 +172,8 @@ func TestManyDemandsFitIntoTheStoredValues(t *testing.T) {
 			for index := range uint64(3000) {
 				own.Demands[busiestID-1-nodeIndex*3000-index] = Demand{1.2345678e-5, 1.2345678e-5}
 			}
-			_, err := NewSender(store, Node{Address: fmt.Sprint(nodeIndex)}, func([]Node) {}).SendHeartbeat(t.Context(), own)
+			sender := NewSender(store, Node{Address: fmt.Sprint(nodeIndex)}, func([]Node) {})
+			_, err := sender.SendHeartbeat(t.Context(), own)
 			laminatest.RequireNoError(t, err)
 		}
 		at, err := store.GetReadVersion(t.Context())

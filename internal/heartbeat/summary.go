@@ -63,7 +63,9 @@ type scanResult struct {
 }
 
 // scanHeartbeats reads every heartbeat, and counts self as live whatever is stored under ownKey.
-func scanHeartbeats(ctx context.Context, store kv.Store, at kv.ReadVersion, self Node, ownKey []byte) (scanResult, error) {
+func scanHeartbeats(
+	ctx context.Context, store kv.Store, at kv.ReadVersion, self Node, ownKey []byte,
+) (scanResult, error) {
 	var scan scanResult
 	prefix := keys.Heartbeat("")
 	results, err := store.GetRanges(ctx, at.Version, []kv.RangeRead{

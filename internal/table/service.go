@@ -109,7 +109,8 @@ func NewService(config Config) *Service {
 	if config.router == nil {
 		config.router = new(hotkey.Tracker)
 	}
-	s := &Service{config: config, catalog: catalog.NewCache(config.Store), peers: hotkey.NewPeers(config.Store, config.PeerAddress)}
+	s := &Service{config: config, catalog: catalog.NewCache(config.Store)}
+	s.peers = hotkey.NewPeers(config.Store, config.PeerAddress)
 	self := heartbeat.Node{Identity: config.Identity, Address: config.PeerAddress}
 	s.heartbeats = heartbeat.NewSender(config.Store, self, s.setPeers)
 	s.streams = stream.NewReader(config.Store, config.Registerer)

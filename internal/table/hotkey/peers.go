@@ -23,7 +23,8 @@ type Peers struct {
 
 // NewPeers returns the view of the node at address, which is alone until SetNodes.
 func NewPeers(store kv.Store, address string) *Peers {
-	peers := &Peers{store: store, address: address, addressHash: xxh3.HashString(address), activity: make(chan struct{}, 1)}
+	peers := &Peers{store: store, address: address, addressHash: xxh3.HashString(address)}
+	peers.activity = make(chan struct{}, 1)
 	peers.others.Store(new([]*Peer))
 	return peers
 }
