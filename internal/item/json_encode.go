@@ -77,22 +77,34 @@ func AppendJSONString(dst []byte, text string) []byte {
 	return writer.Buf
 }
 
-// needsJSONEscape reports whether text has a control character, quote or backslash.
+// needsJSONEscape reports whether text has a control character, quote or backslash. It tests
+// 8 bytes at a time, and the last word overlaps the others, so no loop runs for each byte.
 func needsJSONEscape(text string) bool {
-	const ones = 0x0101010101010101
-	data := viewBytes(text)
-	for ; len(data) >= 8; data = data[8:] {
-		// A subtraction sets the high bit of an ASCII byte only if some byte borrows.
-		word := binary.LittleEndian.Uint64(data)
-		borrows := (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)
-		if borrows&^word&(ones*0x80) != 0 {
-			return true
+	data, size := viewBytes(text), len(text)
+	var word uint64
+	switch {
+	case size >= 8:
+		for rest := data; len(rest) > 8; rest = rest[8:] {
+			if hasEscapedByte(binary.LittleEndian.Uint64(rest)) {
+				return true
+			}
 		}
+		word = binary.LittleEndian.Uint64(data[size-8:])
+	case size >= 4:
+		word = uint64(binary.LittleEndian.Uint32(data))<<32 | uint64(binary.LittleEndian.Uint32(data[size-4:]))
+	case size > 0:
+		const paddingSpaces = 0x2020202020 << 24
+		word = paddingSpaces | uint64(data[0])<<16 | uint64(data[size/2])<<8 | uint64(data[size-1])
+	default:
+		return false
 	}
-	for _, character := range data {
-		if character < ' ' || character == '"' || character == '\\' {
-			return true
-		}
-	}
-	return false
+	return hasEscapedByte(word)
+}
+
+const everyByte = 0x0101010101010101
+
+func hasEscapedByte(word uint64) bool {
+	// A subtraction sets the high bit of an ASCII byte only if some byte borrows.
+	borrows := (word - everyByte*' ') | ((word ^ everyByte*'"') - everyByte) | ((word ^ everyByte*'\\') - everyByte)
+	return borrows&^word&(everyByte*0x80) != 0
 }

@@ -29,12 +29,14 @@ func TestJSONOutputIsCanonical(t *testing.T) {
 
 func TestEscapeDetectionForEveryByteAndOffset(t *testing.T) {
 	for character := range 256 {
-		for offset := range 19 {
-			text := []byte("a é!#[]~ 😀 tail.")
-			text[offset] = byte(character)
-			expected := character < ' ' || character == '"' || character == '\\'
-			if actual := needsJSONEscape(string(text)); actual != expected {
-				t.Fatalf("needsJSONEscape(%q) = %t", text, actual)
+		for size := range 21 {
+			for offset := range size {
+				text := []byte("a é!#[]~ 😀 tail.")[:size]
+				text[offset] = byte(character)
+				expected := character < ' ' || character == '"' || character == '\\'
+				if actual := needsJSONEscape(string(text)); actual != expected {
+					t.Fatalf("needsJSONEscape(%q) = %t", text, actual)
+				}
 			}
 		}
 	}

@@ -40,12 +40,19 @@ func (v Value) Size() int {
 	return size
 }
 
+// getNumberSize needs only the first and the last pair, which may each hold a zero that is not significant.
 func getNumberSize(payload string) int {
-	var d decimal
-	d.setPayload(payload)
-	integerDigits := min(max(d.point, 0), d.digitCount)
-	size := 1 + (integerDigits+1)/2 + (d.digitCount-integerDigits+1)/2
-	if d.negative {
+	mask, exponent := decodeNumberHeader(payload[0])
+	digitCount, point := 2*(len(payload)-1), 2*exponent
+	if firstPair := (payload[1] ^ mask) >> 1; firstPair < 10 {
+		digitCount, point = digitCount-1, point-1
+	}
+	if lastPair := (payload[len(payload)-1] ^ mask) >> 1; lastPair%10 == 0 {
+		digitCount--
+	}
+	integerDigits := min(max(point, 0), digitCount)
+	size := 1 + (integerDigits+1)/2 + (digitCount-integerDigits+1)/2
+	if mask != 0 {
 		size++
 	}
 	return size

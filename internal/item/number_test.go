@@ -102,6 +102,23 @@ func TestArithmeticAndOrderMatchMathBig(t *testing.T) {
 	}
 }
 
+func TestNumberSizeFollowsFromItsDigits(t *testing.T) {
+	random := newRandom()
+	for index, text := 0, "0"; index < 20_000; index, text = index+1, generateNumberText(random) {
+		number := mustParseNumber(t, text)
+		var unpacked decimal
+		unpacked.setPayload(number.payload)
+		integerDigits := min(max(unpacked.point, 0), unpacked.digitCount)
+		expected := 1 + (integerDigits+1)/2 + (unpacked.digitCount-integerDigits+1)/2
+		if unpacked.negative {
+			expected++
+		}
+		if actual := number.Size(); actual != expected {
+			t.Fatalf("the size of %s is %d, expected %d", text, actual, expected)
+		}
+	}
+}
+
 func FuzzParseNumber(f *testing.F) {
 	f.Add("-12.50e+3")
 	f.Add(".000123456789012345678901234567890123456780E-100")

@@ -137,6 +137,24 @@ func TestInnerUnicodeSpaceMayBeSignedAsASpace(t *testing.T) {
 	}
 }
 
+func TestTimestampParsingMatchesItsLayout(t *testing.T) {
+	for _, valid := range []string{"20240229T235959Z", "20270110T000000Z", "20270110T101112.345Z"} {
+		texts := []string{valid + "Z", valid[:len(valid)-1] + "+01:00"}
+		for index := range len(valid) {
+			texts = append(texts, valid[:index], valid[:index]+valid[index+1:])
+			for _, character := range "0123456789TtZz:-+., " {
+				texts = append(texts, valid[:index]+string(character)+valid[index+1:])
+			}
+		}
+		for _, text := range texts {
+			expected, err := time.Parse(timestampLayout, text)
+			if actual, isValid := parseTimestamp(text); isValid != (err == nil) || (isValid && !actual.Equal(expected)) {
+				t.Errorf("parseTimestamp(%q) = %v, %t; expected %v, %v", text, actual, isValid, expected, err)
+			}
+		}
+	}
+}
+
 func checkError(t *testing.T, err error, expected string) {
 	t.Helper()
 	if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {

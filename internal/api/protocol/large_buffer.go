@@ -32,5 +32,9 @@ func choosePageBuffer(dst []byte, jsonSize int) []byte {
 	if jsonSize > admission.SmallCallCost {
 		return AcquireLargeBuffer()
 	}
+	// One allocation suffices for a low estimate too. Appending would make a dozen, each a quarter larger.
+	if cap(dst) < jsonSize {
+		return make([]byte, 0, min(2*jsonSize, admission.SmallCallCost))
+	}
 	return dst
 }
