@@ -80,7 +80,7 @@ func (c *connection) start(backlogTime time.Duration) {
 		c.finish()
 		return
 	}
-	c.serveOnLoop(s.loops.chooseLoop(c.number), c.transport.Socket, c.initialInput[:0])
+	c.serveOnLoop(s.loops.chooseLoop(c.number, nil), c.transport.Socket, c.initialInput[:0])
 }
 
 func (c *connection) finish() {
@@ -132,7 +132,7 @@ func (c *connection) waitForRequest(deadline time.Time) []byte {
 }
 
 func (c *connection) moveToChosenLoop(input []byte) (hasMoved bool) {
-	chosen := c.server.loops.chooseLoop(c.number)
+	chosen := c.server.loops.chooseLoop(c.number, c.loop)
 	if chosen == c.loop || !c.server.loops.moves.Allow() {
 		return false
 	}
