@@ -1,6 +1,7 @@
 package table
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -64,6 +65,24 @@ func TestFilteredPageKeepsTheItemsOfEveryBatch(t *testing.T) {
 		distinctItems[encodeItem(scanned)] = true
 	}
 	requireEqual(t, "distinct item count", len(distinctItems), itemCount)
+}
+
+func TestFullPageOfSmallItemsTakesTwoReads(t *testing.T) {
+	store := &slowRangeStore{Store: teststore.NewModel(t)}
+	storeDescriptor(t, store, "pages", makeKeySchema(1, "id:S"))
+	service := newOrdersNode(t, Config{Store: store}).Service
+	for batch := range 200 {
+		request := &WriteRequest{Operation: BatchWriteItem}
+		for index := range 25 {
+			stored := makeItem("id", formatID("item", 25*batch+index), "text", strings.Repeat("x", 300))
+			request.Actions = append(request.Actions, Action{Kind: ActionPut, TableName: "pages", Item: stored})
+		}
+		mustWrite(t, service, request)
+	}
+	store.readCount.Store(0)
+	page := must(service.Scan(t.Context(), &PageRequest{TableName: "pages", Select: SelectCount}))
+	requireEqual(t, "item count", page.Count, 1<<20/len("iditem-00000000text"+strings.Repeat("x", 300))+1)
+	requireEqual(t, "range read count", store.readCount.Load(), 2)
 }
 
 func TestCatalogScanContinuesAfterItsFirstRead(t *testing.T) {

@@ -28,7 +28,7 @@ func (p *pageReader) reserveRead(ctx context.Context, rowLimit int) (byteLimit i
 	isContinued, byteLimit := p.request.ExclusiveStartKey != nil, p.getRemainingSize()
 	switch {
 	case p.rowCount > 0:
-		byteLimit = min(byteLimit, 2*rowLimit*(p.rowBytes/p.rowCount+1))
+		byteLimit = min(p.estimateStoredSize(byteLimit), 2*rowLimit*(p.rowBytes/p.rowCount+1))
 	case rowLimit <= maxShortPageRows:
 		if isContinued && p.request.KeyCondition == nil {
 			// A Scan of many pages is batch work, however short they are.
@@ -39,6 +39,15 @@ func (p *pageReader) reserveRead(ctx context.Context, rowLimit int) (byteLimit i
 		return min(byteLimit, firstReadSize), nil
 	}
 	return byteLimit, admission.Reserve(ctx, (admission.ReturnedByteCost+1)*byteLimit)
+}
+
+// estimateStoredSize returns the bytes of the rows whose items add up to itemSize, with a margin, by the rows so
+// far. Rows are larger than their items, so reads of only itemSize would each leave a part of it for another.
+func (p *pageReader) estimateStoredSize(itemSize int) int {
+	const marginDivisor = 32
+	usedSize := p.getUsage().size - p.earlier.size
+	estimate := int(int64(itemSize) * int64(p.rowBytes) / int64(max(usedSize, 1)))
+	return min(max(itemSize, estimate+estimate/marginDivisor), maxPageSize)
 }
 
 // spendOnRows charges for rows, which have been read, and for decoding and filtering them.
