@@ -9,7 +9,6 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -203,12 +202,8 @@ func (r libraryRequest) receiveBody(c *connection) ([]byte, error) {
 		}
 		return nil, err
 	}
-	if length > admission.SmallCallCost {
-		c.received = &buffer{data: protocol.AcquireLargeBuffer()}
-	} else {
-		c.received = acquireBuffer()
-	}
-	c.received.data = slices.Grow(c.received.data, max(length, 0)+minBodyReadBytes)
+	c.received = acquireBuffer()
+	c.received.data = protocol.GrowBuffer(c.received.data, max(length, 0)+minBodyReadBytes)
 	c.setTransferring(length < 0 || length > maxPlainBodyBytes)
 	err := c.received.readBody(c.ticket, source)
 	c.setTransferring(false)

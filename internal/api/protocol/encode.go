@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -36,9 +35,9 @@ func appendReason(dst []byte, reason table.CancellationReason) []byte {
 }
 
 // growForItems makes room for items whose JSON has jsonSize bytes, and for the
-// usual members around them, so that a large response is allocated once.
+// usual members around them, so that a large response is allocated once. dst is empty.
 func growForItems(dst []byte, jsonSize int) []byte {
-	return slices.Grow(dst, jsonSize+jsonSize/64+256)
+	return GrowBuffer(dst, jsonSize+jsonSize/64+256)
 }
 
 // appendSeparator appends a comma unless dst ends with the start of an object or array.

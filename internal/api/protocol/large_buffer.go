@@ -1,40 +1,40 @@
 package protocol
 
 import (
+	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 )
 
-const maxPooledBufferBytes = 4 << 20
+// maxPooledCapacityBits keeps buffers of 4 MiB or more out of the pools.
+const maxPooledCapacityBits int = 22
 
-// largeBuffers holds *[]byte values with a capacity above admission.SmallCallCost.
-var largeBuffers sync.Pool
+// largeBuffers holds *[]byte values with a capacity above admission.SmallCallCost, by the bit length of that capacity.
+var largeBuffers [maxPooledCapacityBits + 1]sync.Pool
 
-// AcquireLargeBuffer returns an empty buffer, which may be nil. It can have megabytes
-// of capacity, so a call must not hold it while it waits for admission.
-func AcquireLargeBuffer() []byte {
-	if pooled, isPooled := largeBuffers.Get().(*[]byte); isPooled {
-		return (*pooled)[:0]
+// GrowBuffer returns an empty buffer with a capacity of at least size: dst, which must be empty, or another in
+// its place. A pooled one has less than twice size, so a call holds about the memory that it was charged.
+func GrowBuffer(dst []byte, size int) []byte {
+	if class := bits.Len(uint(size)); size > max(cap(dst), admission.SmallCallCost) && class <= maxPooledCapacityBits {
+		// A buffer that is too small is dropped, so each pool converges on the largest size of its class.
+		if pooled, isPooled := largeBuffers[class].Get().(*[]byte); isPooled && cap(*pooled) >= size {
+			return (*pooled)[:0]
+		}
 	}
-	return nil
+	return slices.Grow(dst, size)
 }
 
-// ReleaseLargeBuffer lets AcquireLargeBuffer return data, which the caller no longer uses.
+// ReleaseLargeBuffer lets GrowBuffer return data, which the caller no longer uses.
 func ReleaseLargeBuffer(data []byte) {
-	if cap(data) <= maxPooledBufferBytes {
-		largeBuffers.Put(&data)
+	if class := bits.Len(uint(cap(data))); class <= maxPooledCapacityBits {
+		largeBuffers[class].Put(&data)
 	}
 }
 
-// choosePageBuffer returns the buffer for a response of about jsonSize bytes. dst is empty.
-func choosePageBuffer(dst []byte, jsonSize int) []byte {
-	if jsonSize > admission.SmallCallCost {
-		return AcquireLargeBuffer()
-	}
-	// One allocation suffices for a low estimate too. Appending would make a dozen, each a quarter larger.
-	if cap(dst) < jsonSize {
-		return make([]byte, 0, min(2*jsonSize, admission.SmallCallCost))
-	}
-	return dst
+// choosePageBuffer returns the buffer for a page of stream records, whose JSON is usually
+// up to a third larger than estimatedSize. dst is empty.
+func choosePageBuffer(dst []byte, estimatedSize int) []byte {
+	return growForItems(dst, estimatedSize+estimatedSize/3)
 }

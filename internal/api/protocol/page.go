@@ -119,9 +119,6 @@ func checkSelection(p *parameters) error {
 }
 
 func (c *call) appendPage(dst []byte, request *table.PageRequest, response *table.PageResponse) []byte {
-	if c.request.Operation == "Scan" {
-		dst = choosePageBuffer(dst, response.JSONSize)
-	}
 	dst = growForItems(dst, response.JSONSize+len(response.Items))
 	dst = appendIntegerMember(append(dst, '{'), "Count", int64(response.Count))
 	dst = appendIntegerMember(dst, "ScannedCount", int64(response.ScannedCount))
