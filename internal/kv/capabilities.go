@@ -46,4 +46,7 @@ type Splitter interface {
 	// SplitAt requests a range boundary at each of keys, with the ranges that
 	// start there spread over the storage nodes. It is idempotent.
 	SplitAt(ctx context.Context, keys [][]byte) error
+	// WaitUntilSpread returns once the ranges that SplitAt has started at keys are on their
+	// nodes, or when ctx ends. Until then, a few nodes would receive all of their load.
+	WaitUntilSpread(ctx context.Context, keys [][]byte)
 }

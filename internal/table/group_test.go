@@ -79,6 +79,8 @@ func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest
 
 func (c *simulatedCluster) GetCapabilities() kv.Capabilities { return kv.Capabilities{Splitter: c} }
 
+func (c *simulatedCluster) WaitUntilSpread(context.Context, [][]byte) {}
+
 func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) error {
 	c.splitCount.Add(int64(len(keys)))
 	return nil

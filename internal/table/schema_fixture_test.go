@@ -205,6 +205,8 @@ type splitRecorder struct {
 
 func (s *splitRecorder) GetCapabilities() kv.Capabilities { return kv.Capabilities{Splitter: s} }
 
+func (s *splitRecorder) WaitUntilSpread(context.Context, [][]byte) {}
+
 func (s *splitRecorder) SplitAt(_ context.Context, splitKeys [][]byte) error {
 	for _, key := range splitKeys {
 		s.boundaries.Store(string(key), true)

@@ -168,6 +168,7 @@ func (p *Plan) startRestore(ctx context.Context, cluster Cluster) error {
 		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
 		defer cancel()
 		_ = splitter.SplitAt(ctx, p.boundaries) // Otherwise the store splits the ranges as they grow.
+		splitter.WaitUntilSpread(ctx, p.boundaries)
 	}
 	return err
 }

@@ -49,6 +49,8 @@ func (r plainReader) GetLargeValues(ctx context.Context, version kv.Version, key
 
 func (r plainReader) SplitAt(context.Context, [][]byte) error { return nil }
 
+func (r plainReader) WaitUntilSpread(context.Context, [][]byte) {}
+
 // addedValue is the state in which an Add left its key.
 type addedValue struct {
 	shape, constants []byte

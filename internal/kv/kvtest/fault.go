@@ -133,6 +133,10 @@ func (f faultForwarder) SplitAt(ctx context.Context, keys [][]byte) error {
 	return f.wrapped.Splitter.SplitAt(ctx, keys)
 }
 
+func (f faultForwarder) WaitUntilSpread(ctx context.Context, keys [][]byte) {
+	f.wrapped.Splitter.WaitUntilSpread(ctx, keys)
+}
+
 // GetReadVersion implements kv.Store.
 func (s *FaultStore) GetReadVersion(ctx context.Context) (kv.ReadVersion, error) {
 	if err := s.getError(); err != nil {

@@ -83,9 +83,12 @@ func (m *model) measureRange(r *rangeState) wire.RangeReport {
 		report.Add(cell)
 	}
 	var lower wire.Load
-	for cell := begin; cell < end-1 && 2*lower.WriteKeys < report.WriteKeys; cell++ {
+	const partCount = 16
+	for cell := begin; cell < end-1; cell++ {
 		lower.Add(m.cells[cell])
-		report.LoadSplitKey = getCellKey(cell + 1)
+		if partCount*lower.WriteKeys > int64(len(report.LoadSplitKeys)+1)*report.WriteKeys {
+			report.LoadSplitKeys = append(report.LoadSplitKeys, getCellKey(cell+1))
+		}
 	}
 	report.SizeSplitKey = getCellKey((begin + end) / 2)
 	report.WriteKeys = int64(float64(report.WriteKeys) * (1 + 0.05*m.random.NormFloat64()))

@@ -18,21 +18,25 @@ import (
 
 const (
 	measurementPeriod = 2 * time.Second
+	// A period ends early, at one of its checksPerPeriod checks, if a range or the node has minSurgeSampleCount
+	// samples and surgeFactor times its reported rate.
+	checksPerPeriod     = 4
+	minSurgeSampleCount = maxSampledKeys / 2
+	surgeFactor         = 2
 	// One operation in samplingInterval is counted.
 	samplingInterval = 8
-	maxSampledKeys   = 64
+	maxSampledKeys   = 256
+	// maxSampledPrefixes bounds wire.RangeReport.SampledPrefixes.
+	maxSampledPrefixes = 64
 	// smoothingWeight is the share of the last period in a rate.
 	smoothingWeight = 0.3
-	// A load split key must divide the operations for stablePeriodCount periods
-	// after it was chosen. No key of an append tail or a single hot row does.
-	stablePeriodCount = 3
 )
 
 // periodCounts holds the sampled operations on a range in one period.
 type periodCounts struct {
 	wire.Load
 	sampleCount int
-	keys        [][]byte // a uniform sample
+	samples     []keySample // a uniform sample of those sampleCount
 }
 
 // rangeLoad describes one replica.
@@ -48,8 +52,8 @@ type rangeLoad struct {
 	splitCandidate     []byte
 	candidateAge       int
 	bytesAtSplitSearch int64
-	// sampledKeys is from the last period that had a sample.
-	sampledKeys [][]byte
+	// samples is sorted, and from the last period that had any.
+	samples []keySample
 }
 
 // loadTracker measures the node's replicas. It is safe for concurrent use.
@@ -125,17 +129,17 @@ func (t *loadTracker) addSample(key []byte, load wire.Load) {
 	}
 	counts := &r.counts
 	counts.Add(load)
-	counts.sampleCount++
-	if len(counts.keys) < maxSampledKeys {
-		counts.keys = append(counts.keys, bytes.Clone(key))
-	} else if index := rand.N(counts.sampleCount); index < maxSampledKeys {
-		counts.keys[index] = append(counts.keys[index][:0], key...)
+	if len(counts.samples) < maxSampledKeys {
+		counts.samples = append(counts.samples, keySample{bytes.Clone(key), counts.sampleCount})
+	} else if index := rand.N(counts.sampleCount + 1); index < maxSampledKeys {
+		counts.samples[index] = keySample{append(counts.samples[index].key[:0], key...), counts.sampleCount}
 	}
+	counts.sampleCount++
 }
 
 func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine.DB) {
 	var previous engine.Stats
-	for wait.Sleep(ctx, measurementPeriod) {
+	for t.waitForPeriodEnd(ctx) {
 		s.unsentLoad.Store(t.measureRanges(ctx, database))
 		if s.getDirectives().DropsHistory {
 			database.DropHistory()
@@ -146,13 +150,47 @@ func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database 
 	}
 }
 
+// waitForPeriodEnd returns false if ctx ends first.
+func (t *loadTracker) waitForPeriodEnd(ctx context.Context) bool {
+	for range checksPerPeriod {
+		if !wait.Sleep(ctx, measurementPeriod/checksPerPeriod) {
+			return false
+		}
+		if t.detectSurges() {
+			break
+		}
+	}
+	return true
+}
+
+// detectSurges restarts the smoothing of each range that has a surge, or of all if they have one together.
+func (t *loadTracker) detectSurges() (hasSurge bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isSurge := func(ranges []*rangeLoad) bool {
+		sampleCount, expectedCount := 0, 0.0
+		for _, r := range ranges {
+			sampleCount += r.counts.sampleCount
+			expectedCount += float64(r.report.GetOperationRate()) * time.Since(r.periodStart).Seconds() / samplingInterval
+		}
+		return sampleCount >= minSurgeSampleCount && float64(sampleCount) > surgeFactor*expectedCount
+	}
+	isNodeSurge := isSurge(t.ranges)
+	for i, r := range t.ranges {
+		if isNodeSurge || isSurge(t.ranges[i:i+1]) {
+			r.periodCount, hasSurge = 0, true
+		}
+	}
+	return hasSurge
+}
+
 func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *wire.LoadReport {
 	t.mu.Lock()
 	report, ranges := &wire.LoadReport{Epoch: t.epoch}, t.ranges
 	t.mu.Unlock()
 	var measured []*rangeLoad
 	for _, r := range ranges {
-		if time.Since(r.periodStart) < measurementPeriod/2 || ctx.Err() != nil {
+		if time.Since(r.periodStart) < measurementPeriod/checksPerPeriod/2 || ctx.Err() != nil {
 			continue
 		}
 		t.mu.Lock()
@@ -160,10 +198,10 @@ func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *w
 		r.counts, r.report.WasCleared = periodCounts{}, r.wasCleared
 		t.mu.Unlock()
 		r.updateRates(counts.Load)
-		r.updateLoadSplitKey(counts.keys)
+		r.updateLoadSplitKeys(counts)
 		r.updateSize(database)
-		if len(counts.keys) > 0 {
-			r.sampledKeys = counts.keys
+		if len(counts.samples) > 0 {
+			r.samples = counts.samples
 		}
 		measured = append(measured, r)
 	}
@@ -171,7 +209,8 @@ func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *w
 	return report
 }
 
-// buildRangeReports returns the reports of ranges, with the sampled prefixes of the busiest.
+// buildRangeReports returns the reports of ranges, in which only the busiest have
+// sampled prefixes and more than one load split key.
 func buildRangeReports(ranges []*rangeLoad) (reports []wire.RangeReport) {
 	busiest := slices.SortedFunc(slices.Values(ranges), func(a, b *rangeLoad) int {
 		return cmp.Compare(b.report.GetOperationRate(), a.report.GetOperationRate())
@@ -179,9 +218,13 @@ func buildRangeReports(ranges []*rangeLoad) (reports []wire.RangeReport) {
 	for _, r := range ranges {
 		report := r.report
 		if report.GetOperationRate() > 0 && slices.Contains(busiest, r) {
-			for _, key := range r.sampledKeys {
+			count := min(len(r.samples), maxSampledPrefixes)
+			for i := range count {
+				key := r.samples[(2*i+1)*len(r.samples)/(2*count)].key
 				report.SampledPrefixes = append(report.SampledPrefixes, wire.GetSampledPrefix(key))
 			}
+		} else {
+			report.LoadSplitKeys = wire.SelectSplitKeys(report.LoadSplitKeys, 2)
 		}
 		reports = append(reports, report)
 	}
@@ -196,23 +239,4 @@ func (r *rangeLoad) updateRates(sampled wire.Load) {
 	updateRate(&r.report.WriteBytes, sampled.WriteBytes)
 	updateRate(&r.report.Reads, sampled.Reads)
 	r.periodStart = time.Now()
-}
-
-// updateLoadSplitKey tests the candidate against the keys of one period, and replaces it if it fails.
-func (r *rangeLoad) updateLoadSplitKey(keys [][]byte) {
-	r.report.LoadSplitKey = nil
-	slices.SortFunc(keys, bytes.Compare)
-	lowerCount, _ := slices.BinarySearchFunc(keys, r.splitCandidate, bytes.Compare)
-	switch {
-	case len(keys) < maxSampledKeys:
-		r.splitCandidate, r.candidateAge = nil, 0
-	case min(lowerCount, len(keys)-lowerCount) < len(keys)/6:
-		// The median itself would always fall into the larger of two append tails.
-		r.splitCandidate, r.candidateAge = keys[len(keys)/4+rand.N(len(keys)/2)], 0
-	default:
-		r.candidateAge++
-		if r.candidateAge >= stablePeriodCount {
-			r.report.LoadSplitKey = r.splitCandidate
-		}
-	}
 }

@@ -208,14 +208,14 @@ func TestLoadSplitKeyExistsOnlyIfItDividesTheLoad(t *testing.T) {
 	} {
 		var r rangeLoad
 		for period := range 100 {
-			var keys [][]byte
-			for index := range maxSampledKeys {
-				keys = append(keys, testCase.getKey(period, index))
+			counts := periodCounts{sampleCount: minSplitSampleCount}
+			for index := range counts.sampleCount {
+				counts.samples = append(counts.samples, keySample{testCase.getKey(period, index), index})
 			}
-			r.updateLoadSplitKey(keys)
+			r.updateLoadSplitKeys(counts)
 		}
-		if hasKey := r.report.LoadSplitKey != nil; hasKey != testCase.expected {
-			t.Errorf("%s: split key %q", name, r.report.LoadSplitKey)
+		if hasKey := r.report.LoadSplitKeys != nil; hasKey != testCase.expected {
+			t.Errorf("%s: split key %q", name, r.report.LoadSplitKeys)
 		}
 	}
 }

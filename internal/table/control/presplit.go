@@ -20,6 +20,9 @@ const (
 	maxPresplitRanges  = 128
 	// Most tables have no chunks, so these ranges usually stay empty.
 	maxChunkRanges = 16
+	// A hot value of a global index gains buckets within a second, before a range could move. So for
+	// every rangesPerBucket ranges of the index, one bucket has a range of its own from the start.
+	rangesPerBucket = 8
 
 	presplitTimeout = 3 * time.Second
 )
@@ -57,6 +60,9 @@ func listSplitKeys(table *catalog.Table) [][]byte {
 		if indexRangeCount > 1 {
 			splitKeys = append(splitKeys, keys.SplitPoints(keys.IndexBucketPrefix(index.ID, 0), indexRangeCount)...)
 		}
+		for bucket := 1; !index.IsLocal && bucket < indexRangeCount/rangesPerBucket; bucket++ {
+			splitKeys = append(splitKeys, keys.IndexBucketPrefix(index.ID, uint8(bucket)))
+		}
 	}
 	if rangeCount == 1 {
 		return splitKeys
@@ -75,7 +81,8 @@ func listSplitKeys(table *catalog.Table) [][]byte {
 	return splitKeys
 }
 
-// presplitTable prepares the store for a table's expected load. A failure does
+// presplitTable prepares the store for a table's expected load, and waits until the new ranges have
+// moved, which is far cheaper before that load arrives. A failure or timeout does
 // not fail the call, since the store also splits ranges when the load arrives.
 func (c *Controller) presplitTable(ctx context.Context, tableName string) {
 	splitter := c.config.Store.GetCapabilities().Splitter
@@ -84,17 +91,20 @@ func (c *Controller) presplitTable(ctx context.Context, tableName string) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, presplitTimeout)
 	defer cancel()
+	var splitKeys [][]byte
 	err := kv.RunTransaction(ctx, c.config.Store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 		table, err := catalog.Read(ctx, transaction, tableName)
 		if err != nil {
 			return err
 		}
-		if splitKeys := listSplitKeys(table); len(splitKeys) > 0 {
+		if splitKeys = listSplitKeys(table); len(splitKeys) > 0 {
 			err = splitter.SplitAt(ctx, splitKeys)
 		}
 		return err
 	})
-	if err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
+	if err == nil && len(splitKeys) > 0 {
+		splitter.WaitUntilSpread(ctx, splitKeys)
+	} else if err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
 		c.config.Logger.Warn("pre-split failed", "table", tableName, "error", err)
 	}
 }

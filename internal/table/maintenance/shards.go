@@ -16,8 +16,6 @@ import (
 const (
 	shortLoadWindow = 2 * time.Second
 	longLoadWindow  = 30 * time.Second
-
-	splitHintTimeout = 2 * time.Second
 )
 
 // loadMonitor reads the streams' load samples and splits overloaded shards.
@@ -72,14 +70,9 @@ func (m *loadMonitor) splitShards(ctx context.Context, _ kv.ReadVersion, tables 
 // its shards have changed since planned was read.
 func (r *Runner) applySplits(ctx context.Context, planned *catalog.Table, newStarts []uint16) error {
 	shardCount := len(planned.Stream.ShardStarts) + len(newStarts)
-	if splitter := r.Store.GetCapabilities().Splitter; splitter != nil {
-		// The hint comes first, because a range moves at no cost while it is empty.
-		// Unlike index buckets, children start on their parent's nodes, so they need not wait for the moves.
-		hintContext, cancel := context.WithTimeout(ctx, splitHintTimeout)
-		err := splitter.SplitAt(hintContext, stream.ListSplitKeys(planned.Stream.ID, shardCount))
-		cancel()
-		r.reportFailure(ctx, "split_ranges", err)
-	}
+	// The hint comes first, because a range moves at no cost while it is empty.
+	// Unlike index buckets, children start on their parent's nodes, so they need not wait for the moves.
+	r.requestSplits(ctx, stream.ListSplitKeys(planned.Stream.ID, shardCount))
 	var isCurrent bool
 	err := r.runCleanup(ctx, func(transaction *kv.Transaction) error {
 		table, err := catalog.Read(ctx, transaction, planned.Name)

@@ -44,16 +44,20 @@ func (r *Runner) refreshStatistics(ctx context.Context, at kv.ReadVersion, table
 	values, err := r.Store.Get(ctx, at.Version, statisticsKeys)
 	for i, value := range values {
 		if previous, decodeErr := catalog.DecodeValue[catalog.Statistics](value); decodeErr != nil || previous.RefreshAt <= at.StoreTime {
-			err = errors.Join(err, ignoreDropped(r.measureTable(ctx, tables[i])))
+			current, measureErr := r.measureTable(ctx, tables[i])
+			if measureErr == nil {
+				r.requestSplits(ctx, listGrowthSplitKeys(tables[i], tables, previous.UsageByID, current))
+			}
+			err = errors.Join(err, ignoreDropped(measureErr))
 		}
 	}
 	return err
 }
 
-func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
+func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) (usageTotals, error) {
 	samples, err := r.sampleTable(ctx, table)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	total, readBytes := usageTotals{}, 0
 	for segment, sample := range samples {
@@ -65,7 +69,7 @@ func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) error {
 			total.addScaled(sample.whole, 1/(sample.lastHash*sampleSegmentCount-float64(segment)))
 		}
 	}
-	return r.runCleanup(ctx, func(transaction *kv.Transaction) error {
+	return total, r.runCleanup(ctx, func(transaction *kv.Transaction) error {
 		if current, err := catalog.Read(ctx, transaction, table.Name); err != nil || current.ID != table.ID {
 			return err
 		}
