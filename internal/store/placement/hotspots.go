@@ -13,8 +13,10 @@ import (
 
 const (
 	hotSpotThreshold float64 = 1.5
-	// The first nodes that report a rise of the load exceed the mean until the others report, within hotSpotDelay.
-	hotSpotDelay time.Duration = time.Second
+	// The first nodes that report a rise of the load exceed the mean until the others report it too. So no range
+	// is split or moved for its load until loadRiseDelay after the mean has grown by maxSteadyGrowth in one round.
+	maxSteadyGrowth float64       = 1.1
+	loadRiseDelay   time.Duration = 3 * planInterval
 	// hotSpotMoveInterval lets the new replicas of a range measure it before it moves again.
 	hotSpotMoveInterval time.Duration = 4 * time.Second
 	maxMovesPerHotSpot  int           = 32
@@ -26,21 +28,19 @@ func (p *planner) getLoadRatio(load cost) float64 {
 	return max(load[writeDimension]/scale[writeDimension], load[readDimension]/scale[readDimension])
 }
 
-// updateHotSpots must precede the moves of a plan.
+// updateHotSpots must precede the moves of a plan, so that a node is relieved to the mean, not to hotSpotThreshold.
 func (p *planner) updateHotSpots() {
+	if scale := p.getScale(); max(scale[writeDimension]/p.lastScale[writeDimension],
+		scale[readDimension]/p.lastScale[readDimension]) > maxSteadyGrowth {
+		p.loadRiseTime = p.now
+	}
+	p.lastScale = p.getScale()
 	for _, node := range p.nodes {
-		if p.getLoadRatio(node.cost) <= hotSpotThreshold || !p.areLoadsReliable() {
-			node.hotSpotTime = time.Time{}
-		} else if node.hotSpotTime.IsZero() {
-			node.hotSpotTime = p.now
-		}
+		node.isHotSpot = p.areLoadsReliable() && p.getLoadRatio(node.cost) > hotSpotThreshold
 	}
 }
 
-// isHotSpot stays true for the rest of a plan, so that a node is relieved to the mean, not to hotSpotThreshold.
-func (c *cluster) isHotSpot(node *nodeState) bool {
-	return !node.hotSpotTime.IsZero() && c.now.Sub(node.hotSpotTime) >= hotSpotDelay
-}
+func (c *cluster) isLoadRising() bool { return c.now.Sub(c.loadRiseTime) < loadRiseDelay }
 
 // planHotSpots moves ranges off each hot spot, the most load per copied byte first. A range
 // that has just been split has only its share of the parent's load, which is good enough.
@@ -49,7 +49,8 @@ func (p *planner) planHotSpots() {
 	getBenefit := func(r *rangeState) float64 {
 		return p.getLoadRatio(r.getCost()) / float64(max(r.load.Bytes, smallBytes))
 	}
-	for _, source := range selectWindow(selectMatches(p.nodes, p.isHotSpot), p.balanceRound, maxSourcesPerPlan) {
+	sources := selectMatches(p.nodes, func(node *nodeState) bool { return node.isHotSpot })
+	for _, source := range selectWindow(sources, p.balanceRound, maxSourcesPerPlan) {
 		ranges := selectMatches(source.memberOf, func(r *rangeState) bool {
 			return p.isSettled(r) && p.now.Sub(r.moveTime) >= hotSpotMoveInterval && p.getLoadRatio(r.getCost()) > 0 &&
 				p.countCurrentCopies(r, r.Replicas) > 0
@@ -68,7 +69,7 @@ func (p *planner) moveOffHotSpots(r *rangeState, hasRebuild bool) {
 	replicas := slices.Clone(r.Replicas)
 	for i, id := range r.Replicas {
 		source := p.findNode(id)
-		if !p.isHotSpot(source) {
+		if !source.isHotSpot {
 			continue
 		}
 		target := p.chooseLeastLoaded(r, subtractIDs(replicas, []wire.NodeID{id}))

@@ -60,6 +60,7 @@ func TestSingleHotKeyStaysOnItsNodes(t *testing.T) {
 
 func TestSpreadingKeepsItsBudgetAndItsRangesUnderPressure(t *testing.T) {
 	m := newModel(t, 12)
+	m.policy.MaxRangeBytes = 128 << 20
 	m.slowCopies(5 * time.Second)
 	delayCopies := m.editReport
 	m.editReport = func(report *wire.Report) {
@@ -69,9 +70,9 @@ func TestSpreadingKeepsItsBudgetAndItsRangesUnderPressure(t *testing.T) {
 	m.splitEvenly(8 * maxLearnersPerNode)
 	m.runFor(time.Second)
 	for cell := range m.cells { // The ranges that wait for their turn are no longer small.
-		m.cells[cell].Bytes = 1 << 20
+		m.cells[cell].Bytes = 200 << 10
 	}
-	for m.getStatus().MovingRangeCount > 0 {
+	for m.getStatus().MovingRangeCount > 3*len(m.nodes) { // Fewer may be balancing moves.
 		if m.catchUpPercent != pacing.DefaultPercent {
 			t.Fatalf("a budget of %d%% while %d ranges move", m.catchUpPercent, m.getStatus().MovingRangeCount)
 		}

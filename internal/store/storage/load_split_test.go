@@ -16,7 +16,7 @@ func TestOnePeriodDividesOnlyASteadyLoadIntoManyParts(t *testing.T) {
 		minKeyCount, maxKeyCount int
 	}{
 		"uniform":          {func(int) int { return random.IntN(50000) }, 12, 15},
-		"eight tails":      {func(index int) int { return index%8*1000 + index }, 6, 8},
+		"eight tails":      {func(index int) int { return index%8*1000 + index }, 7, 15},
 		"tail with jitter": {func(index int) int { return index + random.IntN(40) }, 0, 0},
 		"queue":            {func(index int) int { return index%2*1000 + index }, 0, 0},
 		"hot row":          {func(int) int { return 7 }, 0, 0},

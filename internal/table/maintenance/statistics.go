@@ -43,7 +43,11 @@ func (r *Runner) refreshStatistics(ctx context.Context, at kv.ReadVersion, table
 	}
 	values, err := r.Store.Get(ctx, at.Version, statisticsKeys)
 	for i, value := range values {
-		if previous, decodeErr := catalog.DecodeValue[catalog.Statistics](value); decodeErr != nil || previous.RefreshAt <= at.StoreTime {
+		previous, decodeErr := catalog.DecodeValue[catalog.Statistics](value)
+		if decodeErr != nil {
+			previous = &catalog.Statistics{}
+		}
+		if previous.RefreshAt <= at.StoreTime {
 			current, measureErr := r.measureTable(ctx, tables[i])
 			if measureErr == nil {
 				r.requestSplits(ctx, listGrowthSplitKeys(tables[i], tables, previous.UsageByID, current))
