@@ -55,7 +55,7 @@ func TestRangesLeaveLaggingNodesBeforeWaitUntilSpreadReturns(t *testing.T) {
 				firstNames = append(firstNames, node.Name)
 			}
 		}
-		delayApplying(cluster, 200*time.Millisecond, firstNames...)
+		delayApplying(cluster, 600*time.Millisecond, firstNames...)
 		var keys [][]byte
 		for index := range 180 {
 			keys = append(keys, fmt.Appendf(nil, "key-%03d", index))

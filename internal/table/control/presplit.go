@@ -97,7 +97,8 @@ func (c *Controller) presplitTable(ctx context.Context, tableName string) {
 		if err != nil {
 			return err
 		}
-		if splitKeys = listSplitKeys(table); len(splitKeys) > 0 {
+		splitKeys = listSplitKeys(table)
+		if len(splitKeys) > 0 {
 			err = splitter.SplitAt(ctx, splitKeys)
 		}
 		return err
