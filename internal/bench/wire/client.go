@@ -94,7 +94,7 @@ func (c *Client) ReserveConnections(count int) {
 func (c *Client) CheckReachable() error {
 	var failures []error
 	for _, endpoint := range c.endpoints {
-		_, err := endpoint.getHealthStatus(nil)
+		_, err := endpoint.getStatus(nil, "/")
 		if err == nil {
 			return nil
 		}

@@ -53,12 +53,13 @@ type connection struct {
 func (e *Endpoint) runHealthChecks(ctx context.Context) {
 	for wait.Sleep(ctx, healthCheckInterval) {
 		if e.unhealthy.Load() {
-			status, err := e.getHealthStatus(nil)
+			// A node that is cut off from the store answers any other path, and then holds each call until its timeout.
+			status, err := e.getStatus(nil, "/ready")
 			e.unhealthy.Store(err != nil || status != fasthttp.StatusOK)
 		}
 		for conn := e.takeExpiredConnection(); conn != nil; conn = e.takeExpiredConnection() {
 			if e.needsConnection() {
-				_, _ = e.getHealthStatus(conn) // An error sets e.unhealthy.
+				_, _ = e.getStatus(conn, "/") // An error sets e.unhealthy.
 			} else {
 				conn.Close()
 			}
@@ -76,14 +77,15 @@ func (e *Endpoint) needsConnection() bool {
 
 func (e *Endpoint) addReservedConnection() {
 	if e.needsConnection() {
-		_, _ = e.getHealthStatus(nil) // An error sets e.unhealthy.
+		_, _ = e.getStatus(nil, "/") // An error sets e.unhealthy.
 	}
 }
 
-// getHealthStatus uses conn, or a new connection if it is nil, and leaves it idle.
-func (e *Endpoint) getHealthStatus(conn *connection) (int, error) {
+// getStatus uses conn, or a new connection if it is nil, and leaves it idle.
+func (e *Endpoint) getStatus(conn *connection, path string) (int, error) {
 	var response fasthttp.Response
-	conn, _, err := e.roundTrip(conn, []byte("GET / HTTP/1.1\r\nHost: "+e.address+"\r\n\r\n"), &response, time.Now(), healthCheckTimeout)
+	message := []byte("GET " + path + " HTTP/1.1\r\nHost: " + e.address + "\r\n\r\n")
+	conn, _, err := e.roundTrip(conn, message, &response, time.Now(), healthCheckTimeout)
 	conn.release()
 	return response.StatusCode(), err
 }

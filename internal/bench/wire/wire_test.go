@@ -167,6 +167,31 @@ func TestDecoderReportsTruncatedDocument(t *testing.T) {
 	}
 }
 
+func TestEndpointThatIsNotReadyStaysExcluded(t *testing.T) {
+	checks := make(chan struct{})
+	client := newTestClient(t, Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/ready" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		select {
+		case checks <- struct{}{}:
+		case <-t.Context().Done():
+		}
+	})
+	endpoint := client.endpoints[0]
+	endpoint.unhealthy.Store(true)
+	for checkCount := 0; checkCount < 2; {
+		select {
+		case <-checks:
+			checkCount++
+		case <-time.After(healthCheckInterval):
+		}
+		if !endpoint.unhealthy.Load() {
+			t.Fatal("the endpoint is healthy, expected it to stay excluded while /ready fails")
+		}
+	}
+}
+
 func TestConsumerKeepsItsReservedConnectionAndDecodesGzip(t *testing.T) {
 	var healthChecked sync.Map
 	client := newTestClient(t, Options{GzipRecords: true}, func(writer http.ResponseWriter, request *http.Request) {
