@@ -169,6 +169,15 @@ func TestPageIngestedBeforeALossIsDiscarded(t *testing.T) {
 	})
 }
 
+// newTransfer returns a transfer that can only store.
+func (n *localNode) newTransfer() *transfer {
+	return &transfer{ctx: n.t.Context(), page: &page{}, copier: &n.copier}
+}
+
+func (n *localNode) ingestCopy(span kv.Range, payload []byte) error {
+	return n.database.IngestCopy(span, payload, n.newTransfer())
+}
+
 // copyRow replaces the keys that start with key by a page that holds only that row.
 func (n *localNode) copyRow(key []byte) {
 	span := kv.PrefixRange(key)
@@ -182,7 +191,7 @@ func (n *localNode) copyRow(key []byte) {
 	n.applyEvent(replica.Discard, spanset.Set{span})
 	n.advanceFlush()
 	n.advanceFlush()
-	requireNoError(n.t, n.finishPage(&page{requested: span, copied: span, source: &wire.Node{}, ingestError: n.database.IngestCopy(span, payload)}))
+	requireNoError(n.t, n.finishPage(&page{requested: span, copied: span, source: &wire.Node{}, ingestError: n.ingestCopy(span, payload)}))
 	n.advanceFlush()
 	n.advanceFlush()
 }

@@ -66,7 +66,7 @@ func TestRebuildDoesNotReplaceKeysThatWereCopiedDuringItsFetch(t *testing.T) {
 	requireNoError(t, err)
 	n.applyEvent(replica.Discard, job.maintained)
 	n.flushAll()
-	requireNoError(t, n.database.IngestCopy(rebuiltKeys, payload))
+	requireNoError(t, n.ingestCopy(rebuiltKeys, payload))
 	n.applyEvent(replica.Fill, job.maintained)
 	n.finishRebuild(job)
 	n.flushAll()

@@ -90,10 +90,7 @@ func (c *blockCursor) releaseBlock() {
 func (c *blockCursor) getKey() []byte { return c.iterator.KV().K.UserKey }
 
 func (c *blockCursor) getSequence() pebble.SeqNum {
-	if c.table.minSequence == c.table.maxSequence { // an ingested table has its number only in the manifest
-		return c.table.minSequence
-	}
-	return c.iterator.KV().SeqNum()
+	return c.table.getSequence(c.iterator.KV().SeqNum())
 }
 
 // getValue returns the value of the entry, which is valid until the cursor moves.
@@ -247,15 +244,24 @@ func (c *blockCursor) loadBlock() error {
 	return err
 }
 
-// decodeBlock verifies a block with its trailer, and decompresses it into the result of allocate.
+// verifyBlock takes a block with its trailer.
 // It does not use block.ValidateChecksum, whose search for a flipped bit would stall the event loop.
-func decodeBlock(stored []byte, allocate func(size int) []byte) ([]byte, error) {
+func verifyBlock(stored []byte) error {
 	const checksumRotation, checksumOffset = 17, 0xa282ead8 // of Pebble's table format
 	size := len(stored) - block.TrailerLen
 	checksum := bits.RotateLeft32(crc32.Checksum(stored[:size+1], castagnoliTable), checksumRotation) + checksumOffset
 	if checksum != binary.LittleEndian.Uint32(stored[size+1:]) {
-		return nil, fmt.Errorf("%w: checksum mismatch", pebble.ErrCorruption)
+		return fmt.Errorf("%w: checksum mismatch", pebble.ErrCorruption)
 	}
+	return nil
+}
+
+// decodeBlock verifies a block with its trailer, and decompresses it into the result of allocate.
+func decodeBlock(stored []byte, allocate func(size int) []byte) ([]byte, error) {
+	if err := verifyBlock(stored); err != nil {
+		return nil, err
+	}
+	size := len(stored) - block.TrailerLen
 	compression := block.CompressionIndicator(stored[size])
 	decodedSize, err := block.DecompressedLen(compression, stored[:size])
 	if err != nil {

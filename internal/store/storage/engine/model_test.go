@@ -130,7 +130,7 @@ func runModel(t *testing.T, w *workload, flushesSingleTables bool) {
 			span := w.newRange()
 			var payload []byte
 			payload, span.End = source.encodeCopy(span, 1<<w.IntN(16))
-			requireNoError(t, db.IngestCopy(span, payload))
+			requireNoError(t, db.ingestCopy(span, payload))
 			expected.apply(kv.ClearRange(span))
 			for key, value := range sourceRows {
 				if span.Contains([]byte(key)) {

@@ -89,7 +89,7 @@ func TestNoFailedReadChangesARow(t *testing.T) {
 		effect []kv.Mutation
 		run    func(db *testDB, rows model) error
 	}{
-		"copy":      {[]kv.Mutation{cleared}, func(db *testDB, _ model) error { return db.IngestCopy(cleared.GetSpan(), slices.Clone(payload)) }},
+		"copy":      {[]kv.Mutation{cleared}, func(db *testDB, _ model) error { return db.ingestCopy(cleared.GetSpan(), slices.Clone(payload)) }},
 		"excise":    {[]kv.Mutation{cleared}, func(db *testDB, _ model) error { return db.exciseSpan(cleared.GetSpan()) }},
 		"ingestion": {[]kv.Mutation{ingestion}, func(db *testDB, _ model) error { return db.Flush(newLayer(ingestion), []byte("state")) }},
 		"flush":     {appended, func(db *testDB, _ model) error { return db.Flush(newLayer(appended...), []byte("state")) }},
@@ -255,7 +255,7 @@ func TestCopyEndsBeforeAnUnreadableBlock(t *testing.T) {
 	corruptFile(t, db.config.FS, listFiles(t, db.config.FS, testDirectory, tableSuffix)[0], 3000)
 	payload, end := db.encodeCopy(allKeys, 1<<20)
 	receiver := openTestDB(t, vfs.NewMem())
-	requireNoError(t, receiver.IngestCopy(kv.Range{End: end}, payload))
+	requireNoError(t, receiver.ingestCopy(kv.Range{End: end}, payload))
 	receiver.expectRows(kv.Range{End: end}, model{}.apply(sets...))
 	_, _, err := (&Rows{Base: db.snapshots.latest}).EncodeFile(kv.Range{Begin: end, End: kv.MaxKey}, 1<<20)
 	if err == nil || errors.Is(err, ErrReplaced) || !getSpan(10, 40).Contains(end) {

@@ -155,7 +155,7 @@ func TestCopyDuringARefreshIsVisible(t *testing.T) {
 		source.flushMutations(sets...)
 		copySpan := func(span kv.Range) error {
 			payload, _ := source.encodeCopy(span, 1<<20)
-			return db.IngestCopy(span, payload)
+			return db.ingestCopy(span, payload)
 		}
 		requireNoError(t, copySpan(getSpan(0, 990)))
 		waitForBackgroundWork() // the refresh takes this time, so the next one waits for the clock

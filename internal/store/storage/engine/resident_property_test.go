@@ -198,7 +198,7 @@ func (p *residentProperty) changeDatabase() {
 		span, sets := p.newReplacement()
 		p.source.flushMutations(append([]kv.Mutation{kv.ClearRange(allKeys)}, sets...)...)
 		payload, _ := p.source.encodeCopy(span, 1<<20)
-		requireNoError(p.t, p.db.IngestCopy(span, payload))
+		requireNoError(p.t, p.db.ingestCopy(span, payload))
 		mutations = append([]kv.Mutation{kv.ClearRange(span)}, sets...)
 	case choice < 84:
 		span, sets := p.newReplacement()

@@ -244,7 +244,7 @@ func TestCopiedRowsAreReadableBeforeAndAfterTheRefresh(t *testing.T) {
 		sendSignal(db.resident.needsRefresh)
 		synctest.Wait() // the next refresh waits for the clock
 		payload, _ := source.encodeCopy(getSpan(10, 30), 1<<20)
-		requireNoError(t, db.IngestCopy(getSpan(10, 30), payload))
+		requireNoError(t, db.ingestCopy(getSpan(10, 30), payload))
 		for _, isStale := range []bool{true, false} {
 			if db.resident.view.Load().stale.overlapsKeys(allKeys) != isStale {
 				t.Errorf("the view is stale: %t, expected %t", !isStale, isStale)

@@ -76,10 +76,7 @@ type rangeClear struct {
 	sequences []pebble.SeqNum
 }
 
-func (f *residentFile) getPath() string {
-	db := f.owner.db
-	return db.fs.PathJoin(db.config.Directory, fmt.Sprintf("%06d%s", f.number, tableSuffix))
-}
+func (f *residentFile) getPath() string { return f.owner.db.getTablePath(f.number) }
 
 // releaseReference may wait for the disk, since it may close a deleted file.
 func (f *residentFile) releaseReference() {
@@ -122,11 +119,6 @@ func (f *residentFile) chargeBytes(size int) {
 	f.owner.metadataBytes.Add(int64(size))
 	f.owner.cache.evictBlocks(f.owner.getCacheCapacity())
 }
-
-// unclosedFile lends a file to a table reader.
-type unclosedFile struct{ vfs.File }
-
-func (unclosedFile) Close() error { return nil }
 
 // loadMetadata opens the file. It loads the key filter too if withKeyFilter is set.
 func (f *residentFile) loadMetadata(withKeyFilter bool) error {
@@ -177,11 +169,7 @@ func (f *residentFile) mayContainKey(key []byte) bool {
 }
 
 func (m *fileMetadata) readFrom(db *DB) error {
-	readable, err := sstable.NewSimpleReadable(unclosedFile{m.handle})
-	if err != nil {
-		return err
-	}
-	reader, err := db.newTableReader(readable)
+	reader, err := db.borrowTableReader(m.handle)
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func TestCopyLandsInRunFilesAndTheBottomLevel(t *testing.T) {
 	pageCount := 0
 	for remaining := allKeys; !remaining.IsEmpty(); pageCount++ {
 		payload, end := source.encodeCopy(remaining, 30_000)
-		requireNoError(t, db.IngestCopy(kv.Range{Begin: remaining.Begin, End: end}, payload))
+		requireNoError(t, db.ingestCopy(kv.Range{Begin: remaining.Begin, End: end}, payload))
 		remaining.Begin = end
 	}
 	db.expectRows(allKeys, expected.apply(items...))

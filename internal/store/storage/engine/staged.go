@@ -41,12 +41,11 @@ func (s *StagedRows) AddFile(span kv.Range, content []byte) error {
 // Remove deletes the files. Layers that hold them then answer ErrReplaced.
 func (s *StagedRows) Remove() {
 	s.isRemoved.Store(true)
+	var paths []string
 	for _, file := range s.files {
-		if err := s.db.fs.Remove(file.staged.path); err != nil && !isMissingFile(err) {
-			s.db.handleBackgroundError(err)
-			return
-		}
+		paths = append(paths, file.staged.path)
 	}
+	s.db.removeUnusedFiles(paths)
 }
 
 type stagedFile struct {

@@ -41,6 +41,8 @@ type viewTable struct {
 	file                     *residentFile
 	minSequence, maxSequence pebble.SeqNum
 	level                    int
+	// wholeSize is the size of the file if the table is all of it, and otherwise 0.
+	wholeSize int64
 	// isFirstOfFile is true of one table of each file.
 	isFirstOfFile bool
 }
@@ -70,7 +72,11 @@ func newTableView(levels [][]pebble.SSTableInfo, retainFile func(number uint64) 
 			view.files = append(view.files, file)
 		}
 		view.maxSequence = max(view.maxSequence, info.LargestSeqNum)
-		return viewTable{getTableSpan(info), file, info.SmallestSeqNum, info.LargestSeqNum, level, isFirstUse}
+		table := viewTable{getTableSpan(info), file, info.SmallestSeqNum, info.LargestSeqNum, level, 0, isFirstUse}
+		if !info.Virtual {
+			table.wholeSize = int64(info.Size)
+		}
+		return table
 	}
 	for i := range levels[0] {
 		table, index := newTable(0, &levels[0][i]), len(view.runs)
@@ -133,6 +139,14 @@ func (r *sortedRun) findFirstTable(bounds kv.Range, isReverse bool) *viewTable {
 	return &r.tables[index]
 }
 
+// getSequence takes the sequence number that the file stores for an entry or a range clear.
+func (t *viewTable) getSequence(stored pebble.SeqNum) pebble.SeqNum {
+	if t.minSequence == t.maxSequence { // an ingested table has its number only in the manifest
+		return t.minSequence
+	}
+	return stored
+}
+
 // findClear returns the newest range clear of the table that contains key and is visible at
 // sequence: its keys and its sequence number. That number is 0 if there is none.
 func (t *viewTable) findClear(metadata *fileMetadata, key []byte, sequence pebble.SeqNum) (kv.Range, pebble.SeqNum) {
@@ -141,10 +155,7 @@ func (t *viewTable) findClear(metadata *fileMetadata, key []byte, sequence pebbl
 		return kv.Range{}, 0
 	}
 	for _, clearSequence := range cleared.sequences {
-		if t.minSequence == t.maxSequence { // as in blockCursor.getSequence
-			clearSequence = t.minSequence
-		}
-		if clearSequence <= sequence {
+		if clearSequence = t.getSequence(clearSequence); clearSequence <= sequence {
 			return cleared.Intersect(t.keys), clearSequence
 		}
 	}
