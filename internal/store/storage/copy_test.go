@@ -71,6 +71,40 @@ func TestCopyUnderWritesAndPowerLossEqualsItsSource(t *testing.T) {
 	})
 }
 
+// runShipment runs scenario once node 2 is a learner of rows that are in the tables of node 1.
+func runShipment(t *testing.T, prepare func(first *testNode), scenario func(h *harness, first, second *testNode)) {
+	runScenario(t, func(h *harness, first *testNode) {
+		second := h.startNode(2, vfs.NewCrashableMem())
+		h.loadRows()
+		prepare(first)
+		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
+		scenario(h, first, second)
+	})
+}
+
+func TestCopyShipsMostBytesUnchanged(t *testing.T) {
+	runShipment(t, func(*testNode) {}, func(h *harness, _, second *testNode) {
+		h.runIdleTicks(2 * time.Second)
+		shipped, copied := testutil.ToFloat64(second.metrics.shippedBytes), testutil.ToFloat64(second.metrics.copiedBytes)
+		if shipped < 0.95*copied || len(second.GetReport().Incomplete) > 0 {
+			h.t.Errorf("%.0f of %.0f bytes were shipped, and the report is %+v", shipped, copied, second.GetReport())
+		}
+	})
+}
+
+func TestDamagedSourceSpreadsNoDamageAndLearnsOfIt(t *testing.T) {
+	runShipment(t, func(first *testNode) { first.corruptBlock(corruptOffset) }, func(h *harness, first, second *testNode) {
+		h.runIdleTicks(600 * time.Millisecond)
+		if damagedCount := testutil.ToFloat64(first.metrics.damagedSpans); damagedCount != 1 {
+			h.t.Errorf("the source has found %.0f damaged spans, expected 1", damagedCount)
+		}
+		missing := second.GetReport().Missing
+		if len(missing) != 1 || missing[0].Contains(getRowKey(900)) || !missing[0].Contains(getRowKey(1200)) {
+			h.t.Errorf("the learner lacks %q, expected the keys from the damage on", missing)
+		}
+	})
+}
+
 func TestCopiedRangeIsReadableOnlyFromItsCopy(t *testing.T) {
 	runScenario(t, func(h *harness, _ *testNode) {
 		second := h.startNode(2, vfs.NewMem())

@@ -40,7 +40,7 @@ func (r *Rows) buildOverlay(view *tableView, upperRuns []sortedRun, span kv.Rang
 	}
 	for i := range upperRuns {
 		input := &runInput{db: r.Base.db, run: &upperRuns[i], sequence: r.Base.maxSequence, remaining: bounds}
-		defer input.closeTable()
+		defer func() { _ = input.closeTable() }() // readWrite has returned the error of any read
 		input.advance = input.readWrite
 		inputs = append(inputs, &input.overlayInput)
 	}

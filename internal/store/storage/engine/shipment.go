@@ -78,7 +78,7 @@ func (r *Rows) encodeTablePage(span kv.Range, byteLimit int) (payload, end []byt
 	for _, table := range tables {
 		file := ShippedFile{table.file.number, false, table.wholeSize, table.keys, table.wholeSize}
 		if !isCandidate(table) || !hasRoomForFile(files, file, byteLimit) || !isWorthShipping(append(files, file), byteLimit) ||
-			r.Base.db.checkShippedTable(table.file.getPath(), file) != nil {
+			!r.Base.db.isIngestible(&table, file) {
 			break
 		}
 		files = append(files, file)
@@ -142,9 +142,32 @@ func (v *tableView) splitOldestRun(span kv.Range) (upperRuns []sortedRun, tables
 	return nil, nil
 }
 
-// canShipTable reports whether table is a whole file with one entry for each key, all of which r includes.
+// canShipTable reports whether table is a whole file, all of whose entries r includes.
 func (r *Rows) canShipTable(table *viewTable) bool {
-	return table.wholeSize > 0 && table.minSequence == table.maxSequence && table.maxSequence <= r.Base.maxSequence
+	return table.wholeSize > 0 && table.maxSequence <= r.Base.maxSequence
+}
+
+// isIngestible reports whether a candidate keeps its meaning when an ingestion gives all its entries one sequence number.
+func (db *DB) isIngestible(table *viewTable, file ShippedFile) bool {
+	path := table.file.getPath()
+	if db.checkShippedTable(path, file) != nil {
+		return false
+	}
+	if table.minSequence == table.maxSequence {
+		return true
+	}
+	// A snapshot may have kept an old value.
+	cursor, err := db.openTableCursor(path, table.keys, false)
+	if err != nil {
+		return false
+	}
+	var lastKey []byte
+	isUnique := true
+	for isUnique && cursor.readRow() {
+		isUnique = !bytes.Equal(cursor.Key, lastKey)
+		lastKey = append(lastKey[:0], cursor.Key...)
+	}
+	return cursor.close() == nil && isUnique
 }
 
 func hasRoomForFile(files []ShippedFile, next ShippedFile, byteLimit int) bool {
@@ -162,8 +185,8 @@ func sumSizes(files []ShippedFile) (size int64) {
 	return size
 }
 
-// checkShippedTable fails unless the table at path has exactly the bounds of file, only point entries, and no
-// stored sequence numbers, which Pebble cannot ingest. All entries of the table must have the same number.
+// checkShippedTable fails unless the table at path has exactly the bounds of file and only point
+// entries. The first and last must have the stored sequence number 0, or Pebble refuses to ingest it.
 func (db *DB) checkShippedTable(path string, file ShippedFile) error {
 	reader, err := db.openTable(path)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -41,7 +42,15 @@ func (t *localTransfer) FetchOverlay(span kv.Range, tableNumbers []uint64) ([]by
 }
 
 func (t *localTransfer) FetchFilePart(file ShippedFile, offset int64) ([]byte, error) {
-	if err := t.startStep(map[bool]string{false: "table", true: "run"}[file.IsRun]); err != nil {
+	name := "table"
+	if file.IsRun {
+		name = "run"
+	} else if slices.ContainsFunc(slices.Concat(t.source.listTables()...), func(table pebble.SSTableInfo) bool {
+		return uint64(table.BackingSSTNum) == file.Number && table.SmallestSeqNum < table.LargestSeqNum
+	}) {
+		name = "table with sequence numbers"
+	}
+	if err := t.startStep(name); err != nil {
 		return nil, err
 	}
 	return t.source.ReadShippedFile(file, offset, t.byteLimit)
@@ -72,8 +81,7 @@ type shipmentModel struct {
 	buffered [layerCount][]kv.Mutation
 	later    []kv.Mutation
 	// old makes compactions keep sequence numbers and hidden entries.
-	old    *Snapshot
-	counts map[string]int
+	old *Snapshot
 }
 
 const shipmentKeyCount = 1500
@@ -124,12 +132,11 @@ func (m *shipmentModel) copySpan(receiver *testDB, span kv.Range) {
 		requireNoError(receiver.t, err)
 		m.layers = layers
 		page := kv.Range{Begin: span.Begin, End: end}
-		if err := receiver.IngestCopy(page, payload, m); errors.Is(err, ErrShipmentChanged) {
-			m.counts["changed"]++
+		err = receiver.IngestCopy(page, payload, m)
+		if errors.Is(err, ErrShipmentChanged) {
 			continue
-		} else {
-			requireNoError(receiver.t, err)
 		}
+		requireNoError(receiver.t, err)
 		var clipped []kv.Mutation
 		for i := range m.later {
 			clipped = spanset.Set{page}.AppendClipped(clipped, &m.later[i])
@@ -148,7 +155,7 @@ func TestShipmentsMatchModelWhileTheSourceChanges(t *testing.T) {
 			sizes.FileBytes, sizes.MaxFileBytes, sizes.BlockBytes, sizes.BaseLevelBytes = 4<<10, 16<<10, 512, 16<<10
 			source, err := tryOpenTestDB(t, vfs.NewMem(), sizes)
 			requireNoError(t, err)
-			m := &shipmentModel{rows: model{}, old: source.AcquireSnapshot(), counts: counts}
+			m := &shipmentModel{rows: model{}, old: source.AcquireSnapshot()}
 			defer func() { m.old.Release() }()
 			m.Rand, m.source = rand.New(rand.NewPCG(seed, 2)), source
 			m.beforeStep = func(name string) error {
@@ -172,7 +179,7 @@ func TestShipmentsMatchModelWhileTheSourceChanges(t *testing.T) {
 			}
 		})
 	}
-	for _, name := range []string{"table", "run", "overlay", "changed"} {
+	for _, name := range []string{"table", "table with sequence numbers", "run", "overlay"} {
 		if counts[name] == 0 {
 			t.Errorf("the runs have reached only %v, expected also %q", counts, name)
 		}
@@ -241,7 +248,8 @@ func TestInterruptedShipmentLeavesNoFileAndNoChange(t *testing.T) {
 			for stepCount := 0; ; stepCount++ {
 				remainingCount, crashed := stepCount, disk
 				transfer.beforeStep = func(string) error {
-					if remainingCount--; remainingCount >= 0 {
+					remainingCount--
+					if remainingCount >= 0 {
 						return nil
 					}
 					crashed = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
@@ -262,6 +270,56 @@ func TestInterruptedShipmentLeavesNoFileAndNoChange(t *testing.T) {
 			openTestDB(t, disk.CrashClone(vfs.CrashCloneCfg{})).expectRows(allKeys, rows)
 		})
 	}
+}
+
+func TestOverlayIsRefusedOnceTheShippedTablesAreNotTheOldestRows(t *testing.T) {
+	appended := newSets(kv.AppendClass, 0, 0, 60)
+	for name, change := range map[string]func(*testDB){
+		"compaction": func(db *testDB) { requireNoError(db.t, db.tree.Compact(db.t.Context(), []byte{0}, kv.MaxKey, false)) },
+		"copy": func(db *testDB) {
+			payload, _ := db.encodeCopy(getSpan(50, 55), 1<<20)
+			requireNoError(db.t, db.ingestCopy(getSpan(50, 55), payload))
+		},
+		"run file": func(db *testDB) { db.flushMutations(appended...) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			transfer, span, _ := newShipment(t, 'i')
+			tables := slices.DeleteFunc(transfer.source.listTables()[levelCount-1], func(table pebble.SSTableInfo) bool {
+				return !span.Contains(table.Smallest.UserKey)
+			})
+			span.Begin = nil
+			_, err := transfer.FetchOverlay(span, []uint64{uint64(tables[0].BackingSSTNum)})
+			requireNoError(t, err)
+			change(transfer.source)
+			waitForBackgroundWork()
+			if _, err := transfer.FetchOverlay(span, []uint64{uint64(tables[0].BackingSSTNum)}); !errors.Is(err, ErrShipmentChanged) {
+				t.Errorf("error %v after a %s, expected ErrShipmentChanged", err, name)
+			}
+		})
+	}
+}
+
+func TestTableWithAnOldValueIsNotShipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, sets := openLayeredDB(t, vfs.NewMem()), newSets('i', 0, 0, 60)
+		source.flushMutations(sets...)
+		old, newer := source.AcquireSnapshot(), kv.Set(sets[30].Key, []byte("new"))
+		defer old.Release()
+		source.flushMutations(newer)
+		waitForBackgroundWork()
+		requireNoError(t, source.tree.Compact(t.Context(), sets[0].Key, sets[59].Key, false))
+		waitForBackgroundWork()
+		transfer := &localTransfer{source: source, byteLimit: 16 << 10, beforeStep: func(name string) error {
+			if name != "write" {
+				t.Errorf("the page has the step %q, expected only rows", name)
+			}
+			return nil
+		}}
+		receiver := openTestDB(t, vfs.NewMem())
+		_, err := transfer.copyPage(receiver, source.AcquireSnapshot(), getSpan(0, 60))
+		requireNoError(t, err)
+		receiver.expectRows(allKeys, model{}.apply(sets...).apply(newer))
+	})
 }
 
 func TestShippedTablesAreResidentAfterTheNextFlush(t *testing.T) {

@@ -155,7 +155,8 @@ func (t *viewTable) findClear(metadata *fileMetadata, key []byte, sequence pebbl
 		return kv.Range{}, 0
 	}
 	for _, clearSequence := range cleared.sequences {
-		if clearSequence = t.getSequence(clearSequence); clearSequence <= sequence {
+		clearSequence = t.getSequence(clearSequence)
+		if clearSequence <= sequence {
 			return cleared.Intersect(t.keys), clearSequence
 		}
 	}
