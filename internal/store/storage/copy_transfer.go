@@ -92,6 +92,7 @@ func (t *transfer) FetchFilePart(file engine.ShippedFile, offset int64) ([]byte,
 }
 
 func (t *transfer) fetchPart(request copyRequest) (part []byte, err error) {
+	request.IsBulk = t.request.IsBulk
 	part, t.fetchError = t.role.callCopy(t.ctx, t.source, request)
 	t.hasParts = true
 	if t.fetchError == nil {
