@@ -58,6 +58,19 @@ func getRoles(index int) []wire.Role {
 	}
 }
 
+// splitKeySpaces returns the split keys once their ranges have moved.
+func splitKeySpaces(t *testing.T, cluster *storetest.Cluster, rangeCount int) [][]byte {
+	time.Sleep(3 * time.Second)
+	splitKeys := listSplitKeys(rangeCount)
+	if err := cluster.Admin.SplitAt(t.Context(), splitKeys); err != nil {
+		t.Fatal(err)
+	}
+	for isMoving := true; isMoving; isMoving = cluster.GetStatus().MovingRangeCount > 0 {
+		time.Sleep(2 * time.Second)
+	}
+	return splitKeys
+}
+
 func startModel(t *testing.T) *model {
 	seed := rand.Uint64()
 	m := &model{t: t, network: newNetwork(seed), metrics: prometheus.NewRegistry()}
@@ -66,14 +79,7 @@ func startModel(t *testing.T) *model {
 	m.cluster = storetest.Start(t, storetest.Options{
 		NodeCount: voterCount + *logNodeCount + *storageNodeCount, GetRoles: getRoles, Seed: seed, SyncLatency: *syncLatency,
 	})
-	time.Sleep(3 * time.Second)
-	splitKeys := listSplitKeys(*storageNodeCount)
-	if err := m.cluster.Admin.SplitAt(t.Context(), splitKeys); err != nil {
-		t.Fatal(err)
-	}
-	for isMoving := true; isMoving; isMoving = m.cluster.GetStatus().MovingRangeCount > 0 {
-		time.Sleep(2 * time.Second)
-	}
+	splitKeys := splitKeySpaces(t, m.cluster, *storageNodeCount)
 	for i := range *apiNodeCount {
 		client := m.cluster.Connect(fmt.Sprint("api-", i), storetest.GetZone(i))
 		if _, _, err := client.GetFresh(t.Context(), splitKeys); err != nil { // opens the connections

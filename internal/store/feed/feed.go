@@ -139,8 +139,11 @@ func (f *Feed) ReadChanges(ctx context.Context, after, until kv.Version, visit f
 func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.OrderRecord, *wire.ReadOrderResponse, error) {
 	topology, leader, voters := f.locator.GetTopology(), f.locator.GetLeader(), slices.Clone(f.locator.GetVoters())
 	rankVoter := func(address string) int64 {
-		isInZone := slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.Address == address && node.Zone == f.location.Zone })
-		return f.peers.RankPeer(address, address == leader, !isInZone)
+		distance := wire.SameRegion
+		if node := topology.FindNodeByAddress(address); node != nil {
+			distance = f.location.GetDistance(node)
+		}
+		return f.peers.RankPeer(address, distance == wire.OtherRegion, address == leader, distance != wire.SameZone)
 	}
 	slices.SortStableFunc(voters, func(a, b string) int { return cmp.Compare(rankVoter(a), rankVoter(b)) })
 	lastError, lostCount := errors.New("no voter is known"), 0

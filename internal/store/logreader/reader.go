@@ -153,7 +153,7 @@ func (r *Reader) Collect() (sliceCount int) {
 		if len(call.response) > 0 && !call.isPaced {
 			r.lastDuration, r.lastEndTime = time.Since(call.startTime), time.Now()
 		}
-		if time.Since(call.startTime) >= slowPullDuration {
+		if r.isSlow(call) {
 			r.pacedSliceLimit = max(r.pacedSliceLimit/2, minSlicesPerPacedPull)
 		} else if len(call.response) == r.pacedSliceLimit {
 			r.pacedSliceLimit = min(2*r.pacedSliceLimit, maxSlicesPerPacedPull)
@@ -174,6 +174,17 @@ func (r *Reader) Collect() (sliceCount int) {
 	return sliceCount
 }
 
+func (r *Reader) getWideAreaDelay(call *pull) time.Duration {
+	if r.config.Location.IsRemote(call.holder) {
+		return wire.MaxRegionRoundTrip
+	}
+	return 0
+}
+
+func (r *Reader) isSlow(call *pull) bool {
+	return time.Since(call.startTime) >= slowPullDuration+r.getWideAreaDelay(call)
+}
+
 // endPull frees the holder of call. A response can end early, so only a holder that fails
 // with a nil err has shown that it lacks the slices. A later response still delivers its slices.
 func (r *Reader) endPull(call *pull, isHolderUsable bool, err error) {
@@ -187,7 +198,7 @@ func (r *Reader) endPull(call *pull, isHolderUsable bool, err error) {
 		return
 	}
 	// A replay needs every holder, also one that was still starting, and loses little by a quick failure.
-	if !call.isPaced || time.Since(call.startTime) >= slowPullDuration {
+	if !call.isPaced || r.isSlow(call) {
 		r.config.Holders.RecordFailure(call.holder.Address)
 	}
 	for _, s := range call.slices {
@@ -225,7 +236,7 @@ func (r *Reader) Request(s *Slice, now time.Time) bool {
 }
 
 // chooseHolder returns the best holder that has not failed in this round, or nil.
-// Each holder has its own budget, so paced pulls also use those of other zones.
+// Each holder has its own budget, so paced pulls also use those in the other zones of the region.
 func (r *Reader) chooseHolder(s *Slice) (best *wire.Node) {
 	topology := r.config.GetTopology()
 	var bestRank int64
@@ -239,7 +250,9 @@ func (r *Reader) chooseHolder(s *Slice) (best *wire.Node) {
 		}
 		call := r.activePulls[id]
 		isBusy := r.Mode == wire.PullPaced && !call.canAdd(s)
-		rank := r.config.Holders.RankPeer(node.Address, node.IsDown, isBusy, node.Zone != r.config.Location.Zone)
+		distance := r.config.Location.GetDistance(node)
+		rank := r.config.Holders.RankPeer(
+			node.Address, node.IsDown, distance == wire.OtherRegion, isBusy, distance != wire.SameZone)
 		if call != nil && call.isReleased {
 			rank = math.MaxInt64
 		}
@@ -300,6 +313,7 @@ func (r *Reader) sendPull(call *pull, now time.Time) {
 		if now.Sub(r.lastEndTime) < r.lastDuration {
 			timeout += hedgeFactor * r.lastDuration
 		}
+		timeout += r.getWideAreaDelay(call)
 	}
 	call.startTime, call.hedgeTime = now, now.Add(timeout)
 	r.config.Client.Start(call.holder.Address, method, request.Encode(), func(payload []byte, err error) {

@@ -28,18 +28,63 @@ const (
 	failureMemory = 30 * time.Second
 
 	latencySampleWeight = 32
+	// firstRemoteHedgeDelay applies to a remote group until one of its peers has answered.
+	firstRemoteHedgeDelay = 200 * time.Millisecond
+	// The mean of a remote group that has had no call for maxGroupIdleTime is replaced by its next sample.
+	maxGroupIdleTime = time.Second
 )
 
 // Tracker covers the nodes that serve one kind of call. Its zero value is
 // ready, and it is safe for concurrent use.
+//
+// A peer is compared with its group, which the caller names: "" for the caller's region, or another region.
 type Tracker struct {
-	meanLatency atomic.Int64 // exponentially weighted, in nanoseconds
+	local group
 
-	mutex sync.Mutex
-	peers map[string]*peer // by address
+	mutex        sync.Mutex
+	peers        map[string]*peer // by address
+	remoteGroups map[string]*group
+}
+
+type group struct {
+	isRemote bool
+	// These are in nanoseconds. meanLatency is exponentially weighted.
+	meanLatency, minHedgeDelay atomic.Int64
+	// callTime is the start of the last timed call. It is guarded by Tracker.mutex.
+	callTime time.Time
+}
+
+func (g *group) isStale(now time.Time) bool {
+	return g.isRemote && now.Sub(g.callTime) > maxGroupIdleTime
+}
+
+func (g *group) getMeanLatency() time.Duration { return time.Duration(g.meanLatency.Load()) }
+
+func (g *group) getHedgeDelay() time.Duration {
+	mean := g.getMeanLatency()
+	if g.isRemote && mean == 0 {
+		return firstRemoteHedgeDelay
+	}
+	return min(max(hedgeFactor*mean, minHedgeDelay, time.Duration(g.minHedgeDelay.Load())), MaxHedgeDelay)
+}
+
+func (t *Tracker) getGroup(name string) *group {
+	if name == "" {
+		return &t.local
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.remoteGroups == nil {
+		t.remoteGroups = map[string]*group{}
+	}
+	if t.remoteGroups[name] == nil {
+		t.remoteGroups[name] = &group{isRemote: true}
+	}
+	return t.remoteGroups[name]
 }
 
 type peer struct {
+	group        *group // of the last timed call
 	pendingCount int
 	// lastProgress is the time of the last reply, or of the first call since.
 	lastProgress time.Time
@@ -47,13 +92,39 @@ type peer struct {
 	failureTime  time.Time
 }
 
-// GetMeanLatency returns the recent latency of successful timed calls to all peers.
-func (t *Tracker) GetMeanLatency() time.Duration { return time.Duration(t.meanLatency.Load()) }
+// GetMeanLatency returns the recent latency of successful timed calls to the peers of group "".
+func (t *Tracker) GetMeanLatency() time.Duration { return t.local.getMeanLatency() }
 
-// GetHedgeDelay returns the time after which a call should be repeated on another peer.
-func (t *Tracker) GetHedgeDelay() time.Duration {
-	return min(max(hedgeFactor*t.GetMeanLatency(), minHedgeDelay), MaxHedgeDelay)
+// GetRemoteLatency is GetMeanLatency for another group. It is 0 for group "", and before the first answer.
+func (t *Tracker) GetRemoteLatency(groupName string) time.Duration {
+	if groupName == "" {
+		return 0
+	}
+	return t.getGroup(groupName).getMeanLatency()
 }
+
+// GetHedgeDelay returns the time after which a call to a peer of group "" should be repeated on another.
+func (t *Tracker) GetHedgeDelay() time.Duration { return t.local.getHedgeDelay() }
+
+// GetGroupHedgeDelay is GetHedgeDelay for any group.
+func (t *Tracker) GetGroupHedgeDelay(groupName string) time.Duration {
+	return t.getGroup(groupName).getHedgeDelay()
+}
+
+// NeedsSample reports whether a remote group has had no recent call. A caller
+// that prefers the nearest group must call this one too, or a high mean would last.
+func (t *Tracker) NeedsSample(groupName string, now time.Time) bool {
+	if groupName == "" {
+		return false
+	}
+	peerGroup := t.getGroup(groupName)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return peerGroup.isStale(now)
+}
+
+// SetMinHedgeDelay bounds GetHedgeDelay, and so the latency at which a peer of group "" becomes suspect.
+func (t *Tracker) SetMinHedgeDelay(delay time.Duration) { t.local.minHedgeDelay.Store(int64(delay)) }
 
 func (t *Tracker) getPeerLocked(address string) *peer {
 	if t.peers == nil {
@@ -61,7 +132,7 @@ func (t *Tracker) getPeerLocked(address string) *peer {
 	}
 	p := t.peers[address]
 	if p == nil {
-		p = &peer{}
+		p = &peer{group: &t.local}
 		t.peers[address] = p
 	}
 	return p
@@ -73,7 +144,7 @@ func (t *Tracker) IsSuspect(address string, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.getPeerLocked(address)
-	isSilent := p.pendingCount > 0 && now.Sub(p.lastProgress) >= t.GetHedgeDelay()
+	isSilent := p.pendingCount > 0 && now.Sub(p.lastProgress) >= p.group.getHedgeDelay()
 	return isSilent || now.Before(p.slowUntil) || now.Sub(p.failureTime) < failureAvoidance
 }
 
@@ -109,16 +180,24 @@ func (t *Tracker) GetFailureTime(address string) time.Time {
 
 // CallTimer measures one call of ordinary size. Its zero value measures nothing.
 type CallTimer struct {
-	tracker   *Tracker
-	peer      *peer
-	startTime time.Time
+	tracker      *Tracker
+	group        *group
+	peer         *peer
+	startTime    time.Time
+	replacesMean bool
 }
 
-// StartTimer begins a timed call to address.
-func (t *Tracker) StartTimer(address string) CallTimer {
+// StartTimer begins a timed call to address, which is in group "".
+func (t *Tracker) StartTimer(address string) CallTimer { return t.StartGroupTimer(address, "") }
+
+// StartGroupTimer is StartTimer for a peer in any group.
+func (t *Tracker) StartGroupTimer(address, groupName string) CallTimer {
+	peerGroup := t.getGroup(groupName)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	timer := CallTimer{t, t.getPeerLocked(address), time.Now()}
+	now := time.Now()
+	timer := CallTimer{t, peerGroup, t.getPeerLocked(address), now, peerGroup.isStale(now)}
+	timer.peer.group, peerGroup.callTime = peerGroup, now
 	if timer.peer.pendingCount == 0 {
 		timer.peer.lastProgress = timer.startTime
 	}
@@ -132,7 +211,7 @@ func (c CallTimer) Stop(callErr error) {
 		return
 	}
 	now := time.Now()
-	latency, hedgeDelay := now.Sub(c.startTime), c.tracker.GetHedgeDelay()
+	latency, hedgeDelay := now.Sub(c.startTime), c.group.getHedgeDelay()
 	c.tracker.mutex.Lock()
 	defer c.tracker.mutex.Unlock()
 	c.peer.pendingCount--
@@ -142,7 +221,11 @@ func (c CallTimer) Stop(callErr error) {
 	}
 	if callErr == nil {
 		// The cap keeps one stalled peer from raising the hedge delay for all.
-		excess := min(latency, hedgeDelay) - c.tracker.GetMeanLatency()
-		c.tracker.meanLatency.Add(int64(excess) / latencySampleWeight)
+		mean := c.group.getMeanLatency()
+		excess := min(latency, hedgeDelay) - mean
+		if !c.replacesMean && (!c.group.isRemote || mean > 0) {
+			excess /= latencySampleWeight
+		}
+		c.group.meanLatency.Add(int64(excess))
 	}
 }

@@ -1,6 +1,12 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// MaxRegionRoundTrip is the round trip between regions that fixed timeouts allow for. A longer one costs repeated calls.
+const MaxRegionRoundTrip = 80 * time.Millisecond
 
 // Location is where a process runs. Region is empty in a cluster without regions.
 // A zone belongs to one region, so nodes with equal zones have equal regions.
