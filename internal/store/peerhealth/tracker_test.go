@@ -60,3 +60,27 @@ func TestFailedPeersRankLastInTheOrderOfTheirFailures(t *testing.T) {
 		}
 	})
 }
+
+func TestRemoteGroupHasItsOwnLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var peers Tracker
+		recordCall := func(latency time.Duration) {
+			timer := peers.StartGroupTimer("remote", "west")
+			time.Sleep(latency)
+			timer.Stop(nil)
+		}
+		recordCall(150 * time.Millisecond) // includes a handshake
+		time.Sleep(maxGroupIdleTime)
+		if !peers.NeedsSample("west", time.Now()) {
+			t.Error("an idle group needs no sample")
+		}
+		const latency = 60 * time.Millisecond
+		recordCall(latency)
+		if peers.GetRemoteLatency("west") != latency || peers.GetHedgeDelay() != minHedgeDelay {
+			t.Errorf("remote latency %v, local hedge delay %v", peers.GetRemoteLatency("west"), peers.GetHedgeDelay())
+		}
+		if peers.IsSuspect("remote", time.Now()) || peers.NeedsSample("west", time.Now()) {
+			t.Error("a peer with its group's latency is suspect, or needs a sample")
+		}
+	})
+}
