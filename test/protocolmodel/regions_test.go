@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	roundTripsText = flag.String("round-trips", "12,65,50", "milliseconds between the regions 0 and 1, 0 and 2, and 1 and 2")
+	roundTripsText = flag.String("round-trips", "12,65,50", "milliseconds between the regions 0-1, 0-2 and 1-2")
 	regionRate     = flag.Float64("region-rate", 300, "calls per second in each region")
 	regionDuration = flag.Duration("region-duration", 2*time.Second, "simulated time that TestRegionModel measures")
 )

@@ -78,7 +78,7 @@ type localVersions struct {
 	requestTime atomic.Int64
 }
 
-// getLocalState returns the last answer of a local voter, or nil unless that is as recent as one of the leader would be.
+// getLocalState returns the last answer of a local voter, or nil if it is older than a reused one of the leader.
 // Versions count time, so the leader's last answer shows a voter that is catching up or cut off.
 func (q *versionQueue) getLocalState() *wire.LeaderState {
 	local, newest := q.local.state.Load(), q.newest.Load()

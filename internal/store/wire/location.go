@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// MaxRegionRoundTrip is the round trip between regions that fixed timeouts allow for. A longer one costs repeated calls.
+// MaxRegionRoundTrip is the round trip between regions that fixed timeouts allow for.
+// A longer one costs repeated calls.
 const MaxRegionRoundTrip = 80 * time.Millisecond
 
 // Location is where a process runs. Region is empty in a cluster without regions.
