@@ -121,7 +121,8 @@ func (c *Client) fetchLocalState(ctx context.Context) *wire.LeaderState {
 }
 
 // addRegionalHolders extends expected to all but one of the copies in the client's region, and one in each other
-// region, on nodes that seem healthy. The nearest region then completes the batch, and each gets it once.
+// region. The nearest region then completes the batch, and each gets it once. A region with no healthy
+// node is skipped only while the others suffice and answer in time: it may just have returned.
 func (r *replication) addRegionalHolders(topology *wire.Topology, expected []*wire.Node) []*wire.Node {
 	isNeeded := func(node *wire.Node) bool {
 		missingCount := 1
@@ -135,9 +136,13 @@ func (r *replication) addRegionalHolders(topology *wire.Topology, expected []*wi
 		}
 		return missingCount > 0
 	}
+	needsEveryRegion := slices.ContainsFunc(r.selectNodes(appendOverdue), r.client.location.IsRemote)
 	for len(r.attempts) < maxAppendAttempts {
 		attempt := r.chooseLogNode(topology, expected, isNeeded)
-		if attempt.node == nil || attempt.isSuspect {
+		if attempt.isSuspect && !topology.IsSafePlacement(expected, topology.GetMinBatchCopies()) {
+			needsEveryRegion = true
+		}
+		if attempt.node == nil || (attempt.isSuspect && !needsEveryRegion) {
 			break
 		}
 		expected, r.attempts = append(expected, attempt.node), append(r.attempts, attempt)
