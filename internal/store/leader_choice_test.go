@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +9,9 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer/leadership"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -88,5 +91,41 @@ func TestLeaderFollowsTheListOfRegions(t *testing.T) {
 		expectLeaderRegion(second, 10*time.Second)
 		setIsolated(false)
 		expectLeaderRegion(first, 10*time.Second)
+	})
+}
+
+// Log nodes and idle clients learn of a new leader only through their watch of the topology.
+func TestTransferStallsWritesForLessThanARetryInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := storetest.Start(t, storetest.Options{NodeCount: 6, RegionCount: 3})
+		var idleClients []*store.Connection
+		for index := range 8 {
+			idleClients = append(idleClients, cluster.Connect(fmt.Sprint("client-", index), ""))
+		}
+		time.Sleep(5 * time.Second)
+		former := cluster.FindLeader()
+		isRemote := func(machine *storetest.Machine) bool { return machine.Region != former.Region }
+		regions := []string{cluster.Machines[slices.IndexFunc(cluster.Machines, isRemote)].Region}
+		if _, err := locator.CallLeader(t.Context(), cluster.Admin.Locator, wire.SetLeaderRegions, regions); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(leadership.HoldDuration - 100*time.Millisecond)
+		var longest time.Duration
+		for deadline, laterCount := time.Now().Add(2*time.Second), 0; laterCount < 10 && time.Now().Before(deadline); {
+			startTime := time.Now()
+			writeKey(t, cluster.Admin, "during")
+			longest = max(longest, time.Since(startTime))
+			if cluster.Admin.Locator.GetLeader() != former.Address {
+				laterCount++
+			}
+		}
+		if longest >= locator.RetryInterval {
+			t.Errorf("a write took %v, expected less than %v", longest, locator.RetryInterval)
+		}
+		for _, client := range idleClients {
+			if client.Locator.GetLeader() == former.Address {
+				t.Fatalf("an idle client still has %s as the leader, expected its successor", former.Name)
+			}
+		}
 	})
 }

@@ -87,10 +87,11 @@ func (l *Locator) fetchTopology(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, wire.WatchTimeout+replyTimeout)
 	defer cancel()
 	l.mu.Lock()
+	topology := l.GetTopology()
+	request := wire.WatchRequest{Epoch: topology.Epoch, Term: l.term}
 	l.cancelWatch = cancel
 	l.mu.Unlock()
-	topology := l.GetTopology()
-	response, err := wire.WatchTopology.Call(ctx, l.client, address, wire.WatchRequest{Epoch: topology.Epoch})
+	response, err := wire.WatchTopology.Call(ctx, l.client, address, request)
 	if err == nil {
 		err = l.CheckGroup(address, response.GroupID)
 	}
