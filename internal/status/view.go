@@ -101,7 +101,12 @@ func (r *Report) listFacts() (facts []health.Fact) {
 	}
 	var causes []string
 	if r.ThrottleReason != "" {
-		causes = append(causes, fmt.Sprintf("the store refuses background work and %d%% of writes, because %s", r.Admission.ShedPercent, r.ThrottleReason))
+		percent, scope := r.Admission.ShedPercent, ""
+		if !r.Admission.ShedsBackground && percent == 0 {
+			percent, scope = r.Admission.RangeShedPercent, " to some ranges"
+		}
+		causes = append(causes, fmt.Sprintf("the store refuses background work and %d%% of writes%s, because %s",
+			percent, scope, r.ThrottleReason))
 	}
 	if r.Traffic != nil && r.Traffic.Refused > 0 {
 		causes = append(causes, fmt.Sprintf("API nodes refuse %s of all calls", formatPercent(getShare(r.Traffic.Refused, r.Traffic))))

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -15,11 +16,17 @@ import (
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
-// delayApplying makes the storage nodes in names receive order records and batches late, as if they were overloaded.
+// getRolesByThrees returns the roles of 3 sequencers, 6 log nodes and then storage nodes.
+func getRolesByThrees(index int) []wire.Role {
+	roles := []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleLog, wire.RoleStorage}
+	return []wire.Role{roles[min(index/3, len(roles)-1)]}
+}
+
+// delayApplying makes the storage nodes in names receive batches late, as if they were overloaded.
 func delayApplying(cluster *storetest.Cluster, lag time.Duration, names ...string) {
 	var sources []string
 	for _, machine := range cluster.Machines {
-		if !machine.HasRole(wire.RoleStorage) {
+		if machine.HasRole(wire.RoleLog) {
 			sources = append(sources, machine.Host)
 		}
 	}
@@ -46,7 +53,7 @@ func startWriting(t *testing.T, store kv.Store, key []byte) {
 func TestRangesLeaveLaggingNodesBeforeWaitUntilSpreadReturns(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := storetest.Start(t, storetest.Options{NodeCount: 12, StorageNodeCount: 9, Seed: 1})
+		cluster := storetest.Start(t, storetest.Options{NodeCount: 18, GetRoles: getRolesByThrees, Seed: 1})
 		startWriting(t, cluster.Admin, []byte("a"))
 		time.Sleep(2 * time.Second)
 		var firstNames []string
@@ -73,6 +80,60 @@ func TestRangesLeaveLaggingNodesBeforeWaitUntilSpreadReturns(t *testing.T) {
 			if status.MovingRangeCount > 0 || node.ReplicaCount > len(keys)/3+3 {
 				t.Fatalf("%d ranges move, and %s has %d replicas", status.MovingRangeCount, node.Name, node.ReplicaCount)
 			}
+		}
+	})
+}
+
+// startSpreadCluster returns a cluster of 12 storage nodes, and the first keys of its 48 ranges.
+func startSpreadCluster(t *testing.T) (cluster *storetest.Cluster, keys [][]byte) {
+	cluster = storetest.Start(t, storetest.Options{NodeCount: 21, GetRoles: getRolesByThrees, Seed: 1})
+	for index := range 48 {
+		keys = append(keys, fmt.Appendf(nil, "key-%03d", index))
+	}
+	time.Sleep(2 * time.Second) // All nodes join.
+	if err := cluster.Admin.SplitAt(t.Context(), keys); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Admin.WaitUntilSpread(t.Context(), keys)
+	startWriting(t, cluster.Admin, keys[0])
+	time.Sleep(time.Second)
+	return cluster, keys
+}
+
+func TestLaggingRangeRefusesOnlyCommitsToItsNodes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, keys := startSpreadCluster(t)
+		topology := cluster.Admin.Locator.GetTopology()
+		getReplicas := func(key []byte) []wire.NodeID { return topology.Ranges[topology.FindRange(key)].Replicas }
+		lagging := getReplicas(keys[0])
+		var names []string
+		for _, id := range lagging {
+			names = append(names, topology.FindNode(id).Name)
+		}
+		delayApplying(cluster, 400*time.Millisecond, names...)
+		time.Sleep(3 * time.Second)
+		countRefusals := func(key []byte) (count int) {
+			for range 20 {
+				err := kv.RunTransaction(t.Context(), cluster.Admin, kv.PriorityDefault, func(tx *kv.Transaction) error {
+					tx.Write(kv.Set(key, key))
+					return nil
+				})
+				if errors.Is(err, kv.ErrOverloaded) {
+					count++
+				} else if err != nil {
+					t.Fatal(err)
+				}
+			}
+			return count
+		}
+		otherKey := keys[slices.IndexFunc(keys, func(key []byte) bool {
+			return !slices.ContainsFunc(getReplicas(key), func(id wire.NodeID) bool { return slices.Contains(lagging, id) })
+		})]
+		laggingCount, otherCount := countRefusals(keys[0]), countRefusals(otherKey)
+		if laggingCount == 0 || otherCount > 0 || cluster.Admin.GetAdmittedShare() < 1 {
+			t.Errorf("%d commits to the lagging range and %d to another were refused; %+v",
+				laggingCount, otherCount, cluster.GetStatus().Admission)
 		}
 	})
 }

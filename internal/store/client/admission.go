@@ -30,7 +30,30 @@ func (c *Client) getAdmission() wire.Admission {
 func (c *Client) GetAdmittedShare() float64 { return 1 - float64(c.getAdmission().ShedPercent)/100 }
 
 func (c *Client) isAdmitted(request *kv.CommitRequest, size int64) bool {
-	return rand.IntN(100) >= getShedPercent(c.getAdmission(), request, size, c.commits.pendingBytes.Load())
+	admission := c.getAdmission()
+	if admission.LaggingNodes != "" && writesLaggingRange(&admission, c.locator.GetTopology(), request) {
+		admission.ShedsBackground = true
+	} else {
+		admission.RangeShedPercent = 0
+	}
+	return rand.IntN(100) >= getShedPercent(admission, request, size, c.commits.pendingBytes.Load())
+}
+
+func writesLaggingRange(admission *wire.Admission, topology *wire.Topology, request *kv.CommitRequest) bool {
+	for i := 0; i < len(request.Mutations) && topology.Epoch > 0; i++ {
+		mutation := &request.Mutations[i]
+		first := topology.FindRange(mutation.Key)
+		last := first
+		if mutation.IsRangeWrite() {
+			last = topology.FindRange(mutation.GetSpan().End)
+		}
+		for index := first; index <= last; index++ {
+			if admission.IsRangeLagging(&topology.Ranges[index]) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // getShedPercent returns the probability that request is refused. The costliest work goes
@@ -43,8 +66,9 @@ func getShedPercent(admission wire.Admission, request *kv.CommitRequest, size, p
 	case pendingBytes >= maxPendingCommitBytes:
 		return 100
 	case !isBulk && request.Priority != kv.PriorityBackground:
-		return max(0, int(admission.ShedPercent)-maxCallerShedPercent) * 100 / (100 - maxCallerShedPercent)
-	case admission != wire.Admission{} || pendingBytes >= maxPendingBulkBytes:
+		percent := (int(admission.ShedPercent) - maxCallerShedPercent) * 100 / (100 - maxCallerShedPercent)
+		return max(percent, int(admission.RangeShedPercent))
+	case admission.ShedsBackground || admission.ShedPercent > 0 || pendingBytes >= maxPendingBulkBytes:
 		return 100
 	default:
 		return 0

@@ -60,45 +60,78 @@ func newDiskFullSignal(node *nodeState) signal {
 	return signal{math.Inf(1), node, "has less free disk space than the reserve"}
 }
 
-type admissionState struct {
-	wire.Admission
-	admittedShare float64
-	lastPressure  float64
+// throttle sets the share of some commits that is refused. Its zero value refuses none.
+type throttle struct {
+	shedShare    float64
+	lastPressure float64
 	// sheddingRoundCount counts the consecutive rounds in which bulk commits were shed.
 	sheddingRoundCount int
 	reason             string
-	logTime            time.Time
 }
 
-// updateAdmission adjusts the admitted share by the level and the slope of the
-// worst pressure. The slope damps it, since a queue shows a change only later.
-func (c *cluster) updateAdmission() wire.Admission {
-	worst, a := slices.MaxFunc([]signal{c.getStorageSignal(), c.getLogSignal(), c.getRetentionSignal()}, compareSignals), &c.admission
+// update adjusts the admitted share by the level and the slope of the worst pressure. The slope damps it, since
+// a queue shows a change only later. Bulk commits follow bulkPressure, which is at least worst.pressure.
+func (t *throttle) update(worst signal, bulkPressure float64) (shedPercent uint8, shedsBackground bool) {
+	admittedShare := 1 - t.shedShare
 	switch {
 	case worst.pressure < idlePressure:
-		a.admittedShare += recoveryStep
+		admittedShare += recoveryStep
 	case math.IsInf(worst.pressure, 1):
-		a.admittedShare = minAdmittedShare
-	case a.admittedShare < 1 || (worst.pressure > 1 && a.sheddingRoundCount >= bulkRoundCount):
-		change := errorGain*(setpointPressure-worst.pressure) + slopeGain*(a.lastPressure-worst.pressure)
-		a.admittedShare *= 1 + min(max(change, -maxChangePerRound), maxChangePerRound)
+		admittedShare = minAdmittedShare
+	case admittedShare < 1 || (worst.pressure > 1 && t.sheddingRoundCount >= bulkRoundCount):
+		change := errorGain*(setpointPressure-worst.pressure) + slopeGain*(t.lastPressure-worst.pressure)
+		admittedShare *= 1 + min(max(change, -maxChangePerRound), maxChangePerRound)
 	}
-	a.admittedShare, a.lastPressure = min(max(a.admittedShare, minAdmittedShare), 1), worst.pressure
-	a.ShedPercent = uint8(math.Round(100 * (1 - a.admittedShare)))
+	t.shedShare, t.lastPressure = 1-min(max(admittedShare, minAdmittedShare), 1), worst.pressure
+	shedPercent = uint8(math.Round(100 * t.shedShare))
 	if math.IsInf(worst.pressure, 1) {
-		a.ShedPercent = 100
+		shedPercent = 100
 	}
-	a.ShedsBackground = a.ShedPercent > 0 || worst.pressure >= backgroundPressure
-	a.sheddingRoundCount++
-	if !a.ShedsBackground {
-		a.sheddingRoundCount = 0
+	shedsBackground = shedPercent > 0 || bulkPressure >= backgroundPressure
+	t.sheddingRoundCount++
+	if !shedsBackground {
+		t.sheddingRoundCount, t.reason = 0, ""
+	} else if bulkPressure >= backgroundPressure {
+		t.reason = fmt.Sprintf("node %s %s", worst.node.Name, worst.cause)
 	}
-	if worst.pressure >= backgroundPressure {
-		a.reason = fmt.Sprintf("node %s %s", worst.node.Name, worst.cause)
-	} else if !a.ShedsBackground {
-		a.reason = ""
+	return shedPercent, shedsBackground
+}
+
+type admissionState struct {
+	wire.Admission
+	// allCommits sets ShedPercent, and laggingRanges sets RangeShedPercent.
+	allCommits, laggingRanges throttle
+	// lastPressure is the worst pressure, with no allowance for lag.
+	lastPressure float64
+	logTime      time.Time
+}
+
+func (a *admissionState) getReason() string {
+	return cmp.Or(a.allCommits.reason, a.laggingRanges.reason)
+}
+
+// updateAdmission throttles only the commits to the lagging ranges while those are on a few nodes, and otherwise all.
+func (c *cluster) updateAdmission() wire.Admission {
+	a, storage := &c.admission, c.getStoragePressure()
+	worst := slices.MaxFunc([]signal{c.getLogSignal(), c.getRetentionSignal()}, compareSignals)
+	a.lastPressure = max(worst.pressure, storage.bulkPressure)
+	bulkPressure, scoped := worst.pressure, storagePressure{}
+	if minReplicaCount := c.chooseScope(&storage); minReplicaCount > 0 {
+		scoped, a.LaggingNodes, a.MinLaggingReplicas = storage, storage.laggingNodes, minReplicaCount
+	} else {
+		worst, bulkPressure = slices.MaxFunc([]signal{storage.worst, worst}, compareSignals), a.lastPressure
 	}
-	if a.ShedPercent > 0 && worst.node != nil && c.now.Sub(a.logTime) >= throttleLogInterval {
+	a.ShedPercent, a.ShedsBackground = a.allCommits.update(worst, bulkPressure)
+	var hasLaggingRanges bool
+	a.RangeShedPercent, hasLaggingRanges = a.laggingRanges.update(scoped.worst, scoped.bulkPressure)
+	if !hasLaggingRanges {
+		a.LaggingNodes, a.MinLaggingReplicas = "", 0
+	}
+	a.SlowNodes = c.updateSlowNodes()
+	if a.RangeShedPercent > 0 && a.ShedPercent == 0 {
+		worst = scoped.worst
+	}
+	if a.ShedPercent+a.RangeShedPercent > 0 && worst.node != nil && c.now.Sub(a.logTime) >= throttleLogInterval {
 		a.logTime = c.now
 		c.recordEvent("refusing commits because a node "+worst.cause, worst.node.Name)
 	}
@@ -106,8 +139,7 @@ func (c *cluster) updateAdmission() wire.Admission {
 }
 
 func (c *cluster) getReplicaSignal(node *nodeState) signal {
-	// The network delay to the leader is part of lag, but shedding commits does not shorten it.
-	lagPressure := float64(max(0, node.lag-node.report.RoundTrip)) / float64(targetLag)
+	lagPressure := float64(node.getApplyLag()) / float64(targetLag)
 	if !node.hasCaughtUp && node.slowReportCount < slowReportLimit {
 		lagPressure = 0 // it is gaining, or waits for another node, so commits are not the cause
 	}
@@ -117,33 +149,8 @@ func (c *cluster) getReplicaSignal(node *nodeState) signal {
 	case backlogPressure > lagPressure && node.getStorage().BacklogPercent >= usualBacklogPercent:
 		return signal{backlogPressure, node, "is behind with flushes or compactions"}
 	default:
-		return signal{lagPressure, node, "is behind with applying commits"}
+		return signal{lagPressure, node, causeLag}
 	}
-}
-
-// getStorageSignal returns the worst signal of any range. A range that has
-// another replica ignores its worst one, and those that catch up after a failure.
-func (c *cluster) getStorageSignal() signal {
-	var worst signal
-	var signals []signal
-	isRecovering := func(s signal) bool { return !s.node.hasCaughtUp && !math.IsInf(s.pressure, 1) }
-	for _, r := range c.ranges {
-		signals = signals[:0]
-		for _, id := range r.Replicas {
-			if node := c.findNode(id); c.isLive(node) && node.getStorage() != nil {
-				signals = append(signals, c.getReplicaSignal(node))
-			}
-		}
-		slices.SortFunc(signals, compareSignals)
-		index := max(0, len(signals)-2)
-		for index > 0 && isRecovering(signals[index]) {
-			index--
-		}
-		if len(signals) > 0 && signals[index].pressure > worst.pressure {
-			worst = signals[index]
-		}
-	}
-	return worst
 }
 
 // getLogSignal returns the worst signal of the best log nodes that a batch

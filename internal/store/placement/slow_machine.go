@@ -35,4 +35,11 @@ func (c *cluster) addSlowMachines(status *wire.ClusterStatus) {
 			node.Name, node.report.SchedulingDelay.Milliseconds())
 		status.Details = append(status.Details, health.Problem{Message: message, Action: actionSlowMachine, IsWarning: true})
 	}
+	for _, node := range c.nodes {
+		if node.slowness.halvingCount > 0 && !c.isMachineSlow(node) {
+			message := fmt.Sprintf("the machine of node %s has been slow, so it gets %.0f%% of a node's load",
+				node.Name, 100*node.slowness.getLoadShare())
+			status.Details = append(status.Details, health.Problem{Message: message, Action: actionSlowMachine, IsWarning: true})
+		}
+	}
 }

@@ -1,0 +1,103 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	causeLag string = "is behind with applying commits"
+	// While one replica of a range keeps up and takes its reads, the second may lag by lagAllowance times targetLag.
+	// That needs more than minNodesPerReplica nodes for each replica, so that those reads spread over several.
+	lagAllowance       float64 = 4
+	minNodesPerReplica int     = 2
+	// Throttling is limited to the lagging nodes while those are at most one in these counts of the storage nodes:
+	// the first if it covers only the ranges that they share, and the second if it covers all of their ranges.
+	sharedRangesNodeDivisor int = 2
+	allRangesNodeDivisor    int = 4
+)
+
+// storagePressure is the worst signal of any range.
+type storagePressure struct {
+	worst signal
+	// bulkPressure is without lagAllowance.
+	bulkPressure float64
+	// laggingNodes has the replicas with backgroundPressure, of the ranges with that bulkPressure.
+	laggingNodes wire.NodeSet
+	// needsAllCommits means that a range has a full disk or too few current replicas, and so blocks trimming for all.
+	needsAllCommits bool
+}
+
+// getStoragePressure ignores the worst replica of a range that has another, and those that catch up after a failure.
+func (c *cluster) getStoragePressure() (result storagePressure) {
+	var signals []signal
+	isRecovering := func(s signal) bool { return !s.node.hasCaughtUp && !math.IsInf(s.pressure, 1) }
+	hasAllowance := countMatches(c.nodes, c.isFollowing) > minNodesPerReplica*c.Topology.ReplicationFactor
+	for _, r := range c.ranges {
+		signals = signals[:0]
+		for _, id := range r.Replicas {
+			if node := c.findNode(id); c.isLive(node) && node.getStorage() != nil {
+				signals = append(signals, c.getReplicaSignal(node))
+			}
+		}
+		if len(signals) == 0 {
+			continue
+		}
+		slices.SortFunc(signals, compareSignals)
+		index := max(0, len(signals)-2)
+		for index > 0 && isRecovering(signals[index]) {
+			index--
+		}
+		decisive := signals[index]
+		result.bulkPressure = max(result.bulkPressure, decisive.pressure)
+		if decisive.pressure >= backgroundPressure {
+			result.addLaggingNodes(signals)
+			result.needsAllCommits = result.needsAllCommits || math.IsInf(decisive.pressure, 1) || !c.isFollowing(decisive.node)
+		}
+		if hasAllowance && decisive.cause == causeLag && !isRecovering(signals[0]) {
+			decisive.pressure = max(decisive.pressure/lagAllowance, signals[0].pressure)
+		}
+		if decisive.pressure > result.worst.pressure {
+			result.worst = decisive
+		}
+	}
+	return result
+}
+
+func (p *storagePressure) addLaggingNodes(signals []signal) {
+	for _, s := range signals {
+		if s.pressure >= backgroundPressure && !p.laggingNodes.Contains(s.node.ID) {
+			p.laggingNodes = p.laggingNodes.With(s.node.ID)
+		}
+	}
+}
+
+// chooseScope returns wire.Admission.MinLaggingReplicas, or 0 if all commits must be throttled. Throttling
+// the ranges that the lagging nodes share relieves them only if those ranges have most of their writes.
+func (c *cluster) chooseScope(pressure *storagePressure) uint8 {
+	if pressure.laggingNodes == "" || pressure.needsAllCommits {
+		return 0
+	}
+	shared := wire.Admission{LaggingNodes: pressure.laggingNodes, MinLaggingReplicas: 2}
+	lagging := selectMatches(c.nodes, func(node *nodeState) bool { return pressure.laggingNodes.Contains(node.ID) })
+	hasMostlyOtherWrites := func(node *nodeState) bool {
+		var sharedWrites, totalWrites float64
+		for _, r := range node.memberOf {
+			totalWrites += r.getCost()[writeDimension]
+			if shared.IsRangeLagging(r.KeyRange) {
+				sharedWrites += r.getCost()[writeDimension]
+			}
+		}
+		return 2*sharedWrites <= totalWrites
+	}
+	switch nodeCount := countMatches(c.nodes, c.isFollowing); {
+	case len(lagging)*sharedRangesNodeDivisor <= nodeCount && !slices.ContainsFunc(lagging, hasMostlyOtherWrites):
+		return shared.MinLaggingReplicas
+	case len(lagging)*allRangesNodeDivisor <= nodeCount:
+		return 1
+	default:
+		return 0
+	}
+}
