@@ -16,12 +16,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
-// getRolesByThrees returns the roles of 3 sequencers, 6 log nodes and then storage nodes.
-func getRolesByThrees(index int) []wire.Role {
-	roles := []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleLog, wire.RoleStorage}
-	return []wire.Role{roles[min(index/3, len(roles)-1)]}
-}
-
 // delayApplying makes the storage nodes in names receive batches late, as if they were overloaded.
 func delayApplying(cluster *storetest.Cluster, lag time.Duration, names ...string) {
 	var sources []string
@@ -53,7 +47,7 @@ func startWriting(t *testing.T, store kv.Store, key []byte) {
 func TestRangesLeaveLaggingNodesBeforeWaitUntilSpreadReturns(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := storetest.Start(t, storetest.Options{NodeCount: 18, GetRoles: getRolesByThrees, Seed: 1})
+		cluster := storetest.Start(t, storetest.Options{NodeCount: 18, GetRoles: getSeparateRoles, Seed: 1})
 		startWriting(t, cluster.Admin, []byte("a"))
 		time.Sleep(2 * time.Second)
 		var firstNames []string
@@ -86,7 +80,7 @@ func TestRangesLeaveLaggingNodesBeforeWaitUntilSpreadReturns(t *testing.T) {
 
 // startSpreadCluster returns a cluster of 12 storage nodes, and the first keys of its 48 ranges.
 func startSpreadCluster(t *testing.T) (cluster *storetest.Cluster, keys [][]byte) {
-	cluster = storetest.Start(t, storetest.Options{NodeCount: 21, GetRoles: getRolesByThrees, Seed: 1})
+	cluster = storetest.Start(t, storetest.Options{NodeCount: 21, GetRoles: getSeparateRoles, Seed: 1})
 	for index := range 48 {
 		keys = append(keys, fmt.Appendf(nil, "key-%03d", index))
 	}
