@@ -23,8 +23,9 @@ type ReadQueues struct {
 	MessageCount int64
 	// TotalWait sums the messages' waits at their nodes.
 	TotalWait time.Duration
-	// OverloadCount counts the messages whose wait shows a standing queue at a node.
-	OverloadCount int64
+	// BulkheadExcess counts the messages of the bulkhead's calls that had a long wait, less those that had none.
+	// It rises only while most of them wait, so one slow node among many does not limit the reads of the others.
+	BulkheadExcess int64
 }
 
 func (g *Gate) getReadQueues() ReadQueues {
@@ -45,19 +46,19 @@ type bulkhead struct {
 	waitingBytes    atomic.Int64
 	maxWaitingBytes int64
 	// Only adjustLimit uses these.
-	exactLimit    float64
-	overloadCount int64
+	exactLimit float64
+	lastExcess int64
 }
 
-// adjustLimit follows ReadQueues.OverloadCount, and must be called once per control interval.
-func (b *bulkhead) adjustLimit(overloadCount int64, maxSlotCount int) {
+// adjustLimit follows ReadQueues.BulkheadExcess, and must be called once per control interval.
+func (b *bulkhead) adjustLimit(excess int64, maxSlotCount int) {
 	// The limit falls gradually, even if few calls use it, so that a brief stall of the nodes delays no later read.
-	if overloadCount > b.overloadCount && b.takenCount.Load() > 0 {
+	if excess > b.lastExcess && b.takenCount.Load() > 0 {
 		b.exactLimit *= bulkheadReduction
 	} else {
 		b.exactLimit *= bulkheadGrowth
 	}
-	b.overloadCount = overloadCount
+	b.lastExcess = excess
 	b.exactLimit = max(min(b.exactLimit, maxBulkheadShare*float64(maxSlotCount)), minBulkheadLimit)
 	b.setLimit(int(b.exactLimit))
 }

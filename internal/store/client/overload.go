@@ -1,7 +1,8 @@
 package client
 
 import (
-	"slices"
+	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,83 +15,105 @@ import (
 // replicas. If their range has no healthy one, they wait in the API node's bulkhead instead of at the nodes.
 
 const (
-	// A node is overloaded for overloadDuration after a message has waited maxExecutionWait for a thread.
-	// A wait of minExecutionWait prolongs that, so the state lasts while the bulkhead keeps the queue short.
-	maxExecutionWait = 20 * time.Millisecond
-	minExecutionWait = 2 * time.Millisecond
-	overloadDuration = 2 * time.Second
-	// Only a queue that lasts standingQueueDuration lowers the bulkhead's limit. A node near its
-	// capacity has single long waits, and a limit that fell for each would hold it below that capacity.
-	standingQueueDuration = 50 * time.Millisecond
+	// A node is overloaded for overloadDuration after most messages of a window have waited maxExecutionWait
+	// for a thread. A read that has waited minBulkheadWait in the bulkhead prolongs that, so the
+	// state lasts while the bulkhead keeps the node's queue short.
+	maxExecutionWait time.Duration = 20 * time.Millisecond
+	minBulkheadWait  time.Duration = 2 * time.Millisecond
+	overloadDuration time.Duration = 2 * time.Second
+	// A window is over twice as long as the queue that a pause of 50 ms leaves on a node at 75% of its capacity.
+	minWindowDuration     time.Duration = 400 * time.Millisecond
+	minWindowMessageCount int           = 4
+	// A wait of maxPauseWait is too long for such a pause, so the node is overloaded at once.
+	maxPauseWait time.Duration = 100 * time.Millisecond
 	// A read goes to an overloaded node only if the others have longer queues, to which an early hedge would add.
-	overloadedHedgeDelay = 250 * time.Millisecond
+	overloadedHedgeDelay time.Duration = 250 * time.Millisecond
 )
 
 // overloadTracker collects the wire.ReadDelays of the shared read messages.
 type overloadTracker struct {
-	messageCount, totalWait, overloadCount atomic.Int64
-	// nodes has each recently overloaded node. It is nil if there is none.
-	// A stored map does not change, and mutex serializes its replacement. Of concurrent updates of a node, one wins.
-	nodes atomic.Pointer[map[wire.NodeID]overloadedNode]
-	mutex sync.Mutex
+	// endTimes has each recently overloaded node. It is nil if there is none.
+	// A stored map does not change, and mutex serializes its replacement.
+	endTimes atomic.Pointer[map[wire.NodeID]time.Time]
+
+	mutex   sync.Mutex
+	queues  admission.ReadQueues
+	windows map[wire.NodeID]*waitWindow
 }
 
-type overloadedNode struct {
-	endTime time.Time
-	// Every message since queueStartTime has waited minExecutionWait. It is zero after one that has not.
-	queueStartTime time.Time
+// waitWindow counts the messages of one node since startTime. A window starts with a long wait.
+type waitWindow struct {
+	startTime                   time.Time
+	messageCount, longWaitCount int
 }
 
-func (t *overloadTracker) recordDelays(id wire.NodeID, delays wire.ReadDelays) {
-	t.messageCount.Add(1)
-	t.totalWait.Add(int64(delays.VersionWait + delays.ExecutionWait))
-	isLongWait := delays.ExecutionWait >= maxExecutionWait
-	if !isLongWait && t.nodes.Load() == nil {
+// bulkheadUse says how a read has passed the bulkhead.
+type bulkheadUse uint8
+
+const (
+	bulkheadUnused bulkheadUse = iota
+	bulkheadPassed
+	bulkheadWaited
+)
+
+// recordDelays takes those of a message, and the highest bulkheadUse of its reads.
+func (t *overloadTracker) recordDelays(id wire.NodeID, delays wire.ReadDelays, use bulkheadUse) {
+	isLong := delays.ExecutionWait >= maxExecutionWait
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.queues.MessageCount++
+	t.queues.TotalWait += delays.VersionWait + delays.ExecutionWait
+	if use != bulkheadUnused && isLong {
+		t.queues.BulkheadExcess++
+	} else if use != bulkheadUnused {
+		t.queues.BulkheadExcess--
+	}
+	if !isLong && use != bulkheadWaited && t.windows[id] == nil {
 		return
 	}
 	now := time.Now()
-	node := t.getNode(id)
-	switch {
-	case !isLongWait && !now.Before(node.endTime):
-		return
-	case delays.ExecutionWait < minExecutionWait && node.queueStartTime.IsZero():
-		return
-	case delays.ExecutionWait < minExecutionWait:
-		node.queueStartTime = time.Time{}
-	case node.queueStartTime.IsZero() || !now.Before(node.endTime):
-		node.queueStartTime = now
-	case isLongWait && now.Sub(node.queueStartTime) >= standingQueueDuration:
-		t.overloadCount.Add(1)
+	isOverloaded := t.addToWindowLocked(id, isLong, now) || delays.ExecutionWait >= maxPauseWait ||
+		(use == bulkheadWaited && t.isOverloaded(id, now))
+	if isOverloaded && !t.isOverloaded(id, now.Add(overloadDuration-minWindowDuration)) {
+		endTimes := t.copyCurrentLocked(now)
+		endTimes[id] = now.Add(overloadDuration)
+		t.endTimes.Store(&endTimes)
 	}
-	node.endTime = now.Add(overloadDuration)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	nodes := t.copyCurrentLocked()
-	nodes[id] = node
-	t.nodes.Store(&nodes)
 }
 
-func (t *overloadTracker) copyCurrentLocked() map[wire.NodeID]overloadedNode {
-	current, now := map[wire.NodeID]overloadedNode{}, time.Now()
-	if previous := t.nodes.Load(); previous != nil {
-		for id, node := range *previous {
-			if now.Before(node.endTime) {
-				current[id] = node
-			}
-		}
+// addToWindowLocked reports whether a message ends a window in which most had a long wait.
+func (t *overloadTracker) addToWindowLocked(id wire.NodeID, isLong bool, now time.Time) bool {
+	if t.windows == nil {
+		t.windows = map[wire.NodeID]*waitWindow{}
 	}
+	window := t.windows[id]
+	if window == nil || now.Sub(window.startTime) >= overloadDuration {
+		window = &waitWindow{startTime: now}
+		t.windows[id] = window
+	}
+	window.messageCount++
+	if isLong {
+		window.longWaitCount++
+	}
+	isComplete := now.Sub(window.startTime) >= minWindowDuration && window.messageCount >= minWindowMessageCount
+	if isComplete || window.longWaitCount == 0 {
+		delete(t.windows, id)
+	}
+	return isComplete && 2*window.longWaitCount > window.messageCount
+}
+
+func (t *overloadTracker) copyCurrentLocked(now time.Time) map[wire.NodeID]time.Time {
+	current := map[wire.NodeID]time.Time{}
+	if previous := t.endTimes.Load(); previous != nil {
+		maps.Copy(current, *previous)
+	}
+	maps.DeleteFunc(current, func(_ wire.NodeID, endTime time.Time) bool { return !now.Before(endTime) })
 	return current
 }
 
-func (t *overloadTracker) getNode(id wire.NodeID) (node overloadedNode) {
-	if nodes := t.nodes.Load(); nodes != nil {
-		node = (*nodes)[id]
-	}
-	return node
-}
-
 func (t *overloadTracker) isOverloaded(id wire.NodeID, now time.Time) bool {
-	return now.Before(t.getNode(id).endTime)
+	endTimes := t.endTimes.Load()
+	return endTimes != nil && now.Before((*endTimes)[id])
 }
 
 // GetReadQueues implements admission.Config.GetReadQueues.
@@ -98,33 +121,55 @@ func (c *Client) GetReadQueues() admission.ReadQueues {
 	t := &c.reads.overload
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.nodes.Load() != nil && len(t.copyCurrentLocked()) == 0 {
-		t.nodes.Store(nil) // Reads skip their check again.
+	if t.endTimes.Load() != nil && len(t.copyCurrentLocked(time.Now())) == 0 {
+		t.endTimes.Store(nil) // Reads skip their check again.
 	}
-	return admission.ReadQueues{
-		MessageCount: t.messageCount.Load(), TotalWait: time.Duration(t.totalWait.Load()),
-		OverloadCount: t.overloadCount.Load(),
-	}
+	return t.queues
 }
 
-// needsOverloadedRange reports whether one of operations has an overloaded replica, and no healthy one.
-// Bulk reads do not count, since they have their own windows.
+// enterBulkhead is admission.EnterBulkhead for call.
+func enterBulkhead(ctx context.Context, call *readCall) (leave func(), err error) {
+	startTime := time.Now()
+	leave, err = admission.EnterBulkhead(ctx)
+	call.bulkheadUse = bulkheadPassed
+	if time.Since(startTime) >= minBulkheadWait {
+		call.bulkheadUse = bulkheadWaited
+	}
+	return leave, err
+}
+
+func getBulkheadUse(operations []*readOperation) (use bulkheadUse) {
+	for _, operation := range operations {
+		use = max(use, operation.call.bulkheadUse)
+	}
+	return use
+}
+
+// needsOverloadedRange reports whether one of operations has only overloaded replicas, apart from those that are down
+// and a minority of suspect ones. Bulk reads do not count, since they have their own windows.
 func (c *Client) needsOverloadedRange(operations []readOperation) bool {
-	if c.reads.overload.nodes.Load() == nil {
+	if c.reads.overload.endTimes.Load() == nil {
 		return false
 	}
 	topology, now := c.locator.GetTopology(), time.Now()
-	isOverloaded := func(id wire.NodeID) bool { return c.reads.overload.isOverloaded(id, now) }
-	isAvailable := func(id wire.NodeID) bool {
-		node := topology.FindNode(id)
-		return node != nil && !node.IsDown && !isOverloaded(id) && !c.reads.peers.IsSuspect(node.Address, now)
-	}
 	for i := range operations {
-		replicas := topology.Ranges[topology.FindRange(operations[i].Begin)].Replicas
-		if !operations[i].IsBulk && slices.ContainsFunc(replicas, isOverloaded) &&
-			!slices.ContainsFunc(replicas, isAvailable) {
+		if !operations[i].IsBulk && c.isRangeOverloaded(topology, topology.FindRange(operations[i].Begin), now) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c *Client) isRangeOverloaded(topology *wire.Topology, index int, now time.Time) bool {
+	var overloadedCount, otherCount int
+	var other *wire.Node
+	for _, id := range topology.Ranges[index].Replicas {
+		if node := topology.FindNode(id); c.reads.overload.isOverloaded(id, now) {
+			overloadedCount++
+		} else if node != nil && !node.IsDown && !c.location.IsRemote(node) {
+			other, otherCount = node, otherCount+1
+		}
+	}
+	return overloadedCount > otherCount &&
+		(otherCount == 0 || (otherCount == 1 && c.reads.peers.IsSuspect(other.Address, now)))
 }

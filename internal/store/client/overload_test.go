@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,13 +15,16 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // slowReader replaces a node's reads. It has no key, and takes operationTime for each operation that starts with 'h'.
 type slowReader struct {
-	mutex                     sync.Mutex
-	idleTime                  time.Time
+	mutex    sync.Mutex
+	idleTime time.Time
+	// slowdown multiplies operationTime, if it is not 0.
+	slowdown                  time.Duration
 	servedCount, refusedCount *atomic.Int64
 }
 
@@ -40,7 +44,7 @@ func (r *slowReader) handleRead(request []byte, reply rpc.Reply) {
 		response = wire.AppendReadStatus(response, status)
 		if operation.Begin[0] == 'h' {
 			count.Add(1)
-			workTime += operationTime
+			workTime += operationTime * max(r.slowdown, 1)
 		}
 	}
 	if status == wire.ReadBusy {
@@ -50,6 +54,16 @@ func (r *slowReader) handleRead(request []byte, reply rpc.Reply) {
 	r.idleTime = time.Now().Add(queueTime + workTime)
 	response = wire.ReadDelays{ExecutionWait: queueTime}.Append(response)
 	time.AfterFunc(queueTime+workTime, func() { reply.Send(response) })
+}
+
+// pauseAtRandom stops the reads for 20 to 50 ms about once a second, until ctx ends.
+func (r *slowReader) pauseAtRandom(ctx context.Context, random *rand.Rand) {
+	for wait.Sleep(ctx, time.Duration(random.IntN(2000))*time.Millisecond) {
+		r.mutex.Lock()
+		pause := time.Duration(20+random.IntN(31)) * time.Millisecond
+		r.idleTime = time.Now().Add(max(time.Until(r.idleTime), 0) + pause)
+		r.mutex.Unlock()
+	}
 }
 
 // readSeries is an open loop of calls that each read one key.
@@ -75,7 +89,7 @@ func (s *readSeries) sendReads(
 			ticket.SetOperation(int(kind), kind)
 			err := ticket.Start(ctx, start, false)
 			if err == nil {
-				key := fmt.Append([]byte(prefix), index)
+				key := fmt.Appendf([]byte(prefix), "%03d-%d", index*7919%1000, index)
 				_, _, err = f.client.GetCapabilities().FreshReader.GetFresh(ticket, [][]byte{key})
 			}
 			s.mutex.Lock()
@@ -126,6 +140,42 @@ func TestOverloadedRangeDelaysOnlyItsOwnReads(t *testing.T) {
 		if successCount < capacity*int((onset+duration).Seconds())*9/10 ||
 			refusedCount.Load() > int64(successCount/100) {
 			t.Error("expected 90% of the capacity, and at most one refusal for 100 successful calls")
+		}
+	})
+}
+
+// Each of 40 storage nodes serves 250 reads a second, but one only 25. All of them pause now and then.
+func TestLargeClusterWithPausesAndASlowNodeServesItsCapacity(t *testing.T) {
+	const nodeCount, capacity = 40, 39 * 250
+	runFixture(t, storetest.Options{NodeCount: 3 + nodeCount, StorageNodeCount: nodeCount}, func(t *testing.T, f *fixture) {
+		var boundaries [][]byte
+		for index := range 250 {
+			boundaries = append(boundaries, fmt.Appendf(nil, "hot%03d", 4*index))
+		}
+		laminatest.RequireNoError(t, f.Admin.SplitAt(f.newContext(5*time.Second), boundaries))
+		f.Admin.WaitUntilSpread(f.newContext(time.Minute), boundaries)
+		f.requireCommit(f.client, "second")
+		f.Network.SetDelay(clientHost, 3*time.Millisecond)
+		for index, machine := range f.Machines[3:] {
+			reader := &slowReader{slowdown: 2, servedCount: new(atomic.Int64), refusedCount: new(atomic.Int64)}
+			if index == 0 {
+				reader.slowdown = 20
+			}
+			machine.GetServer().Handle(wire.MethodRead, reader.handleRead)
+			go reader.pauseAtRandom(t.Context(), rand.New(rand.NewPCG(uint64(index), 0)))
+		}
+		getQueues := f.client.(*store.Connection).GetReadQueues
+		gate := admission.NewGate(admission.Config{MaxSmallCalls: 1024, GetReadQueues: getQueues})
+		go gate.Run(t.Context())
+		var reads, excessiveReads readSeries
+		reads.sendReads(f, gate, admission.KindRead, "hot", capacity*3/4, 4*time.Second)
+		reads.requireServed(t, "reads at 75% of the capacity", 400*time.Millisecond)
+		startTime := time.Now()
+		excessiveReads.sendReads(f, gate, admission.KindRead, "hot", 2*capacity, 3*time.Second)
+		goodput := float64(len(excessiveReads.latencies)-excessiveReads.failureCount) / time.Since(startTime).Seconds()
+		t.Logf("%.0f reads a second succeeded at twice the capacity of %d", goodput, capacity)
+		if goodput < 0.8*capacity {
+			t.Error("expected 80% of the capacity, including the onset and the end")
 		}
 	})
 }

@@ -9,31 +9,41 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-func TestOnlyAStandingQueueLowersTheBulkheadsLimit(t *testing.T) {
+func TestOnlyAStandingQueueMakesANodeOverloaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const busyID, overloadedID, messageInterval = 1, 2, standingQueueDuration / 10
+		const busyID, overloadedID, messageInterval = 1, 2, minWindowDuration / 40
 		var tracker overloadTracker
-		longWait := wire.ReadDelays{ExecutionWait: maxExecutionWait}
-		sendMessages := func(hasOverloadedNode bool) {
-			for index := range 30 {
-				busyDelays := longWait
-				if index%5 == 0 {
-					busyDelays.ExecutionWait = 0
+		// sendMessages takes a window, in which the first waitingPercent of the messages have waited.
+		sendMessages := func(id wire.NodeID, waitingPercent int, wait time.Duration, use bulkheadUse) {
+			for index := range 41 {
+				var delays wire.ReadDelays
+				if index*100 < waitingPercent*41 {
+					delays.ExecutionWait = wait
 				}
-				tracker.recordDelays(busyID, busyDelays)
-				if hasOverloadedNode {
-					tracker.recordDelays(overloadedID, longWait)
-				}
+				tracker.recordDelays(id, delays, use)
 				time.Sleep(messageInterval)
 			}
 		}
-		sendMessages(false)
-		laminatest.RequireEqual(t, "isOverloaded after long waits", tracker.isOverloaded(busyID, time.Now()), true)
-		laminatest.RequireEqual(t, "overloadCount without a standing queue", tracker.overloadCount.Load(), 0)
-		sendMessages(true)
-		laminatest.RequireEqual(t, "overloadCount with one", tracker.overloadCount.Load(), 20)
-		time.Sleep(overloadDuration)
-		tracker.recordDelays(overloadedID, longWait)
-		laminatest.RequireEqual(t, "overloadCount after an idle period", tracker.overloadCount.Load(), 20)
+		requireState := func(name string, id wire.NodeID, isOverloaded bool, excess int64) {
+			t.Helper()
+			laminatest.RequireEqual(t, "isOverloaded "+name, tracker.isOverloaded(id, time.Now()), isOverloaded)
+			laminatest.RequireEqual(t, "BulkheadExcess "+name, tracker.queues.BulkheadExcess, excess)
+		}
+		sendMessages(busyID, 40, maxPauseWait/2, bulkheadUnused)
+		requireState("after a pause", busyID, false, 0)
+		sendMessages(busyID, 100, maxExecutionWait/2, bulkheadUnused)
+		requireState("after short waits", busyID, false, 0)
+		sendMessages(overloadedID, 70, maxExecutionWait, bulkheadUnused)
+		requireState("after long waits outside the bulkhead", overloadedID, true, 0)
+		sendMessages(overloadedID, 100, maxExecutionWait, bulkheadPassed)
+		requireState("after long waits in the bulkhead", overloadedID, true, 41)
+		for range 10 {
+			sendMessages(overloadedID, 0, 0, bulkheadWaited)
+		}
+		requireState("while the bulkhead keeps the queue short", overloadedID, true, -9*41)
+		for range 5 {
+			sendMessages(overloadedID, 40, maxExecutionWait, bulkheadUnused)
+		}
+		requireState("after further pauses", overloadedID, false, -9*41)
 	})
 }
