@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -129,5 +130,54 @@ func TestLaggingRangeRefusesOnlyCommitsToItsNodes(t *testing.T) {
 			t.Errorf("%d commits to the lagging range and %d to another were refused; %+v",
 				laggingCount, otherCount, cluster.GetStatus().Admission)
 		}
+	})
+}
+
+func TestSlowMachinesGetNoReadsAndNoBatches(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, keys := startSpreadCluster(t)
+		logMachine, storageMachine := cluster.Machines[3], cluster.Machines[9]
+		client := cluster.Connect("client", storageMachine.Zone)
+		var slowByteCounts [2]atomic.Int64
+		const minCountedBytes = 100 // Keepalives are shorter.
+		cluster.Network.SetLatencyModel(func(packet simnet.Packet) time.Duration {
+			index := slices.Index([]string{logMachine.Host, storageMachine.Host}, packet.Destination)
+			if index >= 0 && packet.Source == "client" && packet.ByteCount >= minCountedBytes {
+				slowByteCounts[index].Add(int64(packet.ByteCount))
+			}
+			return 300 * time.Microsecond
+		})
+		for i := range keys {
+			keys[i] = append(keys[i], make([]byte, minCountedBytes)...)
+		}
+		requireUse := func(phase string, isUsed bool) {
+			time.Sleep(3 * time.Second)
+			for round := range 50 {
+				err := kv.RunTransaction(t.Context(), client, kv.PriorityDefault, func(tx *kv.Transaction) error {
+					_, err := tx.Get(t.Context(), keys...)
+					tx.Write(kv.Set(keys[0], nil))
+					return err
+				})
+				if err != nil {
+					t.Fatal(err)
+				}
+				if round == 0 { // It has brought the admission.
+					slowByteCounts[0].Store(0)
+					slowByteCounts[1].Store(0)
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+			logBytes, storageBytes := slowByteCounts[0].Load(), slowByteCounts[1].Load()
+			if (logBytes > 0) != isUsed || (storageBytes > 0) != isUsed {
+				t.Errorf("%s: %d bytes went to the log node, and %d to the storage node", phase, logBytes, storageBytes)
+			}
+		}
+		endLogCycle := logMachine.StartStopCycle(80*time.Millisecond, 100*time.Millisecond)
+		endStorageCycle := storageMachine.StartStopCycle(80*time.Millisecond, 100*time.Millisecond)
+		requireUse("while slow", false)
+		endLogCycle()
+		endStorageCycle()
+		requireUse("afterwards", true)
 	})
 }

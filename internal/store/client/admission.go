@@ -26,6 +26,8 @@ func (c *Client) getAdmission() wire.Admission {
 	return wire.Admission{}
 }
 
+func (c *Client) isSlow(id wire.NodeID) bool { return c.getAdmission().SlowNodes.Contains(id) }
+
 // GetAdmittedShare returns the part of its full load, from 0 to 1, that the store asks this client for.
 func (c *Client) GetAdmittedShare() float64 { return 1 - float64(c.getAdmission().ShedPercent)/100 }
 
