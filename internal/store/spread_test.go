@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -149,7 +150,9 @@ func TestSlowMachinesGetNoReadsAndNoBatches(t *testing.T) {
 			return 300 * time.Microsecond
 		})
 		for i := range keys {
-			keys[i] = append(keys[i], make([]byte, minCountedBytes)...)
+			suffix := make([]byte, minCountedBytes)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(suffix) // Batches are compressed.
+			keys[i] = append(keys[i], suffix...)
 		}
 		requireUse := func(phase string, isUsed bool) {
 			time.Sleep(3 * time.Second)
