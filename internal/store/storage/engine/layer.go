@@ -33,6 +33,8 @@ type Layer struct {
 	// The layer has all changes after the version After of the keys in Complete, and no other write to them.
 	After    kv.Version
 	Complete spanset.Set
+	// IsBackground lets a flush of the layer run behind the other threads.
+	IsBackground bool
 }
 
 // AddMutations takes sets, clears and range writes. It retains the files of ingestions.
@@ -74,9 +76,9 @@ func (b *Buffer) GetSize() int { return b.writes.GetSize() + b.fileBytes }
 // CountSpans returns the count of spans that range writes have replaced, each of which slows the next one.
 func (b *Buffer) CountSpans() int { return max(len(b.cleared), len(b.files)) }
 
-// NewLayer returns the writes so far, with after and complete as its exported fields.
+// NewLayer returns the writes so far, with after and complete as those fields.
 func (b *Buffer) NewLayer(after kv.Version, complete spanset.Set) Layer {
-	return Layer{b.writes.NewView(), b.cleared, b.files, b.fileBytes, b.excised, b.staged, after, complete}
+	return Layer{b.writes.NewView(), b.cleared, b.files, b.fileBytes, b.excised, b.staged, after, complete, false}
 }
 
 // GetSize returns an upper bound on the bytes that a flush of l writes, besides its staged rows.
