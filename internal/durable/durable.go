@@ -21,7 +21,7 @@ func MakeDirectory(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncParent(fs, path)
+	return SyncParent(fs, path)
 }
 
 // WriteFile atomically replaces the file at path.
@@ -54,10 +54,11 @@ func replaceFile(fs vfs.FS, path, temporaryPath string, content []byte, prepare 
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncParent(fs, path)
+	return SyncParent(fs, path)
 }
 
-func syncParent(fs vfs.FS, path string) error {
+// SyncParent makes the directory entry of path durable.
+func SyncParent(fs vfs.FS, path string) error {
 	parent, err := fs.OpenDir(fs.PathDir(path))
 	if err != nil {
 		return err

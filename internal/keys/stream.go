@@ -31,6 +31,9 @@ func AppendStreamLogKey(dst []byte, streamID uint32, shardStart uint16, position
 	return append(binary.BigEndian.AppendUint16(dst, shardStart), position[:]...)
 }
 
+// ShardEventRange returns the keys of the shard events of all streams.
+func ShardEventRange() kv.Range { return kv.PrefixRange([]byte{classCatalog, catalogShard}) }
+
 // ShardEventPrefix returns the prefix of the events of all shards of a stream.
 func ShardEventPrefix(streamID uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{classCatalog, catalogShard}, streamID)

@@ -49,6 +49,7 @@ func Check(h *History) *Report {
 		return &c.Report
 	}
 	c.checkStreams()
+	c.checkFeed()
 	c.checkEffects()
 	c.checkSharedTokens()
 	c.checkFinalScans()

@@ -73,10 +73,14 @@ func (c *consumer) readStream() error {
 			return err
 		}
 		needsShards = slices.ContainsFunc(readable, func(cursor *cursor) bool { return cursor.hasEnded })
-		if !isQuiescent && !wait.Sleep(c.run.ctx, min(pollIntervalFactor*time.Duration(c.run.callInterval.Load()), maxPollInterval)) {
+		if !isQuiescent && !wait.Sleep(c.run.ctx, c.run.getPollInterval()) {
 			return c.run.ctx.Err()
 		}
 	}
+}
+
+func (r *Run) getPollInterval() time.Duration {
+	return min(pollIntervalFactor*time.Duration(r.callInterval.Load()), maxPollInterval)
 }
 
 // mayMissRecords reports whether records may be trimmed before c reaches them.

@@ -59,12 +59,21 @@ type responseBody struct {
 		LastEvaluatedShardID string
 	}
 	ShardIterator, NextShardIterator string
-	Records                          []struct {
-		DynamoDB struct {
-			SequenceNumber           string
-			Keys, OldImage, NewImage *wireItem
-		}
+	Records                          []wireRecord
+}
+
+type wireRecord struct {
+	EventSourceARN string
+	DynamoDB       struct {
+		SequenceNumber           string
+		Keys, OldImage, NewImage *wireItem
 	}
+}
+
+func (w *wireRecord) convert(table string) StreamRecord {
+	change := w.DynamoDB
+	key := convertItem(change.Keys, Key{Table: table}).Key
+	return StreamRecord{change.SequenceNumber, convertItem(change.OldImage, key), convertItem(change.NewImage, key)}
 }
 
 // decodeResponse stores response in a and returns its body.
@@ -143,9 +152,7 @@ func (a *Attempt) decodeReadResult(body *responseBody) error {
 		a.addItems(a.Scan.Table, body.Items)
 	case "GetRecords":
 		for _, record := range body.Records {
-			change := record.DynamoDB
-			key := convertItem(change.Keys, Key{Table: a.Shard.Table}).Key
-			a.Records = append(a.Records, StreamRecord{change.SequenceNumber, convertItem(change.OldImage, key), convertItem(change.NewImage, key)})
+			a.Records = append(a.Records, record.convert(a.Shard.Table))
 		}
 	}
 	return nil

@@ -28,6 +28,8 @@ type History struct {
 	HasKindIndex bool `json:"kind_index,omitempty"`
 	// IsComplete means that every call ended and the final reads succeeded.
 	IsComplete bool `json:"complete"`
+	// Feed has the records of each transaction that GetTransactions returned, or is nil if the run did not call it.
+	Feed [][]StreamRecord `json:"feed,omitzero"`
 	// Attempts is in order of return time.
 	Attempts []*Attempt `json:"-"`
 }

@@ -34,6 +34,8 @@ type Config struct {
 	HasKindIndex bool
 	// OmitsPartiQL suits a run that starts on release 0.1.0.
 	OmitsPartiQL bool
+	// FollowsFeed adds a consumer of GetTransactions.
+	FollowsFeed bool
 	// StreamRetention is the server's, if the run may last longer. No outage may.
 	StreamRetention time.Duration
 	// Deadline, if set, is the longest time that an attempt may take. Leave it
@@ -56,6 +58,8 @@ type Run struct {
 	consumers   errgroup.Group
 	// isQuiescent tells the consumers that no further write can commit.
 	isQuiescent atomic.Bool
+	// feed belongs to readFeed until that returns.
+	feed [][]StreamRecord
 }
 
 // Start creates the tables and starts the clients and stream consumers.
@@ -86,6 +90,10 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	}
 	r.loadStart = r.getElapsedTime()
 	r.startConsumers(liveConsumer)
+	if config.FollowsFeed {
+		r.feed = [][]StreamRecord{}
+		r.consumers.Go(r.readFeed)
+	}
 	for index := range config.ClientCount + config.NodeCount {
 		r.clients.Go(func() { newClient(r, index).sendCalls(loadContext) })
 	}
@@ -133,7 +141,7 @@ func (r *Run) Finish(ctx context.Context) (*History, error) {
 	}
 	err := r.consumers.Wait()
 	r.openAttempts.Wait()
-	h.Attempts, h.IsComplete = r.attempts, err == nil
+	h.Attempts, h.Feed, h.IsComplete = r.attempts, r.feed, err == nil
 	return h, err
 }
 

@@ -60,6 +60,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.MaxPayloadBytes, "max-payload-bytes", 120_000, "size limit of the large items")
 	flags.IntVar(&o.WarmWriteUnits, "warm-write-units", 8000, "WarmThroughput of the tables, which pre-splits them")
 	flags.BoolVar(&o.HasKindIndex, "index-accounts", false, "give the accounts an index that projects their balances")
+	flags.BoolVar(&o.FollowsFeed, "feed", false, "also follow both tables with GetTransactions, and check its order")
 	flags.BoolVar(&o.OmitsPartiQL, "no-partiql", false, "send no PartiQL, for a run that starts on release 0.1.0")
 	flags.DurationVar(&o.Deadline, "deadline", 0, "longest time that an attempt may take (default: not checked)")
 	flags.DurationVar(&o.reportStep, "report-step", 10*time.Second, "length of the intervals for which stalls are printed; 0 prints none")

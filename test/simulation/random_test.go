@@ -129,6 +129,7 @@ func (r *randomRun) startWorkload(seed uint64, streamRetention time.Duration) {
 		HasKindIndex:    r.drawChance(50),
 		WarmWriteUnits:  drawElement(r, []int{0, 0, 8000}),
 		Deadline:        requestTimeout + deadlineMargin,
+		FollowsFeed:     seed%3 == 2,
 	}
 	if r.options.NodeCount >= minLargeNodeCount {
 		r.callInterval = largeCallInterval

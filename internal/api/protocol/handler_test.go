@@ -163,6 +163,7 @@ func TestEveryOperationNeedsItsRight(t *testing.T) {
 		{auth.Read, "Scan", name + `}`},
 		{auth.Read, "GetShardIterator", iteratorBody},
 		{auth.Read, "GetRecords", recordsBody},
+		{auth.Read, "GetTransactions", `{"TableNames":["payments","accounts"],"From":"oldest"}`},
 		{auth.Describe, "DescribeStream", describeBody},
 		{auth.Describe, "DescribeTable", name + `}`},
 		{auth.Describe, "DescribeTimeToLive", name + `}`},

@@ -105,7 +105,8 @@ var operations = indexOperations(map[string]operation{
 	"DescribeImport": defineSchemaCall((*table.Service).DescribeImport, auth.Describe),
 	"ListImports":    {execute: (*call).listImports},
 
-	"LookupToken": {execute: (*call).lookupToken},
+	"LookupToken":     {execute: (*call).lookupToken},
+	"GetTransactions": {execute: (*call).getTransactions, class: classStream},
 
 	"ListStreams":      {execute: (*call).listStreams, class: classMetadata},
 	"DescribeStream":   defineMetadataRead((*table.Service).DescribeStream, auth.Describe),

@@ -6,6 +6,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
@@ -54,15 +55,10 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 		estimatedSize += recordEnvelopeSize + page.Records[index].SizeBytes
 	}
 	dst = append(choosePageBuffer(dst, estimatedSize), `{"Records":[`...)
-	encoder := newRecordEncoder(page, c.request.Region)
-	chargedSize := prepaidRecordsJSONSize
+	encoder := newRecordEncoder(page.StreamID, page.View, c.request.Region, "")
+	budget := jsonBudget{prepaidRecordsJSONSize}
 	for index := range page.Records {
-		if len(dst) >= chargedSize && len(dst) < maxRecordsJSONSize {
-			if step := len(dst) - chargedSize + recordsJSONStep; admission.Spend(ctx, step) == nil {
-				chargedSize += step
-			}
-		}
-		if len(dst) >= min(chargedSize, maxRecordsJSONSize) {
+		if !budget.allowsMore(ctx, len(dst)) {
 			page.Truncate(index)
 			break
 		}
@@ -75,27 +71,51 @@ func (c *call) getRecords(ctx context.Context, dst []byte) ([]byte, error) {
 	return append(dst, '}'), nil
 }
 
-// recordEncoder writes the records of one page.
+// jsonBudget charges for the JSON of a page.
+type jsonBudget struct{ chargedSize int }
+
+// allowsMore reports whether a response of jsonSize bytes may take another record.
+func (b *jsonBudget) allowsMore(ctx context.Context, jsonSize int) bool {
+	if jsonSize >= b.chargedSize && jsonSize < maxRecordsJSONSize {
+		if step := jsonSize - b.chargedSize + recordsJSONStep; admission.Spend(ctx, step) == nil {
+			b.chargedSize += step
+		}
+	}
+	return jsonSize < min(b.chargedSize, maxRecordsJSONSize)
+}
+
+// recordEncoder writes the records of one stream.
 type recordEncoder struct {
-	page *stream.Page
+	streamID uint32
+	// expiryMember is the userIdentity of a deletion by time to live.
+	expiryMember string
 	// sharedMembers is the text that all records have between eventName and the sequence number.
 	sharedMembers []byte
 	// offsets[i] is where attribute i of the current NewImage starts in the output.
 	offsets []int
 }
 
-func newRecordEncoder(page *stream.Page, region string) recordEncoder {
+// newRecordEncoder selects the format of GetRecords or, with a streamARN, the one that Lambda gives to handlers.
+func newRecordEncoder(streamID uint32, view catalog.StreamView, region, streamARN string) recordEncoder {
+	encoder := recordEncoder{
+		streamID: streamID, offsets: make([]int, 0, 32),
+		expiryMember: `,"userIdentity":{"Type":"Service","PrincipalId":"dynamodb.amazonaws.com"}`,
+	}
 	members := append(make([]byte, 0, 192), `,"eventVersion":"1.1","eventSource":"aws:dynamodb"`...)
+	if streamARN != "" {
+		members = appendStringMember(members, "eventSourceARN", streamARN)
+		encoder.expiryMember = `,"userIdentity":{"type":"Service","principalId":"dynamodb.amazonaws.com"}`
+	}
 	members = append(appendStringMember(members, "awsRegion", region), `,"dynamodb":{`...)
-	members = append(appendStringMember(members, "StreamViewType", string(page.View)), `,"SequenceNumber":"`...)
-	return recordEncoder{page: page, sharedMembers: members, offsets: make([]int, 0, 32)}
+	encoder.sharedMembers = append(appendStringMember(members, "StreamViewType", string(view)), `,"SequenceNumber":"`...)
+	return encoder
 }
 
 func (e *recordEncoder) appendRecord(dst []byte, record *stream.Record) []byte {
-	dst = e.page.AppendEventID(append(dst, `{"eventID":"`...), record)
+	dst = record.AppendEventID(append(dst, `{"eventID":"`...), e.streamID)
 	dst = append(append(append(dst, `","eventName":"`...), record.EventName...), '"')
 	if record.IsExpiry {
-		dst = append(dst, `,"userIdentity":{"Type":"Service","PrincipalId":"dynamodb.amazonaws.com"}`...)
+		dst = append(dst, e.expiryMember...)
 	}
 	dst = append(record.Position.AppendSequenceNumber(append(dst, e.sharedMembers...)), '"')
 	dst = appendIntegerMember(dst, "ApproximateCreationDateTime", record.CreatedAtSeconds)

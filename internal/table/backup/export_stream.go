@@ -28,9 +28,14 @@ func (j *job) findStreamBoundary(ctx context.Context) (streamARN, sequenceNumber
 	if err == nil && (saved == nil || saved.ID != j.operation.Source.ID || saved.Stream == nil) {
 		return nil, nil, nil
 	}
+	// With the shard events, the number is not below the opening of a stream that has no record yet.
 	var version kv.Version
-	if err == nil {
-		version, err = view.FindBoundary(ctx, keys.StreamRange(), stream.GetKeyVersion)
+	for _, keyRange := range []kv.Range{keys.StreamRange(), keys.ShardEventRange()} {
+		if err == nil {
+			var boundary kv.Version
+			boundary, err = view.FindBoundary(ctx, keyRange, stream.GetKeyVersion)
+			version = max(version, boundary)
+		}
 	}
 	if errors.Is(err, archive.ErrDamaged) {
 		j.config.Logger.Warn("an export's manifest names no stream position", "id", j.operation.ID, "error", err)

@@ -133,6 +133,13 @@ func (c *Controller) GetShardIterator(ctx context.Context, _ Caller, request *sc
 	return response, convertStreamError(err)
 }
 
+// GetTransactions returns the next page of a feed. request comes from schema.GetTransactionsRequest.Validate.
+func (c *Controller) GetTransactions(ctx context.Context, request *stream.FeedRequest) (*stream.FeedPage, error) {
+	request.Start.AlignTime = backup.AlignIteratorStart
+	page, err := c.config.Streams.GetTransactions(ctx, request)
+	return page, convertSchemaError(err)
+}
+
 // GetRecords returns the next records of a shard.
 func (c *Controller) GetRecords(ctx context.Context, request *schema.GetRecordsRequest) (*stream.Page, error) {
 	limit, err := request.Validate()

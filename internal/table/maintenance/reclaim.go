@@ -81,7 +81,7 @@ func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return 0, 0, err
 	}
-	forStreams, err := findCheckpoint(ctx, transaction, now-retention)
+	forStreams, err := stream.FindCheckpoint(ctx, transaction, now-retention)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -90,33 +90,16 @@ func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transac
 		return 0, 0, err
 	}
 	referenceLifetime := max(tokenRetention.GetMaxRecordAge(transaction.At), stream.IteratorLifetime) + referenceMargin
-	forReferences, err := findCheckpoint(ctx, transaction, now-referenceLifetime)
+	forReferences, err := stream.FindCheckpoint(ctx, transaction, now-referenceLifetime)
 	if err != nil {
 		return 0, 0, err
 	}
 	if oldestNeeded := min(forStreams.StoreTime, forReferences.StoreTime); oldestNeeded > 0 {
 		transaction.Write(kv.ClearRange(kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(oldestNeeded)}))
 	}
-	err = catalog.WriteValue(transaction, keys.Checkpoint(now), checkpoint{now, transaction.At.Version})
+	current := stream.Checkpoint{StoreTime: now, Version: transaction.At.Version}
+	err = catalog.WriteValue(transaction, keys.Checkpoint(now), current)
 	return forStreams.Version, forReferences.Version, err
-}
-
-type checkpoint struct {
-	StoreTime time.Duration
-	Version   kv.Version
-}
-
-// findCheckpoint returns the newest checkpoint before storeTime, or the zero one.
-func findCheckpoint(ctx context.Context, transaction *kv.Transaction, storeTime time.Duration) (checkpoint, error) {
-	if storeTime <= 0 {
-		return checkpoint{}, nil
-	}
-	earlier := kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(storeTime)}
-	found, err := catalog.ReadValues[checkpoint](ctx, transaction, kv.RangeRead{Range: earlier, RowLimit: 1, Reverse: true})
-	if len(found) == 0 {
-		return checkpoint{}, err
-	}
-	return *found[0], nil
 }
 
 // collectChunks deletes the chunks that were dropped at or before horizon, each

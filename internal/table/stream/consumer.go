@@ -141,9 +141,23 @@ type ConsumerTracker struct {
 
 // RecordPage notes that accessKeyID has received page. It keeps no reference to either.
 func (t *ConsumerTracker) RecordPage(accessKeyID string, page *Page) {
+	shards := [1]ShardIdentity{{Number: page.next.ShardNumber}}
+	t.recordRead(consumerID{page.StreamID, accessKeyID}, page.TableName, page.next.Label[:], page.Lag, shards[:])
+}
+
+// RecordFeedPage is RecordPage for a page that has read every open shard of its streams.
+func (t *ConsumerTracker) RecordFeedPage(accessKeyID string, page *FeedPage) {
+	for _, stream := range page.Streams {
+		id := consumerID{stream.ID, accessKeyID}
+		t.recordRead(id, stream.TableName, []byte(stream.FormatLabel()), page.Lag, stream.OpenShards)
+	}
+}
+
+func (t *ConsumerTracker) recordRead(
+	id consumerID, tableName string, label []byte, lag time.Duration, shards []ShardIdentity,
+) {
 	// JSON must not change the id, from which ForgetConsumers derives the key.
-	accessKeyID = strings.ToValidUTF8(accessKeyID[:min(len(accessKeyID), maxAccessKeyIDLength)], "")
-	id := consumerID{page.StreamID, accessKeyID}
+	id.accessKeyID = strings.ToValidUTF8(id.accessKeyID[:min(len(id.accessKeyID), maxAccessKeyIDLength)], "")
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	reads := t.unsaved[id]
@@ -151,13 +165,13 @@ func (t *ConsumerTracker) RecordPage(accessKeyID string, page *Page) {
 		if t.unsaved == nil {
 			t.unsaved = map[consumerID]*unsavedReads{}
 		}
-		reads = &unsavedReads{
-			tableName: page.TableName, label: string(page.next.Label[:]), shardNumbers: map[uint32]struct{}{},
-		}
+		reads = &unsavedReads{tableName: tableName, label: string(label), shardNumbers: map[uint32]struct{}{}}
 		t.unsaved[consumerID{id.streamID, strings.Clone(id.accessKeyID)}] = reads
 	}
-	reads.lastTime, reads.maxLag = time.Now(), max(reads.maxLag, page.Lag)
-	reads.shardNumbers[page.next.ShardNumber] = struct{}{}
+	reads.lastTime, reads.maxLag = time.Now(), max(reads.maxLag, lag)
+	for _, shard := range shards {
+		reads.shardNumbers[shard.Number] = struct{}{}
+	}
 }
 
 // SaveReads merges the pages since its last call into the stored consumers. After an

@@ -36,7 +36,7 @@ func admitPage(ctx context.Context, descriptor *Descriptor, position *cursor, ve
 	if err := admission.UseTable(ctx, admission.TableUse{Table: descriptor.TableName}); err != nil {
 		return err
 	}
-	if position.hasBacklogWithin(minPacedPageSpan) || position.Next.getVersion()+recentVersionCount > version {
+	if position.hasBacklogWithin(minPacedPageSpan) || position.Next.GetVersion()+recentVersionCount > version {
 		admission.SkipPacing(ctx)
 	} else if position.Backlog > 0 {
 		admission.LimitDelay(ctx, min(time.Millisecond<<min(position.Backlog, 32)/8, maxPageDelay))
@@ -45,6 +45,16 @@ func admitPage(ctx context.Context, descriptor *Descriptor, position *cursor, ve
 		admission.LimitDelay(ctx, maxPageDelay)
 	}
 	return nil
+}
+
+// admitFeedPage is admitPage for the versions (from, until] of a feed.
+func admitFeedPage(ctx context.Context, from, until, latest kv.Version) {
+	span := max(until, from) - from
+	if span < minPacedPageSpan || from+recentVersionCount > latest {
+		admission.SkipPacing(ctx)
+	} else {
+		admission.LimitDelay(ctx, min(time.Duration(span/versionsPerMillisecond)*time.Millisecond/8, maxPageDelay))
+	}
 }
 
 // encodeBacklog returns the cursor's Backlog after a full page whose records span that many versions.
@@ -74,7 +84,8 @@ func (l *shardLog) readAdmittedRows(ctx context.Context, begin Position, rowLimi
 
 // readSeekRows reads the next rows of a seek that has made readCount reads. A seek retains
 // no rows, so its first reads are short and have no cost. A longer scan is bulk work.
-func (l *shardLog) readSeekRows(ctx context.Context, begin Position, readCount int) (kv.RangeResult, error) {
+func (l shardLog) readSeekRows(ctx context.Context, begin, end Position, readCount int) (kv.RangeResult, error) {
+	l.end = end
 	if readCount < freeSeekReadCount {
 		return l.readRows(ctx, begin, MaxPageRecords, firstReadBytes)
 	}

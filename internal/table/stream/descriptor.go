@@ -29,6 +29,8 @@ type Descriptor struct {
 	CreatedAt time.Time
 	// PreviousLabel is the label of the preceding stream of TableName, which may have expired. It is "" if none is known.
 	PreviousLabel string `json:",omitempty"`
+	// IsFromTableCreation means that the table had no item before the stream. Releases up to 0.3.0 never set it.
+	IsFromTableCreation bool `json:",omitempty"`
 	// RestoredAt identifies the last restore in which the stream was enabled, or is 0. It is set before the restored cluster
 	// serves, to its first store time or, on FoundationDB, to the restore's version.
 	RestoredAt time.Duration `json:",omitempty"`
@@ -96,6 +98,10 @@ func Enable(ctx context.Context, transaction *kv.Transaction, table *catalog.Tab
 	if err != nil {
 		return err
 	}
+	storedTable, err := transaction.Get(ctx, keys.TableDescriptor(table.Name))
+	if err != nil {
+		return err
+	}
 	createdAtMillis, previousLabel := getCurrentTime(transaction.At).UnixMilli(), table.LatestStreamLabel
 	if len(earlier) > 0 {
 		createdAtMillis, previousLabel = max(createdAtMillis, earlier[0].CreatedAt.UnixMilli()+1), earlier[0].FormatLabel()
@@ -103,7 +109,7 @@ func Enable(ctx context.Context, transaction *kv.Transaction, table *catalog.Tab
 	descriptor := &Descriptor{
 		ID: streamID, TableID: table.ID, TableName: table.Name, KeySchema: table.KeySchema, View: view,
 		CreatedAt: time.UnixMilli(createdAtMillis).UTC(), PreviousLabel: previousLabel,
-		NewestShard: ShardIdentity{CreatedAtMillis: createdAtMillis},
+		NewestShard: ShardIdentity{CreatedAtMillis: createdAtMillis}, IsFromTableCreation: storedTable[0] == nil,
 	}
 	shardStarts := divideHashRange(0, hashSpaceSize, min(shardCount, MaxOpenShards))
 	if err := descriptor.openShards(transaction, shardStarts, ""); err != nil {

@@ -13,6 +13,8 @@
 //   - A trim marker replaces the newest trimmed row. A cursor meets it if and
 //     only if the cursor has missed a row.
 //
+// A feed (feed.go) merges all logs of several streams into commit order.
+//
 // A log value starts with a byte that holds the format version (high 4 bits)
 // and the rowKind. A marker ends there. A record continues with a layout byte,
 // the time in Unix milliseconds as a uvarint, and then the images or the key.

@@ -10,9 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // IteratorLifetime is the store time for which a shard iterator is valid.
@@ -55,6 +53,7 @@ type IteratorStart struct {
 	IncludedVersion kv.Version
 }
 
+// iteratorFormatVersion is also that of a FeedCursor.
 const iteratorFormatVersion = 2
 
 // cursor is the fixed-size part of a shard iterator. The result of formatIteratorScope follows it.
@@ -130,7 +129,7 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 	case Latest:
 		result.Next = log.end
 	case AtTimestamp:
-		result.Next, err = log.seekTime(ctx, start.Timestamp)
+		result.Next, err = timeSeek{log, log.first, log.end, start.Timestamp}.findPosition(ctx, transaction)
 		if err == nil && start.IncludedVersion != 0 {
 			log.end = result.Next
 			result.Next, err = log.seekRetainedRecord(ctx, getPositionAfter(start.IncludedVersion-1))
@@ -153,7 +152,7 @@ func (d *Descriptor) FindRetainedReset(
 ) (kv.Version, error) {
 	oldest, err := d.ListShards(ctx, transaction, GetAllShardNumbers(), 1)
 	for _, reset := range resets {
-		if len(oldest) > 0 && oldest[0].First.getVersion() < reset.Version {
+		if len(oldest) > 0 && oldest[0].First.GetVersion() < reset.Version {
 			return reset.Version, nil
 		}
 	}
@@ -209,66 +208,8 @@ func (l *shardLog) seekRetainedRecord(ctx context.Context, position Position) (P
 	return position, nil
 }
 
-// seekTime returns the position of the first record whose time is at or after
-// timestamp. The times start anew at each kv.ClockReset, so it searches the spans between them in order.
-func (l *shardLog) seekTime(ctx context.Context, timestamp time.Time) (Position, error) {
-	resets, err := catalog.ListClockResets(ctx, l.transaction)
-	if err != nil {
-		return l.first, err
-	}
-	span := *l
-	for _, reset := range resets {
-		span.end = getPositionAfter(reset.Version)
-		if !span.first.isBefore(span.end) || !span.end.isBefore(l.end) {
-			continue
-		}
-		if position, err := span.seekTimeInSpan(ctx, timestamp); err != nil || position != span.end {
-			return position, err
-		}
-		span.first = span.end
-	}
-	span.end = l.end
-	return span.seekTimeInSpan(ctx, timestamp)
-}
-
-// seekTimeInSpan is seekTime for a log without a reset.
-// A record is timed up to kv.MaxCommitDelay before it commits,
-// so times are only nearly sorted: a binary search over versions finds a point
-// that much earlier, and a scan continues from there.
-func (l *shardLog) seekTimeInSpan(ctx context.Context, timestamp time.Time) (Position, error) {
-	low, highVersion := l.first, l.end.getVersion()
-	for low.getVersion()+1 < highVersion {
-		middleVersion := low.getVersion() + (highVersion-low.getVersion())/2
-		result, err := l.readRows(ctx, getPositionAfter(middleVersion-1), 1, maxPageBytes)
-		if err != nil {
-			return low, err
-		}
-		if len(result.Rows) > 0 && isRowBefore(result.Rows[0], timestamp.Add(-kv.MaxCommitDelay)) {
-			low = getKeyPosition(result.Rows[0].Key).getSuccessor()
-		} else {
-			highVersion = middleVersion
-		}
-	}
-	admission.LimitDelay(ctx, maxPageDelay)
-	for readCount := 0; ; readCount++ {
-		result, err := l.readSeekRows(ctx, low, readCount)
-		if err != nil {
-			return low, err
-		}
-		for _, row := range result.Rows {
-			if !isRowBefore(row, timestamp) {
-				return getKeyPosition(row.Key), nil
-			}
-			low = getKeyPosition(row.Key).getSuccessor()
-		}
-		if !result.More {
-			return l.end, nil
-		}
-	}
-}
-
-// isRowBefore reports whether row is a trim marker or a record older than timestamp.
-func isRowBefore(row kv.Row, timestamp time.Time) bool {
-	header, _, err := decodeHeader(row.Value)
-	return getRowKind(row) == rowTrimMarker || (err == nil && header.unixMillis < timestamp.UnixMilli())
+func (l shardLog) readFirstRow(ctx context.Context, begin, end Position) ([]kv.Row, error) {
+	l.end = end
+	result, err := l.readRows(ctx, begin, 1, maxPageBytes)
+	return result.Rows, err
 }

@@ -29,8 +29,8 @@ func GetLastPosition(version kv.Version) Position {
 	return position
 }
 
-// GetKeyVersion returns the commit version in the key of a log row.
-func GetKeyVersion(key []byte) kv.Version { return getKeyPosition(key).getVersion() }
+// GetKeyVersion returns the commit version in the key of a log row or a shard event.
+func GetKeyVersion(key []byte) kv.Version { return getKeyPosition(key).GetVersion() }
 
 // getKeyPosition returns the position that ends key.
 func getKeyPosition(key []byte) Position {
@@ -38,23 +38,61 @@ func getKeyPosition(key []byte) Position {
 }
 
 // newUnstampedPosition returns a position whose versionstamp the commit fills in.
-func newUnstampedPosition(ordinal uint16) Position {
-	var position Position
-	binary.BigEndian.PutUint16(position[kv.VersionstampSize:], ordinal)
-	return position
-}
+func newUnstampedPosition(ordinal uint16) Position { return Position{}.replaceOrdinal(ordinal) }
 
 // setStampedKey returns the write of a key that ends in an unstamped position.
 func setStampedKey(key, value []byte) kv.Mutation {
 	return kv.SetVersionstampedKey(key, len(key)-len(Position{}), value).WithoutConflict()
 }
 
-func (p Position) getVersion() kv.Version {
+// getCommitStart returns the lowest position of the commit at p.
+func (p Position) getCommitStart() Position { return p.replaceOrdinal(0) }
+
+// getCommitEnd returns the highest position of the commit at p.
+func (p Position) getCommitEnd() Position { return p.replaceOrdinal(math.MaxUint16) }
+
+// getCallStart returns the position of the first change of the call that wrote the record at p.
+func (p Position) getCallStart() Position {
+	return p.replaceOrdinal(getCallOrdinal(binary.BigEndian.Uint16(p[kv.VersionstampSize:])))
+}
+
+func (p Position) replaceOrdinal(ordinal uint16) Position {
+	binary.BigEndian.PutUint16(p[kv.VersionstampSize:], ordinal)
+	return p
+}
+
+// GetVersion returns the commit version in p.
+func (p Position) GetVersion() kv.Version {
 	return kv.Version(binary.BigEndian.Uint64(p[:]))
 }
 
-func (p Position) isBefore(other Position) bool {
-	return bytes.Compare(p[:], other[:]) < 0
+// Compare orders positions as bytes.Compare does.
+func (p Position) Compare(other Position) int { return bytes.Compare(p[:], other[:]) }
+
+func (p Position) isBefore(other Position) bool { return p.Compare(other) < 0 }
+
+func getEarlier(a, b Position) Position {
+	if a.isBefore(b) {
+		return a
+	}
+	return b
+}
+
+func getLater(a, b Position) Position {
+	if a.isBefore(b) {
+		return b
+	}
+	return a
+}
+
+func (p Position) getPredecessor() Position {
+	for i := len(p) - 1; i >= 0; i-- {
+		p[i]--
+		if p[i] != math.MaxUint8 {
+			break
+		}
+	}
+	return p
 }
 
 func (p Position) getSuccessor() Position {
@@ -78,7 +116,7 @@ const (
 func (p Position) AppendSequenceNumber(dst []byte) []byte {
 	dst = append(dst, sequenceNumberZero...)
 	digits := dst[len(dst)-len(sequenceNumberZero):]
-	putTrailingDigits(digits[:versionDigitsEnd], uint64(p.getVersion()))
+	putTrailingDigits(digits[:versionDigitsEnd], uint64(p.GetVersion()))
 	putTrailingDigits(digits, uint64(binary.BigEndian.Uint32(p[8:])))
 	return dst
 }

@@ -57,11 +57,11 @@ func (p *Page) Release() {
 	p.Records, p.decoder = nil, nil
 }
 
-// AppendEventID appends the eventID of change, 32 hexadecimal digits, to dst.
-func (p *Page) AppendEventID(dst []byte, change *Record) []byte {
+// AppendEventID appends the eventID of r in the stream with streamID, 32 hexadecimal digits, to dst.
+func (r *Record) AppendEventID(dst []byte, streamID uint32) []byte {
 	var id [16]byte
-	binary.BigEndian.PutUint32(id[:], p.StreamID)
-	copy(id[4:], change.Position[:])
+	binary.BigEndian.PutUint32(id[:], streamID)
+	copy(id[4:], r.Position[:])
 	return hex.AppendEncode(dst, id[:])
 }
 

@@ -43,8 +43,7 @@ type Change struct {
 	Old, New *record.Image
 	// PartitionHash is the top 16 bits of the hash of the partition key.
 	PartitionHash uint16
-	// Ordinal is unique among the changes of one store transaction, and rises in
-	// the order in which they were evaluated.
+	// Ordinal comes from the store transaction's Ordinals.
 	Ordinal uint16
 	// Time comes from GetChangeTime.
 	Time time.Time

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/beacon-ledger/lamina/internal/bench/histogram"
+	"github.com/beacon-ledger/lamina/internal/follower"
+)
+
+const maxFeedParallelism int = 256
+
+type feedOptions struct {
+	endpoint       endpointOptions
+	urls           []string
+	config         follower.Config
+	outputPath     string
+	cursorPath     string
+	reportInterval time.Duration
+	acceptsGzip    bool
+}
+
+func newFeedCommand() *cobra.Command {
+	var options feedOptions
+	command := &cobra.Command{
+		Use:   "feed",
+		Short: "Print the transactions of some tables in commit order, one JSON line each",
+		Long: "Prints one line for each call that changed one of the tables: {\"Records\":[...],\"Cursor\":\"...\"}.\n" +
+			"Each table needs a stream. To continue after a line, pass its Cursor to --from.",
+		Example: "  lamina feed --endpoint http://127.0.0.1:8000 --tables accounts,payments --from oldest",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return options.runFeed(command) },
+	}
+	flags, config := command.Flags(), &options.config
+	flags.SortFlags = false
+	flags.StringSliceVar(&options.urls, "endpoint", nil, "URLs of API nodes, as URL,...")
+	flags.StringSliceVar(&config.TableNames, "tables", nil, "tables to follow, as NAME,...")
+	flags.StringVar(&config.From, "from", "",
+		"oldest, now, an RFC 3339 time, an export's streamSequenceNumber or a cursor; a saved cursor replaces it")
+	flags.StringVar(&config.Until, "until", "", "now or a sequence number, at which to exit (default: never)")
+	flags.StringVar(&options.outputPath, "output", "",
+		"append to this file, and continue after its last line on a restart, so that it has each transaction once")
+	flags.StringVar(&options.cursorPath, "cursor-file", "",
+		"save the cursor here each second, and continue from it on a restart (default with --output: its name + .cursor)")
+	flags.IntVar(&config.Parallelism, "parallelism", 16, "limit on the concurrent calls; each holds a page of a few MB")
+	flags.DurationVar(&config.StartTimeout, "wait", 10*time.Second, "time to wait for the first answer")
+	flags.DurationVar(&options.reportInterval, "report-interval", 0, "log the rate and the lag at this interval")
+	flags.BoolVar(&options.acceptsGzip, "gzip", false, "request pages with gzip: fewer bytes, more CPU")
+	options.endpoint.addAccessFlags(command)
+	return command
+}
+
+func (o *feedOptions) runFeed(command *cobra.Command) error {
+	switch parallelism := o.config.Parallelism; {
+	case len(o.urls) == 0 || len(o.config.TableNames) == 0:
+		return errors.New("--endpoint and --tables are required; see `lamina feed --help`")
+	case parallelism < 1 || parallelism > maxFeedParallelism:
+		return fmt.Errorf("--parallelism is %d; it must be 1 to %d", parallelism, maxFeedParallelism)
+	}
+	transport, err := o.endpoint.newTransport()
+	if err != nil {
+		return err
+	}
+	defer transport.CloseIdleConnections()
+	transport.MaxIdleConnsPerHost, transport.DisableCompression = o.config.Parallelism+1, !o.acceptsGzip
+	for _, url := range o.urls {
+		if err := checkEndpointURL(url); err != nil {
+			return err
+		}
+		call := func(ctx context.Context, request []byte, response *bytes.Buffer) error {
+			err := o.endpoint.sendCall(ctx, transport, url, "GetTransactions", request, response)
+			if isRefusal(err) {
+				return &follower.RefusalError{Cause: err}
+			}
+			return err
+		}
+		o.config.Endpoints = append(o.config.Endpoints, follower.Endpoint{Name: url, Call: call})
+	}
+	output, err := follower.OpenLineSink(command.OutOrStdout(), o.outputPath, o.cursorPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(o.followInto(command, output), output.Close())
+}
+
+func (o *feedOptions) followInto(command *cobra.Command, output *follower.LineSink) error {
+	ctx, logger := command.Context(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	o.config.Logger = logger
+	if cursor := output.GetCursor(); cursor != "" {
+		logger.Info("continuing from the saved cursor", "cursor", cursor)
+		o.config.From = cursor
+	} else if o.config.From == "" {
+		return errors.New("--from is required without a saved cursor: oldest, now, a time, a sequence number or a cursor")
+	}
+	report := feedReport{startTime: time.Now()}
+	err := follower.Follow(ctx, o.config, func(batch follower.Batch) error {
+		err := output.WriteBatch(batch)
+		if o.reportInterval > 0 {
+			report.addBatch(batch)
+			if time.Since(report.startTime) >= o.reportInterval {
+				report.logAndReset(logger)
+			}
+		}
+		return err
+	})
+	if o.reportInterval > 0 {
+		report.logAndReset(logger)
+	}
+	if ctx.Err() != nil && o.config.Until == "" {
+		return nil // A signal is the only way to end such a feed.
+	}
+	return err
+}
+
+// feedReport describes the batches since startTime.
+type feedReport struct {
+	startTime                   time.Time
+	transactionCount, byteCount int
+	// lags has each batch's lag once for each of its transactions.
+	lags histogram.Histogram
+}
+
+func (r *feedReport) addBatch(batch follower.Batch) {
+	r.transactionCount += len(batch.Transactions)
+	for _, transaction := range batch.Transactions {
+		r.byteCount += len(transaction)
+		r.lags.Record(batch.Lag)
+	}
+}
+
+func (r *feedReport) logAndReset(logger *slog.Logger) {
+	seconds := time.Since(r.startTime).Seconds()
+	logger.Info("progress", "transactions", r.transactionCount, "per_second", int(float64(r.transactionCount)/seconds),
+		"mb_per_second", int(float64(r.byteCount)/seconds/1e6),
+		"lag_p50_ms", int(r.lags.QuantileMilliseconds(0.5)), "lag_p99_ms", int(r.lags.QuantileMilliseconds(0.99)))
+	*r = feedReport{startTime: time.Now()}
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+func TestFeedWritesEachTransactionOnceAcrossAKill(t *testing.T) {
+	t.Parallel()
+	_, endpoint := startDev(t, t.TempDir())
+	callAPI(t, endpoint, "CreateTable", "create", `{"TableName":"orders","BillingMode":"PAY_PER_REQUEST",
+		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}],
+		"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"}}`)
+	putOrder := func(id string) {
+		callAPI(t, endpoint, "PutItem", id, fmt.Sprintf(`{"TableName":"orders","Item":{"id":{"S":%q}}}`, id))
+	}
+	waitForFile := func(path, text string) {
+		laminatest.WaitUntil(t, text+" in "+path, func() error {
+			content, err := os.ReadFile(path)
+			if err == nil && !strings.Contains(string(content), text) {
+				err = fmt.Errorf("the file has %q", content)
+			}
+			return err
+		})
+	}
+	path := filepath.Join(t.TempDir(), "feed.jsonl")
+	// Nothing listens at the first endpoint.
+	arguments := []string{"feed", "--tables=orders", "--endpoint",
+		fmt.Sprintf("http://127.0.0.1:%d,%s", laminatest.ReservePorts(t), endpoint), "--wait=1m"}
+	toFile := append([]string{arguments[0], "--from=now", "--output", path}, arguments[1:]...)
+
+	putOrder("earlier")
+	feed := startServer(t, toFile...)
+	waitForFile(path+".cursor", "\n")
+	putOrder("first")
+	waitForFile(path, "first")
+	requireContains(t, runCommand(t, 1, toFile...), "which only one feed may use")
+	requireContains(t, feed.stopWithSignal(syscall.SIGKILL).Error(), "killed")
+	putOrder("second")
+	runCommand(t, 0, append(toFile, "--until=now")...)
+
+	var ids, cursors []string
+	for line := range strings.Lines(laminatest.ReadFile(t, path)) {
+		var transaction struct {
+			Cursor  string
+			Records []struct {
+				DynamoDB struct {
+					Keys struct{ ID struct{ S string } }
+				}
+			}
+		}
+		laminatest.RequireNoError(t, json.Unmarshal([]byte(line), &transaction))
+		ids, cursors = append(ids, transaction.Records[0].DynamoDB.Keys.ID.S), append(cursors, transaction.Cursor)
+	}
+	laminatest.RequireEqual(t, "ids", ids, []string{"first", "second"})
+	_, secondLine, _ := strings.Cut(laminatest.ReadFile(t, path), "\n")
+	laminatest.RequireEqual(t, "output", runCommand(t, 0, append(arguments, "--until=now", "--from", cursors[0])...), secondLine)
+
+	for extra, expected := range map[string]string{
+		"--from=yesterday":                    `From must be "oldest", "now"`,
+		"--from=now --tables=missing":         "Table missing does not exist or has no stream",
+		"--from=now --until=later":            `the end "later" is neither`,
+		"--from=now --endpoint=127.0.0.1:800": "is not a URL",
+		"--from=now --parallelism=0":          "it must be 1 to 256",
+		"--until=now":                         "--from is required",
+	} {
+		requireContains(t, runCommand(t, 1, append(arguments, strings.Fields(extra)...)...), expected)
+	}
+}

@@ -1,0 +1,169 @@
+package follower
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
+)
+
+const (
+	cursorSaveInterval time.Duration = time.Second
+	lineBufferBytes    int           = 1 << 20
+	// tailBlockBytes is the unit in which a file is searched from its end. It exceeds the cursor member of a line.
+	tailBlockBytes int64 = 64 << 10
+)
+
+// LineSink writes one line for each transaction. It is not safe for concurrent use.
+type LineSink struct {
+	writer *bufio.Writer
+	// file is nil unless the sink has opened its output.
+	file *os.File
+	// cursorPath is empty, or holds a cursor up to which all lines are written, and synced if they are in file.
+	cursorPath          string
+	cursor, savedCursor string
+	saveTime            time.Time
+	lock                io.Closer
+}
+
+// OpenLineSink returns a sink that appends to the file at outputPath or, if that is empty, writes to standardOutput.
+// It removes an incomplete last line from the file. cursorPath may be empty.
+func OpenLineSink(standardOutput io.Writer, outputPath, cursorPath string) (*LineSink, error) {
+	if cursorPath == "" && outputPath != "" {
+		cursorPath = outputPath + ".cursor"
+	}
+	sink := &LineSink{writer: bufio.NewWriterSize(standardOutput, lineBufferBytes), cursorPath: cursorPath}
+	var err error
+	if cursorPath != "" {
+		err = sink.loadCursor()
+	}
+	if err == nil && outputPath != "" {
+		err = sink.openOutput(outputPath)
+	}
+	if err != nil {
+		return nil, errors.Join(err, sink.closeFiles())
+	}
+	return sink, nil
+}
+
+func (s *LineSink) loadCursor() (err error) {
+	s.lock, err = vfs.Default.Lock(s.cursorPath + ".lock")
+	if err != nil {
+		return fmt.Errorf("lock the cursor file %s, which only one feed may use: %w", s.cursorPath, err)
+	}
+	content, err := os.ReadFile(s.cursorPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.cursor = strings.TrimSpace(string(content))
+	s.savedCursor = s.cursor
+	if _, isValid := stream.ParseFeedCursor(s.cursor); !isValid {
+		return fmt.Errorf("%s does not hold a cursor", s.cursorPath)
+	}
+	return nil
+}
+
+// openOutput changes the file only if its last complete line is a transaction, and any rest starts like one.
+func (s *LineSink) openOutput(path string) (err error) {
+	s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	s.writer.Reset(s.file)
+	size, err := s.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	wholeSize, err := findLastLineEnd(s.file, size)
+	if err != nil {
+		return err
+	}
+	tailStart := max(wholeSize-tailBlockBytes, 0)
+	tail := make([]byte, min(wholeSize+int64(len(transactionPrefix)), size)-tailStart)
+	if _, err := s.file.ReadAt(tail, tailStart); err != nil {
+		return err
+	}
+	lineEnd, rest := tail[:wholeSize-tailStart], tail[wholeSize-tailStart:]
+	cursor, isValid := FindCursor(bytes.TrimSuffix(lineEnd, []byte("\n")))
+	if (wholeSize > 0 && !isValid) || !strings.HasPrefix(transactionPrefix, string(rest)) {
+		return fmt.Errorf("%s does not end with a line of a feed", path)
+	}
+	s.cursor = max(s.cursor, cursor)
+	if err := s.file.Truncate(wholeSize); err != nil {
+		return err
+	}
+	return durable.SyncParent(vfs.Default, path)
+}
+
+// findLastLineEnd returns the offset after the last line break in the first size bytes of file, or 0.
+func findLastLineEnd(file io.ReaderAt, size int64) (int64, error) {
+	buffer := make([]byte, tailBlockBytes)
+	for end := size; end > 0; end -= tailBlockBytes {
+		start := max(end-tailBlockBytes, 0)
+		if _, err := file.ReadAt(buffer[:end-start], start); err != nil {
+			return 0, err
+		}
+		if index := bytes.LastIndexByte(buffer[:end-start], '\n'); index >= 0 {
+			return start + int64(index) + 1, nil
+		}
+	}
+	return 0, nil
+}
+
+// GetCursor returns the cursor after the written lines, those of earlier runs included, or "".
+func (s *LineSink) GetCursor() string { return s.cursor }
+
+// WriteBatch writes the batch's lines, and saves its cursor if the last save is old enough.
+func (s *LineSink) WriteBatch(batch Batch) error {
+	for _, transaction := range batch.Transactions {
+		_, _ = s.writer.Write(transaction) // Flush returns the first error.
+		_ = s.writer.WriteByte('\n')
+	}
+	if err := s.writer.Flush(); err != nil {
+		return err
+	}
+	s.cursor = batch.Cursor
+	if time.Since(s.saveTime) < cursorSaveInterval {
+		return nil
+	}
+	return s.saveCursor()
+}
+
+func (s *LineSink) saveCursor() error {
+	if s.cursorPath == "" || s.cursor == s.savedCursor {
+		return nil
+	}
+	if s.file != nil {
+		if err := s.file.Sync(); err != nil {
+			s.cursor = s.savedCursor // A later sync may succeed without the lost lines.
+			return err
+		}
+	}
+	s.savedCursor, s.saveTime = s.cursor, time.Now()
+	return durable.WriteFile(vfs.Default, s.cursorPath, []byte(s.cursor+"\n"))
+}
+
+// Close saves the cursor.
+func (s *LineSink) Close() error { return errors.Join(s.saveCursor(), s.closeFiles()) }
+
+func (s *LineSink) closeFiles() (err error) {
+	if s.file != nil {
+		err = s.file.Close()
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}

@@ -1,0 +1,214 @@
+package follower
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+const (
+	// pollInterval is the time between the requests for the latest position. It is half of the usual lag.
+	pollInterval time.Duration = 50 * time.Millisecond
+	// targetPageBytes is about two thirds of a full page of small records.
+	targetPageBytes float64 = 1.75 * (1 << 20)
+	// An interval has at least minSpan versions, which is about half a millisecond.
+	minSpan     float64 = 500
+	initialSpan float64 = 10_000
+)
+
+// interval is the positions (from, until].
+type interval struct {
+	from  stream.FeedCursor
+	until stream.Position
+	// cancel is nil until the interval's call starts.
+	cancel context.CancelFunc
+	// result is nil until that call has ended.
+	result *attemptResult
+}
+
+// completion is the end of a call. Its interval is nil for a poll.
+type completion struct {
+	interval *interval
+	attemptResult
+}
+
+// scheduler divides the commit order into intervals of about one page. One goroutine runs it.
+type scheduler struct {
+	nodes       *endpointPool
+	tasks       *sync.WaitGroup
+	parallelism int
+	completions chan completion
+
+	// intervals covers (sent, planned] in order, without a gap.
+	intervals []*interval
+	sent      stream.FeedCursor
+	planned   stream.Position
+	// until is nil for a feed without an end.
+	until *stream.Position
+	// polled is the last result of a poll, which started at pollTime.
+	polled    stream.Position
+	pollTime  time.Time
+	isPolling bool
+
+	// byteSum and versionSum are decaying sums over the recent pages.
+	byteSum, versionSum float64
+}
+
+func newScheduler(nodes *endpointPool, tasks *sync.WaitGroup, parallelism int, first *page) *scheduler {
+	return &scheduler{
+		nodes: nodes, tasks: tasks, parallelism: parallelism, completions: make(chan completion),
+		sent: first.cursor, planned: first.cursor.Position, polled: first.latest, pollTime: time.Now(),
+		byteSum: targetPageBytes, versionSum: initialSpan,
+	}
+}
+
+// sendPages sends the feed's pages in order. It reports an interval's error after all pages before that interval.
+func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
+	for {
+		s.extendPlan()
+		s.startCalls(ctx)
+		isPlanComplete := s.until != nil && s.planned.Compare(*s.until) >= 0
+		if isPlanComplete && len(s.intervals) == 0 {
+			return nil
+		}
+		if !isPlanComplete && !s.isPolling && len(s.intervals) < s.parallelism {
+			s.startPoll(ctx)
+		}
+		var output chan<- *page
+		var next *page
+		if len(s.intervals) > 0 && s.intervals[0].result != nil {
+			if err := s.intervals[0].result.err; err != nil {
+				return err
+			}
+			output, next = pages, s.intervals[0].result.page
+		}
+		select {
+		case output <- next:
+			s.sent, s.intervals = next.cursor, slices.Delete(s.intervals, 0, 1)
+		case done := <-s.completions:
+			if done.interval != nil {
+				s.completeInterval(done)
+			} else if done.err != nil {
+				return done.err
+			} else {
+				s.polled, s.isPolling = done.page.latest, false
+				s.nodes.releasePage(done.page)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *scheduler) getCursorAt(position stream.Position) stream.FeedCursor {
+	cursor := s.sent
+	cursor.Position, cursor.IsPartial = position, false
+	return cursor
+}
+
+func (s *scheduler) extendPlan() {
+	end := s.polled
+	if s.until != nil && s.until.Compare(end) < 0 {
+		end = *s.until
+	}
+	if s.planned.Compare(end) < 0 {
+		s.intervals, s.planned = append(s.intervals, &interval{from: s.getCursorAt(s.planned), until: end}), end
+	}
+}
+
+// startCalls starts the first s.parallelism intervals, after dividing those that are likely to exceed a page.
+func (s *scheduler) startCalls(ctx context.Context) {
+	for index := 0; index < min(len(s.intervals), s.parallelism); index++ {
+		current := s.intervals[index]
+		if current.cancel != nil {
+			continue
+		}
+		// A rest of under a quarter of a span is not worth a call.
+		version, span := current.from.Position.GetVersion(), s.estimateSpan()
+		if float64(current.until.GetVersion()-version) > 1.25*span {
+			middle := stream.GetLastPosition(version + kv.Version(span))
+			s.intervals = slices.Insert(s.intervals, index+1, &interval{from: s.getCursorAt(middle), until: current.until})
+			current.until = middle
+		}
+		s.startCall(ctx, current)
+	}
+	// A burst after a quiet time puts many intervals before the started ones, whose pages would pile up.
+	if maxCount := 2 * s.parallelism; len(s.intervals) > maxCount {
+		for _, dropped := range s.intervals[maxCount:] {
+			if dropped.cancel != nil {
+				dropped.cancel()
+			}
+		}
+		s.intervals = slices.Delete(s.intervals, maxCount, len(s.intervals))
+		s.planned = s.intervals[maxCount-1].until
+	}
+}
+
+func (s *scheduler) startCall(ctx context.Context, target *interval) {
+	from, until := target.from.String(), target.until.String()
+	ctx, target.cancel = context.WithCancel(ctx)
+	s.tasks.Go(func() {
+		result, err := s.nodes.fetchPage(ctx, from, until, true)
+		s.reportCompletion(ctx, completion{target, attemptResult{result, err}})
+	})
+}
+
+func (s *scheduler) startPoll(ctx context.Context) {
+	from, delay := s.sent.String(), max(time.Until(s.pollTime.Add(pollInterval)), 0)
+	s.isPolling, s.pollTime = true, time.Now().Add(delay)
+	s.tasks.Go(func() {
+		if wait.Sleep(ctx, delay) {
+			result, err := s.nodes.fetchPage(ctx, from, "", false)
+			s.reportCompletion(ctx, completion{nil, attemptResult{result, err}})
+		}
+	})
+}
+
+func (s *scheduler) reportCompletion(ctx context.Context, done completion) {
+	select {
+	case s.completions <- done:
+	case <-ctx.Done():
+	}
+}
+
+// completeInterval stores a result, and puts the rest of its interval, if any, after it.
+func (s *scheduler) completeInterval(done completion) {
+	done.interval.cancel()
+	index := slices.Index(s.intervals, done.interval)
+	if index < 0 {
+		return // It was dropped.
+	}
+	done.interval.result = &done.attemptResult
+	if done.err != nil {
+		return
+	}
+	cursor := done.page.cursor
+	if cursor.IsPartial || cursor.Position.Compare(done.interval.until) < 0 {
+		s.intervals = slices.Insert(s.intervals, index+1, &interval{from: cursor, until: done.interval.until})
+	}
+	s.recordDensity(done.page, float64(cursor.Position.GetVersion()-done.interval.from.Position.GetVersion()))
+}
+
+// recordDensity adds a page that covers versionCount versions to the estimate.
+func (s *scheduler) recordDensity(received *page, versionCount float64) {
+	const decay, maxGrowth = 0.875, 4
+	// The floor limits the growth of the span after empty pages.
+	byteCount := max(float64(received.body.Len()), targetPageBytes/maxGrowth*min(versionCount/s.estimateSpan(), 1))
+	if received.hasMore {
+		byteCount = max(byteCount, 1.5*targetPageBytes)
+		if versionCount < s.estimateSpan()/2 {
+			s.byteSum, s.versionSum = 0, 0 // The earlier pages were from a quieter time.
+		}
+	}
+	s.byteSum, s.versionSum = decay*s.byteSum+byteCount, decay*s.versionSum+versionCount
+}
+
+// estimateSpan returns the number of versions that fill targetPageBytes.
+func (s *scheduler) estimateSpan() float64 {
+	return min(max(targetPageBytes*s.versionSum/s.byteSum, minSpan), 1<<50)
+}

@@ -1,0 +1,31 @@
+package stream
+
+import (
+	"context"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+)
+
+// Checkpoint is the version at a store time. Each run of trimming stores one, and takes its horizon from an earlier one.
+// Stored format: its JSON.
+type Checkpoint struct {
+	StoreTime time.Duration
+	Version   kv.Version
+}
+
+// FindCheckpoint returns the newest checkpoint before storeTime, or the zero one.
+func FindCheckpoint(ctx context.Context, transaction *kv.Transaction, storeTime time.Duration) (Checkpoint, error) {
+	if storeTime <= 0 {
+		return Checkpoint{}, nil
+	}
+	earlier := kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(storeTime)}
+	read := kv.RangeRead{Range: earlier, RowLimit: 1, Reverse: true}
+	found, err := catalog.ReadValues[Checkpoint](ctx, transaction, read)
+	if len(found) == 0 {
+		return Checkpoint{}, err
+	}
+	return *found[0], nil
+}

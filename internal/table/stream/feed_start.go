@@ -1,0 +1,142 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+)
+
+// FeedStart is where a page of a feed starts.
+type FeedStart struct {
+	// Cursor, unless it is nil, replaces the IteratorStart.
+	Cursor *FeedCursor
+	// Its Type is TrimHorizon, Latest, AtTimestamp or AfterSequenceNumber.
+	IteratorStart
+	// AlignTime returns the start in one stream that misses nothing which an export at start.Timestamp lacks.
+	AlignTime func(context.Context, *kv.Transaction, *Descriptor, IteratorStart) (IteratorStart, error)
+}
+
+// resolveStart returns the feed's logs, and the cursor after which the page starts.
+func (r *Reader) resolveStart(
+	ctx context.Context, transaction *kv.Transaction, tableNames []string, start FeedStart,
+) (logs mergedLogs, cursor FeedCursor, err error) {
+	logs.transaction = transaction
+	if start.Cursor != nil {
+		logs.streamSet, err = r.streamSets.findSet(ctx, transaction, tableNames, *start.Cursor)
+		return logs, *start.Cursor, err
+	}
+	if start.Type == AtTimestamp && start.Timestamp.After(GetChangeTime(transaction.At).Add(time.Millisecond)) {
+		return logs, cursor, apierror.Errorf(apierror.CodeValidation, "The time in From is in the future")
+	}
+	isListed := map[string]bool{}
+	logs.streamSet, err = loadStreamSet(ctx, transaction, tableNames,
+		func(stream feedStream) bool {
+			isListed[stream.TableName] = true
+			return start.isCoveredBy(stream)
+		},
+		func(tableName string) error {
+			if !isListed[tableName] {
+				return apierror.Errorf(apierror.CodeResourceNotFound, "Table %s does not exist or has no stream", tableName)
+			}
+			return newUncoveredError(tableName)
+		})
+	if err != nil {
+		return logs, cursor, err
+	}
+	cursor = FeedCursor{Position: start.Position, scope: logs.scope}
+	switch start.Type {
+	case TrimHorizon:
+		cursor.Position, err = logs.findOldestPosition(ctx)
+	case Latest:
+		cursor.Position = GetLastPosition(transaction.At.Version)
+	case AtTimestamp:
+		cursor.Position, err = logs.findTimePosition(ctx, start)
+	}
+	return logs, cursor, err
+}
+
+func newUncoveredError(tableName string) error {
+	return apierror.Errorf(apierror.CodeTrimmedData,
+		"No stream of table %s reaches back to From: it was enabled later, or its records have been trimmed", tableName)
+}
+
+// checkCoverage returns an error unless every stream had been enabled at position.
+func (s *streamSet) checkCoverage(position Position) error {
+	for _, stream := range s.streams {
+		if position.isBefore(stream.first.getCommitStart()) {
+			return newUncoveredError(stream.TableName)
+		}
+	}
+	return nil
+}
+
+// isCoveredBy reports whether stream had been enabled at the start.
+func (s FeedStart) isCoveredBy(stream feedStream) bool {
+	switch s.Type {
+	case AtTimestamp:
+		return !stream.CreatedAt.After(s.Timestamp)
+	case AfterSequenceNumber:
+		return !s.Position.isBefore(stream.first.getCommitStart())
+	}
+	return true
+}
+
+// findOldestPosition returns the lowest position after which the streams have every change of their tables.
+func (m mergedLogs) findOldestPosition(ctx context.Context) (Position, error) {
+	oldest := m.streams[0].first
+	for _, stream := range m.streams {
+		oldest = getEarlier(oldest, stream.first)
+	}
+	for _, stream := range m.streams {
+		if !stream.IsFromTableCreation || stream.PreviousLabel != "" {
+			oldest = getLater(oldest, stream.first)
+		}
+	}
+	trimPoint, err := m.findTrimPoint(ctx, m.logs, Position{})
+	return getLater(oldest, trimPoint).getCommitEnd(), err
+}
+
+// findTimePosition returns a position before every commit whose records have a time from start.Timestamp on.
+func (m mergedLogs) findTimePosition(ctx context.Context, start FeedStart) (Position, error) {
+	at := m.transaction.At
+	seek := timeSeek{log: m, end: getPositionAfter(at.Version), timestamp: start.Timestamp}
+	included := seek.end
+	for _, stream := range m.streams {
+		aligned, err := start.AlignTime(ctx, m.transaction, stream.Descriptor, start.IteratorStart)
+		if err != nil {
+			return Position{}, err
+		}
+		if aligned.Type == AfterCommits {
+			return aligned.Position, m.checkCoverage(aligned.Position)
+		}
+		if aligned.Timestamp.Before(seek.timestamp) {
+			seek.timestamp = aligned.Timestamp
+		}
+		if aligned.IncludedVersion != 0 {
+			included = getEarlier(included, getPositionAfter(aligned.IncludedVersion-1))
+		}
+		seek.first = getLater(seek.first, stream.first)
+	}
+	// A trim marker has no time, but a checkpoint bounds it. The store time gains at most a second on real time.
+	trimPoint, err := m.findTrimPoint(ctx, m.logs, Position{})
+	if err != nil {
+		return trimPoint, err
+	}
+	age := getCurrentTime(at).Sub(seek.timestamp)
+	earlier, err := FindCheckpoint(ctx, m.transaction, at.StoreTime-min(age, at.StoreTime)-time.Second)
+	if err != nil {
+		return trimPoint, err
+	}
+	if earlier.Version < trimPoint.GetVersion() {
+		return trimPoint, apierror.Errorf(apierror.CodeTrimmedData, "Records from the time in From on may have been trimmed")
+	}
+	found, err := seek.findPosition(ctx, m.transaction)
+	if errors.Is(err, errSeekLimit) {
+		err = nil
+	}
+	position := getEarlier(found, included).getCommitStart().getPredecessor()
+	return getLater(position, trimPoint), err
+}

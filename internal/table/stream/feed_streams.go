@@ -1,0 +1,169 @@
+package stream
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
+)
+
+// feedStream is one table's part of a feed.
+type feedStream struct {
+	*Descriptor
+	// first is the opening of the oldest retained shard.
+	first Position
+}
+
+// feedLog is one log of a feed. A split keeps its parent's log, so the logs of the newest shards hold all records.
+type feedLog struct {
+	streamIndex int
+	shardStart  uint16
+}
+
+// streamSet is the streams of a feed as of one version. It is immutable.
+type streamSet struct {
+	// streams is ordered by table name.
+	streams []feedStream
+	logs    []feedLog
+	scope   feedScope
+	// endedStream is the stream that was disabled first, or nil. end is then the last position of that commit.
+	endedStream *Descriptor
+	end         Position
+	loadedAt    kv.ReadVersion
+}
+
+// loadStreamSet takes the newest stream of each of tableNames, which are sorted, for which isEligible is true.
+// explainAbsence returns the error for a table that has only other streams.
+func loadStreamSet(
+	ctx context.Context, transaction *kv.Transaction, tableNames []string,
+	isEligible func(feedStream) bool, explainAbsence func(tableName string) error,
+) (*streamSet, error) {
+	set := &streamSet{loadedAt: transaction.At}
+	var identities []byte
+	for _, tableName := range tableNames {
+		selected, err := selectStream(ctx, transaction, tableName, isEligible)
+		if err == nil && selected.Descriptor == nil {
+			err = explainAbsence(tableName)
+		}
+		if err == nil {
+			err = set.addStream(ctx, transaction, selected)
+		}
+		if err != nil {
+			return nil, err
+		}
+		identities = fmt.Appendf(identities, "%d %s %d,", selected.ID, selected.FormatLabel(), int64(selected.RestoredAt))
+		set.scope.newestStreamID = max(set.scope.newestStreamID, selected.ID)
+	}
+	set.scope.tablesHash, set.scope.streamsHash = hashTableNames(tableNames), uint32(xxh3.Hash(identities))
+	return set, nil
+}
+
+func hashTableNames(tableNames []string) uint32 {
+	return uint32(xxh3.HashString(strings.Join(tableNames, ",")))
+}
+
+// selectStream returns the zero feedStream if none is eligible.
+func selectStream(
+	ctx context.Context, transaction *kv.Transaction, tableName string, isEligible func(feedStream) bool,
+) (feedStream, error) {
+	descriptors, err := ListDescriptors(ctx, transaction, tableName, nil, 0)
+	for _, descriptor := range descriptors {
+		oldest, err := descriptor.ListShards(ctx, transaction, GetAllShardNumbers(), 1)
+		if err != nil {
+			return feedStream{}, err
+		}
+		if len(oldest) > 0 && isEligible(feedStream{descriptor, oldest[0].First}) {
+			return feedStream{descriptor, oldest[0].First}, nil
+		}
+	}
+	return feedStream{}, err
+}
+
+func (s *streamSet) addStream(ctx context.Context, transaction *kv.Transaction, stream feedStream) error {
+	var starts []uint16
+	for _, shard := range stream.OpenShards {
+		starts = append(starts, shard.Start)
+	}
+	if !stream.IsEnabled() {
+		shards, err := stream.ListShards(ctx, transaction, GetAllShardNumbers(), 0)
+		if err != nil {
+			return err
+		}
+		for _, shard := range shards {
+			starts = append(starts, shard.Start)
+		}
+		if end := shards[len(shards)-1].Last.getCommitEnd(); s.endedStream == nil || end.isBefore(s.end) {
+			s.endedStream, s.end = stream.Descriptor, end
+		}
+	}
+	slices.Sort(starts)
+	for _, start := range slices.Compact(starts) {
+		s.logs = append(s.logs, feedLog{len(s.streams), start})
+	}
+	s.streams = append(s.streams, stream)
+	return nil
+}
+
+const (
+	// Every change of a set's logs or end also changes the metadata version. streamSetLifetime bounds
+	// the age of the rest: the shard numbers, a restore's mark, and the deletion of a trimmed stream.
+	streamSetLifetime time.Duration = time.Second
+	maxCachedSets     int           = 64
+)
+
+// streamSetCache holds the sets of recent cursors. Its zero value is empty.
+type streamSetCache struct {
+	mutex sync.Mutex
+	sets  map[streamSetKey]*streamSet
+}
+
+type streamSetKey struct {
+	tableNames string
+	scope      feedScope
+}
+
+// findSet returns the streams for which cursor was issued.
+func (c *streamSetCache) findSet(
+	ctx context.Context, transaction *kv.Transaction, tableNames []string, cursor FeedCursor,
+) (*streamSet, error) {
+	if cursor.scope.tablesHash != hashTableNames(tableNames) {
+		return nil, apierror.Errorf(apierror.CodeValidation, "The cursor belongs to another set of tables. "+
+			"To continue with these tables, start from its sequence number, %s", cursor.Position)
+	}
+	key, at := streamSetKey{strings.Join(tableNames, ","), cursor.scope}, transaction.At
+	c.mutex.Lock()
+	set := c.sets[key]
+	c.mutex.Unlock()
+	if set != nil && set.loadedAt.MetadataVersion == at.MetadataVersion &&
+		(at.StoreTime-set.loadedAt.StoreTime).Abs() < streamSetLifetime {
+		return set, nil
+	}
+	set, err := loadStreamSet(ctx, transaction, tableNames,
+		func(stream feedStream) bool { return stream.ID <= cursor.scope.newestStreamID },
+		func(tableName string) error {
+			return apierror.Errorf(apierror.CodeTrimmedData,
+				"The cursor's stream of table %s no longer exists: it has expired, or a restore has removed it", tableName)
+		})
+	if err != nil {
+		return nil, err
+	}
+	if set.scope != cursor.scope {
+		return nil, apierror.Errorf(apierror.CodeExpiredIterator, "The cursor is from another cluster, or from before "+
+			"a restore, which may have undone transactions that were returned. Start from a new export, or accept that "+
+			"and start from the cursor's sequence number, %s", cursor.Position)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sets == nil || len(c.sets) >= maxCachedSets {
+		c.sets = map[streamSetKey]*streamSet{}
+	}
+	c.sets[key] = set
+	return set, nil
+}
