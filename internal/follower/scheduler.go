@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -44,10 +45,10 @@ type scheduler struct {
 	parallelism int
 	completions chan completion
 
-	// intervals covers (sent, planned] in order, without a gap.
-	intervals []*interval
-	sent      stream.FeedCursor
-	planned   stream.Position
+	// Invariant: the first interval starts at sent, each other where the page of its predecessor
+	// ends, and the next to be planned at planned. sendPages checks that before it sends a page.
+	intervals     []*interval
+	sent, planned stream.FeedCursor
 	// until is nil for a feed without an end.
 	until *stream.Position
 	// polled is the last result of a poll, which started at pollTime.
@@ -62,7 +63,7 @@ type scheduler struct {
 func newScheduler(nodes *endpointPool, tasks *sync.WaitGroup, parallelism int, first *page) *scheduler {
 	return &scheduler{
 		nodes: nodes, tasks: tasks, parallelism: parallelism, completions: make(chan completion),
-		sent: first.cursor, planned: first.cursor.Position, polled: first.latest, pollTime: time.Now(),
+		sent: first.cursor, planned: first.cursor, polled: first.latest, pollTime: time.Now(),
 		byteSum: targetPageBytes, versionSum: initialSpan,
 	}
 }
@@ -72,7 +73,7 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
 	for {
 		s.extendPlan()
 		s.startCalls(ctx)
-		isPlanComplete := s.until != nil && s.planned.Compare(*s.until) >= 0
+		isPlanComplete := s.until != nil && hasReached(s.planned, *s.until)
 		if isPlanComplete && len(s.intervals) == 0 {
 			return nil
 		}
@@ -84,6 +85,9 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
 		if len(s.intervals) > 0 && s.intervals[0].result != nil {
 			if err := s.intervals[0].result.err; err != nil {
 				return err
+			}
+			if from := s.intervals[0].from; from != s.sent {
+				return fmt.Errorf("internal error: the page from %s does not continue the feed at %s", from, s.sent)
 			}
 			output, next = pages, s.intervals[0].result.page
 		}
@@ -105,6 +109,10 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
 	}
 }
 
+func hasReached(cursor stream.FeedCursor, position stream.Position) bool {
+	return !cursor.IsPartial && cursor.Position.Compare(position) >= 0
+}
+
 func (s *scheduler) getCursorAt(position stream.Position) stream.FeedCursor {
 	cursor := s.sent
 	cursor.Position, cursor.IsPartial = position, false
@@ -116,8 +124,8 @@ func (s *scheduler) extendPlan() {
 	if s.until != nil && s.until.Compare(end) < 0 {
 		end = *s.until
 	}
-	if s.planned.Compare(end) < 0 {
-		s.intervals, s.planned = append(s.intervals, &interval{from: s.getCursorAt(s.planned), until: end}), end
+	if !hasReached(s.planned, end) {
+		s.intervals, s.planned = append(s.intervals, &interval{from: s.planned, until: end}), s.getCursorAt(end)
 	}
 }
 
@@ -144,8 +152,8 @@ func (s *scheduler) startCalls(ctx context.Context) {
 				dropped.cancel()
 			}
 		}
+		s.planned = s.intervals[maxCount].from
 		s.intervals = slices.Delete(s.intervals, maxCount, len(s.intervals))
-		s.planned = s.intervals[maxCount-1].until
 	}
 }
 
@@ -188,7 +196,7 @@ func (s *scheduler) completeInterval(done completion) {
 		return
 	}
 	cursor := done.page.cursor
-	if cursor.IsPartial || cursor.Position.Compare(done.interval.until) < 0 {
+	if !hasReached(cursor, done.interval.until) {
 		s.intervals = slices.Insert(s.intervals, index+1, &interval{from: cursor, until: done.interval.until})
 	}
 	s.recordDensity(done.page, float64(cursor.Position.GetVersion()-done.interval.from.Position.GetVersion()))

@@ -1,25 +1,29 @@
 // Command feed-check reads the output of `lamina feed` for the tables of the benchmark's `peak` workload.
 // It checks that the cursors rise and that each line is one whole payment or settlement, and prints their counts.
 //
-// It searches the text instead of parsing it, so that one core follows the benchmark's full rate.
+// It searches the text instead of parsing it, so that a few cores follow the benchmark's full rate.
 package main
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
+	"runtime"
 	"strconv"
+	"sync"
 
 	"github.com/beacon-ledger/lamina/internal/follower"
 )
 
-const maxLineBytes int = 16 << 20
+const blockBytes int = 1 << 20
 
 type totals struct {
 	paymentCount, settlementCount, amountSum int64
-	cursor                                   string
+	firstCursor, cursor                      string
 }
 
 // appendNumbers appends the value of each number attribute that starts with prefix.
@@ -43,7 +47,7 @@ func (t *totals) addLine(line []byte) error {
 	if !isValid || cursor <= t.cursor {
 		return fmt.Errorf("the cursor does not follow %s", t.cursor)
 	}
-	t.cursor = cursor
+	t.firstCursor, t.cursor = cmp.Or(t.firstCursor, cursor), cursor
 	// Each record has its new image before its old one.
 	balances, err := appendNumbers(make([]int64, 0, 4), line, `balance":{"N":"`)
 	if err != nil {
@@ -67,18 +71,63 @@ func (t *totals) addLine(line []byte) error {
 	return nil
 }
 
-func main() {
-	var sums totals
-	lines := bufio.NewScanner(os.Stdin)
-	lines.Buffer(make([]byte, maxLineBytes), maxLineBytes)
-	for lines.Scan() {
-		if err := sums.addLine(lines.Bytes()); err != nil {
-			log.Fatalf("%v: %s", err, lines.Bytes())
+// addBlock adds the totals of the lines that follow those of t.
+func (t *totals) addBlock(block totals) error {
+	if block.firstCursor <= t.cursor {
+		return fmt.Errorf("the cursor %s does not follow %s", block.firstCursor, t.cursor)
+	}
+	t.paymentCount += block.paymentCount
+	t.settlementCount += block.settlementCount
+	t.amountSum += block.amountSum
+	t.cursor = block.cursor
+	return nil
+}
+
+func checkBlock(block []byte) (sums totals) {
+	for line := range bytes.Lines(block) {
+		if err := sums.addLine(bytes.TrimSuffix(line, []byte("\n"))); err != nil {
+			log.Fatalf("%v: %s", err, line)
 		}
 	}
-	if err := lines.Err(); err != nil {
-		log.Fatal(err)
+	return sums
+}
+
+// checkBlocks starts the check of each block of whole lines, and sends the channel of its result.
+func checkBlocks(results chan<- chan totals) {
+	defer close(results)
+	buffers := sync.Pool{New: func() any { return new([blockBytes]byte) }}
+	var rest []byte
+	for isEnd := false; !isEnd; {
+		buffer := buffers.Get().(*[blockBytes]byte)
+		size := copy(buffer[:], rest)
+		count, err := io.ReadFull(os.Stdin, buffer[size:])
+		block := buffer[:size+count]
+		isEnd = errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+		if !isEnd && err != nil {
+			log.Fatal(err)
+		}
+		if lineEnd := bytes.LastIndexByte(block, '\n') + 1; !isEnd && lineEnd > 0 {
+			block, rest = block[:lineEnd], append(rest[:0], block[lineEnd:]...)
+		}
+		if len(block) > 0 {
+			result := make(chan totals, 1)
+			results <- result
+			go func() {
+				result <- checkBlock(block)
+				buffers.Put(buffer)
+			}()
+		}
 	}
-	fmt.Printf("payments=%d settlements=%d amount_sum=%d cursor=%s\n",
-		sums.paymentCount, sums.settlementCount, sums.amountSum, sums.cursor)
+}
+
+func main() {
+	results := make(chan chan totals, runtime.GOMAXPROCS(0))
+	go checkBlocks(results)
+	var sums totals
+	for result := range results {
+		if err := sums.addBlock(<-result); err != nil {
+			log.Fatal(err)
+		}
+	}
+	fmt.Printf("payments=%d settlements=%d amount_sum=%d\n", sums.paymentCount, sums.settlementCount, sums.amountSum)
 }
