@@ -76,7 +76,7 @@ func TestConsumerChecksEachPaymentOnceInOrder(t *testing.T) {
 			}
 			return true
 		}
-		return operation == "TransactWriteItems" && commitCount.Add(1)%4 == 0 || operation == "GetRecords" && readCount.Add(1)%4 == 0
+		return operation == "TransactWriteItems" && commitCount.Add(1)%4 == 0 || operation == "GetTransactions" && readCount.Add(1)%4 == 0
 	})
 	expected := map[string][]document{"payer-1": nil, "payer-2": nil}
 	makePayments := func() {
@@ -139,43 +139,81 @@ func TestConsumerFailsIfUncheckedRecordsWereTrimmed(t *testing.T) {
 		}
 		return nil
 	})
-	f.requireRetentionError()
+	f.requireConsumerError("TrimmedDataAccessException")
 }
 
-func (f *fixture) requireRetentionError() {
-	if output, err := f.newConsumerCommand(f.url).CombinedOutput(); err == nil || !strings.Contains(string(output), "older than the stream retention") {
-		f.t.Fatalf("the consumer ended with %v and output %q, expected a retention error", err, output)
+func (f *fixture) requireConsumerError(expected string) {
+	if output, err := f.newConsumerCommand(f.url).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+		f.t.Fatalf("the consumer ended with %v and output %q, expected %q", err, output, expected)
 	}
 }
 
-func TestConsumerFailsIfTheStartOfAChildShardWasTrimmed(t *testing.T) {
-	f := newFixture(t, "--stream-retention", "3s")
+// startAndKillConsumer leaves the checkpoint of a consumer that has read no record.
+func (f *fixture) startAndKillConsumer() {
 	consumer := f.startConsumer(f.url)
-	f.putItem("payments", buildPaymentItem("p1", 1))
-	f.waitForVerdict("payer", "p1")
-	laminatest.RequireNoError(t, consumer.Process.Kill())
-	_, err := f.tables.UpdateTable(t.Context(), &dynamodb.UpdateTableInput{
-		TableName: aws.String("payments"), WarmThroughput: &types.WarmThroughput{WriteUnitsPerSecond: aws.Int64(5000)},
-	})
-	laminatest.RequireNoError(t, err)
-	// The consumer had read the parent to its end, and had not yet opened the children.
-	shards := f.listShards()
-	label := (*f.streamARN)[strings.LastIndex(*f.streamARN, "/")+1:]
-	f.putItem("fraud_checkpoints", document{"stream_label": label, "shard_id": *shards[0].ShardId, "shard_position": "SHARD_END"})
-	f.putItem("payments", buildPaymentItem("p2", 1))
-	laminatest.WaitUntil(t, "trimming", func() error {
-		for _, shard := range shards[1:] {
-			_, err := f.streams.GetShardIterator(t.Context(), &dynamodbstreams.GetShardIteratorInput{
-				StreamArn: f.streamARN, ShardId: shard.ShardId, ShardIteratorType: streamtypes.ShardIteratorTypeAtSequenceNumber,
-				SequenceNumber: shard.SequenceNumberRange.StartingSequenceNumber,
-			})
-			if _, isTrimmed := errors.AsType[*streamtypes.TrimmedDataAccessException](err); isTrimmed {
-				return nil
-			}
+	laminatest.WaitUntil(f.t, "the first checkpoint", func() error {
+		if len(f.queryItems("fraud_checkpoints", nil, "table_name", "payments")) == 0 {
+			return errors.New("no checkpoint is stored")
 		}
-		return errors.New("no child was trimmed")
+		return nil
 	})
-	f.requireRetentionError()
+	laminatest.RequireNoError(f.t, consumer.Process.Kill())
+	_ = consumer.Wait() // It was killed.
+}
+
+func TestConsumerStoppedBeforeItsFirstRecordDetectsTrimming(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "1s")
+	f.startAndKillConsumer()
+	f.putItem("payments", buildPaymentItem("trimmed", 1))
+	shard := f.listShards()[0]
+	laminatest.WaitUntil(t, "trimming", func() error {
+		_, err := f.streams.GetShardIterator(t.Context(), &dynamodbstreams.GetShardIteratorInput{
+			StreamArn: f.streamARN, ShardId: shard.ShardId, ShardIteratorType: streamtypes.ShardIteratorTypeAtSequenceNumber,
+			SequenceNumber: shard.SequenceNumberRange.StartingSequenceNumber,
+		})
+		if _, isTrimmed := errors.AsType[*streamtypes.TrimmedDataAccessException](err); !isTrimmed {
+			return errors.Join(errors.New("the record is not trimmed"), err)
+		}
+		return nil
+	})
+	f.requireConsumerError("TrimmedDataAccessException")
+}
+
+// replaceStream disables the stream of the payments, and enables one with view.
+func (f *fixture) replaceStream(view types.StreamViewType) {
+	for _, view := range []types.StreamViewType{"", view} {
+		_, err := f.tables.UpdateTable(f.t.Context(), &dynamodb.UpdateTableInput{
+			TableName:           aws.String("payments"),
+			StreamSpecification: &types.StreamSpecification{StreamEnabled: aws.Bool(view != ""), StreamViewType: view},
+		})
+		laminatest.RequireNoError(f.t, err)
+	}
+}
+
+// removeFeedPosition is the guide's way to resume.
+func (f *fixture) removeFeedPosition() {
+	_, err := f.tables.UpdateItem(f.t.Context(), &dynamodb.UpdateItemInput{
+		TableName: aws.String("fraud_checkpoints"), Key: f.encodeItem(document{"table_name": "payments"}),
+		UpdateExpression: aws.String("REMOVE feed_position"),
+	})
+	laminatest.RequireNoError(f.t, err)
+}
+
+func TestConsumerFinishesAReplacedStreamAndStopsAtTheGap(t *testing.T) {
+	f := newFixture(t)
+	f.startAndKillConsumer()
+	f.putItem("payments", buildPaymentItem("p1", 1))
+	f.replaceStream(types.StreamViewTypeKeysOnly)
+	f.putItem("payments", buildPaymentItem("unchecked", 1))
+	f.requireConsumerError("The stream of table payments ended")
+	f.removeFeedPosition()
+	f.requireConsumerError("KEYS_ONLY")
+	f.replaceStream(types.StreamViewTypeNewAndOldImages)
+	f.putItem("payments", buildPaymentItem("p2", 1))
+	f.removeFeedPosition()
+	f.startConsumer(f.url)
+	verdicts := f.waitForVerdict("payer", "p2")
+	laminatest.RequireEqual(t, "verdicts", fmt.Sprint(len(verdicts), " ", verdicts[0]["payment_id"]), "2 p1")
 }
 
 func TestConsumerChecksDecimalAmountsAndSkipsDeclines(t *testing.T) {

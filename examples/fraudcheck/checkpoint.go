@@ -1,22 +1,18 @@
 package main
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/feature/dynamodb/attributevalue"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 )
 
+// The one item of checkpointTable has two sequence numbers. Every payment up to feed_position has a
+// verdict, and a restart reads from there. last_verdict is that of the last payment with a verdict.
 const checkpointTable = "fraud_checkpoints"
-
-// A shard's position is its last processed sequence number, or one of these.
-const (
-	shardStart = "SHARD_START"
-	shardEnd   = "SHARD_END"
-)
 
 type attributeMap = map[string]types.AttributeValue
 
@@ -24,42 +20,51 @@ func encodeString(value string) types.AttributeValue {
 	return &types.AttributeValueMemberS{Value: value}
 }
 
-func (c *consumer) buildCheckpointKey(shardID string) attributeMap {
-	return attributeMap{"stream_label": encodeString(c.streamLabel), "shard_id": encodeString(shardID)}
-}
+var checkpointKey = attributeMap{"table_name": encodeString("payments")}
 
-// findNewestCheckpointLabel returns "" if there is no checkpoint.
-func (c *consumer) findNewestCheckpointLabel(ctx context.Context) (label string, err error) {
-	for pages := dynamodb.NewScanPaginator(c.tables, &dynamodb.ScanInput{TableName: aws.String(checkpointTable)}); pages.HasMorePages(); {
-		page, err := pages.NextPage(ctx)
-		if err != nil {
-			return "", err
-		}
-		for _, item := range page.Items {
-			label = max(label, item["stream_label"].(*types.AttributeValueMemberS).Value)
-		}
+// loadPosition stores the start of the first run, so that no later one skips trimmed records silently.
+func (c *consumer) loadPosition(ctx context.Context) (string, error) {
+	output, err := c.tables.GetItem(ctx, &dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: checkpointKey})
+	if err != nil {
+		return "", err
 	}
-	return label, nil
-}
-
-func (c *consumer) loadCheckpoint(ctx context.Context, shardID string) (position string, err error) {
-	output, err := c.tables.GetItem(ctx, &dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: c.buildCheckpointKey(shardID)})
-	if err != nil || output.Item == nil {
-		return cmp.Or(c.startPositions[shardID], shardStart), err
+	if position, isStored := output.Item["feed_position"].(*types.AttributeValueMemberS); isStored {
+		return position.Value, nil
 	}
-	err = attributevalue.Unmarshal(output.Item["shard_position"], &position)
-	return position, err
+	page, err := c.fetchPage(ctx, "oldest", 0)
+	if err != nil {
+		return "", err
+	}
+	return page.Cursor, c.savePosition(ctx, page.Cursor)
 }
 
-// advanceCheckpoint commits writes together with the new position, so a crash can
-// neither skip nor repeat them. It fails if the stored position is not previous.
-func (c *consumer) advanceCheckpoint(ctx context.Context, shardID, previous, next string, writes ...types.TransactWriteItem) error {
-	checkpoint := types.TransactWriteItem{Update: &types.Update{
-		TableName: aws.String(checkpointTable), Key: c.buildCheckpointKey(shardID),
-		UpdateExpression:          aws.String("SET shard_position = :next"),
-		ConditionExpression:       aws.String("attribute_not_exists(shard_position) OR shard_position = :previous"),
-		ExpressionAttributeValues: attributeMap{":previous": encodeString(previous), ":next": encodeString(next)},
-	}}
-	_, err := c.tables.TransactWriteItems(ctx, &dynamodb.TransactWriteItemsInput{TransactItems: append(writes, checkpoint)})
+// savePosition stores only the cursor's sequence number. That stays valid after
+// a restore of the cluster, which rolls the checkpoint back with the payments.
+func (c *consumer) savePosition(ctx context.Context, cursor string) error {
+	position, _, _ := strings.Cut(cursor, "-")
+	_, err := c.tables.UpdateItem(ctx, &dynamodb.UpdateItemInput{
+		TableName: aws.String(checkpointTable), Key: checkpointKey,
+		UpdateExpression:          aws.String("SET feed_position = :position"),
+		ExpressionAttributeValues: attributeMap{":position": encodeString(position)},
+	})
+	return err
+}
+
+// storeVerdict commits a verdict with its record's sequence number, unless an
+// earlier attempt or another instance has. So a crash can neither skip nor repeat one.
+func (c *consumer) storeVerdict(ctx context.Context, sequenceNumber string, item attributeMap) error {
+	_, err := c.tables.TransactWriteItems(ctx, &dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{
+		{Update: &types.Update{
+			TableName: aws.String(checkpointTable), Key: checkpointKey,
+			UpdateExpression:          aws.String("SET last_verdict = :number"),
+			ConditionExpression:       aws.String("attribute_not_exists(last_verdict) OR last_verdict < :number"),
+			ExpressionAttributeValues: attributeMap{":number": encodeString(sequenceNumber)},
+		}},
+		{Put: &types.Put{TableName: aws.String(verdictTable), Item: item}},
+	}})
+	canceled, isCanceled := errors.AsType[*types.TransactionCanceledException](err)
+	if isCanceled && aws.ToString(canceled.CancellationReasons[0].Code) == "ConditionalCheckFailed" {
+		return nil
+	}
 	return err
 }

@@ -1,14 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math/big"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/feature/dynamodb/attributevalue"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
-	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
-	streamtypes "github.com/aws/aws-sdk-go-v2/service/dynamodbstreams/types"
 )
 
 const (
@@ -27,39 +27,45 @@ type verdict struct {
 	IsSuspicious bool                  `dynamodbav:"is_suspicious"`
 }
 
-// checkPayment returns the write that stores the verdict on a new payment, and no
-// write for any other record.
-func (c *consumer) checkPayment(ctx context.Context, record streamtypes.Record) ([]types.TransactWriteItem, error) {
-	image := record.Dynamodb.NewImage
-	if !isCharge(image) || isCharge(record.Dynamodb.OldImage) {
-		return nil, nil
+func (c *consumer) checkPage(ctx context.Context, page *feedPage) error {
+	for _, transaction := range page.Transactions {
+		for _, record := range transaction.Records {
+			if err := c.checkPayment(ctx, record.DynamoDB); err != nil {
+				return err
+			}
+		}
 	}
-	current := verdict{PayerID: getString(image, "payer_id"), PaymentID: getString(image, "payment_id"), Amount: "0"}
-	amount, hasAmount := image["amount"].(*streamtypes.AttributeValueMemberN)
-	if hasAmount {
-		current.Amount = attributevalue.Number(amount.Value)
+	return nil
+}
+
+// checkPayment stores the verdict on a new payment, and ignores any other record.
+func (c *consumer) checkPayment(ctx context.Context, record change) error {
+	if record.StreamViewType != "NEW_AND_OLD_IMAGES" {
+		return fmt.Errorf("%w: the stream has %s, not NEW_AND_OLD_IMAGES", errPermanent, record.StreamViewType)
+	}
+	payment := record.NewImage
+	if !isCharge(payment) || isCharge(record.OldImage) {
+		return nil
+	}
+	amount := payment["amount"].N
+	current := verdict{
+		PayerID: payment["payer_id"].S, PaymentID: payment["payment_id"].S, Amount: attributevalue.Number(cmp.Or(amount, "0")),
 	}
 	previous, err := c.loadLastVerdict(ctx, current.PayerID)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	current.PaymentNumber = previous.PaymentNumber + 1
-	current.IsSuspicious = !hasAmount || (previous.PaymentNumber > 0 && exceedsMaxRatio(current.Amount, previous.Amount))
+	current.IsSuspicious = amount == "" || (previous.PaymentNumber > 0 && exceedsMaxRatio(current.Amount, previous.Amount))
 	item, err := attributevalue.MarshalMap(current)
-	return []types.TransactWriteItem{{Put: &types.Put{TableName: aws.String(verdictTable), Item: item}}}, err
-}
-
-// isCharge reports whether image is a payment that moved money.
-func isCharge(image map[string]streamtypes.AttributeValue) bool {
-	return len(image) > 0 && getString(image, "status") != "DECLINED"
-}
-
-func getString(image map[string]streamtypes.AttributeValue, name string) string {
-	if value, isString := image[name].(*streamtypes.AttributeValueMemberS); isString {
-		return value.Value
+	if err != nil {
+		return err
 	}
-	return ""
+	return c.storeVerdict(ctx, record.SequenceNumber, item)
 }
+
+// isCharge reports whether payment has moved money.
+func isCharge(payment image) bool { return len(payment) > 0 && payment["status"].S != "DECLINED" }
 
 func exceedsMaxRatio(amount, previous attributevalue.Number) bool {
 	// The protocol's numbers always parse.

@@ -138,7 +138,7 @@ type HotItem struct {
 
 // Consumer describes all the readers of one stream, which a server can tell apart only by their access keys.
 type Consumer struct {
-	// IdleSeconds is the time since the last GetRecords call.
+	// IdleSeconds is the time since the last GetRecords or GetTransactions call.
 	IdleSeconds float64 `json:"idle_seconds"`
 	// LagSeconds is the highest age of a page's first record, at that time.
 	LagSeconds float64 `json:"lag_seconds"`
