@@ -76,7 +76,8 @@ func TestConsumerChecksEachPaymentOnceInOrder(t *testing.T) {
 			}
 			return true
 		}
-		return operation == "TransactWriteItems" && commitCount.Add(1)%4 == 0 || operation == "GetTransactions" && readCount.Add(1)%4 == 0
+		return operation == "TransactWriteItems" && commitCount.Add(1)%4 == 0 ||
+			operation == "GetTransactions" && readCount.Add(1)%4 == 0
 	})
 	expected := map[string][]document{"payer-1": nil, "payer-2": nil}
 	makePayments := func() {
@@ -143,7 +144,8 @@ func TestConsumerFailsIfUncheckedRecordsWereTrimmed(t *testing.T) {
 }
 
 func (f *fixture) requireConsumerError(expected string) {
-	if output, err := f.newConsumerCommand(f.url).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+	output, err := f.newConsumerCommand(f.url).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), expected) {
 		f.t.Fatalf("the consumer ended with %v and output %q, expected %q", err, output, expected)
 	}
 }
@@ -168,8 +170,9 @@ func TestConsumerStoppedBeforeItsFirstRecordDetectsTrimming(t *testing.T) {
 	shard := f.listShards()[0]
 	laminatest.WaitUntil(t, "trimming", func() error {
 		_, err := f.streams.GetShardIterator(t.Context(), &dynamodbstreams.GetShardIteratorInput{
-			StreamArn: f.streamARN, ShardId: shard.ShardId, ShardIteratorType: streamtypes.ShardIteratorTypeAtSequenceNumber,
-			SequenceNumber: shard.SequenceNumberRange.StartingSequenceNumber,
+			StreamArn: f.streamARN, ShardId: shard.ShardId,
+			ShardIteratorType: streamtypes.ShardIteratorTypeAtSequenceNumber,
+			SequenceNumber:    shard.SequenceNumberRange.StartingSequenceNumber,
 		})
 		if _, isTrimmed := errors.AsType[*streamtypes.TrimmedDataAccessException](err); !isTrimmed {
 			return errors.Join(errors.New("the record is not trimmed"), err)

@@ -31,15 +31,26 @@ type endpointOptions struct {
 }
 
 func (o *endpointOptions) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&o.url, "endpoint", "", "URL of an API node, to call it under an access key instead of reading the store")
+	command.Flags().StringVar(&o.url, "endpoint", "",
+		"URL of an API node, to call it under an access key instead of reading the store")
 	o.addAccessFlags(command)
 }
 
 func (o *endpointOptions) addAccessFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.credentials.AccessKeyID, "access-key", "lamina", "access key id for --endpoint")
-	flags.StringVar(&o.credentials.SecretAccessKey, "secret-key", "", "secret key for --endpoint; LAMINA_SECRET_KEY keeps it out of the process list")
-	flags.StringVar(&o.caFile, "tls-ca", "", "PEM file of the certificate authorities to trust for --endpoint (default: the system's)")
+	flags.StringVar(
+		&o.credentials.SecretAccessKey,
+		"secret-key",
+		"",
+		"secret key for --endpoint; LAMINA_SECRET_KEY keeps it out of the process list",
+	)
+	flags.StringVar(
+		&o.caFile,
+		"tls-ca",
+		"",
+		"PEM file of the certificate authorities to trust for --endpoint (default: the system's)",
+	)
 	flags.StringVar(&o.region, "signing-region", "us-east-1", "region in the signature for --endpoint, and so in ARNs")
 }
 
@@ -65,7 +76,8 @@ func (o *endpointOptions) callOperation(ctx context.Context, operation string, i
 }
 
 func checkEndpointURL(text string) error {
-	if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+	if parsed, err := url.Parse(text); err != nil || parsed.Host == "" ||
+		(parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return fmt.Errorf("--endpoint %q is not a URL such as https://HOST:PORT", text)
 	}
 	return nil
@@ -106,7 +118,8 @@ func (o *endpointOptions) sendCall(
 	request.Header.Set("Content-Type", "application/x-amz-json-1.0")
 	request.Header.Set("X-Amz-Target", "DynamoDB_20120810."+operation)
 	digest := sha256.Sum256(body)
-	err = v4.NewSigner().SignHTTP(ctx, o.credentials, request, hex.EncodeToString(digest[:]), "dynamodb", o.region, time.Now())
+	err = v4.NewSigner().
+		SignHTTP(ctx, o.credentials, request, hex.EncodeToString(digest[:]), "dynamodb", o.region, time.Now())
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func newFeedCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "feed",
 		Short: "Print the transactions of some tables in commit order, one JSON line each",
-		Long: "Prints one line for each call that changed one of the tables: {\"Records\":[...],\"Cursor\":\"...\"}.\n" +
+		Long: "Prints one line for each call that changed a table: {\"Records\":[...],\"Cursor\":\"...\"}.\n" +
 			"Each table needs a stream. To continue after a line, pass its Cursor to --from.",
 		Example: "  lamina feed --endpoint http://127.0.0.1:8000 --tables accounts,payments --from oldest",
 		Args:    cobra.NoArgs,
@@ -47,8 +47,13 @@ func newFeedCommand() *cobra.Command {
 	flags.StringVar(&options.outputPath, "output", "",
 		"append to this file, and continue after its last line on a restart, so that it has each transaction once")
 	flags.StringVar(&options.cursorPath, "cursor-file", "",
-		"save the cursor here each second, and continue from it on a restart (default with --output: its name + .cursor)")
-	flags.IntVar(&config.Parallelism, "parallelism", 16, "limit on the concurrent calls; each holds a page of a few MB")
+		"save the cursor here each second, and continue from it (default with --output: its name + .cursor)")
+	flags.IntVar(
+		&config.Parallelism,
+		"parallelism",
+		16,
+		"limit on the concurrent calls; each holds a page of a few MB",
+	)
 	flags.DurationVar(&config.StartTimeout, "wait", 10*time.Second, "time to wait for the first answer")
 	flags.DurationVar(&options.reportInterval, "report-interval", 0, "log the rate and the lag at this interval")
 	flags.BoolVar(&options.acceptsGzip, "gzip", false, "request pages with gzip: fewer bytes, more CPU")
@@ -96,7 +101,7 @@ func (o *feedOptions) followInto(command *cobra.Command, output *follower.LineSi
 		logger.Info("continuing from the saved cursor", "cursor", cursor)
 		o.config.From = cursor
 	} else if o.config.From == "" {
-		return errors.New("--from is required without a saved cursor: oldest, now, a time, a sequence number or a cursor")
+		return errors.New("--from is required without a saved cursor; see `lamina feed --help`")
 	}
 	report := feedReport{startTime: time.Now()}
 	err := follower.Follow(ctx, o.config, func(batch follower.Batch) error {

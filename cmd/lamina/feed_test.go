@@ -16,7 +16,8 @@ func TestFeedWritesEachTransactionOnceAcrossAKill(t *testing.T) {
 	t.Parallel()
 	_, endpoint := startDev(t, t.TempDir())
 	callAPI(t, endpoint, "CreateTable", "create", `{"TableName":"orders","BillingMode":"PAY_PER_REQUEST",
-		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}],
+		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
+		"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}],
 		"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"}}`)
 	putOrder := func(id string) {
 		callAPI(t, endpoint, "PutItem", id, fmt.Sprintf(`{"TableName":"orders","Item":{"id":{"S":%q}}}`, id))
@@ -61,7 +62,12 @@ func TestFeedWritesEachTransactionOnceAcrossAKill(t *testing.T) {
 	}
 	laminatest.RequireEqual(t, "ids", ids, []string{"first", "second"})
 	_, secondLine, _ := strings.Cut(laminatest.ReadFile(t, path), "\n")
-	laminatest.RequireEqual(t, "output", runCommand(t, 0, append(arguments, "--until=now", "--from", cursors[0])...), secondLine)
+	laminatest.RequireEqual(
+		t,
+		"output",
+		runCommand(t, 0, append(arguments, "--until=now", "--from", cursors[0])...),
+		secondLine,
+	)
 
 	for extra, expected := range map[string]string{
 		"--from=yesterday":                    `From must be "oldest", "now"`,

@@ -34,7 +34,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newClusterCommand(), addRuntimeTuning(newDevCommand()), addRuntimeTuning(newAPICommand()), addRuntimeTuning(newStoreCommand()),
-		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(), newFeedCommand(),
+		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(),
+		newFeedCommand(),
 		newDrainCommand(), newDiscardCommand(), newAcceptCommand(), newRecoverCommand(), newClockCommand(),
 		newLeaderRegionsCommand(),
 		newBackupCommand(), newRestoreCommand(), newRelocateCommand(), addRuntimeTuning(newBenchCommand()), newVersionCommand(),

@@ -24,7 +24,10 @@ var checkpointKey = attributeMap{"table_name": encodeString("payments")}
 
 // loadPosition stores the start of the first run, so that no later one skips trimmed records silently.
 func (c *consumer) loadPosition(ctx context.Context) (string, error) {
-	output, err := c.tables.GetItem(ctx, &dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: checkpointKey})
+	output, err := c.tables.GetItem(
+		ctx,
+		&dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: checkpointKey},
+	)
 	if err != nil {
 		return "", err
 	}
@@ -53,15 +56,18 @@ func (c *consumer) savePosition(ctx context.Context, cursor string) error {
 // storeVerdict commits a verdict with its record's sequence number, unless an
 // earlier attempt or another instance has. So a crash can neither skip nor repeat one.
 func (c *consumer) storeVerdict(ctx context.Context, sequenceNumber string, item attributeMap) error {
-	_, err := c.tables.TransactWriteItems(ctx, &dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{
-		{Update: &types.Update{
-			TableName: aws.String(checkpointTable), Key: checkpointKey,
-			UpdateExpression:          aws.String("SET last_verdict = :number"),
-			ConditionExpression:       aws.String("attribute_not_exists(last_verdict) OR last_verdict < :number"),
-			ExpressionAttributeValues: attributeMap{":number": encodeString(sequenceNumber)},
+	_, err := c.tables.TransactWriteItems(
+		ctx,
+		&dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{
+			{Update: &types.Update{
+				TableName: aws.String(checkpointTable), Key: checkpointKey,
+				UpdateExpression:          aws.String("SET last_verdict = :number"),
+				ConditionExpression:       aws.String("attribute_not_exists(last_verdict) OR last_verdict < :number"),
+				ExpressionAttributeValues: attributeMap{":number": encodeString(sequenceNumber)},
+			}},
+			{Put: &types.Put{TableName: aws.String(verdictTable), Item: item}},
 		}},
-		{Put: &types.Put{TableName: aws.String(verdictTable), Item: item}},
-	}})
+	)
 	canceled, isCanceled := errors.AsType[*types.TransactionCanceledException](err)
 	if isCanceled && aws.ToString(canceled.CancellationReasons[0].Code) == "ConditionalCheckFailed" {
 		return nil

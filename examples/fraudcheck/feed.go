@@ -48,7 +48,12 @@ func (c *consumer) fetchPage(ctx context.Context, from string, limit int) (*feed
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	body := fmt.Appendf(nil, `{"TableNames":["payments"],"From":%q,"Limit":%d}`, from, limit)
-	request, requestError := http.NewRequestWithContext(ctx, http.MethodPost, *c.config.BaseEndpoint, bytes.NewReader(body))
+	request, requestError := http.NewRequestWithContext(
+		ctx,
+		http.MethodPost,
+		*c.config.BaseEndpoint,
+		bytes.NewReader(body),
+	)
 	credentials, err := c.config.Credentials.Retrieve(ctx)
 	if err := errors.Join(requestError, err); err != nil {
 		return nil, errors.Join(errPermanent, err)
@@ -56,7 +61,8 @@ func (c *consumer) fetchPage(ctx context.Context, from string, limit int) (*feed
 	request.Header.Set("Content-Type", "application/x-amz-json-1.0")
 	request.Header.Set("X-Amz-Target", "DynamoDB_20120810.GetTransactions")
 	digest := sha256.Sum256(body)
-	err = v4.NewSigner().SignHTTP(ctx, credentials, request, hex.EncodeToString(digest[:]), "dynamodb", c.config.Region, time.Now())
+	err = v4.NewSigner().
+		SignHTTP(ctx, credentials, request, hex.EncodeToString(digest[:]), "dynamodb", c.config.Region, time.Now())
 	if err != nil {
 		return nil, err
 	}

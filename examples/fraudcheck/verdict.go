@@ -49,14 +49,16 @@ func (c *consumer) checkPayment(ctx context.Context, record change) error {
 	}
 	amount := payment["amount"].N
 	current := verdict{
-		PayerID: payment["payer_id"].S, PaymentID: payment["payment_id"].S, Amount: attributevalue.Number(cmp.Or(amount, "0")),
+		PayerID: payment["payer_id"].S, PaymentID: payment["payment_id"].S,
+		Amount: attributevalue.Number(cmp.Or(amount, "0")),
 	}
 	previous, err := c.loadLastVerdict(ctx, current.PayerID)
 	if err != nil {
 		return err
 	}
 	current.PaymentNumber = previous.PaymentNumber + 1
-	current.IsSuspicious = amount == "" || (previous.PaymentNumber > 0 && exceedsMaxRatio(current.Amount, previous.Amount))
+	current.IsSuspicious = amount == "" ||
+		(previous.PaymentNumber > 0 && exceedsMaxRatio(current.Amount, previous.Amount))
 	item, err := attributevalue.MarshalMap(current)
 	if err != nil {
 		return err

@@ -101,7 +101,8 @@ func (p *endpointPool) fetchPage(ctx context.Context, from, until string, needsT
 		select {
 		case <-nextAttempt.C:
 			p.tasks.Go(func() { results <- p.sendAttempt(ctx, body) })
-			if pendingCount++; pendingCount < maxPendingAttempts {
+			pendingCount++
+			if pendingCount < maxPendingAttempts {
 				nextAttempt.Reset(hedgeDelay)
 			}
 		case result := <-results:

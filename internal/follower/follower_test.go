@@ -42,7 +42,8 @@ func newFixture(t *testing.T) *fixture { return newFixtureOn(t, teststore.NewMod
 func newFixtureOn(t *testing.T, store kv.Store) *fixture {
 	f := &fixture{t: t, handler: protocol.NewHandler(table.NewService(table.Config{Store: store}))}
 	f.requireSuccess("CreateTable", `{"TableName":"orders","BillingMode":"PAY_PER_REQUEST",
-		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}],
+		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
+		"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}],
 		"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"NEW_AND_OLD_IMAGES"}}`)
 	return f
 }
@@ -105,7 +106,11 @@ func (f *fixture) newConfig(until string, otherEndpoints ...Endpoint) Config {
 }
 
 // collectIDs returns the ids of each transaction, and calls afterBatch with their count so far.
-func (f *fixture) collectIDs(ctx context.Context, config Config, afterBatch func(count int)) (calls []string, err error) {
+func (f *fixture) collectIDs(
+	ctx context.Context,
+	config Config,
+	afterBatch func(count int),
+) (calls []string, err error) {
 	err = Follow(ctx, config, func(batch Batch) error {
 		for _, line := range batch.Transactions {
 			var transaction struct {
@@ -173,14 +178,22 @@ func TestTransactionOfSeveralPagesIsJoined(t *testing.T) {
 func TestFailedEndpointsCostOnlyLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		config := f.newConfig("",
-			Endpoint{"paused", func(ctx context.Context, _ []byte, _ *bytes.Buffer) error { <-ctx.Done(); return ctx.Err() }},
-			Endpoint{"down", func(context.Context, []byte, *bytes.Buffer) error { return errors.New("connection refused") }},
+		config := f.newConfig(
+			"",
+			Endpoint{
+				"paused",
+				func(ctx context.Context, _ []byte, _ *bytes.Buffer) error { <-ctx.Done(); return ctx.Err() },
+			},
+			Endpoint{
+				"down",
+				func(context.Context, []byte, *bytes.Buffer) error { return errors.New("connection refused") },
+			},
 			Endpoint{"truncating", func(ctx context.Context, request []byte, output *bytes.Buffer) error {
 				err := f.serveCall(ctx, request, output)
 				output.Truncate(output.Len() / 2)
 				return err
-			}})
+			}},
+		)
 		const callCount = 100
 		var writer sync.WaitGroup
 		writer.Go(func() {
@@ -243,8 +256,11 @@ func TestRecordsHaveTheMembersOfALambdaEvent(t *testing.T) {
 			"eventSourceARN": "arn:aws:dynamodb:eu-west-1:000000000000:table/orders/stream/2000-01-01T00:00:00.000",
 			"dynamodb": map[string]any{
 				"ApproximateCreationDateTime": change["ApproximateCreationDateTime"].(float64),
-				"SequenceNumber":              sequenceNumber, "SizeBytes": 24.0, "StreamViewType": "NEW_AND_OLD_IMAGES",
-				"Keys": map[string]any{"id": key}, "NewImage": map[string]any{"id": key, "note": map[string]any{"S": "line\nbreak"}},
+				"SequenceNumber":              sequenceNumber, "SizeBytes": 24.0,
+				"StreamViewType": "NEW_AND_OLD_IMAGES",
+				"Keys": map[string]any{
+					"id": key,
+				}, "NewImage": map[string]any{"id": key, "note": map[string]any{"S": "line\nbreak"}},
 			},
 		})
 	})

@@ -48,7 +48,8 @@ func (f *feedReader) readCalls() (calls []string, err error) {
 			return calls, err
 		}
 		for _, record := range page.Records {
-			if ids = append(ids, record.Keys[0].Value.Text()); record.EndsCall {
+			ids = append(ids, record.Keys[0].Value.Text())
+			if record.EndsCall {
 				calls, ids = append(calls, strings.Join(ids, "+")), nil
 			}
 		}
@@ -101,16 +102,20 @@ func TestFeedFollowsSplitsAndRolloversThroughFullPages(t *testing.T) {
 				// Half of the records are in one log, which needs several reads for a page.
 				id := fmt.Sprint(index % 2 * (step*200 + index))
 				mustWrite(t, node.Service, makeSingleWrite(Action{
-					Kind: ActionPut, TableName: "orders", Item: makeItem("id", id, "note", strings.Repeat(fmt.Sprintf("%03d", index), 1500)),
+					Kind: ActionPut, TableName: "orders",
+					Item: makeItem("id", id, "note", strings.Repeat(fmt.Sprintf("%03d", index), 1500)),
 				}))
 				node.putBoth(formatID("", len(expected)))
 				expected = append(expected, id, fmt.Sprintf("o%[1]s+r%[1]s", formatID("", len(expected))))
 			}
 			live.requireCalls(strings.Join(expected[step*400:], " "), "")
 			node.updateTable(fmt.Sprintf(`"WarmThroughput": {"WriteUnitsPerSecond": %d}`, 6000<<(2*step)))
-			must(0, kv.RunTransaction(t.Context(), node.config.Store, kv.PriorityDefault, func(tx *kv.Transaction) error {
-				return stream.RollOver(t.Context(), tx, node.readDescriptor(), 0)
-			}))
+			must(
+				0,
+				kv.RunTransaction(t.Context(), node.config.Store, kv.PriorityDefault, func(tx *kv.Transaction) error {
+					return stream.RollOver(t.Context(), tx, node.readDescriptor(), 0)
+				}),
+			)
 		}
 		backlog := node.openFeed("oldest", "refunds", "orders")
 		first := must(backlog.readPage())
@@ -134,7 +139,10 @@ func TestFeedSeparatesTheCallsOfAGroupAtAnyIntervalBoundary(t *testing.T) {
 					}}
 					for part := range 1 + index%5 {
 						key := makeItem("id", fmt.Sprintf("%d.%d", index, part))
-						request.Actions = append(request.Actions, Action{Kind: ActionPut, TableName: "refunds", Item: key})
+						request.Actions = append(
+							request.Actions,
+							Action{Kind: ActionPut, TableName: "refunds", Item: key},
+						)
 					}
 					mustWrite(t, node.Service, request)
 				})
@@ -154,7 +162,8 @@ func TestFeedSeparatesTheCallsOfAGroupAtAnyIntervalBoundary(t *testing.T) {
 				requireEqual(t, "parts of "+call, strings.Count(call, fmt.Sprintf("+%d.", index)), 1+index%5)
 			}
 			// A call's first record is in the table that this feed lacks.
-			node.openFeed("oldest", "refunds").requireCalls(strings.ReplaceAll(strings.Join(calls, " "), "hot+", ""), "")
+			node.openFeed("oldest", "refunds").
+				requireCalls(strings.ReplaceAll(strings.Join(calls, " "), "hot+", ""), "")
 
 			random := rand.New(rand.NewPCG(1, 2))
 			var joined []string
@@ -178,7 +187,8 @@ func TestFeedDividesOnlyACallThatExceedsAPage(t *testing.T) {
 		ids = append(ids, formatID("order", index))
 		node.putOrder(ids[index], "note", note)
 		request.Actions = append(request.Actions, Action{
-			Kind: ActionUpdate, TableName: "orders", Item: makeItem("id", ids[index]), Update: compileUpdate("SET color = :0", "red"),
+			Kind: ActionUpdate, TableName: "orders", Item: makeItem("id", ids[index]),
+			Update: compileUpdate("SET color = :0", "red"),
 		})
 	}
 	feed := node.openFeed("now", "orders", "refunds")
@@ -203,7 +213,13 @@ func TestFeedStartsAtATimeAndAdvancesWhileIdle(t *testing.T) {
 			var times, calls []string
 			for index := range 30 {
 				time.Sleep(time.Duration(1+index%7*index*40) * time.Millisecond)
-				times, calls = append(times, time.Now().Format(time.RFC3339Nano)), append(calls, fmt.Sprintf("o%d+r%[1]d", index))
+				times, calls = append(
+					times,
+					time.Now().Format(time.RFC3339Nano),
+				), append(
+					calls,
+					fmt.Sprintf("o%d+r%[1]d", index),
+				)
 				node.putBoth(fmt.Sprint(index))
 			}
 			for index, from := range times {
@@ -211,7 +227,8 @@ func TestFeedStartsAtATimeAndAdvancesWhileIdle(t *testing.T) {
 			}
 			node.openFeed(beforeCreation, "orders").requireCalls("", CodeTrimmedData)
 			node.openFeed(time.Now().Add(time.Minute).Format(time.RFC3339), "orders").requireCalls("", CodeValidation)
-			node.openFeed("1"+strings.Repeat("0", 2)+strings.Repeat("1", 28), "orders").requireCalls("", CodeValidation)
+			node.openFeed("1"+strings.Repeat("0", 2)+strings.Repeat("1", 28), "orders").
+				requireCalls("", CodeValidation)
 
 			feed := node.openFeed("now", "orders")
 			feed.requireCalls("", "")
@@ -237,7 +254,11 @@ func TestFeedFailsIfATableWasTrimmedBeyondItsPage(t *testing.T) {
 		current.requireCalls("", "")
 		// The only trim marker replaces r2, so a page that ends with o1 does not reach it.
 		must(0, kv.RunTransaction(t.Context(), node.config.Store, kv.PriorityDefault, func(tx *kv.Transaction) error {
-			return must(stream.ListDescriptors(t.Context(), tx, "refunds", nil, 1))[0].Trim(t.Context(), tx, tx.At.Version)
+			return must(stream.ListDescriptors(t.Context(), tx, "refunds", nil, 1))[0].Trim(
+				t.Context(),
+				tx,
+				tx.At.Version,
+			)
 		}))
 		node.putBoth("3")
 		interval.requireCalls("", CodeTrimmedData)
@@ -258,7 +279,8 @@ func TestFeedFromATimeFailsOnlyIfLaterRecordsMayBeTrimmed(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		node.putBoth("2")
 		node.openFeed(trimmedTime, "orders", "refunds").requireCalls("", CodeTrimmedData)
-		node.openFeed(time.Now().Add(-50*time.Second).Format(time.RFC3339), "orders", "refunds").requireCalls("o2+r2", "")
+		node.openFeed(time.Now().Add(-50*time.Second).Format(time.RFC3339), "orders", "refunds").
+			requireCalls("o2+r2", "")
 	})
 }
 

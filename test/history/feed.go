@@ -34,13 +34,17 @@ func (r *Run) readFeed() error {
 		call := func(ctx context.Context, request []byte, output *bytes.Buffer) error {
 			return r.sendFeedCall(ctx, nodeIndex, request, output)
 		}
-		config.Endpoints = append(config.Endpoints, follower.Endpoint{Name: fmt.Sprint("node ", nodeIndex), Call: call})
+		config.Endpoints = append(
+			config.Endpoints,
+			follower.Endpoint{Name: fmt.Sprint("node ", nodeIndex), Call: call},
+		)
 	}
 	for batchCount := 1; ; {
 		isQuiescent := r.isQuiescent.Load()
 		config.Endpoints = append(config.Endpoints[1:], config.Endpoints[0])
 		err := follower.Follow(r.ctx, config, func(batch follower.Batch) error {
-			if batchCount++; batchCount%feedCrashInterval == 0 {
+			batchCount++
+			if batchCount%feedCrashInterval == 0 {
 				return errFeedCrash
 			}
 			config.From = batch.Cursor
@@ -107,7 +111,13 @@ func (c *checker) checkFeed() {
 			appliedCounts[key]++
 			versions, count := c.getChain(key), appliedCounts[key]
 			if count >= len(versions) || versions[count-1].item != record.Old || versions[count].item != record.New {
-				c.addViolation(StreamOrder, "feed transaction %d has %+v, which is not change %d of its item", index, record, count)
+				c.addViolation(
+					StreamOrder,
+					"feed transaction %d has %+v, which is not change %d of its item",
+					index,
+					record,
+					count,
+				)
 				return
 			}
 			writers = append(writers, versions[count].writer)
@@ -127,7 +137,13 @@ func (c *checker) checkFeed() {
 			}
 		}
 		if balance != depositSum {
-			c.addViolation(StreamOrder, "after feed transaction %d the balances sum to %d, expected %d", index, balance, depositSum)
+			c.addViolation(
+				StreamOrder,
+				"after feed transaction %d the balances sum to %d, expected %d",
+				index,
+				balance,
+				depositSum,
+			)
 			return
 		}
 		if writer.endTime < latestStartTime {

@@ -107,7 +107,8 @@ func newRecordEncoder(streamID uint32, view catalog.StreamView, region, streamAR
 		encoder.expiryMember = `,"userIdentity":{"type":"Service","principalId":"dynamodb.amazonaws.com"}`
 	}
 	members = append(appendStringMember(members, "awsRegion", region), `,"dynamodb":{`...)
-	encoder.sharedMembers = append(appendStringMember(members, "StreamViewType", string(view)), `,"SequenceNumber":"`...)
+	members = appendStringMember(members, "StreamViewType", string(view))
+	encoder.sharedMembers = append(members, `,"SequenceNumber":"`...)
 	return encoder
 }
 

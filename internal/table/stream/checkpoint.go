@@ -9,7 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
-// Checkpoint is the version at a store time. Each run of trimming stores one, and takes its horizon from an earlier one.
+// Checkpoint is the version at a store time. Trimming stores one in each run, and its horizon is an older one.
 // Stored format: its JSON.
 type Checkpoint struct {
 	StoreTime time.Duration

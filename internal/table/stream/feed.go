@@ -108,7 +108,11 @@ func (r *Reader) GetTransactions(ctx context.Context, request *FeedRequest) (pag
 	return page, nil
 }
 
-func (r *Reader) readFeedPage(ctx context.Context, transaction *kv.Transaction, request *FeedRequest) (*FeedPage, error) {
+func (r *Reader) readFeedPage(
+	ctx context.Context,
+	transaction *kv.Transaction,
+	request *FeedRequest,
+) (*FeedPage, error) {
 	admission.LimitDelay(ctx, maxPageDelay)
 	logs, from, err := r.resolveStart(ctx, transaction, request.TableNames, request.Start)
 	if err != nil {
@@ -141,7 +145,12 @@ func (r *Reader) readFeedPage(ctx context.Context, transaction *kv.Transaction, 
 	if len(rows) > 0 {
 		last = getLater(last, rows[len(rows)-1].position)
 	}
-	page.Cursor, page.HasMore = FeedCursor{Position: getLater(last, from.Position), scope: from.scope}, last.isBefore(target)
+	page.Cursor, page.HasMore = FeedCursor{
+		Position: getLater(last, from.Position),
+		scope:    from.scope,
+	}, last.isBefore(
+		target,
+	)
 	return page, page.decodeRows(ctx, transaction, rows, request.Limit)
 }
 
@@ -182,7 +191,12 @@ func (m mergedLogs) readCalls(
 }
 
 // decodeRows sets p.Records from as many of rows as a page holds.
-func (p *FeedPage) decodeRows(ctx context.Context, transaction *kv.Transaction, rows []mergedRow, callLimit int) error {
+func (p *FeedPage) decodeRows(
+	ctx context.Context,
+	transaction *kv.Transaction,
+	rows []mergedRow,
+	callLimit int,
+) error {
 	if len(rows) == 0 {
 		return nil
 	}

@@ -45,7 +45,10 @@ type logScan struct {
 //
 // The rate of each log is unknown, so a round divides twice a page among the unfinished logs, and lowers
 // readEnd to the page that the rows so far fill. At most half of the logs can then be left unfinished.
-func (m mergedLogs) readRows(ctx context.Context, begin, end Position) (rows []mergedRow, readEnd Position, err error) {
+func (m mergedLogs) readRows(
+	ctx context.Context,
+	begin, end Position,
+) (rows []mergedRow, readEnd Position, err error) {
 	scans := make([]logScan, len(m.logs))
 	for index, log := range m.logs {
 		scans[index] = logScan{log, begin, firstLogReadBytes}
@@ -113,14 +116,22 @@ func (m mergedLogs) readRanges(
 }
 
 // visitFirstRows calls visit with the first row in [begin, end) of each of logs that has one.
-func (m mergedLogs) visitFirstRows(ctx context.Context, logs []feedLog, begin, end Position, visit func(kv.Row)) error {
+func (m mergedLogs) visitFirstRows(
+	ctx context.Context,
+	logs []feedLog,
+	begin, end Position,
+	visit func(kv.Row),
+) error {
 	if !begin.isBefore(end) {
 		return nil
 	}
 	for part := range slices.Chunk(logs, maxLogsPerRead) {
 		reads := make([]kv.RangeRead, len(part))
 		for index, log := range part {
-			reads[index] = kv.RangeRead{Range: m.streams[log.streamIndex].getLogRange(log.shardStart, begin, end), RowLimit: 1}
+			reads[index] = kv.RangeRead{
+				Range:    m.streams[log.streamIndex].getLogRange(log.shardStart, begin, end),
+				RowLimit: 1,
+			}
 		}
 		results, err := m.readRanges(ctx, reads, admission.KeyReadCost*len(reads), 0)
 		if err != nil {
@@ -136,7 +147,11 @@ func (m mergedLogs) visitFirstRows(ctx context.Context, logs []feedLog, begin, e
 }
 
 // findTrimPoint returns the highest trim marker of logs from begin on, or the zero Position.
-func (m mergedLogs) findTrimPoint(ctx context.Context, logs []feedLog, begin Position) (trimPoint Position, err error) {
+func (m mergedLogs) findTrimPoint(
+	ctx context.Context,
+	logs []feedLog,
+	begin Position,
+) (trimPoint Position, err error) {
 	err = m.visitFirstRows(ctx, logs, begin, getPositionAfter(m.transaction.At.Version), func(row kv.Row) {
 		if position := getKeyPosition(row.Key); getRowKind(row) == rowTrimMarker && trimPoint.isBefore(position) {
 			trimPoint = position

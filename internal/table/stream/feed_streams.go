@@ -58,7 +58,13 @@ func loadStreamSet(
 		if err != nil {
 			return nil, err
 		}
-		identities = fmt.Appendf(identities, "%d %s %d,", selected.ID, selected.FormatLabel(), int64(selected.RestoredAt))
+		identities = fmt.Appendf(
+			identities,
+			"%d %s %d,",
+			selected.ID,
+			selected.FormatLabel(),
+			int64(selected.RestoredAt),
+		)
 		set.scope.newestStreamID = max(set.scope.newestStreamID, selected.ID)
 	}
 	set.scope.tablesHash, set.scope.streamsHash = hashTableNames(tableNames), uint32(xxh3.Hash(identities))
@@ -148,16 +154,23 @@ func (c *streamSetCache) findSet(
 	set, err := loadStreamSet(ctx, transaction, tableNames,
 		func(stream feedStream) bool { return stream.ID <= cursor.scope.newestStreamID },
 		func(tableName string) error {
-			return apierror.Errorf(apierror.CodeTrimmedData,
-				"The cursor's stream of table %s no longer exists: it has expired, or a restore has removed it", tableName)
+			return apierror.Errorf(
+				apierror.CodeTrimmedData,
+				"The cursor's stream of table %s no longer exists: it has expired, or a restore has removed it",
+				tableName,
+			)
 		})
 	if err != nil {
 		return nil, err
 	}
 	if set.scope != cursor.scope {
-		return nil, apierror.Errorf(apierror.CodeExpiredIterator, "The cursor is from another cluster, or from before "+
-			"a restore, which may have undone transactions that were returned. Start from a new export, or accept that "+
-			"and start from the cursor's sequence number, %s", cursor.Position)
+		return nil, apierror.Errorf(
+			apierror.CodeExpiredIterator,
+			"The cursor is from another cluster, or from before "+
+				"a restore, which may have undone transactions that were returned. Start from a new export, "+
+				"or accept that and start from the cursor's sequence number, %s",
+			cursor.Position,
+		)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
