@@ -39,18 +39,10 @@ func (o *endpointOptions) addFlags(command *cobra.Command) {
 func (o *endpointOptions) addAccessFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.credentials.AccessKeyID, "access-key", "lamina", "access key id for --endpoint")
-	flags.StringVar(
-		&o.credentials.SecretAccessKey,
-		"secret-key",
-		"",
-		"secret key for --endpoint; LAMINA_SECRET_KEY keeps it out of the process list",
-	)
-	flags.StringVar(
-		&o.caFile,
-		"tls-ca",
-		"",
-		"PEM file of the certificate authorities to trust for --endpoint (default: the system's)",
-	)
+	flags.StringVar(&o.credentials.SecretAccessKey, "secret-key", "",
+		"secret key for --endpoint; LAMINA_SECRET_KEY keeps it out of the process list")
+	flags.StringVar(&o.caFile, "tls-ca", "",
+		"PEM file of the certificate authorities to trust for --endpoint (default: the system's)")
 	flags.StringVar(&o.region, "signing-region", "us-east-1", "region in the signature for --endpoint, and so in ARNs")
 }
 

@@ -48,12 +48,8 @@ func newFeedCommand() *cobra.Command {
 		"append to this file, and continue after its last line on a restart, so that it has each transaction once")
 	flags.StringVar(&options.cursorPath, "cursor-file", "",
 		"save the cursor here each second, and continue from it (default with --output: its name + .cursor)")
-	flags.IntVar(
-		&config.Parallelism,
-		"parallelism",
-		16,
-		"limit on the concurrent calls; each holds a page of a few MB",
-	)
+	flags.IntVar(&config.Parallelism, "parallelism", 16,
+		"limit on the concurrent calls; each holds a page of a few MB")
 	flags.DurationVar(&config.StartTimeout, "wait", 10*time.Second, "time to wait for the first answer")
 	flags.DurationVar(&options.reportInterval, "report-interval", 0, "log the rate and the lag at this interval")
 	flags.BoolVar(&options.acceptsGzip, "gzip", false, "request pages with gzip: fewer bytes, more CPU")

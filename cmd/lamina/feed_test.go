@@ -62,12 +62,8 @@ func TestFeedWritesEachTransactionOnceAcrossAKill(t *testing.T) {
 	}
 	laminatest.RequireEqual(t, "ids", ids, []string{"first", "second"})
 	_, secondLine, _ := strings.Cut(laminatest.ReadFile(t, path), "\n")
-	laminatest.RequireEqual(
-		t,
-		"output",
-		runCommand(t, 0, append(arguments, "--until=now", "--from", cursors[0])...),
-		secondLine,
-	)
+	laminatest.RequireEqual(t, "output",
+		runCommand(t, 0, append(arguments, "--until=now", "--from", cursors[0])...), secondLine)
 
 	for extra, expected := range map[string]string{
 		"--from=yesterday":                    `From must be "oldest", "now"`,

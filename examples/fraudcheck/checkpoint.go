@@ -24,10 +24,8 @@ var checkpointKey = attributeMap{"table_name": encodeString("payments")}
 
 // loadPosition stores the start of the first run, so that no later one skips trimmed records silently.
 func (c *consumer) loadPosition(ctx context.Context) (string, error) {
-	output, err := c.tables.GetItem(
-		ctx,
-		&dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: checkpointKey},
-	)
+	output, err := c.tables.GetItem(ctx,
+		&dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: checkpointKey})
 	if err != nil {
 		return "", err
 	}

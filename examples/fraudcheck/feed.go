@@ -48,12 +48,8 @@ func (c *consumer) fetchPage(ctx context.Context, from string, limit int) (*feed
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	body := fmt.Appendf(nil, `{"TableNames":["payments"],"From":%q,"Limit":%d}`, from, limit)
-	request, requestError := http.NewRequestWithContext(
-		ctx,
-		http.MethodPost,
-		*c.config.BaseEndpoint,
-		bytes.NewReader(body),
-	)
+	request, requestError := http.NewRequestWithContext(ctx, http.MethodPost, *c.config.BaseEndpoint,
+		bytes.NewReader(body))
 	credentials, err := c.config.Credentials.Retrieve(ctx)
 	if err := errors.Join(requestError, err); err != nil {
 		return nil, errors.Join(errPermanent, err)

@@ -107,9 +107,7 @@ func (f *fixture) newConfig(until string, otherEndpoints ...Endpoint) Config {
 
 // collectIDs returns the ids of each transaction, and calls afterBatch with their count so far.
 func (f *fixture) collectIDs(
-	ctx context.Context,
-	config Config,
-	afterBatch func(count int),
+	ctx context.Context, config Config, afterBatch func(count int),
 ) (calls []string, err error) {
 	err = Follow(ctx, config, func(batch Batch) error {
 		for _, line := range batch.Transactions {

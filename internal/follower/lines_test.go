@@ -40,10 +40,8 @@ func TestOutputContinuesAfterItsLastWholeLineOrALaterSavedCursor(t *testing.T) {
 		laminatest.RequireNoError(t, err)
 		laminatest.RequireEqual(t, "cursor", sink.GetCursor(), testCase.expectedCursor)
 		line := formatLine(8, 1)
-		laminatest.RequireNoError(
-			t,
-			sink.WriteBatch(Batch{Transactions: [][]byte{[]byte(line)}, Cursor: formatCursor(8)}),
-		)
+		laminatest.RequireNoError(t,
+			sink.WriteBatch(Batch{Transactions: [][]byte{[]byte(line)}, Cursor: formatCursor(8)}))
 		laminatest.RequireNoError(t, sink.WriteBatch(Batch{Cursor: formatCursor(9)}))
 		laminatest.RequireNoError(t, sink.Close())
 		laminatest.RequireEqual(t, "output", laminatest.ReadFile(t, path) == testCase.expectedContent+line+"\n", true)

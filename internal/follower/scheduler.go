@@ -140,11 +140,8 @@ func (s *scheduler) startCalls(ctx context.Context) {
 		version, span := current.from.Position.GetVersion(), s.estimateSpan()
 		if float64(current.until.GetVersion()-version) > 1.25*span {
 			middle := stream.GetLastPosition(version + kv.Version(span))
-			s.intervals = slices.Insert(
-				s.intervals,
-				index+1,
-				&interval{from: s.getCursorAt(middle), until: current.until},
-			)
+			s.intervals = slices.Insert(s.intervals, index+1,
+				&interval{from: s.getCursorAt(middle), until: current.until})
 			current.until = middle
 		}
 		s.startCall(ctx, current)

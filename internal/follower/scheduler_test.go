@@ -45,10 +45,8 @@ func (m *modelFeed) serveCall(ctx context.Context, body []byte, output *bytes.Bu
 	hasMore := false
 	if hasUntil {
 		findIndexAfter := func(position stream.Position) int {
-			return sort.Search(
-				len(m.versions),
-				func(index int) bool { return m.versions[index] > position.GetVersion() },
-			)
+			return sort.Search(len(m.versions),
+				func(index int) bool { return m.versions[index] > position.GetVersion() })
 		}
 		selected := m.versions[findIndexAfter(cursor.Position):findIndexAfter(until)]
 		cursor.Position, hasMore = until, len(selected) > limit
@@ -91,13 +89,8 @@ func TestIntervalsCoverEachTransactionOnceAtAnyDensity(t *testing.T) {
 				return nil
 			})
 			if err != nil || !slices.Equal(actual, feed.versions) {
-				t.Fatalf(
-					"seed %d: %d of %d transactions arrived, error %v",
-					seed,
-					len(actual),
-					len(feed.versions),
-					err,
-				)
+				t.Fatalf("seed %d: %d of %d transactions arrived, error %v", seed, len(actual), len(feed.versions),
+					err)
 			}
 		})
 	}

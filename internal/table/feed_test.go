@@ -139,10 +139,8 @@ func TestFeedSeparatesTheCallsOfAGroupAtAnyIntervalBoundary(t *testing.T) {
 					}}
 					for part := range 1 + index%5 {
 						key := makeItem("id", fmt.Sprintf("%d.%d", index, part))
-						request.Actions = append(
-							request.Actions,
-							Action{Kind: ActionPut, TableName: "refunds", Item: key},
-						)
+						request.Actions = append(request.Actions,
+							Action{Kind: ActionPut, TableName: "refunds", Item: key})
 					}
 					mustWrite(t, node.Service, request)
 				})
@@ -213,10 +211,7 @@ func TestFeedStartsAtATimeAndAdvancesWhileIdle(t *testing.T) {
 			var times, calls []string
 			for index := range 30 {
 				time.Sleep(time.Duration(1+index%7*index*40) * time.Millisecond)
-				times, calls = append(
-					times,
-					time.Now().Format(time.RFC3339Nano),
-				), append(
+				times, calls = append(times, time.Now().Format(time.RFC3339Nano)), append(
 					calls,
 					fmt.Sprintf("o%d+r%[1]d", index),
 				)
@@ -254,11 +249,8 @@ func TestFeedFailsIfATableWasTrimmedBeyondItsPage(t *testing.T) {
 		current.requireCalls("", "")
 		// The only trim marker replaces r2, so a page that ends with o1 does not reach it.
 		must(0, kv.RunTransaction(t.Context(), node.config.Store, kv.PriorityDefault, func(tx *kv.Transaction) error {
-			return must(stream.ListDescriptors(t.Context(), tx, "refunds", nil, 1))[0].Trim(
-				t.Context(),
-				tx,
-				tx.At.Version,
-			)
+			return must(stream.ListDescriptors(t.Context(), tx, "refunds", nil, 1))[0].Trim(t.Context(), tx,
+				tx.At.Version)
 		}))
 		node.putBoth("3")
 		interval.requireCalls("", CodeTrimmedData)

@@ -112,10 +112,8 @@ func TestWarehouseFromExportsAndTheFeedHasEachChangeOnce(t *testing.T) {
 		s.call("UpdateTable", `{"TableName":"accounts","WarmThroughput":{"WriteUnitsPerSecond":1800}}`) // a split
 		writers.Wait()
 		s.waitUntil("the log is merged", func() bool {
-			return slices.ContainsFunc(
-				s.listFiles("logs/"),
-				func(file blob.File) bool { return strings.HasSuffix(file.Name, "-1") },
-			)
+			return slices.ContainsFunc(s.listFiles("logs/"),
+				func(file blob.File) bool { return strings.HasSuffix(file.Name, "-1") })
 		})
 		expected := slices.Sorted(slices.Values(append(s.scanItems("accounts", ""), s.scanItems("payments", "")...)))
 		for _, exportTime := range []int64{firstSecond, firstSecond + 3, firstSecond + 6, firstSecond + 9} {
@@ -135,14 +133,8 @@ func TestWarehouseFromExportsAndTheFeedHasEachChangeOnce(t *testing.T) {
 				}
 				slices.Sort(actual)
 				if !slices.Equal(actual, expected) || len(lines) == 0 {
-					t.Errorf(
-						"the export at %d and %d lines from %s give %v, expected %v",
-						exportTime,
-						len(lines),
-						from,
-						actual,
-						expected,
-					)
+					t.Errorf("the export at %d and %d lines from %s give %v, expected %v", exportTime, len(lines),
+						from, actual, expected)
 				}
 			}
 		}
@@ -163,12 +155,8 @@ func TestFeedCursorFromBeforeARestoreIsRefused(t *testing.T) {
 
 		target := source.startRestoredSystem(restore.Selection{Source: source.getStatus().Source, Time: second})
 		target.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"later"}}}`)
-		target.requireRefusal(
-			"ExpiredIteratorException",
-			"GetTransactions",
-			`{"TableNames":["accounts"],"From":%q}`,
-			cursor,
-		)
+		target.requireRefusal("ExpiredIteratorException", "GetTransactions",
+			`{"TableNames":["accounts"],"From":%q}`, cursor)
 		sequenceNumber, _, _ := strings.Cut(cursor, "-")
 		lines, _, err := target.followFeed(sequenceNumber, "accounts")
 		requireNoError(t, err)

@@ -60,11 +60,8 @@ func (t *totals) addLine(line []byte) error {
 	case len(balances) == 0 && len(amounts) == 2 && amounts[0] == amounts[1]:
 		t.settlementCount++
 	case len(balances) != 4 || len(amounts) != 1:
-		return fmt.Errorf(
-			"%d balances and %d amounts are neither a payment nor a settlement",
-			len(balances),
-			len(amounts),
-		)
+		return fmt.Errorf("%d balances and %d amounts are neither a payment nor a settlement", len(balances),
+			len(amounts))
 	default:
 		first, second := balances[0]-balances[1], balances[2]-balances[3]
 		if first+second != 0 || max(first, second) != amounts[0] {

@@ -34,10 +34,8 @@ func (r *Run) readFeed() error {
 		call := func(ctx context.Context, request []byte, output *bytes.Buffer) error {
 			return r.sendFeedCall(ctx, nodeIndex, request, output)
 		}
-		config.Endpoints = append(
-			config.Endpoints,
-			follower.Endpoint{Name: fmt.Sprint("node ", nodeIndex), Call: call},
-		)
+		config.Endpoints = append(config.Endpoints,
+			follower.Endpoint{Name: fmt.Sprint("node ", nodeIndex), Call: call})
 	}
 	for batchCount := 1; ; {
 		isQuiescent := r.isQuiescent.Load()
@@ -111,13 +109,8 @@ func (c *checker) checkFeed() {
 			appliedCounts[key]++
 			versions, count := c.getChain(key), appliedCounts[key]
 			if count >= len(versions) || versions[count-1].item != record.Old || versions[count].item != record.New {
-				c.addViolation(
-					StreamOrder,
-					"feed transaction %d has %+v, which is not change %d of its item",
-					index,
-					record,
-					count,
-				)
+				c.addViolation(StreamOrder, "feed transaction %d has %+v, which is not change %d of its item",
+					index, record, count)
 				return
 			}
 			writers = append(writers, versions[count].writer)
@@ -137,13 +130,8 @@ func (c *checker) checkFeed() {
 			}
 		}
 		if balance != depositSum {
-			c.addViolation(
-				StreamOrder,
-				"after feed transaction %d the balances sum to %d, expected %d",
-				index,
-				balance,
-				depositSum,
-			)
+			c.addViolation(StreamOrder, "after feed transaction %d the balances sum to %d, expected %d", index,
+				balance, depositSum)
 			return
 		}
 		if writer.endTime < latestStartTime {

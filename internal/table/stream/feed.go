@@ -109,9 +109,7 @@ func (r *Reader) GetTransactions(ctx context.Context, request *FeedRequest) (pag
 }
 
 func (r *Reader) readFeedPage(
-	ctx context.Context,
-	transaction *kv.Transaction,
-	request *FeedRequest,
+	ctx context.Context, transaction *kv.Transaction, request *FeedRequest,
 ) (*FeedPage, error) {
 	admission.LimitDelay(ctx, maxPageDelay)
 	logs, from, err := r.resolveStart(ctx, transaction, request.TableNames, request.Start)
@@ -145,12 +143,8 @@ func (r *Reader) readFeedPage(
 	if len(rows) > 0 {
 		last = getLater(last, rows[len(rows)-1].position)
 	}
-	page.Cursor, page.HasMore = FeedCursor{
-		Position: getLater(last, from.Position),
-		scope:    from.scope,
-	}, last.isBefore(
-		target,
-	)
+	page.Cursor = FeedCursor{Position: getLater(last, from.Position), scope: from.scope}
+	page.HasMore = last.isBefore(target)
 	return page, page.decodeRows(ctx, transaction, rows, request.Limit)
 }
 
@@ -192,10 +186,7 @@ func (m mergedLogs) readCalls(
 
 // decodeRows sets p.Records from as many of rows as a page holds.
 func (p *FeedPage) decodeRows(
-	ctx context.Context,
-	transaction *kv.Transaction,
-	rows []mergedRow,
-	callLimit int,
+	ctx context.Context, transaction *kv.Transaction, rows []mergedRow, callLimit int,
 ) error {
 	if len(rows) == 0 {
 		return nil

@@ -46,8 +46,7 @@ type logScan struct {
 // The rate of each log is unknown, so a round divides twice a page among the unfinished logs, and lowers
 // readEnd to the page that the rows so far fill. At most half of the logs can then be left unfinished.
 func (m mergedLogs) readRows(
-	ctx context.Context,
-	begin, end Position,
+	ctx context.Context, begin, end Position,
 ) (rows []mergedRow, readEnd Position, err error) {
 	scans := make([]logScan, len(m.logs))
 	for index, log := range m.logs {
@@ -117,10 +116,7 @@ func (m mergedLogs) readRanges(
 
 // visitFirstRows calls visit with the first row in [begin, end) of each of logs that has one.
 func (m mergedLogs) visitFirstRows(
-	ctx context.Context,
-	logs []feedLog,
-	begin, end Position,
-	visit func(kv.Row),
+	ctx context.Context, logs []feedLog, begin, end Position, visit func(kv.Row),
 ) error {
 	if !begin.isBefore(end) {
 		return nil
@@ -148,9 +144,7 @@ func (m mergedLogs) visitFirstRows(
 
 // findTrimPoint returns the highest trim marker of logs from begin on, or the zero Position.
 func (m mergedLogs) findTrimPoint(
-	ctx context.Context,
-	logs []feedLog,
-	begin Position,
+	ctx context.Context, logs []feedLog, begin Position,
 ) (trimPoint Position, err error) {
 	err = m.visitFirstRows(ctx, logs, begin, getPositionAfter(m.transaction.At.Version), func(row kv.Row) {
 		if position := getKeyPosition(row.Key); getRowKind(row) == rowTrimMarker && trimPoint.isBefore(position) {

@@ -39,11 +39,8 @@ func (r *Reader) resolveStart(
 		},
 		func(tableName string) error {
 			if !isListed[tableName] {
-				return apierror.Errorf(
-					apierror.CodeResourceNotFound,
-					"Table %s does not exist or has no stream",
-					tableName,
-				)
+				return apierror.Errorf(apierror.CodeResourceNotFound, "Table %s does not exist or has no stream",
+					tableName)
 			}
 			return newUncoveredError(tableName)
 		})
@@ -63,11 +60,9 @@ func (r *Reader) resolveStart(
 }
 
 func newUncoveredError(tableName string) error {
-	return apierror.Errorf(
-		apierror.CodeTrimmedData,
+	return apierror.Errorf(apierror.CodeTrimmedData,
 		"No stream of table %s reaches back to From: it was enabled later, or its records have been trimmed",
-		tableName,
-	)
+		tableName)
 }
 
 // checkCoverage returns an error unless every stream had been enabled at position.
@@ -138,10 +133,8 @@ func (m mergedLogs) findTimePosition(ctx context.Context, start FeedStart) (Posi
 		return trimPoint, err
 	}
 	if earlier.Version < trimPoint.GetVersion() {
-		return trimPoint, apierror.Errorf(
-			apierror.CodeTrimmedData,
-			"Records from the time in From on may have been trimmed",
-		)
+		return trimPoint, apierror.Errorf(apierror.CodeTrimmedData,
+			"Records from the time in From on may have been trimmed")
 	}
 	found, err := seek.findPosition(ctx, m.transaction)
 	if errors.Is(err, errSeekLimit) {

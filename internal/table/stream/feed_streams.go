@@ -58,13 +58,8 @@ func loadStreamSet(
 		if err != nil {
 			return nil, err
 		}
-		identities = fmt.Appendf(
-			identities,
-			"%d %s %d,",
-			selected.ID,
-			selected.FormatLabel(),
-			int64(selected.RestoredAt),
-		)
+		identities = fmt.Appendf(identities, "%d %s %d,", selected.ID, selected.FormatLabel(),
+			int64(selected.RestoredAt))
 		set.scope.newestStreamID = max(set.scope.newestStreamID, selected.ID)
 	}
 	set.scope.tablesHash, set.scope.streamsHash = hashTableNames(tableNames), uint32(xxh3.Hash(identities))
@@ -154,11 +149,9 @@ func (c *streamSetCache) findSet(
 	set, err := loadStreamSet(ctx, transaction, tableNames,
 		func(stream feedStream) bool { return stream.ID <= cursor.scope.newestStreamID },
 		func(tableName string) error {
-			return apierror.Errorf(
-				apierror.CodeTrimmedData,
+			return apierror.Errorf(apierror.CodeTrimmedData,
 				"The cursor's stream of table %s no longer exists: it has expired, or a restore has removed it",
-				tableName,
-			)
+				tableName)
 		})
 	if err != nil {
 		return nil, err
