@@ -16,4 +16,4 @@
 
 **Cost.** One more method in the protocol. Calls fail until two dials have timed out, and for 10 s more beside a restarted voter.
 
-**Still open.** If one of three voters is down as well, a new API node is not served. An attempt let the only responding follower take over after 15 s, and the client's reads still failed: it confirms each read version with a majority of the voters, and reaches only one of three, whichever leads. So that attempt was dropped. A fix would have to forward those confirmations over Raft's open connections, which changes the path on which strict serializability rests, and was not tried. `TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideADownVoter` is expected to fail.
+**Still open.** If one of three voters is down as well, a new API node is not served. An attempt let the only responding follower take over after 15 s, and the client's reads still failed: it confirms each read version with a majority of the voters, and reaches only one of three, whichever leads. So that attempt was dropped. A second attempt relayed the client's calls over Raft's open connection. That served its reads, since the leader and the relay are a majority. It was dropped too: with three nodes the client still reaches too few log nodes to write, and clients' calls would delay Raft. `TestLeaderThatAcceptsNoNewConnectionIsReplacedBesideADownVoter` is expected to fail.

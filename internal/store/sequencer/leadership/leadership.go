@@ -17,6 +17,8 @@ const (
 	// HoldDuration is how long a voter must outrank the leader. It exceeds the time
 	// between the moments at which two voters notice the same failed node.
 	HoldDuration time.Duration = 3 * time.Second
+	// slowHoldDuration replaces it for a small gain in speed, since hosts withhold CPU time in bursts.
+	slowHoldDuration time.Duration = 10 * time.Second
 	// MinTransferInterval is the least time between two transfers in the cluster, apart from
 	// those to an earlier region, which cannot repeat without a transfer or an election between them.
 	MinTransferInterval time.Duration = 30 * time.Second
@@ -67,18 +69,24 @@ type Voter struct {
 	IsReady bool
 }
 
-// criteria lists what a rank compares, the most important first. A lower value is better.
-var criteria = []struct {
-	reason   Reason
-	getValue func(voter Voter, minDelay time.Duration) int
-}{
-	{ReasonConnections, func(v Voter, _ time.Duration) int { return convertToInt(v.HasRefusedConnections) }},
-	{ReasonReach, func(v Voter, _ time.Duration) int { return -v.ReachedNodeCount }},
-	{ReasonSlowMachine, func(v Voter, minDelay time.Duration) int {
+// criterion is one part of a rank. A lower value is better.
+type criterion struct {
+	reason       Reason
+	holdDuration time.Duration
+	getValue     func(voter Voter, minDelay time.Duration) int
+}
+
+// criteria has the most important first.
+var criteria = []criterion{
+	{ReasonConnections, HoldDuration, func(v Voter, _ time.Duration) int {
+		return convertToInt(v.HasRefusedConnections)
+	}},
+	{ReasonReach, HoldDuration, func(v Voter, _ time.Duration) int { return -v.ReachedNodeCount }},
+	{ReasonSlowMachine, HoldDuration, func(v Voter, minDelay time.Duration) int {
 		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, minDelay, stallMargin))
 	}},
-	{ReasonRegion, func(v Voter, _ time.Duration) int { return v.RegionIndex }},
-	{ReasonSlowMachine, func(v Voter, minDelay time.Duration) int {
+	{ReasonRegion, HoldDuration, func(v Voter, _ time.Duration) int { return v.RegionIndex }},
+	{ReasonSlowMachine, slowHoldDuration, func(v Voter, minDelay time.Duration) int {
 		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, minDelay, slowMargin))
 	}},
 }
@@ -90,14 +98,14 @@ func convertToInt(isTrue bool) int {
 	return 0
 }
 
-// compareRanks is negative if x is the better leader, and then names the criterion that decides.
-func compareRanks(x, y Voter, minDelay time.Duration) (int, Reason) {
-	for _, criterion := range criteria {
-		if order := cmp.Compare(criterion.getValue(x, minDelay), criterion.getValue(y, minDelay)); order != 0 {
-			return order, criterion.reason
+// compareRanks is negative if x is the better leader. Unless it is 0, it also returns the criterion that decides.
+func compareRanks(x, y Voter, minDelay time.Duration) (int, criterion) {
+	for _, deciding := range criteria {
+		if order := cmp.Compare(deciding.getValue(x, minDelay), deciding.getValue(y, minDelay)); order != 0 {
+			return order, deciding
 		}
 	}
-	return 0, ""
+	return 0, criterion{}
 }
 
 // findMinDelay requires at least one voter.
@@ -167,11 +175,11 @@ func (p *Policy) PlanTransfer(term uint64, leader Voter, followers []Voter, now 
 	p.term, p.betterTimes = term, betterTimes
 
 	best := findBest(voters, minDelay)
-	_, reason := compareRanks(best, leader, minDelay)
+	_, deciding := compareRanks(best, leader, minDelay)
 	betterTime, isBetter := betterTimes[best.RaftID]
-	mayTransfer := now.Sub(p.transferTime) >= retryInterval && (!isInInterval || reason == ReasonRegion)
-	if !isBetter || now.Sub(betterTime) < HoldDuration || !mayTransfer {
+	mayTransfer := now.Sub(p.transferTime) >= retryInterval && (!isInInterval || deciding.reason == ReasonRegion)
+	if !isBetter || now.Sub(betterTime) < deciding.holdDuration || !mayTransfer {
 		return Voter{}, ""
 	}
-	return best, reason
+	return best, deciding.reason
 }

@@ -77,7 +77,7 @@ func TestRankOrder(t *testing.T) {
 			g := newGroup(test.leader, test.follower)
 			g.runFor(HoldDuration)
 			g.expectTransfers(t, 0)
-			g.runFor(time.Second)
+			g.runFor(slowHoldDuration)
 			if test.expectedReason == "" {
 				g.expectTransfers(t, 0)
 			} else {
@@ -117,15 +117,21 @@ func TestDelayThatFollowsTheRoleCausesOneTransferInEachInterval(t *testing.T) {
 	}
 }
 
-func TestShortBurstsMoveNoLeader(t *testing.T) {
-	g := newGroup(newVoter(9, 0, 0), newVoter(9, 0, 0))
-	for range 20 {
-		g.voters[0].SchedulingDelay = 30 * time.Millisecond
-		g.runFor(HoldDuration)
-		g.voters[0].SchedulingDelay = 0
-		g.runFor(time.Second)
+func TestOnlyADelayThatOutlastsItsHoldDurationMovesTheLeader(t *testing.T) {
+	for delay, holdDuration := range map[time.Duration]time.Duration{
+		30 * time.Millisecond: HoldDuration, 10 * time.Millisecond: slowHoldDuration,
+	} {
+		g := newGroup(newVoter(9, 0, 0), newVoter(9, 0, 0))
+		for range 20 {
+			g.voters[0].SchedulingDelay = 0
+			g.runFor(time.Second)
+			g.voters[0].SchedulingDelay = delay
+			g.runFor(holdDuration)
+		}
+		g.expectTransfers(t, 0)
+		g.runFor(stepInterval)
+		g.expectTransfers(t, 1, ReasonSlowMachine)
 	}
-	g.expectTransfers(t, 0)
 }
 
 func TestReturnToTheFirstRegionDoesNotWaitForTheInterval(t *testing.T) {
