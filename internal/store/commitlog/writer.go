@@ -55,7 +55,8 @@ func (w *groupWriter) queueAppend(pending pendingAppend) error {
 		return fmt.Errorf("%d batches are waiting for the log's disk", maxQueuedAppends)
 	}
 	w.queue = append(w.queue, pending)
-	w.burst.recordAppend(time.Now(), pacing.ScaleStoreWait(w.loop, maxBurstDuration))
+	loadDuration := pacing.ScaleStoreWait(w.loop, maxBurstDuration)
+	w.burst.recordAppend(time.Now(), max(loadDuration, scaleBurstBySize(len(pending.encoded))))
 	w.queuedBytes.Add(int64(len(pending.encoded)))
 	w.job.Schedule()
 	return nil
