@@ -61,6 +61,8 @@ type Config struct {
 	PeerAddress string
 	// Identity names the node in the cluster's status after it has died.
 	Identity heartbeat.Identity
+	// GetLeaderRegion may be nil. It returns the region whose commits are fastest, and so owns the hot items, or "".
+	GetLeaderRegion func() string
 	// Forward passes message to HandleForward on the node at address.
 	Forward func(ctx context.Context, address string, message []byte) (reply []byte, err error)
 	// DecodeWrite parses the WriteRequest.Body of a forwarded call.
@@ -111,6 +113,9 @@ func NewService(config Config) *Service {
 	}
 	s := &Service{config: config, catalog: catalog.NewCache(config.Store)}
 	s.peers = hotkey.NewPeers(config.Store, config.PeerAddress)
+	if config.GetLeaderRegion != nil {
+		s.peers.PreferRegion(config.Identity.Region, config.GetLeaderRegion)
+	}
 	self := heartbeat.Node{Identity: config.Identity, Address: config.PeerAddress}
 	s.heartbeats = heartbeat.NewSender(config.Store, self, s.setPeers)
 	s.streams = stream.NewReader(config.Store, config.Registerer)

@@ -63,6 +63,7 @@ func (n *apiNode) startProcess() {
 		}
 		return connection.Transport.Call(ctx, address, methodForward, message)
 	}
+	config.Identity.Region, config.GetLeaderRegion = n.cluster.GetLocation(n.zone).Region, connection.GetLeaderRegion
 	config.Backup.Feed = connection.Feed
 	config.Backup.CallPeer = func(ctx context.Context, address string, message []byte) ([]byte, error) {
 		return connection.Transport.Call(ctx, address, methodSaveLog, message)

@@ -17,6 +17,9 @@ type Peers struct {
 	address     string
 	addressHash uint64
 	others      atomic.Pointer[[]*Peer]
+	// region is that of this node. getOwnerRegion returns the region whose nodes should own the queues, or "".
+	region         string
+	getOwnerRegion func() string
 	// activity wakes ProbePeers.
 	activity chan struct{}
 }
@@ -25,8 +28,15 @@ type Peers struct {
 func NewPeers(store kv.Store, address string) *Peers {
 	peers := &Peers{store: store, address: address, addressHash: xxh3.HashString(address)}
 	peers.activity = make(chan struct{}, 1)
+	peers.getOwnerRegion = func() string { return "" }
 	peers.others.Store(new([]*Peer))
 	return peers
+}
+
+// PreferRegion gives the queues to the nodes in the result of getOwnerRegion, while one of them answers.
+// This node is in region. It must precede any other call.
+func (p *Peers) PreferRegion(region string, getOwnerRegion func() string) {
+	p.region, p.getOwnerRegion = region, getOwnerRegion
 }
 
 // CountNodes returns the number of live API nodes, this one included.
@@ -37,9 +47,17 @@ func (p *Peers) FindOwner(queueID uint64) *Peer {
 	var encodedID [8]byte
 	binary.BigEndian.PutUint64(encodedID[:], queueID)
 	var owner *Peer
-	highestScore := xxh3.HashSeed(encodedID[:], p.addressHash)
+	ownerRegion := p.getOwnerRegion()
+	getScore := func(addressHash uint64, region string) uint64 {
+		score := xxh3.HashSeed(encodedID[:], addressHash) >> 1
+		if ownerRegion != "" && region == ownerRegion {
+			score |= 1 << 63
+		}
+		return score
+	}
+	highestScore := getScore(p.addressHash, p.region)
 	for _, peer := range *p.others.Load() {
-		if score := xxh3.HashSeed(encodedID[:], peer.addressHash); score > highestScore && !peer.isSuspended() {
+		if score := getScore(peer.addressHash, peer.region); score > highestScore && !peer.isSuspended() {
 			owner, highestScore = peer, score
 		}
 	}
@@ -50,7 +68,7 @@ func (p *Peers) FindOwner(queueID uint64) *Peer {
 func (p *Peers) SetNodes(nodes []heartbeat.Node) {
 	others := make([]*Peer, len(nodes))
 	for i, node := range nodes {
-		others[i] = p.getOrCreatePeer(node.Address)
+		others[i] = p.getOrCreatePeer(node.Address, node.Region)
 	}
 	for _, peer := range *p.others.Swap(&others) {
 		if !slices.Contains(others, peer) {
@@ -59,12 +77,13 @@ func (p *Peers) SetNodes(nodes []heartbeat.Node) {
 	}
 }
 
-func (p *Peers) getOrCreatePeer(address string) *Peer {
+func (p *Peers) getOrCreatePeer(address, region string) *Peer {
 	known := *p.others.Load()
-	if i := slices.IndexFunc(known, func(peer *Peer) bool { return peer.Address == address }); i >= 0 {
+	isSame := func(peer *Peer) bool { return peer.Address == address && peer.region == region }
+	if i := slices.IndexFunc(known, isSame); i >= 0 {
 		return known[i]
 	}
-	peer := &Peer{Address: address, activity: p.activity, addressHash: xxh3.HashString(address)}
+	peer := &Peer{Address: address, region: region, activity: p.activity, addressHash: xxh3.HashString(address)}
 	peer.resume()
 	return peer
 }
