@@ -185,6 +185,8 @@ type CallTimer struct {
 	peer         *peer
 	startTime    time.Time
 	replacesMean bool
+	// maxRemoteLatency is the latency above which a remote call shows an outage, and not the distance.
+	maxRemoteLatency time.Duration
 }
 
 // StartTimer begins a timed call to address, which is in group "".
@@ -195,8 +197,8 @@ func (t *Tracker) StartGroupTimer(address, groupName string) CallTimer {
 	peerGroup := t.getGroup(groupName)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now := time.Now()
-	timer := CallTimer{t, peerGroup, t.getPeerLocked(address), now, peerGroup.isStale(now)}
+	now, maxLatency := time.Now(), max(firstRemoteHedgeDelay, hedgeFactor*peerGroup.getHedgeDelay())
+	timer := CallTimer{t, peerGroup, t.getPeerLocked(address), now, peerGroup.isStale(now), maxLatency}
 	timer.peer.group, peerGroup.callTime = peerGroup, now
 	if timer.peer.pendingCount == 0 {
 		timer.peer.lastProgress = timer.startTime
@@ -219,7 +221,8 @@ func (c CallTimer) Stop(callErr error) {
 	if latency > hedgeDelay {
 		c.peer.slowUntil = now.Add(min(avoidanceFactor*(latency-hedgeDelay), maxAvoidance))
 	}
-	if callErr == nil {
+	// After a cut between regions, a burst of late answers would raise the mean to the limit.
+	if callErr == nil && (!c.group.isRemote || latency <= c.maxRemoteLatency) {
 		// The cap keeps one stalled peer from raising the hedge delay for all.
 		mean := c.group.getMeanLatency()
 		excess := min(latency, hedgeDelay) - mean

@@ -76,6 +76,9 @@ func TestRemoteGroupHasItsOwnLatency(t *testing.T) {
 		}
 		const latency = 60 * time.Millisecond
 		recordCall(latency)
+		outage := peers.StartGroupTimer("other", "west")
+		time.Sleep(maxGroupIdleTime / 2)
+		outage.Stop(nil)
 		if peers.GetRemoteLatency("west") != latency || peers.GetHedgeDelay() != minHedgeDelay {
 			t.Errorf("remote latency %v, local hedge delay %v", peers.GetRemoteLatency("west"), peers.GetHedgeDelay())
 		}
