@@ -57,17 +57,62 @@ func TestLossOfARegion(t *testing.T) {
 	})
 }
 
-// loseRegion destroys a region with its disks, and replaces it. Another may be absent until that instant.
-func (r *randomRun) loseRegion() {
-	r.waitUntil("the status allows the loss of any region", recoveryTimeout, func() bool {
-		status, err := r.fetchStatus()
-		return err == nil && len(status.Regions) == regionCount &&
-			!slices.ContainsFunc(status.Regions, func(region wire.RegionStatus) bool { return !region.CanBeLost })
+// The storage nodes of two regions are down for longer than a flush takes, and then the third region is destroyed.
+func TestLossOfTheOnlyRegionWithCurrentReplicas(t *testing.T) {
+	runSeedsOnLayouts(t, max(1, *regionSeedCount/2), regionLayouts[2:3], func(r *randomRun) {
+		r.SetRoundTrips(drawElement(r, regionRoundTrips))
+		r.splitRanges()
+		r.runRound(func() {
+			r.operations.Wait() // their timeouts are shorter than the round
+			var repairs []func()
+			regions := r.random.Perm(regionCount)
+			durations := []time.Duration{r.options.Policy.RebuildDelay + 10*time.Second, 2 * wire.FlushInterval}
+			for index, duration := range durations {
+				for _, machine := range r.listRegionNodes(storetest.GetRegion(regions[index])).machines {
+					if machine.HasRole(wire.RoleStorage) {
+						repairs = append(repairs, r.crashMachine(machine))
+					}
+				}
+				r.sleepUnderLightLoad(duration, func() {})
+			}
+			replace := r.destroyRegion(storetest.GetRegion(regions[2]))
+			r.runRepairs(repairs, time.Second)
+			r.waitForService()
+			replace()
+		})
 	})
-	absent, reconnect := "", func() {}
-	if r.drawChance(60) {
-		absent = r.drawMachine(30).Region
-		reconnect = r.cutOffRegion(absent)
+}
+
+// waitUntilLossIsTolerated returns as soon as the status allows the loss of region.
+func (r *randomRun) waitUntilLossIsTolerated(region string) {
+	r.waitUntil("the status allows the loss of "+region, recoveryTimeout, func() bool {
+		status, err := r.fetchStatus()
+		return err == nil && slices.Contains(status.Regions, wire.RegionStatus{Name: region, CanBeLost: true})
+	})
+}
+
+func (r *randomRun) waitForService() {
+	r.waitForCommits("commits resume without the region")
+	r.waitUntil("every range has a current replica", resumeTimeout, func() bool {
+		status, err := r.fetchStatus()
+		return err == nil && status.UnavailableRangeCount+status.UnknownRangeCount == 0
+	})
+}
+
+// loseRegion destroys a region with its disks, and replaces it. Another may be
+// cut off until that instant, or have restarted just early enough for the status.
+func (r *randomRun) loseRegion() {
+	for index := range regionCount {
+		r.waitUntilLossIsTolerated(storetest.GetRegion(index))
+	}
+	absent, isRestart, reconnect := "", false, func() {}
+	if r.drawChance(70) {
+		absent, isRestart = r.drawMachine(30).Region, r.drawChance(25)
+		if isRestart {
+			reconnect = r.crashRegion(absent)
+		} else {
+			reconnect = r.cutOffRegion(absent)
+		}
 		time.Sleep(r.drawDuration(3*time.Second, 40*time.Second))
 	}
 	lost := absent
@@ -80,21 +125,26 @@ func (r *randomRun) loseRegion() {
 	stopProbe := r.startProbe(probe)
 	time.Sleep(r.drawDuration(100*time.Millisecond, time.Second))
 	reconnect()
-	if r.drawChance(50) {
+	if isRestart {
+		r.waitUntilLossIsTolerated(lost)
+	} else if r.drawChance(50) {
 		time.Sleep(r.drawDuration(time.Millisecond, 3*time.Second))
 	}
+	unblock := func() {}
+	if absent == "" { // Its batches stay in the region, while order records leave it.
+		nodes := r.listRegionNodes(lost)
+		unblock = r.blockLinks([]string{nodes.apiNodes[0].name}, r.listHostsOutside(nodes), false)
+		time.Sleep(r.drawDuration(100*time.Millisecond, time.Second))
+	}
 	replace := r.destroyRegion(lost)
+	unblock()
 	time.Sleep(r.drawDuration(4*time.Second, 15*time.Second))
 	stall := stopProbe()
 	r.t.Logf("%d nodes, absent %q, lost %s: commits stalled for %v", r.options.NodeCount, absent, lost, stall)
 	if stall > maxRegionStall {
 		r.t.Errorf("commits through %s stalled for %v, expected at most %v", probe.name, stall, maxRegionStall)
 	}
-	r.waitForCommits("commits resume without " + lost)
-	r.waitUntil("every range has a current replica", resumeTimeout, func() bool {
-		status, err := r.fetchStatus()
-		return err == nil && status.UnavailableRangeCount+status.UnknownRangeCount == 0
-	})
+	r.waitForService()
 	replace()
 }
 
@@ -119,11 +169,23 @@ func (s nodeSet) listHosts() (hosts []string) {
 	return hosts
 }
 
+func (r *randomRun) listHostsOutside(nodes nodeSet) []string {
+	inside := nodes.listHosts()
+	return slices.DeleteFunc(r.listHosts(), func(host string) bool { return slices.Contains(inside, host) })
+}
+
+func (r *randomRun) crashRegion(region string) (restart func()) {
+	var repairs []func()
+	for _, machine := range r.listRegionNodes(region).machines {
+		repairs = append(repairs, r.crashMachine(machine))
+	}
+	return func() { r.runRepairs(repairs, 100*time.Millisecond) }
+}
+
 // cutOffRegion blocks the links of region to the other regions. Its nodes still reach each other.
 func (r *randomRun) cutOffRegion(region string) (reconnect func()) {
-	inside := r.listRegionNodes(region).listHosts()
-	outside := slices.DeleteFunc(r.listHosts(), func(host string) bool { return slices.Contains(inside, host) })
-	return r.blockLinks(inside, outside, true)
+	nodes := r.listRegionNodes(region)
+	return r.blockLinks(nodes.listHosts(), r.listHostsOutside(nodes), true)
 }
 
 // destroyRegion drops the messages in flight too. replace starts new nodes, and drains the lost ones.
