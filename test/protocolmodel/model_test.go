@@ -24,6 +24,7 @@ var (
 	storageNodeCount = flag.Int("storage-nodes", 3, "count of storage nodes")
 	callRate         = flag.Float64("rate", 13750, "calls per second of each API node")
 	measuredDuration = flag.Duration("duration", 100*time.Millisecond, "simulated time that is measured")
+	forcesRelays     = flag.Bool("force-relays", false, "use relays and proxies at any cluster size")
 	syncLatency      = flag.Duration("sync-latency", 800*time.Microsecond, "duration of a disk sync")
 )
 
@@ -65,6 +66,7 @@ func startModel(t *testing.T) *model {
 	m.workload.paymentsPerSecond = *callRate * float64(*apiNodeCount) * 3 / 22
 	m.cluster = storetest.Start(t, storetest.Options{
 		NodeCount: voterCount + *logNodeCount + *storageNodeCount, GetRoles: getRoles, Seed: seed, SyncLatency: *syncLatency,
+		ForcesRelays: *forcesRelays,
 	})
 	time.Sleep(3 * time.Second)
 	splitKeys := listSplitKeys(*storageNodeCount)

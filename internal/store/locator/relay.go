@@ -47,20 +47,16 @@ func (l *Locator) ServeRelay(nodeName string, server *rpc.Server, client *rpc.Cl
 	l.mu.Unlock()
 	server.Handle(wire.MethodRelay, func(payload []byte, reply rpc.Reply) {
 		request, err := wire.DecodeRelayRequest(payload)
-		if err == nil && request.Leader != l.GetLeader() {
-			err = fmt.Errorf("the relay does not know %s as the leader", request.Leader)
+		if err == nil && request.Destination != l.GetLeader() {
+			err = fmt.Errorf("the relay does not know %s as the leader", request.Destination)
 		}
 		if err != nil {
 			reply.Fail(err)
 			return
 		}
-		client.Start(request.Leader, request.Method, request.Payload, func(response []byte, err error) {
-			l.recordForwarding(nodeName, request.Leader, err != nil && client.GetConnectionError(request.Leader) != nil)
-			if err != nil {
-				reply.Fail(err)
-			} else {
-				reply.Send(response)
-			}
+		client.Start(request.Destination, request.Method, request.Payload, func(response []byte, err error) {
+			l.recordForwarding(nodeName, request.Destination, err != nil && client.GetConnectionError(request.Destination) != nil)
+			reply.Finish(response, err)
 		})
 	})
 }
@@ -99,7 +95,7 @@ func (l *Locator) updateRoute(voter, leader string) {
 	if !needsRelay {
 		return
 	}
-	request := wire.RelayRequest{Leader: leader, Method: wire.MethodGetTerm}
+	request := wire.RelayRequest{Destination: leader, Method: wire.MethodGetTerm}
 	l.client.Start(voter, wire.MethodRelay, request.Encode(), func(_ []byte, err error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -126,7 +122,7 @@ func (l *Locator) RouteCall(leader string, method rpc.Method, payload []byte) (s
 		return leader, method, payload
 	}
 	l.ProbeLeader() // detects the return of the direct link, and replaces a relay that has failed
-	request := wire.RelayRequest{Leader: leader, Method: method, Payload: payload}
+	request := wire.RelayRequest{Destination: leader, Method: method, Payload: payload}
 	return relay, wire.MethodRelay, request.Encode()
 }
 

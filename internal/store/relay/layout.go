@@ -6,14 +6,22 @@
 package relay
 
 import (
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// MinTreeNodeCount is the count of storage nodes in a cluster from which order records go down a tree.
-const MinTreeNodeCount = 48
+// These are the counts of storage nodes in a cluster from which order records go down a tree, and from
+// which clients use proxies. The count of clients is not in the topology, and grows with that of storage nodes.
+const (
+	MinTreeNodeCount  = 48
+	minProxyNodeCount = 60
+)
+
+// A client whose first maxProxyChoiceCount proxies have all failed calls directly.
+const maxProxyChoiceCount = 3
 
 // Layout assigns the relays of one topology. Every process derives it for itself, and two may disagree.
 // It is immutable.
@@ -24,6 +32,9 @@ type Layout struct {
 	// Every list of nodes is sorted by ID.
 	groups          map[wire.NodeID][]*wire.Node
 	storageByRegion map[string][]*wire.Node
+	// proxies has the addresses of the live log nodes of each zone, and with an empty Zone those
+	// of each region. It is empty in a small cluster.
+	proxies map[wire.Location][]string
 }
 
 // NewLayout returns the Layout of topology. With isForced, it has relays however small the cluster is.
@@ -31,6 +42,7 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 	l := &Layout{
 		topology: topology, nodesByAddress: make(map[string]*wire.Node, len(topology.Nodes)),
 		groups: map[wire.NodeID][]*wire.Node{}, storageByRegion: map[string][]*wire.Node{},
+		proxies: map[wire.Location][]string{},
 	}
 	storageByZone, storageCount := map[wire.Location][]*wire.Node{}, 0
 	for i := range topology.Nodes {
@@ -47,7 +59,37 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 			l.addGroups(nodes)
 		}
 	}
+	if isForced || storageCount >= minProxyNodeCount {
+		l.addProxies()
+	}
 	return l
+}
+
+func (l *Layout) addProxies() {
+	for i := range l.topology.Nodes {
+		if node := &l.topology.Nodes[i]; node.AcceptsBatches() && !node.IsDown {
+			for _, location := range slices.Compact([]wire.Location{node.GetLocation(), {Region: node.Region}}) {
+				l.proxies[location] = append(l.proxies[location], node.Address)
+			}
+		}
+	}
+}
+
+// ListProxies yields the addresses of the proxies for the client with clientID at location, the best first.
+// They are the square root of the log nodes of its zone, or else of its region, and then the others as spares.
+func (l *Layout) ListProxies(location wire.Location, clientID uint64) iter.Seq[string] {
+	addresses := l.proxies[location]
+	if len(addresses) == 0 {
+		addresses = l.proxies[wire.Location{Region: location.Region}]
+	}
+	return func(yield func(string) bool) {
+		activeCount := uint64(computeSquareRoot(len(addresses)))
+		for i := range uint64(min(len(addresses), maxProxyChoiceCount)) {
+			if !yield(addresses[(clientID%activeCount+i*activeCount)%uint64(len(addresses))]) {
+				return
+			}
+		}
+	}
 }
 
 // addGroups divides nodes so that a group has about as many members as there are groups.

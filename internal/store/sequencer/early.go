@@ -14,7 +14,10 @@ import (
 // earlyBatchRetention is the least time for which a submission and its notices wait for each other.
 const earlyBatchRetention = time.Second
 
-var errNotDurable = errors.New("too few holders have reported the batch")
+var (
+	errNotDurable = errors.New("too few holders have reported the batch")
+	errRepeated   = errors.New("the batch was submitted again")
+)
 
 // earlyBatches joins the submissions that precede their batch's durability with
 // the notices of the holders. Nothing is decided about a batch while it is here,
@@ -75,7 +78,12 @@ func (s *Sequencer) handleSubmitEarly(payload []byte, reply rpc.Reply) {
 	if submitted == nil {
 		return
 	}
-	ready := s.earlyBatches.updateBatch(submitted.Request.ID, s.view.Load().state.Topology, func(batch *earlyBatch) { batch.submitted = submitted })
+	ready := s.earlyBatches.updateBatch(submitted.Request.ID, s.view.Load().state.Topology, func(batch *earlyBatch) {
+		if batch.submitted != nil { // a hedge
+			batch.submitted.Reply.Fail(errRepeated)
+		}
+		batch.submitted = submitted
+	})
 	if ready != nil {
 		s.sendToRaftMember(ready)
 	}

@@ -2,19 +2,23 @@ package wire
 
 import "github.com/beacon-ledger/lamina/internal/rpc"
 
-// MethodSubscribeRelay is MethodSubscribeOrder on a storage node, which has only the newest records.
-const MethodSubscribeRelay rpc.Method = 62
+const (
+	// MethodSubscribeRelay is MethodSubscribeOrder on a storage node, which has only the newest records.
+	MethodSubscribeRelay rpc.Method = 62
+	// MethodForward takes a RelayRequest to a proxy, and returns the destination's reply.
+	MethodForward rpc.Method = 63
+)
 
-// RelayRequest is a call that a store node forwards to the leader at the address Leader.
+// RelayRequest is a call that a store node forwards to the one at the address Destination.
 type RelayRequest struct {
-	Leader  string
-	Method  rpc.Method
-	Payload []byte
+	Destination string
+	Method      rpc.Method
+	Payload     []byte
 }
 
 // Encode returns the binary form of r.
 func (r *RelayRequest) Encode() []byte {
-	return appendBytes(appendUint(appendBytes(nil, r.Leader), r.Method), r.Payload)
+	return appendBytes(appendUint(appendBytes(nil, r.Destination), r.Method), r.Payload)
 }
 
 // DecodeRelayRequest reverses RelayRequest.Encode.
