@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -162,12 +163,8 @@ func (m *model) formatPacketRates(packetCounts map[string]int) string {
 
 // formatSteps returns the mean duration of each kind of exchange with the store.
 func (m *model) formatSteps() string {
-	families, err := m.metrics.Gather()
-	if err != nil {
-		m.t.Fatal(err)
-	}
 	var text string
-	for _, family := range families {
+	for _, family := range m.gatherMetrics() {
 		for _, metric := range family.GetMetric() {
 			if histogram := metric.GetHistogram(); histogram.GetSampleCount() > 0 {
 				text += fmt.Sprintf(" %s %.1f", metric.GetLabel()[0].GetValue(), histogram.GetSampleSum()*1e3/float64(histogram.GetSampleCount()))
@@ -177,6 +174,27 @@ func (m *model) formatSteps() string {
 	return text
 }
 
+// formatProxyCalls returns the counts of one API node since its start.
+func (m *model) formatProxyCalls() string {
+	var text string
+	for _, family := range m.gatherMetrics() {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "lamina_store_proxy_calls_total" {
+				text += fmt.Sprintf(" %s %.0f", metric.GetLabel()[0].GetValue(), metric.GetCounter().GetValue())
+			}
+		}
+	}
+	return text
+}
+
+func (m *model) gatherMetrics() []*dto.MetricFamily {
+	families, err := m.metrics.Gather()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	return families
+}
+
 func TestPeakModel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := startModel(t)
@@ -184,6 +202,7 @@ func TestPeakModel(t *testing.T) {
 		t.Logf("p50 / p99: write %s, read %s", formatLatency(m.writeLatencies), formatLatency(m.readLatencies))
 		t.Logf("packets sent per second:%s", m.formatPacketRates(packetCounts))
 		t.Logf("mean ms on one API node:%s", m.formatSteps())
+		t.Logf("its calls through a proxy:%s", m.formatProxyCalls())
 		m.cluster.CompareReplicas()
 	})
 }
