@@ -77,6 +77,7 @@ func startModel(t *testing.T) *model {
 	for isMoving := true; isMoving; isMoving = m.cluster.GetStatus().MovingRangeCount > 0 {
 		time.Sleep(2 * time.Second)
 	}
+	m.cluster.Network.SetLatencyModel(m.network.sendSegment)
 	for i := range *apiNodeCount {
 		client := m.cluster.Connect(fmt.Sprint("api-", i), storetest.GetZone(i))
 		if _, _, err := client.GetFresh(t.Context(), splitKeys); err != nil { // opens the connections
@@ -85,7 +86,6 @@ func startModel(t *testing.T) *model {
 		m.clients = append(m.clients, client)
 	}
 	m.clients[0].RegisterMetrics(m.metrics)
-	m.cluster.Network.SetLatencyModel(m.network.sendSegment)
 	return m
 }
 

@@ -14,7 +14,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/pki"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 func fetchURL(voter int, path string) ([]byte, error) {
@@ -106,19 +108,32 @@ func runMeasurement() error {
 	if err != nil {
 		return err
 	}
-	m := new(measurement)
-	if err := startClients(identity, m); err != nil {
+	m, layout := new(measurement), buildLayout()
+	subscribers, err := startStoreNodes(identity, layout)
+	if err != nil {
+		return err
+	}
+	if err := startClients(identity, layout, m); err != nil {
 		return err
 	}
 	time.Sleep(*warmUpDuration)
-	return measureAndReport(m)
+	return measureAndReport(m, subscribers)
 }
 
-func measureAndReport(m *measurement) error {
+// getMaxLag returns how far the last of subscribers is behind version, in milliseconds.
+func getMaxLag(subscribers []*subscriber, version kv.Version) (lag float64) {
+	for _, s := range subscribers {
+		lag = max(lag, float64(version-min(version, s.getVersion()))/float64(wire.VersionsIn(time.Millisecond)))
+	}
+	return lag
+}
+
+func measureAndReport(m *measurement, subscribers []*subscriber) error {
 	firstLeader, firstFollower, firstError := fetchStatistics()
 	warmUp, startTime, startCPUSeconds := m.takeTotals(), time.Now(), readCPUSeconds()
 	waitError := waitForDuration()
 	t, seconds, cpuSeconds := m.takeTotals(), time.Since(startTime).Seconds(), readCPUSeconds()-startCPUSeconds
+	orderLag := getMaxLag(subscribers, t.newestVersion)
 	leader, follower, lastError := fetchStatistics()
 	if err := errors.Join(firstError, waitError, lastError); err != nil {
 		return err
@@ -135,6 +150,7 @@ func measureAndReport(m *measurement) error {
 		"validations_per_s":     int(float64(t.validationCount) / seconds),
 		"submit_ms":             formatLatency(t.submitLatencies),
 		"version_ms":            formatLatency(t.versionLatencies),
+		"max_order_lag_ms":      orderLag,
 		"leader_cores":          getRate(leader.CPUSeconds - firstLeader.CPUSeconds),
 		"leader_loop_busy":      getRate(leader.BusySeconds - firstLeader.BusySeconds),
 		"connection_loops_busy": getRate(leader.ConnectionBusySeconds - firstLeader.ConnectionBusySeconds),
