@@ -8,13 +8,8 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/rpc"
-	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
-
-// One call in samplePeriod also goes directly at once. The hedge delay follows only direct
-// calls, so a proxy that becomes slower cannot raise it.
-const samplePeriod = 64
 
 // Router sends a client's idempotent calls through a proxy, if the cluster has any. It repeats a call directly
 // when the proxy fails or is late. It is safe for concurrent use.
@@ -26,6 +21,7 @@ type Router struct {
 	location  wire.Location
 	clientID  uint64
 	selector  Selector
+	GetLeader func() string
 
 	calls                     *prometheus.CounterVec
 	proxiedCalls, hedgedCalls prometheus.Counter
@@ -37,12 +33,6 @@ type Router struct {
 type routeKey struct {
 	destination string
 	method      rpc.Method
-}
-
-// route describes the calls with one routeKey.
-type route struct {
-	directLatency peerhealth.Tracker
-	callCount     int // guarded by Router.mutex
 }
 
 // NewRouter returns the Router of a client at location. Its random clientID spreads the clients over the proxies.
@@ -61,7 +51,7 @@ func (r *Router) GetCollector() prometheus.Collector { return r.calls }
 
 // ChooseProxy returns the address of the proxy for the next call, or "".
 func (r *Router) ChooseProxy() string {
-	for address := range r.getLayout().ListProxies(r.location, r.clientID) {
+	for address := range r.getLayout().ListProxies(r.location, r.clientID, r.getLeader()) {
 		if r.selector.IsUsable(address) {
 			return address
 		}
@@ -69,7 +59,7 @@ func (r *Router) ChooseProxy() string {
 	return ""
 }
 
-// Start is rpc.Client.Start. The destination may receive the call more than once. payload must not change afterwards.
+// Start is rpc.Client.Start. The destination may receive the call more than once.
 func (r *Router) Start(destination string, method rpc.Method, payload []byte, done rpc.Callback) {
 	proxy := r.ChooseProxy()
 	if proxy == "" || proxy == destination {
@@ -77,32 +67,29 @@ func (r *Router) Start(destination string, method rpc.Method, payload []byte, do
 		return
 	}
 	r.proxiedCalls.Inc()
-	route, isSample := r.countCall(routeKey{destination, method})
+	route := r.getRoute(routeKey{destination, method})
 	c := &proxiedCall{
 		router: r, route: route, proxy: proxy, done: done,
 		request: wire.RelayRequest{Destination: destination, Method: method, Payload: payload},
 	}
+	encoded := c.request.Encode()
+	c.request.Payload = encoded[len(encoded)-len(payload):] // the caller may reuse payload
 	c.timer = r.client.GetLoop().NewJob(eventloop.PriorityHigh, c.handleTimeout)
 	c.timer.ScheduleAfter(route.getHedgeDelay())
-	r.client.Start(proxy, wire.MethodForward, c.request.Encode(), c.handleProxyReply)
-	if isSample {
+	r.client.Start(proxy, wire.MethodForward, encoded, c.handleProxyReply)
+	if route.countCall() {
 		c.startDirectCall(func([]byte, error) {})
 	}
 }
 
-func (r *Router) countCall(key routeKey) (_ *route, isSample bool) {
+func (r *Router) getRoute(key routeKey) *route {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	counted := r.routes[key]
-	if counted == nil {
-		counted = &route{callCount: int(r.clientID % samplePeriod)}
-		r.routes[key] = counted
+	if r.routes[key] == nil {
+		r.routes[key] = &route{callCount: r.clientID}
 	}
-	counted.callCount++
-	return counted, counted.callCount%samplePeriod == 0
+	return r.routes[key]
 }
-
-func (r *route) getHedgeDelay() time.Duration { return r.directLatency.GetHedgeDelay() + 2*gatherDelay }
 
 // proxiedCall is one call of Router.Start.
 type proxiedCall struct {
@@ -120,9 +107,11 @@ type proxiedCall struct {
 }
 
 func (c *proxiedCall) startDirectCall(done rpc.Callback) {
-	timer := c.route.directLatency.StartTimer(c.request.Destination)
+	startTime := time.Now()
 	c.router.client.Start(c.request.Destination, c.request.Method, c.request.Payload, func(response []byte, err error) {
-		timer.Stop(err)
+		if err == nil {
+			c.route.addSample(time.Since(startTime))
+		}
 		done(response, err)
 	})
 }

@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
+)
+
+const (
+	// One call in samplePeriod also goes directly at once. The hedge delay follows only direct
+	// calls, so a proxy that becomes slower cannot raise it.
+	samplePeriod = 64
+	// Samples are rare, so each weighs more than those of a peerhealth.Tracker.
+	sampleWeight = 8
+	// A call through a proxy has twice the hops of a direct one. It is hedged after hedgeFactor times the direct latency.
+	hedgeFactor   = 3
+	minHedgeDelay = 8 * time.Millisecond
+)
+
+// route estimates the latency of the direct calls of one method to one destination. It is safe for concurrent use.
+type route struct {
+	mutex       sync.Mutex
+	callCount   uint64
+	sampleCount int
+	meanLatency time.Duration
+}
+
+// countCall reports whether the next call is a sample.
+func (r *route) countCall() (isSample bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.callCount++
+	return r.callCount%samplePeriod == 0
+}
+
+func (r *route) addSample(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The cap keeps one stall, which makes many hedges and so many samples, from raising the hedge delay for long.
+	latency = min(latency, r.getHedgeDelayLocked())
+	r.sampleCount = min(r.sampleCount+1, sampleWeight)
+	r.meanLatency += (latency - r.meanLatency) / time.Duration(r.sampleCount)
+}
+
+func (r *route) getHedgeDelay() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getHedgeDelayLocked()
+}
+
+func (r *route) getHedgeDelayLocked() time.Duration {
+	return min(max(time.Duration(xHedge)*r.meanLatency, minHedgeDelay), peerhealth.MaxHedgeDelay)
+}
