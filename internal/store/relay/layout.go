@@ -17,7 +17,7 @@ import (
 // which clients use proxies. The count of clients is not in the topology, and grows with that of storage nodes.
 const (
 	MinTreeNodeCount  = 48
-	minProxyNodeCount = 60
+	minProxyNodeCount = MinTreeNodeCount
 )
 
 // A client whose first maxProxyChoiceCount proxies have all failed calls directly.
@@ -67,9 +67,7 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 
 func (l *Layout) addProxies() {
 	for i := range l.topology.Nodes {
-		if node := &l.topology.Nodes[i]; xHost == 1 && node.HasRole(wire.RoleSequencer) {
-			l.proxies[wire.Location{}] = append(l.proxies[wire.Location{}], node.Address)
-		} else if xHost == 0 && node.AcceptsBatches() && !node.IsDown {
+		if node := &l.topology.Nodes[i]; node.AcceptsBatches() && !node.IsDown {
 			for _, location := range slices.Compact([]wire.Location{node.GetLocation(), {Region: node.Region}}) {
 				l.proxies[location] = append(l.proxies[location], node.Address)
 			}
@@ -79,24 +77,15 @@ func (l *Layout) addProxies() {
 
 // ListProxies yields the addresses of the proxies for the client with clientID at location, the best first.
 // They are the square root of the log nodes of its zone, or else of its region, and then the others as spares.
-func (l *Layout) ListProxies(location wire.Location, clientID uint64, leader string) iter.Seq[string] {
+func (l *Layout) ListProxies(location wire.Location, clientID uint64) iter.Seq[string] {
 	addresses := l.proxies[location]
 	if len(addresses) == 0 {
 		addresses = l.proxies[wire.Location{Region: location.Region}]
 	}
-	if xHost == 1 {
-		addresses = slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return a == leader })
-	}
 	return func(yield func(string) bool) {
 		activeCount := uint64(computeSquareRoot(len(addresses)))
-		if xHost == 1 {
-			activeCount = uint64(len(addresses))
-		}
-		if xCount > 0 {
-			activeCount = uint64(xCount)
-		}
 		for i := range uint64(min(len(addresses), maxProxyChoiceCount)) {
-			if !yield(addresses[(clientID%activeCount+i*(activeCount-uint64(xHost)))%uint64(len(addresses))]) {
+			if !yield(addresses[(clientID%activeCount+i*activeCount)%uint64(len(addresses))]) {
 				return
 			}
 		}

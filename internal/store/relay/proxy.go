@@ -14,7 +14,7 @@ import (
 )
 
 // gatherDelay is how long a proxy waits for further calls. Busy clients send at the same instants.
-var _ time.Time
+const gatherDelay = 500 * time.Microsecond
 
 // proxy forwards the calls of several clients together, so that they share packets in both directions.
 //
@@ -71,10 +71,6 @@ func (p *proxy) forwardCalls() {
 	p.mutex.Unlock()
 	p.forwardedCalls.Add(float64(len(calls)))
 	for _, call := range calls {
-		if call.Method == wire.MethodPushSlices {
-			p.client.Send(call.Destination, call.Method, call.Payload)
-			continue
-		}
 		p.client.Start(call.Destination, call.Method, call.Payload, call.reply.Finish)
 	}
 }

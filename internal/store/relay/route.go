@@ -9,12 +9,12 @@ import (
 
 const (
 	// One call in samplePeriod also goes directly at once. The hedge delay follows only direct
-	// calls, so a proxy that becomes slower cannot raise it.
+	// calls, so a relay that becomes slower cannot raise it.
 	samplePeriod = 64
 	// Samples are rare, so each weighs more than those of a peerhealth.Tracker.
 	sampleWeight = 8
-	// A call through a proxy has twice the hops of a direct one. It is hedged after hedgeFactor times the direct latency.
-	hedgeFactor   = 3
+	// A relayed call has twice the hops, and is hedged after hedgeFactor times the direct latency.
+	hedgeFactor   = 4
 	minHedgeDelay = 8 * time.Millisecond
 )
 
@@ -50,5 +50,5 @@ func (r *route) getHedgeDelay() time.Duration {
 }
 
 func (r *route) getHedgeDelayLocked() time.Duration {
-	return min(max(time.Duration(xHedge)*r.meanLatency, minHedgeDelay), peerhealth.MaxHedgeDelay)
+	return min(max(hedgeFactor*r.meanLatency, minHedgeDelay), peerhealth.MaxHedgeDelay)
 }

@@ -21,7 +21,6 @@ type Router struct {
 	location  wire.Location
 	clientID  uint64
 	selector  Selector
-	GetLeader func() string
 
 	calls                     *prometheus.CounterVec
 	proxiedCalls, hedgedCalls prometheus.Counter
@@ -51,7 +50,7 @@ func (r *Router) GetCollector() prometheus.Collector { return r.calls }
 
 // ChooseProxy returns the address of the proxy for the next call, or "".
 func (r *Router) ChooseProxy() string {
-	for address := range r.getLayout().ListProxies(r.location, r.clientID, r.getLeader()) {
+	for address := range r.getLayout().ListProxies(r.location, r.clientID) {
 		if r.selector.IsUsable(address) {
 			return address
 		}

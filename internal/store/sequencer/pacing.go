@@ -30,5 +30,5 @@ func (l *leader) chooseRecordInterval(transactionCount int) time.Duration {
 	if transactionCount > busyTransactionCount {
 		interval *= 2
 	}
-	return max(interval, time.Duration(min(max(storageCount, 1), relay.XCap))*recordIntervalPerStorageNode)
+	return max(interval, time.Duration(min(max(storageCount, 1), relay.MinTreeNodeCount))*recordIntervalPerStorageNode)
 }
