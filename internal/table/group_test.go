@@ -79,6 +79,8 @@ func (c *simulatedCluster) Commit(ctx context.Context, request *kv.CommitRequest
 
 func (c *simulatedCluster) GetCapabilities() kv.Capabilities { return kv.Capabilities{Splitter: c} }
 
+func (c *simulatedCluster) WaitUntilSpread(context.Context, [][]byte) {}
+
 func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) error {
 	c.splitCount.Add(int64(len(keys)))
 	return nil
@@ -115,7 +117,7 @@ func startSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	}
 	var tasks sync.WaitGroup
 	for _, node := range cluster.nodes {
-		tasks.Go(func() { node.sendHeartbeats(t.Context()) })
+		tasks.Go(func() { node.heartbeats.Run(t.Context(), nil, node.config.Logger) })
 		tasks.Go(func() { node.peers.ProbePeers(t.Context(), node.config.Logger, node.SendProbe) })
 		tasks.Go(func() { node.growBuckets(t.Context()) })
 	}

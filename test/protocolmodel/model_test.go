@@ -60,6 +60,19 @@ func getRoles(index int) []wire.Role {
 	}
 }
 
+// splitKeySpaces returns the split keys once their ranges have moved.
+func splitKeySpaces(t *testing.T, cluster *storetest.Cluster, rangeCount int) [][]byte {
+	time.Sleep(3 * time.Second)
+	splitKeys := listSplitKeys(rangeCount)
+	if err := cluster.Admin.SplitAt(t.Context(), splitKeys); err != nil {
+		t.Fatal(err)
+	}
+	for isMoving := true; isMoving; isMoving = cluster.GetStatus().MovingRangeCount > 0 {
+		time.Sleep(2 * time.Second)
+	}
+	return splitKeys
+}
+
 func startModel(t *testing.T) *model {
 	seed := rand.Uint64()
 	m := &model{t: t, network: newNetwork(seed), metrics: prometheus.NewRegistry()}
@@ -69,14 +82,7 @@ func startModel(t *testing.T) *model {
 		NodeCount: voterCount + *logNodeCount + *storageNodeCount, GetRoles: getRoles, Seed: seed, SyncLatency: *syncLatency,
 		ForcesRelays: *forcesRelays,
 	})
-	time.Sleep(3 * time.Second)
-	splitKeys := listSplitKeys(*storageNodeCount)
-	if err := m.cluster.Admin.SplitAt(t.Context(), splitKeys); err != nil {
-		t.Fatal(err)
-	}
-	for isMoving := true; isMoving; isMoving = m.cluster.GetStatus().MovingRangeCount > 0 {
-		time.Sleep(2 * time.Second)
-	}
+	splitKeys := splitKeySpaces(t, m.cluster, *storageNodeCount)
 	m.cluster.Network.SetLatencyModel(m.network.sendSegment)
 	for i := range *apiNodeCount {
 		client := m.cluster.Connect(fmt.Sprint("api-", i), storetest.GetZone(i))

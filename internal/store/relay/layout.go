@@ -6,22 +6,19 @@
 package relay
 
 import (
-	"iter"
 	"math"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// These are the counts of storage nodes in a cluster from which order records go down a tree, and from
-// which clients use proxies. The count of clients is not in the topology, and grows with that of storage nodes.
 const (
-	MinTreeNodeCount  = 48
-	minProxyNodeCount = MinTreeNodeCount
+	// MinStorageNodeCount is the size from which a cluster uses relays. The count of its
+	// clients is not in the topology, and is assumed to grow with it.
+	MinStorageNodeCount = 48
+	// A sender whose first maxChoiceCount relays have all failed calls directly.
+	maxChoiceCount = 3
 )
-
-// A client whose first maxProxyChoiceCount proxies have all failed calls directly.
-const maxProxyChoiceCount = 3
 
 // Layout assigns the relays of one topology. Every process derives it for itself, and two may disagree.
 // It is immutable.
@@ -54,12 +51,10 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 			storageCount++
 		}
 	}
-	if isForced || storageCount >= MinTreeNodeCount {
+	if isForced || storageCount >= MinStorageNodeCount {
 		for _, nodes := range storageByZone {
 			l.addGroups(nodes)
 		}
-	}
-	if isForced || storageCount >= minProxyNodeCount {
 		l.addProxies()
 	}
 	return l
@@ -75,21 +70,18 @@ func (l *Layout) addProxies() {
 	}
 }
 
-// ListProxies yields the addresses of the proxies for the client with clientID at location, the best first.
-// They are the square root of the log nodes of its zone, or else of its region, and then the others as spares.
-func (l *Layout) ListProxies(location wire.Location, clientID uint64) iter.Seq[string] {
+// ListProxies returns the addresses of the proxies for the client with clientID at location, the best first.
+// The clients of a zone share the square root of its log nodes, or else of their region's. The others are spares.
+func (l *Layout) ListProxies(location wire.Location, clientID uint64) (proxies []string) {
 	addresses := l.proxies[location]
 	if len(addresses) == 0 {
 		addresses = l.proxies[wire.Location{Region: location.Region}]
 	}
-	return func(yield func(string) bool) {
-		activeCount := uint64(computeSquareRoot(len(addresses)))
-		for i := range uint64(min(len(addresses), maxProxyChoiceCount)) {
-			if !yield(addresses[(clientID%activeCount+i*activeCount)%uint64(len(addresses))]) {
-				return
-			}
-		}
+	activeCount := computeSquareRoot(len(addresses))
+	for i := range min(len(addresses), maxChoiceCount) {
+		proxies = append(proxies, addresses[(int(clientID%uint64(activeCount))+i*activeCount)%len(addresses)])
 	}
+	return proxies
 }
 
 // addGroups divides nodes so that a group has about as many members as there are groups.

@@ -1,0 +1,65 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// measureCommitDelay makes commitCount read version requests and commits. It returns the longest
+// simulated time of one, and the count of the pairs in which one took longer than a proxy explains.
+func measureCommitDelay(t *testing.T, client *store.Connection, commitCount int) (maxDelay time.Duration, slowCount int) {
+	for range commitCount {
+		startTime := time.Now()
+		at, err := client.GetReadVersion(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		versionTime := time.Now()
+		// Without mutations it uses no log node, so only the proxy's failure can delay it.
+		if _, err := client.Commit(t.Context(), &kv.CommitRequest{ReadVersion: at.Version, WriteKeys: [][]byte{[]byte("key")}}); err != nil {
+			t.Fatal(err)
+		}
+		delay := max(versionTime.Sub(startTime), time.Since(versionTime))
+		if delay > 4*time.Millisecond {
+			slowCount++
+		}
+		maxDelay = max(maxDelay, delay)
+		time.Sleep(10 * time.Millisecond)
+	}
+	return maxDelay, slowCount
+}
+
+func TestFailedProxyCostsOneHedge(t *testing.T) {
+	runRelayFaults(t, func(t *testing.T, cluster *storetest.Cluster, injectFault relayFault) {
+		const commitCount, maxDelay = 200, 12 * time.Millisecond
+		client, leader := cluster.Connect("client", storetest.GetZone(0)), cluster.FindLeader()
+		directCount := countPackets(cluster.Network, func(packet simnet.Packet) bool {
+			return packet.Source == "client" && packet.Destination == leader.Host
+		})
+		measureCommitDelay(t, client, 10)
+		directCount.Store(0)
+		if _, slowCount := measureCommitDelay(t, client, commitCount); slowCount > 0 || directCount.Load() > commitCount/10 {
+			t.Fatalf("with a working proxy, %d calls were slow, and %d packets went directly", slowCount, directCount.Load())
+		}
+
+		proxies := client.Locator.GetRelayLayout().ListProxies(wire.Location{Zone: storetest.GetZone(0)}, 0)
+		injectFault(cluster.Network, findMachine(cluster, proxies[0]), "client", cluster.Machines[:3])
+		directCount.Store(0)
+		if delay, slowCount := measureCommitDelay(t, client, 2*commitCount); delay > maxDelay || slowCount > commitCount/20 {
+			t.Errorf("with a failed proxy, %d calls were slow, and one took %v; expected at most %v", slowCount, delay, maxDelay)
+		}
+		if count := directCount.Load(); count > commitCount/4 {
+			t.Errorf("%d packets went directly, although a spare proxy works", count)
+		}
+		if cluster.FindLeader() != leader {
+			t.Error("the leader changed")
+		}
+		cluster.Network.Heal()
+	})
+}
