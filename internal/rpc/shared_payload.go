@@ -24,3 +24,17 @@ func (r Reply) SendSharedPartial(payload *SharedPayload) bool {
 	}
 	return r.sendFrame(kindPartialReply|compressedFlag, payload.block)
 }
+
+// SendCompressed is Send for a payload that AppendCompressed has turned into block.
+func (c *Client) SendCompressed(address string, method Method, block []byte) error {
+	connection := c.getConnection(address)
+	if !connection.link.isOnThisHost() {
+		connection.hasSent.Store(true)
+		return connection.link.push(frame{kind: kindRequest | compressedFlag, method: method, payload: block})
+	}
+	payload, err := DecompressBlock(nil, block)
+	if err != nil {
+		return err
+	}
+	return connection.send(method, payload)
+}

@@ -28,9 +28,9 @@ var relayFaults = map[string]relayFault{
 	"partition from its user": func(network *simnet.Network, relay *storetest.Machine, user string, _ []*storetest.Machine) {
 		network.Block(relay.Host, user)
 	},
-	"partition from the voters": func(network *simnet.Network, relay *storetest.Machine, _ string, upstream []*storetest.Machine) {
-		for _, voter := range upstream {
-			network.Block(voter.Host, relay.Host)
+	"partition from upstream": func(network *simnet.Network, relay *storetest.Machine, _ string, upstream []*storetest.Machine) {
+		for _, source := range upstream {
+			network.Block(source.Host, relay.Host)
 		}
 	},
 }
@@ -84,12 +84,14 @@ func findMachine(cluster *storetest.Cluster, address string) *storetest.Machine 
 	return cluster.Machines[slices.Index(cluster.Seeds, address)]
 }
 
-// findRelayedNode returns a storage node and its order relay.
+// findRelayedNode returns a storage node and its order relay, which is a replica of the key "key".
 func findRelayedNode(t *testing.T, cluster *storetest.Cluster) (node, relay *storetest.Machine) {
 	locator := cluster.Admin.Locator
-	for _, candidate := range locator.GetTopology().Nodes {
-		if address := locator.GetRelayLayout().FindOrderRelay(candidate.ID, locator.GetVoters()); address != "" {
-			return findMachine(cluster, candidate.Address), findMachine(cluster, address)
+	layout, topology := locator.GetRelayLayout(), locator.GetTopology()
+	for _, candidate := range topology.Nodes {
+		parent := layout.FindNode(layout.FindOrderRelay(candidate.ID, locator.GetVoters()))
+		if parent != nil && topology.Ranges[topology.FindRange([]byte("key"))].HasMember(parent.ID) {
+			return findMachine(cluster, candidate.Address), findMachine(cluster, parent.Address)
 		}
 	}
 	t.Fatal("no storage node has an order relay")

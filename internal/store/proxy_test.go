@@ -13,7 +13,11 @@ import (
 
 // measureCommitDelay makes commitCount read version requests and commits. It returns the longest
 // simulated time of one, and the count of the pairs in which one took longer than a proxy explains.
-func measureCommitDelay(t *testing.T, client *store.Connection, commitCount int) (maxDelay time.Duration, slowCount int) {
+func measureCommitDelay(
+	t *testing.T,
+	client *store.Connection,
+	commitCount int,
+) (maxDelay time.Duration, slowCount int) {
 	for range commitCount {
 		startTime := time.Now()
 		at, err := client.GetReadVersion(t.Context())
@@ -44,15 +48,26 @@ func TestFailedProxyCostsOneHedge(t *testing.T) {
 		})
 		measureCommitDelay(t, client, 10)
 		directCount.Store(0)
-		if _, slowCount := measureCommitDelay(t, client, commitCount); slowCount > 0 || directCount.Load() > commitCount/10 {
-			t.Fatalf("with a working proxy, %d calls were slow, and %d packets went directly", slowCount, directCount.Load())
+		if _, slowCount := measureCommitDelay(t, client, commitCount); slowCount > 0 ||
+			directCount.Load() > commitCount/10 {
+			t.Fatalf(
+				"with a working proxy, %d calls were slow, and %d packets went directly",
+				slowCount,
+				directCount.Load(),
+			)
 		}
 
 		proxies := client.Locator.GetRelayLayout().ListProxies(wire.Location{Zone: storetest.GetZone(0)}, 0)
 		injectFault(cluster.Network, findMachine(cluster, proxies[0]), "client", cluster.Machines[:3])
 		directCount.Store(0)
-		if delay, slowCount := measureCommitDelay(t, client, 2*commitCount); delay > maxDelay || slowCount > commitCount/20 {
-			t.Errorf("with a failed proxy, %d calls were slow, and one took %v; expected at most %v", slowCount, delay, maxDelay)
+		if delay, slowCount := measureCommitDelay(t, client, 2*commitCount); delay > maxDelay ||
+			slowCount > commitCount/20 {
+			t.Errorf(
+				"with a failed proxy, %d calls were slow, and one took %v; expected at most %v",
+				slowCount,
+				delay,
+				maxDelay,
+			)
 		}
 		if count := directCount.Load(); count > commitCount/4 {
 			t.Errorf("%d packets went directly, although a spare proxy works", count)

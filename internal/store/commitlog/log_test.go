@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
+	"github.com/beacon-ledger/lamina/internal/store/relay"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -59,7 +60,8 @@ func (f *fixture) start() {
 	var err error
 	f.log, err = Open(Config{
 		ID: 1, FS: f.disk, Directory: "/", Server: f.server, Client: f.client,
-		GetTopology: func() *wire.Topology { return topology }, Logger: slog.New(slog.NewTextHandler(&f.logOutput, nil)),
+		GetRelayLayout: func() *relay.Layout { return relay.NewLayout(topology, false) },
+		GetTopology:    func() *wire.Topology { return topology }, Logger: slog.New(slog.NewTextHandler(&f.logOutput, nil)),
 	})
 	f.requireNoError(err)
 }

@@ -2,7 +2,7 @@
 // sequencer do not grow with the size of a cluster. docs/design/relays.md has the design.
 //
 // A relay is a hint. It creates no message, and a node that uses one also has a direct path, which it
-// takes after a hedge delay. A relay is always in the region of the node that uses it.
+// takes after a hedge delay. A relay adds no message between regions.
 package relay
 
 import (
@@ -16,6 +16,8 @@ const (
 	// MinStorageNodeCount is the size from which a cluster uses relays. The count of its
 	// clients is not in the topology, and is assumed to grow with it.
 	MinStorageNodeCount = 48
+	// Below minPushGroupCount groups in a zone, a log node saves too few packets by relaying its pushes.
+	minPushGroupCount = 4
 	// A sender whose first maxChoiceCount relays have all failed calls directly.
 	maxChoiceCount = 3
 )
@@ -29,6 +31,8 @@ type Layout struct {
 	// Every list of nodes is sorted by ID.
 	groups          map[wire.NodeID][]*wire.Node
 	storageByRegion map[string][]*wire.Node
+	// pushZones holds the zones whose groups also share push relays.
+	pushZones map[wire.Location]bool
 	// proxies has the addresses of the live log nodes of each zone, and with an empty Zone those
 	// of each region. It is empty in a small cluster.
 	proxies map[wire.Location][]string
@@ -39,7 +43,7 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 	l := &Layout{
 		topology: topology, nodesByAddress: make(map[string]*wire.Node, len(topology.Nodes)),
 		groups: map[wire.NodeID][]*wire.Node{}, storageByRegion: map[string][]*wire.Node{},
-		proxies: map[wire.Location][]string{},
+		proxies: map[wire.Location][]string{}, pushZones: map[wire.Location]bool{},
 	}
 	storageByZone, storageCount := map[wire.Location][]*wire.Node{}, 0
 	for i := range topology.Nodes {
@@ -52,8 +56,9 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 		}
 	}
 	if isForced || storageCount >= MinStorageNodeCount {
-		for _, nodes := range storageByZone {
+		for zone, nodes := range storageByZone {
 			l.addGroups(nodes)
+			l.pushZones[zone] = isForced || computeSquareRoot(len(nodes)) >= minPushGroupCount
 		}
 		l.addProxies()
 	}
@@ -82,6 +87,23 @@ func (l *Layout) ListProxies(location wire.Location, clientID uint64) (proxies [
 		proxies = append(proxies, addresses[(int(clientID%uint64(activeCount))+i*activeCount)%len(addresses)])
 	}
 	return proxies
+}
+
+// ListPushRelays returns the addresses of the storage nodes through which the log node with senderID can push
+// to the one at destination, the best first. They are of its group, whose members divide the log nodes of a zone.
+func (l *Layout) ListPushRelays(senderID wire.NodeID, destination string) (relays []string) {
+	sender, recipient := l.topology.FindNode(senderID), l.FindNode(destination)
+	if sender == nil || recipient == nil || !l.pushZones[recipient.GetLocation()] || len(l.groups[recipient.ID]) < 2 {
+		return nil
+	}
+	members := l.groups[recipient.ID][1:] // the first is the order relay
+	start := max(slices.Index(l.proxies[sender.GetLocation()], sender.Address), 0)
+	for i := 0; i < len(members) && len(relays) < maxChoiceCount; i++ {
+		if member := members[(start+i)%len(members)]; !member.IsDown {
+			relays = append(relays, member.Address)
+		}
+	}
+	return relays
 }
 
 // addGroups divides nodes so that a group has about as many members as there are groups.

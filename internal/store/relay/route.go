@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
@@ -20,6 +21,9 @@ const (
 
 // route estimates the latency of the direct calls of one method to one destination. It is safe for concurrent use.
 type route struct {
+	// messageCount counts the calls of Router.Send.
+	messageCount atomic.Uint64
+
 	mutex       sync.Mutex
 	callCount   uint64
 	sampleCount int

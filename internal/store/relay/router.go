@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/rpc"
@@ -39,15 +40,20 @@ type routeKey struct {
 // location, and its random clientID spreads the clients over the proxies.
 func NewProxyRouter(client *rpc.Client, getLayout func() *Layout, location wire.Location, clientID uint64) *Router {
 	listProxies := func(string) []string { return getLayout().ListProxies(location, clientID) }
-	return newRouter(client, listProxies, prometheus.CounterOpts{
+	return newRouter(client, listProxies, nil, prometheus.CounterOpts{
 		Name: "lamina_store_proxy_calls_total",
 		Help: "Calls to the sequencer that were sent through a proxy, and those of them that were hedged.",
 	})
 }
 
-func newRouter(client *rpc.Client, listRelays func(string) []string, counter prometheus.CounterOpts) *Router {
+func newRouter(
+	client *rpc.Client,
+	listRelays func(string) []string,
+	registerer prometheus.Registerer,
+	counter prometheus.CounterOpts,
+) *Router {
 	r := &Router{client: client, listRelays: listRelays, routes: map[routeKey]*route{}}
-	r.calls = prometheus.NewCounterVec(counter, []string{"event"})
+	r.calls = promauto.With(registerer).NewCounterVec(counter, []string{"event"})
 	r.relayedCalls, r.hedgedCalls = r.calls.WithLabelValues("sent"), r.calls.WithLabelValues("hedged")
 	return r
 }
@@ -91,7 +97,8 @@ func (r *Router) getRoute(key routeKey) *route {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.routes[key] == nil {
-		r.routes[key] = &route{callCount: rand.Uint64()}
+		r.routes[key] = &route{callCount: rand.Uint64()} // so that the routes take their samples at different times
+		r.routes[key].messageCount.Store(rand.Uint64())
 	}
 	return r.routes[key]
 }
@@ -113,12 +120,17 @@ type relayedCall struct {
 
 func (c *relayedCall) startDirectCall(done rpc.Callback) {
 	startTime := time.Now()
-	c.router.client.Start(c.request.Destination, c.request.Method, c.request.Payload, func(response []byte, err error) {
-		if err == nil {
-			c.route.addSample(time.Since(startTime))
-		}
-		done(response, err)
-	})
+	c.router.client.Start(
+		c.request.Destination,
+		c.request.Method,
+		c.request.Payload,
+		func(response []byte, err error) {
+			if err == nil {
+				c.route.addSample(time.Since(startTime))
+			}
+			done(response, err)
+		},
+	)
 }
 
 // handleRelayReply does not pass on an error, which may be the relay's own.

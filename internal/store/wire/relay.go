@@ -5,8 +5,10 @@ import "github.com/beacon-ledger/lamina/internal/rpc"
 const (
 	// MethodSubscribeRelay is MethodSubscribeOrder on a storage node, which has only the newest records.
 	MethodSubscribeRelay rpc.Method = 62
-	// MethodForward takes a RelayRequest to a proxy, and returns the destination's reply.
+	// MethodForward takes a RelayRequest to any store node, and returns the destination's reply.
 	MethodForward rpc.Method = 63
+	// MethodForwardCompressed is MethodForward for a one-way message whose Payload is a block of rpc.AppendCompressed.
+	MethodForwardCompressed rpc.Method = 61
 )
 
 // RelayRequest is a call that a store node forwards to the one at the address Destination.

@@ -40,7 +40,7 @@ func startStoreNodes(identity *pki.Identity, layout *relay.Layout) ([]*subscribe
 		}
 		server, transport := rpc.NewServerOnLoop(loop, listener), rpc.NewClientOnLoop(loop, identity.Dial)
 		if node.HasRole(wire.RoleLog) {
-			relay.ServeProxy(server, transport, func() *relay.Layout { return layout }, nil)
+			relay.ServeForwarding(server, transport, func() *relay.Layout { return layout }, nil)
 			continue
 		}
 		s := &subscriber{
