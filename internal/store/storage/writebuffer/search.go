@@ -76,7 +76,8 @@ func (b *Buffer) searchNodes(searches []nodeSearch) {
 	var indexes [groupSize]uint8
 	unfinished := indexes[:0]
 	for i := range searches {
-		if searches[i].comparePrefixes(); !searches[i].isFinished() {
+		searches[i].comparePrefixes()
+		if !searches[i].isFinished() {
 			unfinished = append(unfinished, uint8(i))
 		}
 	}
@@ -88,7 +89,8 @@ func (b *Buffer) searchNodes(searches []nodeSearch) {
 		compared := unfinished
 		unfinished = indexes[:0]
 		for _, i := range compared {
-			if searches[i].compareEntry(b); !searches[i].isFinished() {
+			searches[i].compareEntry(b)
+			if !searches[i].isFinished() {
 				unfinished = append(unfinished, i)
 			}
 		}
