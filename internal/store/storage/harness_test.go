@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
@@ -200,6 +201,9 @@ func (h *harness) runIdleTicks(duration time.Duration) (version kv.Version) {
 	return version
 }
 
+// The connections of a testNode keep moving between its own loop and readLoopCount others.
+const readLoopCount = 3
+
 type testNode struct {
 	*Storage
 	h    *harness
@@ -208,7 +212,8 @@ type testNode struct {
 
 func (h *harness) startNode(id wire.NodeID, fs vfs.FS) *testNode {
 	host := h.network.NewHost(getHostName(id))
-	server, client := rpc.NewServer(host.Listen(getAddress(id))), rpc.NewClient(host.Dial)
+	loop, readLoops := eventloop.NewPortable(), rpc.StartPortableBalancedLoops(readLoopCount)
+	server, client := rpc.NewServerOnLoops(loop, readLoops, host.Listen(getAddress(id))), rpc.NewClient(host.Dial)
 	l := locator.New(client, []string{getAddress(leaderID)})
 	s, err := Open(Config{
 		ID: id, Zone: getZone(id), FS: fs, Directory: "/storage", CacheBytes: 4 << 20,
@@ -220,7 +225,10 @@ func (h *harness) startNode(id wire.NodeID, fs vfs.FS) *testNode {
 		server.Close()
 		l.Close()
 		client.Close()
-		requireNoError(h.t, s.Close())
+		err := s.Close()
+		readLoops.Close()
+		loop.Close()
+		requireNoError(h.t, err)
 	})}
 	h.t.Cleanup(n.stop)
 	h.runIdleTicks(100 * time.Millisecond)
