@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/calltrace"
 )
 
 // waiterOverhead is the memory of a waiting call besides its cost so far: its stack and buffers.
@@ -50,7 +52,9 @@ func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout ti
 		q.mutex.Unlock()
 		ticket.setSlotCount(0)
 		ctx, cancel := context.WithTimeout(ticket, timeout)
+		timer := ticket.Trace.StartTimer()
 		queued.dequeued.Wait(ctx)
+		timer.EndPhase(calltrace.Admission, "")
 		cancel()
 		q.mutex.Lock()
 		q.waitingBytes -= waiterBytes

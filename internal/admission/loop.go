@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/calltrace"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 )
 
@@ -66,6 +67,8 @@ func (q *LoopQueue) waitForTurn(t *Ticket, startTime time.Time) (isAdmitted bool
 	if t.slotCount > 0 && !t.wasReadLate && !q.isActive.Load() {
 		return true
 	}
+	timer := t.Trace.StartTimer()
+	defer timer.EndPhase(calltrace.Admission, "")
 	queued := &waiter{ticket: t, task: t.Task, enqueueTime: startTime}
 	if t.slotCount > 0 {
 		q.pushWaiter(queued)

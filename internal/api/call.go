@@ -48,6 +48,10 @@ type call struct {
 	requestID [32]byte
 	startTime time.Time
 	endTime   time.Time
+	// loopDelay is the time for which the request waited for its loop, before startTime.
+	loopDelay time.Duration
+	// serverTiming is the value of that response header, or nil.
+	serverTiming []byte
 
 	// ticket is valid if hasTicket. It is nil if other goroutines may still have the previous one.
 	ticket *admission.Ticket
@@ -70,7 +74,7 @@ func (c *connection) refuseCall(source requestSource, err error) {
 }
 
 func (c *connection) startCall(source requestSource) {
-	c.requestSource, c.startTime = source, time.Now()
+	c.requestSource, c.startTime, c.loopDelay = source, time.Now(), c.task.GetQueueDelay()
 	request := &c.request
 	*request = protocol.Request{Host: c.getField(fieldHost), TableNames: request.TableNames[:0]}
 	request.SetTarget(c.getField(fieldTarget))
@@ -212,7 +216,8 @@ func (c *connection) finishCall(err error) {
 	}
 	s.metrics.recordCall(request, response, duration)
 	s.audit.recordCall(c, uses)
-	c.logCall(duration)
+	s.timing.recordCall(c, duration)
+	c.logCall()
 }
 
 func acceptsGzip(encodings []byte) bool {
@@ -261,7 +266,7 @@ func classifyOutcome(response *protocol.Response) admission.Outcome {
 
 // logCall logs internal faults as errors, other 5xx responses as warnings, and
 // the remaining calls at the debug level. It logs no item data.
-func (c *connection) logCall(duration time.Duration) {
+func (c *connection) logCall() {
 	s, response := c.server, &c.response
 	level, message := slog.LevelDebug, "call answered"
 	if response.InternalError != nil {
@@ -270,8 +275,7 @@ func (c *connection) logCall(duration time.Duration) {
 		level, message = slog.LevelWarn, "call failed"
 	}
 	if ctx := context.Background(); s.config.Logger.Enabled(ctx, level) {
-		s.config.Logger.Log(ctx, level, message, "request_id", string(c.requestID[:]), "operation", s.metrics.getLabel(&c.request),
-			"status", response.Status, "code", response.ErrorCode, "duration", duration, "error", response.InternalError)
+		s.config.Logger.LogAttrs(ctx, level, message, append(c.describeCall(), slog.Any("error", response.InternalError))...)
 	}
 }
 

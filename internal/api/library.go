@@ -243,6 +243,9 @@ func setResponse(exchange *fasthttp.RequestCtx) {
 	if c.response.RetryAfter > 0 {
 		header.SetCanonical([]byte("x-amz-retry-after"), strconv.AppendInt(digits[:0], c.response.RetryAfter.Milliseconds(), 10))
 	}
+	if c.serverTiming != nil {
+		header.SetCanonical([]byte("Server-Timing"), c.serverTiming)
+	}
 	if c.closesConnection {
 		header.SetConnectionClose()
 	}

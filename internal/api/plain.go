@@ -43,6 +43,7 @@ const (
 	fieldPriority
 	fieldForwardedFor
 	fieldConnection
+	fieldTiming
 	fieldCount
 )
 
@@ -51,6 +52,7 @@ var fieldNames = [fieldCount]string{
 	fieldUserAgent: "user-agent", fieldAuthorization: "authorization", fieldDate: "x-amz-date", fieldTarget: "x-amz-target",
 	fieldIdempotencyKey: "idempotency-key", fieldInvocationID: "amz-sdk-invocation-id", fieldAttempt: "amz-sdk-request",
 	fieldAcceptEncoding: "accept-encoding", fieldPriority: "lamina-priority", fieldForwardedFor: "x-forwarded-for", fieldConnection: "connection",
+	fieldTiming: "lamina-timing",
 }
 
 // fieldsByLength lists the fields by the length of their names.
@@ -247,6 +249,9 @@ func (c *connection) appendResponseHead(dst []byte) []byte {
 	}
 	if response.RetryAfter > 0 {
 		dst = strconv.AppendInt(append(dst, "\r\nx-amz-retry-after: "...), response.RetryAfter.Milliseconds(), 10)
+	}
+	if c.serverTiming != nil {
+		dst = append(append(dst, "\r\nServer-Timing: "...), c.serverTiming...)
 	}
 	if c.closesConnection {
 		dst = append(dst, "\r\nConnection: close"...)

@@ -61,6 +61,7 @@ type activity struct {
 	IndexReads    map[uint32]float64 `json:"index_reads"`
 	IndexWrites   map[uint32]float64 `json:"index_writes"`
 	GroupedWrites []partitionRate    `json:"grouped_writes"`
+	SlowCalls     []SlowCallRate     `json:"slow_calls"`
 }
 
 type partitionRate struct {
@@ -77,9 +78,10 @@ type LoadSource interface {
 
 // sample holds a node's counters at one time.
 type sample struct {
-	time         time.Time
-	calls        map[callKind]*calls
-	callsByTable map[string]float64
+	time           time.Time
+	calls          map[callKind]*calls
+	callsByTable   map[string]float64
+	slowCallCounts map[slowCause]float64
 	// These cover only the time since the previous sample.
 	indexReadCounts    map[uint32]int
 	indexWriteRates    map[uint32]float64
@@ -118,6 +120,7 @@ func (m *Monitor) takeSample() sample {
 
 func gatherSample(gatherer prometheus.Gatherer) sample {
 	current := sample{time: time.Now(), calls: map[callKind]*calls{}, callsByTable: map[string]float64{}}
+	current.slowCallCounts = map[slowCause]float64{}
 	for _, kind := range []callKind{readCall, writeCall, otherCall} {
 		current.calls[kind] = &calls{Durations: histogram{}}
 	}
@@ -142,6 +145,8 @@ func (s *sample) addSeries(name string, series *dto.Metric) {
 		case "ServiceUnavailable", "OutcomeUnknown", "InternalServerError":
 			counts.Failed += series.GetCounter().GetValue()
 		}
+	case slowCallMetric:
+		s.slowCallCounts[slowCause{getLabel(series, "phase"), getLabel(series, "peer")}] = series.GetCounter().GetValue()
 	case tableMetric:
 		s.callsByTable[getLabel(series, "table")] += series.GetCounter().GetValue()
 	}
@@ -167,7 +172,7 @@ func (m *Monitor) measureActivity() *activity {
 	defer m.mutex.Unlock()
 	first, last := m.window[0], m.window[len(m.window)-1]
 	seconds := max(last.time.Sub(first.time), sampleInterval).Seconds()
-	result := &activity{Calls: map[callKind]calls{}}
+	result := &activity{Calls: map[callKind]calls{}, SlowCalls: measureSlowCalls(&first, &last, seconds)}
 	for kind, counts := range last.calls {
 		earlier := first.calls[kind]
 		result.Calls[kind] = calls{

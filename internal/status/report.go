@@ -35,6 +35,9 @@ type Traffic struct {
 	// Refused and Failed are the calls per second that were throttled or ended with a 5xx status.
 	Refused float64 `json:"refused"`
 	Failed  float64 `json:"failed"`
+	// Slow is the calls per second above their node's --slow-call-threshold. SlowCauses has the most frequent causes.
+	Slow       float64        `json:"slow"`
+	SlowCauses []SlowCallRate `json:"slow_causes,omitempty"`
 	// The latencies are in seconds, and nil without a call.
 	ReadP50  *float64 `json:"read_p50_seconds"`
 	ReadP99  *float64 `json:"read_p99_seconds"`
@@ -66,6 +69,7 @@ func sumTraffic(activities ...*activity) *Traffic {
 			traffic.Failed += rates.Failed
 		}
 	}
+	traffic.Slow, traffic.SlowCauses = sumSlowCalls(activities)
 	traffic.ReadP50 = durations[readCall].estimateQuantile(0.5)
 	traffic.ReadP99 = durations[readCall].estimateQuantile(0.99)
 	traffic.WriteP50 = durations[writeCall].estimateQuantile(0.5)

@@ -95,6 +95,9 @@ func (r *Report) listFacts() (facts []health.Fact) {
 		addFact("Answered", "%s reads/s, %s writes/s, %s other calls/s", formatRate(traffic.Reads), formatRate(traffic.Writes), formatRate(traffic.OtherCalls))
 		addFact("Errors", "%s/s throttled, %s/s failed: %s of all calls",
 			formatRate(traffic.Refused), formatRate(traffic.Failed), formatPercent(getShare(traffic.Refused+traffic.Failed, traffic)))
+		if traffic.Slow > 0 {
+			addFact("Slow calls", "%s", r.formatSlowCalls())
+		}
 	}
 	if !r.HasStoreStatus {
 		return facts
