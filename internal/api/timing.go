@@ -19,7 +19,7 @@ import (
 // This file publishes the phases of calls: in histograms, in the log if a call was slow, and in a header on request.
 
 const (
-	// callsPerPhaseSample keeps the cost of the histograms near that of one observation for each call.
+	// callsPerPhaseSample keeps the histograms to about one observation for every four calls.
 	callsPerPhaseSample uint32 = 16
 
 	// One stall makes many calls slow at once, so the log allows a burst.
@@ -29,9 +29,8 @@ const (
 
 // timingRecorder is safe for concurrent use.
 type timingRecorder struct {
-	logger *slog.Logger
-	// phaseSeconds has the series of reads, then those of writes.
-	phaseSeconds [2][calltrace.PhaseCount]prometheus.Observer
+	logger       *slog.Logger
+	phaseSeconds *prometheus.HistogramVec
 	slowCalls    *prometheus.CounterVec
 	logLimiter   *rate.Limiter
 	// omittedCount counts the slow calls above the rate since the last logged one.
@@ -40,24 +39,18 @@ type timingRecorder struct {
 
 func newTimingRecorder(config *Config) *timingRecorder {
 	factory := promauto.With(config.Registerer)
-	r := &timingRecorder{
+	return &timingRecorder{
 		logger: config.Logger, logLimiter: rate.NewLimiter(maxSlowLogsPerSecond, maxSlowLogBurst),
 		slowCalls: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lamina_api_slow_calls_total",
 			Help: "Interactive calls above --slow-call-threshold, by their longest phase and the node that it waited for.",
 		}, []string{"phase", "peer"}),
+		phaseSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "lamina_api_phase_seconds",
+			Help:    "Time in each phase that a call passed through, for a random 1 in 16 interactive calls.",
+			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+		}, []string{"kind", "phase"}),
 	}
-	phaseSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "lamina_api_phase_seconds",
-		Help:    "Time in each phase that a call passed through, for a random 1 in 16 interactive calls.",
-		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
-	}, []string{"kind", "phase"})
-	for kindIndex, kind := range [...]string{"read", "write"} {
-		for phase := range calltrace.PhaseCount {
-			r.phaseSeconds[kindIndex][phase] = phaseSeconds.WithLabelValues(kind, phase.String())
-		}
-	}
-	return r
 }
 
 func (c *connection) summarizePhases() calltrace.Summary {
@@ -78,13 +71,13 @@ func (r *timingRecorder) recordCall(c *connection, duration time.Duration) {
 		return
 	}
 	if rand.Uint32()%callsPerPhaseSample == 0 {
-		series := &r.phaseSeconds[0]
+		kind := "read"
 		if c.request.MayWrite() {
-			series = &r.phaseSeconds[1]
+			kind = "write"
 		}
 		for phase, phaseDuration := range c.summarizePhases().Durations {
 			if phaseDuration > 0 {
-				series[phase].Observe(phaseDuration.Seconds())
+				r.phaseSeconds.WithLabelValues(kind, calltrace.Phase(phase).String()).Observe(phaseDuration.Seconds())
 			}
 		}
 	}

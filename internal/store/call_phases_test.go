@@ -79,5 +79,13 @@ func TestTraceNamesThePhaseAndTheNodeThatDelayedACall(t *testing.T) {
 				t.Errorf("%s: the phases %v do not add up to %v", test.name, summary.Durations, time.Since(startTime))
 			}
 		}
+
+		cluster.Network.SetIsolated(leader.Host, true)
+		trace := new(calltrace.Trace)
+		readFresh(context.WithValue(t.Context(), calltrace.ContextKey{}, trace))
+		summary := trace.Summarize(0, 0)
+		if phase, peer := summary.FindMainCause(); phase != calltrace.Version || peer != leader.Address {
+			t.Errorf("across a failover, the cause is %v on %q, expected version on the former leader", phase, peer)
+		}
 	})
 }

@@ -9,6 +9,8 @@ import (
 
 // A timeline holds the milestones of work that callers wait for, from which each derives its phases. The
 // fields are atomic because a caller that has timed out reads them while the work goes on.
+//
+// A step of the sequencer names the leader at its start: after a failover, that one caused the delay.
 
 // sharedStep is one step of a timeline.
 type sharedStep struct {
