@@ -19,8 +19,8 @@ import (
 // This file publishes the phases of calls: in histograms, in the log if a call was slow, and in a header on request.
 
 const (
-	// callsPerPhaseSample keeps the histograms to about one observation for every four calls.
-	callsPerPhaseSample uint32 = 16
+	// callsPerPhaseSample keeps the histograms, of which a call has up to ten, to about 0.1% of the CPU time.
+	callsPerPhaseSample uint32 = 64
 
 	// One stall makes many calls slow at once, so the log allows a burst.
 	maxSlowLogsPerSecond rate.Limit = 10
@@ -47,7 +47,7 @@ func newTimingRecorder(config *Config) *timingRecorder {
 		}, []string{"phase", "peer"}),
 		phaseSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "lamina_api_phase_seconds",
-			Help:    "Time in each phase that a call passed through, for a random 1 in 16 interactive calls.",
+			Help:    "Time in each phase that a call passed through, for a random 1 in 64 interactive calls.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
 		}, []string{"kind", "phase"}),
 	}
