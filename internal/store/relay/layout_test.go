@@ -43,7 +43,7 @@ func countVoterSubscribers(t *testing.T, layout *Layout, voters []string) map[st
 }
 
 func TestVoterSubscribersGrowWithTheSquareRoot(t *testing.T) {
-	for nodeCount, expected := range map[int]int{3: 3, MinTreeNodeCount - 1: MinTreeNodeCount - 1, 120: 18, 400: 33} {
+	for nodeCount, expected := range map[int]int{3: 3, MinStorageNodeCount - 1: MinStorageNodeCount - 1, 120: 18, 400: 33} {
 		topology, voters := buildTopology(1, nodeCount)
 		if count := countVoterSubscribers(t, NewLayout(topology, false), voters)["region-0"]; count != expected {
 			t.Errorf("%d of %d storage nodes subscribe to a voter, expected %d", count, nodeCount, expected)

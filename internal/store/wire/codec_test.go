@@ -87,7 +87,8 @@ func decodeFirstMutation(input []byte) (entry mutationEntry, err error) {
 func listCodecCases() map[string]codecCase {
 	id, routing := BatchID{math.MaxUint64, 2}, Routing{3, Bitmap{4}}
 	low, high := []byte("a\x00"), []byte("b\xff")
-	state := LeaderState{Version: 1 << 50, MetadataVersion: 5, WallTime: time.UnixMicro(-6), Admission: Admission{100, true}}
+	state := LeaderState{Version: 1 << 50, MetadataVersion: 5, WallTime: time.UnixMicro(-6),
+		Admission: Admission{100, true, NodeSet("").With(9), 2, 40, NodeSet("").With(30)}}
 	stamped := mutationEntry{300, kv.Mutation{Kind: kv.KindSetVersionstampedKey, StampOffset: 200, Key: make([]byte, 210), Value: high}}
 	slices := []Slice{{ID: id, Recipient: 9, Epoch: 7, Mutations: encodeMutation(&stamped)}, {Mutations: Mutations{}}}
 	encodeSlices := newListEncoder((*Slice).Append)
@@ -111,7 +112,7 @@ func listCodecCases() map[string]codecCase {
 		"ReadVersionResponse": newCodecCase(ReadVersionResponse{State: state, GroupID: 6, Term: 7, RaftID: 8, Unchanged: Bitmap{5}, VoterSets: [][]Voter{{{9, "a:1"}, {10, "b:1"}}, {{11, "c:1"}}}},
 			newEncoder((*ReadVersionResponse).Append), DecodeReadVersionResponse),
 		"TermResponse": newCodecCase(TermResponse{RaftID: 7, Term: 8, Leader: "a:1", GroupID: 6}, newEncoder((*TermResponse).Append), DecodeTermResponse),
-		"RelayRequest": newCodecCase(RelayRequest{Leader: "a:1", Method: MethodSubmit, Payload: []byte{1, 2}}, (*RelayRequest).Encode, DecodeRelayRequest),
+		"RelayRequest": newCodecCase(RelayRequest{Destination: "a:1", Method: MethodSubmit, Payload: []byte{1, 2}}, (*RelayRequest).Encode, DecodeRelayRequest),
 		"OrderRecords": newCodecCase([]OrderRecord{
 			{PreviousVersion: 20, Version: 30, MetadataVersion: 7, TrimVersion: 8, Batches: []OrderedBatch{{ID: id, Version: 29, Holders: []NodeID{9}, Routing: routing, Committed: Bitmap{10}}}},
 			{PreviousVersion: 30, Version: 31, Batches: []OrderedBatch{}, Changes: []Change{{Split: high}}},
