@@ -15,6 +15,7 @@ func TestBadOptionNamesItsFixAndCreatesNothing(t *testing.T) {
 		"dev --listen :0 --request-timeout 1h --data-dir DIR":      "Error: credentials are needed",
 		"dev --listen :0 --credentials-file FILE --data-dir DIR":   "--allow-plain-http",
 		"dev --listen 8000 --data-dir DIR":                         "--listen expects HOST:PORT",
+		"api --slow-call-threshold 0s":                             "must be a positive duration",
 		"api --request-timeout 1m":                                 "at most 30s",
 		"api --max-in-flight-bytes 256":                            "at least 32 MiB",
 		"api --max-in-flight-requests 0":                           "at least 1",
