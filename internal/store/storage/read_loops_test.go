@@ -13,7 +13,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// Each read arrives before its version. A loop that the applier does not wake passes it to a worker.
+// Each read arrives before its version. A loop that the applier does not wake answers only at its timeout.
 func TestEveryLoopAnswersAWaitingReadWithTheRowsOfItsVersion(t *testing.T) {
 	runScenario(t, func(h *harness, n *testNode) {
 		var clients []*rpc.Client
@@ -26,6 +26,7 @@ func TestEveryLoopAnswersAWaitingReadWithTheRowsOfItsVersion(t *testing.T) {
 			request := new(newGet(version, []byte("b"))).Append(new(newGet(version, []byte("a"))).Append(nil))
 			expected := wire.AppendReadValue(wire.AppendReadValue(nil, value), value)
 			var readers sync.WaitGroup
+			startTime := time.Now()
 			for _, client := range clients {
 				readers.Go(func() {
 					response, err := client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, request)
@@ -38,6 +39,9 @@ func TestEveryLoopAnswersAWaitingReadWithTheRowsOfItsVersion(t *testing.T) {
 			h.commitMutations(kv.Set([]byte("a"), value), kv.Set([]byte("b"), value))
 			h.commitMutations(parseSet("a=later"))
 			readers.Wait()
+			if elapsed := time.Since(startTime); step > 0 && elapsed >= maxInlineVersionWait { // Step 0 dials.
+				h.t.Fatalf("step %d: the reads took %v of simulated time, expected no timeout", step, elapsed)
+			}
 			time.Sleep(5 * time.Millisecond)
 		}
 		n.expectWorkerReads(0)
