@@ -225,7 +225,11 @@ func (r *randomRun) startProbe(node *apiNode) (stop func() time.Duration) {
 			id := fmt.Sprint("probe-", r.lastTokenID.Add(1))
 			body := fmt.Sprintf(`{"TableName":%q,"Item":{"id":{"S":%q}}}`, probeTable, id)
 			request := history.Request{Operation: "PutItem", Body: []byte(body), InvocationID: id}
-			response, err := node.sendRequest(request, time.Now())
+			sendTime := time.Now()
+			response, err := node.sendRequest(request, sendTime)
+			if duration := time.Since(sendTime); duration > maxRegionStall/3 || response.Status != http.StatusOK {
+				r.logEvent("a probe took %v: %s, error %v", duration, response.Body, err)
+			}
 			longestStall = max(longestStall, time.Since(commitTime))
 			if err == nil && response.Status == http.StatusOK {
 				commitTime = time.Now()

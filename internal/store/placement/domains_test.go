@@ -74,6 +74,11 @@ func TestRangeIsNeverConfinedToOneRegion(t *testing.T) {
 	m.assignReplicas(1, 4, 7, 2)
 	m.runFor(time.Minute)
 	m.expectReplicas(1, 2, 4, 7)
+	m.setSilent(false, 6)
+	m.runFor(time.Minute)
+	if replicas := m.ranges[0].Replicas; len(replicas) != 3 || !slices.Contains(replicas, 6) {
+		t.Errorf("the replicas are %v, expected node 6 and two in the first region", replicas)
+	}
 }
 
 func TestStatusSaysWhichRegionsCanBeLost(t *testing.T) {
