@@ -18,6 +18,8 @@ import (
 )
 
 // feedCrashInterval is the number of batches after which the feed's sink fails, as if its process was killed.
+// It grows by one with each pass in a row that fails: a pass starts with short intervals, so on a slow network
+// passes of a fixed length would never reach the present.
 const feedCrashInterval int = 7
 
 var errFeedCrash = errors.New("the feed's sink has crashed")
@@ -37,12 +39,12 @@ func (r *Run) readFeed() error {
 		config.Endpoints = append(config.Endpoints,
 			follower.Endpoint{Name: fmt.Sprint("node ", nodeIndex), Call: call})
 	}
-	for batchCount := 1; ; {
+	for batchCount, crashInterval := 1, feedCrashInterval; ; {
 		isQuiescent := r.isQuiescent.Load()
 		config.Endpoints = append(config.Endpoints[1:], config.Endpoints[0])
 		err := follower.Follow(r.ctx, config, func(batch follower.Batch) error {
 			batchCount++
-			if batchCount%feedCrashInterval == 0 {
+			if batchCount >= crashInterval {
 				return errFeedCrash
 			}
 			config.From = batch.Cursor
@@ -50,12 +52,15 @@ func (r *Run) readFeed() error {
 		})
 		switch {
 		case errors.Is(err, errFeedCrash):
+			batchCount, crashInterval = 0, crashInterval+1
 		case err != nil:
 			return fmt.Errorf("follow the feed: %w", err)
 		case isQuiescent:
 			return nil
 		case !wait.Sleep(r.ctx, r.getPollInterval()):
 			return r.ctx.Err()
+		default:
+			crashInterval = feedCrashInterval
 		}
 	}
 }
