@@ -85,7 +85,8 @@ type gzipEncoder struct {
 }
 
 var (
-	matchingEncoder *gzipEncoder = &gzipEncoder{level: gzip.BestSpeed}
+	// The stateless level has a hash table of 16 KiB. That of BestSpeed is larger than most responses, and seldom cached.
+	matchingEncoder *gzipEncoder = &gzipEncoder{level: gzip.StatelessCompression}
 	huffmanEncoder  *gzipEncoder = &gzipEncoder{level: gzip.HuffmanOnly}
 )
 

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/google/uuid"
@@ -20,6 +21,10 @@ func TestGzipShrinksTextWithoutRepeats(t *testing.T) {
 	noise := make([]byte, 150_000)
 	_, _ = random.Read(noise)
 	encodedNoise := base64.StdEncoding.AppendEncode(nil, noise)
+	var partlyRepeated []byte
+	for part := range slices.Chunk(encodedNoise[:11_100], 100) {
+		partlyRepeated = append(append(partlyRepeated, part...), part[:35]...)
+	}
 	for name, testCase := range map[string]struct {
 		content []byte
 		maxSize int
@@ -27,7 +32,7 @@ func TestGzipShrinksTextWithoutRepeats(t *testing.T) {
 		"UUIDs":  {uuids, 120_000},
 		"Base64": {encodedNoise, 152_000},
 		// Matching leaves 60%, which is still less than Huffman coding alone.
-		"partly repeated": {append(encodedNoise[:12_000:12_000], encodedNoise[:3000]...), 10_000},
+		"partly repeated": {partlyRepeated, 10_000},
 	} {
 		var compressed buffer
 		compressed.compressBody(testCase.content)
