@@ -101,7 +101,7 @@ func isRefusal(err error) bool {
 
 // sendCall writes the body of a successful response to output. It follows no redirect.
 func (o *endpointOptions) sendCall(
-	ctx context.Context, transport *http.Transport, endpointURL, operation string, body []byte, output *bytes.Buffer,
+	ctx context.Context, transport http.RoundTripper, endpointURL, operation string, body []byte, output *bytes.Buffer,
 ) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpointURL, bytes.NewReader(body))
 	if err != nil {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
 	"github.com/spf13/cobra"
 
 	"github.com/beacon-ledger/lamina/internal/bench/histogram"
@@ -69,13 +71,17 @@ func (o *feedOptions) runFeed(command *cobra.Command) error {
 		return err
 	}
 	defer transport.CloseIdleConnections()
-	transport.MaxIdleConnsPerHost, transport.DisableCompression = o.config.Parallelism+1, !o.acceptsGzip
+	transport.MaxIdleConnsPerHost, transport.DisableCompression = o.config.Parallelism+1, true
+	var sender http.RoundTripper = transport
+	if o.acceptsGzip {
+		sender = gzhttp.Transport(transport)
+	}
 	for _, url := range o.urls {
 		if err := checkEndpointURL(url); err != nil {
 			return err
 		}
 		call := func(ctx context.Context, request []byte, response *bytes.Buffer) error {
-			err := o.endpoint.sendCall(ctx, transport, url, "GetTransactions", request, response)
+			err := o.endpoint.sendCall(ctx, sender, url, "GetTransactions", request, response)
 			if isRefusal(err) {
 				return &follower.RefusalError{Cause: err}
 			}
