@@ -85,11 +85,6 @@ func (p *FeedPage) Truncate(maxCount int) {
 
 // GetTransactions returns one page of a feed. Its errors are the store's, or those that a client sees.
 func (r *Reader) GetTransactions(ctx context.Context, request *FeedRequest) (page *FeedPage, err error) {
-	for _, tableName := range request.TableNames {
-		if err := admission.UseTable(ctx, admission.TableUse{Table: tableName}); err != nil {
-			return nil, err
-		}
-	}
 	eventloop.Detach(ctx)
 	err = kv.RunTransaction(ctx, r.store, kv.PriorityDefault, func(transaction *kv.Transaction) (err error) {
 		page, err = r.readFeedPage(ctx, transaction, request)
@@ -118,6 +113,9 @@ func (r *Reader) readFeedPage(
 	}
 	page := &FeedPage{Cursor: from, Latest: GetLastPosition(transaction.At.Version), pool: &r.decoders}
 	for _, stream := range logs.streams {
+		if err := admission.UseTable(ctx, admission.TableUse{Table: stream.TableName}); err != nil {
+			return nil, err
+		}
 		page.Streams = append(page.Streams, stream.Descriptor)
 	}
 	if err := logs.checkPosition(from.Position, page.Latest); err != nil {
