@@ -1,0 +1,80 @@
+# The transaction feed
+
+## Problem
+
+A stream consumer sees a payment in pieces. On 0.3.0:
+
+| Trial | Result |
+|---|---|
+| A Flink job sums the balance changes | 5,984 of 6,002 intermediate sums were not 0 |
+| The guide's recipe groups records by commit id | Correct, but one process polls every shard. With 750 shards a commit was complete after a median of 1.4 to 2.4 s, and 81 to 84% of the calls were empty |
+| The same from `LATEST`, under load | 136 of 2,181 commits were partial, because `LATEST` is not a cut across shards |
+| A prototype reads all logs at one version, with no decoding | 4,803 commits, none partial; a page took 141 to 235 ms on two busy cores |
+
+Every log key ends in its position, and a split keeps its parent's log. So the logs of the newest shards hold the whole stream, and the feed needs no lineage, no write and no change in the store.
+
+## Telling a group's calls apart
+
+| Option | Assessment |
+|---|---|
+| A bit on each call's first record | Wrong for a reader of only some tables, which may not see that record. Not built |
+| The call's index in each record | A new record format and table data version. Not built |
+| A fixed 7 bits of the ordinal for the change | 448 calls a group, down from 4,096. Not built |
+| Aligned blocks of 2^k ordinals, with k in the low 3 bits | Chosen. No byte changes in a commit of one call, and 0.3.0's ordinals all read as one call |
+
+A group now also ends when its 7,168 slots are used. A payment takes 4, so the limit of 4,096 actions comes first. Random sizes always fitted 3,000 changes.
+
+## Pages
+
+The rate of each log is unknown, and one merchant's can have a hundred times the mean. A round divides twice a page among the unfinished logs, and then lowers the page's end to what the rows so far fill. A transaction can be 80 MB, so one that exceeds a page continues on the next.
+
+A trim marker replaces only the newest trimmed row, which can lie beyond the page. The prototype's design would then have skipped records. A second read of every log would find it, but a stream is trimmed at once, so only a stream with no row in the page needs that.
+
+Draining 113,432 payments from about 750 shards, with everything on four shared cores, three runs each:
+
+| Page | Store CPU, s | API CPU, s |
+|---|---|---|
+| 2 MiB (chosen) | 7.5 to 9.7 | 2.7 to 5.0 |
+| 3 MiB | 6.5 to 7.2 | 2.4 to 2.7 |
+| 5 MiB | 4.6 to 5.3 | 2.2 to 3.5 |
+| 2 MiB with gzip | 7.7 to 8.0 | 4.3 to 6.4 |
+
+The guess that the store's cost falls with the page size was only half right: about 3 s remain for the rows. The largest page saves about 30 µs a payment, under 3% of its whole cost, but its responses exceed the pooled buffers and it holds 2.5 times the memory.
+
+## The client
+
+It polls the latest position every 50 ms, divides the new versions into intervals by the recent density, and reads them in parallel. The response has one transaction a line, so the client parses no record.
+
+- **Its first version lost transactions.** When too many pages piled up, it dropped the last intervals and planned again from the *end* of the last kept one, though that one's page had been full and its rest was among the dropped. The simulation and the tests of bursts passed. The count of a drained backlog showed it: 187,733 of 189,545 payments, with no error. A model with random densities and latencies now finds it at its fourth seed, and the scheduler checks that each page continues the last. Commit `64121f6` has the bug.
+- A hedge that failed at once left the call waiting 30 s for a paused node. Now every failure starts another attempt.
+
+## Starts
+
+- An export's number could precede a stream that had no record yet, which the feed must refuse as a gap. The number now also covers the shard events.
+- A trim marker has no time, so a start by time compares it with the trimming job's checkpoints. The scan over the last 6 s is bounded, since it would read two million records at the peak.
+- `oldest` cannot know whether a table had items before its stream. The descriptor now says so, in an optional member.
+
+## Results
+
+On a quiet 32-core machine, 3 API and 6 store nodes, `peak` at 10,000 payments a second for 20 s on 134 shards, with the benchmark's own consumers running too. `64121f6` alternated with its parent, which ran no feed. Three runs each.
+
+| | With a feed | Without |
+|---|---|---|
+| The feed's lag p99, worst 5 s | 106, 131, 135 ms | |
+| Payments in the live feed, against the table | All, in each run | |
+| Payments per server CPU-second | 832, 841, 944 | 903, 866, 937 |
+| Write p99, ms | 28, 44, 22 | 24, 29, 24 |
+| Draining the idle cluster, 16 calls at once, payments a second | 58,000, 58,000, 63,000; the last two had the bug above | |
+| The same with one call at a time | 24,500, 20,500, 20,400 | |
+
+The pipe to a single-threaded checker probably limited the parallel drain. The checker has since been made parallel, and the drain has not been measured again on that machine.
+
+With the fix, on four shared cores: 27 kills of `lamina feed --output`, beside 7 kills and 2 pauses of nodes in 50 s, left each of 35,754 payments in the file once. Every one of 20 drains of the 750 shards had all 113,432.
+
+## What stands in the way
+
+- Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second.
+- A payment and its settlement are 6 kB of JSON, so the peak is 450 MB a second for one process.
+- A page takes a version round and usually two read rounds, each as slow as the slowest storage node.
+- `oldest` starts at the trim point, so a drain at three times the write rate is overtaken by the next trim in about one start of three. It then fails.
+- It has not run on FoundationDB, only on the model without the built-in store's capabilities.
