@@ -46,6 +46,7 @@ The guess that the store's cost falls with the page size was only half right: ab
 It polls the latest position every 50 ms, divides the new versions into intervals by the recent density, and reads them in parallel. The response has one transaction a line, so the client parses no record.
 
 - **Its first version lost transactions.** When too many pages piled up, it dropped the last intervals and planned again from the *end* of the last kept one, though that one's page had been full and its rest was among the dropped. The simulation and the tests of bursts passed. The count of a drained backlog showed it: 187,733 of 189,545 payments, with no error. A model with random densities and latencies now finds it at its fourth seed, and the scheduler checks that each page continues the last. Commit `64121f6` has the bug.
+- Starting with intervals of 10 ms took hundreds of calls to cross a quiet day, by estimate. The first interval now has the whole backlog, and its page gives the density.
 - A hedge that failed at once left the call waiting 30 s for a paused node. Now every failure starts another attempt.
 
 ## Starts

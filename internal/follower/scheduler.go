@@ -17,9 +17,9 @@ const (
 	pollInterval time.Duration = 50 * time.Millisecond
 	// targetPageBytes is about two thirds of a full page of small records.
 	targetPageBytes float64 = 1.75 * (1 << 20)
-	// An interval has at least minSpan versions, which is about half a millisecond.
-	minSpan     float64 = 500
-	initialSpan float64 = 10_000
+	// minSpan versions take about half a millisecond. No interval is divided before the first full page.
+	minSpan float64 = 500
+	maxSpan float64 = 1 << 50
 )
 
 // interval is the positions (from, until].
@@ -64,7 +64,7 @@ func newScheduler(nodes *endpointPool, tasks *sync.WaitGroup, parallelism int, f
 	return &scheduler{
 		nodes: nodes, tasks: tasks, parallelism: parallelism, completions: make(chan completion),
 		sent: first.cursor, planned: first.cursor, polled: first.latest, pollTime: time.Now(),
-		byteSum: targetPageBytes, versionSum: initialSpan,
+		byteSum: targetPageBytes, versionSum: maxSpan,
 	}
 }
 
@@ -219,5 +219,5 @@ func (s *scheduler) recordDensity(received *page, versionCount float64) {
 
 // estimateSpan returns the number of versions that fill targetPageBytes.
 func (s *scheduler) estimateSpan() float64 {
-	return min(max(targetPageBytes*s.versionSum/s.byteSum, minSpan), 1<<50)
+	return min(max(targetPageBytes*s.versionSum/s.byteSum, minSpan), maxSpan)
 }
