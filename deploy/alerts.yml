@@ -33,7 +33,7 @@ groups:
         annotations:
           summary: "lamina status lists {{ $value }} problems."
       - alert: LaminaSheddingWrites
-        expr: max(lamina_cluster_shed_percent) > 0
+        expr: max(lamina_cluster_shed_percent) > 0 or max(lamina_cluster_range_shed_percent) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
