@@ -12,7 +12,9 @@ import (
 const (
 	// These factors apply once per control interval.
 	bulkheadGrowth    = 1.1
-	bulkheadReduction = 0.7
+	bulkheadReduction = 0.8
+	// A limit for which no call waits falls faster.
+	unusedBulkheadReduction = 0.7
 	// maxBulkheadShare of the slots may be in the bulkhead.
 	maxBulkheadShare = 0.5
 	minBulkheadLimit = 16
@@ -48,15 +50,21 @@ type bulkhead struct {
 	// Only adjustLimit uses these.
 	exactLimit float64
 	lastExcess int64
+	wasReduced bool
 }
 
 // adjustLimit follows ReadQueues.BulkheadExcess, and must be called once per control interval.
 func (b *bulkhead) adjustLimit(excess int64, maxSlotCount int) {
 	// The limit falls gradually, even if few calls use it, so that a brief stall of the nodes delays no later read.
-	if excess > b.lastExcess && b.takenCount.Load() > 0 {
-		b.exactLimit *= bulkheadReduction
-	} else {
+	wasReduced, hasWaiters := b.wasReduced, b.waitingCount.Load() > 0
+	b.wasReduced = false
+	switch {
+	case excess <= b.lastExcess || b.takenCount.Load() == 0:
 		b.exactLimit *= bulkheadGrowth
+	case !hasWaiters:
+		b.exactLimit *= unusedBulkheadReduction
+	case !wasReduced: // Otherwise the waits are those of calls that the previous limit has admitted.
+		b.exactLimit, b.wasReduced = b.exactLimit*bulkheadReduction, true
 	}
 	b.lastExcess = excess
 	b.exactLimit = max(min(b.exactLimit, maxBulkheadShare*float64(maxSlotCount)), minBulkheadLimit)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -200,12 +201,15 @@ func newSlowStore(model *kvtest.Model, latency time.Duration) *kvtest.FaultStore
 // splitRecorder is a store that records the boundaries requested of it.
 type splitRecorder struct {
 	kv.Store
-	boundaries sync.Map
+	boundaries   sync.Map
+	awaitedCount atomic.Int64
 }
 
 func (s *splitRecorder) GetCapabilities() kv.Capabilities { return kv.Capabilities{Splitter: s} }
 
-func (s *splitRecorder) WaitUntilSpread(context.Context, [][]byte) {}
+func (s *splitRecorder) WaitUntilSpread(_ context.Context, splitKeys [][]byte) {
+	s.awaitedCount.Add(int64(len(splitKeys)))
+}
 
 func (s *splitRecorder) SplitAt(_ context.Context, splitKeys [][]byte) error {
 	for _, key := range splitKeys {

@@ -138,6 +138,7 @@ func TestWarmThroughputPresplits(t *testing.T) {
 		for _, prefix := range [][]byte{keys.ItemPrefix(table.ID), keys.ChunkPrefix(table.ID), keys.IndexBucketPrefix(table.Indexes[0].ID, 0), keys.StreamPrefix(table.Stream.ID), keys.TokenShardPrefix(0)[:1]} {
 			requireEqual(t, fmt.Sprintf("boundary count under %x", prefix), store.countBoundaries(prefix), 16)
 		}
+		requireEqual(t, "count of awaited boundaries", int(store.awaitedCount.Load()), store.countBoundaries(nil))
 		requireEqual(t, "boundary count of the index, with one further bucket", store.countBoundaries(keys.IndexPrefix(table.Indexes[0].ID)), 17)
 		node.updateTable(`"TableClass": "STANDARD"`)
 		requireEqual(t, "shard count, the closed parent included", len(node.listShards(arn, "")), 21)

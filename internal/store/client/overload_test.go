@@ -144,6 +144,26 @@ func TestOverloadedRangeDelaysOnlyItsOwnReads(t *testing.T) {
 	})
 }
 
+// The replicas of one range serve 1,500 reads a second together, and get 80% of that.
+func TestPauseOfAReplicaNearCapacityFailsNoRead(t *testing.T) {
+	runFixture(t, storetest.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		for _, machine := range f.Machines {
+			reader := &slowReader{servedCount: new(atomic.Int64), refusedCount: new(atomic.Int64)}
+			machine.GetServer().Handle(wire.MethodRead, reader.handleRead)
+		}
+		getQueues := f.client.(*store.Connection).GetReadQueues
+		gate := admission.NewGate(admission.Config{MaxSmallCalls: 1024, GetReadQueues: getQueues})
+		go gate.Run(t.Context())
+		f.Network.SetDelay(clientHost, 5*time.Millisecond)
+		paused := f.Machines[(slices.Index(f.Machines, f.FindLeader())+1)%len(f.Machines)].Host
+		time.AfterFunc(3*time.Second, func() { f.Network.SetPaused(paused, true) })
+		time.AfterFunc(4*time.Second, func() { f.Network.SetPaused(paused, false) })
+		var reads readSeries
+		reads.sendReads(f, gate, admission.KindRead, "hot", 1200, 7*time.Second)
+		reads.requireServed(t, "reads", time.Second)
+	})
+}
+
 // Each of 40 storage nodes serves 250 reads a second, but one only 25. All of them pause now and then.
 func TestLargeClusterWithPausesAndASlowNodeServesItsCapacity(t *testing.T) {
 	const nodeCount, capacity = 40, 39 * 250
