@@ -16,10 +16,10 @@ import (
 
 const (
 	// A node is overloaded for overloadDuration after most messages of a window have waited maxExecutionWait
-	// for a thread. A read that has waited minBulkheadWait in the bulkhead prolongs that, so the
-	// state lasts while the bulkhead keeps the node's queue short.
+	// for a thread. A wait of minWait in the bulkhead prolongs that, and so does one at the node for a quarter
+	// of a window's messages. The state then lasts while the bulkhead or the other replicas keep the queue short.
 	maxExecutionWait time.Duration = 20 * time.Millisecond
-	minBulkheadWait  time.Duration = 2 * time.Millisecond
+	minWait          time.Duration = 2 * time.Millisecond
 	overloadDuration time.Duration = 2 * time.Second
 	// A window is over twice as long as the queue that a pause of 50 ms leaves on a node at 75% of its capacity.
 	minWindowDuration     time.Duration = 400 * time.Millisecond
@@ -41,10 +41,10 @@ type overloadTracker struct {
 	windows map[wire.NodeID]*waitWindow
 }
 
-// waitWindow counts the messages of one node since startTime. A window starts with a long wait.
+// waitWindow counts the messages of one node since startTime. A window starts with a wait.
 type waitWindow struct {
-	startTime                   time.Time
-	messageCount, longWaitCount int
+	startTime                              time.Time
+	messageCount, waitCount, longWaitCount int
 }
 
 // bulkheadUse says how a read has passed the bulkhead.
@@ -68,11 +68,11 @@ func (t *overloadTracker) recordDelays(id wire.NodeID, delays wire.ReadDelays, u
 	} else if use != bulkheadUnused {
 		t.queues.BulkheadExcess--
 	}
-	if !isLong && use != bulkheadWaited && t.windows[id] == nil {
+	if delays.ExecutionWait < minWait && use != bulkheadWaited && t.windows[id] == nil {
 		return
 	}
 	now := time.Now()
-	isOverloaded := t.addToWindowLocked(id, isLong, now) || delays.ExecutionWait >= maxPauseWait ||
+	isOverloaded := t.addToWindowLocked(id, delays.ExecutionWait, now) || delays.ExecutionWait >= maxPauseWait ||
 		(use == bulkheadWaited && t.isOverloaded(id, now))
 	if isOverloaded && !t.isOverloaded(id, now.Add(overloadDuration-minWindowDuration)) {
 		endTimes := t.copyCurrentLocked(now)
@@ -81,8 +81,8 @@ func (t *overloadTracker) recordDelays(id wire.NodeID, delays wire.ReadDelays, u
 	}
 }
 
-// addToWindowLocked reports whether a message ends a window in which most had a long wait.
-func (t *overloadTracker) addToWindowLocked(id wire.NodeID, isLong bool, now time.Time) bool {
+// addToWindowLocked reports whether a message ends a window that starts or prolongs an overload.
+func (t *overloadTracker) addToWindowLocked(id wire.NodeID, wait time.Duration, now time.Time) bool {
 	if t.windows == nil {
 		t.windows = map[wire.NodeID]*waitWindow{}
 	}
@@ -92,14 +92,18 @@ func (t *overloadTracker) addToWindowLocked(id wire.NodeID, isLong bool, now tim
 		t.windows[id] = window
 	}
 	window.messageCount++
-	if isLong {
+	if wait >= minWait {
+		window.waitCount++
+	}
+	if wait >= maxExecutionWait {
 		window.longWaitCount++
 	}
 	isComplete := now.Sub(window.startTime) >= minWindowDuration && window.messageCount >= minWindowMessageCount
-	if isComplete || window.longWaitCount == 0 {
+	if isComplete || window.waitCount == 0 {
 		delete(t.windows, id)
 	}
-	return isComplete && 2*window.longWaitCount > window.messageCount
+	return isComplete && (2*window.longWaitCount > window.messageCount ||
+		(4*window.waitCount > window.messageCount && t.isOverloaded(id, now)))
 }
 
 func (t *overloadTracker) copyCurrentLocked(now time.Time) map[wire.NodeID]time.Time {
@@ -132,7 +136,7 @@ func enterBulkhead(ctx context.Context, call *readCall) (leave func(), err error
 	startTime := time.Now()
 	leave, err = admission.EnterBulkhead(ctx)
 	call.bulkheadUse = bulkheadPassed
-	if time.Since(startTime) >= minBulkheadWait {
+	if time.Since(startTime) >= minWait {
 		call.bulkheadUse = bulkheadWaited
 	}
 	return leave, err

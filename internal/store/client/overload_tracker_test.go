@@ -41,8 +41,12 @@ func TestOnlyAStandingQueueMakesANodeOverloaded(t *testing.T) {
 			sendMessages(overloadedID, 0, 0, bulkheadWaited)
 		}
 		requireState("while the bulkhead keeps the queue short", overloadedID, true, -9*41)
+		for range 10 {
+			sendMessages(overloadedID, 40, minWait, bulkheadUnused)
+		}
+		requireState("while the other replicas keep it short", overloadedID, true, -9*41)
 		for range 5 {
-			sendMessages(overloadedID, 40, maxExecutionWait, bulkheadUnused)
+			sendMessages(overloadedID, 20, maxExecutionWait, bulkheadUnused)
 		}
 		requireState("after further pauses", overloadedID, false, -9*41)
 	})

@@ -148,6 +148,11 @@ func (t *Tracker) IsSuspect(address string, now time.Time) bool {
 	return isSilent || now.Before(p.slowUntil) || now.Sub(p.failureTime) < failureAvoidance
 }
 
+// HasJustFailed reports whether address is suspect because of a failure.
+func (t *Tracker) HasJustFailed(address string, now time.Time) bool {
+	return now.Sub(t.GetFailureTime(address)) < failureAvoidance
+}
+
 // RankPeer returns a lower value for a better peer. It suits a caller that stays
 // with one peer until that fails. flags are the caller's own objections, the
 // strongest first. Peers that have failed rank after all others, the most recent
