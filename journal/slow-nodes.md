@@ -1,0 +1,48 @@
+# Slow storage and log nodes
+
+## Problem
+
+At [full size](where-the-time-goes-0.3.0.md), the last machines were all ones whose host withheld CPU, and nothing moved work off them. A cluster that answered 750,000 calls a second answered 640,000 of 950,000, while the leader throttled for a node that had lost 1.8 cores. Admission ignored each range's worst replica, but among 40 nodes almost any two in different zones share a range. It then lowered every API node's slots, so reads waited too.
+
+Later the [bulkhead](fair-queueing.md) made the ordinary peak fail: writes took 188 / 2,425 ms (p50 / p99) and 9,651 calls failed, against 80 / 393 ms and none with it disabled.
+
+## Avoiding and unloading a node
+
+The leader compares each node's lag and [scheduling delay](leader-choice.md) with the median, and sends the set of slow nodes with every reply. A flag in the topology was rejected, since a change to a log node there makes all storage nodes flush.
+
+A node that stays slow is given a fictitious load of half the mean, then three quarters, then seven eighths. Balancing then moves ranges by its usual rule, which cannot cycle, and an idle cluster moves nothing. A drain would move all of a node's data for a fault that often lasts minutes.
+
+## The scope of throttling
+
+| Option | Verdict |
+|---|---|
+| Only commits to the lagging ranges | Right for a hot table. But two slow nodes of 40 share a thirteenth of their ranges, so those would starve while the lag stayed |
+| All commits to the lagging nodes | Always relieves them, but a hot table then throttles a fifth of the other ranges |
+| The first if those ranges have most of the nodes' writes, otherwise the second | Chosen |
+| Delay such commits instead of refusing them | Not built. A commit does not wait for storage, so a limit on concurrency hardly lowers its rate, and a delay ages its read version |
+
+A payment writes about ten ranges, so over half of all payments write to any one node of 40. The narrower scope therefore spares mostly reads. For that reason the second replica may lag 1 s instead of 250 ms while the third keeps up.
+
+## The bulkhead
+
+One wait of 20 ms marked a node as overloaded for 2 s, and any wait of 2 ms prolonged that, so brief pauses kept most nodes marked. Their reads shared one limit, which any one slow node cut. Now a node is marked when most of its messages wait for 400 ms, or one waits 100 ms. The limit falls only while most of the bulkhead's own messages wait.
+
+In simulated time, on 40 nodes with a round trip of 6 ms, pauses of 20 to 50 ms about once a second, and one node at a tenth of the speed:
+
+| | Before, two runs | After, three runs |
+|---|---|---|
+| Failed reads at 75% of the capacity | 28%, 37% | None |
+| Successful reads at twice the capacity, in % of it, including the onset and the end | 33, 35 | 87, 88, 89 |
+
+What failed on the way:
+
+1. Refusals carry no wait, so they outvoted the long waits of a node that was overloaded. They no longer count.
+2. Prolonging the mark only for waits at the node ended it once the bulkhead had removed the queue: 20 of 90 runs failed. A wait in the bulkhead prolongs it too.
+3. After a pause of 1 s at 80% of the capacity, up to 7% of the reads failed. The first guess was that the limit fell twice for one queue. It did, but the cause was that the resumed node's late replies kept it suspect for 2 s. Beside overloaded replicas, a node is now avoided only for a failure.
+4. Then 9 of 90 runs still failed, because the marks ended while only the spreading of reads kept the queues short. With frequent short waits prolonging them, none does.
+
+## What remains
+
+- All overloaded ranges share one bulkhead.
+- A slow node still applies all writes to its ranges for the first 30 s.
+- A new leader forgets the reduced shares, and learns them again.
