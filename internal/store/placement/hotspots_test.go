@@ -82,3 +82,20 @@ func TestSpreadingKeepsItsBudgetAndItsRangesUnderPressure(t *testing.T) {
 		t.Errorf("a node has %.2f times the mean replica count", ratio)
 	}
 }
+
+func TestTinyRangeIsSplitOnlyForManyReads(t *testing.T) {
+	for _, test := range []struct {
+		load    wire.Load
+		isSplit bool
+	}{{wire.Load{Reads: 100}, false}, {wire.Load{Reads: 400}, true}, {wire.Load{Reads: 100, Bytes: 1 << 20}, true}} {
+		m := newModel(t, 6)
+		test.load.WriteKeys = 1 // The model derives split keys from writes.
+		for cell := range 50 {
+			m.cells[cell] = test.load
+		}
+		m.runFor(6 * time.Second)
+		if (len(m.ranges) > 1) != test.isSplit {
+			t.Errorf("%d ranges with %+v in each of 50 cells", len(m.ranges), test.load)
+		}
+	}
+}
