@@ -52,6 +52,7 @@ The remaining 1.6 is a stream shard. This run did not scale the shards' threshol
 ## What failed
 
 - Timers for each hot node and busy range delayed every level of splitting by a second, and balancing still acted on the first nodes that reported a rise. One hold of 600 ms after the mean has risen replaced them.
+- A table of 50 items was split into seven ranges for a few thousand reads a second, which halved the rate of its scans. A range below 1 MiB now needs 8,000 reads a second on each replica.
 - Hot spots first moved any number of large ranges, which takes the budget of rebuilds. Those are rationed as in balancing.
 
 ## What remains

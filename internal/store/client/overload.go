@@ -72,9 +72,23 @@ func (t *overloadTracker) recordDelays(id wire.NodeID, delays wire.ReadDelays, u
 		return
 	}
 	now := time.Now()
-	isOverloaded := t.addToWindowLocked(id, delays.ExecutionWait, now) || delays.ExecutionWait >= maxPauseWait ||
-		(use == bulkheadWaited && t.isOverloaded(id, now))
-	if isOverloaded && !t.isOverloaded(id, now.Add(overloadDuration-minWindowDuration)) {
+	if t.addToWindowLocked(id, delays.ExecutionWait, now) || delays.ExecutionWait >= maxPauseWait ||
+		(use == bulkheadWaited && t.isOverloaded(id, now)) {
+		t.markOverloadedLocked(id, now)
+	}
+}
+
+// recordRefusal takes a wire.ReadBusy as a full queue, unless the node has had no recent wait, as during its start.
+func (t *overloadTracker) recordRefusal(id wire.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if window, now := t.windows[id], time.Now(); window != nil && now.Sub(window.startTime) < overloadDuration {
+		t.markOverloadedLocked(id, now)
+	}
+}
+
+func (t *overloadTracker) markOverloadedLocked(id wire.NodeID, now time.Time) {
+	if !t.isOverloaded(id, now.Add(overloadDuration-minWindowDuration)) {
 		endTimes := t.copyCurrentLocked(now)
 		endTimes[id] = now.Add(overloadDuration)
 		t.endTimes.Store(&endTimes)

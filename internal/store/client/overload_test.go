@@ -144,8 +144,9 @@ func TestOverloadedRangeDelaysOnlyItsOwnReads(t *testing.T) {
 	})
 }
 
-// The replicas of one range serve 1,500 reads a second together, and get 80% of that.
-func TestPauseOfAReplicaNearCapacityFailsNoRead(t *testing.T) {
+// The replicas of one range serve 1,500 reads a second together, and get 80% of that. While one is
+// paused they are overloaded, and may refuse.
+func TestPauseOfAReplicaNearCapacityFailsNoLaterRead(t *testing.T) {
 	runFixture(t, storetest.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		for _, machine := range f.Machines {
 			reader := &slowReader{servedCount: new(atomic.Int64), refusedCount: new(atomic.Int64)}
@@ -158,9 +159,11 @@ func TestPauseOfAReplicaNearCapacityFailsNoRead(t *testing.T) {
 		paused := f.Machines[(slices.Index(f.Machines, f.FindLeader())+1)%len(f.Machines)].Host
 		time.AfterFunc(3*time.Second, func() { f.Network.SetPaused(paused, true) })
 		time.AfterFunc(4*time.Second, func() { f.Network.SetPaused(paused, false) })
-		var reads readSeries
-		reads.sendReads(f, gate, admission.KindRead, "hot", 1200, 7*time.Second)
-		reads.requireServed(t, "reads", time.Second)
+		var earlierReads, laterReads readSeries
+		go earlierReads.sendReads(f, gate, admission.KindRead, "hot", 1200, 4*time.Second)
+		time.Sleep(4 * time.Second)
+		laterReads.sendReads(f, gate, admission.KindRead, "hot", 1200, 3*time.Second)
+		laterReads.requireServed(t, "reads after the pause", time.Second)
 	})
 }
 

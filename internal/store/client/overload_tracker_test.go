@@ -29,6 +29,8 @@ func TestOnlyAStandingQueueMakesANodeOverloaded(t *testing.T) {
 			laminatest.RequireEqual(t, "isOverloaded "+name, tracker.isOverloaded(id, time.Now()), isOverloaded)
 			laminatest.RequireEqual(t, "BulkheadExcess "+name, tracker.queues.BulkheadExcess, excess)
 		}
+		tracker.recordRefusal(busyID)
+		requireState("after a refusal with no wait", busyID, false, 0)
 		sendMessages(busyID, 40, maxPauseWait/2, bulkheadUnused)
 		requireState("after a pause", busyID, false, 0)
 		sendMessages(busyID, 100, maxExecutionWait/2, bulkheadUnused)
@@ -49,5 +51,8 @@ func TestOnlyAStandingQueueMakesANodeOverloaded(t *testing.T) {
 			sendMessages(overloadedID, 20, maxExecutionWait, bulkheadUnused)
 		}
 		requireState("after further pauses", overloadedID, false, -9*41)
+		tracker.recordDelays(overloadedID, wire.ReadDelays{ExecutionWait: minWait}, bulkheadUnused)
+		tracker.recordRefusal(overloadedID)
+		requireState("after a wait and a refusal", overloadedID, true, -9*41)
 	})
 }
