@@ -49,6 +49,14 @@ It polls the latest position every 50 ms, divides the new versions into interval
 - Starting with intervals of 10 ms took hundreds of calls to cross a quiet day, by estimate. The first interval now has the whole backlog, and its page gives the density.
 - A hedge that failed at once left the call waiting 30 s for a paused node. Now every failure starts another attempt.
 
+With 128 calls at once, the four shared cores were overloaded, and calls were throttled after their reads. Three drains each, in turn, on a machine whose other load varied; 16 calls took 9.6 to 12.8 s of store CPU then.
+
+| Change | Store CPU, s |
+|---|---|
+| A hedge after 1 s (with gzip, which the store does not see) | 26.4, 20.5, 20.0 |
+| No hedge below three times the recent latency | 20.9, 16.8, 15.6 |
+| Also, a backlog's page reserves its memory before it reads | 16.3, 12.2, 9.6 |
+
 ## Starts
 
 - An export's number could precede a stream that had no record yet, which the feed must refuse as a gap. The number now also covers the shard events.
@@ -70,7 +78,7 @@ On a quiet 32-core machine, 3 API and 6 store nodes, `peak` at 10,000 payments a
 
 The pipe to a single-threaded checker probably limited the parallel drain. The checker has since been made parallel, and the drain has not been measured again on that machine.
 
-With the fix, on four shared cores: 27 kills of `lamina feed --output`, beside 7 kills and 2 pauses of nodes in 50 s, left each of 35,754 payments in the file once. Every one of 20 drains of the 750 shards had all 113,432.
+With the fix, on four shared cores: 27 kills of `lamina feed --output`, beside 7 kills and 2 pauses of nodes in 50 s, left each of 35,754 payments in the file once. Every one of 32 drains of the 750 shards had all 113,432.
 
 ## What stands in the way
 

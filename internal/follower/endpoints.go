@@ -32,7 +32,7 @@ func (e *RefusalError) Error() string { return e.Cause.Error() }
 func (e *RefusalError) Unwrap() error { return e.Cause }
 
 const (
-	// After hedgeDelay without an answer, a call is also sent to another endpoint.
+	// After hedgeDelay without an answer, a call is also sent to another endpoint, unless other calls are as slow.
 	hedgeDelay         time.Duration = time.Second
 	attemptTimeout     time.Duration = 30 * time.Second
 	maxPendingAttempts int           = 3
@@ -56,10 +56,12 @@ type endpointPool struct {
 	tasks      *sync.WaitGroup
 	buffers    sync.Pool // of *bytes.Buffer
 
-	// mutex guards the endpoints' states and nextIndex.
+	// mutex guards the other fields, and the endpoints' states.
 	mutex     sync.Mutex
 	endpoints []*endpointState
 	nextIndex int
+	// recentLatency is a decaying maximum over the successful attempts.
+	recentLatency time.Duration
 }
 
 type endpointState struct {
@@ -97,9 +99,15 @@ func (p *endpointPool) fetchPage(ctx context.Context, from, until string, needsT
 	defer cancel()
 	results, nextAttempt := make(chan attemptResult, maxPendingAttempts), time.NewTimer(0)
 	defer nextAttempt.Stop()
+	var lastStartTime time.Time // It is zero after a failure.
 	for pendingCount, delay, lastError := 0, minRetryDelay, errNoAnswer; ; {
 		select {
 		case <-nextAttempt.C:
+			if remaining := time.Until(lastStartTime.Add(p.getUsualLatencyBound())); remaining > 0 {
+				nextAttempt.Reset(remaining)
+				continue
+			}
+			lastStartTime = time.Now()
 			p.tasks.Go(func() { results <- p.sendAttempt(ctx, body) })
 			pendingCount++
 			if pendingCount < maxPendingAttempts {
@@ -114,7 +122,7 @@ func (p *endpointPool) fetchPage(ctx context.Context, from, until string, needsT
 				p.warnings.Do(func() { p.logger.Warn("GetTransactions failed, and is retried", "error", result.err) })
 			}
 			nextAttempt.Reset(delay)
-			pendingCount, delay = pendingCount-1, min(2*delay, maxRetryDelay)
+			pendingCount, delay, lastStartTime = pendingCount-1, min(2*delay, maxRetryDelay), time.Time{}
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ctx.Err(), lastError)
 		}
@@ -146,10 +154,20 @@ func (p *endpointPool) sendAttempt(ctx context.Context, body []byte) (result att
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	endpoint.callCount--
+	if result.err == nil {
+		p.recentLatency = max(time.Since(sendTime), p.recentLatency*7/8)
+	}
 	if isFast := slowTimer.Stop(); isFast && result.err == nil {
 		endpoint.penalty, endpoint.avoidedUntil = 0, time.Time{}
 	}
 	return result
+}
+
+// getUsualLatencyBound returns the age below which an attempt is not hedged. Hedges would add to an overload.
+func (p *endpointPool) getUsualLatencyBound() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return 3 * p.recentLatency
 }
 
 // acquireEndpoint takes turns among equal endpoints, so that a call tries all of them while all are avoided.

@@ -11,6 +11,7 @@ import (
 	"sort"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,4 +95,28 @@ func TestIntervalsCoverEachTransactionOnceAtAnyDensity(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUniformlySlowEndpointGetsNoHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &modelFeed{random: rand.New(rand.NewPCG(1, 0))}
+		for index := range kv.Version(200) {
+			feed.versions = append(feed.versions, 1000*(1+index))
+		}
+		var abandonedCount atomic.Int64
+		call := func(ctx context.Context, body []byte, output *bytes.Buffer) error {
+			if !wait.Sleep(ctx, 2*hedgeDelay) && bytes.Contains(body, []byte("Until")) {
+				abandonedCount.Add(1)
+			}
+			return feed.serveCall(ctx, body, output)
+		}
+		config := Config{
+			Endpoints: []Endpoint{{Call: call}}, From: formatCursor(1), Until: schema.FromNow,
+			Parallelism: 1, StartTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+		}
+		err := Follow(t.Context(), config, func(Batch) error { return nil })
+		if err != nil || abandonedCount.Load() > 0 {
+			t.Errorf("%d calls were abandoned, error %v; expected none", abandonedCount.Load(), err)
+		}
+	})
 }

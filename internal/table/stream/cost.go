@@ -25,6 +25,9 @@ const (
 	firstReadBytes = 128 << 10
 	// freeSeekReadCount such reads cover the scan of a seek in a shard that gets up to 100 kB a second.
 	freeSeekReadCount = 4
+	// A feed that is backlogVersionCount behind reserves fullFeedPageCost before it reads.
+	backlogVersionCount = 1000 * versionsPerMillisecond
+	fullFeedPageCost    = 4 * maxFeedPageBytes
 	// maxPageDelay is the wait after which a page skips pacing, so pacing never refuses a page.
 	maxPageDelay = time.Second
 )

@@ -134,6 +134,12 @@ func (r *Reader) readFeedPage(
 		return page, nil
 	}
 	admitFeedPage(ctx, from.Position.GetVersion(), last.GetVersion(), transaction.At.Version)
+	// A backlog's page is likely to be full. A refusal after its reads would waste them.
+	if from.Position.GetVersion()+backlogVersionCount < transaction.At.Version {
+		if err := admission.Reserve(ctx, fullFeedPageCost); err != nil {
+			return nil, err
+		}
+	}
 	rows, last, err := logs.readCalls(ctx, from, last)
 	if err != nil {
 		return nil, err
