@@ -23,10 +23,29 @@ A return to an earlier region ignores the interval, since it cannot repeat witho
 
 ## Results
 
-`test/measure/slow-leader` stops the leader for 80 of every 100 ms, with nine store nodes on four cores and 2,000 calls a second. In a first run it reported a delay of 34 to 41 ms and its successor 0.7 ms. The role moved after 5.3 s, no call failed, and commits stalled for 184 ms.
+All on four cores of a busy machine, with nine store nodes, 2,000 calls a second of `peak` and checked answers. Latency is a write's p50 / p99 in ms.
+
+**A slow leader.** `test/measure/slow-leader` stops it for 80 of every 100 ms. The runs alternated:
+
+| | Before the fault | 10 to 20 s into it | Longest stall |
+|---|---|---|---|
+| Without the policy (17590a5) | 8.2 / 107, 6.5 / 26, 7.0 / 23 | 86 / 176, 78 / 172, 70 / 160 | 115 to 119 ms |
+| With it (993a51c) | 5.1 / 82, 5.5 / 20, 4.5 / 22 | 7.2 / 27, 6.0 / 20, 3.6 / 9.5 | 116 to 131 ms |
+
+The role moved after about 5 s, and no call failed. The slow node reported 26 to 41 ms, and the others under 1 ms. In some runs of both builds, up to 8 attempts had an unknown outcome and were repeated. Where their time was recorded, it was the first 0.5 s of the fault, not the transfer.
+
+**The cost of a transfer.** Raft needs 2 ms, yet with regions the slowest write took 222 to 243 ms in each of four transfers. A node's watch of the topology did not name its term, so one that started just after the election waited for the next change. Log nodes then sent their notices to the former leader until their next report, and each batch waited for its timeout. The watch now names the term and waits through a short election, and a refused call is repeated after 2 ms instead of 20. The slowest write of three transfers was then 62, 33 and 50 ms, beside 41 with none. In simulated time it fell from over 210 ms to under 20.
+
+**The leader's zone is cut off.** At full size the p99 had been 3 s for the whole minute. The guess was that calls kept waiting for cut-off peers, and nothing supports it:
+
+- The API nodes' own p99 was 485 ms. 3 s matches the generator, which drops a call that has queued for 2 s, as it did with 1.4% of them. With 40 API nodes in three zones, two generators were left with one endpoint each. This is inferred from that run's tables.
+- With the zone's processes frozen, the p99 was 17 ms before the fault and 14 ms from 10 s into it.
+- If clients still reached the zone's API node, 109 of 30,900 attempts timed out after those 10 s, because the generator returned to any node that answered `GET /`. With `/ready`, which load balancers use, none did. That changes the generator, not the server. A cut-off node still holds each call until its deadline: it cannot tell its isolation from a failover, in which a quick refusal would use up the SDKs' retries.
 
 ## What remains
 
 - With one of three voters down, [a leader that accepts no connection](bugs/leader-accepts-no-connection.md) still serves no new client. No choice of leader helps, since the client reaches only one voter.
+- The margin of 2 ms for 10 s is not calibrated against a hypervisor's steal time. It was first 3 s, which the bursts of busy hosts would probably have outlasted.
+- A new leader starts placement's measurements anew.
 - The count does not weigh nodes, and does not include API nodes.
 - A process that saturates its own cores reports no delay, even on a slow machine.

@@ -91,6 +91,15 @@ func (s *Sender) SendHeartbeat(ctx context.Context, own Load) (peerLoad Load, er
 	if len(own.Demands) > 0 {
 		s.interval = demandInterval
 	}
+	for {
+		peerLoad, err = s.attemptHeartbeat(ctx, own)
+		if !kv.IsAborted(err) || ctx.Err() != nil { // A new leader aborts even a commit that has read nothing.
+			return peerLoad, err
+		}
+	}
+}
+
+func (s *Sender) attemptHeartbeat(ctx context.Context, own Load) (peerLoad Load, err error) {
 	at, err := s.store.GetReadVersion(ctx)
 	if err != nil {
 		return peerLoad, err

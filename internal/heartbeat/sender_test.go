@@ -23,6 +23,7 @@ type testNode struct {
 	peerLoad            atomic.Pointer[Load]
 	peerCount, rowCount atomic.Int64
 	isDisconnected      atomic.Bool
+	abortsNextCommit    atomic.Bool
 	stop                func()
 	commitCount         atomic.Int64
 }
@@ -46,6 +47,9 @@ func (n *testNode) GetRanges(ctx context.Context, version kv.Version, reads []kv
 func (n *testNode) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
 	if n.isDisconnected.Load() {
 		return kv.Versionstamp{}, kv.ErrUnavailable
+	}
+	if n.abortsNextCommit.Swap(false) {
+		return kv.Versionstamp{}, kv.ErrVersionTooOld
 	}
 	n.commitCount.Add(1)
 	return n.Store.Commit(ctx, request)
@@ -182,4 +186,12 @@ func TestManyDemandsFitIntoTheStoredValues(t *testing.T) {
 		laminatest.RequireNoError(t, err)
 		laminatest.RequireEqual(t, "attempts of the busiest subject", stored.Load.Demands[busiestID].Attempts, 8<<30)
 	})
+}
+
+func TestAbortedHeartbeatIsRepeatedAtOnce(t *testing.T) {
+	node := &testNode{Store: kvtest.NewModel()}
+	node.abortsNextCommit.Store(true)
+	_, err := NewSender(node, Node{Address: "a"}, func([]Node) {}).SendHeartbeat(t.Context(), Load{})
+	laminatest.RequireNoError(t, err)
+	laminatest.RequireEqual(t, "commit count", node.commitCount.Load(), 1)
 }
