@@ -36,7 +36,7 @@ func (c *consumer) loadPosition(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return page.Cursor, c.savePosition(ctx, page.Cursor)
+	return "oldest", c.savePosition(ctx, page.Cursor) // Trimming may have passed that cursor already.
 }
 
 // savePosition stores only the cursor's sequence number. That stays valid after
