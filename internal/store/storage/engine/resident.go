@@ -70,28 +70,14 @@ func (r *residentTables) startLoading() pebble.SeqNum {
 	r.view.Store(view)
 	r.removeOrphanedSummaries()
 	sendSignal(r.hasNewView)
-	r.startWorker(r.hasNewView, r.loadMissingFiles)
-	r.startWorker(r.hasRequest, r.serveRequests)
-	r.startWorker(r.needsRefresh, func() {
+	r.db.startWorker(r.hasNewView, r.loadMissingFiles)
+	r.db.startWorker(r.hasRequest, r.serveRequests)
+	r.db.startWorker(r.needsRefresh, func() {
 		startTime := time.Now()
 		r.refreshView()
 		wait.Sleep(r.db.background, min(4*time.Since(startTime), time.Second))
 	})
 	return view.maxSequence
-}
-
-// startWorker calls run after each signal, until Close.
-func (r *residentTables) startWorker(signal <-chan struct{}, run func()) {
-	r.db.workers.Go(func() {
-		for {
-			select {
-			case <-signal:
-				run()
-			case <-r.db.background.Done():
-				return
-			}
-		}
-	})
 }
 
 // acquireView returns a reference to the current view, or nil. It does not block.
