@@ -62,8 +62,14 @@ func (t *transfer) fetchAndStore() {
 		t.delta, t.fetchError = decodeMutations(payload)
 		return
 	}
-	t.role.metrics.copiedBytes.Add(float64(len(payload)))
-	if err := t.database.IngestCopy(t.copied, payload, t); errors.Is(err, engine.ErrInvalidCopy) {
+	if t.source.ID != t.role.config.ID {
+		t.role.metrics.copiedBytes.Add(float64(len(payload)))
+	}
+	store := t.database.IngestCopy
+	if t.rebuild != nil {
+		store = t.rebuild.staged.AddFile
+	}
+	if err := store(t.copied, payload, t); errors.Is(err, engine.ErrInvalidCopy) {
 		t.fetchError = err
 	} else if t.fetchError == nil {
 		t.ingestError = err

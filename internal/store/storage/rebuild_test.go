@@ -31,7 +31,7 @@ func newRebuildingNode(t *testing.T) (*localNode, *rebuild) {
 	n := newLocalNode(t, vfs.NewMem(), "/storage", 4<<20)
 	n.commitStep(encodeMutations(parseSet("k1=wrong"), parseSet("k2=2")))
 	n.repairer.rebuild = &rebuild{span: rebuiltKeys, maintained: spanset.Set{rebuiltKeys}, staged: n.database.NewStagedRows()}
-	requireNoError(t, n.repairer.rebuild.staged.AddFile(rebuiltKeys, buildIngestion(t, rebuiltKeys, "k1=1", "k2=2").GetFile()))
+	requireNoError(t, n.repairer.rebuild.staged.AddFile(rebuiltKeys, buildIngestion(t, rebuiltKeys, "k1=1", "k2=2").GetFile(), n.newTransfer()))
 	return n, n.repairer.rebuild
 }
 
@@ -131,7 +131,7 @@ func TestNoRepairStartsBeforeTheLastExciseIsFlushed(t *testing.T) {
 	n.finishRebuild(job)
 	n.role.hasNewSuspect.Store(true)
 	for step, expected := range []bool{false, false, true} {
-		n.startRepairIfDue(t.Context())
+		n.startRepairIfDue()
 		if n.repairer.isBusy != expected {
 			t.Errorf("isBusy=%t after %d steps of the flush", n.repairer.isBusy, step)
 		}

@@ -41,16 +41,13 @@ func (a *applier) runTurns(ctx context.Context) error {
 			err = a.finishPage(finished)
 		case damaged := <-a.repairer.searched:
 			a.turnLock.Lock()
-			a.finishDamageSearch(ctx, damaged)
+			a.finishDamageSearch(damaged)
 		case span := <-a.role.confirmedSpans:
 			a.turnLock.Lock()
 			a.recordConfirmed(span)
 		case span := <-a.role.outvotedSpans:
 			a.turnLock.Lock()
 			a.recordOutvoted(span)
-		case job := <-a.repairer.fetched:
-			a.turnLock.Lock()
-			a.finishRebuild(job)
 		case lookup := <-a.gaps.finished:
 			a.turnLock.Lock()
 			err = a.finishGapLookup(ctx, lookup)
@@ -146,7 +143,7 @@ func (a *applier) startTurn() {
 
 func (a *applier) finishTurn(ctx context.Context) {
 	a.startEmptySpanSearch()
-	a.startRepairIfDue(ctx)
+	a.startRepairIfDue()
 	a.startPages(ctx)
 	a.startGapLookupIfDue(ctx)
 	a.startFlushIfDue()

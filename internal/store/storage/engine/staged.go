@@ -13,7 +13,7 @@ import (
 var errNoStagingSpace = errors.New("the disk has too little free space for a second copy of the damaged keys")
 
 // StagedRows holds on disk the rows that will replace a damaged span, which may exceed the memory.
-// One goroutine fills it, and then calls Remove or passes it to Buffer.ExciseSpan. Open deletes its files.
+// One goroutine at a time fills it, and then one calls Remove or passes it to Buffer.ExciseSpan. Open deletes its files.
 type StagedRows struct {
 	db        *DB
 	files     fileList
@@ -24,18 +24,23 @@ type StagedRows struct {
 // NewStagedRows returns an empty StagedRows.
 func (db *DB) NewStagedRows() *StagedRows { return &StagedRows{db: db} }
 
-// AddFile takes the result of Rows.EncodeFile for span, which must follow all earlier spans. It may modify content.
-func (s *StagedRows) AddFile(span kv.Range, content []byte) error {
+// AddFile takes the result of Rows.EncodeFile for span, which must follow all earlier spans.
+// It verifies the checksums, and may modify content. After an error s is unchanged.
+func (s *StagedRows) AddFile(span kv.Range, content []byte, transfer Transfer) error {
 	if len(content) == 0 {
 		return nil
 	}
-	s.byteCount += uint64(len(content))
-	if usage, err := s.db.disk.GetDiskUsage(s.db.config.Directory); err == nil && usage.AvailBytes < 2*s.byteCount {
+	byteCount := s.byteCount + uint64(len(content))
+	if usage, err := s.db.disk.GetDiskUsage(s.db.config.Directory); err == nil && usage.AvailBytes < 2*byteCount {
 		return errNoStagingSpace
 	}
-	file := bufferedTable{Range: span, staged: &stagedFile{s, s.db.newStagedPath()}}
-	s.files = append(s.files, file)
-	return s.db.writeFile(file.staged.path, content)
+	path := s.db.newStagedPath()
+	if err := s.db.receiveContent(path, content, transfer); err != nil {
+		s.db.removeUnusedFiles([]string{path})
+		return err
+	}
+	s.files, s.byteCount = append(s.files, bufferedTable{Range: span, staged: &stagedFile{s, path}}), byteCount
+	return nil
 }
 
 // Remove deletes the files. Layers that hold them then answer ErrReplaced.

@@ -16,7 +16,7 @@ func encodeStagedRow() []byte { return newIngestion(allKeys, []kv.Mutation{stage
 func (db *testDB) newStagedLayer() Layer {
 	var buffer Buffer
 	staged := db.NewStagedRows()
-	requireNoError(db.t, staged.AddFile(allKeys, encodeStagedRow()))
+	requireNoError(db.t, staged.AddFile(allKeys, encodeStagedRow(), &localTransfer{}))
 	buffer.ExciseSpan(allKeys, staged)
 	return buffer.NewLayer(0, nil)
 }
@@ -64,6 +64,16 @@ func TestCorruptStagedFileReplacesNoRow(t *testing.T) {
 	db.expectNoStagedFile()
 }
 
+func TestCorruptPageIsNotStaged(t *testing.T) {
+	db, content := openTestDB(t, vfs.NewMem()), encodeStagedRow()
+	content[0] ^= 1
+	staged := db.NewStagedRows()
+	if err := staged.AddFile(allKeys, content, &localTransfer{}); !errors.Is(err, ErrInvalidCopy) || len(staged.files) > 0 {
+		t.Errorf("error %v and %d files, expected ErrInvalidCopy and none", err, len(staged.files))
+	}
+	db.expectNoStagedFile()
+}
+
 type nearlyFullFS struct{ vfs.FS }
 
 func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
@@ -73,7 +83,7 @@ func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestStagedRowsLeaveSpaceForTheirFlush(t *testing.T) {
 	staged := openTestDB(t, nearlyFullFS{vfs.NewMem()}).NewStagedRows()
 	for index, expected := range []error{nil, errNoStagingSpace} {
-		if err := staged.AddFile(kv.PrefixRange([]byte{byte(index)}), encodeStagedRow()); !errors.Is(err, expected) {
+		if err := staged.AddFile(kv.PrefixRange([]byte{byte(index)}), encodeStagedRow(), &localTransfer{}); !errors.Is(err, expected) {
 			t.Errorf("file %d: error %v, expected %v", index, err, expected)
 		}
 	}
