@@ -44,10 +44,20 @@ func (h *harness) compareReplicas() []Mismatch {
 	return result.Mismatches
 }
 
-func TestCopyUnderWritesAndPowerLossEqualsItsSource(t *testing.T) {
+func TestCopyUnderWritesAndPowerLossEqualsItsSource(t *testing.T) { runCopyUnderWrites(t, 0) }
+
+// The newer rows of each shipped table take several messages, which are of different versions.
+func TestShipmentWithALongOverlayEqualsItsSource(t *testing.T) {
+	runCopyUnderWrites(t, loadedRowCount/5)
+}
+
+func runCopyUnderWrites(t *testing.T, overwriteCount int) {
 	runScenario(t, func(h *harness, _ *testNode) {
 		second, random := h.startNode(2, vfs.NewCrashableMem()), rand.New(rand.NewPCG(1, 1))
 		h.loadRows()
+		for index := range overwriteCount {
+			h.commitMutations(kv.Set(getRowKey(5*index), fmt.Appendf(nil, "%x", rand.New(rand.NewPCG(2, uint64(index))).Perm(300))))
+		}
 		h.network.SetDelay(getHostName(1), 60*time.Millisecond)
 		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
 		for step := range 3000 {
