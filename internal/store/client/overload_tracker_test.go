@@ -29,6 +29,8 @@ func TestOnlyAStandingQueueMakesANodeOverloaded(t *testing.T) {
 			laminatest.RequireEqual(t, "isOverloaded "+name, tracker.isOverloaded(id, time.Now()), isOverloaded)
 			laminatest.RequireEqual(t, "BulkheadExcess "+name, tracker.queues.BulkheadExcess, excess)
 		}
+		tracker.recordRefusal(busyID)
+		requireState("after a refusal with no wait", busyID, false, 0)
 		sendMessages(busyID, 40, maxPauseWait/2, bulkheadUnused)
 		requireState("after a pause", busyID, false, 0)
 		sendMessages(busyID, 100, maxExecutionWait/2, bulkheadUnused)
@@ -41,9 +43,16 @@ func TestOnlyAStandingQueueMakesANodeOverloaded(t *testing.T) {
 			sendMessages(overloadedID, 0, 0, bulkheadWaited)
 		}
 		requireState("while the bulkhead keeps the queue short", overloadedID, true, -9*41)
+		for range 10 {
+			sendMessages(overloadedID, 40, minWait, bulkheadUnused)
+		}
+		requireState("while the other replicas keep it short", overloadedID, true, -9*41)
 		for range 5 {
-			sendMessages(overloadedID, 40, maxExecutionWait, bulkheadUnused)
+			sendMessages(overloadedID, 20, maxExecutionWait, bulkheadUnused)
 		}
 		requireState("after further pauses", overloadedID, false, -9*41)
+		tracker.recordDelays(overloadedID, wire.ReadDelays{ExecutionWait: minWait}, bulkheadUnused)
+		tracker.recordRefusal(overloadedID)
+		requireState("after a wait and a refusal", overloadedID, true, -9*41)
 	})
 }

@@ -148,6 +148,11 @@ func (t *Tracker) IsSuspect(address string, now time.Time) bool {
 	return isSilent || now.Before(p.slowUntil) || now.Sub(p.failureTime) < failureAvoidance
 }
 
+// HasJustFailed reports whether address is suspect because of a failure.
+func (t *Tracker) HasJustFailed(address string, now time.Time) bool {
+	return now.Sub(t.GetFailureTime(address)) < failureAvoidance
+}
+
 // RankPeer returns a lower value for a better peer. It suits a caller that stays
 // with one peer until that fails. flags are the caller's own objections, the
 // strongest first. Peers that have failed rank after all others, the most recent
@@ -185,6 +190,8 @@ type CallTimer struct {
 	peer         *peer
 	startTime    time.Time
 	replacesMean bool
+	// maxRemoteLatency is the latency above which a remote call shows an outage, and not the distance.
+	maxRemoteLatency time.Duration
 }
 
 // StartTimer begins a timed call to address, which is in group "".
@@ -195,8 +202,8 @@ func (t *Tracker) StartGroupTimer(address, groupName string) CallTimer {
 	peerGroup := t.getGroup(groupName)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now := time.Now()
-	timer := CallTimer{t, peerGroup, t.getPeerLocked(address), now, peerGroup.isStale(now)}
+	now, maxLatency := time.Now(), max(firstRemoteHedgeDelay, hedgeFactor*peerGroup.getHedgeDelay())
+	timer := CallTimer{t, peerGroup, t.getPeerLocked(address), now, peerGroup.isStale(now), maxLatency}
 	timer.peer.group, peerGroup.callTime = peerGroup, now
 	if timer.peer.pendingCount == 0 {
 		timer.peer.lastProgress = timer.startTime
@@ -219,7 +226,8 @@ func (c CallTimer) Stop(callErr error) {
 	if latency > hedgeDelay {
 		c.peer.slowUntil = now.Add(min(avoidanceFactor*(latency-hedgeDelay), maxAvoidance))
 	}
-	if callErr == nil {
+	// After a cut between regions, a burst of late answers would raise the mean to the limit.
+	if callErr == nil && (!c.group.isRemote || latency <= c.maxRemoteLatency) {
 		// The cap keeps one stalled peer from raising the hedge delay for all.
 		mean := c.group.getMeanLatency()
 		excess := min(latency, hedgeDelay) - mean
