@@ -22,7 +22,7 @@ func (r Reply) SendSharedPartial(payload *SharedPayload) bool {
 	if payload.block == nil {
 		payload.block = AppendCompressed(nil, payload.data)
 	}
-	return r.sendFrame(kindPartialReply|compressedFlag, payload.block)
+	return r.sendFrame(frame{kind: kindPartialReply | compressedFlag, payload: payload.block})
 }
 
 // SendCompressed is Send for a payload that AppendCompressed has turned into block.
