@@ -1,6 +1,6 @@
 # Copying ranges as table files, and repairing damage
 
-This replaces the row-by-row copy of [range-moves.md](range-moves.md), and keeps its idea: a page is read at the version that the learner has just applied, and the later mutations are repeated on top. Its repair of damage was later [replaced](damage-repair.md).
+This replaces the row-by-row copy of [range-moves.md](range-moves.md), and keeps its idea: a page is read at the version that the learner has just applied, and the later mutations are repeated on top. Its repair of damage was later [replaced](damage-repair.md). Its pages now [ship stored tables](shipped-tables.md).
 
 ## The problem
 

@@ -1,0 +1,64 @@
+# Copying ranges by shipping stored tables
+
+This changes the pages of [range-copies.md](range-copies.md), and moves the fetch of a [repair](damage-repair.md) into the copier.
+
+## Problem
+
+An erased node refilled at 20 to 40 MB/s, which is 7 to 14 hours for a terabyte. The rate is the count of sources, times each one's budget, divided by its CPU time per MB. 0.3.0 read every row and compressed it with Zstandard, for 43 ms per MB, so two sources with half a core each gave 23 MB/s.
+
+That is also why the refill of the 4 TB run did not finish. It was slow, not stuck: [every range of the node had the same two sources](range-copies.md#every-rebuild-had-two-sources). Placement's limits on concurrent copies (128 ranges, or 4 GiB in at least 8) were not the cause, and are unchanged. A balancing move had a further limit of 20 MiB/s, which is gone.
+
+## Options
+
+From a prototype: three nodes with 2.8 GB and two cores each, under 500 payments a second. Each row adds to the one above.
+
+| Change | MB/s | Source ms per MB | Write p99, during against before |
+|---|---|---|---|
+| 0.3.0 | 22, 19 (32 in the sources' bytes) | 43, 47 | 1.9 |
+| MinLZ pages, no compression on the connection | 45 | 20 | 1.25 |
+| Bottom-level tables unchanged, and an overlay of the newer entries | 60 | 15 | 1.7 |
+| *Not taken:* a budget of 50% instead of 25%, and two ingestions | 119, 101, 114 | 14 to 16 | 1.5, 1.5, 1.7 |
+
+| Not built | Why |
+|---|---|
+| Shipping the upper levels too | Pebble ingests no table whose first entry has a sequence number, and their bounds differ from the bottom level's |
+| Pieces of a table, with Pebble's `CopySpan` | Each piece gets the whole table's filter, which multiplies the resident metadata |
+| Merging the upper levels on the receiver | It would cost one receiver what it now costs eight sources together |
+| A page in one message | A table and its overlay take 40 MB, which exceeds a send queue. Twelve do not fit in a small node |
+| A budget that follows the clients' latency | It was built for [catch-up](catch-up.md) and showed no gain. The budget counts elapsed time, so a busy source already slows down |
+
+## Design
+
+- **A source keeps no state.** A file is named by its number, and an overlay continues at a later version, since the receiver repeats all later mutations anyway. If a compaction has replaced the tables, the page starts again as rows.
+- **The overlay needs no resident metadata,** which the largest nodes lack for their lower levels.
+- **A range stays with its source,** because each change costs the rest of a table as rows.
+- **The receiver checks CRCs without decompressing,** and the first and last key. The source reads no data block of most shipped tables, so it learns of damage from the request for rows that follows.
+- **Only the first page of a range is built at the normal thread priority,** so that small ranges still leave a saturated source.
+- **Pages bypass the send buffer.** Copying and compressing them held the connection's lock, for which the event loop waits. This came after the measurement on the quiet machine, and its own gain is unknown.
+
+A wrong guess was that the bottom level has no sequence numbers. After a fast load a fifth of its bytes had some. Such a table is still ingestible if its keys are unique, which one scan shows. For all pages of a node with 1.8 GB, on a busy machine:
+
+| | Rows, MB | Overlays, MB | Unchanged, MB | CPU seconds |
+|---|---|---|---|---|
+| Only tables with one sequence number | 487 | 377 | 931 | 18.2 |
+| **Also those with unique keys** | 269 | 458 | 1,065 | 14.0 |
+
+## Result
+
+`test/measure/refill` with 86868be on a quiet 32-core machine: three nodes with every role, two cores and 2.4 GB each, on one disk, under 500 payments a second. The data was in the page cache. A first run exceeded its 60 s, start and 15 s of quiet load included, and left no output.
+
+| MB/s, whole refill | In its second half | Unchanged | Source ms per MB | Write p99 (ms), before and during | Read p99 |
+|---|---|---|---|---|---|
+| 82 | 116 | 59% | 15.5 | 5.0, 10.5 | 2.3, 5.0 |
+| 91 | 104 | 59% | 10.5 | 4.4, 9.5 | 2.2, 4.9 |
+
+The first 4 to 10 s are slow, while the budget rises from 2%. **The target of 100 MB/s holds only after that, and p99 doubles instead of staying within 1.5 times.** The sources' CPU time includes the erased node's share of the reads.
+
+With one core a node on a busy machine and 1.9 GB, 0.3.0's copier took 102 s, and this one 51, 49 and 56 s. After one of those the replicas were compared, and agreed on 24 million rows.
+
+## What stands in the way
+
+- **Eight sources are not measured:** the workload of that run did not start. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
+- **The entries above the bottom level** were a third of this young tree, and cost 17 ms per MB. At a level ratio of 5 they are a fifth.
+- **The cause of the doubled p99 is not isolated.** In the prototype read p99 rose as much at every rate, probably because two nodes serve all reads.
+- **Summaries are not shipped,** so the first Query of each table builds one.
