@@ -23,6 +23,18 @@ A node that stays slow is given a fictitious load of half the mean, then three q
 
 A payment writes about ten ranges, so over half of all payments write to any one node of 40. The narrower scope therefore spares mostly reads. For that reason the second replica may lag 1 s instead of 250 ms while the third keeps up.
 
+## On one machine
+
+`test/measure/slow-storage` ran three times for each of 8ad7e33 and ab2910b, alternately, on a quiet 32-core machine whose host still withheld up to a tenth of the CPU time. No run had a violation.
+
+| | Before | After |
+|---|---|---|
+| Write p99 in ms at 60,000 calls a second, with two of nine storage nodes stopped for 80 of every 100 ms | 45, 30, 14 | 39, 63, 19 |
+| Refused attempts in the 4 s after that | 0, 0, 0 | 0, 6,344, 156 |
+| Thousands of calls answered a second, of 240,000 | 120, 97, 132 | 118, 136, 132 |
+
+So this shows no gain. Each API node's own hedging already avoids such a node, and the two kept up with their writes. It shows a loss: the throttle of all commits only delays calls at first, but the narrower one refused them at the first sign of pressure, and 40 calls failed in one run. Which signal it was is not recorded. Now the pressure must last 1.8 s, and the allowance for the second replica covers its compaction backlog too. That change has only been tested in the model.
+
 ## The bulkhead
 
 One wait of 20 ms marked a node as overloaded for 2 s, and any wait of 2 ms prolonged that, so brief pauses kept most nodes marked. Their reads shared one limit, which any one slow node cut. Now a node is marked when most of its messages wait for 400 ms, or one waits 100 ms. The limit falls only while most of the bulkhead's own messages wait.

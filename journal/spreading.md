@@ -41,6 +41,8 @@ With no `WarmThroughput`, the busiest node's load as a multiple of the mean, one
 
 The remaining 1.6 is a stream shard. This run did not scale the shards' threshold, so it had too few.
 
+At full size (fa806e5, one run), new tables then had the full rate from the first second, with no refusal. Writes took 45 / 125 ms (p50 / p99) in the first 3 s, and 41 / 113 later. That build also had other changes, and [a corrected bulkhead](slow-nodes.md#the-bulkhead).
+
 ## Options that were not built
 
 | Option | Why not |

@@ -66,19 +66,27 @@ type throttle struct {
 	lastPressure float64
 	// sheddingRoundCount counts the consecutive rounds in which bulk commits were shed.
 	sheddingRoundCount int
-	reason             string
+	// excessRoundCount counts the consecutive rounds with a pressure above 1.
+	excessRoundCount int
+	reason           string
 }
 
 // update adjusts the admitted share by the level and the slope of the worst pressure. The slope damps it, since
 // a queue shows a change only later. Bulk commits follow bulkPressure, which is at least worst.pressure.
-func (t *throttle) update(worst signal, bulkPressure float64) (shedPercent uint8, shedsBackground bool) {
+func (t *throttle) update(worst signal, bulkPressure float64, graceRoundCount int) (
+	shedPercent uint8, shedsBackground bool,
+) {
+	t.excessRoundCount++
+	if worst.pressure <= 1 {
+		t.excessRoundCount = 0
+	}
 	admittedShare := 1 - t.shedShare
 	switch {
 	case worst.pressure < idlePressure:
 		admittedShare += recoveryStep
 	case math.IsInf(worst.pressure, 1):
 		admittedShare = minAdmittedShare
-	case admittedShare < 1 || (worst.pressure > 1 && t.sheddingRoundCount >= bulkRoundCount):
+	case admittedShare < 1 || (t.excessRoundCount > graceRoundCount && t.sheddingRoundCount >= bulkRoundCount):
 		change := errorGain*(setpointPressure-worst.pressure) + slopeGain*(t.lastPressure-worst.pressure)
 		admittedShare *= 1 + min(max(change, -maxChangePerRound), maxChangePerRound)
 	}
@@ -121,9 +129,9 @@ func (c *cluster) updateAdmission() wire.Admission {
 	} else {
 		worst, bulkPressure = slices.MaxFunc([]signal{storage.worst, worst}, compareSignals), a.lastPressure
 	}
-	a.ShedPercent, a.ShedsBackground = a.allCommits.update(worst, bulkPressure)
+	a.ShedPercent, a.ShedsBackground = a.allCommits.update(worst, bulkPressure, 0)
 	var hasLaggingRanges bool
-	a.RangeShedPercent, hasLaggingRanges = a.laggingRanges.update(scoped.worst, scoped.bulkPressure)
+	a.RangeShedPercent, hasLaggingRanges = a.laggingRanges.update(scoped.worst, scoped.bulkPressure, rangeGraceRoundCount)
 	if !hasLaggingRanges {
 		a.LaggingNodes, a.MinLaggingReplicas = "", 0
 	}
@@ -149,7 +157,7 @@ func (c *cluster) getReplicaSignal(node *nodeState) signal {
 	case backlogPressure > lagPressure && node.getStorage().BacklogPercent >= usualBacklogPercent:
 		return signal{backlogPressure, node, "is behind with flushes or compactions"}
 	default:
-		return signal{lagPressure, node, causeLag}
+		return signal{lagPressure, node, "is behind with applying commits"}
 	}
 }
 

@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	causeLag string = "is behind with applying commits"
-	// While one replica of a range keeps up and takes its reads, the second may lag by lagAllowance times targetLag.
+	// While one replica of a range keeps up and takes its reads, the second may have lagAllowance times the pressure.
 	// That needs more than minNodesPerReplica nodes for each replica, so that those reads spread over several.
 	lagAllowance       float64 = 4
 	minNodesPerReplica int     = 2
+	// A small commit to a lagging range is refused, where the throttle of all commits first only delays it.
+	// So the pressure must last for rangeGraceRoundCount rounds, which a flush or a brief stall does not.
+	rangeGraceRoundCount int = 8
 	// Throttling is limited to the lagging nodes while those are at most one in these counts of the storage nodes:
 	// the first if it covers only the ranges that they share, and the second if it covers all of their ranges.
 	sharedRangesNodeDivisor int = 2
@@ -56,7 +58,7 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 			result.addLaggingNodes(signals)
 			result.needsAllCommits = result.needsAllCommits || math.IsInf(decisive.pressure, 1) || !c.isFollowing(decisive.node)
 		}
-		if hasAllowance && decisive.cause == causeLag && !isRecovering(signals[0]) {
+		if hasAllowance && !math.IsInf(decisive.pressure, 1) && !isRecovering(signals[0]) {
 			decisive.pressure = max(decisive.pressure/lagAllowance, signals[0].pressure)
 		}
 		if decisive.pressure > result.worst.pressure {

@@ -145,3 +145,24 @@ func TestThrottlingIsLimitedToTheLaggingRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingRangeRefusesOnlyBulkCommitsWhileItsReadsAreServed(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit         func(*wire.Report)
+		replicaCount int
+		duration     time.Duration
+	}{
+		"a brief lag of all replicas": {reportLag(450 * time.Millisecond), 3, 1500 * time.Millisecond},
+		"a backlog of two":            {reportBacklog, 2, 5 * time.Second},
+	} {
+		m := newBusyModel(t, 12)
+		r := m.ranges[1]
+		m.editReportsOf(test.edit, r.Replicas[:test.replicaCount]...)
+		for range test.duration / planInterval {
+			m.runFor(planInterval)
+			if a := m.admission.Admission; a.ShedPercent+a.RangeShedPercent > 0 || !a.IsRangeLagging(r.KeyRange) {
+				t.Fatalf("%s: the admission is %+v", name, a)
+			}
+		}
+	}
+}
