@@ -22,6 +22,17 @@ A node writes one heartbeat, with its identity and load, and reads one summary. 
 | Gossip between API nodes | Nodes without a peer address have no connections |
 | A tree of summaries | The one scan of 1,000 rows a second does not need it |
 
+## The yield on real processes
+
+The simulated test holds payments within twice their quiet latency. Real processes showed no gain: three store nodes shared one core, one API node had 400 scanning clients, and another had 500 calls a second of `peak`.
+
+| | A write's p99 in ms, four runs | Scanned MB/s |
+|---|---|---|
+| Without the other node's rate | 45, 78, 37, 44 | 186, 145, 206, 188 |
+| With it | 49, 37, 34, 164 | 178, 175, 185, 139 |
+
+The quiet p99 was 7 to 17 ms. The limit did apply, in 9 of 16 samples against 2. The likely cause is that payments waited for the core that the three processes shared, which a storage node's queue does not show. It needs a run on separate machines.
+
 ## Costs
 
 A demand reaches the other nodes up to 250 ms later than before, and a dead node leaves their lists up to a heartbeat later. Probes still move its hot items within 0.3 s. The summary holds the 1,024 busiest subjects of rate limits; for any other, a node acts as if it were alone.

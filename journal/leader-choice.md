@@ -34,6 +34,8 @@ All on four cores of a busy machine, with nine store nodes, 2,000 calls a second
 
 The role moved after about 5 s, and no call failed. The slow node reported 26 to 41 ms, and the others under 1 ms. In some runs of both builds, up to 8 attempts had an unknown outcome and were repeated. Where their time was recorded, it was the first 0.5 s of the fault, not the transfer.
 
+**A busy leader.** Six store nodes were offered 30,000 calls a second for 50 s, and answered 18,100. All reported 0.6 to 1.3 ms, and the role stayed.
+
 **The cost of a transfer.** Raft needs 2 ms, yet with regions the slowest write took 222 to 243 ms in each of four transfers. A node's watch of the topology did not name its term, so one that started just after the election waited for the next change. Log nodes then sent their notices to the former leader until their next report, and each batch waited for its timeout. The watch now names the term and waits through a short election, and a refused call is repeated after 2 ms instead of 20. The slowest write of three transfers was then 62, 33 and 50 ms, beside 41 with none. In simulated time it fell from over 210 ms to under 20.
 
 **The leader's zone is cut off.** At full size the p99 had been 3 s for the whole minute. The guess was that calls kept waiting for cut-off peers, and nothing supports it:
