@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -46,6 +47,30 @@ func TestRestartKeepsStoreAddressesAndRoles(t *testing.T) {
 		if expected := 3*options.APINodeCount + 2*options.StoreNodeCount; len(addresses) != expected {
 			t.Errorf("%v: %d distinct addresses, expected %d", change, len(addresses), expected)
 		}
+	}
+}
+
+func TestRegionsAreSpreadAndKeptAcrossRestarts(t *testing.T) {
+	options := Options{Directory: t.TempDir(), APINodeCount: 3, StoreNodeCount: 9, RegionCount: 3, BasePort: 8000}
+	first, err := options.planNodes(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodeCounts, zones := map[string]int{}, map[string]bool{}
+	for _, node := range first {
+		nodeCounts[node.Argv[slices.Index(node.Argv, "--region")+1]]++
+		zones[node.Zone] = true
+	}
+	if len(zones) != 9 || len(nodeCounts) != 3 || nodeCounts[first[0].Region] != 4 {
+		t.Errorf("%d zones and the node counts %v, expected 9 zones and 4 nodes in each region", len(zones), nodeCounts)
+	}
+	options.RegionCount = 0
+	if second, err := options.planNodes(first[3:]); err != nil || !reflect.DeepEqual(second, first) {
+		t.Errorf("a restart without --regions has the nodes %v, error %v", second, err)
+	}
+	options.RegionCount = 1
+	if _, err := options.planNodes(first[3:]); err == nil || !strings.Contains(err.Error(), "created with --regions 3") {
+		t.Errorf("a restart with --regions 1 has the error %v", err)
 	}
 }
 

@@ -138,8 +138,13 @@ func formatRegions(regions []wire.RegionStatus) string {
 	return strings.Join(names, ", ") + "; " + cmp.Or(strings.Join(losses, "; "), "any one can be lost now")
 }
 
-// formatZone returns the zone of a node, after its region if it has one.
-func formatZone(region, zone string) string { return strings.TrimSpace(region + " " + zone) }
+// formatZone returns the zone of a node, after its region unless the zone's name starts with that.
+func formatZone(region, zone string) string {
+	if strings.HasPrefix(zone, region) {
+		return zone
+	}
+	return strings.TrimSpace(region + " " + zone)
+}
 
 func (r *Report) formatAPINodes() Section {
 	section := Section{Title: "API nodes", TextColumnCount: 5, Headings: []string{

@@ -122,6 +122,19 @@ func DescribeLayoutRisk(topology *wire.Topology, voterNames []string) string {
 	return ""
 }
 
+// findIrreplaceableVoter returns a draining voter whose replacement would give a region a majority.
+func (c *cluster) findIrreplaceableVoter() *nodeState {
+	remaining := selectMatches(c.nodes, func(node *nodeState) bool { return !node.IsDraining })
+	if !c.Topology.SpansRegions || c.countDomains(remaining) >= wire.MinRegionCount {
+		return nil
+	}
+	index := slices.IndexFunc(c.nodes, func(node *nodeState) bool { return node.IsDraining && c.isVoter(node) })
+	if index < 0 {
+		return nil
+	}
+	return c.nodes[index]
+}
+
 // describeRegions returns the regions in the order of ListLeaderRegions, unless there is at most one.
 func (c *cluster) describeRegions() (statuses []wire.RegionStatus) {
 	regions := c.Topology.ListLeaderRegions()

@@ -123,6 +123,9 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	for _, node := range c.nodes {
 		addProblem(node.IsDown, actionNodeDown, "node %s is down", node.Name)
 	}
+	if node := c.findIrreplaceableVoter(); node != nil {
+		addProblem(true, actionRegions, "draining node %s keeps its vote until a third region has a store node", node.Name)
+	}
 	isUnreported := func(node *nodeState) bool { return !node.IsDown && !c.isLive(node) }
 	addProblem(c.isLeaderNew() && (status.UnknownRangeCount > 0 || slices.ContainsFunc(c.nodes, isUnreported)), actionNewLeader,
 		"the sequencer has a new leader, which does not know the state of every node yet")
