@@ -134,7 +134,16 @@ func (r *randomRun) loseRegion() {
 	if absent == "" { // Its batches stay in the region, while order records leave it.
 		nodes := r.listRegionNodes(lost)
 		unblock = r.blockLinks([]string{nodes.apiNodes[0].name}, r.listHostsOutside(nodes), false)
-		time.Sleep(r.drawDuration(100*time.Millisecond, time.Second))
+		// If such a batch commits, the region is destroyed before another has pulled it.
+		answered := make(chan struct{})
+		r.lateRequests.Go(func() {
+			defer close(answered)
+			_, _ = r.sendProbe(nodes.apiNodes[0])
+		})
+		select {
+		case <-answered:
+		case <-time.After(r.drawDuration(300*time.Millisecond, time.Second)):
+		}
 	}
 	replace := r.destroyRegion(lost)
 	unblock()
@@ -215,6 +224,12 @@ func (r *randomRun) destroyRegion(region string) (replace func()) {
 	}
 }
 
+func (r *randomRun) sendProbe(node *apiNode) (history.Response, error) {
+	id := fmt.Sprint("probe-", r.lastTokenID.Add(1))
+	body := fmt.Sprintf(`{"TableName":%q,"Item":{"id":{"S":%q}}}`, probeTable, id)
+	return node.sendRequest(history.Request{Operation: "PutItem", Body: []byte(body), InvocationID: id}, time.Now())
+}
+
 // startProbe writes through node, one call at a time. stop returns the longest time without an acknowledgement.
 func (r *randomRun) startProbe(node *apiNode) (stop func() time.Duration) {
 	var longestStall time.Duration
@@ -222,11 +237,8 @@ func (r *randomRun) startProbe(node *apiNode) (stop func() time.Duration) {
 	stopped, commitTime := make(chan struct{}), time.Now()
 	probing.Go(func() {
 		for {
-			id := fmt.Sprint("probe-", r.lastTokenID.Add(1))
-			body := fmt.Sprintf(`{"TableName":%q,"Item":{"id":{"S":%q}}}`, probeTable, id)
-			request := history.Request{Operation: "PutItem", Body: []byte(body), InvocationID: id}
 			sendTime := time.Now()
-			response, err := node.sendRequest(request, sendTime)
+			response, err := r.sendProbe(node)
 			if duration := time.Since(sendTime); duration > maxRegionStall/3 || response.Status != http.StatusOK {
 				r.logEvent("a probe took %v: %s, error %v", duration, response.Body, err)
 			}
