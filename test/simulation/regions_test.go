@@ -44,10 +44,7 @@ func TestLossOfARegion(t *testing.T) {
 			`"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],`+
 			`"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`)
 		r.SetRoundTrips(drawElement(r, regionRoundTrips))
-		order := []string{storetest.GetRegion(r.random.IntN(regionCount))}
-		if _, err := locator.CallLeader(r.t.Context(), r.Admin.Locator, wire.SetLeaderRegions, order); err != nil {
-			r.t.Fatal(err)
-		}
+		r.setLeaderRegion(storetest.GetRegion(r.random.IntN(regionCount)))
 		r.splitRanges()
 		if r.drawChance(30) {
 			r.hasLatentCorruption = true // no disk is lost or corrupted before the region
@@ -57,15 +54,19 @@ func TestLossOfARegion(t *testing.T) {
 	})
 }
 
-// The storage nodes of two regions are down for longer than a flush takes, and then the third region is destroyed.
+// The storage nodes of two regions are down for longer than a flush takes, and then the third is destroyed.
+// That one leads, and at the end its API node reaches only its own three log nodes.
 func TestLossOfTheOnlyRegionWithCurrentReplicas(t *testing.T) {
-	runSeedsOnLayouts(t, max(1, *regionSeedCount/2), regionLayouts[2:3], func(r *randomRun) {
+	layouts := []storetest.Options{{NodeCount: 15, RegionCount: regionCount, StorageNodeCount: 6}}
+	runSeedsOnLayouts(t, max(1, *regionSeedCount/2), layouts, func(r *randomRun) {
 		r.SetRoundTrips(drawElement(r, regionRoundTrips))
 		r.splitRanges()
 		r.runRound(func() {
 			r.operations.Wait() // their timeouts are shorter than the round
 			var repairs []func()
 			regions := r.random.Perm(regionCount)
+			lost := storetest.GetRegion(regions[2])
+			r.setLeaderRegion(lost)
 			durations := []time.Duration{r.options.Policy.RebuildDelay + 10*time.Second, 2 * wire.FlushInterval}
 			for index, duration := range durations {
 				for _, machine := range r.listRegionNodes(storetest.GetRegion(regions[index])).machines {
@@ -75,12 +76,20 @@ func TestLossOfTheOnlyRegionWithCurrentReplicas(t *testing.T) {
 				}
 				r.sleepUnderLightLoad(duration, func() {})
 			}
-			replace := r.destroyRegion(storetest.GetRegion(regions[2]))
+			repairs = append(repairs, r.confineAPINode(lost))
+			time.Sleep(2 * time.Second)
+			replace := r.destroyRegion(lost)
 			r.runRepairs(repairs, time.Second)
 			r.waitForService()
 			replace()
 		})
 	})
+}
+
+func (r *randomRun) setLeaderRegion(region string) {
+	if _, err := locator.CallLeader(r.t.Context(), r.Admin.Locator, wire.SetLeaderRegions, []string{region}); err != nil {
+		r.t.Fatal(err)
+	}
 }
 
 // waitUntilLossIsTolerated returns as soon as the status allows the loss of region.
@@ -131,19 +140,9 @@ func (r *randomRun) loseRegion() {
 		time.Sleep(r.drawDuration(time.Millisecond, 3*time.Second))
 	}
 	unblock := func() {}
-	if absent == "" { // Its batches stay in the region, while order records leave it.
-		nodes := r.listRegionNodes(lost)
-		unblock = r.blockLinks([]string{nodes.apiNodes[0].name}, r.listHostsOutside(nodes), false)
-		// If such a batch commits, the region is destroyed before another has pulled it.
-		answered := make(chan struct{})
-		r.lateRequests.Go(func() {
-			defer close(answered)
-			_, _ = r.sendProbe(nodes.apiNodes[0])
-		})
-		select {
-		case <-answered:
-		case <-time.After(r.drawDuration(300*time.Millisecond, time.Second)):
-		}
+	if absent == "" {
+		unblock = r.confineAPINode(lost)
+		time.Sleep(r.drawDuration(100*time.Millisecond, time.Second))
 	}
 	replace := r.destroyRegion(lost)
 	unblock()
@@ -181,6 +180,12 @@ func (s nodeSet) listHosts() (hosts []string) {
 func (r *randomRun) listHostsOutside(nodes nodeSet) []string {
 	inside := nodes.listHosts()
 	return slices.DeleteFunc(r.listHosts(), func(host string) bool { return slices.Contains(inside, host) })
+}
+
+// confineAPINode keeps the batches of region inside it, while order records still leave it.
+func (r *randomRun) confineAPINode(region string) (unblock func()) {
+	nodes := r.listRegionNodes(region)
+	return r.blockLinks([]string{nodes.apiNodes[0].name}, r.listHostsOutside(nodes), false)
 }
 
 func (r *randomRun) crashRegion(region string) (restart func()) {
