@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -33,6 +34,8 @@ const (
 	rankTicks          = 3
 	electionTicks      = 20
 	maxBackoffExponent = 4
+	// regionRankTicks separates regions by a pre-vote's round trip and the way of the vote request.
+	regionRankTicks = int(wire.MaxRegionRoundTrip * 3 / 2 / tickInterval)
 )
 
 // electionTimer replaces the library's timer, whose random delay of up to one
@@ -87,10 +90,25 @@ func (r *raftMember) canCampaign() bool {
 func (r *raftMember) isLogBehind() bool { return r.getLastEntry().Compare(r.minCandidateLog) < 0 }
 
 func (r *raftMember) scheduleCampaign(delayTicks int) {
+	spansRegions := r.state.Topology.SpansRegions
 	rank := r.state.Configuration.Voters.CountMembers(func(voter membership.Member) bool {
-		return voter.Name < r.self.Name && voter.RaftID != r.election.previousLeaderID
+		return voter.Name < r.self.Name && voter.RaftID != r.election.previousLeaderID &&
+			(!spansRegions || voter.Region == r.self.Region)
 	})
 	r.election.remainingTicks = delayTicks + rank*rankTicks
+	if spansRegions {
+		r.election.remainingTicks += r.getRegionRank() * regionRankTicks
+	}
+}
+
+// getRegionRank follows the order of leader regions, but puts that of the previous leader last, since it may be lost.
+func (r *raftMember) getRegionRank() int {
+	regions, voters := r.state.Topology.ListLeaderRegions(), r.state.Configuration.Voters
+	if index := voters.FindID(r.election.previousLeaderID); index >= 0 {
+		previous := voters[index].Region
+		regions = append(slices.DeleteFunc(regions, func(region string) bool { return region == previous }), previous)
+	}
+	return max(0, slices.Index(regions, r.self.Region))
 }
 
 // waitForElection lets the election that this node voted in finish. The delay
