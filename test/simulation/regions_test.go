@@ -57,7 +57,10 @@ func TestLossOfARegion(t *testing.T) {
 // The storage nodes of two regions are down for longer than a flush takes, and then the third is destroyed.
 // That one leads, and at the end its API node reaches only its own three log nodes.
 func TestLossOfTheOnlyRegionWithCurrentReplicas(t *testing.T) {
-	layouts := []storetest.Options{{NodeCount: 15, RegionCount: regionCount, StorageNodeCount: 6}}
+	layouts := []storetest.Options{
+		{NodeCount: 15, RegionCount: regionCount, StorageNodeCount: 6},
+		{NodeCount: 18, RegionCount: regionCount, StorageNodeCount: 9},
+	}
 	runSeedsOnLayouts(t, max(1, *regionSeedCount/2), layouts, func(r *randomRun) {
 		r.SetRoundTrips(drawElement(r, regionRoundTrips))
 		r.splitRanges()
