@@ -30,8 +30,5 @@ func (l *leader) chooseRecordInterval(transactionCount int) time.Duration {
 	if transactionCount > busyTransactionCount {
 		interval *= 2
 	}
-	if topology.SpansRegions { // Each record costs several wide-area messages.
-		interval = max(interval, 2*recordInterval)
-	}
 	return max(interval, time.Duration(min(max(storageCount, 1), relay.MinStorageNodeCount))*recordIntervalPerStorageNode)
 }
