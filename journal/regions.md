@@ -1,0 +1,77 @@
+# Surviving the loss of a region
+
+## Problem
+
+The only answer to the loss of a region was a restore, which lost 79 of 759 acknowledged payments in one trial. Zones could stand for regions, but that was unsafe. A voter that was silent for 5 s was replaced from any zone, which put three of five in one. Its loss then needed a forced recovery, in 10 of 24 simulated runs. An asynchronous standby would save about 11 ms a write between near regions, and lose its lag: 75,000 payments a second at the peak. So one synchronous cluster spans three regions.
+
+## Safety
+
+[Four rules](../docs/design/membership.md#failure-domains) hold over failure domains. Each was removed in turn from the simulation:
+
+| Removed | Failing seeds | Symptom |
+|---|---|---|
+| No region gains a majority of the voters | 3 of 20 | No leader |
+| A batch is in two regions | 8 of 8 | Storage waits for a lost batch |
+| The log is kept until two regions have flushed | 8 of 8 | The surviving replicas are behind the trim version |
+| No range is rebuilt into one region | 4 of 4 | No replica is left |
+| Replicas are spread by region | 18 of 20 | The status never becomes healthy |
+
+The first and last rows are `TestLossOfARegion` on nine nodes, and the others `TestLossOfTheOnlyRegionWithCurrentReplicas`. The random test never noticed the rule for batches (0 of 40): pushes reach the other regions before the commit, and those flush within seconds.
+
+**Zones get the rule for trimming, but not the limit on voters.** 1b3a7b0 gave them both. A voter then stayed missing whenever its zone had no spare node, and three fault tests failed, which require that any failed voter is replaced. The limit protects against the destruction of a second zone while the first is absent. It costs one tolerated node failure for as long as the voter is missing, which is the more frequent case. A zone can therefore still hold a majority during another's absence.
+
+**Regions count from three, and down to two.** With a threshold of two, one mistyped `--region` would make every write depend on that node. With a fixed threshold of three, draining a lost region would let batches stay in one.
+
+## Locality
+
+The figures are write p50 / p99 in ms in `TestRegionModel`, from region A, which leads. Round trips are 12 (A-B), 65 (A-C) and 50 ms (B-C).
+
+| Change | Before | After |
+|---|---|---|
+| A hedge timer for each region, and two copies at home and one in each other region; 2,000 calls a second | 29 / 74 | 29 / 30 |
+| The same, and a write's read version from a local voter; 5 calls a second | 92 / 96 | 27 / 28 |
+| The nearest voters confirm a version, with up to 128 rounds in flight; read p99 from C | 85 | 67 |
+| Hot items' owners in the leader's region; Pay in `hot-ordinary` on real processes, one run | 57 / 76 | 31 / 52 |
+
+The first three landed together (e7130c8). In one region, the peak model's latency and packet rates did not change: the leader sent 13,200 to 14,600 packets a second before, and 13,100 to 14,700 after, in 11 runs each.
+
+On real processes, with a network namespace for each region and 660 calls a second on four shared cores, the medians of three runs were as follows. The worst p99 of a write in A or B was 88.
+
+| Client in | Write | Read | With round trips of 30 ms: write | Read |
+|---|---|---|---|---|
+| A | 32 / 44 | 14 / 22 | 70 / 76 | 32 / 37 |
+| B | 32 / 47 | 15 / 21 | 70 / 78 | 32 / 38 |
+| C | 86 / 96 | 68 / 76 | 70 / 82 | 33 / 39 |
+
+## Bytes between regions
+
+A payment's batches take about 2.95 kB. The rest is Raft, conflict sets and version rounds, and depends more on time than on load. Real processes sent 15.5 kB a payment at 90 payments a second, 5.2 at 880, and 3.4 at 1,840, where they were overloaded. The model gives the rest without TCP and TLS, at 2,000 payments a second:
+
+| Option | Bytes | Write, with round trips of 30 ms |
+|---|---|---|
+| As in one region | 2,110 | 64.7 / 66.5 |
+| **Clients wait 2 ms instead of 1 while replies are pending** | 1,400 | 65.1 / 67.7 |
+| The leader also proposes only every 2 ms (881c1dd) | 1,060 | 65.7 / 69.6. With 12 ms, it cost 1.7 / 3.6 |
+
+So the target of 4 kB is missed by about 0.4 kB at that rate, by an estimate that adds the two parts.
+
+## Stalls
+
+The target is 1.5 s without a commit in a healthy region. Runs of 100 to 500 seeds found these:
+
+| Stall | Cause | Fix |
+|---|---|---|
+| 1.64 s | A batch tried each log node of the lost region in turn, before the region that had just returned | Once one remote append is overdue, every region gets one |
+| 1.50 s | The late answers after a partition raised that region's hedge delay to 1 s | They stay out of its mean |
+| 1.65 s | Campaigns 30 ms apart split the vote twice, since all three survivors had to agree | Regions campaign 120 ms apart. That raised the median from 0.70 to 0.75 s |
+| 1.56 s | Unknown. It occurred once, in a region that did not lead, 0.5 s after splits. Twelve repetitions of the seed stalled for under 0.4 s | None |
+
+They also found [a range that kept a lost replica](bugs/range-confined-to-a-region.md). After these fixes (bb62d9b), 500 of 500 seeds passed, with stalls of 0.76 s at the median and 1.29 s at most. On real processes, the destruction of the leader's region as another returned stalled commits for 0.99 s, in one run.
+
+## What stands in the way
+
+- A write takes two round trips, since its batch is durable before it is ordered. A prototype that holds the Raft append until the batch arrives, and lets followers conclude commits, took 18 / 21 ms in A.
+- Each region has one replica, so a read leaves the region while that is down.
+- The farthest region's holder is not in the order record, so its storage pulls missed slices from another region.
+- A region whose nodes have restarted votes again only once a leader admits them. If the leader's region is destroyed in that second, the cluster needs a forced recovery. The status shows that time.
+- A key reservation lasts about 100 ms, which a retry from a far region can exceed. That was not measured, and neither were packet loss and limited bandwidth.
