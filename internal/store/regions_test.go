@@ -68,3 +68,18 @@ func TestClusterGainsRegionsAndOutlivesItsFirst(t *testing.T) {
 		}
 	})
 }
+
+// The node's own answer names no other sequencer, and precedes those of the other regions.
+func TestNodeAtANewAddressFindsVotersInOtherRegions(t *testing.T) {
+	const roundTrip = 60 * time.Millisecond
+	options := storetest.Options{NodeCount: 3, RegionCount: 3}
+	runLoadedCluster(t, options, func(t *testing.T, cluster *storetest.Cluster, _ []string) {
+		cluster.SetRoundTrips(storetest.RoundTrips{roundTrip, roundTrip, roundTrip})
+		moved := cluster.Machines[1]
+		moved.Shutdown()
+		time.Sleep(5 * time.Second)
+		moved.Address = moved.Host + ":7001"
+		moved.Start()
+		waitUntilSettled(t, cluster)
+	})
+}

@@ -58,29 +58,42 @@ func (l *Locator) discoverSequencers(ctx context.Context) []string {
 	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), hintSourceCount)] {
 		sources = append(sources, nodes[index].Address)
 	}
-	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
-	defer cancel()
-	hints := make(chan []string, len(sources))
+	roundContext, endRound := context.WithCancel(ctx)
+	defer endRound()
+	hasHint := make(chan bool, len(sources))
 	for _, address := range sources {
-		l.workers.Go(func() {
-			description, err := wire.DescribeNode.Call(ctx, l.client, address, struct{}{})
-			if err != nil && ctx.Err() == nil {
-				l.recordError(err)
+		l.workers.Go(func() { hasHint <- l.fetchHint(ctx, roundContext, address) })
+	}
+	for pendingCount := len(sources); pendingCount > 0 && roundContext.Err() == nil; pendingCount-- {
+		select {
+		case isUseful := <-hasHint:
+			if isUseful { // An unreachable seed must not delay the first contact.
+				defer time.AfterFunc(RetryInterval, endRound).Stop()
 			}
-			hints <- description.Sequencers
-		})
-	}
-	var candidates []string
-	for range sources {
-		hint := <-hints
-		if len(candidates) == 0 && len(hint) > 0 {
-			// An unreachable seed must not delay the first contact.
-			defer time.AfterFunc(RetryInterval, cancel).Stop()
+		case <-roundContext.Done():
 		}
-		candidates = append(candidates, hint...)
 	}
+	l.mu.Lock()
+	candidates := l.hints
+	l.hints = nil
+	l.mu.Unlock()
 	slices.Sort(candidates)
 	return slices.Compact(candidates)
+}
+
+// fetchHint adds the sequencers that the node at address names to l.hints, and reports whether there are
+// any. It outlasts its round, so that an answer from another region counts in the next one.
+func (l *Locator) fetchHint(ctx, roundContext context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	description, err := wire.DescribeNode.Call(ctx, l.client, address, struct{}{})
+	if err != nil && ctx.Err() == nil && roundContext.Err() == nil {
+		l.recordError(err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hints = append(l.hints, description.Sequencers...)
+	return len(description.Sequencers) > 0
 }
 
 func (l *Locator) fetchTopology(ctx context.Context, address string) error {
