@@ -42,6 +42,9 @@ func (l *Locator) followEach(ctx context.Context, addresses []string) (hasContac
 		}
 		l.recordError(err)
 	}
+	if hasContact {
+		l.takeHints() // they are older than that contact
+	}
 	return hasContact
 }
 
@@ -73,12 +76,16 @@ func (l *Locator) discoverSequencers(ctx context.Context) []string {
 		case <-roundContext.Done():
 		}
 	}
-	l.mu.Lock()
-	candidates := l.hints
-	l.hints = nil
-	l.mu.Unlock()
+	candidates := l.takeHints()
 	slices.Sort(candidates)
 	return slices.Compact(candidates)
+}
+
+func (l *Locator) takeHints() (hints []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	hints, l.hints = l.hints, nil
+	return hints
 }
 
 // fetchHint adds the sequencers that the node at address names to l.hints, and reports whether there are
