@@ -56,7 +56,8 @@ func runCopyUnderWrites(t *testing.T, overwriteCount int) {
 		second, random := h.startNode(2, vfs.NewCrashableMem()), rand.New(rand.NewPCG(1, 1))
 		h.loadRows()
 		for index := range overwriteCount {
-			h.commitMutations(kv.Set(getRowKey(5*index), fmt.Appendf(nil, "%x", rand.New(rand.NewPCG(2, uint64(index))).Perm(300))))
+			value := fmt.Appendf(nil, "%x", rand.New(rand.NewPCG(2, uint64(index))).Perm(300))
+			h.commitMutations(kv.Set(getRowKey(5*index), value))
 		}
 		h.network.SetDelay(getHostName(1), 60*time.Millisecond)
 		h.changeTopology(newAssignChange("", []wire.NodeID{1}, 2))
@@ -95,7 +96,8 @@ func runShipment(t *testing.T, prepare func(first *testNode), scenario func(h *h
 func TestCopyShipsMostBytesUnchanged(t *testing.T) {
 	runShipment(t, func(*testNode) {}, func(h *harness, _, second *testNode) {
 		h.runIdleTicks(2 * time.Second)
-		shipped, copied := testutil.ToFloat64(second.metrics.shippedBytes), testutil.ToFloat64(second.metrics.copiedBytes)
+		shipped := testutil.ToFloat64(second.metrics.shippedBytes)
+		copied := testutil.ToFloat64(second.metrics.copiedBytes)
 		if shipped < 0.95*copied || len(second.GetReport().Incomplete) > 0 {
 			h.t.Errorf("%.0f of %.0f bytes were shipped, and the report is %+v", shipped, copied, second.GetReport())
 		}
@@ -103,7 +105,8 @@ func TestCopyShipsMostBytesUnchanged(t *testing.T) {
 }
 
 func TestDamagedSourceSpreadsNoDamageAndLearnsOfIt(t *testing.T) {
-	runShipment(t, func(first *testNode) { first.corruptBlock(corruptOffset) }, func(h *harness, first, second *testNode) {
+	corrupt := func(first *testNode) { first.corruptBlock(corruptOffset) }
+	runShipment(t, corrupt, func(h *harness, first, second *testNode) {
 		h.runIdleTicks(600 * time.Millisecond)
 		if damagedCount := testutil.ToFloat64(first.metrics.damagedSpans); damagedCount != 1 {
 			h.t.Errorf("the source has found %.0f damaged spans, expected 1", damagedCount)
@@ -235,7 +238,8 @@ func (n *localNode) copyRow(key []byte) {
 	n.applyEvent(replica.Discard, spanset.Set{span})
 	n.advanceFlush()
 	n.advanceFlush()
-	requireNoError(n.t, n.finishPage(&page{requested: span, copied: span, source: &wire.Node{}, ingestError: n.ingestCopy(span, payload)}))
+	requireNoError(n.t, n.ingestCopy(span, payload))
+	requireNoError(n.t, n.finishPage(&page{requested: span, copied: span, source: &wire.Node{}}))
 	n.advanceFlush()
 	n.advanceFlush()
 }

@@ -41,7 +41,8 @@ func (t *transfer) copyPage() {
 			"source", t.source.Name, "error", t.fetchError)
 	}
 	// The source reads rows with their checksums, so it finds its damage, and ends the page before it.
-	if isChanged := rpc.GetStatus(t.fetchError) == rpc.StatusRejected; t.request.Form == formShipment && (isInvalid || isChanged) {
+	isChanged := rpc.GetStatus(t.fetchError) == rpc.StatusRejected
+	if t.request.Form == formShipment && (isInvalid || isChanged) {
 		t.request.Form, t.request.Version = formRows, t.getVersion()
 		t.fetchAndStore()
 	}
@@ -85,7 +86,8 @@ func (t *transfer) getVersion() kv.Version {
 // FetchOverlay implements engine.Transfer.
 func (t *transfer) FetchOverlay(span kv.Range, tableNumbers []uint64) ([]byte, error) {
 	return t.fetchPart(copyRequest{
-		Form: formOverlay, Version: t.getVersion(), Span: span, ByteLimit: t.request.ByteLimit, TableNumbers: tableNumbers,
+		Form: formOverlay, Version: t.getVersion(), Span: span,
+		ByteLimit: t.request.ByteLimit, TableNumbers: tableNumbers,
 	})
 }
 

@@ -31,7 +31,8 @@ func newRebuildingNode(t *testing.T) (*localNode, *rebuild) {
 	n := newLocalNode(t, vfs.NewMem(), "/storage", 4<<20)
 	n.commitStep(encodeMutations(parseSet("k1=wrong"), parseSet("k2=2")))
 	n.repairer.rebuild = &rebuild{span: rebuiltKeys, maintained: spanset.Set{rebuiltKeys}, staged: n.database.NewStagedRows()}
-	requireNoError(t, n.repairer.rebuild.staged.AddFile(rebuiltKeys, buildIngestion(t, rebuiltKeys, "k1=1", "k2=2").GetFile(), n.newTransfer()))
+	file := buildIngestion(t, rebuiltKeys, "k1=1", "k2=2").GetFile()
+	requireNoError(t, n.repairer.rebuild.staged.AddFile(rebuiltKeys, file, n.newTransfer()))
 	return n, n.repairer.rebuild
 }
 

@@ -50,7 +50,8 @@ type compactionScheduler struct {
 
 func newCompactionScheduler(db *DB) *compactionScheduler {
 	return &compactionScheduler{
-		db: db, needsGrant: make(chan struct{}, 1), limiter: rate.NewLimiter(minCompactionBytesPerSecond, 4*compactionStepBytes),
+		db: db, needsGrant: make(chan struct{}, 1),
+		limiter: rate.NewLimiter(minCompactionBytesPerSecond, 4*compactionStepBytes),
 	}
 }
 
@@ -104,7 +105,8 @@ func (s *compactionScheduler) grantCompactions() {
 		return
 	}
 	for s.db.background.Err() == nil && s.tryAcquireSlot() {
-		if isWaiting, _ := s.tree.GetWaitingCompaction(); !isWaiting || !s.tree.Schedule(&compactionGrant{scheduler: s}) {
+		isWaiting, _ := s.tree.GetWaitingCompaction()
+		if !isWaiting || !s.tree.Schedule(&compactionGrant{scheduler: s}) {
 			s.releaseSlot()
 			return
 		}
@@ -133,10 +135,10 @@ func (s *compactionScheduler) takeFailure() bool {
 func (s *compactionScheduler) observeIngestion(byteCount uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
-	s.recentBytes = s.recentBytes*math.Exp(-now.Sub(s.recentTime).Seconds()/ingestionRatePeriod.Seconds()) + float64(byteCount)
+	now, periodSeconds := time.Now(), ingestionRatePeriod.Seconds()
+	s.recentBytes = s.recentBytes*math.Exp(-now.Sub(s.recentTime).Seconds()/periodSeconds) + float64(byteCount)
 	s.recentTime = now
-	s.limiter.SetLimit(rate.Limit(max(compactionRateFactor*s.recentBytes/ingestionRatePeriod.Seconds(), minCompactionBytesPerSecond)))
+	s.limiter.SetLimit(rate.Limit(max(compactionRateFactor*s.recentBytes/periodSeconds, minCompactionBytesPerSecond)))
 	sendSignal(s.needsGrant)
 }
 

@@ -20,7 +20,8 @@ func measureCompactionRate(t *testing.T, flushCount int, flushInterval time.Dura
 		db.compactions.tryAcquireSlot() // no compaction starts before the last flush
 		for index := range flushCount {
 			time.Sleep(flushInterval)
-			db.flushMutations(append(newSets('i', index, 0, 9000), kv.Set([]byte("i"), nil), kv.Set([]byte("j"), nil))...)
+			sets := append(newSets('i', index, 0, 9000), kv.Set([]byte("i"), nil), kv.Set([]byte("j"), nil))
+			db.flushMutations(sets...)
 		}
 		startTime := time.Now()
 		(&compactionGrant{scheduler: db.compactions}).Done()
@@ -55,7 +56,8 @@ func TestCompactionRateFollowsTheIngestedBytes(t *testing.T) {
 			}
 			expected := float64(max(compactionRateFactor*bytesPerSecond, minCompactionBytesPerSecond))
 			if actual := float64(scheduler.limiter.Limit()); actual < expected || actual > 1.02*expected {
-				t.Errorf("the limit is %.0f after ingestions of %d bytes a second, expected %.0f", actual, bytesPerSecond, expected)
+				t.Errorf("the limit is %.0f after ingestions of %d bytes a second, expected %.0f",
+					actual, bytesPerSecond, expected)
 			}
 		}
 	})

@@ -52,7 +52,8 @@ func (f *memoryFile) Abort()        {}
 
 // encode reuses the memory of the first file.
 func (c *spanCopy) encode() []byte {
-	payload, footer := c.Table, copyFooter{Span: c.Span, TableSize: len(c.Table), TableEnd: c.TableEnd, Shipped: c.Shipped}
+	payload := c.Table
+	footer := copyFooter{Span: c.Span, TableSize: len(c.Table), TableEnd: c.TableEnd, Shipped: c.Shipped}
 	for _, run := range c.Runs {
 		footer.Runs = append(footer.Runs, runFooter{run.Keys, len(run.Content)})
 		if len(payload) == 0 {
@@ -84,7 +85,9 @@ func decodeCopy(payload []byte) (spanCopy, error) {
 	if totalSize != len(files) {
 		return spanCopy{}, errTruncated
 	}
-	copied := spanCopy{Span: footer.Span, Table: files[:footer.TableSize], TableEnd: footer.TableEnd, Shipped: footer.Shipped}
+	copied := spanCopy{
+		Span: footer.Span, Table: files[:footer.TableSize], TableEnd: footer.TableEnd, Shipped: footer.Shipped,
+	}
 	files = files[footer.TableSize:]
 	for _, run := range footer.Runs {
 		copied.Runs, files = append(copied.Runs, copiedRun{run.Keys, files[:run.Size]}), files[run.Size:]

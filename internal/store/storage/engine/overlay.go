@@ -69,6 +69,7 @@ func mergeInputs(inputs []*overlayInput, w *copyWriter) (end []byte, err error) 
 		}
 	}
 	var key []byte
+	clearsKey := func(input *overlayInput) bool { return input.cleared.ContainsKey(key) }
 	for isFull := false; ; {
 		index := -1
 		for i, input := range inputs {
@@ -84,7 +85,7 @@ func mergeInputs(inputs []*overlayInput, w *copyWriter) (end []byte, err error) 
 		switch {
 		case isFull:
 			return key, nil
-		case slices.ContainsFunc(inputs[:index], func(newer *overlayInput) bool { return newer.cleared.ContainsKey(key) }):
+		case slices.ContainsFunc(inputs[:index], clearsKey):
 		case write.IsClear:
 			err = w.getTable().Delete(key)
 		default:

@@ -172,7 +172,9 @@ func (db *DB) receiveContent(path string, content []byte, transfer Transfer) err
 }
 
 // receiveFile writes and syncs a table of size bytes, and verifies its checksums. The caller removes it after an error.
-func (db *DB) receiveFile(path string, size int64, fetchPart func(offset int64) ([]byte, error), transfer Transfer) error {
+func (db *DB) receiveFile(
+	path string, size int64, fetchPart func(offset int64) ([]byte, error), transfer Transfer,
+) error {
 	file, err := db.createFile(path)
 	if err != nil {
 		return err
@@ -204,7 +206,8 @@ func (db *DB) receiveFile(path string, size int64, fetchPart func(offset int64) 
 	return newInvalidCopyError(db.verifyChecksums(path))
 }
 
-// verifyChecksums is VerifyFile for a file without value blocks. It decompresses no data block, which is most of that cost.
+// verifyChecksums is VerifyFile for a file without value blocks.
+// It decompresses no data block, which is most of that cost.
 func (db *DB) verifyChecksums(path string) error {
 	file, err := db.fs.Open(path)
 	if err != nil {

@@ -77,8 +77,8 @@ func (r *Rows) encodeTablePage(span kv.Range, byteLimit int) (payload, end []byt
 	var files []ShippedFile
 	for _, table := range tables {
 		file := ShippedFile{table.file.number, false, table.wholeSize, table.keys, table.wholeSize}
-		if !isCandidate(table) || !hasRoomForFile(files, file, byteLimit) || !isWorthShipping(append(files, file), byteLimit) ||
-			!r.Base.db.isIngestible(&table, file) {
+		fits := hasRoomForFile(files, file, byteLimit) && isWorthShipping(append(files, file), byteLimit)
+		if !fits || !isCandidate(table) || !r.Base.db.isIngestible(&table, file) {
 			break
 		}
 		files = append(files, file)
@@ -147,7 +147,8 @@ func (r *Rows) canShipTable(table *viewTable) bool {
 	return table.wholeSize > 0 && table.maxSequence <= r.Base.maxSequence
 }
 
-// isIngestible reports whether a candidate keeps its meaning when an ingestion gives all its entries one sequence number.
+// isIngestible reports whether a candidate keeps its meaning when
+// an ingestion gives all its entries one sequence number.
 func (db *DB) isIngestible(table *viewTable, file ShippedFile) bool {
 	path := table.file.getPath()
 	if db.checkShippedTable(path, file) != nil {
@@ -207,7 +208,8 @@ func (db *DB) checkShippedTable(path string, file ShippedFile) error {
 	return errors.Join(err, iterator.Close())
 }
 
-// selectRuns returns the first extents of span, all of one sequence, if they are worth shipping. end is that of the page.
+// selectRuns returns the first extents of span, all of one sequence, if they are worth shipping.
+// end is that of the page.
 func (r *Rows) selectRuns(span kv.Range, byteLimit int) (files []ShippedFile, end []byte) {
 	db := r.Base.db
 	for e := range r.Base.extents.iterateOverlapping(span) {

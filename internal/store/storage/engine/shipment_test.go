@@ -210,10 +210,12 @@ func TestNoFlippedBitOfAShippedFileReachesTheReceiver(t *testing.T) {
 			rowsOfSource.Base.Release()
 			requireNoError(t, err)
 			copied, _ := decodeCopy(payload)
-			for offset := int64(0); offset < copied.Shipped[0].Size; offset += min(97, 1+(copied.Shipped[0].Size-offset)/40) {
+			size := copied.Shipped[0].Size
+			for offset := int64(0); offset < size; offset += min(97, 1+(size-offset)/40) {
 				err := receiver.IngestCopy(span, bytes.Clone(payload), flippingTransfer{transfer, offset})
 				if !errors.Is(err, ErrInvalidCopy) || IsDamage(err) || len(receiver.listTableFiles()) > 0 {
-					t.Fatalf("offset %d: error %v and files %q, expected ErrInvalidCopy and none", offset, err, receiver.listTableFiles())
+					t.Fatalf("offset %d: error %v and files %q, expected ErrInvalidCopy and none",
+						offset, err, receiver.listTableFiles())
 				}
 			}
 			requireNoError(t, receiver.IngestCopy(span, payload, transfer))
@@ -252,10 +254,12 @@ func TestInterruptedShipmentLeavesNoFileAndNoChange(t *testing.T) {
 					if remainingCount >= 0 {
 						return nil
 					}
-					crashed = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+					random := rand.New(rand.NewPCG(0, 0))
+					crashed = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
 					return errInterrupted
 				}
-				if _, err := transfer.copyPage(receiver, transfer.source.AcquireSnapshot(), span); err == nil && stepCount > 6 {
+				_, err := transfer.copyPage(receiver, transfer.source.AcquireSnapshot(), span)
+				if err == nil && stepCount > 6 {
 					break
 				} else if !errors.Is(err, errInterrupted) {
 					t.Fatalf("error %v after %d steps", err, stepCount)
@@ -275,7 +279,9 @@ func TestInterruptedShipmentLeavesNoFileAndNoChange(t *testing.T) {
 func TestOverlayIsRefusedOnceTheShippedTablesAreNotTheOldestRows(t *testing.T) {
 	appended := newSets(kv.AppendClass, 0, 0, 60)
 	for name, change := range map[string]func(*testDB){
-		"compaction": func(db *testDB) { requireNoError(db.t, db.tree.Compact(db.t.Context(), []byte{0}, kv.MaxKey, false)) },
+		"compaction": func(db *testDB) {
+			requireNoError(db.t, db.tree.Compact(db.t.Context(), []byte{0}, kv.MaxKey, false))
+		},
 		"copy": func(db *testDB) {
 			payload, _ := db.encodeCopy(getSpan(50, 55), 1<<20)
 			requireNoError(db.t, db.ingestCopy(getSpan(50, 55), payload))
@@ -284,15 +290,13 @@ func TestOverlayIsRefusedOnceTheShippedTablesAreNotTheOldestRows(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			transfer, span, _ := newShipment(t, 'i')
-			tables := slices.DeleteFunc(transfer.source.listTables()[levelCount-1], func(table pebble.SSTableInfo) bool {
-				return !span.Contains(table.Smallest.UserKey)
-			})
+			numbers := []uint64{uint64(transfer.source.listTables()[levelCount-1][0].BackingSSTNum)}
 			span.Begin = nil
-			_, err := transfer.FetchOverlay(span, []uint64{uint64(tables[0].BackingSSTNum)})
+			_, err := transfer.FetchOverlay(span, numbers)
 			requireNoError(t, err)
 			change(transfer.source)
 			waitForBackgroundWork()
-			if _, err := transfer.FetchOverlay(span, []uint64{uint64(tables[0].BackingSSTNum)}); !errors.Is(err, ErrShipmentChanged) {
+			if _, err := transfer.FetchOverlay(span, numbers); !errors.Is(err, ErrShipmentChanged) {
 				t.Errorf("error %v after a %s, expected ErrShipmentChanged", err, name)
 			}
 		})

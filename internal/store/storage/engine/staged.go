@@ -13,7 +13,8 @@ import (
 var errNoStagingSpace = errors.New("the disk has too little free space for a second copy of the damaged keys")
 
 // StagedRows holds on disk the rows that will replace a damaged span, which may exceed the memory.
-// One goroutine at a time fills it, and then one calls Remove or passes it to Buffer.ExciseSpan. Open deletes its files.
+// One goroutine at a time fills it, and then one calls Remove or passes it to Buffer.ExciseSpan.
+// Open deletes its files.
 type StagedRows struct {
 	db        *DB
 	files     fileList

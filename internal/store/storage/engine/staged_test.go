@@ -68,7 +68,8 @@ func TestCorruptPageIsNotStaged(t *testing.T) {
 	db, content := openTestDB(t, vfs.NewMem()), encodeStagedRow()
 	content[0] ^= 1
 	staged := db.NewStagedRows()
-	if err := staged.AddFile(allKeys, content, &localTransfer{}); !errors.Is(err, ErrInvalidCopy) || len(staged.files) > 0 {
+	err := staged.AddFile(allKeys, content, &localTransfer{})
+	if !errors.Is(err, ErrInvalidCopy) || len(staged.files) > 0 {
 		t.Errorf("error %v and %d files, expected ErrInvalidCopy and none", err, len(staged.files))
 	}
 	db.expectNoStagedFile()
@@ -83,7 +84,8 @@ func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestStagedRowsLeaveSpaceForTheirFlush(t *testing.T) {
 	staged := openTestDB(t, nearlyFullFS{vfs.NewMem()}).NewStagedRows()
 	for index, expected := range []error{nil, errNoStagingSpace} {
-		if err := staged.AddFile(kv.PrefixRange([]byte{byte(index)}), encodeStagedRow(), &localTransfer{}); !errors.Is(err, expected) {
+		err := staged.AddFile(kv.PrefixRange([]byte{byte(index)}), encodeStagedRow(), &localTransfer{})
+		if !errors.Is(err, expected) {
 			t.Errorf("file %d: error %v, expected %v", index, err, expected)
 		}
 	}
