@@ -326,6 +326,47 @@ func TestTableWithAnOldValueIsNotShipped(t *testing.T) {
 	})
 }
 
+// The source may be ahead of the receiver, which must not get rows of a version that it has not applied.
+func TestShipmentHasNoRowOfALaterSnapshot(t *testing.T) {
+	for _, compacts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source, sets := openLayeredDB(t, vfs.NewMem()), newSets('i', 0, 0, 60)
+			rows := model{}.apply(sets...).apply(kv.Clear(sets[30].Key))
+			source.flushMutations(slices.Concat(sets[:30], sets[31:])...)
+			base := source.AcquireSnapshot()
+			source.flushMutations(sets[30])
+			waitForBackgroundWork()
+			if compacts {
+				requireNoError(t, source.tree.Compact(t.Context(), sets[0].Key, sets[59].Key, false))
+				waitForBackgroundWork()
+			}
+			receiver := openTestDB(t, vfs.NewMem())
+			_, err := (&localTransfer{source: source, byteLimit: 16 << 10}).copyPage(receiver, base, getSpan(0, 60))
+			requireNoError(t, err)
+			receiver.expectRows(allKeys, rows)
+		})
+	}
+}
+
+func TestOverlayNeedsAViewAndASnapshotFromTheSameSideOfACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transfer, span, _ := newShipment(t, 'i')
+		db := openTestDB(t, vfs.NewMem())
+		oldView, oldRows := db.resident.acquireView(), Rows{Base: db.AcquireSnapshot()}
+		payload, _ := transfer.source.encodeCopy(span, 1<<20)
+		requireNoError(t, db.ingestCopy(span, payload))
+		waitForBackgroundWork()
+		newView, newRows := db.resident.acquireView(), Rows{Base: db.AcquireSnapshot()}
+		for rows, view := range map[*Rows]*tableView{&oldRows: newView, &newRows: oldView} {
+			if _, err := rows.buildOverlay(view, view.runs, span, 1<<20); err == nil {
+				t.Errorf("snapshot %d has built an overlay from a view of %d runs", rows.Base.sequence, len(view.runs))
+			}
+			rows.Base.Release()
+			db.resident.releaseView(view)
+		}
+	})
+}
+
 func TestShippedTablesAreResidentAfterTheNextFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transfer, span, rows := newShipment(t, 'i')
