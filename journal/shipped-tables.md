@@ -54,11 +54,13 @@ A wrong guess was that the bottom level has no sequence numbers. After a fast lo
 
 The first 4 to 10 s are slow, while the budget rises from 2%. **The target of 100 MB/s holds only after that, and p99 doubles instead of staying within 1.5 times.** The sources' CPU time includes the erased node's share of the reads.
 
-With one core a node on a busy machine and 1.9 GB, 0.3.0's copier took 102 s, and this one 51, 49 and 56 s. After one of those the replicas were compared, and agreed on 24 million rows.
+With one core a node on a busy machine and 1.9 GB, 0.3.0's copier took 102 s, and successive builds of this one 51, 49, 56 and 68 s. After two of those the replicas were compared, and agreed on 24 million rows. With four cores shared by all processes, the last build took 22 s, and write p99 rose from 15 to 19 ms.
+
+On separate machines at 550,000 calls a second (fa806e5), an erased node received 186 MB/s in its best 3 s, and write p99 rose from 113 to 129 ms. Its ranges were so small that only 7% was shipped. The last dozen ranges took another 12 s, which is not explained.
 
 ## What stands in the way
 
-- **Eight sources are not measured:** the workload of that run did not start. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
+- **Large ranges from eight sources are not measured:** the workload of that run did not start. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
 - **The entries above the bottom level** were a third of this young tree, and cost 17 ms per MB. At a level ratio of 5 they are a fifth.
 - **The cause of the doubled p99 is not isolated.** In the prototype read p99 rose as much at every rate, probably because two nodes serve all reads.
 - **Summaries are not shipped,** so the first Query of each table builds one.
