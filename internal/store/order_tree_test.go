@@ -46,20 +46,20 @@ func getSeparateRoles(index int) []wire.Role {
 	return []wire.Role{wire.RoleStorage}
 }
 
-// runRelayFaults runs scenario for each of relayFaults, on a cluster with 2 log and 2 storage nodes in each zone.
+// startRelayCluster starts a cluster with 2 log and 2 storage nodes in each zone.
+func startRelayCluster(t *testing.T) *storetest.Cluster {
+	cluster := storetest.Start(t, storetest.Options{NodeCount: 15, GetRoles: getSeparateRoles, ForcesRelays: true})
+	time.Sleep(3 * time.Second)
+	writeKey(t, cluster.Admin, "first")
+	return cluster
+}
+
+// runRelayFaults runs scenario on a new cluster for each of relayFaults.
 func runRelayFaults(t *testing.T, scenario func(*testing.T, *storetest.Cluster, relayFault)) {
 	for name, fault := range relayFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				cluster := storetest.Start(
-					t,
-					storetest.Options{NodeCount: 15, GetRoles: getSeparateRoles, ForcesRelays: true},
-				)
-				time.Sleep(3 * time.Second)
-				writeKey(t, cluster.Admin, "first")
-				scenario(t, cluster, fault)
-			})
+			synctest.Test(t, func(t *testing.T) { scenario(t, startRelayCluster(t), fault) })
 		})
 	}
 }
@@ -160,5 +160,32 @@ func TestFailedOrderRelayCostsOneHedge(t *testing.T) {
 		relay.Start()
 		time.Sleep(10 * time.Second)
 		expectRelayedRecords()
+	})
+}
+
+func TestOrderReturnsToTheVoterOfTheRegion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := storetest.Start(t, storetest.Options{NodeCount: 15, GetRoles: getSeparateRoles, RegionCount: 3})
+		time.Sleep(3 * time.Second)
+		voters, leader := cluster.Machines[:3], cluster.FindLeader()
+		index := slices.IndexFunc(voters, func(voter *storetest.Machine) bool { return voter != leader })
+		local, node := voters[index], cluster.Machines[9+index]
+		remoteCount := countPackets(cluster.Network, func(packet simnet.Packet) bool {
+			isRemoteFollower := packet.Source != local.Host && packet.Source != leader.Host
+			return packet.Destination == node.Host && isRemoteFollower && isHostOf(voters, packet.Source)
+		})
+		cluster.Network.Block(local.Host, node.Host)
+		measureOrderDelay(t, cluster, node, 50)
+		if remoteCount.Load() < 25 {
+			t.Fatalf("while cut off from its voter, the node received %d packets of another", remoteCount.Load())
+		}
+		cluster.Network.Heal()
+		time.Sleep(2 * time.Second)
+		remoteCount.Store(0)
+		measureOrderDelay(t, cluster, node, 100)
+		if count := remoteCount.Load(); count > 10 {
+			t.Errorf("the node received %d packets from another region, although its own voter works", count)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -77,4 +78,29 @@ func TestFailedProxyCostsOneHedge(t *testing.T) {
 		}
 		cluster.Network.Heal()
 	})
+}
+
+func TestProxiesDoNotProlongAFailover(t *testing.T) {
+	for _, name := range []string{"crash", "pause"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startRelayCluster(t)
+				client, leader := cluster.Connect("client", storetest.GetZone(0)), cluster.FindLeader()
+				measureCommitDelay(t, client, 10)
+				relayFaults[name](cluster.Network, leader, "", nil)
+				if delay, _ := measureCommitDelay(t, client, 10); delay > 500*time.Millisecond {
+					t.Errorf("a call took %v", delay)
+				}
+				directCount := countPackets(cluster.Network, func(packet simnet.Packet) bool {
+					return packet.Source == "client" && isHostOf(cluster.Machines[:3], packet.Destination)
+				})
+				measureCommitDelay(t, client, 100)
+				if count := directCount.Load(); count > 30 {
+					t.Errorf("%d packets went directly to the voters, so the proxies were taken for failed", count)
+				}
+				cluster.Network.SetPaused(leader.Host, false)
+			})
+		})
+	}
 }
