@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,15 +20,17 @@ func measureCommitDelay(
 	client *store.Connection,
 	commitCount int,
 ) (maxDelay time.Duration, slowCount int) {
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+	defer cancel()
 	for range commitCount {
 		startTime := time.Now()
-		at, err := client.GetReadVersion(t.Context())
+		at, err := client.GetReadVersion(ctx)
 		if err != nil {
 			t.Fatal(err)
 		}
 		versionTime := time.Now()
 		// Without mutations it uses no log node, so only the proxy's failure can delay it.
-		if _, err := client.Commit(t.Context(), &kv.CommitRequest{ReadVersion: at.Version, WriteKeys: [][]byte{[]byte("key")}}); err != nil {
+		if _, err := client.Commit(ctx, &kv.CommitRequest{ReadVersion: at.Version, WriteKeys: [][]byte{[]byte("key")}}); err != nil {
 			t.Fatal(err)
 		}
 		delay := max(versionTime.Sub(startTime), time.Since(versionTime))
