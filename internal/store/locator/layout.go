@@ -12,7 +12,7 @@ func (l *Locator) GetRelayLayout() *relay.Layout {
 	return l.relayLayout
 }
 
-// ForceRelays makes this process use relays however small the cluster is. That only adds latency, so it is for tests.
+// ForceRelays makes this process use relays at any size and load. That only adds latency, so it is for tests.
 func (l *Locator) ForceRelays() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -16,8 +16,6 @@ const (
 	// MinStorageNodeCount is the size from which a cluster uses relays. The count of its
 	// clients is not in the topology, and is assumed to grow with it.
 	MinStorageNodeCount = 48
-	// Below minPushGroupCount groups in a zone, a log node saves too few packets by relaying its pushes.
-	minPushGroupCount = 4
 	// A sender whose first maxChoiceCount relays have all failed calls directly.
 	maxChoiceCount = 3
 )
@@ -26,24 +24,23 @@ const (
 // It is immutable.
 type Layout struct {
 	topology       *wire.Topology
+	isForced       bool
 	nodesByAddress map[string]*wire.Node
 	// groups maps each storage node to some of its zone, which share an order relay. It is empty in a small cluster.
 	// Every list of nodes is sorted by ID.
 	groups          map[wire.NodeID][]*wire.Node
 	storageByRegion map[string][]*wire.Node
-	// pushZones holds the zones whose groups also share push relays.
-	pushZones map[wire.Location]bool
 	// proxies has the addresses of the live log nodes of each zone, and with an empty Zone those
 	// of each region. It is empty in a small cluster.
 	proxies map[wire.Location][]string
 }
 
-// NewLayout returns the Layout of topology. With isForced, it has relays however small the cluster is.
+// NewLayout returns the Layout of topology. With isForced, relays are used at any size and load.
 func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 	l := &Layout{
 		topology: topology, nodesByAddress: make(map[string]*wire.Node, len(topology.Nodes)),
 		groups: map[wire.NodeID][]*wire.Node{}, storageByRegion: map[string][]*wire.Node{},
-		proxies: map[wire.Location][]string{}, pushZones: map[wire.Location]bool{},
+		proxies: map[wire.Location][]string{}, isForced: isForced,
 	}
 	storageByZone, storageCount := map[wire.Location][]*wire.Node{}, 0
 	for i := range topology.Nodes {
@@ -56,9 +53,8 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 		}
 	}
 	if isForced || storageCount >= MinStorageNodeCount {
-		for zone, nodes := range storageByZone {
+		for _, nodes := range storageByZone {
 			l.addGroups(nodes)
-			l.pushZones[zone] = isForced || computeSquareRoot(len(nodes)) >= minPushGroupCount
 		}
 		l.addProxies()
 	}
@@ -93,7 +89,7 @@ func (l *Layout) ListProxies(location wire.Location, clientID uint64) (proxies [
 // to the one at destination, the best first. They are of its group, whose members divide the log nodes of a zone.
 func (l *Layout) ListPushRelays(senderID wire.NodeID, destination string) (relays []string) {
 	sender, recipient := l.topology.FindNode(senderID), l.FindNode(destination)
-	if sender == nil || recipient == nil || !l.pushZones[recipient.GetLocation()] || len(l.groups[recipient.ID]) < 2 {
+	if sender == nil || recipient == nil || len(l.groups[recipient.ID]) < 2 {
 		return nil
 	}
 	members := l.groups[recipient.ID][1:] // the first is the order relay

@@ -21,8 +21,8 @@ const (
 
 // route estimates the latency of the direct calls of one method to one destination. It is safe for concurrent use.
 type route struct {
-	// messageCount counts the calls of Router.Send.
-	messageCount atomic.Uint64
+	// pushCount counts the relayed pushes.
+	pushCount atomic.Uint64
 
 	mutex       sync.Mutex
 	callCount   uint64

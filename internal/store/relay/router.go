@@ -36,10 +36,18 @@ type routeKey struct {
 	method      rpc.Method
 }
 
-// NewProxyRouter returns the Router for a client's calls to the sequencer. The client is at
-// location, and its random clientID spreads the clients over the proxies.
-func NewProxyRouter(client *rpc.Client, getLayout func() *Layout, location wire.Location, clientID uint64) *Router {
-	listProxies := func(string) []string { return getLayout().ListProxies(location, clientID) }
+// NewProxyRouter returns the Router for a client's calls to the sequencer. The client is at location, and its
+// random clientID spreads the clients over the proxies. It uses one only while isBusy returns true: a client
+// that does not send on the shared ticks would pay for the hop, and have nothing gathered with its calls.
+func NewProxyRouter(
+	client *rpc.Client, getLayout func() *Layout, location wire.Location, clientID uint64, isBusy func() bool,
+) *Router {
+	listProxies := func(string) []string {
+		if layout := getLayout(); layout.isForced || isBusy() {
+			return layout.ListProxies(location, clientID)
+		}
+		return nil
+	}
 	return newRouter(client, listProxies, nil, prometheus.CounterOpts{
 		Name: "lamina_store_proxy_calls_total",
 		Help: "Calls to the sequencer that were sent through a proxy, and those of them that were hedged.",
@@ -98,7 +106,7 @@ func (r *Router) getRoute(key routeKey) *route {
 	defer r.mutex.Unlock()
 	if r.routes[key] == nil {
 		r.routes[key] = &route{callCount: rand.Uint64()} // so that the routes take their samples at different times
-		r.routes[key].messageCount.Store(rand.Uint64())
+		r.routes[key].pushCount.Store(rand.Uint64())
 	}
 	return r.routes[key]
 }
