@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -18,15 +20,17 @@ func measureCommitDelay(
 	client *store.Connection,
 	commitCount int,
 ) (maxDelay time.Duration, slowCount int) {
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+	defer cancel()
 	for range commitCount {
 		startTime := time.Now()
-		at, err := client.GetReadVersion(t.Context())
+		at, err := client.GetReadVersion(ctx)
 		if err != nil {
 			t.Fatal(err)
 		}
 		versionTime := time.Now()
 		// Without mutations it uses no log node, so only the proxy's failure can delay it.
-		if _, err := client.Commit(t.Context(), &kv.CommitRequest{ReadVersion: at.Version, WriteKeys: [][]byte{[]byte("key")}}); err != nil {
+		if _, err := client.Commit(ctx, &kv.CommitRequest{ReadVersion: at.Version, WriteKeys: [][]byte{[]byte("key")}}); err != nil {
 			t.Fatal(err)
 		}
 		delay := max(versionTime.Sub(startTime), time.Since(versionTime))
@@ -77,4 +81,29 @@ func TestFailedProxyCostsOneHedge(t *testing.T) {
 		}
 		cluster.Network.Heal()
 	})
+}
+
+func TestProxiesDoNotProlongAFailover(t *testing.T) {
+	for _, name := range []string{"crash", "pause"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startRelayCluster(t)
+				client, leader := cluster.Connect("client", storetest.GetZone(0)), cluster.FindLeader()
+				measureCommitDelay(t, client, 10)
+				relayFaults[name](cluster.Network, leader, "", nil)
+				if delay, _ := measureCommitDelay(t, client, 10); delay > 500*time.Millisecond {
+					t.Errorf("a call took %v", delay)
+				}
+				directCount := countPackets(cluster.Network, func(packet simnet.Packet) bool {
+					return packet.Source == "client" && isHostOf(cluster.Machines[:3], packet.Destination)
+				})
+				measureCommitDelay(t, client, 100)
+				if count := directCount.Load(); count > 30 {
+					t.Errorf("%d packets went directly to the voters, so the proxies were taken for failed", count)
+				}
+				cluster.Network.SetPaused(leader.Host, false)
+			})
+		})
+	}
 }
