@@ -80,6 +80,11 @@ The pipe to a single-threaded checker probably limited the parallel drain. The c
 
 With the fix, on four shared cores: 27 kills of `lamina feed --output`, beside 7 kills and 2 pauses of nodes in 50 s, left each of 35,754 payments in the file once. Every one of 32 drains of the 750 shards had all 113,432.
 
+At full size, 40 API nodes and 75,000 payments a second, `fa806e5` ran once with 64 calls, gzip and a pipe to `wc`. It returned 97,000 to 169,000 transactions a second against 149,000 written, at a median lag of 0.9 to 2.9 s. That cost the servers about 5 cores. A call took the server 75 ms on average, and 16% took over 100 ms, so only 20 of the 64 were in a server at a time. The client was not profiled, and two causes fit:
+
+- Finished pages counted against the parallelism until all earlier ones were sent. Now only running calls do, within a window of four times as many. In a model with the measured latencies plus 40 ms, 32 calls fell behind before (lag p99 4 s) and keep up now (513 and 552 ms). But 64 kept up before too, at a p99 of 332 and 520 ms, so the model does not reproduce the run.
+- A pipe holds 64 KiB, so its writer and reader take turns. It is now enlarged to 1 MiB, with no measured gain on shared cores, where the store is the limit. `--report-interval` now shows the share of time spent writing.
+
 ## What stands in the way
 
 - Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second.

@@ -51,7 +51,7 @@ func newFeedCommand() *cobra.Command {
 	flags.StringVar(&options.cursorPath, "cursor-file", "",
 		"save the cursor here each second, and continue from it (default with --output: its name + .cursor)")
 	flags.IntVar(&config.Parallelism, "parallelism", 16,
-		"limit on the concurrent calls; each holds a page of a few MB")
+		"limit on the concurrent calls; each can take about 20 MB")
 	flags.DurationVar(&config.StartTimeout, "wait", 10*time.Second, "time to wait for the first answer")
 	flags.DurationVar(&options.reportInterval, "report-interval", 0, "log the rate and the lag at this interval")
 	flags.BoolVar(&options.acceptsGzip, "gzip", false, "request pages with gzip: fewer bytes, more CPU")
@@ -107,9 +107,11 @@ func (o *feedOptions) followInto(command *cobra.Command, output *follower.LineSi
 	}
 	report := feedReport{startTime: time.Now()}
 	err := follower.Follow(ctx, o.config, func(batch follower.Batch) error {
+		writeTime := time.Now()
 		err := output.WriteBatch(batch)
 		if o.reportInterval > 0 {
 			report.addBatch(batch)
+			report.outputDuration += time.Since(writeTime)
 			if time.Since(report.startTime) >= o.reportInterval {
 				report.logAndReset(logger)
 			}
@@ -129,6 +131,7 @@ func (o *feedOptions) followInto(command *cobra.Command, output *follower.LineSi
 type feedReport struct {
 	startTime                   time.Time
 	transactionCount, byteCount int
+	outputDuration              time.Duration
 	// lags has each batch's lag once for each of its transactions.
 	lags histogram.Histogram
 }
@@ -145,6 +148,7 @@ func (r *feedReport) logAndReset(logger *slog.Logger) {
 	seconds := time.Since(r.startTime).Seconds()
 	logger.Info("progress", "transactions", r.transactionCount, "per_second", int(float64(r.transactionCount)/seconds),
 		"mb_per_second", int(float64(r.byteCount)/seconds/1e6),
+		"output_percent", int(100*r.outputDuration.Seconds()/seconds),
 		"lag_p50_ms", int(r.lags.QuantileMilliseconds(0.5)), "lag_p99_ms", int(r.lags.QuantileMilliseconds(0.99)))
 	*r = feedReport{startTime: time.Now()}
 }

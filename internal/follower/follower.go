@@ -24,7 +24,7 @@ type Config struct {
 	From string
 	// Until is a sequence number, schema.FromNow, or empty for no end.
 	Until string
-	// Parallelism bounds the concurrent calls. At most twice as many pages are in memory.
+	// Parallelism bounds the concurrent calls. At most five times as many pages are in memory.
 	Parallelism int
 	// StartTimeout bounds the retries of the first call. Later calls are retried without limit.
 	StartTimeout time.Duration

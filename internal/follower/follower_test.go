@@ -224,7 +224,7 @@ func TestBlockedSinkStopsTheReads(t *testing.T) {
 			}
 			cancel()
 		})
-		if count := f.pageCount.Load(); !errors.Is(err, context.Canceled) || count > int64(2*config.Parallelism) {
+		if count := f.pageCount.Load(); !errors.Is(err, context.Canceled) || count > int64((windowFactor+1)*config.Parallelism) {
 			t.Errorf("the feed read %d pages and ended with %v, expected few pages and a cancellation", count, err)
 		}
 	})

@@ -43,6 +43,9 @@ func OpenLineSink(standardOutput io.Writer, outputPath, cursorPath string) (*Lin
 		cursorPath = outputPath + ".cursor"
 	}
 	sink := &LineSink{writer: bufio.NewWriterSize(standardOutput, lineBufferBytes), cursorPath: cursorPath}
+	if file, isFile := standardOutput.(*os.File); isFile {
+		enlargePipe(file)
+	}
 	var err error
 	if cursorPath != "" {
 		err = sink.loadCursor()

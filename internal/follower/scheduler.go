@@ -17,6 +17,9 @@ const (
 	pollInterval time.Duration = 50 * time.Millisecond
 	// targetPageBytes is about two thirds of a full page of small records.
 	targetPageBytes float64 = 1.75 * (1 << 20)
+	// A call may start up to windowFactor times the parallelism ahead of the oldest unsent page.
+	// The slowest call in a hundred takes about three times the mean.
+	windowFactor int = 4
 	// minSpan versions take about half a millisecond. No interval is divided before the first full page.
 	minSpan float64 = 500
 	maxSpan float64 = 1 << 50
@@ -77,7 +80,7 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
 		if isPlanComplete && len(s.intervals) == 0 {
 			return nil
 		}
-		if !isPlanComplete && !s.isPolling && len(s.intervals) < s.parallelism {
+		if !isPlanComplete && !s.isPolling && len(s.intervals) < windowFactor*s.parallelism {
 			s.startPoll(ctx)
 		}
 		var output chan<- *page
@@ -129,13 +132,20 @@ func (s *scheduler) extendPlan() {
 	}
 }
 
-// startCalls starts the first s.parallelism intervals, after dividing those that are likely to exceed a page.
+// startCalls starts the earliest waiting intervals, after dividing those that are likely to exceed a page.
 func (s *scheduler) startCalls(ctx context.Context) {
-	for index := 0; index < min(len(s.intervals), s.parallelism); index++ {
+	runningCount, window := 0, windowFactor*s.parallelism
+	for _, listed := range s.intervals {
+		if listed.cancel != nil && listed.result == nil {
+			runningCount++
+		}
+	}
+	for index := 0; index < min(len(s.intervals), window) && runningCount < s.parallelism; index++ {
 		current := s.intervals[index]
 		if current.cancel != nil {
 			continue
 		}
+		runningCount++
 		// A rest of under a quarter of a span is not worth a call.
 		version, span := current.from.Position.GetVersion(), s.estimateSpan()
 		if float64(current.until.GetVersion()-version) > 1.25*span {
@@ -147,7 +157,7 @@ func (s *scheduler) startCalls(ctx context.Context) {
 		s.startCall(ctx, current)
 	}
 	// A burst after a quiet time puts many intervals before the started ones, whose pages would pile up.
-	if maxCount := 2 * s.parallelism; len(s.intervals) > maxCount {
+	if maxCount := window + s.parallelism; len(s.intervals) > maxCount {
 		for _, dropped := range s.intervals[maxCount:] {
 			if dropped.cancel != nil {
 				dropped.cancel()

@@ -120,3 +120,30 @@ func TestUniformlySlowEndpointGetsNoHedges(t *testing.T) {
 		}
 	})
 }
+
+// A page is sent only after all earlier ones, so the calls after a slow one must not wait for it.
+func TestCallsContinueBehindASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parallelism = 4
+		feed := &modelFeed{random: rand.New(rand.NewPCG(1, 0))}
+		for index := range kv.Version(2000) {
+			feed.versions = append(feed.versions, 1000*(1+index))
+		}
+		var callCount, overtakingCount atomic.Int64
+		call := func(ctx context.Context, body []byte, output *bytes.Buffer) error {
+			if callCount.Add(1) == 50 {
+				wait.Sleep(ctx, hedgeDelay/2)
+				overtakingCount.Store(callCount.Load() - 50)
+			}
+			return feed.serveCall(ctx, body, output)
+		}
+		config := Config{
+			Endpoints: []Endpoint{{Call: call}}, From: formatCursor(1), Until: schema.FromNow,
+			Parallelism: parallelism, StartTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+		}
+		err := Follow(t.Context(), config, func(Batch) error { return nil })
+		if count := overtakingCount.Load(); err != nil || count < 2*parallelism {
+			t.Errorf("%d calls started during a slow one, error %v; expected at least %d", count, err, 2*parallelism)
+		}
+	})
+}
