@@ -224,7 +224,8 @@ func TestBlockedSinkStopsTheReads(t *testing.T) {
 			}
 			cancel()
 		})
-		if count := f.pageCount.Load(); !errors.Is(err, context.Canceled) || count > int64((windowFactor+1)*config.Parallelism) {
+		count, maxCount := f.pageCount.Load(), int64((windowFactor+1)*config.Parallelism)
+		if !errors.Is(err, context.Canceled) || count > maxCount {
 			t.Errorf("the feed read %d pages and ended with %v, expected few pages and a cancellation", count, err)
 		}
 	})
