@@ -41,7 +41,8 @@ func (t *transfer) copyPage() {
 			"source", t.source.Name, "error", t.fetchError)
 	}
 	// The source reads rows with their checksums, so it finds its damage, and ends the page before it.
-	if isChanged := rpc.GetStatus(t.fetchError) == rpc.StatusRejected; t.request.Form == formShipment && (isInvalid || isChanged) {
+	isChanged := rpc.GetStatus(t.fetchError) == rpc.StatusRejected
+	if t.request.Form == formShipment && (isInvalid || isChanged) {
 		t.request.Form, t.request.Version = formRows, t.getVersion()
 		t.fetchAndStore()
 	}
@@ -62,8 +63,14 @@ func (t *transfer) fetchAndStore() {
 		t.delta, t.fetchError = decodeMutations(payload)
 		return
 	}
-	t.role.metrics.copiedBytes.Add(float64(len(payload)))
-	if err := t.database.IngestCopy(t.copied, payload, t); errors.Is(err, engine.ErrInvalidCopy) {
+	if t.source.ID != t.role.config.ID {
+		t.role.metrics.copiedBytes.Add(float64(len(payload)))
+	}
+	store := t.database.IngestCopy
+	if t.rebuild != nil {
+		store = t.rebuild.staged.AddFile
+	}
+	if err := store(t.copied, payload, t); errors.Is(err, engine.ErrInvalidCopy) {
 		t.fetchError = err
 	} else if t.fetchError == nil {
 		t.ingestError = err
@@ -79,7 +86,8 @@ func (t *transfer) getVersion() kv.Version {
 // FetchOverlay implements engine.Transfer.
 func (t *transfer) FetchOverlay(span kv.Range, tableNumbers []uint64) ([]byte, error) {
 	return t.fetchPart(copyRequest{
-		Form: formOverlay, Version: t.getVersion(), Span: span, ByteLimit: t.request.ByteLimit, TableNumbers: tableNumbers,
+		Form: formOverlay, Version: t.getVersion(), Span: span,
+		ByteLimit: t.request.ByteLimit, TableNumbers: tableNumbers,
 	})
 }
 
