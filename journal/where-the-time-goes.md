@@ -9,3 +9,5 @@
 3. With proxies, the order tree, spread tables and the choice of a healthy leader, do the three hard cases of 0.3.0 remain: new tables, overload, and the loss of the leader's zone? Does an erased node's refill finish, and does one feed follow the peak?
 
 Each depends on the number of nodes, so the smallest cluster that answers them is the full size.
+
+4. Proxies, the order tree and relayed pushes start at 48 storage nodes, and have run only in the model. At twice the size, do they work, and what saturates first now that the leader's loop does not?
