@@ -90,8 +90,37 @@ func TestWritesAreAtomicAndDurable(t *testing.T) {
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
 	}
-	if names, _ := disk.List(testDirectory); len(names) > 12 {
-		t.Errorf("%d segments remain; expected compaction to delete them", len(names))
+	// The count of needed segments depends on which operations failed, and so on the scheduling of createSegment.
+	// After a snapshot beyond every entry, only the current segment and its prepared successor may remain.
+	log, _, err := Open(disk, testDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(log.Write(&Update{Snapshot: buildSnapshot(1 << 40)}), log.Close()); err != nil {
+		t.Fatal(err)
+	}
+	expectMaxSegmentCount(t, disk, 2)
+}
+
+func expectMaxSegmentCount(t *testing.T, disk vfs.FS, maxCount int) {
+	t.Helper()
+	if names, err := disk.List(testDirectory); err != nil || len(names) > maxCount {
+		t.Fatalf("the segments %q remain, error %v; expected compaction to leave at most %d", names, err, maxCount)
+	}
+}
+
+func TestPartialCompactionDeletesSegments(t *testing.T) {
+	const retainedEntryCount = 8 // They span at most 4 segments, and another is being prepared.
+	log := New(vfs.NewMem(), testDirectory)
+	err := log.Write(&Update{Snapshot: buildSnapshot(retainedEntryCount), IsReset: true})
+	for index := uint64(retainedEntryCount + 1); index < 60 && err == nil; index++ {
+		update := Update{Entries: []*raftpb.Entry{{Index: new(index), Data: make([]byte, segmentSize/4)}}}
+		update.Snapshot = buildSnapshot(max(retainedEntryCount, index-retainedEntryCount))
+		err = log.Write(&update)
+		expectMaxSegmentCount(t, log.fs, 5)
+	}
+	if err := errors.Join(err, log.Close()); err != nil {
+		t.Fatal(err)
 	}
 }
 
