@@ -19,6 +19,9 @@ const (
 	HoldDuration time.Duration = 3 * time.Second
 	// slowHoldDuration replaces it for a small gain in speed, since hosts withhold CPU time in bursts.
 	slowHoldDuration time.Duration = 10 * time.Second
+	// stallHoldDuration replaces it for a large gain in speed, since a backlog grows meanwhile. The measure
+	// itself already ignores a single pause. It exceeds the age of a follower's Facts.
+	stallHoldDuration time.Duration = 1250 * time.Millisecond
 	// MinTransferInterval is the least time between two transfers in the cluster, apart from
 	// those to an earlier region, which cannot repeat without a transfer or an election between them.
 	MinTransferInterval time.Duration = 30 * time.Second
@@ -82,7 +85,7 @@ var criteria = []criterion{
 		return convertToInt(v.HasRefusedConnections)
 	}},
 	{ReasonReach, HoldDuration, func(v Voter, _ time.Duration) int { return -v.ReachedNodeCount }},
-	{ReasonSlowMachine, HoldDuration, func(v Voter, minDelay time.Duration) int {
+	{ReasonSlowMachine, stallHoldDuration, func(v Voter, minDelay time.Duration) int {
 		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, minDelay, stallMargin))
 	}},
 	{ReasonRegion, HoldDuration, func(v Voter, _ time.Duration) int { return v.RegionIndex }},
@@ -157,7 +160,7 @@ func (p *Policy) RecordTransfer(reason Reason, now time.Time) {
 func (p *Policy) RecordRefusal(now time.Time) { p.refusalTime = now }
 
 // PlanTransfer returns the follower that should replace the leader of term, or an empty reason if none should.
-// The leader calls it several times in each HoldDuration.
+// The leader calls it several times a second.
 func (p *Policy) PlanTransfer(term uint64, leader Voter, followers []Voter, now time.Time) (Voter, Reason) {
 	hasRecentTransfer := func(voter Voter) bool { return voter.HasRecentTransfer }
 	isInInterval := leader.HasRecentTransfer || slices.ContainsFunc(followers, hasRecentTransfer)

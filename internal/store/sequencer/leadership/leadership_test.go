@@ -75,7 +75,11 @@ func TestRankOrder(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(test.leader, test.follower)
-			g.runFor(HoldDuration)
+			if test.expectedReason == ReasonSlowMachine && test.leader.SchedulingDelay > stallMargin {
+				g.runFor(stallHoldDuration)
+			} else {
+				g.runFor(HoldDuration)
+			}
 			g.expectTransfers(t, 0)
 			g.runFor(slowHoldDuration)
 			if test.expectedReason == "" {
@@ -119,7 +123,7 @@ func TestDelayThatFollowsTheRoleCausesOneTransferInEachInterval(t *testing.T) {
 
 func TestOnlyADelayThatOutlastsItsHoldDurationMovesTheLeader(t *testing.T) {
 	for delay, holdDuration := range map[time.Duration]time.Duration{
-		30 * time.Millisecond: HoldDuration, 10 * time.Millisecond: slowHoldDuration,
+		30 * time.Millisecond: stallHoldDuration, 10 * time.Millisecond: slowHoldDuration,
 	} {
 		g := newGroup(newVoter(9, 0, 0), newVoter(9, 0, 0))
 		for range 20 {
