@@ -173,3 +173,23 @@ func TestLeaderThatReachesOneReplicaOfARangeIsReplaced(t *testing.T) {
 		expectHealthySuccessor(t, cluster, leader)
 	})
 }
+
+// Such a voter deposes the leader with its higher term, and then loses the election.
+func TestLeaderDoesNotTransferToAVoterThatReachesNoMajority(t *testing.T) {
+	const voterCount = 5
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, voterCount)
+		time.Sleep(5 * time.Second)
+		leader, term := cluster.FindLeader(), cluster.GetStatus().Term
+		isLeader := func(machine *storetest.Machine) bool { return machine == leader }
+		followers := slices.DeleteFunc(slices.Clone(cluster.Machines[:voterCount]), isLeader)
+		cutLinks(cluster, followers[0], followers[1:]...)
+		for _, voter := range append(followers[1:], leader) { // followers[0] still reaches the most nodes
+			cutLinks(cluster, voter, cluster.Machines[voterCount+1:]...)
+		}
+		time.Sleep(12 * time.Second)
+		if actual := cluster.GetStatus().Term; actual != term {
+			t.Errorf("the term is %d, expected the leader of term %d to stay", actual, term)
+		}
+	})
+}

@@ -16,7 +16,17 @@ import (
 
 // reachRounds holds the reply counts of a voter's last rounds of calls to all store nodes, the newest first.
 // The newest is incomplete, so a node counts as unreached once it has answered none for two rounds.
-type reachRounds [3]*atomic.Int64
+type reachRounds [3]*reachRound
+
+// reachRound counts the nodes that have answered, and the voters among them.
+type reachRound struct{ nodeCount, voterCount atomic.Int64 }
+
+func (r *reachRound) addReply(isVoter bool) {
+	r.nodeCount.Add(1)
+	if isVoter {
+		r.voterCount.Add(1)
+	}
+}
 
 // measureReach starts a round each probeTicks on a voter.
 func (r *raftMember) measureReach() {
@@ -24,36 +34,40 @@ func (r *raftMember) measureReach() {
 		return
 	}
 	copy(r.reachRounds[1:], r.reachRounds[:])
-	replyCount := new(atomic.Int64)
-	r.reachRounds[0] = replyCount
+	round := new(reachRound)
+	r.reachRounds[0] = round
 	if r.state.TargetVoterCount == 1 || !r.state.Configuration.IsMember(r.self.RaftID) {
 		return
 	}
 	for _, node := range r.state.Topology.Nodes {
+		isVoter := r.state.Configuration.Voters.FindName(node.Name) >= 0
 		if node.Name == r.self.Name {
-			replyCount.Add(1)
+			round.addReply(isVoter)
 			continue
 		}
 		r.config.Client.Start(node.Address, wire.MethodGetTerm, nil, func(_ []byte, err error) {
 			if err == nil {
-				replyCount.Add(1)
+				round.addReply(isVoter)
 			}
 		})
 	}
 }
 
 func (r *raftMember) buildFacts() leadership.Facts {
-	var reachedNodeCount int64
-	for _, replyCount := range r.reachRounds {
-		if replyCount != nil {
-			reachedNodeCount = max(reachedNodeCount, replyCount.Load())
+	var reachedNodeCount, reachedVoterCount int64
+	for _, round := range r.reachRounds {
+		if round != nil {
+			reachedNodeCount = max(reachedNodeCount, round.nodeCount.Load())
+			reachedVoterCount = max(reachedVoterCount, round.voterCount.Load())
 		}
 	}
 	var schedulingDelay time.Duration
 	if r.config.GetSchedulingDelay != nil {
 		schedulingDelay = r.config.GetSchedulingDelay()
 	}
-	return r.leadership.BuildFacts(int(reachedNodeCount), schedulingDelay, time.Now())
+	facts := r.leadership.BuildFacts(int(reachedNodeCount), schedulingDelay, time.Now())
+	facts.LacksQuorum = reachedNodeCount > 0 && int(reachedVoterCount) <= len(r.state.Configuration.Voters)/2
+	return facts
 }
 
 func (l *leader) describeVoter(member membership.Member, regions []string) leadership.Voter {
@@ -62,7 +76,8 @@ func (l *leader) describeVoter(member membership.Member, regions []string) leade
 		voter.Facts, voter.IsReady = l.buildFacts(), true
 	} else if sender := l.peers[member.Name]; sender != nil && sender.member.RaftID == member.RaftID {
 		voter.Facts = sender.facts
-		voter.IsReady = l.tickCount-sender.replyTick < probeTimeoutTicks && voter.MatchIndex >= l.comparisonIndex
+		isCurrent := l.tickCount-sender.replyTick < probeTimeoutTicks && voter.MatchIndex >= l.comparisonIndex
+		voter.IsReady = isCurrent && !voter.LacksQuorum
 	}
 	if node := l.state.Topology.FindNodeByName(member.Name); node != nil {
 		voter.RegionIndex = slices.Index(regions, node.Region)
@@ -83,14 +98,17 @@ func (l *leader) describeFollowers(regions []string, isCandidate func(membership
 	return followers
 }
 
+// comparisonInterval is elapsed time, since a leader on a slow machine misses most of its ticks.
+const comparisonInterval time.Duration = 250 * time.Millisecond
+
 // compareVoters passes the leadership to a voter that outranks this one.
 func (l *leader) compareVoters() {
-	if !l.isServing() || l.isTransferring() {
+	if time.Since(l.comparisonTime) < comparisonInterval || !l.isServing() || l.isTransferring() {
 		return
 	}
 	regions := l.state.Topology.ListLeaderRegions()
 	self, followers := l.describeVoter(l.self, regions), l.describeFollowers(regions, nil)
-	l.comparisonIndex = l.state.Index
+	l.comparisonIndex, l.comparisonTime = l.state.Index, time.Now()
 	successor, reason := l.leadership.PlanTransfer(l.term, self, followers, time.Now())
 	if reason != "" && !l.hasPendingChange && len(l.state.Configuration.Outgoing) == 0 {
 		l.startTransfer(successor, reason)

@@ -20,7 +20,7 @@ const (
 	// slowHoldDuration replaces it for a small gain in speed, since hosts withhold CPU time in bursts.
 	slowHoldDuration time.Duration = 10 * time.Second
 	// stallHoldDuration replaces it for a large gain in speed, since a backlog grows meanwhile. The measure
-	// itself already ignores a single pause. It exceeds the age of a follower's Facts.
+	// itself already ignores a single pause. It exceeds the interval of the probes that fetch Facts.
 	stallHoldDuration time.Duration = 1250 * time.Millisecond
 	// MinTransferInterval is the least time between two transfers in the cluster, apart from
 	// those to an earlier region, which cannot repeat without a transfer or an election between them.
@@ -57,6 +57,8 @@ type Facts struct {
 	// SchedulingDelay is the measure of package scheduling.
 	SchedulingDelay       time.Duration `json:"scheduling_delay,omitempty"`
 	HasRefusedConnections bool          `json:"has_refused_connections,omitempty"`
+	// LacksQuorum means that no majority of the voters is among the reached nodes, so it would lose the election.
+	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// HasRecentTransfer means that the voter has started a MinTransferInterval, which has not ended.
 	HasRecentTransfer bool `json:"has_recent_transfer,omitempty"`
 }
@@ -68,7 +70,7 @@ type Voter struct {
 	// RegionIndex is the index of its region in the list of leader regions.
 	RegionIndex int
 	MatchIndex  uint64
-	// IsReady means that its log is current, and that it is not about to leave the group.
+	// IsReady means that its log is current, it can win an election, and it is not about to leave the group.
 	IsReady bool
 }
 
