@@ -31,7 +31,7 @@ Only send times change. A call still joins only a version round that has not bee
 | Reads behind a version round; a batch behind two others | Until the reply, at most a full tick. None with up to 4 calls |
 | The record interval and the log's burst | Up to their former lengths, as the store's loop goes from 50 to 80% busy. The floor for each storage node stays |
 
-The count of calls protects callers that wait for their previous call: they keep a loop busy, but a tick would only slow them. Under `synctest` a job takes no time, so the busy share is 0 and runs stay deterministic.
+The count of calls protects callers that wait for their previous call: they keep a loop busy, but a tick would only slow them. The count is [now an estimate](store-cpu.md#result) that does not fall with the latency. Under `synctest` a job takes no time, so the busy share is 0 and runs stay deterministic.
 
 ## Wrong guesses
 
