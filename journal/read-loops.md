@@ -11,7 +11,7 @@ times the load needs over two loops.
 | Option | Verdict |
 |---|---|
 | Pass reads from the loop to workers, as happens after 1 ms | Decryption, decompression and the reply's system call stay on the loop, and each message wakes two threads |
-| Assign connections by their count, as [the leader](leader-threads.md#when-the-loops-are-used) does | Every node of a large cluster would pay for three loops' wake-ups at any load. At half the peak that rule costs a Raft follower 0.60 cores instead of 0.32. A node with three busy clients would never use a second loop |
+| Assign connections by their count, as [the leader](leader-threads.md#when-the-loops-are-used) does | Every node of a large cluster would pay for three loops' wake-ups at any load. That is the likely reason why a Raft follower takes 0.60 cores at half the peak, against 0.32 in 0.3.0. A node with three busy clients would never use a second loop |
 | Hand the socket to another loop with `Transfer` | It makes a new `Socket`, which the TLS connection does not refer to |
 | **Move the socket and its jobs, by measured load** | **Built** |
 

@@ -33,7 +33,7 @@ Context switches fell from 2.6 to 1.2 for each payment. These have other measure
 | Range boundaries are searched by their first 8 bytes. That search was 10% of a log node and 4% of a storage node | `BenchmarkSearchOf3000Keys`, ns | 158 | 47 |
 
 Flushes run at a lower priority, and large batches share a log write. Neither has a measurement of its own, except that
-order records fell from 0.88 to 0.66 for each batch at 44,000 calls a second.
+order records fell from about 0.9 to 0.66 for each batch at 44,000 calls a second.
 
 ## Result
 
@@ -80,7 +80,7 @@ That took the version rounds at 20,000 calls a second from 1.2 back to 0.6.
 
 - **Wake-ups.** At 3,000 calls a second a payment causes 36 context switches and 3,900 µs, half of it in the kernel. Only
   waiting would reduce those, and it would cost the latency that self-clocking gained.
-- **Moderate loads.** 8,000 calls a second take 3.7 cores, and 20,000 only 2.2 to 3.2. With about ten concurrent calls the
+- **Moderate loads.** 8,000 calls a second take 3.5 to 3.9 cores, and 20,000 only 2.2 to 3.2. With about ten concurrent calls the
   tick is still short, to protect callers that wait for their previous call. The client cannot yet tell the two apart.
 - **Three replicas** each insert, compress and write the same 18 keys. The inserts alone take 51 µs.
 - **Pebble's table writer** wakes a goroutine for each block, which is a tenth of a flush.
