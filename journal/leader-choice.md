@@ -34,6 +34,10 @@ All on four cores of a busy machine, with nine store nodes, 2,000 calls a second
 
 The role moved after about 5 s, and no call failed. The slow node reported 26 to 41 ms, and the others under 1 ms. In some runs of both builds, up to 8 attempts had an unknown outcome and were repeated. Where their time was recorded, it was the first 0.5 s of the fault, not the transfer.
 
+At full size those 5 s built a backlog that took 6 s more to clear, so the hold for a large difference became 1.25 s. The stopped leader also missed most of its ticks, so it now compares the voters by elapsed time. From the fault to the transfer took 7.4, 5.2 and 5.3 s before, 4.0, 4.2 and 3.9 s with the shorter hold, and 3.4, 3.2 and 3.0 s with both. The measure needs about 2 s of that. Shorter windows were not tried: they would hold about six samples. With the slow node as a follower, the median write was 2.6, 3.5 and 3.3 ms, against 3.5, 3.5 and 3.2 before the fault.
+
+**A region returns.** At 800 calls a second, the first region's three store nodes were frozen for 15 s. The role returned about 4 s after they resumed, with a stall of at most 126 ms. Four more freezes and two changes of the list failed no call.
+
 **A busy leader.** Six store nodes were offered 30,000 calls a second for 50 s, and answered 18,100. All reported 0.6 to 1.3 ms, and the role stayed.
 
 **The cost of a transfer.** Raft needs 2 ms, yet with regions the slowest write took 222 to 243 ms in each of four transfers. A node's watch of the topology did not name its term, so one that started just after the election waited for the next change. Log nodes then sent their notices to the former leader until their next report, and each batch waited for its timeout. The watch now names the term and waits through a short election, and a refused call is repeated after 2 ms instead of 20. The slowest write of three transfers was then 62, 33 and 50 ms, beside 41 with none. In simulated time it fell from over 210 ms to under 20.
@@ -48,6 +52,8 @@ The role moved after about 5 s, and no call failed. The slow node reported 26 to
 
 - With one of three voters down, [a leader that accepts no connection](bugs/leader-accepts-no-connection.md) still serves no new client. No choice of leader helps, since the client reaches only one voter.
 - The margin of 2 ms for 10 s is not calibrated against a hypervisor's steal time. It was first 3 s, which the bursts of busy hosts would probably have outlasted.
+- A first region that fails repeatedly regains the role each time, at most every 10 s. Each failure then stalls commits for an election, 0.4 s when measured. The return has no backoff.
+- If all machines slow down together, the leader may notice first, and transfer once for no gain.
 - A new leader starts placement's measurements anew.
 - The count does not weigh nodes, and does not include API nodes.
 - A process that saturates its own cores reports no delay, even on a slow machine.

@@ -129,3 +129,21 @@ func TestTransferStallsWritesForLessThanARetryInterval(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderDoesNotTransferToAVoterWithASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startWithDedicatedVoters(t, 3)
+		time.Sleep(5 * time.Second)
+		leader, term := cluster.FindLeader(), cluster.GetStatus().Term
+		followers := slices.DeleteFunc(slices.Clone(cluster.Machines[:3]), func(machine *storetest.Machine) bool {
+			return machine == leader
+		})
+		followers[0].Disk.SetSyncLatency(time.Second)
+		cutLinks(cluster, leader, cluster.Machines[3]) // followers[0] then reaches the most nodes
+		cutLinks(cluster, followers[1], cluster.Machines[3])
+		_, longest := writeFor(t, cluster, 10*time.Second)
+		if actual := cluster.GetStatus().Term; actual != term || longest > 300*time.Millisecond {
+			t.Errorf("term %d and a write of %v, expected term %d and no stall of a transfer", actual, longest, term)
+		}
+	})
+}
