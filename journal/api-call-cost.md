@@ -81,7 +81,7 @@ Three things were changed:
 - **Query and the batch reads use pooled buffers,** as Scan did. A pooled buffer is now less than twice its response.
 - **A scan reads ahead across small ranges.** Load splits cut a table of 50 large items into seven or more ranges, and its counted Scan fell to 4,300 to 6,100 calls a second, against 0.3.0's 9,100 to 9,400. An empty table with many requested splits had the same cliff. After a round of ranges under 4 KiB, a scan now reads 4 KiB from each of the next 7, and then 15. 48 small ranges take 6 simulated round trips with the read version, instead of one each. The price is that such a scan can wait for a slow or unavailable range whose rows it would not have needed.
 
-The cause of the gap to 0.2.0 **is still not known.** It appears only with several clients, at less CPU time for a page, so the next suspect is that a loop encrypts and decrypts all large replies of its node.
+Those changes [close most of the gap](#result) to 0.2.0, but its cause **is still not known.** It appeared only with several clients, at less CPU time for a page, so the next suspect is that a loop encrypts and decrypts all large replies of its node.
 
 All 75 cases then ran against 0.3.0 for 0.6 s each, three times alternately, at feadf09, which lacks the read-ahead. The host withheld up to 43 CPU-seconds of a 40 s run, so this compares each build's best run:
 
@@ -95,6 +95,22 @@ All 75 cases then ran against 0.3.0 for 0.6 s each, three times alternately, at 
 | Scans of large items, counted or filtered | 0.65 |
 
 So some cases were slower than in 0.3.0. For the last row, the cause was the splits above.
+
+## Result
+
+1e59245 and d66b3a4, which also has [the store's cuts](store-cpu.md) and a higher threshold for splits of small ranges, ran alternately on a quiet 32-core machine. `test/measure/gate-rate` used 8 cores and HTTPS. It tried only two of 40,000, 48,000 and 56,000 calls a second, for 8 s each, which is too short for steady compaction. No answer was wrong. The pages ran as above, for 1 s each.
+
+| | 1e59245 | d66b3a4 |
+|---|---|---|
+| Payments a second inside the gates | None, none, 5,415 | 5,413, none, 6,574 |
+| Payments per CPU-second at 48,000 calls a second | 911, 1,106, 1,134 | 1,114, 1,037, 1,231 |
+| Read p99 there, in ms | 262, 14.3, 14.3 | 17.9, 19.5, 7.9 |
+| Query of a 1 MiB page, calls a second | 463, 507, 573 | 610, 579, 621 |
+| Scan of a 1 MiB page | 492, 493, 556 | 609, 578, 666 |
+| Scan, counted | 707, 710, 821 | 856, 815, 954 |
+| Scan of large items, counted | 9,769, 10,161, 10,887 | 9,366, 9,417, 10,139 |
+
+Pages of small items gained 8 to 32% in each pair, and are 1 to 5% below 0.2.0's medians from another machine. The counted Scan of large items is 4 to 7% slower. The gain in `peak` is inside the spread of the runs, and far from 8,100 payments a second.
 
 ## What stands in the way
 
