@@ -38,9 +38,9 @@ const (
 	errorGain         = 0.1
 	slopeGain         = 0.5
 	maxChangePerRound = 0.3
-	// Below idlePressure the admitted share grows by recoveryStep per round.
+	// Below idlePressure the admitted share grows by allRecoveryStep per round.
 	idlePressure     = 0.25
-	recoveryStep     = 0.07
+	allRecoveryStep  = 0.07
 	minAdmittedShare = 0.05
 
 	throttleLogInterval = 30 * time.Second
@@ -60,84 +60,90 @@ func newDiskFullSignal(node *nodeState) signal {
 	return signal{math.Inf(1), node, "has less free disk space than the reserve"}
 }
 
-// throttle sets the share of some commits that is refused. Its zero value refuses none.
-type throttle struct {
-	shedShare    float64
-	lastPressure float64
-	// sheddingRoundCount counts the consecutive rounds in which bulk commits were shed.
+// pressureTrend describes the recent rounds, whichever throttle acted in them.
+type pressureTrend struct {
+	pressure, lastPressure float64
+	// sheddingRoundCount counts the consecutive earlier rounds in which bulk commits were shed.
 	sheddingRoundCount int
-	// excessRoundCount counts the consecutive rounds with a pressure above 1.
+	// excessRoundCount counts the consecutive rounds with a pressure above 1, including this one.
 	excessRoundCount int
-	reason           string
 }
 
-// update adjusts the admitted share by the level and the slope of the worst pressure. The slope damps it, since
-// a queue shows a change only later. Bulk commits follow bulkPressure, which is at least worst.pressure.
-func (t *throttle) update(worst signal, bulkPressure float64, graceRoundCount int) (
-	shedPercent uint8, shedsBackground bool,
-) {
-	t.excessRoundCount++
-	if worst.pressure <= 1 {
+func (t *pressureTrend) addRound(pressure float64, wasShedding bool) {
+	t.pressure, t.lastPressure = pressure, t.pressure
+	t.sheddingRoundCount, t.excessRoundCount = t.sheddingRoundCount+1, t.excessRoundCount+1
+	if !wasShedding {
+		t.sheddingRoundCount = 0
+	}
+	if pressure <= 1 {
 		t.excessRoundCount = 0
 	}
+}
+
+// throttle sets the share of some commits that is refused. Its zero value refuses none.
+type throttle struct {
+	shedShare float64
+}
+
+// update adjusts the admitted share by the level and the slope of the pressure. The slope damps it, since
+// a queue shows a change only later.
+func (t *throttle) update(trend pressureTrend, graceRoundCount int, recoveryStep float64) (shedPercent uint8) {
 	admittedShare := 1 - t.shedShare
 	switch {
-	case worst.pressure < idlePressure:
+	case trend.pressure < idlePressure:
 		admittedShare += recoveryStep
-	case math.IsInf(worst.pressure, 1):
-		admittedShare = minAdmittedShare
-	case admittedShare < 1 || (t.excessRoundCount > graceRoundCount && t.sheddingRoundCount >= bulkRoundCount):
-		change := errorGain*(setpointPressure-worst.pressure) + slopeGain*(t.lastPressure-worst.pressure)
+	case math.IsInf(trend.pressure, 1):
+		t.shedShare = 1 - minAdmittedShare
+		return 100
+	case admittedShare < 1 || (trend.excessRoundCount > graceRoundCount && trend.sheddingRoundCount >= bulkRoundCount):
+		change := errorGain*(setpointPressure-trend.pressure) + slopeGain*(trend.lastPressure-trend.pressure)
 		admittedShare *= 1 + min(max(change, -maxChangePerRound), maxChangePerRound)
 	}
-	t.shedShare, t.lastPressure = 1-min(max(admittedShare, minAdmittedShare), 1), worst.pressure
-	shedPercent = uint8(math.Round(100 * t.shedShare))
-	if math.IsInf(worst.pressure, 1) {
-		shedPercent = 100
-	}
-	shedsBackground = shedPercent > 0 || bulkPressure >= backgroundPressure
-	t.sheddingRoundCount++
-	if !shedsBackground {
-		t.sheddingRoundCount, t.reason = 0, ""
-	} else if bulkPressure >= backgroundPressure {
-		t.reason = fmt.Sprintf("node %s %s", worst.node.Name, worst.cause)
-	}
-	return shedPercent, shedsBackground
+	t.shedShare = 1 - min(max(admittedShare, minAdmittedShare), 1)
+	return uint8(math.Round(100 * t.shedShare))
 }
 
 type admissionState struct {
 	wire.Admission
 	// allCommits sets ShedPercent, and laggingRanges sets RangeShedPercent.
 	allCommits, laggingRanges throttle
+	trend                     pressureTrend
 	// lastPressure is the worst pressure, with no allowance for lag.
 	lastPressure float64
+	reason       string
 	logTime      time.Time
 }
 
-func (a *admissionState) getReason() string {
-	return cmp.Or(a.allCommits.reason, a.laggingRanges.reason)
-}
+func (a *admissionState) isShedding() bool { return a.ShedsBackground || a.LaggingNodes != "" }
 
 // updateAdmission throttles only the commits to the lagging ranges while those are on a few nodes, and otherwise all.
+// It then throttles all until that is no longer needed, because its success leaves only the slowest nodes lagging.
 func (c *cluster) updateAdmission() wire.Admission {
 	a, storage := &c.admission, c.getStoragePressure()
-	worst := slices.MaxFunc([]signal{c.getLogSignal(), c.getRetentionSignal()}, compareSignals)
-	a.lastPressure = max(worst.pressure, storage.bulkPressure)
-	bulkPressure, scoped := worst.pressure, storagePressure{}
-	if minReplicaCount := c.chooseScope(&storage); minReplicaCount > 0 {
-		scoped, a.LaggingNodes, a.MinLaggingReplicas = storage, storage.laggingNodes, minReplicaCount
+	other := slices.MaxFunc([]signal{c.getLogSignal(), c.getRetentionSignal()}, compareSignals)
+	worst := slices.MaxFunc([]signal{storage.worst, other}, compareSignals)
+	a.lastPressure = max(other.pressure, storage.bulkPressure)
+	a.trend.addRound(worst.pressure, a.isShedding())
+	allTrend, rangeTrend, minReplicaCount := a.trend, pressureTrend{}, c.chooseScope(&storage)
+	if a.ShedPercent == 0 && other.pressure <= 1 && (minReplicaCount > 0 || storage.laggingNodes == "") {
+		allTrend, rangeTrend = rangeTrend, allTrend
 	} else {
-		worst, bulkPressure = slices.MaxFunc([]signal{storage.worst, worst}, compareSignals), a.lastPressure
+		minReplicaCount = 0
 	}
-	a.ShedPercent, a.ShedsBackground = a.allCommits.update(worst, bulkPressure, 0)
-	var hasLaggingRanges bool
-	a.RangeShedPercent, hasLaggingRanges = a.laggingRanges.update(scoped.worst, scoped.bulkPressure, rangeGraceRoundCount)
-	if !hasLaggingRanges {
+	a.ShedPercent = a.allCommits.update(allTrend, 0, allRecoveryStep)
+	a.RangeShedPercent = a.laggingRanges.update(rangeTrend, rangeGraceRoundCount, rangeRecoveryStep)
+	a.ShedsBackground = a.ShedPercent > 0 || other.pressure >= backgroundPressure ||
+		(minReplicaCount == 0 && storage.laggingNodes != "")
+	if minReplicaCount > 0 {
+		a.LaggingNodes, a.MinLaggingReplicas = storage.laggingNodes, minReplicaCount
+	} else if a.RangeShedPercent == 0 {
 		a.LaggingNodes, a.MinLaggingReplicas = "", 0
 	}
 	a.SlowNodes = c.updateSlowNodes()
-	if a.RangeShedPercent > 0 && a.ShedPercent == 0 {
-		worst = scoped.worst
+	if a.lastPressure >= backgroundPressure {
+		a.reason = fmt.Sprintf("node %s %s", worst.node.Name, worst.cause)
+	} else if !a.isShedding() {
+		a.reason = ""
 	}
 	if a.ShedPercent+a.RangeShedPercent > 0 && worst.node != nil && c.now.Sub(a.logTime) >= throttleLogInterval {
 		a.logTime = c.now

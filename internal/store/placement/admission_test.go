@@ -115,7 +115,7 @@ func TestReplayThatWaitsOrGainsShedsNothing(t *testing.T) {
 		}
 		m.runFor(planInterval)
 		if m.admission.ShedPercent > 0 {
-			t.Fatalf("round %d: %+v because %s", round, m.admission.Admission, m.admission.getReason())
+			t.Fatalf("round %d: %+v because %s", round, m.admission.Admission, m.admission.reason)
 		}
 	}
 }
@@ -127,6 +127,6 @@ func TestNewClusterShedsNothingBeforeItsFirstAppliedVersion(t *testing.T) {
 	m.editReport = func(report *wire.Report) { report.Storage.AppliedVersion = 0 }
 	m.runFor(planInterval)
 	if m.admission.ShedsBackground {
-		t.Errorf("bulk commits are shed because %s", m.admission.getReason())
+		t.Errorf("bulk commits are shed because %s", m.admission.reason)
 	}
 }

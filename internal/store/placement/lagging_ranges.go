@@ -15,6 +15,8 @@ const (
 	// A small commit to a lagging range is refused, where the throttle of all commits first only delays it.
 	// So the pressure must last for rangeGraceRoundCount rounds, which a flush or a brief stall does not.
 	rangeGraceRoundCount int = 8
+	// The throttle of all commits refuses them only in the lowest fifth of its scale. This step ends refusals as soon.
+	rangeRecoveryStep float64 = 5 * allRecoveryStep
 	// Throttling is limited to the lagging nodes while those are at most one in these counts of the storage nodes:
 	// the first if it covers only the ranges that they share, and the second if it covers all of their ranges.
 	sharedRangesNodeDivisor int = 2
@@ -29,6 +31,7 @@ type storagePressure struct {
 	// laggingNodes has the replicas with backgroundPressure, of the ranges with that bulkPressure.
 	laggingNodes wire.NodeSet
 	// needsAllCommits means that a range has a full disk or too few current replicas, and so blocks trimming for all.
+	// It is also set where lagAllowance does not apply, since two slow replicas would otherwise cause refusals early.
 	needsAllCommits bool
 }
 
@@ -37,6 +40,7 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 	var signals []signal
 	isRecovering := func(s signal) bool { return !s.node.hasCaughtUp && !math.IsInf(s.pressure, 1) }
 	hasAllowance := countMatches(c.nodes, c.isFollowing) > minNodesPerReplica*c.Topology.ReplicationFactor
+	result.needsAllCommits = !hasAllowance
 	for _, r := range c.ranges {
 		signals = signals[:0]
 		for _, id := range r.Replicas {

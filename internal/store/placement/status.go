@@ -15,7 +15,7 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 	status := wire.ClusterStatus{
 		Problems: []string{}, Term: c.Term, ActiveVoterCount: c.ActiveVoterCount, TargetVoterCount: c.TargetVoterCount,
 		Epoch: c.Topology.Epoch, Version: c.Version, TrimVersion: c.TrimVersion,
-		Admission: c.admission.Admission, ThrottleReason: c.admission.getReason(),
+		Admission: c.admission.Admission, ThrottleReason: c.admission.reason,
 		ReplicationFactor: c.Topology.ReplicationFactor, RangeCount: len(c.ranges),
 		Nodes: c.describeNodes(), HotRanges: c.describeHotRanges(), Regions: c.describeRegions(),
 	}
@@ -154,7 +154,7 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	addProblem(c.ActiveVoterCount < c.TargetVoterCount, actionVoters, "%d of %d sequencer voters are active", c.ActiveVoterCount, c.TargetVoterCount)
 	addProblem(status.Admission.ShedPercent > 0, actionThrottled, "%d%% of commits are refused: %s", status.Admission.ShedPercent, status.ThrottleReason)
 	addProblem(status.Admission.RangeShedPercent > 0, actionThrottled, "%d%% of the commits to some ranges are refused: %s",
-		status.Admission.RangeShedPercent, c.admission.laggingRanges.reason)
+		status.Admission.RangeShedPercent, c.admission.reason)
 
 	// A failed node makes the replicas and the voters uneven, which is no reason to change the zones.
 	hasFailure := c.ActiveVoterCount != len(c.Voters) || len(c.Voters) != c.TargetVoterCount || countMatches(c.nodes, c.isLive) < len(c.nodes)
