@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -71,6 +73,8 @@ type readSeries struct {
 	mutex        sync.Mutex
 	latencies    []time.Duration
 	failureCount int
+	// refusalCount counts the failures that tell the caller to back off.
+	refusalCount int
 }
 
 func (s *readSeries) sendReads(
@@ -97,6 +101,9 @@ func (s *readSeries) sendReads(
 			s.latencies = append(s.latencies, time.Since(start))
 			if err != nil {
 				s.failureCount++
+			}
+			if errors.Is(err, admission.ErrRefused) || errors.Is(err, kv.ErrOverloaded) {
+				s.refusalCount++
 			}
 		})
 	}
@@ -160,10 +167,17 @@ func TestPauseOfAReplicaNearCapacityFailsNoLaterRead(t *testing.T) {
 		time.AfterFunc(3*time.Second, func() { f.Network.SetPaused(paused, true) })
 		time.AfterFunc(4*time.Second, func() { f.Network.SetPaused(paused, false) })
 		var earlierReads, laterReads readSeries
-		go earlierReads.sendReads(f, gate, admission.KindRead, "hot", 1200, 4*time.Second)
+		var earlierSender sync.WaitGroup
+		earlierSender.Go(func() { earlierReads.sendReads(f, gate, admission.KindRead, "hot", 1200, 4*time.Second) })
 		time.Sleep(4 * time.Second)
 		laterReads.sendReads(f, gate, admission.KindRead, "hot", 1200, 3*time.Second)
 		laterReads.requireServed(t, "reads after the pause", time.Second)
+		earlierSender.Wait()
+		const excessReadCount = 1200 - 1000 // This exceeds the capacity of two replicas during the pause.
+		if earlierReads.failureCount > min(earlierReads.refusalCount, excessReadCount) {
+			t.Errorf("%d earlier reads failed, and %d of those were refused; expected at most %d, all refused",
+				earlierReads.failureCount, earlierReads.refusalCount, excessReadCount)
+		}
 	})
 }
 
