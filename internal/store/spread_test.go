@@ -80,6 +80,25 @@ func TestRangesLeaveLaggingNodesBeforeWaitUntilSpreadReturns(t *testing.T) {
 	})
 }
 
+func TestWaitUntilSpreadReturnsIfTooFewNodesAreUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := storetest.Start(t, storetest.Options{NodeCount: 3, Seed: 1})
+		time.Sleep(2 * time.Second)
+		cluster.Machines[2].Crash()
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		keys := [][]byte{[]byte("a"), []byte("b")}
+		if err := cluster.Admin.SplitAt(ctx, keys); err != nil {
+			t.Fatal(err)
+		}
+		if cluster.Admin.WaitUntilSpread(ctx, keys); ctx.Err() != nil {
+			t.Error("WaitUntilSpread waited for its timeout")
+		}
+	})
+}
+
 // startSpreadCluster returns a cluster of 12 storage nodes, and the first keys of its 48 ranges.
 func startSpreadCluster(t *testing.T) (cluster *storetest.Cluster, keys [][]byte) {
 	cluster = storetest.Start(t, storetest.Options{NodeCount: 21, GetRoles: getSeparateRoles, Seed: 1})

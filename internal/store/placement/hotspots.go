@@ -91,3 +91,15 @@ func (p *planner) spreadToReplicas(r *rangeState, replicas []wire.NodeID) {
 func (c *cluster) isBeingSpread(r *rangeState) bool {
 	return r.isSpreading || c.scatterKeys[string(r.Begin)]
 }
+
+// isAnyRangeSpreading reports whether a range that begins at one of keys is worth waiting for. With no more
+// storage nodes than replicas it has no other node to go to, and with fewer it waits until one returns.
+func (c *cluster) isAnyRangeSpreading(keys [][]byte) bool {
+	nodeCount := countMatches(c.nodes, func(node *nodeState) bool {
+		return node.HasRole(wire.RoleStorage) && !node.IsDown && !c.needsEvacuation(node)
+	})
+	return nodeCount > c.Topology.ReplicationFactor && slices.ContainsFunc(keys, func(key []byte) bool {
+		r := c.findRange(key)
+		return r != nil && c.isBeingSpread(r)
+	})
+}
