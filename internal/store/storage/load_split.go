@@ -17,6 +17,8 @@ const (
 	minPartSampleCount = 16
 	// Each part has minSamplesPerThird from the first third of the period's operations, and as many from the last.
 	minSamplesPerThird = 2
+	// In the order of their keys, those form minRunCount runs from the same third. A passing tail has only two.
+	minRunCount = 3
 )
 
 // keySample is the key of the index-th sampled operation of a period.
@@ -55,21 +57,28 @@ func (r *rangeLoad) updateSplitCandidate(samples []keySample) {
 	}
 }
 
-// findSteadySplitKeys divides the sorted samples into parts that each had operations both early
-// and late in the period. So the keys that an append tail or a scan has passed form no part.
+// findSteadySplitKeys divides the sorted samples into parts in which early and late operations of the period
+// alternate. So neither the keys that an append tail or a scan has passed form a part, nor the gap between two tails.
 func findSteadySplitKeys(counts periodCounts) (keys [][]byte) {
+	const middleThird = 1
 	var countsByThird [3]int
-	start := 0
+	start, lastThird, runCount := 0, middleThird, 0
 	for i, sample := range counts.samples {
-		countsByThird[sample.index*len(countsByThird)/counts.sampleCount]++
-		isKeyComplete := i+1 == len(counts.samples) || !bytes.Equal(sample.key, counts.samples[i+1].key)
-		if !isKeyComplete || i+1-start < minPartSampleCount || min(countsByThird[0], countsByThird[2]) < minSamplesPerThird {
+		third := sample.index * len(countsByThird) / counts.sampleCount
+		countsByThird[third]++
+		if third != middleThird && third != lastThird {
+			lastThird, runCount = third, runCount+1
+		}
+		isLast := i+1 == len(counts.samples) // No tail can leave the last part.
+		isKeyComplete := isLast || !bytes.Equal(sample.key, counts.samples[i+1].key)
+		isSteady := min(countsByThird[0], countsByThird[2]) >= minSamplesPerThird && (runCount >= minRunCount || isLast)
+		if !isKeyComplete || i+1-start < minPartSampleCount || !isSteady {
 			continue
 		}
 		if start > 0 {
 			keys = append(keys, counts.samples[start].key)
 		}
-		start, countsByThird = i+1, [3]int{}
+		start, countsByThird, lastThird, runCount = i+1, [3]int{}, middleThird, 0
 	}
 	return keys
 }

@@ -9,6 +9,14 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
+// getPolledQueueRow returns the head or tail of a queue, or for one operation in nine the row at which scans start.
+func getPolledQueueRow(index int) int {
+	if index%9 == 0 {
+		return 0
+	}
+	return 1000 + index%2*1000 + index
+}
+
 func TestOnePeriodDividesOnlyASteadyLoadIntoManyParts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, test := range map[string]struct {
@@ -19,6 +27,7 @@ func TestOnePeriodDividesOnlyASteadyLoadIntoManyParts(t *testing.T) {
 		"eight tails":      {func(index int) int { return index%8*1000 + index }, 7, 15},
 		"tail with jitter": {func(index int) int { return index + random.IntN(40) }, 0, 0},
 		"queue":            {func(index int) int { return index%2*1000 + index }, 0, 0},
+		"polled queue":     {getPolledQueueRow, 0, 0},
 		"hot row":          {func(int) int { return 7 }, 0, 0},
 	} {
 		var r rangeLoad
