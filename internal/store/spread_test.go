@@ -93,7 +93,8 @@ func TestWaitUntilSpreadReturnsIfTooFewNodesAreUp(t *testing.T) {
 		if err := cluster.Admin.SplitAt(ctx, keys); err != nil {
 			t.Fatal(err)
 		}
-		if cluster.Admin.WaitUntilSpread(ctx, keys); ctx.Err() != nil {
+		cluster.Admin.WaitUntilSpread(ctx, keys)
+		if ctx.Err() != nil {
 			t.Error("WaitUntilSpread waited for its timeout")
 		}
 	})

@@ -34,7 +34,8 @@ func (m *model) runOverload(offeredRate float64, getCapacity func(wire.NodeID) f
 			queue := append(queues[index], rate)
 			for capacity := getCapacity(wire.NodeID(index + 1)); capacity > 0 && len(queue) > 0; {
 				work := min(capacity, queue[0])
-				if capacity, queue[0] = capacity-work, queue[0]-work; queue[0] == 0 {
+				capacity, queue[0] = capacity-work, queue[0]-work
+				if queue[0] == 0 {
 					queue = queue[1:]
 				}
 			}
