@@ -79,7 +79,7 @@ Three things were changed:
 
 - **Later reads of a page are sized by the rows so far.** Rows are larger than their items, so each read left a remainder. A counted page took 4.0 serial reads, and now takes 2.8. (The commit's message says up to seven; that count included background reads.)
 - **Query and the batch reads use pooled buffers,** as Scan did. A pooled buffer is now less than twice its response.
-- **A scan reads ahead across small ranges.** Load splits cut a table of 50 large items into seven or more ranges, and its counted Scan fell to 4,300 to 6,100 calls a second, against 0.3.0's 9,100 to 9,400. An empty table with many requested splits had the same cliff. After a round of ranges under 4 KiB, a scan now reads 4 KiB from each of the next 7, and then 15. 48 small ranges take 6 simulated round trips with the read version, instead of one each. The price is that such a scan can wait for a slow or unavailable range whose rows it would not have needed.
+- **A scan reads ahead across small ranges.** Load splits cut a table of 50 large items into seven or more ranges, and its counted Scan fell to 4,300 to 6,100 calls a second, against 0.3.0's 9,100 to 9,400. An empty table with many requested splits had the same cliff. After a round of ranges under 4 KiB, a scan now reads 4 KiB from each of the next 7, and then 15. 48 small ranges take 6 simulated round trips with the read version, instead of one each. It waits for those pages [only if it needs their rows](bugs/read-ahead-outage.md).
 
 Those changes [close most of the gap](#result) to 0.2.0, but its cause **is still not known.** It appeared only with several clients, at less CPU time for a page, so the next suspect is that a loop encrypts and decrypts all large replies of its node.
 

@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/beacon-ledger/lamina/internal/calltrace"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // A scan reads one page from one range in each round, since it cannot know how much of its limits that will use.
 // Splits by load and by request also make ranges that hold almost nothing, and each would cost a round trip. So
-// after a round of such ranges, a scan also reads a short page from each of the next ones.
+// after a round of such ranges, a scan also reads a short page from each of the next ones. It waits for such a
+// page only when it needs those rows, so a slow or unavailable range beyond its limits cannot delay or fail it.
 
 const (
 	// A range is small if a page of readAheadBytes holds all of it.
@@ -24,8 +26,10 @@ const (
 type scanCursor struct {
 	kv.RangeRead
 	result *kv.RangeResult
-	// readAheadCount bounds the pages of a round after its first. pageCount counts all of the current round's.
-	readAheadCount, pageCount int
+	// readAheadCount bounds the pages of a round after its first.
+	readAheadCount int
+	// readAhead has those pages of the current round. Each is the only operation of its readCall.
+	readAhead [][]readOperation
 }
 
 // GetRanges implements kv.Store.
@@ -48,39 +52,75 @@ func (c *Client) scanRanges(ctx context.Context, at *kv.ReadVersion, reads []kv.
 		if err != nil {
 			return nil, err
 		}
-		planned := make([]kv.RangeRead, 0, 2)
-		for i := range cursors {
-			planned = cursors[i].appendNextPages(planned, topology)
-		}
-		pages := newReadOperations(len(planned))
-		for i := range planned {
-			pages[i].ReadOperation = wire.ReadOperation{IsScan: true, RangeRead: planned[i]}
-			pages[i].IsBulk = isBulkScan(&pages[i].ReadOperation)
-		}
-		if err := c.executeReads(ctx, at, pages); err != nil {
+		if cursors, err = c.readNextPages(ctx, at, cursors, topology); err != nil {
 			return nil, err
 		}
-		unfinished := cursors[:0]
-		for _, cursor := range cursors {
-			if isComplete := cursor.consumePages(pages[:cursor.pageCount]); !isComplete {
-				unfinished = append(unfinished, cursor)
-			}
-			pages = pages[cursor.pageCount:]
-		}
-		cursors = unfinished
 	}
 	return results, nil
 }
 
-// appendNextPages appends one page for each of the scan's next ranges, and sets pageCount.
-func (s *scanCursor) appendNextPages(pages []kv.RangeRead, topology *wire.Topology) []kv.RangeRead {
-	rest, maxBytes := s.RangeRead, wire.MaxScanBytes
-	for s.pageCount = 0; s.pageCount <= s.readAheadCount && !rest.IsEmpty(); s.pageCount++ {
-		page := narrowToFirstRange(rest, topology)
-		if page.ByteLimit == 0 || page.ByteLimit > maxBytes {
-			page.ByteLimit = maxBytes
+// readNextPages runs one round, and returns the cursors that need another.
+func (c *Client) readNextPages(
+	ctx context.Context, at *kv.ReadVersion, cursors []scanCursor, topology *wire.Topology,
+) (unfinished []scanCursor, err error) {
+	firstPages := newReadOperations(len(cursors))
+	var readAhead []*readOperation
+	for i := range cursors {
+		cursor := &cursors[i]
+		firstPages[i].ReadOperation = planPage(cursor.RangeRead, topology, wire.MaxScanBytes)
+		cursor.readAhead = c.planReadAhead(cursor, firstPages[i].Range, at.Version, topology)
+		for _, page := range cursor.readAhead {
+			readAhead = append(readAhead, &page[0])
 		}
-		pages, rest, maxBytes = append(pages, page), skipRange(rest, page.Range), readAheadBytes
+	}
+	if len(readAhead) > 0 {
+		c.queueReads(readAhead...)
+		defer abandonCalls(readAhead)
+	}
+	if err := c.executeReads(ctx, at, firstPages); err != nil {
+		return nil, err
+	}
+	unfinished = cursors[:0]
+	for i, cursor := range cursors {
+		if isComplete, err := c.consumePages(ctx, &cursor, &firstPages[i]); err != nil {
+			return nil, err
+		} else if !isComplete {
+			unfinished = append(unfinished, cursor)
+		}
+	}
+	return unfinished, nil
+}
+
+func abandonCalls(operations []*readOperation) {
+	for _, operation := range operations {
+		operation.call.isAbandoned.Store(true)
+	}
+}
+
+// planPage returns the read of up to maxBytes from the first range of scan.
+func planPage(scan kv.RangeRead, topology *wire.Topology, maxBytes int) wire.ReadOperation {
+	page := wire.ReadOperation{IsScan: true, RangeRead: narrowToFirstRange(scan, topology)}
+	if page.ByteLimit == 0 || page.ByteLimit > maxBytes {
+		page.ByteLimit = maxBytes
+	}
+	page.IsBulk = isBulkScan(&page)
+	return page
+}
+
+// planReadAhead returns one page for each of the ranges that follow first. It stops before an overloaded range,
+// whose reads must pass the bulkhead. The first round of a scan has no read-ahead, so version is not freshVersion.
+func (c *Client) planReadAhead(
+	s *scanCursor, first kv.Range, version kv.Version, topology *wire.Topology,
+) (pages [][]readOperation) {
+	for rest := skipRange(s.RangeRead, first); len(pages) < s.readAheadCount && !rest.IsEmpty(); {
+		page := newReadOperations(1)
+		page[0].ReadOperation = planPage(rest, topology, readAheadBytes)
+		if c.needsOverloadedRange(page) {
+			break
+		}
+		page[0].Version = version
+		page[0].call.pendingCount.Store(1)
+		pages, rest = append(pages, page), skipRange(rest, page[0].Range)
 	}
 	return pages
 }
@@ -112,22 +152,32 @@ func skipRange(scan kv.RangeRead, first kv.Range) kv.RangeRead {
 
 // consumePages adds the rows of consecutive pages to the result. It discards the pages after
 // one that ends before its range does, since the result must have no gap.
-func (s *scanCursor) consumePages(pages []readOperation) (isComplete bool) {
+func (c *Client) consumePages(ctx context.Context, s *scanCursor, page *readOperation) (isComplete bool, err error) {
 	isAllSmall := true
-	for i := range pages {
-		page := &pages[i].result
-		if page.Status == wire.ReadNotOwner { // The page's range was split.
-			return false
+	for remaining := s.readAhead; ; page, remaining = &remaining[0][0], remaining[1:] {
+		if page.result.Status == wire.ReadNotOwner { // The page's range was split.
+			return false, nil
 		}
-		byteCount := s.consumeRows(page.Rows)
+		rows := page.result.Rows
+		byteCount := s.consumeRows(rows)
 		if s.result.More {
-			return true
+			return true, nil
 		}
-		if page.More {
-			s.RangeRead, s.readAheadCount = s.ResumeAfter(page.Rows[len(page.Rows)-1].Key), 0
-			return s.IsEmpty()
+		if page.result.More {
+			s.RangeRead, s.readAheadCount = s.ResumeAfter(rows[len(rows)-1].Key), 0
+			return s.IsEmpty(), nil
 		}
-		s.RangeRead, isAllSmall = skipRange(s.RangeRead, pages[i].Range), isAllSmall && byteCount < readAheadBytes
+		s.RangeRead, isAllSmall = skipRange(s.RangeRead, page.Range), isAllSmall && byteCount < readAheadBytes
+		if len(remaining) == 0 {
+			break
+		}
+		timer := calltrace.Find(ctx).StartTimer()
+		if err := c.waitForReads(ctx, remaining[0][0].call, &timer, false); err != nil {
+			return false, err
+		}
+		if err := collectResults(remaining[0]); err != nil {
+			return false, err
+		}
 	}
 	switch {
 	case !isAllSmall:
@@ -137,7 +187,7 @@ func (s *scanCursor) consumePages(pages []readOperation) (isComplete bool) {
 	default:
 		s.readAheadCount = maxReadAheadCount
 	}
-	return s.IsEmpty()
+	return s.IsEmpty(), nil
 }
 
 // consumeRows adds rows to the result until a limit is reached, and then sets its More.
