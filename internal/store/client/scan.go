@@ -52,7 +52,8 @@ func (c *Client) scanRanges(ctx context.Context, at *kv.ReadVersion, reads []kv.
 		if err != nil {
 			return nil, err
 		}
-		if cursors, err = c.readNextPages(ctx, at, cursors, topology); err != nil {
+		cursors, err = c.readNextPages(ctx, at, cursors, topology)
+		if err != nil {
 			return nil, err
 		}
 	}
