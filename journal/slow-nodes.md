@@ -33,7 +33,16 @@ A payment writes about ten ranges, so over half of all payments write to any one
 | Refused attempts in the 4 s after that | 0, 0, 0 | 0, 6,344, 156 |
 | Thousands of calls answered a second, of 240,000 | 120, 97, 132 | 118, 136, 132 |
 
-So this shows no gain. Each API node's own hedging already avoids such a node, and the two kept up with their writes. It shows a loss: the throttle of all commits only delays calls at first, but the narrower one refused them at the first sign of pressure, and 40 calls failed in one run. Which signal it was is not recorded. Now the pressure must last 1.8 s, and the allowance for the second replica covers its compaction backlog too. That change has only been tested in the model.
+So this shows no gain. Each API node's own hedging already avoids such a node, and the two kept up with their writes. It shows a loss: the throttle of all commits only delays calls at first, but the narrower one refused them at the first sign of pressure, and 40 calls failed in one run. Which signal it was is not recorded. Now the pressure must last 1.8 s, and the allowance for the second replica covers its compaction backlog too. [Further fixes](bugs/throttle-scope-oscillates.md) followed.
+
+On 0ce7e37, the same two nodes were stopped for 35 s, in three runs with and three without moves off slow nodes. To shorten the runs, the share was halved after 5 s instead of 30. No run had a refusal, a failed call or a violation, and no sample showed throttling. So these runs did not exercise the throttles, which only the model and the simulated store have. Earlier code was not run again on that machine, so the first refusals remain unexplained.
+
+| Write p99 in ms | Without moves | With moves |
+|---|---|---|
+| 60,000 calls a second, 23 s after the stops began | 13, 10, 11 | 11, 16, 12 |
+| 100,000 calls a second after that | 135, 16, 17 | 19, 24, 18 |
+
+**Moving ranges off slow nodes still has no measured gain.** With a fifth of a core, the two nodes kept up with their writes. The one bad run also had a read p99 of 205 ms before the fault. The moves cost 3.5% more CPU time at the median, within the noise. They can only help a node that cannot apply its writes even without reads, and only the model has shown that they unload it.
 
 ## The bulkhead
 
@@ -53,8 +62,13 @@ What failed on the way:
 3. After a pause of 1 s at 80% of the capacity, up to 7% of the reads failed. The first guess was that the limit fell twice for one queue. It did, but the cause was that the resumed node's late replies kept it suspect for 2 s. Beside overloaded replicas, a node is now avoided only for a failure.
 4. Then 9 of 90 runs still failed, because the marks ended while only the spreading of reads kept the queues short. Frequent short waits now prolong them. In 3 of 600 runs, up to 12 of 8,400 reads still fail, so the test requires success only of those sent after the pause.
 
+During that pause the other two replicas get 120% of their capacity, so refusals are correct. The test permits no other error, and no more refusals than that excess; it passed 1,200 of 1,200 runs. Requiring success of every read failed 21 of 60 runs on 1e59245, and 5 of 600 after these changes.
+
 ## What remains
 
 - All overloaded ranges share one bulkhead.
 - A slow node still applies all writes to its ranges for the first 30 s.
+- The lag grows during the 1.8 s before the narrower throttle acts. In the model, it swings up to 640 ms at 1.2 times three nodes' capacity, and at four times the throttle of all commits takes over.
+- The narrower throttle refuses up to 95% of its commits, and that of all commits up to 75% of small ones.
+- A message that an event loop answers reports no wait. If those are most of an overloaded node's messages, the bulkhead's limit does not fall. This has not been measured on real nodes.
 - A new leader forgets the reduced shares, and learns them again.

@@ -62,3 +62,5 @@ At full size (fa806e5, one run), new tables then had the full rate from the firs
 - A table with no capacity setting that gets a whole cluster's load at once needs 5 to 10 s.
 - A hot index value stays in one bucket for up to a second: twice the mean writes in the peak's first second.
 - A learner whose compactions are behind copies nothing, and one with fewer than three new ranges may wait 8 s for its flush. A schema call waits only 3 s.
+- `CreateTable` with `WarmThroughput` takes about 1.2 s on four or six nodes, even for 16 ranges, instead of 12 ms.
+- With more than 256 tables and indexes, no table gets ranges for its size before the store's own limit.
