@@ -90,5 +90,4 @@ At full size, 40 API nodes and 75,000 payments a second, `fa806e5` ran once with
 - Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second.
 - A payment and its settlement are 6 kB of JSON, so the peak is 450 MB a second for one process.
 - A page takes a version round and usually two read rounds, each as slow as the slowest storage node.
-- `oldest` starts at the trim point, so a drain at three times the write rate is overtaken by the next trim in about one start of three. It then fails.
 - It has not run on FoundationDB, only on the model without the built-in store's capabilities.

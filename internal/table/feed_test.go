@@ -276,6 +276,34 @@ func TestFeedFromATimeFailsOnlyIfLaterRecordsMayBeTrimmed(t *testing.T) {
 	})
 }
 
+func TestOldestStartIsNotOvertakenByTheNextTrim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retention, trimInterval = 30 * time.Second, 3 * time.Second
+		node := newFeedNode(t, Config{Store: teststore.NewModel(t).NewClient(), StreamRetention: retention})
+		node.start()
+		var feeds []*feedReader
+		// Each second has one call and one new feed, and each feed reads two calls.
+		for second := range 2 * int(retention/time.Second) {
+			node.putBoth(fmt.Sprint(second))
+			feed := node.openFeed("oldest", "orders", "refunds")
+			feed.request.Limit = new(int64(2))
+			var firstSecond int
+			must(fmt.Sscanf(must(feed.readPage()).Records[0].Keys[0].Value.Text(), "o%d", &firstSecond))
+			if age := time.Duration(second-firstSecond+1) * time.Second; firstSecond > 0 && age < retention {
+				t.Fatalf("the feed skipped a call of age %v, expected only ages from %v", age, retention)
+			}
+			time.Sleep(time.Second)
+			for _, earlier := range feeds[max(len(feeds)-3*int(trimInterval/time.Second), 0):] {
+				_, err := earlier.readPage()
+				requireEqual(t, "error of a feed at twice the write rate", err, nil)
+			}
+			feeds = append(feeds, feed)
+		}
+		first := must(node.openFeed("oldest", "orders", "refunds").readPage()).Records[0]
+		requireEqual(t, "the first call has expired", first.Keys[0].Value.Text() != "o0", true)
+	})
+}
+
 func TestFeedEndsWithAStreamAndNeverCrossesTheGap(t *testing.T) {
 	for name, replaceStream := range map[string]func(node *ordersNode){
 		"disabled": func(node *ordersNode) {

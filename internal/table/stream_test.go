@@ -257,7 +257,7 @@ func TestTrimmingFailsOnlyIteratorsThatMissedARecord(t *testing.T) {
 			requireEqual(t, "record count inside the retention", len(records), 5)
 
 			node.putOrder("recent")
-			time.Sleep(4 * time.Second)
+			time.Sleep(5 * time.Second)
 			node.requireReadError(lagging, CodeTrimmedData)
 			_, err := node.requestIterator(arn, node.listShards(arn, "")[0].ShardID, "AT_SEQUENCE_NUMBER", fmt.Sprintf(`"SequenceNumber": "%s"`, records[4].Position))
 			checkErrorCode(t, err, CodeTrimmedData)

@@ -94,12 +94,16 @@ func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return 0, 0, err
 	}
+	previous, err := stream.FindNewestCheckpoint(ctx, transaction)
+	if err != nil {
+		return 0, 0, err
+	}
 	if oldestNeeded := min(forStreams.StoreTime, forReferences.StoreTime); oldestNeeded > 0 {
 		transaction.Write(kv.ClearRange(kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(oldestNeeded)}))
 	}
-	current := stream.Checkpoint{StoreTime: now, Version: transaction.At.Version}
+	current := stream.Checkpoint{StoreTime: now, Version: transaction.At.Version, ExpiredVersion: forStreams.Version}
 	err = catalog.WriteValue(transaction, keys.Checkpoint(now), current)
-	return forStreams.Version, forReferences.Version, err
+	return min(forStreams.Version, previous.ExpiredVersion), forReferences.Version, err
 }
 
 // collectChunks deletes the chunks that were dropped at or before horizon, each

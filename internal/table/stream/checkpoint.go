@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -14,6 +15,14 @@ import (
 type Checkpoint struct {
 	StoreTime time.Duration
 	Version   kv.Version
+	// ExpiredVersion was older than the stream retention at StoreTime. The next run trims no further,
+	// so a feed that starts after it has at least one interval between runs to move on.
+	ExpiredVersion kv.Version `json:",omitempty"`
+}
+
+// FindNewestCheckpoint returns the checkpoint of the last run, or the zero one.
+func FindNewestCheckpoint(ctx context.Context, transaction *kv.Transaction) (Checkpoint, error) {
+	return FindCheckpoint(ctx, transaction, math.MaxInt64)
 }
 
 // FindCheckpoint returns the newest checkpoint before storeTime, or the zero one.

@@ -86,7 +86,8 @@ func (s FeedStart) isCoveredBy(stream feedStream) bool {
 	return true
 }
 
-// findOldestPosition returns the lowest position after which the streams have every change of their tables.
+// findOldestPosition returns the lowest position after which the streams have every change of their tables,
+// and which the next trim does not pass.
 func (m mergedLogs) findOldestPosition(ctx context.Context) (Position, error) {
 	oldest := m.streams[0].first
 	for _, stream := range m.streams {
@@ -97,6 +98,11 @@ func (m mergedLogs) findOldestPosition(ctx context.Context) (Position, error) {
 			oldest = getLater(oldest, stream.first)
 		}
 	}
+	checkpoint, err := FindNewestCheckpoint(ctx, m.transaction)
+	if err != nil {
+		return oldest, err
+	}
+	oldest = getLater(oldest, GetLastPosition(checkpoint.ExpiredVersion))
 	trimPoint, err := m.findTrimPoint(ctx, m.logs, Position{})
 	return getLater(oldest, trimPoint).getCommitEnd(), err
 }
