@@ -20,8 +20,10 @@ import (
 const (
 	cursorSaveInterval time.Duration = time.Second
 	lineBufferBytes    int           = 1 << 20
-	// tailBlockBytes is the unit in which a file is searched from its end. It exceeds the cursor member of a line.
+	// tailBlockBytes is the unit in which a file is searched from its end.
 	tailBlockBytes int64 = 64 << 10
+	// maxCursorMemberBytes bounds the end of a line that FindCursor needs.
+	maxCursorMemberBytes int64 = 128
 )
 
 // LineSink writes one line for each transaction. It is not safe for concurrent use.
@@ -37,7 +39,7 @@ type LineSink struct {
 }
 
 // OpenLineSink returns a sink that appends to the file at outputPath or, if that is empty, writes to standardOutput.
-// It removes an incomplete last line from the file. cursorPath may be empty.
+// It removes what a crash or a power loss has left incomplete at the file's end. cursorPath may be empty.
 func OpenLineSink(standardOutput io.Writer, outputPath, cursorPath string) (*LineSink, error) {
 	if cursorPath == "" && outputPath != "" {
 		cursorPath = outputPath + ".cursor"
@@ -85,7 +87,17 @@ func (s *LineSink) openOutput(path string) (err error) {
 		return err
 	}
 	s.writer.Reset(s.file)
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	if cursorInfo, err := os.Stat(s.cursorPath); err == nil && os.SameFile(info, cursorInfo) {
+		return fmt.Errorf("%s cannot be both the output and the cursor file", path)
+	}
 	size, err := s.file.Seek(0, io.SeekEnd)
+	if err == nil && s.cursor != "" {
+		size, err = findLostBlock(s.file, size, s.cursor)
+	}
 	if err != nil {
 		return err
 	}
@@ -93,7 +105,7 @@ func (s *LineSink) openOutput(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	tailStart := max(wholeSize-tailBlockBytes, 0)
+	tailStart := max(wholeSize-maxCursorMemberBytes, 0)
 	tail := make([]byte, min(wholeSize+int64(len(transactionPrefix)), size)-tailStart)
 	if _, err := s.file.ReadAt(tail, tailStart); err != nil {
 		return err
@@ -108,6 +120,40 @@ func (s *LineSink) openOutput(path string) (err error) {
 		return err
 	}
 	return durable.SyncParent(vfs.Default, path)
+}
+
+// findLostBlock returns the offset of the first zero byte after the lines up to syncedCursor, or size.
+// A power loss can leave zeros in place of any block that was not synced, and no line has a zero byte.
+// The result is size for a file without any cursor, which may be another program's.
+func findLostBlock(file io.ReaderAt, size int64, syncedCursor string) (int64, error) {
+	lostOffset, hasCursor, buffer := size, false, make([]byte, tailBlockBytes+maxCursorMemberBytes)
+	for end := size; end > 0; end -= tailBlockBytes {
+		// The block is preceded by enough bytes for the cursor of its first line end.
+		start := max(end-int64(len(buffer)), 0)
+		text := buffer[:end-start]
+		if _, err := file.ReadAt(text, start); err != nil {
+			return 0, err
+		}
+		for len(text) > 0 {
+			lineStart := bytes.LastIndexByte(text, '\n') + 1
+			if index := bytes.IndexByte(text[lineStart:], 0); index >= 0 {
+				lostOffset = start + int64(lineStart+index)
+			}
+			if start+int64(lineStart) <= max(end-tailBlockBytes, 0) {
+				break
+			}
+			text = text[:lineStart-1]
+			cursor, isValid := FindCursor(text[max(len(text)-int(maxCursorMemberBytes), 0):])
+			if isValid && cursor <= syncedCursor {
+				return lostOffset, nil
+			}
+			hasCursor = hasCursor || isValid
+		}
+	}
+	if !hasCursor {
+		return size, nil
+	}
+	return lostOffset, nil
 }
 
 // findLastLineEnd returns the offset after the last line break in the first size bytes of file, or 0.
