@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -19,18 +20,22 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-func (f *fixture) newConsumerCommand(url string) *exec.Cmd {
-	command := laminatest.NewCommand(f.t, laminatest.BuildProgram(f.t, "examples/fraudcheck"))
+func (f *fixture) newConsumerCommand(url string, arguments ...string) *exec.Cmd {
+	command := laminatest.NewCommand(f.t, laminatest.BuildProgram(f.t, "examples/fraudcheck"), arguments...)
 	command.Env = laminatest.BuildClientEnvironment(url)
 	return command
 }
 
-func (f *fixture) startConsumer(url string) *exec.Cmd {
-	command := f.newConsumerCommand(url)
+func (f *fixture) startConsumer(url string, arguments ...string) *exec.Cmd {
+	command := f.newConsumerCommand(url, arguments...)
 	command.Stderr = f.t.Output()
 	laminatest.StartCommand(f.t, command)
 	laminatest.WaitUntil(f.t, "the consumer's tables", func() error {
-		_, err := f.tables.DescribeTable(f.t.Context(), &dynamodb.DescribeTableInput{TableName: aws.String("fraud_verdicts")})
+		var err error
+		for _, name := range []string{"fraud_checkpoints", "fraud_verdicts"} {
+			_, describeError := f.tables.DescribeTable(f.t.Context(), &dynamodb.DescribeTableInput{TableName: &name})
+			err = errors.Join(err, describeError)
+		}
 		return err
 	})
 	return command
@@ -151,8 +156,8 @@ func (f *fixture) requireConsumerError(expected string) {
 }
 
 // startAndKillConsumer leaves the checkpoint of a consumer that has read no record.
-func (f *fixture) startAndKillConsumer() {
-	consumer := f.startConsumer(f.url)
+func (f *fixture) startAndKillConsumer(arguments ...string) {
+	consumer := f.startConsumer(f.url, arguments...)
 	laminatest.WaitUntil(f.t, "the first checkpoint", func() error {
 		if len(f.queryItems("fraud_checkpoints", nil, "table_name", "payments")) == 0 {
 			return errors.New("no checkpoint is stored")
@@ -166,10 +171,64 @@ func (f *fixture) startAndKillConsumer() {
 func TestConsumerStoppedBeforeItsFirstRecordDetectsTrimming(t *testing.T) {
 	f := newFixture(t, "--stream-retention", "1s")
 	f.startAndKillConsumer()
+	f.putTrimmedPayment()
+	f.requireConsumerError("TrimmedDataAccessException")
+}
+
+func TestFirstRunSkipsOnlyRecordsOlderThanItself(t *testing.T) {
+	f := newFixture(t, "--stream-retention", "1s")
+	hasSaved, isTrimmed := make(chan struct{}), make(chan struct{})
+	delayFirstSave := sync.OnceFunc(func() {
+		close(hasSaved)
+		select {
+		case <-isTrimmed:
+		case <-t.Context().Done():
+		}
+	})
+	consumer := f.newConsumerCommand(laminatest.StartLossyProxy(t, f.url, func(operation string, _ http.Header) bool {
+		if operation == "UpdateItem" {
+			delayFirstSave()
+		}
+		return false
+	}).URL)
+	var output strings.Builder
+	consumer.Stderr = &output
+	laminatest.StartCommand(t, consumer)
+	<-hasSaved
+	f.putTrimmedPayment()
+	f.replaceStream(types.StreamViewTypeKeysOnly) // It ends a consumer that has skipped the payment.
+	f.putItem("payments", buildPaymentItem("later", 1))
+	close(isTrimmed)
+	if err := consumer.Wait(); err == nil || !strings.Contains(output.String(), "TrimmedDataAccessException") {
+		t.Fatalf("the consumer ended with %v and output %q, expected trimmed records", err, output.String())
+	}
+}
+
+func TestConsumerContinuesAfterTheUpgradeStep(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.tables.CreateTable(t.Context(), &dynamodb.CreateTableInput{
+		TableName: aws.String("fraud_checkpoints"), BillingMode: types.BillingModePayPerRequest,
+		AttributeDefinitions: defineStringAttributes("stream_label", "shard_id"),
+		KeySchema:            buildKeySchema("stream_label", "shard_id"),
+	})
+	laminatest.RequireNoError(t, err)
+	f.putItem("payments", buildPaymentItem("checked", 1))
+	f.requireConsumerError("fraud_checkpoints is from release 0.3.0 or earlier")
+
+	_, err = f.tables.DeleteTable(t.Context(), &dynamodb.DeleteTableInput{TableName: aws.String("fraud_checkpoints")})
+	laminatest.RequireNoError(t, err)
+	f.startAndKillConsumer("-from", "now")
+	f.putItem("payments", buildPaymentItem("p1", 1))
+	f.startConsumer(f.url, "-from", "now") // The checkpoint replaces the flag.
+	laminatest.RequireEqual(t, "verdict count", len(f.waitForVerdict("payer", "p1")), 1)
+}
+
+// putTrimmedPayment writes the only record of the stream's only shard, and waits until it is trimmed.
+func (f *fixture) putTrimmedPayment() {
 	f.putItem("payments", buildPaymentItem("trimmed", 1))
 	shard := f.listShards()[0]
-	laminatest.WaitUntil(t, "trimming", func() error {
-		_, err := f.streams.GetShardIterator(t.Context(), &dynamodbstreams.GetShardIteratorInput{
+	laminatest.WaitUntil(f.t, "trimming", func() error {
+		_, err := f.streams.GetShardIterator(f.t.Context(), &dynamodbstreams.GetShardIteratorInput{
 			StreamArn: f.streamARN, ShardId: shard.ShardId,
 			ShardIteratorType: streamtypes.ShardIteratorTypeAtSequenceNumber,
 			SequenceNumber:    shard.SequenceNumberRange.StartingSequenceNumber,
@@ -179,7 +238,6 @@ func TestConsumerStoppedBeforeItsFirstRecordDetectsTrimming(t *testing.T) {
 		}
 		return nil
 	})
-	f.requireConsumerError("TrimmedDataAccessException")
 }
 
 // replaceStream disables the stream of the payments, and enables one with view.

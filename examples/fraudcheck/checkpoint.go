@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+	"github.com/aws/smithy-go"
 )
 
 // The one item of checkpointTable has two sequence numbers. Every payment up to feed_position has a
@@ -22,21 +24,25 @@ func encodeString(value string) types.AttributeValue {
 
 var checkpointKey = attributeMap{"table_name": encodeString("payments")}
 
-// loadPosition stores the start of the first run, so that no later one skips trimmed records silently.
+// loadPosition stores the start of the first run, so that no run skips trimmed records silently.
 func (c *consumer) loadPosition(ctx context.Context) (string, error) {
 	output, err := c.tables.GetItem(ctx,
 		&dynamodb.GetItemInput{TableName: aws.String(checkpointTable), Key: checkpointKey})
-	if err != nil {
+	if failure, isAnswer := errors.AsType[smithy.APIError](err); isAnswer &&
+		failure.ErrorCode() == "ValidationException" {
+		return "", fmt.Errorf("%w: %s is from release 0.3.0 or earlier; follow the upgrade step in "+
+			"docs/guide/clients.md#fraud-check-consumer: %w", errPermanent, checkpointTable, err)
+	} else if err != nil {
 		return "", err
 	}
 	if position, isStored := output.Item["feed_position"].(*types.AttributeValueMemberS); isStored {
 		return position.Value, nil
 	}
-	page, err := c.fetchPage(ctx, "oldest", 0)
+	page, err := c.fetchPage(ctx, c.firstStart, 0)
 	if err != nil {
 		return "", err
 	}
-	return "oldest", c.savePosition(ctx, page.Cursor) // Trimming may have passed that cursor already.
+	return page.Cursor, c.savePosition(ctx, page.Cursor)
 }
 
 // savePosition stores only the cursor's sequence number. That stays valid after

@@ -8,4 +8,4 @@
 
 **Fix.** A listing counts too if it follows the last counted one by less than a minute, since no stream can start and expire in that time.
 
-**Test.** `TestConsumerWaitsForTheStreamOfAReplacedTable`.
+**Test.** None now: the example has moved to the [feed](../transaction-feed.md), and stops at the end of any stream.

@@ -1,13 +1,13 @@
 # The fraud-check example's first run could skip payments
 
-Found by a model testing the store.
+Found twice, each time by a model testing it.
 
 **Symptom.** The consumer stored its start, and was cut off before its first page for longer than the retention. The payments of that time got no verdict, and no error.
 
-**Cause.** Until it has read a page, a first run [follows the trim horizon](fraudcheck-skipped-payments.md). That had no time limit, so the horizon could pass records that are newer than the run.
+**Cause.** Until it had read a page, a first run followed the trim horizon, so that a trim just after its start would not end it. The horizon could pass records that are newer than the run.
 
-**Fix.** It follows the horizon for one minute after it has found its start positions, and then exits with the error for lost records. The first fix counted that search too. A model testing it showed that the consumer then never started on 128 busy shards at a round trip of 130 ms.
+**First fix.** The consumer of shards followed the horizon for only a minute. Counting its search for the start positions in that minute kept it from ever starting on 128 busy shards at a round trip of 130 ms. The move to the feed deleted that limit with its test, and read `oldest` a second time, which brought the bug back. That was never released.
+
+**Fix.** The first run continues from the cursor that it has stored. [The next trim no longer passes `oldest`](feed-oldest-overtaken-by-trimming.md), so it need not follow the horizon.
 
 **Test.** `TestFirstRunSkipsOnlyRecordsOlderThanItself`.
-
-**Cost.** This assumes a retention above the search plus a minute. With a retention of 65 s and a search of 70 s, payments of the run's first seconds had expired before it read any, and got no verdict and no error. A first run that needs over a minute for its first pages, while records expire, exits.

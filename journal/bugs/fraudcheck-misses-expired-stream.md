@@ -10,7 +10,7 @@ Found by a model reading [an earlier fix](fraudcheck-skipped-payments.md).
 
 The first fix lacked the third case. DynamoDB's protocol shows the same listing whether or not a stream lay between the two, so a consumer that had missed nothing exited too. A stream now stores its predecessor's label, and DescribeStream returns it as `PreviousStreamLabel`.
 
-**Tests.** `TestConsumerFailsIfAStreamExpiredBetweenTwoRuns` and `TestConsumerThatMissedNothingContinuesWithTheNextStream` in `examples`. `TestStreamOfARecreatedTableNamesThePreviousStream` in `internal/table`.
+**Tests.** `TestStreamOfARecreatedTableNamesThePreviousStream`, and `TestFeedEndsWithAStreamAndNeverCrossesTheGap` for the [feed](../transaction-feed.md), which the example now reads.
 
 **Cost.** An optional member in a stream's descriptor and in DescribeStream's response, which SDKs ignore.
 

@@ -8,11 +8,11 @@ Found by a model testing the store.
 
 **Fix.** One progress item names the current stream and the first run's start positions. It is stored before any record is read, and moves to the next stream only when every shard has ended. The start of a partly trimmed shard is found by bisecting sequence numbers, so `TRIM_HORIZON` is no longer used. Checkpoints without a progress item are continued.
 
-**Test.** `examples/fraudcheck_progress_test.go`.
+**Tests.** `TestConsumerStoppedBeforeItsFirstRecordDetectsTrimming` and `TestConsumerFinishesAReplacedStreamAndStopsAtTheGap`. The example has since moved to the [feed](../transaction-feed.md), which replaced the progress item and its other tests.
 
 **Cost.** The first run makes 64 GetShardIterator calls for each partly trimmed shard.
 
-**What the first fix broke.** A model testing the store found three ways in which the consumer could never start again. Each has a test in the same file.
+**What the first fix broke.** A model testing the store found three ways in which the consumer could never start again.
 
 - A stream's end was stored only once it had a successor, so its expiry looked like lost records. The progress item now marks it as finished. That [hid a whole expired stream](fraudcheck-misses-expired-stream.md).
 - An empty, disabled stream with another view type was an error. Now only its records are.
