@@ -73,10 +73,14 @@ On a quiet 32-core machine, 3 API and 6 store nodes, `peak` at 10,000 payments a
 | Payments in the live feed, against the table | All, in each run | |
 | Payments per server CPU-second | 832, 841, 944 | 903, 866, 937 |
 | Write p99, ms | 28, 44, 22 | 24, 29, 24 |
-| Draining the idle cluster, 16 calls at once, payments a second | 58,000, 58,000, 63,000; the last two had the bug above | |
-| The same with one call at a time | 24,500, 20,500, 20,400 | |
 
-The pipe to a single-threaded checker probably limited the parallel drain. The checker has since been made parallel, and the drain has not been measured again on that machine.
+Its drains ran at 58,000 to 63,000 payments a second, probably limited by a single-threaded checker, and two of the three had the bug above. With the fix and a parallel checker, `b559042` and `efe1484` each drained 160,000 payments and their settlements from the idle cluster in three runs, with data on tmpfs. All 18 drains had every payment of the table, whole and in order.
+
+| Drain | Payments a second |
+|---|---|
+| The first, 16 calls at once | 82,000 to 118,000 |
+| The second, with warm caches | 113,000 to 149,000 |
+| One call at a time | 21,000 to 25,000 |
 
 With the fix, on four shared cores: 27 kills of `lamina feed --output`, beside 7 kills and 2 pauses of nodes in 50 s, left each of 35,754 payments in the file once. Every one of 32 drains of the 750 shards had all 113,432.
 
