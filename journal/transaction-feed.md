@@ -92,6 +92,7 @@ At full size, 40 API nodes and 75,000 payments a second, `fa806e5` ran once with
 ## What stands in the way
 
 - Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second.
+- A cursor's streams are loaded one table after another, by every call that finds the cached set over 1 s old. With 85 tables of 50 shards on four overloaded cores, three feeds of 64 calls each got timeouts and did not finish in 40 s. One feed of 16 calls returned everything in 17 s, and the loads took 29% of its API node's CPU. The next step is one shared load, and fewer calls after a timeout.
 - A payment and its settlement are 6 kB of JSON, so the peak is 450 MB a second for one process.
 - A page takes a version round and usually two read rounds, each as slow as the slowest storage node.
 - It has not run on FoundationDB, only on the model without the built-in store's capabilities.
