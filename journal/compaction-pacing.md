@@ -22,7 +22,14 @@ The scheduler also delays the next compaction after a failure. That replaced two
 
 Read p99 falls by 8 to 26%, for 5 to 9% more CPU, part of which is more compacted bytes in those samples. The limit alone shows no gain here, where it was about 29 MB/s, half of the unpaced speed. **The burst of 74 ms was not reproduced,** so the gain at 18 times the memory is unknown.
 
-One pair of runs beside other programs, at a load average of 150, had a read p99 of 172 ms unpaced and 721 ms paced. A starved thread may delay the pauses of the garbage collector, so the priority could cost on a shared machine. That was not confirmed.
+One pair of runs beside other programs, at a load average of 150, had a read p99 of 172 ms unpaced and 721 ms paced. Eight later pairs tested the priority alone: one core shared with four busy loops, `--cache-size 32MiB`, 1,500 to 2,000 calls a second, 25 s each, on a busy machine.
+
+| Read p99 (ms) | Five pairs that kept up | Three in which both fell behind |
+|---|---|---|
+| With the priority | 15, 20, 40, 23, 15 | 1,376, 1,409, 1,311 |
+| Without | 9, 15, 16, 21, 14 | 2,490, 2,163, 1,999 |
+
+So on a core that other programs saturate, the priority costs while the node keeps up, and gains once it does not. A probable cause is that the garbage collector waits for the starved thread. Compactions were not starved: read amplification stayed at or below 14 in all runs. Under a bulk load that saturated one core it peaked at 22 with and without the priority, and the load took 54 and 50 s (one run each).
 
 ## The cost of flushes and compactions
 

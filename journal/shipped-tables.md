@@ -45,7 +45,7 @@ A wrong guess was that the bottom level has no sequence numbers. After a fast lo
 
 ## Result
 
-`test/measure/refill` with 86868be on a quiet 32-core machine: three nodes with every role, two cores and 2.4 GB each, on one disk, under 500 payments a second. The data was in the page cache. A first run exceeded its 60 s, start and 15 s of quiet load included, and left no output.
+`test/measure/refill` with 86868be on a quiet 32-core machine: three nodes with every role, two cores and 2.4 GB each, on one disk, under 500 payments a second. The data was in the page cache. A first run exceeded its 60 s and left no output: the start, 15 s of quiet load and the refill together take about that long.
 
 | MB/s, whole refill | In its second half | Unchanged | Source ms per MB | Write p99 (ms), before and during | Read p99 |
 |---|---|---|---|---|---|
@@ -60,7 +60,7 @@ On separate machines at 550,000 calls a second (fa806e5), an erased node receive
 
 ## What stands in the way
 
-- **Large ranges from eight sources are not measured:** the workload of that run did not start. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
+- **Large ranges from eight sources are not measured:** the workload of that run did not start. With small ranges and 55 MB a node, the script works with nine nodes. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
 - **The entries above the bottom level** were a third of this young tree, and cost 17 ms per MB. At a level ratio of 5 they are a fifth.
 - **The cause of the doubled p99 is not isolated.** In the prototype read p99 rose as much at every rate, probably because two nodes serve all reads.
 - **Summaries are not shipped,** so the first Query of each table builds one.
