@@ -18,9 +18,13 @@ const callTimeout = 20 * time.Second
 
 // runCluster runs scenario on a cluster that holds the key "first".
 func runCluster(t *testing.T, nodeCount int, scenario func(*testing.T, *storetest.Cluster)) {
+	runClusterWithOptions(t, storetest.Options{NodeCount: nodeCount}, scenario)
+}
+
+func runClusterWithOptions(t *testing.T, options storetest.Options, scenario func(*testing.T, *storetest.Cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := storetest.Start(t, storetest.Options{NodeCount: nodeCount})
+		cluster := storetest.Start(t, options)
 		time.Sleep(time.Second) // lets every node start its roles, so that each batch has three copies
 		writeKey(t, cluster.Admin, "first")
 		scenario(t, cluster)

@@ -47,6 +47,7 @@ type manifest struct {
 
 func renderChart(t *testing.T) (manifests []manifest) {
 	values := []string{"--set", "image.repository=example/lamina", "--set", "zones={a,b,c}", "--set", "api.backupURL=s3://backups/lamina", "--set", "store.nodeSelector.disk=ssd"}
+	values = append(values, "--set", "regionsByZone.a=region-a,regionsByZone.b=region-b,regionsByZone.c=region-c")
 	runCommand(t, "helm", append([]string{"lint", "--strict", chartPath}, values...)...)
 	decoder := yaml.NewDecoder(strings.NewReader(runCommand(t, "helm", append([]string{"template", "ledger", chartPath}, values...)...)))
 	for {
@@ -80,6 +81,7 @@ func TestChartSpreadsNodesOverZonesUnderOneBudget(t *testing.T) {
 		node := pod.Spec.Containers[0]
 		zone := node.getVariable("LAMINA_ZONE")
 		laminatest.RequireEqual(t, "zone of the machines of "+workload.Metadata.Name, pod.Spec.NodeSelector[zoneLabel], zone)
+		laminatest.RequireEqual(t, "region of "+workload.Metadata.Name, node.getVariable("LAMINA_REGION"), "region-"+zone)
 		podCounts[node.Args[0]+" "+zone] += workload.Spec.Replicas
 
 		var budgets []string

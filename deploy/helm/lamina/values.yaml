@@ -10,6 +10,8 @@ image:
 # Required: three or more values of zoneLabel. Each zone gets the same number of nodes.
 zones: []
 zoneLabel: topology.kubernetes.io/zone
+# The region of every zone, as ZONE: REGION, if they are in three regions. See docs/operate/regions.md.
+regionsByZone: {}
 
 # The names of existing Secrets. A change of their content needs no restart.
 secrets:

@@ -122,6 +122,33 @@ func DescribeLayoutRisk(topology *wire.Topology, voterNames []string) string {
 	return ""
 }
 
+// describeVoterMajority returns "" unless one failure domain has a majority of the voters,
+// although the cluster has the nodes for a set in which none does.
+func (c *cluster) describeVoterMajority() string {
+	maxCount, capacity, nodeCounts := c.TargetVoterCount/2, 0, map[string]int{}
+	for _, node := range c.nodes {
+		if domain := c.getDomain(node.ID); !node.IsDraining && nodeCounts[domain] < maxCount {
+			nodeCounts[domain]++
+			capacity++
+		}
+	}
+	if capacity < c.TargetVoterCount {
+		return ""
+	}
+	for names := range slices.Chunk(c.VoterNames, max(1, len(c.Voters))) { // two sets during a change
+		voterCounts := map[string]int{}
+		for _, node := range c.nodes {
+			if domain := c.getDomain(node.ID); slices.Contains(names, node.Name) {
+				voterCounts[domain]++
+				if voterCounts[domain] > maxCount {
+					return fmt.Sprintf("%s %s has a majority of the sequencer voters", c.Topology.GetDomainKind(), domain)
+				}
+			}
+		}
+	}
+	return ""
+}
+
 // findIrreplaceableVoter returns a draining voter whose replacement would give a region a majority.
 func (c *cluster) findIrreplaceableVoter() *nodeState {
 	remaining := selectMatches(c.nodes, func(node *nodeState) bool { return !node.IsDraining })
@@ -156,6 +183,9 @@ func (c *cluster) describeRegionLoss(region string) string {
 	})
 	if voterCount <= len(c.Voters)/2 {
 		return fmt.Sprintf("only %d of the %d sequencer voters are active in other regions", voterCount, len(c.Voters))
+	}
+	if c.IsChangingVoters {
+		return "the sequencer voters are changing"
 	}
 	if !wire.NewHolderRule(c.Topology).AcceptsHolders(c.listWritableLogNodes(outside)) {
 		return "too few log nodes can write in two other regions"

@@ -20,7 +20,7 @@ func newRegionalModel(t *testing.T) *model {
 			m.state.VoterNames = append(m.state.VoterNames, node.Name)
 		}
 	}
-	m.state.ActiveVoterNames = m.state.VoterNames
+	m.state.ActiveVoterNames, m.state.TargetVoterCount = m.state.VoterNames, 5
 	return m
 }
 
@@ -104,6 +104,36 @@ func TestStatusSaysWhichRegionsCanBeLost(t *testing.T) {
 			if region := regions[index]; region.CanBeLost != (expected == "") || !strings.HasPrefix(region.Risk, expected) {
 				t.Errorf("%+v, expected the risk %q", region, expected)
 			}
+		}
+	}
+}
+
+// Nodes 1, 4 and 7 are in one zone. Ten voters are the two sets of a change.
+func TestAvoidableMajorityOfVotersInAZoneIsAProblem(t *testing.T) {
+	for _, test := range []struct {
+		voters, draining []wire.NodeID
+		isExpected       bool
+	}{
+		{voters: []wire.NodeID{1, 2, 3, 4, 5}},
+		{voters: []wire.NodeID{1, 2, 4, 5, 7}, isExpected: true},
+		{voters: []wire.NodeID{1, 2, 3, 4, 5, 1, 2, 4, 5, 7}, isExpected: true},
+		{voters: []wire.NodeID{1, 2, 3, 5, 7, 1, 2, 3, 4, 5}},
+		{voters: []wire.NodeID{1, 2, 4, 5, 7}, draining: []wire.NodeID{3, 6, 9}},
+	} {
+		m := newModel(t, 9)
+		m.state.TargetVoterCount = 5
+		for _, id := range test.voters {
+			m.state.VoterNames = append(m.state.VoterNames, m.Topology.FindNode(id).Name)
+		}
+		for _, id := range test.draining {
+			node := *m.Topology.FindNode(id)
+			node.IsDraining = true
+			m.commitChanges([]wire.Change{{PutNode: &node}})
+		}
+		m.runFor(downTimeout)
+		problems := m.getStatus().Problems
+		if strings.Contains(strings.Join(problems, ""), "has a majority of the sequencer voters") != test.isExpected {
+			t.Errorf("%+v: the problems are %q", test, problems)
 		}
 	}
 }

@@ -102,6 +102,7 @@ const (
 	actionRebuild       = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
 	actionSpread        = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
 	actionVoters        = "Start the sequencer nodes that are down. Restart no other node meanwhile."
+	actionVoterSpread   = "Start any store nodes that are down, and a voter moves in seconds. Restart no other node."
 	actionThrottled     = "Check that node's disk and CPU, then add store nodes of its role or reduce the load."
 	actionNodeDown      = "Start it. If it runs, read its log. If its machine is gone, add a node in its zone and run `lamina drain` for this one."
 	actionWait          = "Wait, and restart no other node meanwhile. If this lasts, read that node's log."
@@ -164,7 +165,9 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	}
 	addProblem(concentratedCount > 0, spreadAction, "ranges that are not spread over the %ss: %d",
 		c.Topology.GetDomainKind(), concentratedCount)
-	if risk := DescribeLayoutRisk(c.Topology, c.VoterNames); risk != "" && !hasFailure {
+	if majority := c.describeVoterMajority(); majority != "" {
+		addProblem(true, actionVoterSpread, "%s", majority)
+	} else if risk := DescribeLayoutRisk(c.Topology, c.VoterNames); risk != "" && !hasFailure {
 		action := actionZones
 		if slices.ContainsFunc(c.nodes, func(node *nodeState) bool { return node.Region != c.nodes[0].Region }) {
 			action = actionRegions

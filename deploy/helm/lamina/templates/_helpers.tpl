@@ -63,6 +63,9 @@ securityContext:
 {{- define "lamina.env" -}}
 - {name: LAMINA_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
 - {name: LAMINA_ZONE, value: {{ last . | quote }}}
+{{- with (first .).Values.regionsByZone }}
+- {name: LAMINA_REGION, value: {{ get . (last $) | required (printf "regionsByZone lacks zone %s" (last $)) | quote }}}
+{{- end }}
 - {name: LAMINA_JOIN, value: {{ include "lamina.seeds" (first .) | quote }}}
 - {name: LAMINA_CERTS_DIR, value: /etc/lamina/node}
 - {name: LAMINA_ADMIN_TOKEN_FILE, value: /etc/lamina/admin/token}
