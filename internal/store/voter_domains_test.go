@@ -14,6 +14,8 @@ import (
 // electionTimeout exceeds any election and cold start.
 const electionTimeout = 15 * time.Second
 
+var longRoundTrips = storetest.RoundTrips{60 * time.Millisecond, 60 * time.Millisecond, 60 * time.Millisecond}
+
 func listMachinesIn(cluster *storetest.Cluster, domain string) []*storetest.Machine {
 	return slices.DeleteFunc(slices.Clone(cluster.Machines), func(machine *storetest.Machine) bool {
 		return machine.Zone != domain && machine.Region != domain
@@ -24,6 +26,12 @@ func setMachinesIsolated(cluster *storetest.Cluster, machines []*storetest.Machi
 	for _, machine := range machines {
 		cluster.Network.SetIsolated(machine.Host, isIsolated)
 	}
+}
+
+// destroyMachines also drops their messages in flight.
+func destroyMachines(cluster *storetest.Cluster, machines []*storetest.Machine) {
+	setMachinesIsolated(cluster, machines, true)
+	crashMachines(machines)
 }
 
 // findMajorityZone returns the zone that has three of five voters, or "".
@@ -115,7 +123,6 @@ func TestLossOfARegionAsAnotherRestartsElectsALeader(t *testing.T) {
 
 // Region 2 has one voter, store-2. Each other region can be lost again once another node has replaced it.
 func TestRegionCanBeLostAsSoonAsTheStatusSaysSo(t *testing.T) {
-	const roundTrip = 60 * time.Millisecond
 	options := storetest.Options{NodeCount: 9, RegionCount: 3, GetRoles: func(index int) []wire.Role {
 		if index%3 == 2 && index < 6 {
 			return []wire.Role{wire.RoleSequencer}
@@ -125,18 +132,33 @@ func TestRegionCanBeLostAsSoonAsTheStatusSaysSo(t *testing.T) {
 	for name, regionIndex := range map[string]int{"with the leader": 0, "with followers": 1} {
 		t.Run(name, func(t *testing.T) {
 			runClusterWithOptions(t, options, func(t *testing.T, cluster *storetest.Cluster) {
-				cluster.SetRoundTrips(storetest.RoundTrips{roundTrip, roundTrip, roundTrip})
+				cluster.SetRoundTrips(longRoundTrips)
 				waitUntilSettled(t, cluster)
 				cluster.Machines[2].Crash()
 				time.Sleep(4 * time.Second) // after the detection, and before the replacement
 				pollStatus(t, cluster, func(status wire.ClusterStatus) bool {
 					return status.Regions[regionIndex].CanBeLost
 				})
-				lost := listMachinesIn(cluster, storetest.GetRegion(regionIndex))
-				setMachinesIsolated(cluster, lost, true) // drops the messages in flight
-				crashMachines(lost)
+				destroyMachines(cluster, listMachinesIn(cluster, storetest.GetRegion(regionIndex)))
 				expectKey(t, cluster.Admin, "first", true)
 			})
 		})
 	}
+}
+
+// The leader counts a restarted voter half a round trip before the other voters learn of its promotion.
+func TestLeaderCanBeLostAsSoonAsTheStatusCountsARestartedVoter(t *testing.T) {
+	options := storetest.Options{NodeCount: 3, RegionCount: 3}
+	runClusterWithOptions(t, options, func(t *testing.T, cluster *storetest.Cluster) {
+		cluster.SetRoundTrips(longRoundTrips)
+		waitUntilSettled(t, cluster)
+		cluster.Machines[1].Crash()
+		pollStatus(t, cluster, func(status wire.ClusterStatus) bool { return status.ActiveVoterCount < 3 })
+		cluster.Machines[1].Start()
+		pollStatus(t, cluster, func(status wire.ClusterStatus) bool { return status.ActiveVoterCount == 3 })
+		destroyMachines(cluster, []*storetest.Machine{cluster.FindLeader()})
+		if !hasLeader(t, cluster) {
+			t.Error("the two other voters elect no leader")
+		}
+	})
 }

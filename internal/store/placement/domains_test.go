@@ -66,6 +66,24 @@ func TestLogIsKeptUntilTwoDomainsHaveFlushed(t *testing.T) {
 	}
 }
 
+func TestFullLogIsTrimmedAfterFlushesInOneZoneButNotInOneRegion(t *testing.T) {
+	for name, exceedLimit := range map[string]func(*model){
+		"disk":   func(m *model) { m.editReport = func(report *wire.Report) { report.Log.RetainedBytes = 1 << 40 } },
+		"memory": func(m *model) { m.state.RetainedBytes = maxRetainedBytes },
+	} {
+		for _, m := range []*model{newModel(t, 9), newRegionalModel(t)} {
+			m.setSilent(true, 2, 3, 5, 6, 7, 8, 9)
+			m.runFor(2 * downTimeout)
+			m.assignReplicas(1, 4, 2)
+			exceedLimit(m)
+			m.runFor(2 * time.Minute)
+			if age := m.getAge(m.TrimVersion); (age > maxFlushAge) != m.Topology.SpansRegions {
+				t.Errorf("%s, %ss: the log has %v", name, m.Topology.GetDomainKind(), age)
+			}
+		}
+	}
+}
+
 func TestRangeIsNeverConfinedToOneRegion(t *testing.T) {
 	m := newRegionalModel(t)
 	m.setSilent(true, 2, 3, 5, 6, 8, 9)

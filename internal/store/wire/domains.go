@@ -8,6 +8,7 @@ import "slices"
 //   - A batch is durable in two domains before it is ordered (IsSafePlacement).
 //   - The voters are spread over the domains, and no region gains a majority (GetMaxVotersPerDomain).
 //   - The commit log is kept until replicas in two domains have flushed it (package placement).
+//     Only zones have an exception, for a log that would otherwise stop commits.
 
 // MinRegionCount is the least count of regions of which any one can be lost.
 const MinRegionCount = 3
