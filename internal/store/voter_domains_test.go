@@ -67,7 +67,7 @@ func pollStatus(t *testing.T, cluster *storetest.Cluster, isReached func(wire.Cl
 		if status := cluster.GetStatus(); isReached(status) {
 			return status
 		} else if time.Since(startTime) > electionTimeout {
-			t.Fatalf("timeout of %v with the problems %q and regions %v", electionTimeout, status.Problems, status.Regions)
+			t.Fatalf("timeout with the problems %q and the regions %v", status.Problems, status.Regions)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # A zone gains a majority of the voters while another is absent (open)
 
-**Found by** the simulation, during the design of regions. It is in every release.
+**Found by** the simulation, during the design of regions. Release 0.3.0 has it too.
 
 **Symptom.** A zone is absent for 5 s, and another then has three of five voters. If that one fails before a voter has moved back, the two other zones elect no leader. If its disks are gone, the cluster needs a forced recovery, which can lose acknowledged writes.
 

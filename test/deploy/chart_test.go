@@ -81,7 +81,7 @@ func TestChartSpreadsNodesOverZonesUnderOneBudget(t *testing.T) {
 		node := pod.Spec.Containers[0]
 		zone := node.getVariable("LAMINA_ZONE")
 		laminatest.RequireEqual(t, "zone of the machines of "+workload.Metadata.Name, pod.Spec.NodeSelector[zoneLabel], zone)
-		laminatest.RequireEqual(t, "region of "+workload.Metadata.Name, node.getVariable("LAMINA_REGION"), "region-"+zone)
+		laminatest.RequireEqual(t, "region in zone "+zone, node.getVariable("LAMINA_REGION"), "region-"+zone)
 		podCounts[node.Args[0]+" "+zone] += workload.Spec.Replicas
 
 		var budgets []string

@@ -141,7 +141,7 @@ func (c *cluster) describeVoterMajority() string {
 			if domain := c.getDomain(node.ID); slices.Contains(names, node.Name) {
 				voterCounts[domain]++
 				if voterCounts[domain] > maxCount {
-					return fmt.Sprintf("%s %s has a majority of the sequencer voters", c.Topology.GetDomainKind(), domain)
+					return c.Topology.GetDomainKind() + " " + domain + " has a majority of the sequencer voters"
 				}
 			}
 		}
