@@ -64,3 +64,4 @@ At full size (fa806e5, one run), new tables then had the full rate from the firs
 - A learner whose compactions are behind copies nothing, and one with fewer than three new ranges may wait 8 s for its flush. A schema call waits only 3 s.
 - `CreateTable` with `WarmThroughput` takes about 1.2 s on four or six nodes, even for 16 ranges, instead of 12 ms.
 - With more than 256 tables and indexes, no table gets ranges for its size before the store's own limit.
+- A hot span that moves leaves its ranges behind, which are merged only above 1,000 replicas a node. In the model, 30 such spans left 640 to 1,120 ranges.
