@@ -15,7 +15,7 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 	status := wire.ClusterStatus{
 		Problems: []string{}, Term: c.Term, ActiveVoterCount: c.ActiveVoterCount, TargetVoterCount: c.TargetVoterCount,
 		Epoch: c.Topology.Epoch, Version: c.Version, TrimVersion: c.TrimVersion,
-		Admission: c.admission.Admission, ThrottleReason: c.admission.getReason(),
+		Admission: c.admission.Admission, ThrottleReason: c.admission.reason,
 		ReplicationFactor: c.Topology.ReplicationFactor, RangeCount: len(c.ranges),
 		Nodes: c.describeNodes(), HotRanges: c.describeHotRanges(), Regions: c.describeRegions(),
 	}
@@ -102,6 +102,7 @@ const (
 	actionRebuild       = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
 	actionSpread        = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
 	actionVoters        = "Start the sequencer nodes that are down. Restart no other node meanwhile."
+	actionVoterSpread   = "Start any store nodes that are down, and a voter moves in seconds. Restart no other node."
 	actionThrottled     = "Check that node's disk and CPU, then add store nodes of its role or reduce the load."
 	actionNodeDown      = "Start it. If it runs, read its log. If its machine is gone, add a node in its zone and run `lamina drain` for this one."
 	actionWait          = "Wait, and restart no other node meanwhile. If this lasts, read that node's log."
@@ -154,7 +155,7 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	addProblem(c.ActiveVoterCount < c.TargetVoterCount, actionVoters, "%d of %d sequencer voters are active", c.ActiveVoterCount, c.TargetVoterCount)
 	addProblem(status.Admission.ShedPercent > 0, actionThrottled, "%d%% of commits are refused: %s", status.Admission.ShedPercent, status.ThrottleReason)
 	addProblem(status.Admission.RangeShedPercent > 0, actionThrottled, "%d%% of the commits to some ranges are refused: %s",
-		status.Admission.RangeShedPercent, c.admission.laggingRanges.reason)
+		status.Admission.RangeShedPercent, c.admission.reason)
 
 	// A failed node makes the replicas and the voters uneven, which is no reason to change the zones.
 	hasFailure := c.ActiveVoterCount != len(c.Voters) || len(c.Voters) != c.TargetVoterCount || countMatches(c.nodes, c.isLive) < len(c.nodes)
@@ -164,7 +165,9 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	}
 	addProblem(concentratedCount > 0, spreadAction, "ranges that are not spread over the %ss: %d",
 		c.Topology.GetDomainKind(), concentratedCount)
-	if risk := DescribeLayoutRisk(c.Topology, c.VoterNames); risk != "" && !hasFailure {
+	if majority := c.describeVoterMajority(); majority != "" {
+		addProblem(true, actionVoterSpread, "%s", majority)
+	} else if risk := DescribeLayoutRisk(c.Topology, c.VoterNames); risk != "" && !hasFailure {
 		action := actionZones
 		if slices.ContainsFunc(c.nodes, func(node *nodeState) bool { return node.Region != c.nodes[0].Region }) {
 			action = actionRegions
