@@ -172,13 +172,17 @@ func (r *Runner) failOperation(ctx context.Context, claim *jobs.Claim[task], cau
 	if claim.State.IsCleanup {
 		return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
 	}
+	needsLogLine := true
 	if errors.Is(cause, catalog.ErrTableNotFound) {
-		cause = errTargetDeleted
-	} else {
-		r.config.Logger.Error("a backup, restore or export failed", "id", claim.State.ID, "error", cause)
+		cause, needsLogLine = errTargetDeleted, false
 	}
 	j := &job{Runner: r, claim: claim}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
+		// Only the lease's owner gets here. Without the lease, cause can be a file that the owner has removed.
+		if needsLogLine {
+			needsLogLine = false
+			r.config.Logger.Error("a backup, restore or export failed", "id", claim.State.ID, "error", cause)
+		}
 		if operation.Failure != "" && !operation.IsDeleted {
 			return endOperation(ctx, transaction, operation)
 		}
