@@ -74,7 +74,7 @@ That took the version rounds at 20,000 calls a second from 1.2 back to 0.6.
 | Recycle the write buffer's chunks | Rows are read without a copy, so one missed reference would be a wrong answer. Keeping the heap's size saves the same page faults |
 | MinLZ for stream files | It would save about 15 µs, but a day of stream records is larger than the tables |
 | Keep stream records and tokens out of the tree | Not built. Stream records already descend along cached paths, and a flush must sort the tokens anyway |
-| Nice 10 for every flush | A flush that fell behind once refused commits. It now takes 7 levels, and none after a late flush |
+| Nice 10 for every flush | A flush that fell behind once refused commits. It now takes 7 levels, and none [for a while](bugs/background-flush-stalls.md) after a late flush |
 
 ## What stands in the way
 
