@@ -3,7 +3,7 @@
 A store of our own had to give twice the payments per core of the same layer on FoundationDB. At
 saturation it gives 2.9 to 3.4 times as many for `peak` and `uniform`. The target asked for that inside
 the gates and with a disk per node, and neither was shown: there was one disk, and FoundationDB held the
-gates at no rate tried. The [manual](../docs/operate/foundationdb.md#comparison) has the summary and the method.
+gates at no rate tried. The [manual](../docs/operate/foundationdb.md#comparison) has the summary.
 
 ## Configuring FoundationDB
 
@@ -95,7 +95,7 @@ The built-in store, configured as before, alternated with it, with no idle clust
 
 ## Stalls
 
-Longest commit stall in ms, with 10,000 accounts and three API processes. The two stores ran at the same
+Longest commit stall in ms, under `uniform` at 1,000 calls a second with default failure detection, with 10,000 accounts and three API processes. The two stores ran at the same
 time. Each run paused a process (FoundationDB 25 s, built-in 6 s), resumed it, and later killed one. The
 built-in nodes also held storage and sequencer roles.
 
@@ -133,3 +133,27 @@ Payments per server CPU-second in each of three alternating runs. "None" means t
 | Highest inside the many-machine gates | 653, 677, 552 | none, 61, 91 | 688, 676, 667 | none |
 | Best, near or beyond saturation | 792, 783, 773 | 167, 150, 147 | 779, 782, 796 | 169, 168, 176 |
 | Most calls answered per second, in thousands | 118, 118, 113 | 16, 15, 15 | 115, 119, 116 | 20, 17, 21 |
+
+## Method of the published comparison
+
+```sh
+lamina bench --endpoints "$ENDPOINTS" --nodes nodes.json --workload "$WORKLOAD" --accounts 100000 \
+  --warmup 5s --schedule "$STEPS"
+```
+
+| | Built-in store | FoundationDB 7.3.77 |
+|---|---|---|
+| Replication | Three fsynced copies | `triple` |
+| Store processes | 6, with default settings | 6 storage (Redwood, 512 MiB cache), 3 log and 2 standby, 7 stateless (one commit proxy) |
+| TLS to and within the store | Yes | No |
+| API processes | 3 | 4 |
+| Steps, 5 s each, in thousands | 8, 40, 60, 80, 100, 120 | 2, 4, 8, 12, 16, 20, 26 |
+
+Servers and the generator shared a 32-core AMD EPYC virtual machine, over loopback. CPU time covers all API
+and store processes. No run had a wrong answer.
+
+- **No disk per node.** Both stores kept their files on tmpfs, so that one shared disk was not the limit.
+- **A shared host.** It withheld 0.3 to 3.2 cores during the built-in runs, and 0.4 to 1.3 during FoundationDB's.
+- **Short runs on data that fits in memory.** They reach neither token expiry nor steady compaction.
+  FoundationDB cannot pre-split, so its storage load was often uneven. A long-running cluster may do better.
+- **FoundationDB was built from source** with Clang. Apple's packages may perform differently.
