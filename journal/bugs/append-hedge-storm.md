@@ -14,14 +14,13 @@ Found on separate machines: 30 log nodes, 80 storage and 80 API nodes, at 1,100,
 
 **Wrong guess: the relays**, which were new in that run. The new leader committed in 9 ms, a version took 18 ms and a storage node changed its order source about once. The version waits and pulls rose only while the pushes were late.
 
-**Fix.** Appends have a budget too: a burst of 16 hedges, then one for every second batch. A batch that gets none waits for its appends, and asks again. Clusters with fewer than five log nodes, and appends to other regions, are exempt.
+**Fix.** Appends have a budget too: a burst of 16 hedges, then one for every second batch. A batch that gets none waits for its appends, and asks again. A batch that lacks only one copy, clusters with fewer than five log nodes, and appends to other regions are exempt. The first version lacked the first exemption: when 20 of 60 log nodes fell silent, a commit took up to 2.4 s instead of 0.21.
 
 | In simulated time: 15 log nodes, 66% busy, 20 clients; three runs | Appends per batch | Longest commit |
 |---|---|---|
 | The second after a failover, before | 6.4 to 7.2 | 631 to 752 ms |
-| After | 3.6 to 3.8 | 226 to 248 ms |
+| After (four runs) | 3.7 to 3.9 | 236 to 329 ms |
 | The first second of load, before | 9.5 to 9.6 | 996 to 1,030 ms |
-| After | 3.6 to 3.8 | 106 to 115 ms |
-| A silent zone (10% busy), before and after | 3.2 | 40 ms |
+| After (the first version) | 3.6 to 3.8 | 106 to 115 ms |
 
 **Tests:** `internal/store/client/append_hedge_test.go`.

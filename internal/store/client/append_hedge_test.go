@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	appendLogNodeCount = 15
-	appendClientCount  = 20
-	appendValueBytes   = 4 << 10
+	appendClientCount = 20
+	appendValueBytes  = 4 << 10
 	// Each client starts a commit every commitInterval, whatever their latency.
 	commitInterval = 12 * time.Millisecond
 )
@@ -36,7 +35,7 @@ type appendFixture struct {
 }
 
 // startAppendFixture returns a cluster whose log nodes runCommits keeps busy for busyPercent of the time.
-func startAppendFixture(t *testing.T, busyPercent int) *appendFixture {
+func startAppendFixture(t *testing.T, logNodeCount, busyPercent int) *appendFixture {
 	getRoles := func(index int) []wire.Role {
 		if index < 3 {
 			return []wire.Role{wire.RoleSequencer, wire.RoleStorage}
@@ -44,12 +43,12 @@ func startAppendFixture(t *testing.T, busyPercent int) *appendFixture {
 		return []wire.Role{wire.RoleLog}
 	}
 	f := &appendFixture{t: t}
-	f.Cluster = storetest.Start(t, storetest.Options{NodeCount: 3 + appendLogNodeCount, GetRoles: getRoles, Seed: 1})
+	f.Cluster = storetest.Start(t, storetest.Options{NodeCount: 3 + logNodeCount, GetRoles: getRoles, Seed: 1})
 	for i := range appendClientCount {
 		f.clients = append(f.clients, f.Connect(fmt.Sprint("api-", i), storetest.GetZone(i)))
 	}
-	const bytesPerInterval = 3 * appendValueBytes * appendClientCount / appendLogNodeCount
-	timePerByte := commitInterval * time.Duration(busyPercent) / 100 / bytesPerInterval
+	bytesPerInterval := 3 * appendValueBytes * appendClientCount / logNodeCount
+	timePerByte := commitInterval * time.Duration(busyPercent) / 100 / time.Duration(bytesPerInterval)
 	var mutex sync.Mutex
 	idleTimes := map[string]time.Time{}
 	for _, machine := range f.Machines[3:] {
@@ -109,7 +108,7 @@ func commitValue(ctx context.Context, client kv.Store, key, value []byte) error 
 // The backlog of a failover delays every append. Hedging them all would overload the log nodes.
 func TestFailoverCausesNoAppendHedgeStorm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startAppendFixture(t, 66)
+		f := startAppendFixture(t, 15, 66)
 		f.runCommits(time.Second) // opens the connections
 		f.runCommits(time.Second) // lets the hedge delay forget their latency
 		f.FindLeader().Crash()
@@ -121,15 +120,16 @@ func TestFailoverCausesNoAppendHedgeStorm(t *testing.T) {
 	})
 }
 
+// The zone has more log nodes than the budget has hedges.
 func TestAppendHedgeBudgetCoversASilentZone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startAppendFixture(t, 10)
+		f := startAppendFixture(t, 60, 10)
 		f.runCommits(300 * time.Millisecond)
 		for i := 3; i < len(f.Machines); i += 3 {
 			f.Network.SetIsolated(f.Machines[i].Name, true)
 		}
-		if maxLatency, _ := f.runCommits(300 * time.Millisecond); maxLatency > 100*time.Millisecond {
-			t.Errorf("a commit took up to %v, expected at most 100ms", maxLatency)
+		if maxLatency, _ := f.runCommits(300 * time.Millisecond); maxLatency > 500*time.Millisecond {
+			t.Errorf("a commit took up to %v, expected at most 500ms", maxLatency)
 		}
 	})
 }

@@ -11,8 +11,7 @@ const (
 	hedgeCreditPerRead = 2
 	readHedgeBurst     = 200
 
-	// In the long run there is one hedge for two batches at most, which adds a sixth to the load of the log
-	// nodes. A silent log node is avoided after its first hedge, so the burst covers the loss of a zone.
+	// In the long run the budget allows one hedge for two batches, which adds a sixth to the load of the log nodes.
 	hedgeCreditPerBatch = 5
 	appendHedgeBurst    = 16
 )
