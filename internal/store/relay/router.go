@@ -97,7 +97,7 @@ func (r *Router) Start(destination string, method rpc.Method, payload []byte, do
 	c.timer.ScheduleAfter(route.getHedgeDelay())
 	r.client.Start(relay, wire.MethodForward, encoded, c.handleRelayReply)
 	if route.countCall() {
-		c.startDirectCall(func([]byte, error) {})
+		c.startDirectCall(c.handleSampleReply)
 	}
 }
 
@@ -152,6 +152,14 @@ func (c *relayedCall) handleRelayReply(response []byte, err error) {
 	c.mutex.Unlock()
 	c.timer.StopTimer()
 	c.finish(response, nil)
+}
+
+// handleSampleReply passes on a success. The sample usually arrives first, and the
+// sequencer answers a batch that it has already ordered without the keys of its conflicts.
+func (c *relayedCall) handleSampleReply(response []byte, err error) {
+	if err == nil {
+		c.finish(response, nil)
+	}
 }
 
 // handleHedgeReply gives the relay one more hedge delay. If the destination was slow, its reply follows within that.
