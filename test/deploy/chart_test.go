@@ -45,9 +45,11 @@ type manifest struct {
 	}
 }
 
-func renderChart(t *testing.T) (manifests []manifest) {
+const regionsValue = "regionsByZone.a=region-a,regionsByZone.b=region-b,regionsByZone.c=region-c"
+
+func renderChart(t *testing.T, extraValues ...string) (manifests []manifest) {
 	values := []string{"--set", "image.repository=example/lamina", "--set", "zones={a,b,c}", "--set", "api.backupURL=s3://backups/lamina", "--set", "store.nodeSelector.disk=ssd"}
-	values = append(values, "--set", "regionsByZone.a=region-a,regionsByZone.b=region-b,regionsByZone.c=region-c")
+	values = append(values, extraValues...)
 	runCommand(t, "helm", append([]string{"lint", "--strict", chartPath}, values...)...)
 	decoder := yaml.NewDecoder(strings.NewReader(runCommand(t, "helm", append([]string{"template", "ledger", chartPath}, values...)...)))
 	for {
@@ -71,7 +73,12 @@ func (c container) getVariable(name string) string {
 }
 
 func TestChartSpreadsNodesOverZonesUnderOneBudget(t *testing.T) {
-	manifests := renderChart(t)
+	requireZonalWorkloads(t, renderChart(t), nil)
+	requireZonalWorkloads(t, renderChart(t, "--set", regionsValue),
+		map[string]string{"a": "region-a", "b": "region-b", "c": "region-c"})
+}
+
+func requireZonalWorkloads(t *testing.T, manifests []manifest, regionsByZone map[string]string) {
 	podCounts := map[string]int{}
 	for _, workload := range manifests {
 		pod := workload.Spec.Template
@@ -81,7 +88,7 @@ func TestChartSpreadsNodesOverZonesUnderOneBudget(t *testing.T) {
 		node := pod.Spec.Containers[0]
 		zone := node.getVariable("LAMINA_ZONE")
 		laminatest.RequireEqual(t, "zone of the machines of "+workload.Metadata.Name, pod.Spec.NodeSelector[zoneLabel], zone)
-		laminatest.RequireEqual(t, "region in zone "+zone, node.getVariable("LAMINA_REGION"), "region-"+zone)
+		laminatest.RequireEqual(t, "region in zone "+zone, node.getVariable("LAMINA_REGION"), regionsByZone[zone])
 		podCounts[node.Args[0]+" "+zone] += workload.Spec.Replicas
 
 		var budgets []string
@@ -105,7 +112,7 @@ func TestChartSpreadsNodesOverZonesUnderOneBudget(t *testing.T) {
 // A variable that names no flag would be ignored without a message.
 func TestChartSetsOnlyExistingFlags(t *testing.T) {
 	variableCount := 0
-	for _, workload := range renderChart(t) {
+	for _, workload := range renderChart(t, "--set", regionsValue) {
 		for _, node := range workload.Spec.Template.Spec.Containers {
 			usage := runCommand(t, laminatest.BuildLamina(t), append(node.Args, "--help")...)
 			for _, variable := range node.Env {
