@@ -45,3 +45,7 @@ That made a mistaken rolling upgrade irreversible: the first node converted its 
 A test of each kind of newer file showed that a commit log was refused too late: that role opens after the node has joined, when the sequencer has already written. Its headers are now checked at the start.
 
 API nodes have no directory, and on FoundationDB no protocol either, so one row holds the version of all table data. Checking it before listening would keep a node from answering 503 during an outage. Calls wait at a gate instead.
+
+## The outage of a joint restart
+
+In `TestUpgradeUnderLoad` (from 0.2.0 to commit 09d5195, with six store and three API nodes on three cores of a shared machine, 24 clients and a small data set), calls failed for at most 0.24 s and no write committed for at most 1 s, in three runs.
