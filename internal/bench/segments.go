@@ -12,8 +12,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
+// One iterator gives one page per round trip, which a hot item can exceed. A consumer with a
 // backlog therefore fetches consecutive segments of its shard at once, and checks their records in order.
-// describes, and checks their records in order.
 
 const (
 	// Segments start after minLargePageCount consecutive large pages.
