@@ -13,8 +13,7 @@ import (
 )
 
 // One iterator gives one page per round trip, which a hot item can exceed. A consumer with a
-// backlog therefore fetches consecutive segments of its shard at once, as docs/guide/streams.md
-// describes, and checks their records in order.
+// backlog therefore fetches consecutive segments of its shard at once, and checks their records in order.
 
 const (
 	// Segments start after minLargePageCount consecutive large pages.
