@@ -42,6 +42,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Stream consumers at the peak](stream-consumers.md) | Current |
 | [Where an export ends in its stream](export-boundary.md) | Current |
 | [Stream records in their own files](stream-files.md) | Current |
+| [The transaction feed](transaction-feed.md) | Current |
 
 ## API nodes
 
@@ -57,6 +58,9 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Scheduling the event loops](loop-scheduling.md) | Current |
 | [Self-clocked messages](self-clocked-messages.md) | Current |
 | [The Go runtime's monitor thread](runtime-monitor.md) | Current |
+| [The CPU time of an API call](api-call-cost.md) | Current |
+| [The phases of a call](call-phases.md) | Current |
+| [One heartbeat for the API nodes](api-heartbeat.md) | Current |
 
 ## Ordering commits
 
@@ -72,6 +76,9 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Identifying disks and processes](node-identity.md) | Current |
 | [The store node on the event loop](store-loop.md) | Current |
 | [The latency of a commit on separate machines](commit-latency.md) | Current |
+| [One policy chooses the leader](leader-choice.md) | Current |
+| [The order tree, proxies and relayed pushes](relays.md) | Current |
+| [Surviving the loss of a region](regions.md) | Current |
 
 ## Storage and repair
 
@@ -85,13 +92,19 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Reads from resident table metadata](resident-reads.md) | Current |
 | [Disk writes of a large node](write-amplification.md) | Current |
 | [Moving ranges, balancing and admission](range-moves.md) | Its copying is replaced by [table files](range-copies.md), and its rebuild delay by [handoff logs](absent-nodes.md) |
-| [Copying ranges as table files, and repairing damage](range-copies.md) | Its repair is [replaced](damage-repair.md) |
+| [Copying ranges as table files, and repairing damage](range-copies.md) | Its repair is [replaced](damage-repair.md), and stored tables are now [shipped](shipped-tables.md) |
 | [Many ranges, and which commits to shed](range-count.md) | Current |
 | [Absent nodes: handoff logs, and when to rebuild](absent-nodes.md) | Handoff logs are replaced by [catch-up](catch-up.md) |
 | [Runs with large data](data-size.md) | Current |
 | [Catch-up without a collapse](catch-up.md) | Current |
 | [Failed reads, repair, and the comparison of replicas](damage-repair.md) | Current |
 | [Ingesting files through the commit log](ingestion.md) | Current |
+| [Copying ranges by shipping stored tables](shipped-tables.md) | Current |
+| [Pacing compactions](compaction-pacing.md) | Current |
+| [A storage node's read loops](read-loops.md) | Current |
+| [The store's CPU time for each payment](store-cpu.md) | Current |
+| [Spreading a new table](spreading.md) | Current |
+| [Slow storage and log nodes](slow-nodes.md) | Current |
 
 ## Operating it
 
@@ -109,7 +122,8 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 
 | Entry | State |
 |---|---|
-| [Where the time goes at full size](where-the-time-goes-0.3.0.md) | Of 0.3.0 |
+| [Where the time goes at full size](where-the-time-goes.md) | Current |
+| [Where the time went in 0.3.0](where-the-time-goes-0.3.0.md) | Of 0.3.0 |
 | [The benchmark generator](benchmark-generator.md) | Current |
 | [Latency and CPU on one machine](one-machine-speed.md) | Of 0.1.0 |
 | [Timing every operation](operation-breadth.md) | Of 0.1.0 |
@@ -118,7 +132,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [What saturates a full cluster of 4-core machines](saturation-on-four-cores.md) | Of 0.1.0; its wait for spread ranges was removed |
 | [The cost of 0.3.0](cost-0.3.0.md) | Current |
 | [The cost of the later fixes](cost-of-fixes.md) | Current |
-| [Two overloads of new tables at full size](full-size-0.3.0.md) | Current |
+| [Two overloads of new tables at full size](full-size-0.3.0.md) | Of 0.3.0; see [spreading](spreading.md) |
 | [The built-in store against FoundationDB](foundationdb-comparison.md) | Current |
 
 ## Checking it

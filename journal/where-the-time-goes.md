@@ -1,13 +1,103 @@
 # Where the time goes at full size, after 0.3.0
 
-[The table for 0.3.0](where-the-time-goes-0.3.0.md) has the method and the limits.
+[The table for 0.3.0](where-the-time-goes-0.3.0.md) has the method and the limits. The full size is 40 API, 40 storage, 15 log and 5 sequencer machines, with 40 generators. Sequencers have 8 cores and the others 4. Traffic passes through tunnels that use those cores. Clients use HTTPS, and the data fits in memory.
 
-## Questions that need separate machines
+**Each figure is one run, and no run had a violation.** Latency is p50 / p99 in ms. There were five sets of machines, A to E. Their speeds differ by up to half, so only figures of one set are comparable.
 
-1. The leader's connection loops, self-clocked messages, resident reads and fair queueing have run only on one machine. On 40 API and 60 store machines, what do they do to latency and to CPU per payment, beside 0.3.0 on the same machines?
-2. Why do four of 40 storage nodes get most reads of newly loaded tables?
-3. With proxies, the order tree, spread tables and the choice of a healthy leader, do the three hard cases of 0.3.0 remain: new tables, overload, and the loss of the leader's zone? Does an erased node's refill finish, and does one feed follow the peak?
+## Questions that needed separate machines
 
-Each depends on the number of nodes, so the smallest cluster that answers them is the full size.
+1. What do the leader's connection loops, self-clocked messages, resident reads and fair queueing do beside 0.3.0?
+2. Do the hard cases of 0.3.0 remain: new tables, overload, a slow leader and the loss of its zone? Does a refill finish, and does one feed follow the peak?
+3. Proxies, the order tree and relayed pushes start at 48 storage nodes. At twice the size, do they work, and what saturates first?
 
-4. Proxies, the order tree and relayed pushes start at 48 storage nodes, and have run only in the model. At twice the size, do they work, and what saturates first now that the leader's loop does not?
+## The peak: 550,000 calls a second
+
+| Machines | Build, in the order run | Write | Read | Failed calls | Payments per CPU-second | Bare round trip |
+|---|---|---|---|---|---|---|
+| A | 1e59245 | 188 / 2,425 | 172 / 3,736 | 9,651 | 551 | 6.5 |
+| A | 0.3.0 | 90 / 819 | 49 / 737 | 0 | 578 | 5.5 |
+| A | 1e59245 without the bulkhead | 80 / 393 | 43 / 319 | 0 | 591 | 5.7 |
+| B | fa806e5, 10 million accounts | 41 / 113 | 20 / 76 | 0 | 730 | 3.2 |
+| C | 800f707 | 82 / 516 | 38 / 459 | 0 | 627 | 5.3 |
+| C | 0.3.0 | 242 / 3,146 | 180 / 3,146 | 149 | 579 | 5.2 |
+| C | 800f707 | 123 / 836 | 49 / 786 | 0 | 588 | 6.5 |
+
+The steps lasted 40 to 60 s. The hosts of C withheld up to 4 of a voter's 8 cores, which put the peak near that cluster's capacity.
+
+**The bulkhead had passed every test on one machine, and collapsed here.** One wait of 20 ms marked a storage node as overloaded, so most reads shared one small limit. [It now needs a standing queue](slow-nodes.md).
+
+At half the peak, 800f707 was no better than 0.3.0 on C: 417 against 430 payments per CPU-second, and a write of 47 / 180 against 41 / 125.
+
+## The table: fa806e5 on B
+
+| | Measured | Limit | How counted | Ratio |
+|---|---|---|---|---|
+| Write | 41 / 113 | 13.3 | Four bare round trips of 3.2 ms, and a sync of 0.5 | 3.1 |
+| Read | 20 / 76 | 6.4 | Two bare round trips | 3.1 |
+| Payments per CPU-second | 730, on 102 cores | 2,650 | The estimated floors, as for 0.3.0 | 3.6 |
+
+That is 12.8 bare round trips for a write and 6.2 for a read. 0.3.0 took 16 and 7.7 on other machines, and the targets are 10 and 5.
+
+| Phase | p50 / p99 | Machines' medians: half, 90%, last |
+|---|---|---|
+| A payment inside the API node | 36 / 97 | 37, 42, 62 |
+| A GetItem inside the API node | 14 / 47 | 15, 18, 23 |
+| Read version | 4.9 / 20 | 4.9, 6.9, 11 |
+| One read message | 4.8 / 20 | 4.9, 6.6, 9.8 |
+| Append | 7.9 / 28 | 7.8, 9.6, 13 |
+| ... its sync | 0.4 / 3.8 | 0.4, 0.7, 1.0 |
+| Submit | 7.6 / 22 | 7.6, 9.4, 13 |
+| ... its Raft round | 3.0 / 7.4 | |
+
+The [calls' own phases](call-phases.md) give the mean waits, timers included. A write waits 11.6 ms for its reads, 3.8 for its batch, 9.2 for the append, 8.2 for the verdict and 3.9 for its event loop. A read waits 10.4 ms for its version, about half of it for the client's tick, and 2.8 for its loop.
+
+| Share of the median machine's cores | Computing | Sending: system calls; tunnel and kernel | Withheld by the host | Idle | Disk busy | First event loop busy | Threads waiting for a core |
+|---|---|---|---|---|---|---|---|
+| API | 25% | 8%; 29% | 4% | 34% | 0 | 48% | 1.2 |
+| Storage | 17% | 7%; 17% | 5% | 54% | 1% | 32% | 0.3 |
+| Log | 10% | 3%; 15% | 2% | 70% | 16% | 45% | 0 |
+
+**Why the last were last:** slower machines. The last API node lost 0.9 cores to its host. The busiest storage node applied 5% more keys than the median.
+
+**So calls still mostly wait,** for the tick and for exchanges that take 1.5 to 2.5 bare round trips. The API nodes use half of the CPU time, and saturate first. A storage node's first loop is no longer near its limit.
+
+## Hard cases
+
+| Case | B, fa806e5 | C, 800f707 |
+|---|---|---|
+| New tables, with `WarmThroughput`, get the peak at once | 98% of the payments in the first 3 s, at 45 / 125. No refusal | 94.6%, at 123 / 1,475. No refusal |
+| Overload | Of 750,000, 950,000 and 1,400,000 calls a second: 742,000, 872,000 and 913,000. No failed call | Of 750,000 and 1,800,000: 593,000 and 583,000, with 89,000 and 167,000 failed calls. The leader's machine lost 3.7 cores |
+| The leader is stopped for 80 of every 100 ms | It left after 5.2 s, and p99 was near normal after 11 s. 9 calls failed. The median write then stayed at 61 ms, against 43 | It left after 3.3 s. 4,016 calls failed, and the backlog had not drained after 10 s |
+| A zone is cut off, API nodes included | Not the leader's. No failed call. p99 was under 300 ms after 18 s | The leader's. Commits stalled 157 ms. The other API nodes could serve only 470,000 calls a second |
+| A storage node with 1.35 GB is erased | It copied 780 MB in 6 s. No range lacked a replica after 23 s. Write p99 was 129, against 113 | |
+| One feed, on 8 cores | 97,000 to 169,000 transactions a second, against 149,000 written. Median lag 0.9 to 2.9 s | Into `/dev/null`: 113,000 to 183,000, after a slow first 6 s, whose lag it kept. Into `test/feed-check`: 60,000 to 73,000 |
+
+## Twice the size
+
+80 API, 80 storage, 30 log and 5 sequencer machines, with relays. 0.3.0 did not run on these machines. On others it answered 1,100,000 calls a second at 90 / 451, and at most 1,390,000.
+
+| Machines, build | Offered | Answered | Write | Read | Payments per CPU-second |
+|---|---|---|---|---|---|
+| D, 759db9f | 550,000 | 550,000 | 53 / 205 | 25 / 156 | 478 |
+| | 1,100,000 | 1,095,000 | 90 / 754 | 45 / 688 | 596 |
+| | 1,400,000 | 1,243,000 | 1.2 s | 1.5 s | 610 |
+| | 1,830,000 | 1,425,000, with 202,000 payments | 2.2 s | 2.5 s | 684 |
+| E, 17249d7 | 1,100,000 | 1,080,000 | 115 / 2,621 | 54 / 4,129 | 593 |
+| | 1,400,000 | 1,278,000 | 467 / 2,359 | 770 / 2,818 | 622 |
+
+**The relays work, and no gain in capacity is shown.** The leader sends 11,300 packets a second, fewer than at the full size without them. Three other things saturate together:
+
+| At 1,100,000 and 1,400,000 on D | Busy | Effect |
+|---|---|---|
+| A log node's one loop | 66%, 72% | An append takes 18 and 38 ms, with a sync of 0.9. Compressing pushes is a third of its CPU time. Log nodes are also the proxies, so a submission takes 22 and 48 ms, with a Raft round of 6 and 8 |
+| The leader's ordering thread | 67%, 83% | It leaves little room for 1,830,000 |
+| The API nodes' loops | 57%, 88% | With the tunnel, their four cores are full |
+
+**The leader's loss at 1,100,000 failed calls in both runs.** On D, commits stalled 150 ms, and then [hedged appends](bugs/append-hedge-storm.md) overloaded the log nodes: 95,724 calls failed. E had the first version of that fix, and does not test it: [the leader's host](bugs/leader-stays-under-steal.md) had stopped the commits 3 s before the kill, and 286,000 calls failed.
+
+## What stands in the way
+
+- A log node uses one core of four, and proxies share that loop.
+- The measure of a slow machine misses CPU time that the host withholds from a busy leader.
+- An API call takes about 95 µs of CPU time on B. [The cuts so far](api-call-cost.md) gained about 7%.
+- The client's tick of 8 ms adds about 4 ms to a read, and twice that to a write.

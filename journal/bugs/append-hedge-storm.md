@@ -23,4 +23,6 @@ Found on separate machines: 30 log nodes, 80 storage and 80 API nodes, at 1,100,
 | The first second of load, before | 9.5 to 9.6 | 996 to 1,030 ms |
 | After (the first version) | 3.6 to 3.8 | 106 to 115 ms |
 
+The fix is not confirmed on separate machines: [another fault](leader-stays-under-steal.md) spoiled the one run.
+
 **Tests:** `internal/store/client/append_hedge_test.go`.
