@@ -95,6 +95,17 @@ The [calls' own phases](call-phases.md) give the mean waits, timers included. A 
 
 **The leader's loss at 1,100,000 failed calls in both runs.** On D, commits stalled 150 ms, and then [hedged appends](bugs/append-hedge-storm.md) overloaded the log nodes: 95,724 calls failed. E had the first version of that fix, and does not test it: [the leader's host](bugs/leader-stays-under-steal.md) had stopped the commits 3 s before the kill, and 286,000 calls failed.
 
+## One machine
+
+24ecdfb and 0.3.0 ran alternately on 32 cores, at 60,000 calls a second over HTTPS, for 15 s each. The host withheld 3 to 7 cores, and no run was inside the gates.
+
+| | Payments per CPU-second | Write | Read |
+|---|---|---|---|
+| 24ecdfb | 793, 810, 774 | 22 / 197, 23 / 115, 27 / 217 | 7.8 / 168, 7.8 / 86, 10 / 180 |
+| 0.3.0 | 759, 810, 791 | 63 / 2,163, 36 / 139, 72 / 393 | 36 / 2,163, 15 / 102, 36 / 336 |
+
+So at this load the CPU cuts have bought shorter waits, and no lower cost.
+
 ## What stands in the way
 
 - A log node uses one core of four, and proxies share that loop.

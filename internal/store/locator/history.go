@@ -19,7 +19,12 @@ func (l *Locator) setTopology(topology *wire.Topology) {
 	l.superseded = slices.DeleteFunc(l.superseded, func(old supersededTopology) bool {
 		return time.Since(old.endTime) > kv.TransactionLifetime
 	})
-	if previous := l.topology.Swap(topology); previous != topology && previous.Epoch > 0 {
+	previous := l.topology.Load()
+	if topology.Epoch <= previous.Epoch { // concurrent fetches can end in any order
+		return
+	}
+	l.topology.Store(topology)
+	if previous.Epoch > 0 {
 		l.superseded = append(l.superseded, supersededTopology{previous, time.Now()})
 	}
 }

@@ -35,10 +35,10 @@ func (l *Locator) watchTopology(ctx context.Context) {
 // followEach reports whether any of addresses answered.
 func (l *Locator) followEach(ctx context.Context, addresses []string) (hasContact bool) {
 	for _, index := range rand.Perm(len(addresses)) {
-		err := l.fetchTopology(ctx, addresses[index])
+		err := l.watchSequencer(ctx, addresses[index])
 		for err == nil {
 			hasContact = true
-			err = l.fetchTopology(ctx, addresses[index])
+			err = l.watchSequencer(ctx, addresses[index])
 		}
 		l.recordError(err)
 	}
@@ -103,13 +103,44 @@ func (l *Locator) fetchHint(ctx, roundContext context.Context, address string) b
 	return len(description.Sequencers) > 0
 }
 
+// ReportStaleTopology makes the Locator ask the leader for a newer topology, and does not wait.
+// The sequencer that it follows may have failed, which only a timeout shows.
+func (l *Locator) ReportStaleTopology() {
+	select {
+	case l.staleReports <- struct{}{}:
+	default:
+	}
+}
+
+// serveStaleReports has at most one call to the leader in progress.
+func (l *Locator) serveStaleReports(ctx context.Context) {
+	for {
+		select {
+		case <-l.staleReports:
+			_ = l.fetchTopology(ctx, l.GetLeader()) // watchTopology reports and retries failures
+			wait.Sleep(ctx, RetryInterval)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// watchSequencer is fetchTopology, which a change of the leader interrupts.
+func (l *Locator) watchSequencer(ctx context.Context, address string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.mu.Lock()
+	l.cancelWatch = cancel
+	l.mu.Unlock()
+	return l.fetchTopology(ctx, address)
+}
+
 func (l *Locator) fetchTopology(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, wire.WatchTimeout+replyTimeout)
 	defer cancel()
 	l.mu.Lock()
 	topology := l.GetTopology()
 	request := wire.WatchRequest{Epoch: topology.Epoch, Term: l.term}
-	l.cancelWatch = cancel
 	l.mu.Unlock()
 	response, err := wire.WatchTopology.Call(ctx, l.client, address, request)
 	if err == nil {

@@ -1,0 +1,59 @@
+package locator
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/rpc"
+	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const followerAddress, leaderAddress = "follower:1", "leader:1"
+
+// startSequencer serves a topology with epoch, and never answers a request for a later one.
+func startSequencer(t *testing.T, host *simnet.Host, address string, epoch wire.Epoch) {
+	server := rpc.NewServer(host.Listen(address))
+	t.Cleanup(server.Close)
+	wire.DescribeNode.Handle(server, func(context.Context, struct{}) (wire.NodeDescription, error) {
+		return wire.NodeDescription{Sequencers: []string{followerAddress}}, nil
+	})
+	wire.WatchTopology.Handle(server, func(ctx context.Context, request wire.WatchRequest) (wire.WatchResponse, error) {
+		if request.Epoch >= epoch {
+			<-ctx.Done()
+			return wire.WatchResponse{}, ctx.Err()
+		}
+		return wire.WatchResponse{
+			Topology: &wire.Topology{Epoch: epoch}, GroupID: 1, Term: 1,
+			Leader: leaderAddress, Voters: []wire.Voter{{Address: followerAddress}},
+		}, nil
+	})
+}
+
+func TestStaleTopologyIsReplacedWhileTheFollowedSequencerIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New(1)
+		startSequencer(t, network.NewHost("follower"), followerAddress, 1)
+		startSequencer(t, network.NewHost("leader"), leaderAddress, 2)
+		client := rpc.NewClient(network.NewHost("api").Dial)
+		defer client.Close()
+		l := New(client, []string{followerAddress})
+		defer l.Close()
+
+		time.Sleep(wire.WatchTimeout / 4)
+		if epoch := l.GetTopology().Epoch; epoch != 1 {
+			t.Fatalf("epoch %d before the report, expected the follower's 1", epoch)
+		}
+		l.ReportStaleTopology()
+		time.Sleep(RetryInterval)
+		if epoch := l.GetTopology().Epoch; epoch != 2 {
+			t.Errorf("epoch %d after the report, expected the leader's 2", epoch)
+		}
+		l.setTopology(&wire.Topology{Epoch: 1})
+		if epoch := l.GetTopology().Epoch; epoch != 2 {
+			t.Errorf("a late response set the epoch back to %d", epoch)
+		}
+	})
+}
