@@ -79,7 +79,7 @@ func checkEndpointURL(text string) error {
 func (o *endpointOptions) newTransport() (transport *http.Transport, err error) {
 	transport = new(http.Transport)
 	if o.caFile != "" {
-		transport.TLSClientConfig, err = loadClientTLS(o.caFile)
+		transport.TLSClientConfig, err = loadClientTLS("--tls-ca", o.caFile)
 	}
 	return transport, err
 }
@@ -135,15 +135,15 @@ func (o *endpointOptions) sendCall(
 	return &responseError{response.StatusCode, code, failure.Message}
 }
 
-// loadClientTLS returns a configuration that trusts the authorities in the file of --tls-ca.
-func loadClientTLS(caFile string) (*tls.Config, error) {
+// loadClientTLS returns a configuration that trusts the authorities in caFile, the value of flagName.
+func loadClientTLS(flagName, caFile string) (*tls.Config, error) {
 	certificates, err := os.ReadFile(caFile)
 	if err != nil {
-		return nil, fmt.Errorf("read --tls-ca: %w", err)
+		return nil, fmt.Errorf("read %s: %w", flagName, err)
 	}
 	config := &tls.Config{RootCAs: x509.NewCertPool(), ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if !config.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("--tls-ca %s contains no PEM certificate", caFile)
+		return nil, fmt.Errorf("%s %s contains no PEM certificate", flagName, caFile)
 	}
 	return config, nil
 }

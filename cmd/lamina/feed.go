@@ -22,8 +22,7 @@ type feedOptions struct {
 	endpoint       endpointOptions
 	urls           []string
 	config         follower.Config
-	outputPath     string
-	cursorPath     string
+	sink           sinkOptions
 	reportInterval time.Duration
 	acceptsGzip    bool
 }
@@ -32,7 +31,7 @@ func newFeedCommand() *cobra.Command {
 	var options feedOptions
 	command := &cobra.Command{
 		Use:   "feed",
-		Short: "Print the transactions of some tables in commit order, one JSON line each",
+		Short: "Print the transactions of some tables in commit order, or send them to Kafka or a webhook",
 		Long: "Prints one line for each call that changed a table: {\"Records\":[...],\"Cursor\":\"...\"}.\n" +
 			"Each table needs a stream. To continue after a line, pass its Cursor to --from.",
 		Example: "  lamina feed --endpoint http://127.0.0.1:8000 --tables accounts,payments --from oldest",
@@ -46,10 +45,8 @@ func newFeedCommand() *cobra.Command {
 	flags.StringVar(&config.From, "from", "",
 		"oldest, now, an RFC 3339 time, an export's streamSequenceNumber or a cursor; a saved cursor replaces it")
 	flags.StringVar(&config.Until, "until", "", "now or a sequence number, at which to exit (default: never)")
-	flags.StringVar(&options.outputPath, "output", "",
-		"append to this file, and continue after its last line on a restart, so that it has each transaction once")
-	flags.StringVar(&options.cursorPath, "cursor-file", "",
-		"save the cursor here each second, and continue from it (default with --output: its name + .cursor)")
+	flags.StringVar(&config.ReplacedCursor, "replace-cursor", "", "use --from if the saved cursor is this one")
+	options.sink.addFlags(command)
 	flags.IntVar(&config.Parallelism, "parallelism", 16,
 		"limit on the concurrent calls; each can take about 20 MB")
 	flags.DurationVar(&config.StartTimeout, "wait", 10*time.Second, "time to wait for the first answer")
@@ -80,51 +77,57 @@ func (o *feedOptions) runFeed(command *cobra.Command) error {
 		if err := checkEndpointURL(url); err != nil {
 			return err
 		}
-		call := func(ctx context.Context, request []byte, response *bytes.Buffer) error {
-			err := o.endpoint.sendCall(ctx, sender, url, "GetTransactions", request, response)
-			if isRefusal(err) {
-				return &follower.RefusalError{Cause: err}
+		call := func(ctx context.Context, operation string, request []byte, response *bytes.Buffer) error {
+			err := o.endpoint.sendCall(ctx, sender, url, operation, request, response)
+			if failure, isResponse := errors.AsType[*responseError](err); isResponse && isRefusal(err) {
+				return &follower.RefusalError{Cause: err, Code: failure.code}
 			}
 			return err
 		}
 		o.config.Endpoints = append(o.config.Endpoints, follower.Endpoint{Name: url, Call: call})
 	}
-	output, err := follower.OpenLineSink(command.OutOrStdout(), o.outputPath, o.cursorPath)
+	o.config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	client := follower.NewClient(o.config)
+	defer client.Close()
+	sink, err := o.sink.openSink(command, o.config, client)
 	if err != nil {
 		return err
 	}
-	return errors.Join(o.followInto(command, output), output.Close())
+	return errors.Join(o.deliverTo(command.Context(), sink), sink.Close())
 }
 
-func (o *feedOptions) followInto(command *cobra.Command, output *follower.LineSink) error {
-	ctx, logger := command.Context(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-	o.config.Logger = logger
-	if cursor := output.GetCursor(); cursor != "" {
-		logger.Info("continuing from the saved cursor", "cursor", cursor)
-		o.config.From = cursor
-	} else if o.config.From == "" {
-		return errors.New("--from is required without a saved cursor; see `lamina feed --help`")
-	}
-	report := feedReport{startTime: time.Now()}
-	err := follower.Follow(ctx, o.config, func(batch follower.Batch) error {
-		writeTime := time.Now()
-		err := output.WriteBatch(batch)
-		if o.reportInterval > 0 {
-			report.addBatch(batch)
-			report.outputDuration += time.Since(writeTime)
-			if time.Since(report.startTime) >= o.reportInterval {
-				report.logAndReset(logger)
-			}
-		}
-		return err
-	})
+func (o *feedOptions) deliverTo(ctx context.Context, sink follower.Sink) error {
 	if o.reportInterval > 0 {
-		report.logAndReset(logger)
+		reporter := &reportingSink{sink, o.config.Logger, o.reportInterval, feedReport{startTime: time.Now()}}
+		defer reporter.report.logAndReset(o.config.Logger)
+		sink = reporter
 	}
+	err := follower.Deliver(ctx, o.config, sink)
 	if ctx.Err() != nil && o.config.Until == "" {
 		return nil // A signal is the only way to end such a feed.
 	}
 	return err
+}
+
+// reportingSink logs a feedReport after each interval.
+type reportingSink struct {
+	follower.Sink
+	logger   *slog.Logger
+	interval time.Duration
+	report   feedReport
+}
+
+// WriteBatch counts the lag until the sink has accepted batch.
+func (s *reportingSink) WriteBatch(ctx context.Context, batch follower.Batch) error {
+	writeTime := time.Now()
+	if err := s.Sink.WriteBatch(ctx, batch); err != nil {
+		return err
+	}
+	s.report.addBatch(batch, time.Since(writeTime))
+	if time.Since(s.report.startTime) >= s.interval {
+		s.report.logAndReset(s.logger)
+	}
+	return nil
 }
 
 // feedReport describes the batches since startTime.
@@ -136,11 +139,12 @@ type feedReport struct {
 	lags histogram.Histogram
 }
 
-func (r *feedReport) addBatch(batch follower.Batch) {
+func (r *feedReport) addBatch(batch follower.Batch, writeDuration time.Duration) {
+	r.outputDuration += writeDuration
 	r.transactionCount += len(batch.Transactions)
 	for _, transaction := range batch.Transactions {
 		r.byteCount += len(transaction)
-		r.lags.Record(batch.Lag)
+		r.lags.Record(batch.Lag + writeDuration)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -18,13 +19,28 @@ import (
 // Endpoint is an API node, or a load balancer before several.
 type Endpoint struct {
 	Name string
-	// Call sends one GetTransactions request, and writes the body of a successful response to response.
+	// Call sends one request, and writes the body of a successful response to response.
 	// It is called concurrently. Every error but a *RefusalError is retried.
-	Call func(ctx context.Context, request []byte, response *bytes.Buffer) error
+	Call func(ctx context.Context, operation string, request []byte, response *bytes.Buffer) error
 }
 
-// RefusalError is an answer that a retry would not change.
-type RefusalError struct{ Cause error }
+// RefusalError is an error of an endpoint or a sink that a retry would not change.
+type RefusalError struct {
+	Cause error
+	// Code is the error code of an API node's response, or empty.
+	Code string
+}
+
+// RefusalErrorf is fmt.Errorf for a *RefusalError.
+func RefusalErrorf(format string, arguments ...any) error {
+	return &RefusalError{Cause: fmt.Errorf(format, arguments...)}
+}
+
+// IsRefusal reports whether err wraps a *RefusalError.
+func IsRefusal(err error) bool {
+	_, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal
+}
 
 func (e *RefusalError) Error() string { return e.Cause.Error() }
 
@@ -44,16 +60,19 @@ const (
 	maxPenalty time.Duration = 30 * time.Second
 
 	warningInterval time.Duration = 5 * time.Second
+
+	getTransactions string = "GetTransactions"
+	noLimit         int64  = math.MaxInt32
 )
 
 var errNoAnswer = errors.New("no endpoint has answered")
 
-// endpointPool sends each call to the least busy endpoint that has not failed lately.
-type endpointPool struct {
+// Client sends each call to the least busy endpoint that has not failed lately. It is safe for concurrent use.
+type Client struct {
 	tableNames []string
 	logger     *slog.Logger
 	warnings   rate.Sometimes
-	tasks      *sync.WaitGroup
+	attempts   sync.WaitGroup
 	buffers    sync.Pool // of *bytes.Buffer
 
 	// mutex guards the other fields, and the endpoints' states.
@@ -71,29 +90,45 @@ type endpointState struct {
 	avoidedUntil time.Time
 }
 
-func newEndpointPool(config Config, tasks *sync.WaitGroup) *endpointPool {
-	pool := &endpointPool{
-		tableNames: config.TableNames, logger: config.Logger, tasks: tasks,
+// NewClient returns a client of config.Endpoints.
+func NewClient(config Config) *Client {
+	client := &Client{
+		tableNames: config.TableNames, logger: config.Logger,
 		warnings: rate.Sometimes{Interval: warningInterval},
 		buffers:  sync.Pool{New: func() any { return new(bytes.Buffer) }},
 	}
 	for _, endpoint := range config.Endpoints {
-		pool.endpoints = append(pool.endpoints, &endpointState{Endpoint: endpoint})
+		client.endpoints = append(client.endpoints, &endpointState{Endpoint: endpoint})
 	}
-	return pool
+	return client
 }
 
-func (p *endpointPool) releasePage(used *page) { p.buffers.Put(used.body) }
+// Close waits for the canceled attempts of calls that have returned.
+func (c *Client) Close() { c.attempts.Wait() }
 
-// fetchPage retries until ctx ends or the call is refused. Without needsTransactions, it gets only the positions.
-func (p *endpointPool) fetchPage(ctx context.Context, from, until string, needsTransactions bool) (*page, error) {
-	request := schema.GetTransactionsRequest{TableNames: p.tableNames, From: from, Until: until}
-	if !needsTransactions {
-		request.Limit = new(int64)
+// CallOperation retries until ctx ends or the call is refused. Several attempts may take effect, in any order.
+func (c *Client) CallOperation(ctx context.Context, operation string, input, output any) error {
+	result := c.sendCall(ctx, operation, input)
+	if result.err != nil {
+		return result.err
 	}
-	body, err := json.Marshal(request)
+	defer c.buffers.Put(result.body)
+	return json.Unmarshal(result.body.Bytes(), output)
+}
+
+func (c *Client) releasePage(used *page) { c.buffers.Put(used.body) }
+
+// fetchPage retries like CallOperation. until may be empty, and limit bounds the transactions.
+func (c *Client) fetchPage(ctx context.Context, from, until string, limit int64) (*page, error) {
+	request := schema.GetTransactionsRequest{TableNames: c.tableNames, From: from, Until: until, Limit: &limit}
+	result := c.sendCall(ctx, getTransactions, request)
+	return result.page, result.err
+}
+
+func (c *Client) sendCall(ctx context.Context, operation string, input any) attemptResult {
+	body, err := json.Marshal(input)
 	if err != nil {
-		return nil, err
+		return attemptResult{err: err}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -103,59 +138,61 @@ func (p *endpointPool) fetchPage(ctx context.Context, from, until string, needsT
 	for pendingCount, delay, lastError := 0, minRetryDelay, errNoAnswer; ; {
 		select {
 		case <-nextAttempt.C:
-			if remaining := time.Until(lastStartTime.Add(p.getUsualLatencyBound())); remaining > 0 {
+			if remaining := time.Until(lastStartTime.Add(c.getUsualLatencyBound())); remaining > 0 {
 				nextAttempt.Reset(remaining)
 				continue
 			}
 			lastStartTime = time.Now()
-			p.tasks.Go(func() { results <- p.sendAttempt(ctx, body) })
+			c.attempts.Go(func() { results <- c.sendAttempt(ctx, operation, body) })
 			pendingCount++
 			if pendingCount < maxPendingAttempts {
 				nextAttempt.Reset(hedgeDelay)
 			}
 		case result := <-results:
-			if _, isRefused := errors.AsType[*RefusalError](result.err); result.err == nil || isRefused {
-				return result.page, result.err
+			if result.err == nil || IsRefusal(result.err) {
+				return result
 			}
 			if ctx.Err() == nil {
 				lastError = result.err
-				p.warnings.Do(func() { p.logger.Warn("GetTransactions failed, and is retried", "error", result.err) })
+				c.warnings.Do(func() { c.logger.Warn(operation+" failed, and is retried", "error", result.err) })
 			}
 			nextAttempt.Reset(delay)
 			pendingCount, delay, lastStartTime = pendingCount-1, min(2*delay, maxRetryDelay), time.Time{}
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w", ctx.Err(), lastError)
+			return attemptResult{err: fmt.Errorf("%w: %w", ctx.Err(), lastError)}
 		}
 	}
 }
 
 type attemptResult struct {
+	body *bytes.Buffer
+	// page is nil unless the operation is getTransactions.
 	page *page
 	err  error
 }
 
-func (p *endpointPool) sendAttempt(ctx context.Context, body []byte) (result attemptResult) {
+func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte) (result attemptResult) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	endpoint := p.acquireEndpoint()
-	slowTimer := time.AfterFunc(hedgeDelay, func() { p.penalizeEndpoint(endpoint) })
-	response, sendTime := p.buffers.Get().(*bytes.Buffer), time.Now()
+	endpoint := c.acquireEndpoint()
+	slowTimer := time.AfterFunc(hedgeDelay, func() { c.penalizeEndpoint(endpoint) })
+	response, sendTime := c.buffers.Get().(*bytes.Buffer), time.Now()
 	response.Reset()
-	result.err = endpoint.Call(ctx, body, response)
-	if result.err == nil {
+	result.body, result.err = response, endpoint.Call(ctx, operation, body, response)
+	if result.err == nil && operation == getTransactions {
 		result.page, result.err = parsePage(response, sendTime)
 	}
 	if result.err != nil {
 		result.err = fmt.Errorf("%s: %w", endpoint.Name, result.err)
 		if !errors.Is(ctx.Err(), context.Canceled) {
-			p.penalizeEndpoint(endpoint)
+			c.penalizeEndpoint(endpoint)
 		}
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	endpoint.callCount--
 	if result.err == nil {
-		p.recentLatency = max(time.Since(sendTime), p.recentLatency*7/8)
+		c.recentLatency = max(time.Since(sendTime), c.recentLatency*7/8)
 	}
 	if isFast := slowTimer.Stop(); isFast && result.err == nil {
 		endpoint.penalty, endpoint.avoidedUntil = 0, time.Time{}
@@ -164,21 +201,21 @@ func (p *endpointPool) sendAttempt(ctx context.Context, body []byte) (result att
 }
 
 // getUsualLatencyBound returns the age below which an attempt is not hedged. Hedges would add to an overload.
-func (p *endpointPool) getUsualLatencyBound() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return 3 * p.recentLatency
+func (c *Client) getUsualLatencyBound() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return 3 * c.recentLatency
 }
 
 // acquireEndpoint takes turns among equal endpoints, so that a call tries all of them while all are avoided.
-func (p *endpointPool) acquireEndpoint() *endpointState {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now, count := time.Now(), len(p.endpoints)
-	p.nextIndex++
-	best := p.endpoints[p.nextIndex%count]
+func (c *Client) acquireEndpoint() *endpointState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, count := time.Now(), len(c.endpoints)
+	c.nextIndex++
+	best := c.endpoints[c.nextIndex%count]
 	for offset := 1; offset < count; offset++ {
-		other := p.endpoints[(p.nextIndex+offset)%count]
+		other := c.endpoints[(c.nextIndex+offset)%count]
 		isAvoided, isBestAvoided := now.Before(other.avoidedUntil), now.Before(best.avoidedUntil)
 		if (isBestAvoided && !isAvoided) || (isAvoided == isBestAvoided && other.callCount < best.callCount) {
 			best = other
@@ -189,9 +226,9 @@ func (p *endpointPool) acquireEndpoint() *endpointState {
 }
 
 // penalizeEndpoint counts the failures within one penalty once.
-func (p *endpointPool) penalizeEndpoint(endpoint *endpointState) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (c *Client) penalizeEndpoint(endpoint *endpointState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if now := time.Now(); !now.Before(endpoint.avoidedUntil) {
 		endpoint.penalty = min(max(2*endpoint.penalty, minPenalty), maxPenalty)
 		endpoint.avoidedUntil = now.Add(endpoint.penalty)

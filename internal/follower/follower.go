@@ -2,7 +2,7 @@
 // order in parallel from several API nodes, and hands their transactions to a sink in order.
 //
 // It keeps no durable state. A sink that stores Batch.Cursor atomically with the batch, and
-// starts from that cursor again, gets each transaction exactly once.
+// starts from that cursor again, gets each transaction exactly once. Deliver drives such a Sink.
 package follower
 
 import (
@@ -22,9 +22,11 @@ type Config struct {
 	TableNames []string
 	// From is as in schema.GetTransactionsRequest.
 	From string
+	// ReplacedCursor makes Deliver start at From if the sink has saved exactly this cursor.
+	ReplacedCursor string
 	// Until is a sequence number, schema.FromNow, or empty for no end.
 	Until string
-	// Parallelism bounds the concurrent calls. At most five times as many pages are in memory.
+	// Parallelism bounds the concurrent calls. Five times as many pages, and one batch, can be in memory.
 	Parallelism int
 	// StartTimeout bounds the retries of the first call. Later calls are retried without limit.
 	StartTimeout time.Duration
@@ -43,42 +45,66 @@ type Batch struct {
 
 // Follow calls sink with one batch after another, until config.Until or an error. The first batch is empty.
 func Follow(ctx context.Context, config Config, sink func(Batch) error) error {
-	until, hasUntil := stream.ParseSequenceNumber(config.Until)
-	if !hasUntil && config.Until != "" && config.Until != schema.FromNow {
-		return fmt.Errorf("the end %q is neither %q nor a sequence number of 31 digits", config.Until, schema.FromNow)
+	client := NewClient(config)
+	defer client.Close()
+	startContext, cancel := context.WithTimeout(ctx, config.StartTimeout)
+	defer cancel()
+	first, err := client.resolveStart(startContext, config.From)
+	if err != nil {
+		return err
 	}
+	until, err := resolveEnd(config.Until, first)
+	if err != nil {
+		return err
+	}
+	return client.followFrom(ctx, first, until, config.Parallelism, sink)
+}
+
+// resolveStart returns a page without transactions, whose cursor is at from.
+func (c *Client) resolveStart(ctx context.Context, from string) (*page, error) {
+	first, err := c.fetchPage(ctx, from, "", 0)
+	if err == nil && first.cursor.IsPartial {
+		return nil, RefusalErrorf("the cursor %s is inside a transaction", first.cursor)
+	}
+	return first, err
+}
+
+// resolveEnd returns the position of a Config.Until, or nil for no end.
+func resolveEnd(until string, first *page) (*stream.Position, error) {
+	position, isSequenceNumber := stream.ParseSequenceNumber(until)
+	switch {
+	case isSequenceNumber:
+		return &position, nil
+	case until == schema.FromNow:
+		return &first.latest, nil
+	case until == "":
+		return nil, nil
+	}
+	return nil, fmt.Errorf("the end %q is neither %q nor a sequence number of 31 digits", until, schema.FromNow)
+}
+
+func (c *Client) followFrom(
+	ctx context.Context, first *page, until *stream.Position, parallelism int, sink func(Batch) error,
+) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes := newEndpointPool(config, &tasks)
-
-	startContext, cancelStart := context.WithTimeout(ctx, config.StartTimeout)
-	defer cancelStart()
-	first, err := nodes.fetchPage(startContext, config.From, "", false)
-	if err != nil {
-		return err
-	}
-	if first.cursor.IsPartial {
-		return fmt.Errorf("the cursor %s is inside a transaction", first.cursor)
-	}
-	plan := newScheduler(nodes, &tasks, config.Parallelism, first)
-	if config.Until == schema.FromNow {
-		plan.until = &first.latest
-	} else if hasUntil {
-		plan.until = &until
-	}
-	pages, planError := make(chan *page), make(chan error, 1)
+	plan := newScheduler(c, &tasks, parallelism, first)
+	plan.until = until
+	pages, planError := make(chan []*page), make(chan error, 1)
 	tasks.Go(func() { planError <- plan.sendPages(ctx, pages) })
 
 	var joiner transactionJoiner
-	for next := first; ; {
-		if batch, isWhole := joiner.addPage(next); isWhole {
+	for next := []*page{first}; ; {
+		if batch := joiner.addPages(next); batch.Cursor != "" {
 			if err := sink(batch); err != nil {
 				return err
 			}
 		}
-		nodes.releasePage(next)
+		for _, used := range next {
+			c.releasePage(used)
+		}
 		select {
 		case next = <-pages:
 		case err := <-planError:

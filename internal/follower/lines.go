@@ -1,8 +1,8 @@
 package follower
 
 import (
-	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -26,9 +26,10 @@ const (
 	maxCursorMemberBytes int64 = 128
 )
 
-// LineSink writes one line for each transaction. It is not safe for concurrent use.
+// LineSink is a Sink that writes one line for each transaction.
 type LineSink struct {
-	writer *bufio.Writer
+	writer io.Writer
+	buffer []byte
 	// file is nil unless the sink has opened its output.
 	file *os.File
 	// cursorPath is empty, or holds a cursor up to which all lines are written, and synced if they are in file.
@@ -44,7 +45,7 @@ func OpenLineSink(standardOutput io.Writer, outputPath, cursorPath string) (*Lin
 	if cursorPath == "" && outputPath != "" {
 		cursorPath = outputPath + ".cursor"
 	}
-	sink := &LineSink{writer: bufio.NewWriterSize(standardOutput, lineBufferBytes), cursorPath: cursorPath}
+	sink := &LineSink{writer: standardOutput, cursorPath: cursorPath}
 	if file, isFile := standardOutput.(*os.File); isFile {
 		enlargePipe(file)
 	}
@@ -86,7 +87,7 @@ func (s *LineSink) openOutput(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	s.writer.Reset(s.file)
+	s.writer = s.file
 	info, err := s.file.Stat()
 	if err != nil {
 		return err
@@ -171,23 +172,65 @@ func findLastLineEnd(file io.ReaderAt, size int64) (int64, error) {
 	return 0, nil
 }
 
-// GetCursor returns the cursor after the written lines, those of earlier runs included, or "".
-func (s *LineSink) GetCursor() string { return s.cursor }
+// ReadCursor returns the cursor after the written lines, those of earlier runs included.
+func (s *LineSink) ReadCursor(context.Context) (string, error) { return s.cursor, nil }
 
-// WriteBatch writes the batch's lines, and saves its cursor if the last save is old enough.
-func (s *LineSink) WriteBatch(batch Batch) error {
-	for _, transaction := range batch.Transactions {
-		_, _ = s.writer.Write(transaction) // Flush returns the first error.
-		_ = s.writer.WriteByte('\n')
-	}
-	if err := s.writer.Flush(); err != nil {
-		return err
+// Acquire is ReadCursor, since OpenLineSink has taken the lock.
+func (s *LineSink) Acquire(ctx context.Context) (string, error) { return s.ReadCursor(ctx) }
+
+// WriteBatch writes the batch's lines, and saves its cursor if the last save is old enough. No error is retried.
+func (s *LineSink) WriteBatch(ctx context.Context, batch Batch) error {
+	if err := s.writeLines(ctx, batch.Transactions); err != nil {
+		return &RefusalError{Cause: err}
 	}
 	s.cursor = batch.Cursor
-	if time.Since(s.saveTime) < cursorSaveInterval {
-		return nil
+	if time.Since(s.saveTime) >= cursorSaveInterval {
+		if err := s.saveCursor(); err != nil {
+			return &RefusalError{Cause: err}
+		}
 	}
-	return s.saveCursor()
+	return nil
+}
+
+// writeLines stops at the end of a line when ctx ends, unless the output is blocked.
+func (s *LineSink) writeLines(ctx context.Context, transactions [][]byte) error {
+	s.buffer = s.buffer[:0]
+	for index, transaction := range transactions {
+		s.buffer = append(append(s.buffer, transaction...), '\n')
+		if index+1 < len(transactions) && len(s.buffer)+len(transactions[index+1]) < lineBufferBytes {
+			continue
+		}
+		if err := s.flushBuffer(ctx); err != nil {
+			return err
+		}
+		s.cursor, _ = FindCursor(transaction)
+		s.buffer = s.buffer[:0]
+	}
+	return nil
+}
+
+// flushBuffer abandons a write that outlasts ctx by StopTimeout, since nothing interrupts one on a full pipe.
+func (s *LineSink) flushBuffer(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	result, buffer := make(chan error, 1), s.buffer
+	go func() {
+		_, err := s.writer.Write(buffer)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(StopTimeout):
+		s.buffer = nil
+		return ctx.Err()
+	}
 }
 
 func (s *LineSink) saveCursor() error {

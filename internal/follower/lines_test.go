@@ -46,11 +46,13 @@ func TestOutputContinuesAfterItsLastWholeLineOrALaterSavedCursor(t *testing.T) {
 		}
 		sink, err := OpenLineSink(nil, path, "")
 		laminatest.RequireNoError(t, err)
-		laminatest.RequireEqual(t, "cursor", sink.GetCursor(), testCase.expectedCursor)
+		cursor, err := sink.Acquire(t.Context())
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireEqual(t, "cursor", cursor, testCase.expectedCursor)
 		line := formatLine(8, 1)
 		laminatest.RequireNoError(t,
-			sink.WriteBatch(Batch{Transactions: [][]byte{[]byte(line)}, Cursor: formatCursor(8)}))
-		laminatest.RequireNoError(t, sink.WriteBatch(Batch{Cursor: formatCursor(9)}))
+			sink.WriteBatch(t.Context(), Batch{Transactions: [][]byte{[]byte(line)}, Cursor: formatCursor(8)}))
+		laminatest.RequireNoError(t, sink.WriteBatch(t.Context(), Batch{Cursor: formatCursor(9)}))
 		laminatest.RequireNoError(t, sink.Close())
 		laminatest.RequireEqual(t, "output", laminatest.ReadFile(t, path) == testCase.expectedContent+line+"\n", true)
 		laminatest.RequireEqual(t, "saved cursor", laminatest.ReadFile(t, path+".cursor"), formatCursor(9)+"\n")

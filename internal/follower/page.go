@@ -70,21 +70,23 @@ type transactionJoiner struct {
 	unfinished []byte
 }
 
-// addPage returns the batch that next completes. A page that ends inside a transaction has no other.
-func (j *transactionJoiner) addPage(next *page) (batch Batch, isWhole bool) {
-	transactions := next.transactions
-	if j.unfinished != nil {
-		transactions[0], j.unfinished = append(j.unfinished, transactions[0][len(transactionPrefix):]...), nil
-	} else if next.cursor.IsPartial {
-		transactions[0] = slices.Clone(transactions[0])
+// addPages returns the batch that pages complete. Its Cursor is empty if all of them end inside a transaction.
+func (j *transactionJoiner) addPages(pages []*page) (batch Batch) {
+	for _, next := range pages {
+		transactions := next.transactions
+		if j.unfinished != nil {
+			transactions[0], j.unfinished = append(j.unfinished, transactions[0][len(transactionPrefix):]...), nil
+		} else if next.cursor.IsPartial {
+			transactions[0] = slices.Clone(transactions[0])
+		}
+		if next.cursor.IsPartial { // The page has no other transaction.
+			j.unfinished = append(bytes.TrimSuffix(transactions[0], []byte(partialSuffix)), ',')
+			continue
+		}
+		if len(batch.Transactions) == 0 && len(transactions) > 0 {
+			batch.Lag = time.Since(next.firstRecordTime)
+		}
+		batch.Transactions, batch.Cursor = append(batch.Transactions, transactions...), next.cursor.String()
 	}
-	if next.cursor.IsPartial {
-		j.unfinished = append(bytes.TrimSuffix(transactions[0], []byte(partialSuffix)), ',')
-		return batch, false
-	}
-	batch = Batch{Transactions: transactions, Cursor: next.cursor.String()}
-	if len(transactions) > 0 {
-		batch.Lag = time.Since(next.firstRecordTime)
-	}
-	return batch, true
+	return batch
 }

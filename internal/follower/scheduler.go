@@ -2,7 +2,6 @@ package follower
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +19,8 @@ const (
 	// A call may start up to windowFactor times the parallelism ahead of the oldest unsent page.
 	// The slowest call in a hundred takes about three times the mean.
 	windowFactor int = 4
+	// A sink that pays for each batch gets all ready pages at once, up to maxBatchBytes.
+	maxBatchBytes int = 64 << 20
 	// minSpan versions take about half a millisecond. No interval is divided before the first full page.
 	minSpan float64 = 500
 	maxSpan float64 = 1 << 50
@@ -43,13 +44,13 @@ type completion struct {
 
 // scheduler divides the commit order into intervals of about one page. One goroutine runs it.
 type scheduler struct {
-	nodes       *endpointPool
+	nodes       *Client
 	tasks       *sync.WaitGroup
 	parallelism int
 	completions chan completion
 
 	// Invariant: the first interval starts at sent, each other where the page of its predecessor
-	// ends, and the next to be planned at planned. sendPages checks that before it sends a page.
+	// ends, and the next to be planned at planned. listReadyPages checks that.
 	intervals     []*interval
 	sent, planned stream.FeedCursor
 	// until is nil for a feed without an end.
@@ -63,7 +64,7 @@ type scheduler struct {
 	byteSum, versionSum float64
 }
 
-func newScheduler(nodes *endpointPool, tasks *sync.WaitGroup, parallelism int, first *page) *scheduler {
+func newScheduler(nodes *Client, tasks *sync.WaitGroup, parallelism int, first *page) *scheduler {
 	return &scheduler{
 		nodes: nodes, tasks: tasks, parallelism: parallelism, completions: make(chan completion),
 		sent: first.cursor, planned: first.cursor, polled: first.latest, pollTime: time.Now(),
@@ -72,7 +73,7 @@ func newScheduler(nodes *endpointPool, tasks *sync.WaitGroup, parallelism int, f
 }
 
 // sendPages sends the feed's pages in order. It reports an interval's error after all pages before that interval.
-func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
+func (s *scheduler) sendPages(ctx context.Context, pages chan<- []*page) error {
 	for {
 		s.extendPlan()
 		s.startCalls(ctx)
@@ -83,20 +84,17 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
 		if !isPlanComplete && !s.isPolling && len(s.intervals) < windowFactor*s.parallelism {
 			s.startPoll(ctx)
 		}
-		var output chan<- *page
-		var next *page
-		if len(s.intervals) > 0 && s.intervals[0].result != nil {
-			if err := s.intervals[0].result.err; err != nil {
-				return err
-			}
-			if from := s.intervals[0].from; from != s.sent {
-				return fmt.Errorf("internal error: the page from %s does not continue the feed at %s", from, s.sent)
-			}
-			output, next = pages, s.intervals[0].result.page
+		ready, err := s.listReadyPages()
+		if err != nil {
+			return err
+		}
+		output := pages
+		if len(ready) == 0 {
+			output = nil
 		}
 		select {
-		case output <- next:
-			s.sent, s.intervals = next.cursor, slices.Delete(s.intervals, 0, 1)
+		case output <- ready:
+			s.sent, s.intervals = ready[len(ready)-1].cursor, slices.Delete(s.intervals, 0, len(ready))
 		case done := <-s.completions:
 			if done.interval != nil {
 				s.completeInterval(done)
@@ -110,6 +108,26 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- *page) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// listReadyPages returns the pages that continue the feed, up to maxBatchBytes, or the error that precedes them.
+func (s *scheduler) listReadyPages() (ready []*page, err error) {
+	cursor, byteCount := s.sent, 0
+	for _, next := range s.intervals {
+		if next.result == nil || byteCount >= maxBatchBytes || (next.result.err != nil && len(ready) > 0) {
+			break
+		}
+		if next.result.err != nil {
+			return nil, next.result.err
+		}
+		if next.from != cursor {
+			return nil, RefusalErrorf("internal error: the page from %s does not continue the feed at %s",
+				next.from, cursor)
+		}
+		ready, cursor = append(ready, next.result.page), next.result.page.cursor
+		byteCount += next.result.page.body.Len()
+	}
+	return ready, nil
 }
 
 func hasReached(cursor stream.FeedCursor, position stream.Position) bool {
@@ -172,8 +190,8 @@ func (s *scheduler) startCall(ctx context.Context, target *interval) {
 	from, until := target.from.String(), target.until.String()
 	ctx, target.cancel = context.WithCancel(ctx)
 	s.tasks.Go(func() {
-		result, err := s.nodes.fetchPage(ctx, from, until, true)
-		s.reportCompletion(ctx, completion{target, attemptResult{result, err}})
+		result, err := s.nodes.fetchPage(ctx, from, until, noLimit)
+		s.reportCompletion(ctx, completion{target, attemptResult{page: result, err: err}})
 	})
 }
 
@@ -182,8 +200,8 @@ func (s *scheduler) startPoll(ctx context.Context) {
 	s.isPolling, s.pollTime = true, time.Now().Add(delay)
 	s.tasks.Go(func() {
 		if wait.Sleep(ctx, delay) {
-			result, err := s.nodes.fetchPage(ctx, from, "", false)
-			s.reportCompletion(ctx, completion{nil, attemptResult{result, err}})
+			result, err := s.nodes.fetchPage(ctx, from, "", 0)
+			s.reportCompletion(ctx, completion{nil, attemptResult{page: result, err: err}})
 		}
 	})
 }

@@ -22,6 +22,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
+const callLatency time.Duration = 20 * time.Millisecond
+
 // modelFeed serves one transaction at each of versions, in pages of a random length and latency.
 type modelFeed struct {
 	versions []kv.Version
@@ -29,7 +31,7 @@ type modelFeed struct {
 	random   *rand.Rand
 }
 
-func (m *modelFeed) serveCall(ctx context.Context, body []byte, output *bytes.Buffer) error {
+func (m *modelFeed) serveCall(ctx context.Context, _ string, body []byte, output *bytes.Buffer) error {
 	var request schema.GetTransactionsRequest
 	if err := json.Unmarshal(body, &request); err != nil {
 		return err
@@ -104,11 +106,11 @@ func TestUniformlySlowEndpointGetsNoHedges(t *testing.T) {
 			feed.versions = append(feed.versions, 1000*(1+index))
 		}
 		var abandonedCount atomic.Int64
-		call := func(ctx context.Context, body []byte, output *bytes.Buffer) error {
+		call := func(ctx context.Context, _ string, body []byte, output *bytes.Buffer) error {
 			if !wait.Sleep(ctx, 2*hedgeDelay) && bytes.Contains(body, []byte("Until")) {
 				abandonedCount.Add(1)
 			}
-			return feed.serveCall(ctx, body, output)
+			return feed.serveCall(ctx, getTransactions, body, output)
 		}
 		config := Config{
 			Endpoints: []Endpoint{{Call: call}}, From: formatCursor(1), Until: schema.FromNow,
@@ -130,12 +132,12 @@ func TestCallsContinueBehindASlowOne(t *testing.T) {
 			feed.versions = append(feed.versions, 1000*(1+index))
 		}
 		var callCount, overtakingCount atomic.Int64
-		call := func(ctx context.Context, body []byte, output *bytes.Buffer) error {
+		call := func(ctx context.Context, _ string, body []byte, output *bytes.Buffer) error {
 			if callCount.Add(1) == 50 {
 				wait.Sleep(ctx, hedgeDelay/2)
 				overtakingCount.Store(callCount.Load() - 50)
 			}
-			return feed.serveCall(ctx, body, output)
+			return feed.serveCall(ctx, getTransactions, body, output)
 		}
 		config := Config{
 			Endpoints: []Endpoint{{Call: call}}, From: formatCursor(1), Until: schema.FromNow,

@@ -23,7 +23,7 @@ import (
 
 // followFeed is `lamina feed --until now`. It returns the printed lines and the final cursor.
 func (s *system) followFeed(from string, tableNames ...string) (lines []document, cursor string, err error) {
-	call := func(_ context.Context, request []byte, output *bytes.Buffer) error {
+	call := func(_ context.Context, _ string, request []byte, output *bytes.Buffer) error {
 		response, _ := s.send("GetTransactions", "%s", request)
 		if response.ErrorCode != "" {
 			return &follower.RefusalError{Cause: errors.New(string(response.Body))}

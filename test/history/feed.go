@@ -33,7 +33,7 @@ func (r *Run) readFeed() error {
 		Logger: slog.New(slog.DiscardHandler),
 	}
 	for nodeIndex := range r.nodeCount {
-		call := func(ctx context.Context, request []byte, output *bytes.Buffer) error {
+		call := func(ctx context.Context, _ string, request []byte, output *bytes.Buffer) error {
 			return r.sendFeedCall(ctx, nodeIndex, request, output)
 		}
 		config.Endpoints = append(config.Endpoints,

@@ -1,0 +1,6 @@
+package follower
+
+const (
+	HedgeDelay   = hedgeDelay
+	WindowFactor = windowFactor
+)

@@ -1,0 +1,82 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/follower"
+)
+
+const (
+	bodyPrefix    string = `{"Transactions":[`
+	bodySuffix    string = `]}`
+	envelopeBytes int    = len(bodyPrefix) + len(bodySuffix)
+
+	requestTimeout time.Duration = 30 * time.Second
+	maxRetryAfter  time.Duration = time.Minute
+	// A connection is reused if its response has at most maxResponseBytes.
+	maxResponseBytes int64 = 64 << 10
+)
+
+var errTooLarge error = follower.RefusalErrorf("the sink answered 413: raise its limit on the size of a request")
+
+// encodeBody allocates, because a transport may still read a body after its response has arrived.
+func encodeBody(transactions [][]byte) []byte {
+	size := envelopeBytes
+	for _, transaction := range transactions {
+		size += len(transaction) + 1
+	}
+	dst := append(make([]byte, 0, size), bodyPrefix...)
+	for _, transaction := range transactions {
+		dst = append(append(dst, transaction...), ',')
+	}
+	return append(dst[:len(dst)-1], bodySuffix...)
+}
+
+// postBody makes one attempt, and follows no redirect. retryDelay is the response's Retry-After.
+// No error has the URL's path or the response's body, either of which may hold a secret.
+func (s *Sink) postBody(ctx context.Context, key string, body []byte) (retryDelay time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.config.URL.String(), bytes.NewReader(body))
+	if err != nil {
+		return 0, follower.RefusalErrorf("the URL of the sink is invalid")
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Idempotency-Key", key)
+	if s.config.Authorization != "" {
+		request.Header.Set("Authorization", s.config.Authorization)
+	}
+	response, err := s.config.Transport.RoundTrip(request)
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return 0, &follower.RefusalError{Cause: err}
+	} else if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // The status is the answer.
+
+	switch status := response.StatusCode; {
+	case status/100 == 2:
+		return 0, nil
+	case status == http.StatusRequestEntityTooLarge:
+		return 0, fmt.Errorf("post %d bytes: %w", len(body), errTooLarge)
+	case status >= http.StatusInternalServerError, status == http.StatusRequestTimeout, status == http.StatusConflict,
+		status == http.StatusTooEarly, status == http.StatusTooManyRequests:
+		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31)
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter),
+			fmt.Errorf("the sink answered %d %s", status, http.StatusText(status))
+	case status/100 == 3:
+		return 0, follower.RefusalErrorf("the sink answered %d, a redirect; pass the final URL to --to", status)
+	default:
+		return 0, follower.RefusalErrorf("the sink answered %d %s to the request with Idempotency-Key %s",
+			status, http.StatusText(status), key)
+	}
+}

@@ -1,0 +1,271 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/follower"
+	"github.com/beacon-ledger/lamina/internal/follower/followertest"
+	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+// lostResponse is a status with which the receiver applies a request, and then loses the connection.
+const lostResponse int = 0
+
+// fixture is an API node and a receiver that deduplicates only by Idempotency-Key.
+type fixture struct {
+	*followertest.Fixture
+	t      *testing.T
+	client *follower.Client
+
+	mutex         sync.Mutex
+	chooseStatus  func(bodyBytes int) int
+	bodiesByKey   map[string]string
+	ids           []string
+	requestTimes  []time.Time
+	repeatedCount int
+}
+
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Fixture: followertest.NewFixture(t), t: t, bodiesByKey: map[string]string{}}
+		f.setStatus(http.StatusOK)
+		f.client = follower.NewClient(f.NewConfig(""))
+		defer f.client.Close()
+		test(t, f)
+	})
+}
+
+func (f *fixture) setStatus(status int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.chooseStatus = func(int) int { return status }
+}
+
+func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(request.Body)
+	if !wait.Sleep(request.Context(), 10*time.Millisecond) || err != nil {
+		return nil, errors.Join(err, request.Context().Err())
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.requestTimes = append(f.requestTimes, time.Now())
+	status := f.chooseStatus(len(body))
+	if status == http.StatusOK || status == lostResponse {
+		f.applyRequest(request.Header.Get("Idempotency-Key"), body)
+	}
+	if status == lostResponse {
+		return nil, io.ErrUnexpectedEOF
+	}
+	response := httptest.NewRecorder()
+	if status == http.StatusTooManyRequests {
+		response.Header().Set("Retry-After", "7")
+	}
+	response.WriteHeader(status)
+	return response.Result(), nil
+}
+
+func (f *fixture) applyRequest(key string, body []byte) {
+	if earlier, isRepeated := f.bodiesByKey[key]; isRepeated {
+		if f.repeatedCount++; earlier != string(body) {
+			f.t.Errorf("the key %s came with two bodies", key)
+		}
+		return
+	}
+	f.bodiesByKey[key] = string(body)
+	var decoded struct{ Transactions []json.RawMessage }
+	if err := json.Unmarshal(body, &decoded); err != nil {
+		f.t.Errorf("decode the body %.100q: %v", body, err)
+	}
+	for _, transaction := range decoded.Transactions {
+		f.ids = append(f.ids, followertest.DecodeIDs(f.t, transaction))
+	}
+}
+
+func (f *fixture) newSinkConfig(maxRequestBytes int) Config {
+	return Config{
+		URL: &url.URL{Scheme: "https", Host: "receiver.invalid", Path: "/secret"}, Transport: f,
+		MaxRequestBytes: maxRequestBytes, CallOperation: f.client.CallOperation,
+		TableName: "cursors", Name: "test", Logger: f.NewConfig("").Logger,
+	}
+}
+
+func (f *fixture) startFeed(until string, config Config) *followertest.Instance {
+	return followertest.StartInstance(f.t, f.NewConfig(until), NewSink(config))
+}
+
+func (f *fixture) runFeed() error { return f.startFeed("now", f.newSinkConfig(1<<20)).Wait() }
+
+func (f *fixture) requireEachCallOnceInOrder() {
+	f.t.Helper()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	laminatest.RequireEqual(f.t, "calls", f.ids, f.WrittenIDs)
+}
+
+func TestIdempotencyKeyRemovesEveryRepetitionAcrossKillsAndOtherRequestSizes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		random, statusRandom := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
+		f.chooseStatus = func(int) int { return []int{200, 200, 200, 200, 503, lostResponse}[statusRandom.IntN(6)] }
+		for range 60 {
+			for range random.IntN(12) {
+				f.WriteCall(1+random.IntN(3), "small")
+			}
+			var isKilled atomic.Bool
+			config := f.newSinkConfig(1 << (9 + random.IntN(6)))
+			config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
+				if isKilled.Load() {
+					return context.Canceled
+				}
+				return f.client.CallOperation(ctx, operation, input, output)
+			}
+			feed := f.startFeed("", config)
+			time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+			isKilled.Store(true)
+			laminatest.RequireNoError(t, feed.Stop())
+		}
+		laminatest.RequireNoError(t, f.runFeed())
+		f.requireEachCallOnceInOrder()
+		if f.repeatedCount < 10 {
+			t.Errorf("%d requests were repeated, expected at least 10", f.repeatedCount)
+		}
+	})
+}
+
+func TestRepeatedRequestIsAssembledFromSeveralBatches(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 4 {
+			f.WriteCall(1, "small")
+		}
+		f.setStatus(lostResponse)
+		feed := f.startFeed("", f.newSinkConfig(1<<20))
+		time.Sleep(time.Second)
+		laminatest.RequireNoError(t, feed.Stop())
+		f.setStatus(http.StatusOK)
+		f.WriteCall(1, "small")
+
+		sink, config := NewSink(f.newSinkConfig(1<<20)), f.NewConfig("now")
+		var err error
+		config.From, err = sink.Acquire(t.Context())
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireNoError(t, follower.Follow(t.Context(), config, func(batch follower.Batch) (err error) {
+			for _, transaction := range batch.Transactions {
+				single := follower.Batch{Transactions: [][]byte{transaction}, Cursor: getCursor(transaction)}
+				err = errors.Join(err, sink.WriteBatch(t.Context(), single))
+				clear(transaction) // It is valid only during the call.
+			}
+			return errors.Join(err, sink.WriteBatch(t.Context(), follower.Batch{Cursor: batch.Cursor}))
+		}))
+		f.requireEachCallOnceInOrder()
+	})
+}
+
+func TestRestartAfterAStopRepeatsNoRequest(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			f.WriteCall(1, "small")
+			laminatest.RequireNoError(t, f.runFeed())
+		}
+		f.requireEachCallOnceInOrder()
+		laminatest.RequireEqual(t, "repeated requests", f.repeatedCount, 0)
+	})
+}
+
+func TestNoStatusSkipsATransaction(t *testing.T) {
+	for status, isRetried := range map[int]bool{
+		301: false, 307: false, 400: false, 401: false, 404: false, 413: false,
+		408: true, 409: true, 429: true, 500: true, 503: true,
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.WriteCall(1, "small")
+			f.setStatus(status)
+			feed := f.startFeed("", f.newSinkConfig(1<<20))
+			time.Sleep(20 * time.Second)
+			err := feed.Stop()
+			if isRetried {
+				laminatest.RequireNoError(t, err)
+			} else if followertest.RequireError(t, err, fmt.Sprint("answered ", status)); len(f.requestTimes) != 1 ||
+				strings.Contains(err.Error(), "secret") {
+				t.Errorf("%d requests ended in %q, expected one, and no path", len(f.requestTimes), err)
+			}
+			if status == http.StatusTooManyRequests && f.requestTimes[1].Sub(f.requestTimes[0]) < 7*time.Second {
+				t.Errorf("the requests at %v ignore Retry-After", f.requestTimes)
+			}
+			f.setStatus(http.StatusOK)
+			laminatest.RequireNoError(t, f.runFeed())
+			f.requireEachCallOnceInOrder()
+		})
+	}
+}
+
+func TestRequestsShrinkToTheLimitOfTheReceiver(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		refusedCount := 0
+		f.chooseStatus = func(bodyBytes int) int {
+			if bodyBytes > 2000 {
+				refusedCount++
+				return http.StatusRequestEntityTooLarge
+			}
+			return http.StatusOK
+		}
+		for index := range 200 {
+			f.WriteCall(1+index%2, "small")
+		}
+		laminatest.RequireNoError(t, f.runFeed())
+		f.requireEachCallOnceInOrder()
+		if refusedCount > 20 {
+			t.Errorf("%d requests were refused, expected at most 20", refusedCount)
+		}
+	})
+}
+
+func TestSecondInstanceFencesTheFirst(t *testing.T) {
+	for _, status := range []int{http.StatusOK, lostResponse} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.setStatus(status)
+			first := f.startFeed("", f.newSinkConfig(1))
+			for range 20 {
+				f.WriteCall(1, "small")
+			}
+			time.Sleep(250 * time.Millisecond)
+			second := f.startFeed("", f.newSinkConfig(1<<20))
+			followertest.RequireError(t, first.Wait(), follower.ErrFenced.Error())
+			f.setStatus(http.StatusOK)
+			f.WriteCall(1, "small")
+			time.Sleep(10 * time.Second)
+			laminatest.RequireNoError(t, second.Stop())
+			f.requireEachCallOnceInOrder()
+		})
+	}
+}
+
+func TestDelayedSaveDoesNotUndoALaterOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var saves []any
+		config := f.newSinkConfig(1 << 20)
+		config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
+			if input.(object)["ConditionExpression"] != nil {
+				saves = append(saves, input)
+			}
+			return f.client.CallOperation(ctx, operation, input, output)
+		}
+		f.WriteCall(1, "small")
+		laminatest.RequireNoError(t, f.startFeed("now", config).Wait())
+		followertest.RequireError(t, f.client.CallOperation(t.Context(), "UpdateItem", saves[0], &struct{}{}),
+			"ConditionalCheckFailed")
+	})
+}
