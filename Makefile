@@ -23,7 +23,7 @@ RACE_PARTS := race-simulation race-table race-store race-synctest race-untimed r
 CROSS_PARTS := no-cgo-store no-cgo-commands archives
 FAULT_PARTS := faults-timed faults-upgrade faults-restore faults-long faults-short
 
-.PHONY: test test-simulated build-real-time-tests lint race cross faults sdk browser deploy fdb seeds nightly release
+.PHONY: test test-simulated build-real-time-tests lint race cross faults sdk browser kafka deploy fdb seeds nightly release
 .PHONY: $(RACE_PARTS) $(CROSS_PARTS) $(FAULT_PARTS)
 .NOTPARALLEL: # real-time tests must not share the cores with CPU-bound ones
 
@@ -50,10 +50,10 @@ $(GOLANGCI_LINT):
 # Linux uses is unused there.
 lint: $(GOLANGCI_LINT)
 	go mod tidy -diff
-	go vet -tags sdk,browser,deploy ./...
+	go vet -tags sdk,browser,deploy,kafka ./...
 	test -z "$$(gofmt -l cmd examples internal test | tee -a /dev/stderr)"
-	$(GOLANGCI_LINT) run --allow-serial-runners --build-tags sdk,browser,deploy ./...
-	CGO_ENABLED=0 GOOS=darwin $(GOLANGCI_LINT) run --allow-serial-runners --disable unused --build-tags sdk,browser,deploy ./...
+	$(GOLANGCI_LINT) run --allow-serial-runners --build-tags sdk,browser,deploy,kafka ./...
+	CGO_ENABLED=0 GOOS=darwin $(GOLANGCI_LINT) run --allow-serial-runners --disable unused --build-tags sdk,browser,deploy,kafka ./...
 
 # In Go 1.26, the timers of a synctest bubble share one race detector context, and the detector
 # crashes if two threads run them at once. So those packages get one thread. Races are found
@@ -133,6 +133,10 @@ sdk:
 browser:
 	go test -tags browser -count 1 ./test/browser
 
+# This needs Java and Maven, which downloads the broker.
+kafka:
+	go test -tags kafka -count 1 -run TestKafka ./test/faults
+
 # This needs promtool and helm.
 deploy:
 	go test -tags deploy -count 1 ./test/deploy
@@ -147,7 +151,7 @@ seeds:
 	go test -count 1 -timeout 0 ./test/simulation -v -run SeedRange \
 		-first-seed $(FIRST_SEED) -seed-count $(SEED_COUNT) -output-directory $(CURDIR)/bin/failed-seeds
 
-nightly: lint test race cross faults sdk browser deploy seeds
+nightly: lint test race cross faults sdk browser kafka deploy seeds
 	LAMINA_TEST_LONG_FAULT=95m go test -count 1 -timeout 0 -parallel 3 -run TestLong ./test/faults
 
 release:

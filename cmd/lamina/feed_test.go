@@ -12,13 +12,17 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-func TestFeedWritesEachTransactionOnceAcrossAKill(t *testing.T) {
-	t.Parallel()
-	_, endpoint := startDev(t, t.TempDir())
+func createOrdersTable(t *testing.T, endpoint string) {
 	callAPI(t, endpoint, "CreateTable", "create", `{"TableName":"orders","BillingMode":"PAY_PER_REQUEST",
 		"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],
 		"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}],
 		"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"}}`)
+}
+
+func TestFeedWritesEachTransactionOnceAcrossAKill(t *testing.T) {
+	t.Parallel()
+	_, endpoint := startDev(t, t.TempDir())
+	createOrdersTable(t, endpoint)
 	putOrder := func(id string) {
 		callAPI(t, endpoint, "PutItem", id, fmt.Sprintf(`{"TableName":"orders","Item":{"id":{"S":%q}}}`, id))
 	}

@@ -109,8 +109,10 @@ func (s *Sink) Acquire(ctx context.Context) (cursor string, err error) {
 			return err
 		case s.hasAcquired && saved.Generation < s.generation:
 			return follower.RefusalErrorf("topic %s has lost the cursor", s.cursorTopic)
-		case !s.hasAcquired || saved.Generation > s.generation:
-			s.generation, s.hasAcquired = saved.Generation+1, false
+		case s.hasAcquired && saved.Generation > s.generation:
+			return follower.ErrFenced // The later instance finds its own generation, and initializes again.
+		case !s.hasAcquired:
+			s.generation = saved.Generation + 1
 		}
 		return nil
 	})

@@ -223,6 +223,23 @@ func TestSecondInstanceFencesTheFirst(t *testing.T) {
 	}
 }
 
+func TestFirstInstanceThatInitializesAgainDoesNotEndTheSecond(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := NewSink(f.newSinkConfig())
+		defer first.Close()
+		_, readError := first.ReadCursor(t.Context())
+		_, err := first.Acquire(t.Context())
+		laminatest.RequireNoError(t, errors.Join(readError, err))
+		second := f.startFeed("", f.newSinkConfig())
+		time.Sleep(2 * time.Second)
+		_, err = first.Acquire(t.Context())
+		followertest.RequireError(t, err, follower.ErrFenced.Error())
+		f.WriteCall(1, "small")
+		f.requireEachCallOnceInOrder()
+		laminatest.RequireNoError(t, second.Stop())
+	})
+}
+
 func TestTransactionAboveTheMessageLimitArrivesInParts(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.setTopicSetting(topicName, "max.message.bytes", "10000")
