@@ -7,7 +7,7 @@ import (
 
 // Limits of CommitRequest.Adds.
 const (
-	MaxAddCount = 255
+	MaxAddCount = 8192
 	// MaxCounterMagnitude bounds every field of a Counter, so that no sum overflows.
 	MaxCounterMagnitude = 1 << 61
 )

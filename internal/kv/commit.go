@@ -30,7 +30,7 @@ type Mutation struct {
 	// StampOffset is the index in Key of the bytes that the versionstamp replaces.
 	StampOffset uint16
 	// AddNumber is 1 plus the index of the Add whose correction is appended to Value, or 0.
-	AddNumber uint8
+	AddNumber uint16
 }
 
 // Set returns a mutation that stores value under key.

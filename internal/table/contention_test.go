@@ -270,7 +270,6 @@ func TestMergedAddKeepsTheBoundsOfEveryCall(t *testing.T) {
 	}
 }
 
-// Two of these calls fill a group with adds, so each of the others is passed by many groups.
 func TestGroupsOverlapWhileWideCallsWait(t *testing.T) {
 	const clientCount, creditCount = 32, 99
 	synctest.Test(t, func(t *testing.T) {

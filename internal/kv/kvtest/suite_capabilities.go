@@ -90,7 +90,7 @@ func checkInvalidAdds(t, _ *tester) {
 	}
 	var tooMany kv.CommitRequest
 	for i := range kv.MaxAddCount + 1 {
-		tooMany.ReadKeys = append(tooMany.ReadKeys, []byte{1, byte(i)})
+		tooMany.ReadKeys = append(tooMany.ReadKeys, []byte{1, byte(i >> 8), byte(i)})
 		tooMany.Adds = append(tooMany.Adds, kv.Add{ReadIndex: i})
 	}
 	requests["too many adds"] = tooMany

@@ -13,7 +13,7 @@ const hasAddNumber = 0x40
 // Correction is what storage appends to the mutations of one kv.Add.
 type Correction struct {
 	Position  int
-	AddNumber uint8
+	AddNumber uint16
 	Suffix    []byte
 }
 
@@ -21,7 +21,7 @@ type Correction struct {
 type Corrections []Correction
 
 // Find returns the suffix for an Add of the transaction at position, or nil.
-func (list Corrections) Find(position int, addNumber uint8) []byte {
+func (list Corrections) Find(position int, addNumber uint16) []byte {
 	index, isFound := slices.BinarySearchFunc(list, position, func(c Correction, position int) int {
 		return cmp.Or(cmp.Compare(c.Position, position), cmp.Compare(c.AddNumber, addNumber))
 	})
@@ -46,7 +46,7 @@ func (d *decoder) readCorrections() []Correction {
 	}
 	corrections := make([]Correction, count)
 	for i := range corrections {
-		corrections[i] = Correction{int(d.readUint()), uint8(d.readUint()), d.readBytes()}
+		corrections[i] = Correction{int(d.readUint()), uint16(d.readUint()), d.readBytes()}
 	}
 	return corrections
 }

@@ -45,7 +45,7 @@ func (m Mutations) DecodeNext(mutation *kv.Mutation) (position int, remaining Mu
 	position = int(d.readUint())
 	*mutation = kv.Mutation{Kind: kv.MutationKind(d.readUint())}
 	if mutation.Kind&hasAddNumber != 0 {
-		mutation.Kind, mutation.AddNumber = mutation.Kind&^hasAddNumber, uint8(d.readUint())
+		mutation.Kind, mutation.AddNumber = mutation.Kind&^hasAddNumber, uint16(d.readUint())
 	}
 	if mutation.Kind == kv.KindSetVersionstampedKey {
 		mutation.StampOffset = uint16(d.readUint())

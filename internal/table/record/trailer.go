@@ -25,7 +25,7 @@ const MaxShapeAttributes = 128
 // Add describes the commit-time add that changes an item. The zero Add is none.
 type Add struct {
 	// Number is the kv.Mutation.AddNumber of each value that has a trailer.
-	Number uint8
+	Number uint16
 	// Shape has one AppendShapeEntry for each of Names, the attributes that change.
 	Shape []byte
 	Names []string

@@ -19,9 +19,8 @@ import (
 // Invariant: an item can fall back to an exclusive write at any point of the evaluation. It was evaluated
 // on the stored head either way, and a trailer with no correction changes nothing.
 
-// maxMergedAddCount leaves some of kv.MaxAddCount for links. It ends a group, because an item that is
-// rare in the queue may be hot outside it, where an exclusive write or a reservation would abort its adds.
-const maxMergedAddCount int = kv.MaxAddCount - 32
+// A group has at most one add for each action, and fewer than 2*maxGroupWeight actions.
+const _ uint = kv.MaxAddCount - 2*maxGroupWeight
 
 // maxAddConflictCount is how many of a call's adds conflict before all its items are exclusive, and so can
 // be reserved. A call with many items may otherwise lose on another of them each time.
@@ -30,7 +29,7 @@ const maxAddConflictCount int = 12
 // mergedAdd is an item's part in the adds of a group.
 type mergedAdd struct {
 	// number is the AddNumber of the item's mutations until setAdds.
-	number uint8
+	number uint16
 	// add has no Counters before the first call.
 	add kv.Add
 	// isCanceled is true once the item has fallen back to an exclusive write.
@@ -64,7 +63,7 @@ func (a *attempt) planMergedAdds() {
 		state := &a.states[i]
 		_, isAdditive := a.dependencies.additiveItems[state.KeyHash]
 		if isAdditive && a.statesByHash[state.KeyHash] == state {
-			adds = append(adds, mergedAdd{number: uint8(len(adds) + 1)})
+			adds = append(adds, mergedAdd{number: uint16(len(adds) + 1)})
 			state.merged = &adds[len(adds)-1]
 		}
 	}
@@ -117,11 +116,11 @@ func (a *attempt) setAdds(links []kv.Add) {
 	slices.SortFunc(adds, compareIndexes)
 	a.commit.Adds = adds
 	a.writer.metrics.adds.Add(float64(len(adds) - len(links)))
-	var newNumbers [kv.MaxAddCount + 1]uint8
+	newNumbers := make([]uint16, 1+len(a.dependencies.additiveItems))
 	for i := range a.states {
 		if state := &a.states[i]; state.isMerged() {
 			index, _ := slices.BinarySearchFunc(adds, state.merged.add, compareIndexes)
-			newNumbers[state.merged.number] = uint8(index + 1)
+			newNumbers[state.merged.number] = uint16(index + 1)
 		}
 	}
 	for i := range a.commit.Mutations {

@@ -87,7 +87,7 @@ func (x *modelTransaction) addCounterAccess(random *rand.Rand, m model, key int)
 	x.writes[key] = modelWrite{value: last.value + counter.Delta, shape: shape, constants: constants}
 	if len(unseen) > 0 {
 		suffix := append(binary.AppendVarint(nil, last.value-value), last.constants...)
-		x.corrections = append(x.corrections, wire.Correction{AddNumber: uint8(len(x.Adds)), Suffix: suffix})
+		x.corrections = append(x.corrections, wire.Correction{AddNumber: uint16(len(x.Adds)), Suffix: suffix})
 	}
 }
 
