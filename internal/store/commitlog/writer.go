@@ -28,7 +28,7 @@ type pendingAppend struct {
 	// delivery, if not nil, ends when the batch's slices have reached storage.
 	delivery context.Context
 	reply    rpc.Reply
-	// notifiesLeader means that the batch's submission is already waiting on the leader.
+	// notifiesLeader means that the batch's submission or order record is already waiting on a voter.
 	notifiesLeader bool
 }
 
@@ -107,7 +107,7 @@ func (l *Log) finishGroup(err error) {
 	l.syncSeconds.Observe(time.Since(l.writer.startTime).Seconds())
 	l.logError("writing the commit log failed", err)
 	if err == nil {
-		l.notifyLeader(group)
+		l.notifyVoters(group)
 	}
 	for i := range group {
 		l.writer.queuedBytes.Add(-int64(len(group[i].encoded)))
@@ -127,18 +127,4 @@ func (l *Log) finishGroup(err error) {
 
 func (l *Log) buildResponse(synced *pendingAppend) wire.AppendResponse {
 	return wire.AppendResponse{Holder: l.config.ID, Routing: synced.routing, RegisteredEpoch: l.config.RegisteredEpoch}
-}
-
-// notifyLeader reports the synced batches whose submissions wait on the leader.
-func (l *Log) notifyLeader(group []pendingAppend) {
-	var notices []byte
-	for i := range group {
-		if group[i].notifiesLeader {
-			notice := wire.DurableNotice{ID: group[i].batch.ID, AppendResponse: l.buildResponse(&group[i])}
-			notices = notice.Append(notices)
-		}
-	}
-	if len(notices) > 0 {
-		_ = l.config.Client.Send(l.config.GetLeader(), wire.MethodNotifyDurable, notices) // the client submits again
-	}
 }

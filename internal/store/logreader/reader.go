@@ -236,11 +236,28 @@ func (r *Reader) Request(s *Slice, now time.Time) bool {
 }
 
 // chooseHolder returns the best holder that has not failed in this round, or nil.
-// Each holder has its own budget, so paced pulls also use those in the other zones of the region.
-func (r *Reader) chooseHolder(s *Slice) (best *wire.Node) {
+// If the batch has an unlisted holder, every other log node follows the listed ones that still answer.
+func (r *Reader) chooseHolder(s *Slice) *wire.Node {
 	topology := r.config.GetTopology()
+	best, isSilent := r.chooseAmong(s, topology, s.Batch.Holders)
+	if (best != nil && !isSilent) || !s.Batch.HasUnlistedHolder() {
+		return best
+	}
+	var logNodes []wire.NodeID
+	for i := range topology.Nodes {
+		if node := &topology.Nodes[i]; node.HasRole(wire.RoleLog) {
+			logNodes = append(logNodes, node.ID)
+		}
+	}
+	other, _ := r.chooseAmong(s, topology, logNodes)
+	return cmp.Or(other, best)
+}
+
+// chooseAmong also reports whether even the best of ids has an overdue pull.
+// Each holder has its own budget, so paced pulls also use those in the other zones of the region.
+func (r *Reader) chooseAmong(s *Slice, topology *wire.Topology, ids []wire.NodeID) (best *wire.Node, isSilent bool) {
 	var bestRank int64
-	for _, id := range s.Batch.Holders {
+	for _, id := range ids {
 		if id > topology.LastNodeID {
 			s.lastError = fmt.Errorf("log node %d is not in the topology of epoch %d yet", id, topology.Epoch)
 		}
@@ -260,7 +277,7 @@ func (r *Reader) chooseHolder(s *Slice) (best *wire.Node) {
 			best, bestRank = node, rank
 		}
 	}
-	return best
+	return best, bestRank == math.MaxInt64
 }
 
 // canAdd reports whether s can join call, which is nil for an idle holder.

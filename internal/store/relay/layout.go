@@ -61,6 +61,9 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 	return l
 }
 
+// HasProxies reports whether the cluster is large enough for relays, or is treated as such.
+func (l *Layout) HasProxies() bool { return len(l.proxies) > 0 }
+
 func (l *Layout) addProxies() {
 	for i := range l.topology.Nodes {
 		if node := &l.topology.Nodes[i]; node.AcceptsBatches() && !node.IsDown {

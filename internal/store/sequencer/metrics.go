@@ -15,6 +15,7 @@ type metrics struct {
 	transfers                           *prometheus.CounterVec
 	unsafeHolders                       prometheus.Counter
 	elections, diskErrors               prometheus.Counter
+	forwardRequests                     prometheus.Counter
 	term, activeVoters, retainedRecords prometheus.Gauge
 	syncSeconds, commitSeconds          prometheus.Histogram
 }
@@ -32,6 +33,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		syncSeconds:     factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + "sync_seconds", Help: "Duration of a synced Raft log write.", Buckets: buckets}),
 		commitSeconds:   factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + "commit_seconds", Help: "Time from proposing an order record to sending its verdicts.", Buckets: buckets}),
 	}
+	m.forwardRequests = factory.NewCounter(prometheus.CounterOpts{
+		Name: prefix + "forward_requests_total", Help: "Requests for a batch that reached this region later than its order record.",
+	})
 	m.transfers = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: prefix + "transfers_total", Help: "Transfers of the leadership that this node started.",
 	}, []string{"reason"})

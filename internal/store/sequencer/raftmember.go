@@ -43,6 +43,7 @@ type raftMember struct {
 	outbox       []*raftpb.Message
 	buffer       []byte
 
+	gate                appendGate
 	lastAcknowledgement acknowledgement
 	reservation         voterReservation
 

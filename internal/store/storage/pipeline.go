@@ -63,8 +63,7 @@ func (p *pipeline) addRecords(records []wire.OrderRecord) {
 		next := &step{record, before, p.assignment, make([]logreader.Slice, 0, len(record.Batches))}
 		for j := range record.Batches {
 			batch := &record.Batches[j]
-			hasCommits := slices.ContainsFunc(batch.Committed, func(bits byte) bool { return bits != 0 })
-			if hasCommits && len(batch.Holders) > 0 && len(before.received.keys) > 0 && batch.Routing.MayTouch(before.received.node) {
+			if batch.HasCommits() && len(batch.Holders) > 0 && len(before.received.keys) > 0 && batch.Routing.MayTouch(before.received.node) {
 				next.slices = append(next.slices, logreader.Slice{Batch: batch, Keys: &before.received.keys, PullTime: pullTime})
 			}
 		}

@@ -5,7 +5,7 @@ import "slices"
 // A failure domain is a set of nodes that the cluster can lose at once: a region if
 // Topology.SpansRegions, and otherwise a zone. Three rules give every commit a copy outside each:
 //
-//   - A batch is durable in two domains before it is ordered (IsSafePlacement).
+//   - A batch is durable in two domains before its order record commits (IsSafePlacement, UnlistedHolder).
 //   - The voters are spread over the domains, and no region gains a majority (GetMaxVotersPerDomain).
 //   - The commit log is kept until replicas in two domains have flushed it (package placement).
 //     Only zones have an exception, for a log that would otherwise stop commits.

@@ -66,7 +66,7 @@ func (t *Topology) SelectCurrentHolders(current []NodeID, request *SubmitRequest
 	return current
 }
 
-// DurableNotice tells the leader that a holder has synced the batch with ID.
+// DurableNotice tells a voter that a holder has synced the batch with ID.
 type DurableNotice struct {
 	ID BatchID
 	AppendResponse

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -12,12 +13,18 @@ const IdleTickInterval = 50 * time.Millisecond
 
 // OrderedBatch is the replicated verdict on one batch.
 type OrderedBatch struct {
-	ID          BatchID
-	Version     kv.Version
-	Holders     []NodeID // empty if the batch has no mutations
+	ID      BatchID
+	Version kv.Version
+	// Holders is empty if the batch has no mutations. It may also name nodes that lack the batch, and UnlistedHolder.
+	Holders     []NodeID
 	Routing     Routing
 	Committed   Bitmap // of transaction positions
 	Corrections Corrections
+}
+
+// HasCommits reports whether any transaction of b has committed. Otherwise nobody needs its mutations.
+func (b *OrderedBatch) HasCommits() bool {
+	return slices.ContainsFunc(b.Committed, func(bits byte) bool { return bits != 0 })
 }
 
 // OrderRecord is one step of the commit order. Reads happen only at the Version

@@ -1,7 +1,9 @@
 package ordering
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
@@ -20,6 +22,13 @@ const (
 	// The keys of prefetchCount transactions fit in the first-level cache.
 	prefetchCount = 32
 )
+
+// ErrNotDurable fails an early submission whose batch has too few copies.
+var ErrNotDurable = errors.New("too few holders have reported the batch")
+
+// SetGatedRegion lets the batches that are decided next commit with copies in only region, or in none if it is "".
+// The caller guarantees that their records commit only after a copy exists elsewhere; see wire.UnlistedHolder.
+func (o *Orderer) SetGatedRegion(region string) { o.gatedRegion = region }
 
 // IsRecordFull reports whether DecideBatches waits for SealRecord.
 func (o *Orderer) IsRecordFull() bool { return o.open.correctionBytes >= maxCorrectionBytes }
@@ -68,9 +77,12 @@ func (o *Orderer) decideBatch(submitted *Submission, version kv.Version) error {
 	if request.Expiry > version+lifetime {
 		return fmt.Errorf("batch expiry %d is more than %v ahead of version %d", request.Expiry, MaxBatchLifetime, version)
 	}
+	holders, isSafe := o.checkHolders(request)
+	if !isSafe && submitted.IsEarly {
+		return ErrNotDurable
+	}
 	response.Version = version
-	currentHolders := o.committed.Topology.SelectCurrentHolders(make([]wire.NodeID, 0, 4), request)
-	if statistics := &o.open.statistics; len(request.Holders) == 0 || o.holderRule.AcceptsHolders(currentHolders) {
+	if statistics := &o.open.statistics; isSafe {
 		o.decideTransactions(submitted.transactions, response)
 		o.prefixes.recordWrites(request.Written, version)
 	} else {
@@ -79,10 +91,24 @@ func (o *Orderer) decideBatch(submitted *Submission, version kv.Version) error {
 	}
 	o.unfinishedBatches[request.ID] = submitted
 	o.open.Batches = append(o.open.Batches, wire.OrderedBatch{
-		ID: request.ID, Version: version, Holders: request.Holders, Routing: request.Routing,
+		ID: request.ID, Version: version, Holders: holders, Routing: request.Routing,
 		Committed: response.Committed, Corrections: response.Corrections,
 	})
 	return nil
+}
+
+// checkHolders returns the holders for the order record, and whether the batch may commit with them.
+func (o *Orderer) checkHolders(request *wire.SubmitRequest) (holders []wire.NodeID, isSafe bool) {
+	topology := o.committed.Topology
+	current := topology.SelectCurrentHolders(make([]wire.NodeID, 0, 4), request)
+	switch {
+	case len(request.Holders) == 0 || o.holderRule.AcceptsHolders(current):
+		return append(request.Holders, request.PendingHolders...), true
+	case len(request.PendingHolders) > 0 && topology.HasHomeCopies(current, o.gatedRegion):
+		return slices.Concat(current, []wire.NodeID{wire.UnlistedHolder}, request.PendingHolders), true
+	default:
+		return request.Holders, false
+	}
 }
 
 // decideTransactions fills response, which has the batch's version.

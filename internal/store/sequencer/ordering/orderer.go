@@ -56,6 +56,8 @@ type Orderer struct {
 	conflicts  *conflict.Table
 	prefixes   *PrefixTable
 	holderRule wire.HolderRule // of committed.Topology
+	// gatedRegion is the argument of SetGatedRegion.
+	gatedRegion string
 
 	// Every version of this term is above startVersion.
 	// committed.Version <= open.PreviousVersion <= lastVersion, which is that of the last batch or record.

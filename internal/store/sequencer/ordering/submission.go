@@ -15,6 +15,8 @@ type Reply interface {
 type Submission struct {
 	Request wire.SubmitRequest
 	Reply   Reply
+	// IsEarly means that the client submits again, with more holders, if the call fails.
+	IsEarly bool
 
 	transactions []conflict.Transaction
 	byteCount    int
