@@ -103,7 +103,7 @@ func listCodecCases() map[string]codecCase {
 		"Slices":         newCodecCase(slices, encodeSlices, DecodeSlices),
 		"PullRequest": newCodecCase(PullRequest{Holder: 9, IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
 			(*PullRequest).Encode, DecodePullRequest),
-		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, HolderEpochs: []Epoch{5, 6}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
+		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, HolderEpochs: []Epoch{5, 6}, PendingHolders: []NodeID{12}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
 			ReadVersion: 10, ReservationID: 11, ChangesMetadata: true, Reads: Conflicts{}.Append(low, nil), Writes: Conflicts{}.Append(low, high),
 		}}}, newEncoder((*SubmitRequest).Append), DecodeSubmitRequest),
 		"SubmitResponse": newCodecCase(SubmitResponse{Outcome: OutcomeUnknown, State: state, Version: 7, Committed: Bitmap{8}, Aborts: []Abort{{9, []int{0, 200}}}},

@@ -1,0 +1,216 @@
+package store_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+const (
+	wideAreaRoundTrip time.Duration = 30 * time.Millisecond
+	homeClientHost    string        = "api-0"
+)
+
+// separateRoles has two sequencers, three log nodes and a storage node in each of three regions.
+// Region 0 leads, and is the home of client.
+type separateRoles struct {
+	*storetest.Cluster
+	t      *testing.T
+	client *store.Connection
+}
+
+func runSeparateRoles(t *testing.T, scenario func(*testing.T, *separateRoles)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		roles := []wire.Role{wire.RoleSequencer, wire.RoleSequencer, wire.RoleLog, wire.RoleLog, wire.RoleLog, wire.RoleStorage}
+		c := &separateRoles{t: t, Cluster: storetest.Start(t, storetest.Options{
+			NodeCount: 3 * len(roles), RegionCount: 3, GetRoles: func(index int) []wire.Role { return roles[index/3:][:1] },
+		})}
+		c.SetRoundTrips(storetest.RoundTrips{wideAreaRoundTrip, wideAreaRoundTrip, wideAreaRoundTrip})
+		c.client = c.Connect(homeClientHost, c.ChooseZone(0))
+		time.Sleep(3 * time.Second)
+		writeKey(t, c.client, "first")
+		if region := c.FindLeader().Region; region != storetest.GetRegion(0) {
+			t.Fatalf("the leader is in %s, expected region 0", region)
+		}
+		scenario(t, c)
+	})
+}
+
+func (c *separateRoles) listMachines(role wire.Role, regions ...int) (machines []*storetest.Machine) {
+	for index, machine := range c.Machines {
+		if (role == "" || machine.HasRole(role)) && slices.Contains(regions, index%3) {
+			machines = append(machines, machine)
+		}
+	}
+	return machines
+}
+
+func (c *separateRoles) blockHost(source string, destinations []*storetest.Machine) {
+	for _, destination := range destinations {
+		c.Network.Block(source, destination.Host)
+	}
+}
+
+// commitValue returns the duration of one commit through client, which gets timeout.
+func (c *separateRoles) commitValue(client kv.Store, key string, value []byte, timeout time.Duration) (time.Duration, error) {
+	at, err := client.GetReadVersion(c.t.Context())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
+	defer cancel()
+	startTime := time.Now()
+	_, err = client.Commit(ctx, &kv.CommitRequest{ReadVersion: at.Version, Mutations: []kv.Mutation{kv.Set([]byte(key), value)}})
+	return time.Since(startTime), err
+}
+
+// commitWithoutRemoteAppends submits "key" while no slice or append of it leaves region 0, and forwards only if mayForward.
+func (c *separateRoles) commitWithoutRemoteAppends(mayForward bool) {
+	remoteLogs := c.listMachines(wire.RoleLog, 1, 2)
+	c.blockHost(homeClientHost, remoteLogs)
+	for _, machine := range c.listMachines(wire.RoleLog, 0) {
+		c.blockHost(machine.Host, c.listMachines(wire.RoleStorage, 1, 2))
+		if !mayForward {
+			c.blockHost(machine.Host, remoteLogs)
+		}
+	}
+	if _, err := c.commitValue(c.client, "key", []byte("value"), 300*time.Millisecond); err == nil {
+		c.t.Fatal("the client reported a commit although it has no copy in a second region")
+	}
+}
+
+func (c *separateRoles) destroyMachines(machines []*storetest.Machine) {
+	for _, machine := range machines {
+		c.Network.SetIsolated(machine.Host, true)
+	}
+	crashMachines(machines)
+}
+
+// expectService checks "key" through a new client in region 1, and that commits are applied.
+func (c *separateRoles) expectService(hasKey bool) {
+	c.t.Helper()
+	client := c.Connect("api-1", c.ChooseZone(1))
+	writeKey(c.t, client, "last")
+	expectKey(c.t, client, "last", true)
+	expectKey(c.t, client, "key", hasKey)
+}
+
+func TestRecordWithoutASecondCopyIsLostWithItsRegion(t *testing.T) {
+	runSeparateRoles(t, func(_ *testing.T, c *separateRoles) {
+		c.commitWithoutRemoteAppends(false)
+		c.destroyMachines(c.listMachines("", 0))
+		c.expectService(false)
+	})
+}
+
+func TestForwardedBatchOutlivesItsRegion(t *testing.T) {
+	runSeparateRoles(t, func(_ *testing.T, c *separateRoles) {
+		c.commitWithoutRemoteAppends(true)
+		c.destroyMachines(c.listMachines("", 0))
+		c.expectService(true)
+	})
+}
+
+func TestCommitsResumeAfterTheLossOfABatchThatNeverLeftItsRegion(t *testing.T) {
+	runSeparateRoles(t, func(_ *testing.T, c *separateRoles) {
+		c.commitWithoutRemoteAppends(false)
+		c.destroyMachines(c.listMachines(wire.RoleLog, 0))
+		c.expectService(false)
+	})
+}
+
+// The remote storage nodes are down, so the forwarded copies are the only ones outside region 0.
+func TestDrainWaitsForAForwardedBatch(t *testing.T) {
+	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
+		remoteStorage, remoteLogs := c.listMachines(wire.RoleStorage, 1, 2), c.listMachines(wire.RoleLog, 1, 2)
+		crashMachines(remoteStorage)
+		c.commitWithoutRemoteAppends(true)
+		for _, region := range []int{1, 1, 2, 2} {
+			c.AddMachineWithRoles(c.ChooseZone(region), []wire.Role{wire.RoleLog})
+		}
+		time.Sleep(2 * time.Second)
+		for _, machine := range remoteLogs {
+			if _, err := locator.CallLeader(t.Context(), c.Admin.Locator, wire.Drain, machine.Name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(2 * wire.FlushInterval)
+		if count := len(c.GetStatus().Nodes); count != len(c.Machines) {
+			t.Fatalf("the cluster has %d nodes, expected all %d", count, len(c.Machines))
+		}
+		c.destroyMachines(slices.DeleteFunc(slices.Clone(c.Machines), func(machine *storetest.Machine) bool {
+			return machine.Region != storetest.GetRegion(0)
+		}))
+		startMachines(remoteStorage)
+		c.expectService(true)
+	})
+}
+
+// Forced recovery commits the survivor's whole log, which must therefore lack the record.
+func TestForcedRecoveryFindsNoRecordWithoutItsBatch(t *testing.T) {
+	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
+		c.commitWithoutRemoteAppends(false)
+		c.Network.SetIsolated(homeClientHost, true)
+		c.client.Close()
+		crashMachines(c.Machines)
+		for _, machine := range c.listMachines("", 0) {
+			machine.WipeDisk()
+		}
+		for _, machine := range c.Machines {
+			c.Network.ResetConnections(machine.Host)
+		}
+		c.Network.Heal()
+		forceRecovery(t, c.Cluster, c.Machines[1], false)
+		c.expectService(false)
+	})
+}
+
+// The durations are in simulated time.
+func TestSlowRemoteLogNodesDelayACommitByOneForward(t *testing.T) {
+	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
+		for _, machine := range c.Machines[6:9] { // one log node of each region
+			if machine.Region != storetest.GetRegion(0) {
+				machine.Disk.SetSyncLatency(2 * time.Second)
+			}
+		}
+		const commitCount = 60
+		slowCount := 0
+		for range commitCount {
+			duration, err := c.commitValue(c.client, "key", []byte("value"), time.Second)
+			if err != nil || duration > 6*wideAreaRoundTrip {
+				t.Fatalf("a commit took %v, error %v", duration, err)
+			}
+			if duration > wideAreaRoundTrip*3/2 {
+				slowCount++
+			}
+		}
+		if slowCount > commitCount/10 {
+			t.Errorf("%d of %d commits took more than one round trip", slowCount, commitCount)
+		}
+	})
+}
+
+func TestLargeBatchDelaysNoOtherCommit(t *testing.T) {
+	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
+		c.blockHost(homeClientHost, c.listMachines(wire.RoleLog, 1, 2))
+		for _, machine := range c.listMachines(wire.RoleLog, 0) {
+			c.blockHost(machine.Host, c.listMachines(wire.RoleLog, 1, 2))
+		}
+		if _, err := c.commitValue(c.client, "key", make([]byte, 90_000), 100*time.Millisecond); err == nil {
+			t.Fatal("a batch committed in one region")
+		}
+		other := c.Connect("api-1", c.ChooseZone(1))
+		if duration, err := c.commitValue(other, "other", nil, time.Second); err != nil || duration > 4*wideAreaRoundTrip {
+			t.Errorf("another commit took %v, error %v", duration, err)
+		}
+	})
+}
