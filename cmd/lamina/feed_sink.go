@@ -232,7 +232,8 @@ func (o *sinkOptions) loadTLS(usesTLS bool) (config *tls.Config, err error) {
 	}
 	config = new(tls.Config)
 	if o.caPath != "" {
-		if config, err = loadClientTLS("--to-tls-ca", o.caPath); err != nil {
+		config, err = loadClientTLS("--to-tls-ca", o.caPath)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -58,7 +58,8 @@ func (f *sinkFixture) runFeed(expectedExitCode int, flags string) string {
 func (f *sinkFixture) requireRefusals(messagesByFlags map[string]string) {
 	for flags, expected := range messagesByFlags {
 		output := f.runFeed(1, flags)
-		if requireContains(f.t, output, expected); strings.Contains(output, sinkSecret) {
+		requireContains(f.t, output, expected)
+		if strings.Contains(output, sinkSecret) {
 			f.t.Errorf("the output has the secret: %s", output)
 		}
 	}

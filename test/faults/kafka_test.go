@@ -171,7 +171,8 @@ func startReceiver(t *testing.T, target *ledger) (url string) {
 				target.applyTransaction(transaction)
 			}
 		}
-		if requestCount++; requestCount%10 == 0 {
+		requestCount++
+		if requestCount%10 == 0 {
 			response.WriteHeader(http.StatusBadGateway)
 		}
 	}))

@@ -102,7 +102,7 @@ func (f *Fixture) ServeCall(ctx context.Context, operation string, request []byt
 	case response.RetryAfter > 0:
 		return errors.New(string(response.Body))
 	case response.ErrorCode != "":
-		return &follower.RefusalError{Cause: errors.New(string(response.Body)), Code: string(response.ErrorCode)}
+		return &follower.RefusalError{Cause: errors.New(string(response.Body)), Code: response.ErrorCode}
 	case len(response.Body) > 12<<20 || !json.Valid(response.Body):
 		f.t.Errorf("a page has %d bytes, or is not JSON", len(response.Body))
 	}
@@ -178,7 +178,7 @@ func (i *Instance) Stop() error {
 		return fmt.Errorf("the instance has ended: %w", err)
 	default:
 		i.cancel()
-		<-i.result
+		_ = i.Wait() // The cancellation is the cause.
 		return nil
 	}
 }

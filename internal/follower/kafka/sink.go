@@ -64,7 +64,8 @@ func NewSink(config Config) *Sink {
 // ReadCursor also checks the topic, and creates the cursor's topic.
 func (s *Sink) ReadCursor(ctx context.Context) (cursor string, err error) {
 	err = s.runWithReader(ctx, func(ctx context.Context, reader *topicReader) error {
-		if s.topic, err = reader.describeTopic(ctx, s.config.Topic); err != nil {
+		s.topic, err = reader.describeTopic(ctx, s.config.Topic)
+		if err != nil {
 			return err
 		}
 		if err := reader.prepareCursorTopic(ctx, s.cursorTopic); err != nil {

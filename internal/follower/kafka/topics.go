@@ -100,7 +100,7 @@ func convertError(err error) error {
 
 func (r *topicReader) describeTopic(ctx context.Context, topic string) (topicDescription, error) {
 	details, err := r.admin.ListTopics(ctx, topic)
-	if err = cmp.Or(err, details[topic].Err); errors.Is(err, kerr.UnknownTopicOrPartition) {
+	if err := cmp.Or(err, details[topic].Err); errors.Is(err, kerr.UnknownTopicOrPartition) {
 		return topicDescription{}, fmt.Errorf("topic %s does not exist; create it with the replication and "+
 			"the retention that its consumers need", topic) // A broker that has just started may not know it yet.
 	} else if err != nil {

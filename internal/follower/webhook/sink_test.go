@@ -81,7 +81,8 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (f *fixture) applyRequest(key string, body []byte) {
 	if earlier, isRepeated := f.bodiesByKey[key]; isRepeated {
-		if f.repeatedCount++; earlier != string(body) {
+		f.repeatedCount++
+		if earlier != string(body) {
 			f.t.Errorf("the key %s came with two bodies", key)
 		}
 		return
@@ -198,9 +199,10 @@ func TestNoStatusSkipsATransaction(t *testing.T) {
 			err := feed.Stop()
 			if isRetried {
 				laminatest.RequireNoError(t, err)
-			} else if followertest.RequireError(t, err, fmt.Sprint("answered ", status)); len(f.requestTimes) != 1 ||
-				strings.Contains(err.Error(), "secret") {
-				t.Errorf("%d requests ended in %q, expected one, and no path", len(f.requestTimes), err)
+			} else {
+				followertest.RequireError(t, err, fmt.Sprint("answered ", status))
+				laminatest.RequireEqual(t, "requests", len(f.requestTimes), 1)
+				laminatest.RequireEqual(t, "path in the error", strings.Contains(err.Error(), "secret"), false)
 			}
 			if status == http.StatusTooManyRequests && f.requestTimes[1].Sub(f.requestTimes[0]) < 7*time.Second {
 				t.Errorf("the requests at %v ignore Retry-After", f.requestTimes)
