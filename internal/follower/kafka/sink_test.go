@@ -98,7 +98,8 @@ func (f *fixture) requireEachCallOnceInOrder() {
 		if message.Partition != 0 || !utf8.Valid(message.Value) || (index == 1) != (text == nil) {
 			f.t.Fatalf("message %s is outside partition 0, is not UTF-8, or is out of order", message.Key)
 		}
-		if text = append(text, message.Value...); index == count {
+		text = append(text, message.Value...)
+		if index == count {
 			ids, text = append(ids, followertest.DecodeIDs(f.t, text)), nil
 		}
 	}

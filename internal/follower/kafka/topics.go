@@ -209,7 +209,8 @@ func (r *topicReader) findLastMessage(
 			return nil, err
 		}
 		for message := range fetches.RecordsAll() {
-			if next = message.Offset + 1; !message.Attrs.IsControl() {
+			next = message.Offset + 1
+			if !message.Attrs.IsControl() {
 				last = message
 			}
 		}
