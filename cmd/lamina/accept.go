@@ -49,10 +49,6 @@ func acceptOutdated(ctx context.Context, command *cobra.Command, connection *sto
 	if err != nil {
 		return err
 	}
-	var counterError error
-	if request.IsConfirmed {
-		counterError = advanceIDCounter(ctx, connection, response.Ranges)
-	}
 	printRanges(ctx, command, connection, response.Ranges)
 	if response.HasMissingKeys {
 		command.Printf("%s has not finished a full copy of these ranges. It may lack rows and writes of any age.\n", request.NodeName)
@@ -63,5 +59,5 @@ func acceptOutdated(ctx context.Context, command *cobra.Command, connection *sto
 		return errors.New("nothing was changed; add --yes to give up those writes for good")
 	}
 	command.Printf("Ranges accepted: %d. Once `lamina status` shows them as available, restart the API nodes, then run `lamina verify`.\n", len(response.Ranges))
-	return counterError
+	return nil
 }

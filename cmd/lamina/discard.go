@@ -57,11 +57,11 @@ func discardRanges(ctx context.Context, command *cobra.Command, connection *stor
 	if !request.IsConfirmed {
 		return errors.New("nothing was discarded; add --yes to give up the data of these ranges for good")
 	}
-	command.Printf("Ranges discarded: %d. Waiting until they have new replicas. Let this command finish, since it may then have to advance the id counter.\n", len(ranges))
+	command.Printf("Ranges discarded: %d. Waiting until they have new replicas.\n", len(ranges))
 	if err := waitForNewReplicas(ctx, command, connection, timeout); err != nil {
 		return fmt.Errorf("the ranges are discarded, but this command has stopped waiting for their replicas: %w", err)
 	}
-	return advanceIDCounter(ctx, connection, ranges)
+	return nil
 }
 
 func waitForNewReplicas(ctx context.Context, command *cobra.Command, connection *store.Connection, timeout time.Duration) error {

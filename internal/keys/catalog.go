@@ -7,13 +7,14 @@ const classCatalog = 0x01
 
 // The second byte of a catalog key.
 const (
-	catalogLastID     = 'i'
-	catalogTable      = 't'
-	catalogTags       = 'g'
-	catalogStatistics = 'c'
-	catalogStream     = 's'
-	catalogShard      = 'h'
-	catalogClockReset = 'k'
+	catalogLastID        = 'i'
+	catalogIDIncarnation = 'n'
+	catalogTable         = 't'
+	catalogTags          = 'g'
+	catalogStatistics    = 'c'
+	catalogStream        = 's'
+	catalogShard         = 'h'
+	catalogClockReset    = 'k'
 )
 
 // ClockResetPrefix returns the prefix of the copies of the store's clock resets.
@@ -28,6 +29,9 @@ func ClockReset(version uint64) []byte {
 func LastID() []byte {
 	return []byte{classCatalog, catalogLastID}
 }
+
+// IDIncarnation returns the key of the number of the incarnation in which LastID was last written.
+func IDIncarnation() []byte { return []byte{classCatalog, catalogIDIncarnation} }
 
 // TableDescriptor returns the key of a table's descriptor. With an empty
 // tableName it is the prefix of all descriptors, which sort by name.

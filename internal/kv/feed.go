@@ -26,11 +26,8 @@ type Step struct {
 // retry for long: after any error but ErrHistoryLost, the caller tries again.
 type ChangeFeed interface {
 	// ListSteps returns the next steps after a step's version, if there are any yet.
+	// Their commits add up to the rows only within one Incarnation.
 	ListSteps(ctx context.Context, after Version) ([]Step, error)
-
-	// IsForcedRecovery reports whether an operator's recovery may have lost commits between two steps.
-	// The store's rows may still have their writes.
-	IsForcedRecovery(ctx context.Context, previous, next Version) (bool, error)
 
 	// ReadChanges calls visit, in order, for each step in (after, until] that has
 	// commits. The mutations are as applied: none has a versionstamp or a

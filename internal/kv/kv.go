@@ -79,6 +79,9 @@ type Store interface {
 	// ListClockResets returns the resets up to version, which is a read version, oldest first.
 	ListClockResets(ctx context.Context, version Version) ([]ClockReset, error)
 
+	// ListIncarnations returns the incarnations that started up to version, which is a read version, oldest first.
+	ListIncarnations(ctx context.Context, version Version) ([]Incarnation, error)
+
 	// GetCapabilities returns the same value on every call, and does no I/O.
 	GetCapabilities() Capabilities
 }

@@ -29,6 +29,10 @@ func (s *frozenStore) ListClockResets(context.Context, kv.Version) ([]kv.ClockRe
 	return nil, nil
 }
 
+func (s *frozenStore) ListIncarnations(context.Context, kv.Version) ([]kv.Incarnation, error) {
+	return nil, nil
+}
+
 func (s *frozenStore) GetCapabilities() kv.Capabilities {
 	return kv.Capabilities{Adds: true, Reservations: true, ExactConflictKeys: true}
 }

@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"context"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,8 +11,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func TestDamagedDescriptorDoesNotPreventARestore(t *testing.T) {
@@ -32,10 +35,28 @@ func TestDamagedDescriptorDoesNotPreventARestore(t *testing.T) {
 	})
 }
 
+// acceptingStore lists an incarnation at acceptedVersion, unless that is 0, as after `lamina accept-outdated`.
+type acceptingStore struct {
+	kv.Store
+	acceptedVersion *atomic.Uint64
+}
+
+func (s acceptingStore) ListIncarnations(_ context.Context, version kv.Version) ([]kv.Incarnation, error) {
+	if accepted := kv.Version(s.acceptedVersion.Load()); accepted != 0 && accepted <= version {
+		return []kv.Incarnation{{Version: accepted}}, nil
+	}
+	return nil, nil
+}
+
 // The accepted replica has the descriptor and the setting, and the backup's only record of the deletion is damaged.
 func TestTimeAfterADeletionInADamagedFileFailsTheExport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := startRecoverableSystem(t)
+		s := startStore(t, 1, 0, backup.Options{})
+		var acceptedVersion atomic.Uint64
+		s.wrapStore = func(store kv.Store) kv.Store { return acceptingStore{store, &acceptedVersion} }
+		s.startAPINode()
+		s.createTable("accounts")
+		s.setRecovery("accounts", true)
 		s.saveItems(3, "a")
 		sleepToNextSecond()
 		var outdated *catalog.Table
@@ -48,12 +69,14 @@ func TestTimeAfterADeletionInADamagedFileFailsTheExport(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		s.damageLastLogFile()
 		requireNoError(t, kv.RunTransaction(t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			acceptedVersion.Store(uint64(transaction.At.Version))
 			return catalog.Write(transaction, outdated)
 		}))
 		exportARN := s.call("ExportTableToPointInTime", `{"TableArn":"accounts","S3Bucket":"exports","ExportTime":%d}`, second).get("ExportDescription.ExportArn")
-		time.Sleep(time.Minute)
-		status := s.call("DescribeExport", `{"ExportArn":%q}`, exportARN).get("ExportDescription.ExportStatus").String()
-		laminatest.LogExpectedFailure(t, status == "COMPLETED", "the export of a second without the table is "+status+", expected FAILED")
+		export := s.waitForValue("ExportDescription.ExportStatus", "FAILED", "DescribeExport", `{"ExportArn":%q}`, exportARN)
+		if message := export.get("ExportDescription.FailureMessage").String(); !strings.Contains(message, "whether the source table existed") {
+			t.Errorf("the export failed with %q, expected a message about the table's existence", message)
+		}
 	})
 }
 

@@ -96,3 +96,16 @@ func TestForcedRecoveryAfterSlowClocksKeepsTokens(t *testing.T) {
 		}
 	})
 }
+
+func TestForcedRecoveryAfterSlowClocksKeepsStreamRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLedger(t)
+		streamARN := s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn")
+		time.Sleep(2 * time.Minute) // The stream's trimming records a version at a store time.
+		s.recoverFromSlowClock(func() {})
+		time.Sleep(2 * time.Minute)
+		if ids := s.listStreamedIDs(streamARN, func(document) string { return `"TRIM_HORIZON"` }); len(ids) == 0 {
+			t.Error("a stream record was trimmed within 4 minutes")
+		}
+	})
+}

@@ -67,18 +67,6 @@ func TestIteratorMissesNoWriteThatAnEarlierReleaseCommittedAcrossAJump(t *testin
 	})
 }
 
-func TestForcedRecoveryAfterSlowClocksKeepsStreamRecords(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startLedger(t)
-		streamARN := s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn")
-		time.Sleep(2 * time.Minute) // The stream's trimming records a version at a store time.
-		s.recoverFromSlowClock(func() {})
-		time.Sleep(2 * time.Minute)
-		ids := s.listStreamedIDs(streamARN, func(document) string { return `"TRIM_HORIZON"` })
-		laminatest.LogExpectedFailure(t, len(ids) == 0, "a stream record was trimmed within 4 minutes")
-	})
-}
-
 func TestLocationRefusesASecondAfterAResetThatItHasNotReceived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)

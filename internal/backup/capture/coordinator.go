@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -246,7 +245,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	// This follows checkCheckpoint, whose errChainDiverged also changes the source.
-	if err := checkRecoveries(ctx, c.config.Feed, next.Cursor, slices.Concat(steps, c.timeline.steps[:1])); err != nil {
+	if err := checkIncarnation(ctx, c.config.Store, next.Cursor, c.timeline.steps[0].Version); err != nil {
 		return err
 	}
 	saved, err := c.dispatcher.saveSteps(ctx, &next, steps)

@@ -70,15 +70,14 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 	return steps, endTime, nil
 }
 
-// checkRecoveries returns kv.ErrHistoryLost if one of steps, which follow the version previous, is that of a forced recovery.
-func checkRecoveries(ctx context.Context, feed kv.ChangeFeed, previous kv.Version, steps []kv.Step) error {
-	for _, step := range steps {
-		if isRecovery, err := feed.IsForcedRecovery(ctx, previous, step.Version); err != nil {
-			return err
-		} else if isRecovery {
-			return fmt.Errorf("%w: an operator forced a recovery after version %d", kv.ErrHistoryLost, previous)
-		}
-		previous = step.Version
+// checkIncarnation returns kv.ErrHistoryLost if an incarnation starts in (after, until].
+// The earlier commits then no longer add up to the store's rows.
+func checkIncarnation(ctx context.Context, store kv.Store, after, until kv.Version) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	incarnations, err := store.ListIncarnations(ctx, until)
+	if number := kv.GetIncarnationNumber(incarnations); number > after {
+		return fmt.Errorf("%w: an operator forced a recovery, or discarded or accepted ranges, at version %d", kv.ErrHistoryLost, number)
 	}
-	return nil
+	return err
 }

@@ -112,3 +112,8 @@ func (s *Store) exchangeClockSamples(ctx context.Context, lastPublishTime *time.
 func (s *Store) ListClockResets(context.Context, kv.Version) ([]kv.ClockReset, error) {
 	return nil, nil
 }
+
+// ListIncarnations implements kv.Store. The commands that start one exist only for the built-in store.
+func (s *Store) ListIncarnations(context.Context, kv.Version) ([]kv.Incarnation, error) {
+	return nil, nil
+}

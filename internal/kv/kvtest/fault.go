@@ -225,3 +225,8 @@ func (s *FaultStore) getError() error {
 func (s *FaultStore) ListClockResets(ctx context.Context, version kv.Version) ([]kv.ClockReset, error) {
 	return s.store.ListClockResets(ctx, version)
 }
+
+// ListIncarnations implements kv.Store.
+func (s *FaultStore) ListIncarnations(ctx context.Context, version kv.Version) ([]kv.Incarnation, error) {
+	return s.store.ListIncarnations(ctx, version)
+}

@@ -27,6 +27,7 @@ type Model struct {
 	elapsedOffset  time.Duration
 	wallTimeOffset time.Duration
 	clockResets    []kv.ClockReset
+	incarnations   []kv.Incarnation
 	// history holds one snapshot per version, in version order. It is never empty.
 	history      []*snapshot
 	reservations reservationList
@@ -74,6 +75,22 @@ func (m *Model) ListClockResets(ctx context.Context, version kv.Version) ([]kv.C
 	defer m.mutex.Unlock()
 	isLater := func(reset kv.ClockReset) bool { return reset.Version > version }
 	return slices.DeleteFunc(slices.Clone(m.clockResets), isLater), checkContext(ctx)
+}
+
+// StartIncarnation acts as `lamina accept-outdated` does, but changes no row.
+func (m *Model) StartIncarnation() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	at := m.appendSnapshot().at
+	m.incarnations = append(m.incarnations, kv.Incarnation{Version: at.Version, StoreTime: at.StoreTime})
+}
+
+// ListIncarnations implements kv.Store.
+func (m *Model) ListIncarnations(ctx context.Context, version kv.Version) ([]kv.Incarnation, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isLater := func(incarnation kv.Incarnation) bool { return incarnation.Version > version }
+	return slices.DeleteFunc(slices.Clone(m.incarnations), isLater), checkContext(ctx)
 }
 
 // ListRows returns the current rows in keyRange.

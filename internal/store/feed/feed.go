@@ -88,23 +88,12 @@ func (f *Feed) ListSteps(ctx context.Context, after kv.Version) ([]kv.Step, erro
 	records, response, err := f.readOrder(ctx, after, math.MaxUint64)
 	steps := make([]kv.Step, len(records))
 	for i, record := range records {
-		if slices.ContainsFunc(record.Changes, revertsRows) {
-			if i > 0 {
-				return steps[:i], nil
-			}
-			return nil, fmt.Errorf("%w: an operator discarded ranges, or accepted outdated ones, at version %d", kv.ErrHistoryLost, record.Version)
-		}
 		steps[i] = kv.Step{Version: record.Version, WallTime: time.UnixMicro(response.WallTimesMicros[i])}
 		for j := range record.Batches {
 			steps[i].CommitCount += countCommits(&record.Batches[j])
 		}
 	}
 	return steps, err
-}
-
-// revertsRows reports whether change alters rows without a commit, so that the earlier commits no longer add up to the store.
-func revertsRows(change wire.Change) bool {
-	return change.AcceptsOutdatedRows || (change.Assign != nil && len(change.Assign.Replicas) == 0)
 }
 
 func countCommits(batch *wire.OrderedBatch) (commitCount int) {

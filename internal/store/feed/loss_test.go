@@ -2,7 +2,6 @@ package feed_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,7 @@ import (
 // orderRecordTimeout bounds the simulated time until the voters drop an order record that a crashed node has not applied.
 const orderRecordTimeout = 5 * time.Minute
 
-func TestStepsEndWhereAnOperatorHasGivenUpWrites(t *testing.T) {
+func TestIncarnationStartsWhereAnOperatorHasGivenUpWrites(t *testing.T) {
 	for name, isDiscarded := range map[string]bool{"discarded": true, "outdated": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -55,11 +54,12 @@ func TestStepsEndWhereAnOperatorHasGivenUpWrites(t *testing.T) {
 					}
 				}
 				time.Sleep(time.Second)
-				for steps := []kv.Step{{Version: version}}; err == nil && len(steps) > 0; {
-					steps, err = connection.Feed.ListSteps(t.Context(), steps[len(steps)-1].Version)
+				if before, err := connection.ListIncarnations(t.Context(), version); err != nil || len(before) != 0 {
+					t.Errorf("the incarnations before the command are %v with error %v, expected none", before, err)
 				}
-				if !errors.Is(err, kv.ErrHistoryLost) || !strings.Contains(err.Error(), "operator") {
-					t.Errorf("the steps end with the error %v, expected ErrHistoryLost at the operator's change", err)
+				after, listError := connection.ListIncarnations(t.Context(), getVersion(t, connection))
+				if err := errors.Join(err, listError); err != nil || len(after) != 1 || after[0].Version <= version {
+					t.Errorf("the incarnations are %v with error %v, expected one after version %d", after, err, version)
 				}
 			})
 		})

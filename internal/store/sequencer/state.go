@@ -33,6 +33,8 @@ type state struct {
 	MetadataVersion kv.Version     `json:"metadata_version"`
 	TrimVersion     kv.Version     `json:"trim_version"`
 	Topology        *wire.Topology `json:"topology"`
+	// Incarnations is oldest first. Read it through listIncarnations.
+	Incarnations []kv.Incarnation `json:"incarnations,omitempty"`
 	clusterTime
 }
 
@@ -106,6 +108,7 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 		return command{}, fmt.Errorf("entry %d: %w", s.Index, err)
 	}
 	s.applyReading(reading, s.Version, record.Version)
+	s.recordIncarnation(record, reading.kind)
 	s.Version, s.MetadataVersion, s.TrimVersion = record.Version, record.MetadataVersion, record.TrimVersion
 	s.Topology, s.Bootstrap = s.Topology.Apply(record.Changes), nil
 	return command{record: record, encodedRecord: encoded}, nil

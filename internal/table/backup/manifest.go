@@ -79,13 +79,8 @@ func AdoptBackups(ctx context.Context, store kv.Store, location blob.Location, i
 		if err == nil && isFromSource(manifest) {
 			err = change(func(transaction *kv.Transaction) error {
 				transaction.Write(kv.ClearRange(kv.PrefixRange(keys.BackupOperationJobPrefix(id))))
-				// This transaction is never committed, so it only reads the next id.
-				allocator, err := catalog.NewIDAllocator(ctx, kv.NewTransaction(transaction.Store, transaction.At))
-				if err != nil {
-					return err
-				}
 				adopted := manifest.BuildOperation(id)
-				adopted.IsForeign = manifest.Table.ID >= allocator.AllocateID()
+				adopted.IsForeign = false // This incarnation skips the ids that the source went on to issue.
 				return endOperation(ctx, transaction, adopted)
 			})
 		}

@@ -126,7 +126,7 @@ func (j *job) checkSourceExisted(ctx context.Context, view *archive.View) error 
 	}
 	switch saved, err := ReadSavedValue[catalog.Table](ctx, view, keys.TableDescriptor(j.operation.Source.Name)); {
 	case errors.Is(err, archive.ErrDamaged):
-		return nil // A damaged file of the catalog must not prevent a restore of undamaged items.
+		return j.checkSettingIsComplete(ctx, view, err)
 	case err != nil:
 		return err
 	case saved == nil || saved.ID != j.operation.Source.ID:
@@ -134,6 +134,16 @@ func (j *job) checkSourceExisted(ctx context.Context, view *archive.View) error 
 	default:
 		return nil
 	}
+}
+
+// checkSettingIsComplete returns damage if an incarnation has started since the state of view. Otherwise the
+// recovery setting shows that the source existed, and a damaged catalog must not prevent a restore of undamaged items.
+func (j *job) checkSettingIsComplete(ctx context.Context, view *archive.View, damage error) error {
+	incarnations, err := j.config.Store.ListIncarnations(ctx, j.operation.StartVersion)
+	if kv.GetIncarnationNumber(incarnations) > view.GetVersion() {
+		return fmt.Errorf("it is unknown whether the source table existed at %v: %w", j.operation.Point.Time, damage)
+	}
+	return err
 }
 
 func (o *Operation) saveCompleteBefore(ctx context.Context, transaction *kv.Transaction, completeBefore kv.Version) error {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -14,25 +15,54 @@ const (
 	maxIDsPerTransaction = 32
 	// A counter that was lost continues at a random id from minRandomID to maxRandomID.
 	minRandomID, maxRandomID = 1 << 28, 1 << 31
-	// minSkippedIDCount exceeds the ids that an outdated replica of the counter can have missed.
+	// minSkippedIDCount exceeds the ids whose allocation the start of an incarnation can have undone.
 	minSkippedIDCount = 1 << 20
 )
 
-// SkipLostIDs advances the counter after its range was discarded or set back. skipUsedIDs cannot
-// find the ids that only tokens name. The margin is random, since an earlier call may be lost too.
-func SkipLostIDs(ctx context.Context, transaction *kv.Transaction) error {
-	lastID, err := ReadValue[uint32](ctx, transaction, keys.LastID())
+// IDAllocator issues table, index and stream ids inside one transaction.
+type IDAllocator struct {
+	transaction *kv.Transaction
+	lastID      uint32
+	// newIncarnation is the store's incarnation number if the counter is from an earlier one, or else 0.
+	newIncarnation kv.Version
+}
+
+// NewIDAllocator reads the id counter. A transaction may have only one allocator.
+//
+// The first allocation of an incarnation skips the ids that the previous one may have issued,
+// since tokens can still name them. The margin is random, as an earlier skip may be lost too.
+func NewIDAllocator(ctx context.Context, transaction *kv.Transaction) (*IDAllocator, error) {
+	lastID, counterError := ReadValue[uint32](ctx, transaction, keys.LastID())
+	counterIncarnation, numberError := ReadValue[kv.Version](ctx, transaction, keys.IDIncarnation())
+	incarnations, listError := transaction.Store.ListIncarnations(ctx, transaction.At.Version)
+	allocator := &IDAllocator{transaction: transaction}
+	err := cmp.Or(counterError, numberError, listError)
 	if err != nil {
-		return err
+		return allocator, err
 	}
-	if lastID == nil {
-		lastID = new(minRandomID + rand.Uint32N(maxRandomID-minRandomID))
+	if lastID != nil {
+		allocator.lastID = *lastID
 	}
-	return WriteValue(transaction, keys.LastID(), *lastID+minSkippedIDCount+rand.Uint32N(minSkippedIDCount))
+	if number := kv.GetIncarnationNumber(incarnations); number != 0 && (counterIncarnation == nil || *counterIncarnation < number) {
+		allocator.newIncarnation = number
+		allocator.lastID += minSkippedIDCount + rand.Uint32N(minSkippedIDCount)
+	}
+	allocator.lastID, err = skipUsedIDs(ctx, transaction, allocator.lastID)
+	return allocator, err
+}
+
+// AllocateID returns an id that no committed transaction has been given.
+func (a *IDAllocator) AllocateID() uint32 {
+	a.lastID++
+	_ = WriteValue(a.transaction, keys.LastID(), a.lastID) // An integer always encodes.
+	if a.newIncarnation != 0 {
+		_ = WriteValue(a.transaction, keys.IDIncarnation(), a.newIncarnation)
+	}
+	return a.lastID
 }
 
 // skipUsedIDs returns lastID, unless rows or recovery settings exist under the ids that follow it. That happens
-// after an operator has discarded the counter's range, or accepted an outdated replica of it.
+// if the counter went back under a release that recorded no incarnation, or if two random margins nearly agree.
 func skipUsedIDs(ctx context.Context, transaction *kv.Transaction, lastID uint32) (uint32, error) {
 	// The reads need no conflict check, since every allocation writes the counter.
 	settings, err := ReadRows(ctx, kv.NewTransaction(transaction.Store, transaction.At), kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(""))})

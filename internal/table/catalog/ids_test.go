@@ -80,3 +80,26 @@ func TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterWentBack(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyTheFirstAllocationOfAnIncarnationSkipsIDs(t *testing.T) {
+	const minSkippedIDCount = 1 << 20
+	store := kvtest.NewModel()
+	var previousID uint32
+	for step, startsIncarnation := range []bool{false, false, true, false, true, false} {
+		if startsIncarnation {
+			store.StartIncarnation()
+		}
+		err := kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+			allocator, err := catalog.NewIDAllocator(t.Context(), transaction)
+			id := allocator.AllocateID()
+			if startsIncarnation && id <= previousID+minSkippedIDCount || !startsIncarnation && id != previousID+1 {
+				t.Errorf("step %d allocated id %d after %d; a new incarnation: %v", step, id, previousID, startsIncarnation)
+			}
+			previousID = id
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -85,29 +85,3 @@ func RaiseBucketCounts(ctx context.Context, store kv.Store, tableName string, ra
 		return WriteValue(transaction, keys.TableDescriptor(tableName), table)
 	})
 }
-
-// IDAllocator issues table, index and stream ids inside one transaction.
-type IDAllocator struct {
-	transaction *kv.Transaction
-	lastID      uint32
-}
-
-// NewIDAllocator reads the id counter. A transaction may have only one allocator.
-func NewIDAllocator(ctx context.Context, transaction *kv.Transaction) (*IDAllocator, error) {
-	lastID, err := ReadValue[uint32](ctx, transaction, keys.LastID())
-	allocator := &IDAllocator{transaction: transaction}
-	if lastID != nil {
-		allocator.lastID = *lastID
-	}
-	if err == nil {
-		allocator.lastID, err = skipUsedIDs(ctx, transaction, allocator.lastID)
-	}
-	return allocator, err
-}
-
-// AllocateID returns an id that no committed transaction has been given.
-func (a *IDAllocator) AllocateID() uint32 {
-	a.lastID++
-	_ = WriteValue(a.transaction, keys.LastID(), a.lastID) // An integer always encodes.
-	return a.lastID
-}

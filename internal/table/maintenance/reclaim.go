@@ -81,7 +81,12 @@ func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return 0, 0, err
 	}
-	forStreams, err := stream.FindCheckpoint(ctx, transaction, now-retention)
+	// The time that a forced recovery skips includes any correction of the clocks, so it does not count.
+	incarnations, err := r.Store.ListIncarnations(ctx, transaction.At.Version)
+	if err != nil {
+		return 0, 0, err
+	}
+	forStreams, err := stream.FindCheckpoint(ctx, transaction, kv.SubtractRunningTime(now, retention, incarnations))
 	if err != nil {
 		return 0, 0, err
 	}
