@@ -42,6 +42,6 @@ None of the alternatives was built.
 - A read version's time is up to 50 ms old on an idle cluster. Stream records add the API node's clock within 5 s, as before.
 - Reading the backup's status, and an `AT_TIMESTAMP` iterator, each ask the leader for the list of resets.
 - If a cluster is lost between a reset and the start of its next chain, about a second unless the location is down, the location does not know of the reset. It then [restores the old source by that source's times](bugs/location-lacks-clock-reset.md).
-- A forced recovery still skips the versions since the last record's median. If the clocks were behind then and are corrected first, store time jumps by that error, as in 0.3.0. Tokens outlast such a jump, but [stream records do not](bugs/forced-recovery-after-slow-clocks.md).
+- A forced recovery still skips the versions since the last record's median. If the clocks were behind then and are corrected first, store time jumps by that error, as in 0.3.0. Tokens and stream records [outlast such a jump](bugs/forced-recovery-after-slow-clocks.md).
 - Chains of earlier releases keep the exclusions that they recorded, and lack those that they missed.
 - **FoundationDB's time can still decrease:** by up to a second between two API nodes, and by the whole error if that is over 15 minutes. It has no single writer of the time, so an exact rule would make every commit conflict on one key. Removing only the large step would let [one machine that ran alone](bugs/fdb-clock-samples-stop-writes.md) stop all writes until an operator acts, and would need a second reset command. It was left as it is.

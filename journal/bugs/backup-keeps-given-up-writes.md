@@ -8,6 +8,6 @@ Found by a model testing the store.
 
 **Fix.** The change feed reports lost history at either change, and the backup starts a new chain.
 
-**Test.** `TestStepsEndWhereAnOperatorHasGivenUpWrites` in `internal/store/feed`.
+**Test.** `TestIncarnationStartsWhereAnOperatorHasGivenUpWrites` in `internal/store/feed`. The chain now ends at each [incarnation](../incarnation.md).
 
 **Cost.** A gap from the command until the new snapshot is complete.

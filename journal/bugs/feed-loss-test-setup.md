@@ -2,7 +2,7 @@
 
 **Found by** CI.
 
-**Symptom.** In `TestStepsEndWhereAnOperatorHasGivenUpWrites`, the node that should have been outdated sometimes returned current, with the write that it had missed. The operator then had nothing to accept. The store answered correctly.
+**Symptom.** In `TestIncarnationStartsWhereAnOperatorHasGivenUpWrites`, the node that should have been outdated sometimes returned current, with the write that it had missed. The operator then had nothing to accept. The store answered correctly.
 
 **Cause.** The setup took a trim version above the write as proof that no node could replay it, but the voters keep order records for 40 s. It also stopped the node 41 ms after the cluster's start.
 

@@ -12,7 +12,7 @@
 
 **Cost.** An optional member in a stream's descriptor, and a suffix on a restored stream's iterators. Other iterators are unchanged.
 
-**Limit.** A consumer that finished a shard on the first copy must reopen it, since the second may have more of its records. The store cannot know what a consumer has finished. Checkpoints in the cluster's own tables are restored with the records, so only a consumer that keeps them elsewhere is affected. `TestConsumerMissesNoRecordAfterASecondRestoreToALaterTime` is expected to fail: its consumer misses 20 of 25 records.
+**Finished shards.** A consumer with checkpoints outside the cluster finished a shard on the first copy, and missed the 20 records that it had gained on the second.
 
 **Attempt.** Each restore gave its shards new ids. The consumer then missed nothing, but got the other 5 records twice, and the first restore would likewise repeat the whole retention for every consumer. It was not kept. Two other designs were not built:
 
@@ -20,3 +20,7 @@
 - Never ending a restored shard keeps it unfinished, but its child could then not wait for it, and an item's records would lose their order.
 
 Nor can the second copy recognize such a consumer. One that finished the shard on the source, and has all of its records, sends the same calls: it lists the shards, and opens those that it does not know. So any fix repeats records for the source's consumers, unless it knows the first restore's time.
+
+**Second fix.** Each restore therefore [records its time](../incarnation.md#shard-ids) in the location. A later one renames the first shard that it cut, and all that follow. The consumer gets 28 of 28 records, 5 of them twice (`TestConsumerMissesNoRecordAfterASecondRestoreToALaterTime`). That test once forbade every duplicate; it now requires exactly those 5, and `TestSecondRestoreToTheSameOrAnEarlierTimeRepeatsNoRecord` requires none.
+
+**Still open.** Two restores share no record if they read different copies of the location, if 0.3.0 ran the first, or if they use `fdbrestore`. Nor do they if only the second can write to the location. The second then gets the same input as a first restore, so only the attempt above would cover it. `TestConsumerMissesNoRecordAfterRestoresFromTwoCopiesOfALocation` is expected to fail.

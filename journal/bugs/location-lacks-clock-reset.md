@@ -6,6 +6,11 @@
 
 **Cause.** In the location, a jump and a downtime are the same skip. Only the record of the reset tells them apart.
 
-**Why it is not fixed.** The command could write that record before it resets the time. Then a location that is down would prevent the reset, while the cluster refuses all writes. That was not built.
+**Why no fix exists.** Let the location be down from before the reset. It then has the same files as that of a cluster which was down for the skip and was never reset, and whose skipped seconds must restore. There are two ways out, and both cost more than the bug:
+
+- The command could write its record before it resets the time. A location that is down would then prevent the reset, while the cluster refuses all writes.
+- `lamina restore` could refuse every skipped second, and so every second of every downtime.
+
+An [incarnation](../incarnation.md) does not help, since it is lost with the cluster.
 
 **Test.** `TestLocationRefusesASecondAfterAResetThatItHasNotReceived` in `test/backup` is expected to fail.

@@ -10,6 +10,6 @@ Found by a model testing the store.
 
 **Tests.** `TestTimeAfterADeletionThatTheSettingLacksFailsTheOperation`, `TestDamagedDescriptorDoesNotPreventARestore`.
 
-**Cost.** One more scan of the log files, for one key; its duration was not measured. The operation has a new optional field. If the descriptor's file is damaged and no other file replaces it, the check is omitted, so that undamaged items stay restorable.
+**Cost.** One more scan of the log files, for one key; its duration was not measured. The operation has a new optional field.
 
-**Still open.** With that damage too, the deleted items are restored. Failing on it would make one damaged file of the catalog prevent every ordinary restore to those times, which is the likelier case. `TestTimeAfterADeletionInADamagedFileFailsTheExport` is expected to fail.
+**With a damaged file.** 0.3.0 omitted the check if the descriptor's file was damaged, and then restored the deleted items. Failing on every such damage would let one file of the catalog prevent ordinary restores. The operation now fails only if an [incarnation](../incarnation.md) has started since the requested time, as nothing else can undo a setting. `TestTimeAfterADeletionInADamagedFileFailsTheExport` covers it.

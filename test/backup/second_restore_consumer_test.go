@@ -2,12 +2,20 @@ package backup
 
 import (
 	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -36,18 +44,27 @@ func TestIteratorOfOneRestoreExpiresOnAnother(t *testing.T) {
 }
 
 // shardConsumer stores its checkpoints outside the cluster, so a restore does not reset them.
+// It lists only the shards after the last one that it knows, and reads a parent before its child.
 type shardConsumer struct {
 	streamARN        document
 	finishedShardIDs map[string]bool
-	// deliveryCounts is keyed by sequence number.
-	deliveryCounts map[string]int
+	// deliveries has the sequence numbers in the order of their delivery.
+	deliveries []string
 }
 
-// consumeClosedShards reads each closed shard of s that c has not finished. A shard must fit in one page.
+// consumeClosedShards reads each closed shard of s that follows c's last one. A shard must fit in one page.
 func (c *shardConsumer) consumeClosedShards(s *system) {
-	for _, element := range s.call("DescribeStream", `{"StreamArn":%q}`, c.streamARN).get("StreamDescription.Shards").value.([]any) {
+	startMember := ""
+	if knownIDs := slices.Sorted(maps.Keys(c.finishedShardIDs)); len(knownIDs) > 0 {
+		startMember = fmt.Sprintf(`,"ExclusiveStartShardId":%q`, knownIDs[len(knownIDs)-1])
+	}
+	shards, _ := s.call("DescribeStream", `{"StreamArn":%q%s}`, c.streamARN, startMember).get("StreamDescription.Shards").value.([]any)
+	for _, element := range shards {
 		shard := document{element}
-		shardID := shard.get("ShardId").String()
+		shardID, parentID := shard.get("ShardId").String(), shard.get("ParentShardId")
+		if parentID.value != nil && !c.finishedShardIDs[parentID.String()] {
+			s.t.Errorf("the parent %s of shard %s is not among the finished shards %v", parentID, shardID, c.finishedShardIDs)
+		}
 		if c.finishedShardIDs[shardID] || shard.get("SequenceNumberRange.EndingSequenceNumber").value == nil {
 			continue
 		}
@@ -55,43 +72,104 @@ func (c *shardConsumer) consumeClosedShards(s *system) {
 		page := s.call("GetRecords", `{"ShardIterator":%q}`, iterator)
 		s.requireEqual(page.get("NextShardIterator"), "null")
 		for _, record := range page.get("Records").value.([]any) {
-			c.deliveryCounts[getSequenceNumber(document{record}).String()]++
+			c.deliveries = append(c.deliveries, getSequenceNumber(document{record}).String())
 		}
 		c.finishedShardIDs[shardID] = true
 	}
 }
 
-func TestConsumerMissesNoRecordAfterASecondRestoreToALaterTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := startSystem(t, backup.Options{})
-		source.createTable("accounts")
-		source.waitForHealth(noProblems)
-		source.putItems("accounts", 5, "a")
-		streamARN, second := source.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn"), sleepToNextSecond()
-		source.putItems("accounts", 20, "b")
-		time.Sleep(3 * time.Second)
-		sourceID := source.getStatus().Source
-		consumer := shardConsumer{streamARN, map[string]bool{}, map[string]int{}}
+// twoRestores is a source with 3 records in a closed shard, and 5 and 20 records before and after firstTime.
+type twoRestores struct {
+	source    *system
+	sourceID  string
+	firstTime archive.Second
+	consumer  shardConsumer
+}
 
-		first := source.startRestoredSystem(restore.Selection{Source: sourceID, Time: second})
-		consumer.consumeClosedShards(first)
-		first.killAPINode()
-		target := source.startRestoredSystem(restore.Selection{Source: sourceID})
-		consumer.consumeClosedShards(target)
+// startTwoRestores calls changeSource after the last record.
+func startTwoRestores(t *testing.T, changeSource func(*system)) *twoRestores {
+	source := startSystem(t, backup.Options{})
+	source.createTable("accounts")
+	source.waitForHealth(noProblems)
+	streamARN := source.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn")
+	source.putItems("accounts", 3, "a")
+	source.rollShardsOver()
+	time.Sleep(3 * time.Second)
+	source.putItems("accounts", 5, "b")
+	firstTime := sleepToNextSecond()
+	source.putItems("accounts", 20, "c")
+	changeSource(source)
+	time.Sleep(3 * time.Second)
+	return &twoRestores{source, source.getStatus().Source, firstTime, shardConsumer{streamARN, map[string]bool{}, nil}}
+}
 
-		records, _ := target.readStream(streamARN, "")
-		if len(records) != 25 {
-			t.Fatalf("the stream of the second restore has %d records, expected 25", len(records))
+func (s *system) rollShardsOver() {
+	requireNoError(s.t, kv.RunTransaction(s.t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
+		table, err := catalog.Read(s.t.Context(), transaction, "accounts")
+		if err != nil {
+			return err
 		}
-		missedCount := 0
-		for _, record := range records {
-			switch deliveryCount := consumer.deliveryCounts[getSequenceNumber(record).String()]; {
-			case deliveryCount == 0:
-				missedCount++
-			case deliveryCount > 1:
-				t.Errorf("record %v was delivered %d times, expected once", getSequenceNumber(record), deliveryCount)
+		return stream.RollOver(s.t.Context(), transaction, table, 0)
+	}))
+}
+
+// consumeRestore restores the source to second, and returns the counts of all deliveries and of distinct records so far.
+func (r *twoRestores) consumeRestore(second archive.Second) (deliveryCount, recordCount int) {
+	target := r.source.startRestoredSystem(restore.Selection{Source: r.sourceID, Time: second})
+	defer target.killAPINode()
+	r.consumer.consumeClosedShards(target)
+	return len(r.consumer.deliveries), len(slices.Compact(slices.Sorted(slices.Values(r.consumer.deliveries))))
+}
+
+// Only the 5 records of the shard that the first restore closed are repeated.
+func TestConsumerMissesNoRecordAfterASecondRestoreToALaterTime(t *testing.T) {
+	for name, changeSource := range map[string]func(*system){
+		"open shard":    func(*system) {},
+		"closed shard":  (*system).rollShardsOver,
+		"deleted table": func(s *system) { s.call("DeleteTable", `{"TableName":"accounts"}`) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := startTwoRestores(t, changeSource)
+				r.consumeRestore(r.firstTime)
+				if deliveryCount, recordCount := r.consumeRestore(0); recordCount != 28 || deliveryCount != 33 {
+					t.Errorf("the consumer got %d records in %d deliveries, expected 28 in 33", recordCount, deliveryCount)
+				}
+			})
+		})
+	}
+}
+
+func TestSecondRestoreToTheSameOrAnEarlierTimeRepeatsNoRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startTwoRestores(t, func(*system) {})
+		for _, second := range []archive.Second{0, 0, r.firstTime} {
+			if deliveryCount, recordCount := r.consumeRestore(second); recordCount != 28 || deliveryCount != 28 {
+				t.Errorf("after the restore to %d the consumer has %d records in %d deliveries, expected 28 in 28", second, recordCount, deliveryCount)
 			}
 		}
-		laminatest.LogExpectedFailure(t, missedCount > 0, fmt.Sprintf("the consumer missed %d of %d records, expected none", missedCount, len(records)))
+	})
+}
+
+func TestConsumerMissesNoRecordAfterTwoRestoresFromAReadOnlyLocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startTwoRestores(t, (*system).rollShardsOver)
+		r.source.killAPINode()
+		r.source.location.Location = hookedLocation{r.source.location.Location, func(string) error { return fs.ErrPermission }}
+		r.consumeRestore(r.firstTime)
+		if _, recordCount := r.consumeRestore(0); recordCount != 28 {
+			t.Errorf("the consumer got %d records, expected 28", recordCount)
+		}
+	})
+}
+
+// The second restore has no record of the first, as with `fdbrestore`.
+func TestConsumerMissesNoRecordAfterRestoresFromTwoCopiesOfALocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startTwoRestores(t, func(*system) {})
+		r.consumeRestore(r.firstTime)
+		requireNoError(t, blob.DeleteAll(t.Context(), r.source.location, "restores/"))
+		_, recordCount := r.consumeRestore(0)
+		laminatest.LogExpectedFailure(t, recordCount != 28, fmt.Sprintf("the consumer got %d records, expected 28", recordCount))
 	})
 }

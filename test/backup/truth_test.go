@@ -114,16 +114,20 @@ func (r *damageRun) injectFault() {
 	faults[kind]()
 }
 
+const modelFirstVersion kv.Version = 1 << 50
+
 // modelCluster is an empty store that accepts a restore.
 type modelCluster struct{ kv.Store }
 
-func (modelCluster) GetFirstVersion(context.Context) (kv.Version, error) { return 1 << 50, nil }
-func (modelCluster) MarkFilled(context.Context) error                    { return nil }
-func (modelCluster) IsFilled() bool                                      { return false }
+func (modelCluster) GetFirstVersion(context.Context) (kv.Version, error) {
+	return modelFirstVersion, nil
+}
+func (modelCluster) MarkFilled(context.Context) error { return nil }
+func (modelCluster) IsFilled() bool                   { return false }
 
 // countRestoredItems restores plan, and returns the size of the first table.
 func countRestoredItems(ctx context.Context, plan *restore.Plan) (itemCount int, err error) {
-	target := modelCluster{kvtest.NewModel()}
+	target := modelCluster{kvtest.NewModelAbove(modelFirstVersion)}
 	if _, err := plan.Restore(ctx, target, ignoreProgress); err != nil {
 		return 0, err
 	}

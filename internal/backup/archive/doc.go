@@ -9,11 +9,12 @@
 //
 //	checkpoints/CHAIN[.DEPTH-PERIOD]                 document: Checkpoint, rewritten as the log grows
 //	clocks/CHAIN/record                              document: the Chain with the seconds that it excludes
+//	restores/OWNER/CHAIN-TIME                        document: a RestoreRecord
 //	snapshots/CHAIN/TIME-BEGIN-VERSION               document: the files of one complete Snapshot
 //	ranges/CHAIN/BEGIN/RANDOM                        data: consecutive rows of that snapshot
 //	logs/CHAIN/PERIOD/UNTIL-AFTER-SECOND-END-LEVEL   data: a LogFile
 //
-// Only those first two are ever rewritten, and no restore needs them: the other names say what
+// Only those first two ever change, and no restore needs them: the other names say what
 // can be restored. A log file's content follows from its name, and a reader links the
 // files by their versions, so two writers of one chain can waste work but cannot corrupt it.
 //

@@ -11,7 +11,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 // completeRestore accounts for what the source did after the restored second, and then lets the
@@ -33,7 +32,11 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 	if err != nil {
 		return err
 	}
-	tables, err := closeRestoredShards(ctx, cluster, time.Duration(firstVersion)*time.Microsecond, change)
+	restoredAt := time.Duration(firstVersion) * time.Microsecond
+	tables, err := closeRestoredShards(ctx, cluster, restoredAt, change)
+	if err == nil {
+		err = renameCutShards(ctx, cluster, p.recordRestore(ctx), restoredAt, change)
+	}
 	if err == nil {
 		err = backup.AdoptBackups(ctx, cluster, p.config.Location, func(manifest backup.Manifest) bool { return p.isFromSource(manifest, tables) }, change)
 	}
@@ -58,19 +61,6 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		progress.IsComplete = true
 		return catalog.WriteValue(transaction, keys.RestoreProgress(), progress)
 	})
-}
-
-// closeRestoredShards calls stream.CloseRestoredShards through change for each table with a stream, and returns all tables.
-func closeRestoredShards(ctx context.Context, store kv.Store, restoredAt time.Duration, change func(func(*kv.Transaction) error) error) ([]catalog.Table, error) {
-	tables, err := jobs.ListResults[catalog.Table](ctx, store, keys.TableDescriptor(""))
-	for i := 0; i < len(tables) && err == nil; i++ {
-		if tables[i].Stream != nil {
-			err = change(func(transaction *kv.Transaction) error {
-				return stream.CloseRestoredShards(ctx, transaction, &tables[i], restoredAt)
-			})
-		}
-	}
-	return tables, err
 }
 
 // isFromSource keeps the backups of another cluster in a shared location from this one's callers.

@@ -34,9 +34,12 @@ type Model struct {
 }
 
 // NewModel returns an empty store that, like FoundationDB, offers no capability.
-func NewModel() *Model {
+func NewModel() *Model { return NewModelAbove(0) }
+
+// NewModelAbove is NewModel for a store whose versions exceed firstVersion, as those of a restored cluster do.
+func NewModelAbove(firstVersion kv.Version) *Model {
 	now := time.Now()
-	first := &snapshot{at: kv.ReadVersion{Version: 1, WallTime: now}, rows: newRowTree()}
+	first := &snapshot{at: kv.ReadVersion{Version: firstVersion + 1, WallTime: now}, rows: newRowTree()}
 	return &Model{startTime: now, history: []*snapshot{first}}
 }
 

@@ -35,6 +35,9 @@ type Descriptor struct {
 	// serves, to its first store time or, on FoundationDB, to the restore's version.
 	RestoredAt time.Duration `json:",omitempty"`
 
+	// Renamings is oldest first. ListShards applies it, so take shard ids only from there.
+	Renamings []Renaming `json:",omitempty"`
+
 	// LatestExportTime is the latest time, in Unix seconds, of the exports of the table, or 0.
 	LatestExportTime int64 `json:",omitempty"`
 

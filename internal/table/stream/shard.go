@@ -136,6 +136,7 @@ func (d *Descriptor) ListShards(ctx context.Context, transaction *kv.Transaction
 			return shards, nil
 		case !event.IsClosed():
 			event.First = getKeyPosition(row.Key)
+			d.applyRenamings(event)
 			shards = append(shards, event)
 		case len(shards) > 0 && shards[len(shards)-1].Number == event.Number:
 			shard := shards[len(shards)-1]
