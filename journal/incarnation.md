@@ -48,4 +48,4 @@ They do not derive from an incarnation. `fdbrestore` copies only keys, so two re
 
 ## A wrong guess
 
-The design was expected to delete 250 lines. It deleted about 110, and added more, because the shard ids needed a record of their own and the search for used ids has to stay.
+The design was expected to delete 250 lines. Outside tests it removed 191 and added 458, moved lines included, because the shard ids needed a record of their own and the search for used ids has to stay.
