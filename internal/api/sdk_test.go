@@ -183,3 +183,47 @@ func TestDrainUnderLoadFailsNoSDKCall(t *testing.T) {
 		t.Errorf("balance is %d after %d calls, error %v", balance, successCount.Load()+1, err)
 	}
 }
+
+func TestSDKRecordsRunningBalances(t *testing.T) {
+	const entryCount = 20
+	_, config := startNode(t, teststore.Open(t))
+	client := dynamodb.NewFromConfig(config)
+	createAccountsTable(t, client)
+	formatKey := func(index int) attributes {
+		return attributes{"id": &types.AttributeValueMemberS{Value: "entry-" + strconv.Itoa(index)}}
+	}
+	post := func(index int, entryUpdate string) error {
+		_, err := client.TransactWriteItems(t.Context(), &dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{
+			{Update: &types.Update{
+				TableName: accountsTable, Key: aliceKey, UpdateExpression: aws.String("ADD balance :amount, entry_count :one"),
+				ExpressionAttributeValues: attributes{
+					":amount": &types.AttributeValueMemberN{Value: "10"}, ":one": &types.AttributeValueMemberN{Value: "1"},
+				},
+			}},
+			{Update: &types.Update{TableName: accountsTable, Key: formatKey(index), UpdateExpression: &entryUpdate}},
+		}})
+		return err
+	}
+	if err := post(0, "SET balance = new_value(1, balance)"); err == nil || !strings.Contains(err.Error(), "ValidationException") {
+		t.Errorf("a reference to the action itself returned %v, expected a ValidationException", err)
+	}
+	var calls sync.WaitGroup
+	for index := range entryCount {
+		calls.Go(func() {
+			if err := post(index, "SET balance = new_value(0, balance), entry_number = new_value(0, entry_count)"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	actual, expected := map[string]string{}, map[string]string{}
+	for index := range entryCount {
+		found, err := client.GetItem(t.Context(), &dynamodb.GetItemInput{TableName: accountsTable, Key: formatKey(index)})
+		requireSuccess(t, err)
+		getNumber := func(name string) string { return found.Item[name].(*types.AttributeValueMemberN).Value }
+		actual[getNumber("entry_number")], expected[strconv.Itoa(index+1)] = getNumber("balance"), strconv.Itoa(10*(index+1))
+	}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the balances by entry number are %v, expected %v", actual, expected)
+	}
+}

@@ -28,6 +28,8 @@ type tableSummary struct {
 	Entries         [indexCount]digest.Digest
 	// AccountEntries holds the entries of the accounts' index, which equal their items.
 	AccountEntries digest.Digest
+	// AccountPosition and EntryPositions are empty unless the payments are entries; see entries.go.
+	AccountPosition, EntryPositions digest.Digest
 	// SampledCount counts the payments that were looked up in every index.
 	SampledCount int64
 }
@@ -38,8 +40,10 @@ func (s *tableSummary) addItem(data *dataset, table tableID, item *image) {
 	s.ItemBytes += int64(item.size)
 	if table == accountsTable {
 		s.Balances.Add(digest.Element{ID: element.ID}, item.getInteger(attributeBalance))
+		data.addAccountPosition(&s.AccountPosition, element.ID, item)
 		return
 	}
+	data.addEntry(&s.EntryPositions, item, 1)
 	if item.getInteger(attributeAmount) >= declinedAmount {
 		s.Declined.Add(element, 1)
 	}
@@ -57,6 +61,8 @@ func (s *tableSummary) merge(other *tableSummary) {
 	s.SampledCount += other.SampledCount
 	s.Balances.Merge(&other.Balances)
 	s.AccountEntries.Merge(&other.AccountEntries)
+	s.AccountPosition.Merge(&other.AccountPosition)
+	s.EntryPositions.Merge(&other.EntryPositions)
 	s.Declined.Merge(&other.Declined)
 	for index := range s.Entries {
 		s.ExpectedEntries[index].Merge(&other.ExpectedEntries[index])
@@ -225,11 +231,15 @@ func (g *generator) auditTables(input *auditInput) {
 		subject := "entries of " + accountIndexName + ", against the table"
 		g.compareDigests(CheckIndex, subject, accountsTable, &after.Items[accountsTable], &after.AccountEntries)
 	}
+	g.auditEntries(input)
 	// In an unbroken chain each old image cancels the previous new image, which leaves the final item.
 	for table := range tableCount {
-		replayed := before.Items[table]
+		replayed, expected := before.Items[table], after.Items[table]
+		if table == paymentsTable {
+			expected.Merge(&after.EntryPositions)
+		}
 		replayed.Merge(&input.StreamChanges[table])
-		g.compareDigests(CheckStreamChain, "items replayed from the stream of "+g.tableNames[table]+", against the table", table, &after.Items[table], &replayed)
+		g.compareDigests(CheckStreamChain, "items replayed from the stream of "+g.tableNames[table]+", against the table", table, &expected, &replayed)
 	}
 }
 

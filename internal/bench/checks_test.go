@@ -183,3 +183,26 @@ func TestEachCorruptionFailsItsChecks(t *testing.T) {
 		})
 	}
 }
+
+func TestWrongEntryFailsTheRunningBalanceCheck(t *testing.T) {
+	for name, inject := range map[string]func(*interceptedCall) (int, string){
+		"balance is that of another account": replaceInRequest("new_value(1, balance)", "new_value(0, balance)"),
+		"number is repeated":                 replaceInRequest(`":one":{"N":"1"}`, `":one":{"N":"0"}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithServer(t, func(t *testing.T, server *testServer) {
+				report := runGenerator(t, server.newClient(t, inject), newTestConfig(Ledger))
+				if actual := slices.Collect(maps.Keys(report.ViolationsByCheck)); !slices.Equal(actual, []Check{CheckRunningBalance}) {
+					t.Errorf("violations are %+v, expected only %s", report.ViolationsByCheck, CheckRunningBalance)
+				}
+			})
+		})
+	}
+}
+
+func replaceInRequest(old, replacement string) func(*interceptedCall) (int, string) {
+	return func(call *interceptedCall) (int, string) {
+		call.body = strings.Replace(call.body, old, replacement, 1)
+		return call.forward()
+	}
+}

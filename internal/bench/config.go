@@ -44,17 +44,18 @@ const (
 	WalletsTotals     Workload = "wallets-totals"
 	WalletsIndexed    Workload = "wallets-indexed"
 	Transfers         Workload = "transfers"
+	Ledger            Workload = "ledger"
 )
 
 // Workloads lists every payment workload.
 var Workloads = []Workload{
 	Peak, Uniform, TokenOnly, HotAccount, HotProjected, HotOrdinary, LargeItems, HighVarietyStatus, Writes, PartiQLWrites,
-	FeeShards, FeeShardsEdited, FeeShardsChecked, FeeShardsNested, Wallets, WalletsTotals, WalletsIndexed, Transfers,
+	FeeShards, FeeShardsEdited, FeeShardsChecked, FeeShardsNested, Wallets, WalletsTotals, WalletsIndexed, Transfers, Ledger,
 }
 
 // hasHotAccount reports whether every payment credits or debits one account.
 func (w Workload) hasHotAccount() bool {
-	return w == HotAccount || w == HotProjected || w == HotOrdinary
+	return w == HotAccount || w == HotProjected || w == HotOrdinary || w == Ledger
 }
 
 // hasReads reports whether the GetItem and Query calls of arrivalMix are sent.

@@ -269,7 +269,9 @@ func (c *shardConsumer) checkRecord(decoder *wire.Decoder) {
 	c.overlapEnd = nil
 	element := c.data.newElement(table, &record.newImage)
 	c.changes.Add(element, 1)
+	c.data.addEntry(&c.changes, &record.newImage, 1)
 	if record.oldImage.exists() {
+		c.data.addEntry(&c.changes, &record.oldImage, -1)
 		c.changes.Add(c.data.newElement(table, &record.oldImage), -1)
 	}
 

@@ -27,6 +27,8 @@ type contention struct {
 	isNested bool
 	// hasTotals means that debits also add to total_out, and credits to total_in.
 	hasTotals bool
+	// hasEntries means that a payment records the hot account's new balance and entry count.
+	hasEntries bool
 	// accountIndexKey, unless nil, is the key of a global index of the accounts that projects ALL.
 	accountIndexKey []string
 }
@@ -53,6 +55,7 @@ var contentions map[Workload]contention = map[Workload]contention{
 	WalletsTotals:    {payersAreMerchants: true, hasTotals: true},
 	WalletsIndexed:   {payersAreMerchants: true, accountIndexKey: []string{"currency", "updated_at"}},
 	Transfers:        {isTransfer: true, hasTotals: true, accountIndexKey: []string{"currency", "debited_at"}},
+	Ledger:           {hasEntries: true},
 }
 
 // merchantsPay reports whether the balances of merchants also fall.
@@ -121,7 +124,11 @@ func (g *generator) appendBalanceUpdate(body []byte, p *payment, posting posting
 	if data.hasTotals {
 		body = wire.Append(body, " ADD ", totalName, " :amount")
 	}
-	body = append(body, `","ExpressionAttributeValues":{":amount":{"N":"`...)
+	values := `","ExpressionAttributeValues":{`
+	if data.hasEntries && posting.account == data.hotMerchant {
+		values = ` ADD entry_count :one","ExpressionAttributeValues":{":one":{"N":"1"},`
+	}
+	body = wire.Append(body, values, `":amount":{"N":"`)
 	body = append(strconv.AppendInt(body, max(posting.amount, -posting.amount), 10), `"},":now":{"S":"`...)
 	return append(data.appendTimestamp(body, p.createdAt), `"}}}}`...)
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -24,12 +25,16 @@ const (
 	attributeStatus
 	attributeCreatedAt
 	attributeUpdatedAt
+	attributeEntryCount
+	// The attributes from here on are set by the server, and are not part of image.hash.
+	attributeEntryNumber
+	attributeBalanceAfter
 	attributeCount
 )
 
 var attributeNames = [attributeCount]string{
 	"account_id", "balance", "payer_id", "payment_id", "merchant_id", "order_id",
-	"device_id", "amount", "status", "created_at", "updated_at",
+	"device_id", "amount", "status", "created_at", "updated_at", "entry_count", "entry_number", "balance_after",
 }
 
 // image is a decoded item. Its values alias the document that it was decoded from.
@@ -55,13 +60,13 @@ func (i *image) decode(decoder *wire.Decoder) {
 				continue
 			}
 			hash := hashAttribute(name, valueType[0], value)
-			i.hash += hash
 			i.size += len(name) + len(value)
-			for index := range attributeNames {
-				if string(name) == attributeNames[index] {
-					i.values[index], i.hashes[index] = value, hash
-					break
-				}
+			index := attribute(slices.Index(attributeNames[:], string(name)))
+			if index >= 0 {
+				i.values[index], i.hashes[index] = value, hash
+			}
+			if index < attributeEntryNumber {
+				i.hash += hash
 			}
 		}
 	}

@@ -18,6 +18,7 @@ const (
 	CheckDeclined       Check = "declined-not-applied"
 	CheckIndex          Check = "index-equals-table"
 	CheckStreamChain    Check = "stream-chain"
+	CheckRunningBalance Check = "running-balance"
 )
 
 const maxExamplesPerCheck = 5

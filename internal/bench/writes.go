@@ -48,6 +48,9 @@ func (w *worker) buildPayRequest(p *payment) wire.Request {
 	if w.config.Workload == PartiQLWrites {
 		return w.buildPartiQLPayRequest(p)
 	}
+	if w.data.hasEntries {
+		return w.buildEntryPayRequest(p)
+	}
 	putCondition := `,"ConditionExpression":"attribute_not_exists(payment_id)"`
 	if w.config.Workload == TokenOnly {
 		putCondition = ""
@@ -78,7 +81,7 @@ func (w *worker) sendPay(ctx context.Context, call *scheduledCall) {
 		case err == nil && !expectDecline:
 			w.ledger.recordPayment(p, now)
 			w.recorder.getPeriod(now).addCount(counterPayments, 1)
-		case expectDecline && isDecline(err):
+		case expectDecline && isDecline(err, w.data.getDebitIndex()):
 			w.recorder.getPeriod(now).addCount(counterDeclines, 1)
 		default:
 			w.violations.addViolation(CheckResponse, "Pay of %s (amount exceeds balance: %t) returned %s",
@@ -88,7 +91,7 @@ func (w *worker) sendPay(ctx context.Context, call *scheduledCall) {
 }
 
 // isDecline reports whether a Pay call was cancelled by the debit's condition alone.
-func isDecline(err error) bool {
+func isDecline(err error, debitIndex int) bool {
 	apiError, ok := errors.AsType[*wire.APIError](err)
 	var output struct{ CancellationReasons []struct{ Code string } }
 	if !ok || apiError.Code != "TransactionCanceledException" || json.Unmarshal(apiError.Body, &output) != nil {
@@ -96,7 +99,7 @@ func isDecline(err error) bool {
 	}
 	reasons := output.CancellationReasons
 	for i, reason := range reasons {
-		if (i == 1 && reason.Code != "ConditionalCheckFailed") || (i != 1 && reason.Code != "None") {
+		if (i == debitIndex && reason.Code != "ConditionalCheckFailed") || (i != debitIndex && reason.Code != "None") {
 			return false
 		}
 	}

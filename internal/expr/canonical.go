@@ -77,8 +77,12 @@ func digestTrees(roots []*node) [sha256.Size]byte {
 		root.visitNodes(func(n *node) {
 			encoded = item.AppendName(encoded[:0], n.operator.String())
 			encoded = binary.AppendUvarint(encoded, uint64(len(n.operands)))
-			encoded = binary.AppendUvarint(encoded, uint64(len(n.path)))
-			for _, step := range n.path {
+			steps := n.path
+			if n.reference != nil {
+				encoded, steps = binary.AppendUvarint(encoded, uint64(n.reference.ActionIndex)), n.reference.path
+			}
+			encoded = binary.AppendUvarint(encoded, uint64(len(steps)))
+			for _, step := range steps {
 				encoded = binary.AppendUvarint(item.AppendName(encoded, step.name), uint64(step.index))
 			}
 			hash.Write(encoded)

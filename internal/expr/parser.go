@@ -205,6 +205,9 @@ func (p *parser) parseOperandList() (operands []*node) {
 
 func (p *parser) parseFunction() *node {
 	name := p.consumeToken()
+	if name == opNewValue.String() {
+		return p.parseReference()
+	}
 	function, found := findOperator(name, BeginsWith, opListAppend)
 	switch isUpdateFunction := function == opIfNotExists || function == opListAppend; {
 	case !found:

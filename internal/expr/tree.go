@@ -34,6 +34,7 @@ const (
 	opSize
 	opIfNotExists
 	opListAppend
+	opNewValue
 	opPlus
 	opMinus
 	opPath
@@ -52,7 +53,7 @@ var operatorNames = [...]string{
 	Between: "BETWEEN", opIn: "IN", opAnd: "AND", opOr: "OR", opNot: "NOT",
 	BeginsWith: "begins_with", opContains: "contains", opExists: "attribute_exists",
 	opNotExists: "attribute_not_exists", opHasType: "attribute_type",
-	opSize: "size", opIfNotExists: "if_not_exists", opListAppend: "list_append",
+	opSize: "size", opIfNotExists: "if_not_exists", opListAppend: "list_append", opNewValue: "new_value",
 	opPlus: "+", opMinus: "-", opPath: "path", opValue: "value",
 	opSet: "SET", opRemove: "REMOVE", opAdd: "ADD", opDelete: "DELETE",
 }
@@ -67,14 +68,15 @@ func findOperator(name string, first, last Operator) (Operator, bool) {
 }
 
 func (o Operator) isCondition() bool { return o <= opHasType }
-func (o Operator) isFunction() bool  { return BeginsWith <= o && o <= opListAppend }
+func (o Operator) isFunction() bool  { return BeginsWith <= o && o <= opNewValue }
 
 // node is a condition, an operand or an update action.
 type node struct {
 	operator      Operator
 	parenthesized bool
-	slot          int  // For opValue: the index in the bound values.
-	path          path // For opPath, and the target of an action.
+	slot          int        // For opValue: the index in the bound values. For opNewValue: that in template.references.
+	path          path       // For opPath, and the target of an action.
+	reference     *Reference // For opNewValue.
 	operands      []*node
 	// candidates, for an opIn from a treeBuilder, is the set of operands[1:].
 	// Such a tree is not shared between requests, so it may hold values.
@@ -107,8 +109,9 @@ type template struct {
 	condition *node    // For a condition, filter or key condition.
 	targets   pathTree // For an update or projection.
 
-	placeholders []string // By slot.
-	bindOrder    []*node  // Values and operators in text order, operands first.
+	placeholders []string    // By slot.
+	bindOrder    []*node     // Values and operators in text order, operands first.
+	references   []Reference // In text order.
 
 	// Derived by analyzeTree.
 	attributeNames  []string          // Top-level names, sorted: of a condition's paths, or of the targets.

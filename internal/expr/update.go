@@ -78,7 +78,7 @@ func (u *Update) Apply(old item.Item) (item.Item, error) {
 	if u == nil {
 		return old, nil
 	}
-	evaluation := updateEvaluation{old: old, values: u.values}
+	evaluation := updateEvaluation{old: old, values: u.values, placeholderCount: len(u.template.placeholders)}
 	return evaluation.updateAttributes(&u.template.targets, old)
 }
 
@@ -105,6 +105,8 @@ type updateEvaluation struct {
 	old    item.Item
 	values []item.Value
 	lookup item.Lookup
+	// placeholderCount is the index in values of the first referenced value.
+	placeholderCount int
 
 	// writtenSize is the size of the action results so far. Limiting it stops an
 	// update that copies one large attribute to many paths before it allocates.
@@ -209,6 +211,8 @@ func (e *updateEvaluation) evaluateOperand(n *node) (item.Value, error) {
 		return e.evaluateOperand(n.operands[1])
 	case opListAppend:
 		return e.evaluateListAppend(n)
+	case opNewValue:
+		return e.getReferencedValue(n)
 	}
 	left, err := e.evaluateOperand(n.operands[0])
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 // This file attributes load to tables, indexes and items.
 
 const (
-	// A hot item has minHotItemRate grouped writes or store operations per second. The latter
+	// A hot item has minHotItemRate grouped writes, failed conditions or store operations per second. The last
 	// must also be minHotItemShare of their range's, which is several samples.
 	minHotItemRate  = 20
 	minHotItemShare = 0.06
@@ -84,9 +84,15 @@ func findHotItems(current *schema, hotRanges []wire.RangeStatus, activities []*a
 		}
 		return itemsBySegment[id]
 	}
+	getPartitionItem := func(partition partitionRate) *HotItem {
+		return getItem(tableSegment{partition.TableID, keys.FindHashSegment(partition.Hash, hotItemSegmentCount)})
+	}
 	for _, node := range activities {
 		for _, partition := range node.GroupedWrites {
-			getItem(tableSegment{partition.TableID, keys.FindHashSegment(partition.Hash, hotItemSegmentCount)}).GroupedWrites += partition.Rate
+			getPartitionItem(partition).GroupedWrites += partition.Rate
+		}
+		for _, partition := range node.FailedConditions {
+			getPartitionItem(partition).FailedConditions += partition.Rate
 		}
 	}
 	for _, hot := range hotRanges {
@@ -108,8 +114,9 @@ func findHotItems(current *schema, hotRanges []wire.RangeStatus, activities []*a
 			items = append(items, *item)
 		}
 	}
+	sumRates := func(hot HotItem) float64 { return hot.GroupedWrites + hot.FailedConditions + hot.StoreOperations }
 	slices.SortFunc(items, func(a, b HotItem) int {
-		return cmp.Or(cmp.Compare(b.GroupedWrites+b.StoreOperations, a.GroupedWrites+a.StoreOperations), cmp.Compare(a.Segment, b.Segment))
+		return cmp.Or(cmp.Compare(sumRates(b), sumRates(a)), cmp.Compare(a.Segment, b.Segment))
 	})
 	return items[:min(len(items), maxHotItemCount)]
 }

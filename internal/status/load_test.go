@@ -64,6 +64,22 @@ func TestIndexThatIsOnlyReadHasLoad(t *testing.T) {
 	})
 }
 
+func TestItemWithManyFailedConditionsIsHot(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		c.createTables()
+		c.startRepeating(func() {
+			for range 50 {
+				c.sendCall("PutItem", `{"TableName":"orders","Item":{"id":{"S":"absent"}},"ConditionExpression":"attribute_exists(id)"}`)
+			}
+		})()
+		report := c.collect()
+		if len(report.HotItems) != 1 || report.HotItems[0].FailedConditions < minHotItemRate {
+			c.t.Fatalf("expected one item with failed conditions in:\n%s", report.BuildView())
+		}
+		requireText(c.t, report, "FAILED CONDITIONS/S")
+	})
+}
+
 func TestHotItemIsFoundByItsScanSegment(t *testing.T) {
 	const item = `{"id":{"S":"secret"}}`
 	for operation, body := range map[string]string{

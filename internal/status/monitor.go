@@ -57,11 +57,12 @@ type calls struct {
 type activity struct {
 	Calls map[callKind]calls `json:"calls"`
 	// These are rates per second. TableCalls is keyed by name, and IndexReads and IndexWrites by id.
-	TableCalls    map[string]float64 `json:"table_calls"`
-	IndexReads    map[uint32]float64 `json:"index_reads"`
-	IndexWrites   map[uint32]float64 `json:"index_writes"`
-	GroupedWrites []partitionRate    `json:"grouped_writes"`
-	SlowCalls     []SlowCallRate     `json:"slow_calls"`
+	TableCalls       map[string]float64 `json:"table_calls"`
+	IndexReads       map[uint32]float64 `json:"index_reads"`
+	IndexWrites      map[uint32]float64 `json:"index_writes"`
+	GroupedWrites    []partitionRate    `json:"grouped_writes"`
+	FailedConditions []partitionRate    `json:"failed_conditions"`
+	SlowCalls        []SlowCallRate     `json:"slow_calls"`
 }
 
 type partitionRate struct {
@@ -74,6 +75,7 @@ type LoadSource interface {
 	GetIndexWriteRates() map[uint32]float64
 	TakeIndexReadCounts() map[uint32]int
 	TakeGroupedWriteCounts() map[hotkey.Partition]int
+	TakeFailedConditionCounts() map[hotkey.Partition]int
 }
 
 // sample holds a node's counters at one time.
@@ -83,9 +85,10 @@ type sample struct {
 	callsByTable   map[string]float64
 	slowCallCounts map[slowCause]float64
 	// These cover only the time since the previous sample.
-	indexReadCounts    map[uint32]int
-	indexWriteRates    map[uint32]float64
-	groupedWriteCounts map[hotkey.Partition]int
+	indexReadCounts       map[uint32]int
+	indexWriteRates       map[uint32]float64
+	groupedWriteCounts    map[hotkey.Partition]int
+	failedConditionCounts map[hotkey.Partition]int
 }
 
 // Monitor derives an API node's recent activity from its metrics. It is safe for concurrent use.
@@ -114,7 +117,7 @@ func (m *Monitor) Run(ctx context.Context) {
 func (m *Monitor) takeSample() sample {
 	current := gatherSample(m.gatherer)
 	current.indexWriteRates, current.groupedWriteCounts = m.source.GetIndexWriteRates(), m.source.TakeGroupedWriteCounts()
-	current.indexReadCounts = m.source.TakeIndexReadCounts()
+	current.indexReadCounts, current.failedConditionCounts = m.source.TakeIndexReadCounts(), m.source.TakeFailedConditionCounts()
 	return current
 }
 
@@ -193,7 +196,7 @@ func (a *activity) addTableLoad(window []sample, seconds float64) {
 			a.TableCalls[tableName] = increase / seconds
 		}
 	}
-	groupedCounts := map[hotkey.Partition]int{}
+	groupedCounts, failedCounts := map[hotkey.Partition]int{}, map[hotkey.Partition]int{}
 	for _, current := range window[1:] {
 		for indexID, count := range current.indexReadCounts {
 			a.IndexReads[indexID] += float64(count) / seconds
@@ -204,10 +207,19 @@ func (a *activity) addTableLoad(window []sample, seconds float64) {
 		for partition, count := range current.groupedWriteCounts {
 			groupedCounts[partition] += count
 		}
-	}
-	for partition, count := range groupedCounts {
-		if rate := float64(count) / seconds; rate >= minHotItemRate {
-			a.GroupedWrites = append(a.GroupedWrites, partitionRate{partition, rate})
+		for partition, count := range current.failedConditionCounts {
+			failedCounts[partition] += count
 		}
 	}
+	a.GroupedWrites, a.FailedConditions = listHotPartitions(groupedCounts, seconds), listHotPartitions(failedCounts, seconds)
+}
+
+// listHotPartitions returns the rates of at least minHotItemRate among counts, which cover seconds.
+func listHotPartitions(counts map[hotkey.Partition]int, seconds float64) (rates []partitionRate) {
+	for partition, count := range counts {
+		if rate := float64(count) / seconds; rate >= minHotItemRate {
+			rates = append(rates, partitionRate{partition, rate})
+		}
+	}
+	return rates
 }

@@ -137,6 +137,8 @@ type HotItem struct {
 	TotalSegments int    `json:"total_segments"`
 	// GroupedWrites is the writes per second that commit through a write queue.
 	GroupedWrites float64 `json:"grouped_writes"`
+	// FailedConditions is the writes per second whose condition on the item fails.
+	FailedConditions float64 `json:"failed_conditions"`
 	// StoreOperations is the reads and writes per second on each replica. A group counts as one of each.
 	StoreOperations float64 `json:"store_operations"`
 }

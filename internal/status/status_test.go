@@ -138,11 +138,16 @@ func (c *testCluster) startRepeating(step func()) (stop func()) {
 	return stop
 }
 
-func (c *testCluster) requireSuccess(operation, body string) (result map[string]any) {
-	c.t.Helper()
+func (c *testCluster) sendCall(operation, body string) protocol.Response {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 	defer cancel()
-	response := c.apiNodes[1].handler.Handle(ctx, &protocol.Request{Operation: operation, Body: []byte(body), Region: "eu-west-1", Rights: auth.GrantAll()}, nil)
+	request := &protocol.Request{Operation: operation, Body: []byte(body), Region: "eu-west-1", Rights: auth.GrantAll()}
+	return c.apiNodes[1].handler.Handle(ctx, request, nil)
+}
+
+func (c *testCluster) requireSuccess(operation, body string) (result map[string]any) {
+	c.t.Helper()
+	response := c.sendCall(operation, body)
 	if err := json.Unmarshal(response.Body, &result); err != nil || response.ErrorCode != "" {
 		c.t.Fatalf("%s: %s", operation, response.Body)
 	}

@@ -251,7 +251,7 @@ func (r *Report) formatUnavailableRanges() Section {
 func (r *Report) formatHotItems() Section {
 	section := Section{
 		Title: "Hot items, which a Scan of their segment returns", TextColumnCount: 1,
-		Headings: []string{"Hot item in", "Scan segment", "Total segments", "Grouped writes/s", "Operations/s per replica"},
+		Headings: []string{"Hot item in", "Scan segment", "Total segments", "Grouped writes/s", "Failed conditions/s", "Operations/s per replica"},
 	}
 	formatSampledRate := func(rate float64) string {
 		if rate == 0 {
@@ -260,7 +260,8 @@ func (r *Report) formatHotItems() Section {
 		return formatRate(rate)
 	}
 	for _, hot := range r.HotItems {
-		section.addRow(false, hot.Table, strconv.Itoa(hot.Segment), strconv.Itoa(hot.TotalSegments), formatSampledRate(hot.GroupedWrites), formatSampledRate(hot.StoreOperations))
+		section.addRow(false, hot.Table, strconv.Itoa(hot.Segment), strconv.Itoa(hot.TotalSegments),
+			formatSampledRate(hot.GroupedWrites), formatSampledRate(hot.FailedConditions), formatSampledRate(hot.StoreOperations))
 	}
 	return section
 }

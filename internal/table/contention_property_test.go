@@ -89,6 +89,25 @@ func (r *contendedRun) generateContendedAction(id, writer int, isInTransaction b
 	return action
 }
 
+// appendEntry may append an action that records the new "writer" of an earlier one, and its
+// new balance if it sets one. Item 1 stays free for adds.
+func (r *contendedRun) appendEntry(request *WriteRequest, writer int) {
+	sourceIndex := 1 + r.random.IntN(len(request.Actions)-1)
+	source := request.Actions[sourceIndex]
+	id, _ := source.Item.Get("id")
+	if r.random.IntN(4) > 0 || id == toValue(1) || source.Kind == ActionDelete || source.Kind == ActionConditionCheck {
+		return
+	}
+	text := "SET is_marker = :0, writer = new_value(%[1]d, writer)"
+	if source.Kind == ActionPut || slices.Contains(source.Update.AttributeNames(), "balance") {
+		text += ", balance_after = new_value(%[1]d, balance)"
+	}
+	request.Actions = append(request.Actions, Action{
+		Kind: ActionUpdate, TableName: "counters", Item: makeItem("id", -1-writer),
+		Update: compileUpdate(fmt.Sprintf(text, sourceIndex), 1),
+	})
+}
+
 func (r *contendedRun) generateContendedRequest(writer int) *WriteRequest {
 	ids := r.random.Perm(contendedItemCount)[:1+r.random.IntN(3)]
 	request := makeSingleWrite(r.generateContendedAction(ids[0], writer, false))
@@ -102,6 +121,7 @@ func (r *contendedRun) generateContendedRequest(writer int) *WriteRequest {
 		for _, id := range ids {
 			request.Actions = append(request.Actions, r.generateContendedAction(id, writer, true))
 		}
+		r.appendEntry(request, writer)
 	}
 	request.Identity.ClientToken = formatID("token", writer)
 	return request

@@ -39,8 +39,11 @@ func (n *naiveTable) applyActions(keySchema catalog.KeySchema, actions []Action)
 	if slices.ContainsFunc(actions, func(action Action) bool { return !action.Condition.Matches(n.items[getID(action)]) }) {
 		return lastChange, false
 	}
+	var newItems []item.Item
 	for _, action := range actions {
 		before := n.items[getID(action)]
+		update, _, err := action.Update.ResolveReferences(newItems)
+		action.Update = must(update, err)
 		after := map[ActionKind]item.Item{ActionPut: action.Item, ActionConditionCheck: before}[action.Kind]
 		if action.Kind == ActionUpdate && before != nil {
 			after = must(action.Update.Apply(before))
@@ -48,6 +51,7 @@ func (n *naiveTable) applyActions(keySchema catalog.KeySchema, actions []Action)
 			after = must(action.Update.Apply(action.Item))
 		}
 		n.items[getID(action)], lastChange = after, [2]item.Item{before, after}
+		newItems = append(newItems, after)
 		if !before.Equal(after) {
 			n.changes = append(n.changes, lastChange)
 		}

@@ -11,7 +11,7 @@ type Partition struct {
 	Hash    uint64
 }
 
-// WriteCounter counts the writes that a node's queues commit, for the cluster's status.
+// WriteCounter counts a kind of writes by partition, for the cluster's status.
 // The zero WriteCounter is ready to use. It is safe for concurrent use.
 type WriteCounter struct {
 	mutex  sync.Mutex

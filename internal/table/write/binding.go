@@ -16,6 +16,8 @@ type binding struct {
 	metadataVersion kv.Version
 	// targets has one element per action, or per action before the refused one.
 	targets []bind.Target
+	// sourceNames is the result of listSourceNames for the actions with a target.
+	sourceNames [][]string
 	// refusal, unless nil, says why the action at len(targets) is invalid.
 	refusal error
 	// unboundAuditedTable, unless empty, names an audited table that an action without a target writes.
@@ -52,12 +54,16 @@ func (w *Writer) bindCall(ctx context.Context, at kv.ReadVersion, c *call) error
 			bound.unboundAuditedTable = table.Name
 		}
 	}
+	bound.sourceNames = listSourceNames(actions[:len(bound.targets)])
 	c.binding = bound
 	return nil
 }
 
 func (c *call) bindAction(targets []bind.Target, arena *keys.Arena, table *catalog.Table, action *Action) ([]bind.Target, error) {
 	if err := validateAction(table, c.request.Operation, action); err != nil {
+		return targets, err
+	}
+	if err := validateReferences(c.request, len(targets)); err != nil {
 		return targets, err
 	}
 	if c.token.Source == token.SourceGenerated {

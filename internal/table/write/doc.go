@@ -5,7 +5,8 @@
 //
 //   - An attempt (attempt.go) is one store transaction: read the tokens and items in one
 //     round, evaluate (evaluate.go), record the result (replay.go), commit. An update
-//     that only adds to numbers is submitted so that it does not conflict (add.go).
+//     that only adds to numbers is submitted so that it does not conflict (add.go). One may use
+//     the result of an earlier action (reference.go).
 //   - A forward (forward.go) sends the call to the node that owns its contended item.
 //   - A queue (queue.go) runs the calls of one contended item as groups (group.go). A
 //     group is an attempt with several calls, and may follow others that are still in

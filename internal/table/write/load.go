@@ -45,10 +45,10 @@ func (a *attempt) loadItems(ctx context.Context) error {
 		}
 		evaluatedSize += size
 		for j, state := range c.states {
-			action, image := &c.request.Actions[j], &state.current.Image
+			image := &state.current.Image
 			switch {
 			case i >= callCount || state.isLoading || !image.NeedsLoad():
-			case !state.needsSharedChunks && !a.needsChunks(c.request, action, state):
+			case !state.needsSharedChunks && !a.needsChunks(c, j):
 				image.SkipChunks()
 			default:
 				unloaded, state.isLoading = append(unloaded, image), true
@@ -82,7 +82,7 @@ func (a *attempt) loadItems(ctx context.Context) error {
 
 func (c *attemptCall) measureEvaluatedChunks() (size int) {
 	for i, state := range c.states {
-		if evaluatesChunks(&c.request.Actions[i], &state.current.Image) {
+		if c.evaluatesChunks(i) {
 			size += state.current.GetChunkedSize()
 		}
 	}

@@ -37,14 +37,15 @@ type Config struct {
 
 // Writer executes item writes. It is safe for concurrent use. Its goroutines end with its last call.
 type Writer struct {
-	config        Config
-	store         kv.Store
-	metrics       *writeMetrics
-	queues        queueSet
-	groupedWrites hotkey.WriteCounter
-	capabilities  kv.Capabilities
-	directory     hotkey.Directory
-	usages        hotkey.UsageSet
+	config           Config
+	store            kv.Store
+	metrics          *writeMetrics
+	queues           queueSet
+	groupedWrites    hotkey.WriteCounter
+	failedConditions hotkey.WriteCounter
+	capabilities     kv.Capabilities
+	directory        hotkey.Directory
+	usages           hotkey.UsageSet
 	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
 	// loadedChunks counts the bytes of chunks that groups hold.
@@ -75,4 +76,19 @@ func (w *Writer) CountQueuedCalls() int { return w.queues.countCalls() }
 // TakeGroupedWriteCounts returns the writes to contended items that have committed since its last call.
 func (w *Writer) TakeGroupedWriteCounts() map[hotkey.Partition]int {
 	return w.groupedWrites.TakeCounts()
+}
+
+// TakeFailedConditionCounts returns the conditions that have failed in this node's commits since its last call.
+func (w *Writer) TakeFailedConditionCounts() map[hotkey.Partition]int {
+	return w.failedConditions.TakeCounts()
+}
+
+// countFailedConditions follows the commit of c.result.
+func (w *Writer) countFailedConditions(c *call) {
+	for _, failure := range c.result.failures {
+		if !c.isReplay && failure.validationMessage == "" {
+			target := &c.targets[failure.actionIndex]
+			w.failedConditions.AddWrites(hotkey.Partition{TableID: target.Table.ID, Hash: target.PartitionHash}, 1)
+		}
+	}
 }
