@@ -25,7 +25,7 @@ func TestOfflineCommandsCreateNoFilesOfRootForAnotherUser(t *testing.T) {
 	lockPath := filepath.Join(directory, "LOCK")
 	if os.Geteuid() == 0 && os.Chown(lockPath, otherUserID, -1) == nil {
 		for _, arguments := range [][]string{
-			{"recover", "--dry-run"}, {"recover", "--accept-data-loss"}, {"relocate", certificates},
+			{"recover", "--dry-run"}, {"recover", "--accept-data-loss"}, {"relocate", certificates}, {"set-address", "--advertise=store-1:7000"},
 			{"verify"}, {"lookup", "credit"}, {"restore", location},
 		} {
 			requireContains(t, runCommand(t, 1, append(arguments, target)...), "uid 54321", "runs as root")
@@ -36,5 +36,6 @@ func TestOfflineCommandsCreateNoFilesOfRootForAnotherUser(t *testing.T) {
 	}
 	requireContains(t, runCommand(t, 0, "recover", target, "--dry-run"), "Last version:")
 	requireContains(t, runCommand(t, 0, "verify", target), "accounts: 1 items")
+	requireContains(t, runCommand(t, 1, "set-address", target, "--advertise=store-1:7000"), "lamina dev")
 	requireContains(t, runCommand(t, 0, "relocate", target, certificates), "now belongs to cluster")
 }

@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newClusterCommand(), addRuntimeTuning(newDevCommand()), addRuntimeTuning(newAPICommand()), addRuntimeTuning(newStoreCommand()),
 		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(),
-		newFeedCommand(),
+		newFeedCommand(), newSetAddressCommand(),
 		newDrainCommand(), newDiscardCommand(), newAcceptCommand(), newRecoverCommand(), newClockCommand(),
 		newLeaderRegionsCommand(),
 		newBackupCommand(), newRestoreCommand(), newRelocateCommand(), addRuntimeTuning(newBenchCommand()), newVersionCommand(),

@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 const dataDirectory = "/data"
@@ -142,12 +143,17 @@ func TestRelocatedCopyIsAnIndependentCluster(t *testing.T) {
 	})
 }
 
-func TestOneNodeCanChangeItsAddress(t *testing.T) {
+func TestNodeChangesItsAddressOnlyByACommand(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
 		machine := cluster.Machines[0]
 		machine.Shutdown()
 		machine.Address = machine.Name + ":7100"
 		cluster.Seeds = slices.Concat([]string{machine.Address}, cluster.Seeds[1:])
+		if err := machine.TryStart(); err == nil || !strings.Contains(err.Error(), "lamina set-address") {
+			t.Fatalf("error %v; expected a refusal that names `lamina set-address`", err)
+		}
+		machine.SetAddress(machine.Name + ":7200") // a mistake, which a second command corrects
+		machine.SetAddress(cluster.Seeds[0])
 		machine.Start()
 		time.Sleep(10 * time.Second)
 		if !machine.IsReady() {
@@ -203,19 +209,19 @@ func TestCopyWithTheOriginalSeedsRefusesToStart(t *testing.T) {
 	})
 }
 
-// The node that never voted starts without a check, and must not confirm the moves of the others.
+// The node that never voted has no record of the members' addresses.
 func TestCopiedNonVoterConfirmsNoOtherCopy(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
 		addNonVoter(t, original)
 		crashMachines(original.Machines)
 		copied := copyCluster(original)
-		if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "lamina relocate") != 3 {
-			t.Errorf("error %v; expected the 3 voters to refuse their directories and name `lamina relocate`", err)
+		if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "lamina relocate") != 4 {
+			t.Errorf("error %v; expected the 4 nodes to refuse their directories and name `lamina relocate`", err)
 		}
 	})
 }
 
-// Each copy is a clone that waits for its name: it cannot reach its own original, and the others confirm its move.
+// No copy can reach its own original.
 func TestCopyWithTheOriginalSeedsLeadsNoClientToTheOriginal(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
 		copied := copyCluster(original)
@@ -242,5 +248,76 @@ func TestNodeWithAFullDiskStartsWithNewSeeds(t *testing.T) {
 		if err := machine.TryStart(); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+// The original stops in the instant of the copy, so the copy has the bytes of a node that has moved.
+func TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal(t *testing.T) {
+	for name, crashedIndexes := range map[string][]int{"a voter": {0}, "a non-voter": {3}, "no leader": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
+				addNonVoter(t, original)
+				copied := copyCluster(original)
+				for i := range copied.configs {
+					copied.configs[i].Seeds = original.Seeds
+				}
+				for _, index := range crashedIndexes {
+					original.Machines[index].Crash()
+				}
+				for range 2 { // a supervisor restarts the copy
+					if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "lamina relocate") != len(copied.configs) {
+						t.Errorf("error %v; expected every node to refuse its directory", err)
+					}
+					if _, err := findKey(t, copied.connect(t), "first"); err == nil {
+						t.Fatal("a client of the copy read a key, which only the original can serve")
+					}
+					copied.stopNodes()
+				}
+			})
+		})
+	}
+}
+
+func TestCopyWithANewAddressRefusesToStartBesideItsOriginal(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
+		copied := copyCluster(original)
+		for i := range copied.configs {
+			config := &copied.configs[i]
+			config.Seeds = original.Seeds
+			laminatest.RequireNoError(t, store.SetAddress(config.FS, dataDirectory, config.Self.Address))
+		}
+		for range 2 {
+			if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "still runs") != len(copied.configs) {
+				t.Errorf("error %v; expected every node to name its running original", err)
+			}
+			copied.stopNodes()
+		}
+	})
+}
+
+func TestNodeThatHasNotJoinedStartsAtAnyAddress(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		machine := cluster.CreateMachine(storetest.GetZone(0), []wire.Role{wire.RoleStorage})
+		cluster.Network.BlockDials(machine.Host)
+		machine.Start()
+		time.Sleep(3 * time.Second)
+		machine.Shutdown()
+		cluster.Network.Heal()
+		machine.Address = machine.Name + ":7100"
+		machine.Start()
+		waitForStatus(t, cluster, "the node has joined", func(wire.ClusterStatus) bool { return machine.IsReady() })
+	})
+}
+
+func TestOlderDirectoryReplacesItsNodeAfterACommand(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		machine := cluster.Machines[0]
+		snapshot := machine.Disk.CloneAfterPowerLoss(nil)
+		writeKey(t, cluster.Admin, "second")
+		machine.Crash()
+		machine.Disk = snapshot
+		moveMachines(cluster, []*storetest.Machine{machine}, 7100)
+		waitForStatus(t, cluster, "the moved node has joined", func(wire.ClusterStatus) bool { return machine.IsReady() })
+		expectKey(t, cluster.Connect("client", machine.Zone), "second", true)
 	})
 }

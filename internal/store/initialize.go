@@ -129,15 +129,9 @@ func checkRegionLayout(request *wire.BootstrapRequest) error {
 	return nil
 }
 
+// isInitialized also keeps a node that was not a voter from joining a second cluster with the first one's data.
 func (n *Node) isInitialized() bool {
-	return n.sequencer.HasState() || n.locator.GetGroupID() != 0 || n.sequencer.GetContactAddress() != "" ||
-		n.hasFiles(wire.RoleLog) || n.hasFiles(wire.RoleStorage)
-}
-
-// hasFiles keeps a node that was not a voter from joining a second cluster with the first one's data.
-func (n *Node) hasFiles(role wire.Role) bool {
-	names, err := n.config.FS.List(n.getRoleDirectory(role))
-	return err != nil || len(names) > 0
+	return n.sequencer.HasState() || n.locator.GetGroupID() != 0 || n.sequencer.GetContactAddress() != "" || hasData(&n.config)
 }
 
 func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, error) {
@@ -145,13 +139,9 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 	if address := n.sequencer.GetContactAddress(); len(sequencers) == 0 && address != "" {
 		sequencers = []string{address}
 	}
-	mayBeCopy := n.mayBeCopy.Load()
-	if mayBeCopy {
-		sequencers = []string{n.config.Self.Address} // it answers only while it is a voter
-	}
 	return wire.NodeDescription{
 		Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID(),
-		MayBeCopy: mayBeCopy, MissingFormerVoters: n.sequencer.GetMissingFormerVoters(), MissingVoters: n.sequencer.GetMissingVoters(),
+		MissingFormerVoters: n.sequencer.GetMissingFormerVoters(), MissingVoters: n.sequencer.GetMissingVoters(),
 	}, nil
 }
 

@@ -39,18 +39,3 @@ func TestDeletionCommitsOnADiskThatAnotherProgramFilled(t *testing.T) {
 		laminatest.LogExpectedFailure(t, err != nil, fmt.Sprintf("the deletion of all rows returned error %v, expected no error", err))
 	})
 }
-
-// The node stops in the instant of the copy, so the copy has the bytes of a node that has moved.
-func TestCopyWithTheOriginalSeedsReplacesNoNodeOfTheOriginal(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, original *storetest.Cluster) {
-		copied := copyCluster(original)
-		for i := range copied.configs {
-			copied.configs[i].Seeds = original.Seeds
-		}
-		original.Machines[0].Crash()
-		t.Logf("starting the copy: error %v", copied.startNodes(t))
-		time.Sleep(10 * time.Second)
-		_, err := findKey(t, copied.connect(t), "first")
-		laminatest.LogExpectedFailure(t, err == nil, "a copy has replaced a node that is down, and leads its client to the original")
-	})
-}

@@ -15,7 +15,7 @@ func moveMachines(cluster *storetest.Cluster, machines []*storetest.Machine, por
 	crashMachines(machines)
 	cluster.Seeds = slices.Clone(cluster.Seeds)
 	for _, machine := range machines {
-		machine.Address = fmt.Sprintf("%s:%d", machine.Name, port)
+		machine.SetAddress(fmt.Sprintf("%s:%d", machine.Name, port))
 		cluster.Seeds[slices.Index(cluster.Machines, machine)] = machine.Address
 	}
 	for _, machine := range machines {
@@ -53,7 +53,7 @@ func TestTwoVotersCanChangeTheirAddressesTogether(t *testing.T) {
 			for _, index := range movedIndexes {
 				machine := cluster.Machines[index]
 				machine.Crash()
-				machine.Address = fmt.Sprintf("%s:%d", machine.Name, 7100+round)
+				machine.SetAddress(fmt.Sprintf("%s:%d", machine.Name, 7100+round))
 				cluster.Seeds[index] = machine.Address
 			}
 			for _, index := range movedIndexes {

@@ -78,7 +78,7 @@ func TestNodeAtANewAddressFindsVotersInOtherRegions(t *testing.T) {
 		moved := cluster.Machines[1]
 		moved.Shutdown()
 		time.Sleep(5 * time.Second)
-		moved.Address = moved.Host + ":7001"
+		moved.SetAddress(moved.Host + ":7001")
 		moved.Start()
 		waitUntilSettled(t, cluster)
 	})

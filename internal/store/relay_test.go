@@ -152,3 +152,7 @@ func TestFollowerThatOpensNoConnectionDeposesNoLeaderBesideAFailedVoter(t *testi
 		})
 	}
 }
+
+func findFollower(cluster *storetest.Cluster) *storetest.Machine {
+	return cluster.Machines[(slices.Index(cluster.Machines, cluster.FindLeader())+1)%3]
+}

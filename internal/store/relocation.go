@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,14 +25,13 @@ import (
 
 // This file keeps a copy of a cluster away from the original.
 //
-// A copied directory has the original's cluster id, and its sequencer state has
-// the original's addresses. A node would connect to them and pass them on to its
-// clients. A copy differs from the original only in where it runs, so a node whose
-// address has changed, or whose seeds are neither earlier seeds nor members, serves
-// nothing until a seed that has not moved, and has another name, knows the cluster.
-// In a copy there is no such seed, unless it names the original. So a moved node refuses to
-// start while its previous address answers, and names no sequencer but itself until it has registered.
-// Relocate gives a copy its own cluster id, after which TLS refuses every connection to the original.
+// A copied directory has the original's cluster id, and its sequencer state has the original's
+// addresses. A node would connect to them and pass them on to its clients. A copy has the bytes of
+// a node that has moved, so a member's address changes only by a command: SetAddress for a move,
+// and Relocate for a copy, whose own cluster id makes TLS refuse every connection to the original.
+//
+// A copy may also keep its advertised address. So a node whose seeds are neither
+// earlier seeds nor members serves nothing until one of them knows the cluster.
 
 const (
 	addressesFile       = "addresses.json"
@@ -39,12 +39,13 @@ const (
 	originalTimeout     = time.Second
 )
 
-// addressRecord is the content of addressesFile, written at each start, or when a moved node has registered, and then periodically.
+// addressRecord is the content of addressesFile.
 type addressRecord struct {
+	// Address is the only one at which a member may start.
 	Address string   `json:"address"`
 	Seeds   []string `json:"seeds"`
-	// Generation is wire.Node.DirectoryGeneration.
-	Generation uint64 `json:"generation,omitempty"`
+	// PreviousAddress is set from SetAddress until the next start.
+	PreviousAddress string `json:"previous_address,omitempty"`
 	// RelocatedClusterID is the cluster id under which the next start may have any address.
 	RelocatedClusterID string `json:"relocated_cluster_id,omitempty"`
 }
@@ -78,69 +79,71 @@ func readAddressRecord(fs vfs.FS, path string) (addressRecord, error) {
 	return record, nil
 }
 
-// claimAddress records where the node runs, unless its directory may be a copy, and sets config.Self.DirectoryGeneration.
-// If hasMoved, the caller must call recordAddress once the node has registered.
-func claimAddress(config *Config) (hasMoved bool, err error) {
-	previous, err := readAddressRecord(config.FS, config.FS.PathJoin(config.Directory, addressesFile))
-	if err != nil {
-		return false, err
+// claimAddress records where the node runs, unless its directory may be a copy.
+func claimAddress(config *Config) error {
+	path := config.FS.PathJoin(config.Directory, addressesFile)
+	previous, err := readAddressRecord(config.FS, path)
+	if err != nil || (previous.Address == config.Self.Address && previous.PreviousAddress == "" && slices.Equal(previous.Seeds, config.Seeds)) {
+		return err
 	}
-	config.Self.DirectoryGeneration = previous.Generation
-	if previous.Address == config.Self.Address && slices.Equal(previous.Seeds, config.Seeds) {
-		return false, nil
-	}
-	if previous.RelocatedClusterID != config.ClusterID {
-		if hasMoved, err := checkMove(config, previous); hasMoved || err != nil {
-			return hasMoved, err
+	isRelocated := previous.RelocatedClusterID == config.ClusterID
+	if !isRelocated {
+		if err := checkMember(config, previous); err != nil {
+			return err
 		}
 	}
-	if err := recordAddress(config, previous.Generation); err != nil && previous.RelocatedClusterID != "" {
-		return false, err
-	}
-	return false, nil
-}
-
-// recordAddress logs its error. Only a running node frees space on a full disk, and the next start repeats the check.
-func recordAddress(config *Config, generation uint64) error {
-	path := config.FS.PathJoin(config.Directory, addressesFile)
-	err := writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds, Generation: generation})
-	if err != nil {
+	err = writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
+	if err != nil && !isRelocated {
+		// Only a running node frees space on a full disk, and the next start repeats the check.
 		config.Logger.Warn("recording the node's address and seeds failed", "path", path, "error", err)
+		return nil
 	}
 	return err
 }
 
-func checkMove(config *Config, previous addressRecord) (hasMoved bool, err error) {
+// checkMember returns an error if the directory has joined a cluster, and may be a copy.
+func checkMember(config *Config, previous addressRecord) error {
 	addresses, err := sequencer.ReadAddresses(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleSequencer)))
 	if err != nil {
-		return false, fmt.Errorf("open sequencer: %w", err)
+		return fmt.Errorf("open sequencer: %w", err)
 	}
 	if previous.Address == "" {
-		previous = addressRecord{Address: addresses[config.Self.Name], Seeds: config.Seeds}
+		previous.Address, previous.Seeds = addresses[config.Self.Name], config.Seeds
 	}
-	hasNewAddress := previous.Address != "" && previous.Address != config.Self.Address
-	if hasNewAddress && isOriginalRunning(config, previous.Address) {
-		return false, fmt.Errorf("data directory %s is a copy: node %q still runs at its previous address %q. "+
-			"To move that node, stop it first. To run a copy of a cluster, see `lamina relocate --help`", config.Directory, config.Self.Name, previous.Address)
+	groupID, err := readGroupID(config)
+	if err != nil {
+		return err
+	}
+	isMember := groupID != 0 || hasData(config) // Up to release 0.2.0 only a voter stored the group id.
+	if isMember && previous.Address != "" && previous.Address != config.Self.Address {
+		return fmt.Errorf("data directory %[1]s has the address %[2]q, but the node advertises %[3]q. "+
+			"To run a copy of a cluster, see `lamina relocate --help`. If node %[4]q has moved, and will never run on "+
+			"another copy of this directory, run `lamina set-address --data-dir %[1]s --advertise %[3]s`",
+			config.Directory, previous.Address, config.Self.Address, config.Self.Name)
+	}
+	if previous.PreviousAddress != "" && isOriginalRunning(config, previous.PreviousAddress) {
+		return fmt.Errorf("data directory %s is a copy: node %q still runs at its previous address %q. "+
+			"To move that node, stop it first. To run a copy of a cluster, see `lamina relocate --help`", config.Directory, config.Self.Name, previous.PreviousAddress)
 	}
 	memberAddresses := slices.Sorted(maps.Values(addresses))
 	hasKnownSeed := slices.ContainsFunc(config.Seeds, func(seed string) bool {
 		return slices.Contains(previous.Seeds, seed) || slices.Contains(memberAddresses, seed)
 	})
-	if len(addresses) == 0 {
-		groupID, err := readGroupID(config) // 0 unless the directory has joined a cluster
-		return groupID != 0 && hasNewAddress, err
+	if len(addresses) == 0 || len(config.Seeds) == 0 || hasKnownSeed || waitForKnownCluster(config) {
+		return nil
 	}
-	if previous.Address == config.Self.Address && (hasKnownSeed || len(config.Seeds) == 0) {
-		return false, nil
-	}
-	if waitForKnownCluster(config) {
-		return true, nil
-	}
-	return false, fmt.Errorf("data directory %s may be a copy: it was last used at address %q with --join %v, and none of --join %v is another running member of its cluster. "+
-		"If only this node has moved, name such a member in --join. If it is no copy and has not moved, add one of %v to --join. "+
+	return fmt.Errorf("data directory %s may be a copy: it was last used with --join %v, and none of --join %v is another running member of its cluster. "+
+		"If it is no copy, name such a member in --join, or add one of %v. "+
 		"To run a copy of a cluster, or to move all its nodes, see `lamina relocate --help`",
-		config.Directory, previous.Address, previous.Seeds, config.Seeds, memberAddresses)
+		config.Directory, previous.Seeds, config.Seeds, memberAddresses)
+}
+
+// hasData reports whether the log or the storage role has used the directory, or that is unknown.
+func hasData(config *Config) bool {
+	return slices.ContainsFunc([]wire.Role{wire.RoleLog, wire.RoleStorage}, func(role wire.Role) bool {
+		names, err := config.FS.List(config.FS.PathJoin(config.Directory, string(role)))
+		return err != nil || len(names) > 0
+	})
 }
 
 // isOriginalRunning reports whether a node with this node's name answers at address within originalTimeout.
@@ -154,7 +157,7 @@ func isOriginalRunning(config *Config, address string) bool {
 }
 
 // waitForKnownCluster reports whether one of the seeds names sequencers within confirmationTimeout.
-// A seed with this node's name does not count: it is the original of a copy. Nor does one that may be a copy itself.
+// A seed with this node's name does not count: it is the original of a copy.
 func waitForKnownCluster(config *Config) bool {
 	client := rpc.NewClient(config.Dial)
 	defer client.Close()
@@ -165,7 +168,7 @@ func waitForKnownCluster(config *Config) bool {
 		calls.Go(func() {
 			for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, locator.RetryInterval) {
 				description, err := wire.DescribeNode.Call(ctx, client, seed, struct{}{})
-				if err == nil && len(description.Sequencers) > 0 && !description.MayBeCopy && description.Node.Name != config.Self.Name {
+				if err == nil && len(description.Sequencers) > 0 && description.Node.Name != config.Self.Name {
 					cancel()
 				}
 			}
@@ -173,6 +176,28 @@ func waitForKnownCluster(config *Config) bool {
 	}
 	calls.Wait()
 	return errors.Is(ctx.Err(), context.Canceled)
+}
+
+// SetAddress lets the stopped node that owns directory start at address, and at no other.
+func SetAddress(fs vfs.FS, directory, address string) (err error) {
+	if _, err := ReadIdentity(fs, directory); err != nil {
+		return err
+	}
+	lock, err := LockDirectory(fs, directory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	path := fs.PathJoin(directory, addressesFile)
+	record, err := readAddressRecord(fs, path)
+	if err != nil {
+		return err
+	}
+	record.Address, record.PreviousAddress = address, cmp.Or(record.PreviousAddress, record.Address)
+	if record.PreviousAddress == address {
+		record.PreviousAddress = ""
+	}
+	return writeJSON(fs, path, record)
 }
 
 // Relocate assigns the data directory of a stopped node to the cluster with

@@ -62,25 +62,23 @@ func hasOlderNode(ctx context.Context, client *rpc.Client, addresses []string) b
 }
 
 // prepareDirectory makes every check that can refuse a locked directory before it changes anything.
-// hasMoved is that of claimAddress.
-func prepareDirectory(config *Config) (hasMoved bool, err error) {
-	err = errors.Join(
+func prepareDirectory(config *Config) error {
+	err := errors.Join(
 		engine.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleStorage))),
 		commitlog.CheckFormat(config.FS, config.FS.PathJoin(config.Directory, string(wire.RoleLog))),
 	)
 	if err != nil {
-		return false, err
+		return err
 	}
-	hasMoved, err = claimAddress(config)
-	if err != nil {
-		return false, err
+	if err := claimAddress(config); err != nil {
+		return err
 	}
 	if err := raiseDirectoryVersion(config.FS, config.Directory); err != nil {
-		return false, err
+		return err
 	}
 	owner, err := ReadIdentity(config.FS, config.Directory)
 	config.Self.DirectoryID = owner.DirectoryID
-	return hasMoved, err
+	return err
 }
 
 // raiseDirectoryVersion must precede every write in a current format to a locked

@@ -96,9 +96,9 @@ func (r *randomRun) reuseAddress(machine *storetest.Machine) {
 func (r *randomRun) changeAddress(machine *storetest.Machine) {
 	machine.Shutdown()
 	time.Sleep(r.drawDuration(10*time.Millisecond, 10*time.Second))
-	machine.Address = fmt.Sprintf("%s:%d", machine.Host, 7001+len(r.Seeds))
+	machine.SetAddress(fmt.Sprintf("%s:%d", machine.Host, 7001+len(r.Seeds)))
 	r.Seeds = append(r.Seeds, machine.Address)
-	delete(r.diskImages, machine) // with the old address, a node starts only while it can reach a member
+	delete(r.diskImages, machine) // It has the old address.
 	r.logEvent("start %s at %s", machine.Name, machine.Address)
 	machine.Start()
 }

@@ -157,9 +157,6 @@ func (p *planner) planNodes() {
 		if node.IsDown {
 			node.DownVersion = p.Version
 		}
-		if state.report.ProcessID == node.ProcessID {
-			node.DirectoryGeneration = max(node.DirectoryGeneration, state.report.DirectoryGeneration)
-		}
 		p.changes = append(p.changes, wire.Change{PutNode: &node})
 	}
 }
