@@ -30,6 +30,14 @@ func (l *Loop) GetStatistics() Statistics {
 	return l.statistics
 }
 
+// SumBusySeconds returns the sum of the BusyTime of loops.
+func SumBusySeconds(loops []*Loop) (seconds float64) {
+	for _, l := range loops {
+		seconds += l.GetStatistics().BusyTime.Seconds()
+	}
+	return seconds
+}
+
 // Load is the backlog of a Loop.
 type Load struct {
 	QueueLength int

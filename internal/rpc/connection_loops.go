@@ -97,13 +97,8 @@ func (c *ConnectionLoops) GetBusySeconds() (workerSeconds, connectionSeconds flo
 	return workerSeconds, connectionSeconds
 }
 
-// SumBalancedBusySeconds returns the time for which the balanced loops were not sleeping.
-func (s *Server) SumBalancedBusySeconds() (seconds float64) {
-	for _, loop := range s.connectionLoops.balanced {
-		seconds += loop.GetStatistics().BusyTime.Seconds()
-	}
-	return seconds
-}
+// ListBalancedLoops returns the balanced loops of s, on which a role may also run its own jobs.
+func (s *Server) ListBalancedLoops() []*eventloop.Loop { return s.connectionLoops.balanced }
 
 // acquireLoop returns the loop for a new connection, which may be serverLoop. releaseLoop must follow.
 func (c *ConnectionLoops) acquireLoop(serverLoop *eventloop.Loop) *eventloop.Loop {

@@ -83,6 +83,10 @@ func (l *localLink) push(f frame) error {
 		return err
 	}
 	f.payload = append([]byte{}, f.payload...)
+	f, err := decompressFrame(f)
+	if err != nil {
+		return err
+	}
 	peer := l.peer
 	peer.mu.Lock()
 	defer peer.mu.Unlock()

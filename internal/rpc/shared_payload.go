@@ -22,19 +22,5 @@ func (r Reply) SendSharedPartial(payload *SharedPayload) bool {
 	if payload.block == nil {
 		payload.block = AppendCompressed(nil, payload.data)
 	}
-	return r.sendFrame(frame{kind: kindPartialReply | compressedFlag, payload: payload.block})
-}
-
-// SendCompressed is Send for a payload that AppendCompressed has turned into block.
-func (c *Client) SendCompressed(address string, method Method, block []byte) error {
-	connection := c.getConnection(address)
-	if !connection.link.isOnThisHost() {
-		connection.hasSent.Store(true)
-		return connection.link.push(frame{kind: kindRequest | compressedFlag, method: method, payload: block})
-	}
-	payload, err := DecompressBlock(nil, block)
-	if err != nil {
-		return err
-	}
-	return connection.send(method, payload)
+	return r.sendFrame(frame{kind: kindPartialReply | compressedFlag, payload: payload.block, isPacked: true})
 }

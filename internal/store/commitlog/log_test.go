@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
@@ -26,6 +27,8 @@ type fixture struct {
 	log    *Log
 	server *rpc.Server
 	client *rpc.Client
+	// workerLoops applies from the next start.
+	workerLoops []*eventloop.Loop
 
 	logOutput strings.Builder
 }
@@ -59,7 +62,7 @@ func (f *fixture) start() {
 	f.server, f.client = rpc.NewServer(host.Listen(logAddress)), rpc.NewClient(host.Dial)
 	var err error
 	f.log, err = Open(Config{
-		ID: 1, FS: f.disk, Directory: "/", Server: f.server, Client: f.client,
+		ID: 1, FS: f.disk, Directory: "/", Server: f.server, Client: f.client, WorkerLoops: f.workerLoops,
 		GetRelayLayout: func() *relay.Layout { return relay.NewLayout(topology, false) },
 		GetTopology:    func() *wire.Topology { return topology }, Logger: slog.New(slog.NewTextHandler(&f.logOutput, nil)),
 	})

@@ -54,7 +54,7 @@ func (l *Locator) ServeRelay(nodeName string, server *rpc.Server, client *rpc.Cl
 			reply.Fail(err)
 			return
 		}
-		client.Start(request.Destination, request.Method, request.Payload, func(response []byte, err error) {
+		client.StartPacked(request.Destination, request.Method, request.Payload, func(response []byte, err error) {
 			l.recordForwarding(nodeName, request.Destination, err != nil && client.GetConnectionError(request.Destination) != nil)
 			reply.Finish(response, err)
 		})
@@ -122,7 +122,7 @@ func (l *Locator) RouteCall(leader string, method rpc.Method, payload []byte) (s
 		return leader, method, payload
 	}
 	l.ProbeLeader() // detects the return of the direct link, and replaces a relay that has failed
-	request := wire.RelayRequest{Destination: leader, Method: method, Payload: payload}
+	request := wire.RelayRequest{Destination: leader, Method: method, Payload: rpc.PackPayload(nil, payload)}
 	return relay, wire.MethodRelay, request.Encode()
 }
 

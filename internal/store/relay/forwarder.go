@@ -17,6 +17,7 @@ import (
 const gatherDelay = 500 * time.Microsecond
 
 // forwarder passes on the calls of several senders together, so that they share packets in both directions.
+// It does not decompress a request.
 //
 // Invariant: each reply is the destination's answer to that one request, which was forwarded after it
 // arrived. A relay is therefore equivalent to a network that delays or loses messages. A cached or
@@ -35,8 +36,6 @@ type forwarder struct {
 type queuedCall struct {
 	wire.RelayRequest
 	reply rpc.Reply
-	// isCompressed marks a one-way message whose Payload is a compressed block.
-	isCompressed bool
 }
 
 // ServeForwarding lets server be a proxy or a push relay. It forwards through client, and only to store nodes.
@@ -52,13 +51,10 @@ func ServeForwarding(
 		Name: "lamina_store_forwarded_calls_total",
 		Help: "Calls to the sequencer and pushes of slices that this node has forwarded for others.",
 	})
-	server.Handle(wire.MethodForward, func(payload []byte, reply rpc.Reply) { f.queueCall(payload, reply, false) })
-	server.Handle(wire.MethodForwardCompressed, func(payload []byte, reply rpc.Reply) {
-		f.queueCall(payload, reply, true)
-	})
+	server.Handle(wire.MethodForward, f.queueCall)
 }
 
-func (f *forwarder) queueCall(payload []byte, reply rpc.Reply, isCompressed bool) {
+func (f *forwarder) queueCall(payload []byte, reply rpc.Reply) {
 	request, err := wire.DecodeRelayRequest(payload)
 	if err == nil && f.getLayout().FindNode(request.Destination) == nil {
 		err = fmt.Errorf("the relay knows no store node at %q", request.Destination)
@@ -72,7 +68,7 @@ func (f *forwarder) queueCall(payload []byte, reply rpc.Reply, isCompressed bool
 	if len(f.queue) == 0 {
 		f.job.ScheduleAfter(gatherDelay)
 	}
-	f.queue = append(f.queue, queuedCall{request, reply, isCompressed})
+	f.queue = append(f.queue, queuedCall{request, reply})
 }
 
 func (f *forwarder) forwardCalls() {
@@ -82,14 +78,10 @@ func (f *forwarder) forwardCalls() {
 	f.mutex.Unlock()
 	f.forwardedCalls.Add(float64(len(calls)))
 	for _, call := range calls {
-		if call.isCompressed {
-			_ = f.client.SendCompressed(
-				call.Destination,
-				call.Method,
-				call.Payload,
-			) // the sender's probes detect a loss
+		if call.reply.IsOneWay() {
+			_ = f.client.SendPacked(call.Destination, call.Method, call.Payload) // the sender's probes detect a loss
 		} else {
-			f.client.Start(call.Destination, call.Method, call.Payload, call.reply.Finish)
+			f.client.StartPacked(call.Destination, call.Method, call.Payload, call.reply.Finish)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type Layout struct {
 	// groups maps each storage node to some of its zone, which share an order relay. It is empty in a small cluster.
 	// Every list of nodes is sorted by ID.
 	groups          map[wire.NodeID][]*wire.Node
+	groupIndexes    map[wire.NodeID]int
 	storageByRegion map[string][]*wire.Node
 	// proxies has the addresses of the live log nodes of each zone, and with an empty Zone those
 	// of each region. It is empty in a small cluster.
@@ -40,7 +41,7 @@ func NewLayout(topology *wire.Topology, isForced bool) *Layout {
 	l := &Layout{
 		topology: topology, nodesByAddress: make(map[string]*wire.Node, len(topology.Nodes)),
 		groups: map[wire.NodeID][]*wire.Node{}, storageByRegion: map[string][]*wire.Node{},
-		proxies: map[wire.Location][]string{}, isForced: isForced,
+		proxies: map[wire.Location][]string{}, groupIndexes: map[wire.NodeID]int{}, isForced: isForced,
 	}
 	storageByZone, storageCount := map[wire.Location][]*wire.Node{}, 0
 	for i := range topology.Nodes {
@@ -109,9 +110,21 @@ func (l *Layout) addGroups(nodes []*wire.Node) {
 		groups[index%len(groups)] = append(groups[index%len(groups)], node)
 	}
 	for index, node := range nodes {
-		l.groups[node.ID] = groups[index%len(groups)]
+		l.groups[node.ID], l.groupIndexes[node.ID] = groups[index%len(groups)], index%len(groups)
 	}
 }
+
+// GetGroupIndex returns the position of the group of the storage node with id among those of its zone.
+// In a small cluster each node is its own group.
+func (l *Layout) GetGroupIndex(id wire.NodeID) int {
+	if index, hasGroup := l.groupIndexes[id]; hasGroup {
+		return index
+	}
+	return int(id)
+}
+
+// IsForced reports whether a node should behave as in a large and busy cluster.
+func (l *Layout) IsForced() bool { return l.isForced }
 
 func computeSquareRoot(count int) int { return int(math.Sqrt(float64(count))) }
 

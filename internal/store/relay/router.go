@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/rpc"
@@ -48,20 +47,14 @@ func NewProxyRouter(
 		}
 		return nil
 	}
-	return newRouter(client, listProxies, nil, prometheus.CounterOpts{
+	return newRouter(client, listProxies, prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "lamina_store_proxy_calls_total",
 		Help: "Calls to the sequencer that were sent through a proxy, and those of them that were hedged.",
-	})
+	}, []string{"event"}))
 }
 
-func newRouter(
-	client *rpc.Client,
-	listRelays func(string) []string,
-	registerer prometheus.Registerer,
-	counter prometheus.CounterOpts,
-) *Router {
-	r := &Router{client: client, listRelays: listRelays, routes: map[routeKey]*route{}}
-	r.calls = promauto.With(registerer).NewCounterVec(counter, []string{"event"})
+func newRouter(client *rpc.Client, listRelays func(string) []string, calls *prometheus.CounterVec) *Router {
+	r := &Router{client: client, listRelays: listRelays, calls: calls, routes: map[routeKey]*route{}}
 	r.relayedCalls, r.hedgedCalls = r.calls.WithLabelValues("sent"), r.calls.WithLabelValues("hedged")
 	return r
 }
@@ -89,13 +82,11 @@ func (r *Router) Start(destination string, method rpc.Method, payload []byte, do
 	route := r.getRoute(routeKey{destination, method})
 	c := &relayedCall{
 		router: r, route: route, relay: relay, done: done,
-		request: wire.RelayRequest{Destination: destination, Method: method, Payload: payload},
+		request: wire.RelayRequest{Destination: destination, Method: method, Payload: rpc.PackPayload(nil, payload)},
 	}
-	encoded := c.request.Encode()
-	c.request.Payload = encoded[len(encoded)-len(payload):] // the caller may reuse payload
 	c.timer = r.client.GetLoop().NewJob(eventloop.PriorityHigh, c.handleTimeout)
 	c.timer.ScheduleAfter(route.getHedgeDelay())
-	r.client.Start(relay, wire.MethodForward, encoded, c.handleRelayReply)
+	r.client.StartPacked(relay, wire.MethodForward, rpc.PackedPayload{Data: c.request.Encode()}, c.handleRelayReply)
 	if route.countCall() {
 		c.startDirectCall(c.handleSampleReply)
 	}
@@ -128,7 +119,7 @@ type relayedCall struct {
 
 func (c *relayedCall) startDirectCall(done rpc.Callback) {
 	startTime := time.Now()
-	c.router.client.Start(
+	c.router.client.StartPacked(
 		c.request.Destination,
 		c.request.Method,
 		c.request.Payload,

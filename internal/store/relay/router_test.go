@@ -36,7 +36,7 @@ func TestRelaysNeedALargeClusterAndALoad(t *testing.T) {
 				pushes = pushes[1:]
 			}
 			pusher := NewPusher(client, getLayout, sender.ID, nil)
-			pusher.SendPushes(pushes)
+			pusher.SendPushes(pushes, len(pushes))
 			if count := testutil.ToFloat64(pusher.router.relayedCalls); (count > 0) != c.usesRelays {
 				t.Errorf("%+v: %v of %d pushes were relayed", c, count, len(pushes))
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/rpc"
 )
 
 // codecCase tests one message type. Its sample has a different value in each field.
@@ -112,7 +113,7 @@ func listCodecCases() map[string]codecCase {
 		"ReadVersionResponse": newCodecCase(ReadVersionResponse{State: state, GroupID: 6, Term: 7, RaftID: 8, Unchanged: Bitmap{5}, VoterSets: [][]Voter{{{9, "a:1"}, {10, "b:1"}}, {{11, "c:1"}}}},
 			newEncoder((*ReadVersionResponse).Append), DecodeReadVersionResponse),
 		"TermResponse": newCodecCase(TermResponse{RaftID: 7, Term: 8, Leader: "a:1", GroupID: 6}, newEncoder((*TermResponse).Append), DecodeTermResponse),
-		"RelayRequest": newCodecCase(RelayRequest{Destination: "a:1", Method: MethodSubmit, Payload: []byte{1, 2}}, (*RelayRequest).Encode, DecodeRelayRequest),
+		"RelayRequest": newCodecCase(RelayRequest{Destination: "a:1", Method: MethodSubmit, Payload: rpc.PackedPayload{Data: []byte{1, 2}, IsCompressed: true}}, (*RelayRequest).Encode, DecodeRelayRequest),
 		"OrderRecords": newCodecCase([]OrderRecord{
 			{PreviousVersion: 20, Version: 30, MetadataVersion: 7, TrimVersion: 8, Batches: []OrderedBatch{{ID: id, Version: 29, Holders: []NodeID{9}, Routing: routing, Committed: Bitmap{10}}}},
 			{PreviousVersion: 30, Version: 31, Batches: []OrderedBatch{}, Changes: []Change{{Split: high}}},
