@@ -27,15 +27,19 @@ type Model struct {
 	elapsedOffset  time.Duration
 	wallTimeOffset time.Duration
 	clockResets    []kv.ClockReset
+	incarnations   []kv.Incarnation
 	// history holds one snapshot per version, in version order. It is never empty.
 	history      []*snapshot
 	reservations reservationList
 }
 
 // NewModel returns an empty store that, like FoundationDB, offers no capability.
-func NewModel() *Model {
+func NewModel() *Model { return NewModelAbove(0) }
+
+// NewModelAbove is NewModel for a store whose versions exceed firstVersion, as those of a restored cluster do.
+func NewModelAbove(firstVersion kv.Version) *Model {
 	now := time.Now()
-	first := &snapshot{at: kv.ReadVersion{Version: 1, WallTime: now}, rows: newRowTree()}
+	first := &snapshot{at: kv.ReadVersion{Version: firstVersion + 1, WallTime: now}, rows: newRowTree()}
 	return &Model{startTime: now, history: []*snapshot{first}}
 }
 
@@ -74,6 +78,22 @@ func (m *Model) ListClockResets(ctx context.Context, version kv.Version) ([]kv.C
 	defer m.mutex.Unlock()
 	isLater := func(reset kv.ClockReset) bool { return reset.Version > version }
 	return slices.DeleteFunc(slices.Clone(m.clockResets), isLater), checkContext(ctx)
+}
+
+// StartIncarnation acts as `lamina accept-outdated` does, but changes no row.
+func (m *Model) StartIncarnation() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	at := m.appendSnapshot().at
+	m.incarnations = append(m.incarnations, kv.Incarnation{Version: at.Version, StoreTime: at.StoreTime})
+}
+
+// ListIncarnations implements kv.Store.
+func (m *Model) ListIncarnations(ctx context.Context, version kv.Version) ([]kv.Incarnation, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isLater := func(incarnation kv.Incarnation) bool { return incarnation.Version > version }
+	return slices.DeleteFunc(slices.Clone(m.incarnations), isLater), checkContext(ctx)
 }
 
 // ListRows returns the current rows in keyRange.
