@@ -9,6 +9,8 @@
 1. What do the leader's connection loops, self-clocked messages, resident reads and fair queueing do beside 0.3.0?
 2. Do the hard cases of 0.3.0 remain: new tables, overload, a slow leader and the loss of its zone? Does a refill finish, and does one feed follow the peak?
 3. Proxies, the order tree and relayed pushes start at 48 storage nodes. At twice the size, do they work, and what saturates first?
+4. On 1,200 cores, with API and storage nodes of 8 cores, what saturates first on the way to 1,830,000 calls a second, and does fixing it reach that rate?
+5. Does a quarter of the full size, in three sites with packet loss and a bandwidth limit, survive a region's destruction and replacement?
 
 ## The peak: 550,000 calls a second
 
