@@ -33,7 +33,7 @@ func TestAddDoesNotContinueTheStateOfACollidingKey(t *testing.T) {
 	table, add := NewTable(1, ampleBytes), kv.Add{Counters: []kv.Counter{{Delta: 1, Max: 10}}}
 	for key, expected := range []Verdict{Committed, Conflicted} {
 		prepared := Seed(1).PrepareTransactions([]wire.Transaction{*newAddTransaction(encodeKey(key), 1, add)})[0]
-		prepared.readHashes[0], prepared.writeHashes[0], prepared.addHashes[0] = sharedHash, sharedHash, sharedHash
+		prepared.readHashes[0], prepared.writeHashes[0], prepared.adds[0].hash = sharedHash, sharedHash, sharedHash
 		if actual, _ := table.Decide(&prepared, 2); actual != expected {
 			t.Errorf("key %d: verdict %d, expected %d", key, actual, expected)
 		}

@@ -14,11 +14,13 @@ func TestFingerprintCollisionNamesNoKey(t *testing.T) {
 	key, counters := wire.Conflicts{}.Append(encodeKey(1), nil), []kv.Counter{{Delta: 1}}
 	for name, adds := range map[string][]kv.Add{"read": nil, "add": {{Counters: counters}}} {
 		table := NewTable(1, ampleBytes)
-		writer := wire.Transaction{ReadVersion: 1, Writes: key}
-		table.Decide(&Transaction{Transaction: &writer, writeHashes: []uint64{writtenHash}}, 2)
+		table.Decide(&Transaction{readVersion: 1, writes: key, writeHashes: []uint64{writtenHash}}, 2)
 		for hash, expected := range map[uint64]Verdict{writtenHash: Conflicted, collidingHash: TooOld} {
 			reader := Seed(1).PrepareTransactions([]wire.Transaction{{ReadVersion: 1, Reads: key, Adds: adds}})[0]
-			reader.readHashes[0], reader.addHashes = hash, []uint64{hash}
+			reader.readHashes[0] = hash
+			for i := range reader.adds {
+				reader.adds[i].hash = hash
+			}
 			if actual, readIndexes := table.Decide(&reader, 3); actual != expected {
 				t.Errorf("%s of hash %#x: verdict %d %v, expected %d", name, hash, actual, readIndexes, expected)
 			}

@@ -15,14 +15,11 @@ type prefetcher struct {
 	// addresses has those of the buckets, in the order of use. The first requestedCount have been requested.
 	addresses      []uintptr
 	requestedCount int
-	sum            uint64 // keeps the compiler from removing loads
 }
 
-func (p *prefetcher) addBuckets(index *hashIndex, hashes []uint64) {
-	for _, hash := range hashes {
-		found := index.shards[hash%shardCount].getBucket(getFingerprint(hash))
-		p.addresses = append(p.addresses, uintptr(unsafe.Pointer(found)))
-	}
+func (p *prefetcher) addBucket(index *hashIndex, hash uint64) {
+	found := index.shards[hash%shardCount].getBucket(getFingerprint(hash))
+	p.addresses = append(p.addresses, uintptr(unsafe.Pointer(found)))
 }
 
 // requestBuckets requests the next count buckets. An address that a resize has made stale is harmless.
@@ -33,37 +30,37 @@ func (p *prefetcher) requestBuckets(count int) {
 }
 
 // PrefetchKeys brings what Decide needs for transactions into the CPU cache. They must be
-// decided next. It changes speed, never a verdict.
+// decided next, and be a part of one result of PrepareTransactions. It changes speed, never a verdict.
 //
 // Another core has usually written the transactions. Each loop follows one level of their
 // pointers and depends little on the loaded values, so the processor overlaps the misses.
 func (t *Table) PrefetchKeys(transactions []Transaction) {
 	p := &t.prefetcher
 	p.addresses, p.requestedCount = p.addresses[:0], 0
-	var sum uint64
 	for i := range transactions {
-		transaction := &transactions[i]
-		sum += uint64(transaction.ReadVersion) + uint64(len(transaction.Adds)+len(transaction.addKeys))
-		prefetchSlice(transaction.readHashes)
-		prefetchSlice(transaction.writeHashes)
+		prefetchSlice(transactions[i].readHashes)
+		prefetchSlice(transactions[i].adds)
 	}
 	for i := range transactions {
 		transaction := &transactions[i]
-		prefetchSlice(transaction.Writes)
-		prefetchSlice(transaction.Adds)
-		prefetchSlice(transaction.addKeys)
-		p.addBuckets(t.points, transaction.readHashes) // Most written keys are also read.
-		p.addBuckets(t.adds.index, transaction.addHashes)
+		for _, hash := range transaction.readHashes { // Most written keys are also read.
+			p.addBucket(t.points, hash)
+		}
+		for j := range transaction.adds {
+			p.addBucket(t.adds.index, transaction.adds[j].hash)
+			prefetchSlice(transaction.adds[j].state)
+			prefetchSlice(transaction.adds[j].counters)
+		}
+		prefetchSlice(transaction.writes)
 	}
 	p.requestBuckets(bucketLeadCount)
-	for i := range transactions {
-		for j, key := range transactions[i].addKeys {
-			prefetchSlice(key)
-			prefetchSlice(transactions[i].Adds[j].Constants)
-			prefetchSlice(transactions[i].Adds[j].Counters)
-		}
-	}
-	p.sum += sum
+}
+
+// prefetchSpareCapacity requests the memory that later appends to buffer will write.
+func prefetchSpareCapacity[T any](buffer []T) {
+	const leadBytes = 512
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) + uintptr(len(buffer))*unsafe.Sizeof(buffer[0]) + leadBytes
+	cpucache.PrefetchRange(start, start+128)
 }
 
 // prefetchSlice requests the start of elements. The processor itself continues a longer sequential read.

@@ -3,6 +3,7 @@ package conflict
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -12,49 +13,68 @@ const rangeHash = 0
 // Seed selects the hash function of keys. All transactions of a Table must be prepared with one Seed.
 type Seed uint64
 
-// Transaction is a wire.Transaction whose keys are hashed. For point keys, the
-// thread that decides then reads little but the hashes.
+// Transaction has what Decide needs of a wire.Transaction. The thread that decides must fetch
+// each cache line from the core that decoded it, so a batch's data is packed into a few arrays.
 type Transaction struct {
-	*wire.Transaction
+	readVersion   kv.Version
+	reservationID uint64
 	// readHashes and writeHashes have an element for each entry of Reads and of Writes.
 	readHashes, writeHashes []uint64
-	// addHashes and addKeys have one for each of Adds, up to the first that names no point read in ascending order.
-	addHashes                     []uint64
-	addKeys                       [][]byte
-	hasRangeReads, hasRangeWrites bool
+	writes                  wire.Conflicts
+	// adds has an element for each of Adds, up to the first that names no point read in ascending order.
+	adds []preparedAdd
+	// source is needed only for ranges and reservations.
+	source *wire.Transaction
+
+	ChangesMetadata                              bool
+	isReservation, hasRangeReads, hasRangeWrites bool
+}
+
+type preparedAdd struct {
+	hash      uint64
+	state     addState // checkAdd completes it
+	counters  []kv.Counter
+	readIndex int32
+	isWrite   bool
 }
 
 // PrepareTransactions does the part of a verdict that needs no Table, so it may run on
 // any thread. The result refers to transactions.
 func (s Seed) PrepareTransactions(transactions []wire.Transaction) []Transaction {
-	const typicalHashCount = 12
-	prepared, hashes := make([]Transaction, len(transactions)), make([]uint64, 0, typicalHashCount*len(transactions))
-	addCount := 0
+	const typicalHashCount, typicalKeyBytes = 12, 32
+	var addCount, byteCount int
 	for i := range transactions {
-		addCount += len(transactions[i].Adds)
+		addCount, byteCount = addCount+len(transactions[i].Adds), byteCount+len(transactions[i].Writes)
+		for j := range transactions[i].Adds {
+			byteCount += typicalKeyBytes + measureAddState(nil, &transactions[i].Adds[j])
+		}
 	}
-	addKeys, addHashes := make([][]byte, 0, addCount), make([]uint64, 0, addCount)
+	prepared, hashes := make([]Transaction, len(transactions)), make([]uint64, 0, typicalHashCount*len(transactions))
+	adds, data := make([]preparedAdd, 0, addCount), make([]byte, 0, byteCount)
 	for i := range transactions {
-		t := &prepared[i]
-		t.Transaction = &transactions[i]
+		source, t := &transactions[i], &prepared[i]
+		t.source, t.readVersion, t.reservationID = source, source.ReadVersion, source.ReservationID
+		t.ChangesMetadata, t.isReservation = source.ChangesMetadata, source.IsReservation
 		var begin, end []byte
-		for reads := t.Reads; len(reads) > 0; {
+		for reads := source.Reads; len(reads) > 0; {
 			begin, end, reads = reads.DecodeNext()
 			hash := s.hashEntry(begin, end)
-			if len(addKeys) < len(t.Adds) && t.Adds[len(addKeys)].ReadIndex == len(hashes) && hash != rangeHash {
-				addKeys, addHashes = append(addKeys, begin), append(addHashes, hash)
+			if len(adds) < len(source.Adds) && source.Adds[len(adds)].ReadIndex == len(hashes) && hash != rangeHash {
+				add := &source.Adds[len(adds)]
+				data = appendAddState(data, begin, add)
+				adds = append(adds, preparedAdd{hash, takeElements(&data), add.Counters, int32(len(hashes)), add.IsWrite()})
 			}
 			hashes = append(hashes, hash)
 			t.hasRangeReads = t.hasRangeReads || hash == rangeHash
 		}
-		t.readHashes = takeElements(&hashes)
-		t.addKeys, t.addHashes = takeElements(&addKeys), takeElements(&addHashes)
-		for writes := t.Writes; len(writes) > 0; {
+		t.readHashes, t.adds = takeElements(&hashes), takeElements(&adds)
+		for writes := source.Writes; len(writes) > 0; {
 			begin, end, writes = writes.DecodeNext()
 			hashes = append(hashes, s.hashEntry(begin, end))
 			t.hasRangeWrites = t.hasRangeWrites || len(end) > 0
 		}
-		t.writeHashes = takeElements(&hashes)
+		data = append(data, source.Writes...)
+		t.writeHashes, t.writes = takeElements(&hashes), takeElements(&data)
 	}
 	return prepared
 }
