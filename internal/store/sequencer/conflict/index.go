@@ -63,29 +63,18 @@ func (s *shard) getBucket(fingerprint uint64) *bucket {
 
 func (s *shard) getPosition(entry uint64) uint64 { return s.base + entry>>32 }
 
-// findWay returns the index of the first entry with fingerprint, or else of the last entry.
-// It has no branch that depends on the bucket's fill, which a processor cannot predict.
-func (b *bucket) findWay(fingerprint uint64) int {
-	// Subtracting 2 sets the top bit only if at most the flags differ.
-	match := func(entry uint64) uint64 { return (uint64(uint32(entry^fingerprint)) - 2) >> 63 }
-	return bits.TrailingZeros64(match(b[0]) | match(b[1])<<1 | match(b[2])<<2 | match(b[3])<<3 |
-		match(b[4])<<4 | match(b[5])<<5 | match(b[6])<<6 | 1<<(wayCount-1))
-}
-
 // findLast returns the position and the flag of the last record of hash, or after if that is higher.
 // If the record may have been evicted, position is an upper bound and hasFlag is false.
 func (x *hashIndex) findLast(hash, after uint64) (position uint64, hasFlag bool) {
 	s, fingerprint := &x.shards[hash%shardCount], getFingerprint(hash)
-	b := s.getBucket(fingerprint)
-	if s.getPosition(b[0]) <= after {
-		return after, false
-	}
-	entry := b[b.findWay(fingerprint)]
-	if position = s.getPosition(entry); position <= after {
-		return after, false
-	}
-	if entry&fingerprintMask == fingerprint {
-		return position, entry&flagBit != 0
+	for _, entry := range s.getBucket(fingerprint) {
+		position = s.getPosition(entry)
+		if position <= after {
+			return after, false
+		}
+		if entry&fingerprintMask == fingerprint {
+			return position, entry&flagBit != 0
+		}
 	}
 	return max(after, s.base, min(position, s.lastEvicted)), false
 }
@@ -100,17 +89,15 @@ func (x *hashIndex) add(hash, position uint64, hasFlag bool) {
 	if hasFlag {
 		entry |= flagBit
 	}
-	// Each entry moves back by one, up to the earlier one of hash or else the last.
+	// Each entry moves back by one, up to the first that is obsolete.
 	b := s.getBucket(fingerprint)
-	way := b.findWay(fingerprint)
-	removed := b[way]
-	for ; way > 0; way-- {
-		b[way] = b[way-1]
+	for way := range b {
+		entry, b[way] = b[way], entry
+		if entry&fingerprintMask == fingerprint || entry>>32 == 0 || s.getPosition(entry) <= x.floor {
+			return
+		}
 	}
-	b[0] = entry
-	if s.getPosition(removed) > max(x.floor, s.base) && removed&fingerprintMask != fingerprint {
-		x.handleOverflow(s, removed)
-	}
+	x.handleOverflow(s, entry)
 }
 
 // handleOverflow grows s until it has room for entry, or else evicts entry.
