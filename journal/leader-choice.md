@@ -14,7 +14,7 @@ Every voter measures the same facts and returns them with the leader's probe. Pa
 
 | Question | Chosen | Rejected, by reasoning unless a figure is given |
 |---|---|---|
-| Speed of a machine | The mean lateness of a timer at random times, times the share of the process's cores that it leaves idle | Commit latency or the loop's queue: only the leader has that load, so the role would circle. Steal time in `/proc/stat`: it misses SIGSTOP, CPU limits and other programs. A fixed period: it can lock to the stops |
+| Speed of a machine | The mean lateness of a timer at random times, times the share of the process's cores that it leaves idle | Commit latency or the loop's queue: only the leader has that load, so the role would circle. Steal time alone: it misses SIGSTOP, CPU limits and other programs. A fixed period: it can lock to the stops |
 | Comparison | Classes relative to the fastest voter, in a fixed order | Pairwise rules ("return unless slower, leave if much slower") have a cycle with delays of 33, 30 and 10 ms in three regions |
 | Reach | A count of the nodes that answer, always measured | Probing only while a node is down is free, but a transfer for speed could then choose a voter that is cut off |
 | Minimum interval | The former leader reports that it has transferred recently | A minimum age of the term would keep a slow machine that has just won an election. A replicated time needs a record before the transfer |
@@ -48,11 +48,22 @@ At full size those 5 s built a backlog that took 6 s more to clear, so the hold 
 - With the zone's processes frozen, the p99 was 17 ms before the fault and 14 ms from 10 s into it.
 - If clients still reached the zone's API node, 109 of 30,900 attempts timed out after those 10 s, because the generator returned to any node that answered `GET /`. With `/ready`, which load balancers use, none did. That changes the generator, not the server. A cut-off node still holds each call until its deadline: it cannot tell its isolation from a failover, in which a quick refusal would use up the SDKs' retries.
 
+## Steal time
+
+The timer [missed a host that withheld half of the cores](bugs/leader-stays-under-steal.md), since Go runs an expired timer on any core. These are machines with 8 cores in one run of 05845af, at 550,000 and 1,400,000 calls a second:
+
+| Stolen cores | Timer's delay (ms) | Median bare round trip to the machine (ms) | Delay now (ms) |
+|---|---|---|---|
+| Under 0.5 | 0.4 to 0.8 | 2 to 7 | The same |
+| About 2.5 | 0.5 to 0.9 | 5 to 15 | 4.5 |
+| About 4 | 1.0 to 2.6 | 9 to 15 | 10 |
+
+A machine's steal time hardly followed its load: each wake-up waits for the host too, and idle followers lost as much as the leader. So it is comparable between voters. The delay is now at least 10 ms × s ÷ (1 − s) for a stolen share s, which roughly fits the round trips. One measure keeps one policy, and placement and the status see such machines too. Beside a quiet voter, a leader leaves once a quarter of its cores has been stolen for 10 s.
+
 ## What remains
 
 - With one of three voters down, [a leader that accepts no connection](bugs/leader-accepts-no-connection.md) still serves no new client. No choice of leader helps, since the client reaches only one voter.
-- The margin of 2 ms for 10 s is not calibrated against a hypervisor's steal time. It was first 3 s, which the bursts of busy hosts would probably have outlasted.
-- A first region that fails repeatedly regains the role each time, at most every 10 s. Each failure then stalls commits for an election, 0.4 s when measured. The return has no backoff.
+- Each failure of the first region stalls commits for an election, 0.4 s when measured. Returns back off from the third in 10 minutes, but a restart of the voters forgets the count, and changes of the list count too.
 - If all machines slow down together, the leader may notice first, and transfer once for no gain.
 - A new leader starts placement's measurements anew.
 - The count does not weigh nodes, and does not include API nodes.

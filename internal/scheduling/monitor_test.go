@@ -13,14 +13,16 @@ func TestMonitorCountsOnlyLastingDelaysThatTheProcessDoesNotCause(t *testing.T) 
 	const millisecond, coreCount = time.Millisecond, 4
 	for name, test := range map[string]struct {
 		// The process is stopped for the first stopDuration of each period.
-		stopDuration, period time.Duration
-		busyCoreCount        time.Duration
-		minDelay, maxDelay   time.Duration
+		stopDuration, period         time.Duration
+		busyCoreCount, stolenPercent time.Duration
+		minDelay, maxDelay           time.Duration
 	}{
-		"never stopped":            {0, time.Second, 0, 0, 0},
-		"stopped for 80 of 100 ms": {80 * millisecond, 100 * millisecond, 0, 10 * millisecond, 80 * millisecond},
-		"one pause of 5 s":         {5 * time.Second, time.Hour, 0, 0, 0},
-		"delayed by its own work":  {80 * millisecond, 100 * millisecond, coreCount, 0, 0},
+		"never stopped":                             {0, time.Second, 0, 0, 0, 0},
+		"stopped for 80 of 100 ms":                  {80 * millisecond, 100 * millisecond, 0, 0, 10 * millisecond, 80 * millisecond},
+		"one pause of 5 s":                          {5 * time.Second, time.Hour, 0, 0, 0, 0},
+		"delayed by its own work":                   {80 * millisecond, 100 * millisecond, coreCount, 0, 0, 0},
+		"busy, with punctual timers and steal time": {0, time.Second, coreCount / 2, 50, 9 * millisecond, 11 * millisecond},
+		"little steal time":                         {0, time.Second, 0, 5, 0, millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -30,8 +32,9 @@ func TestMonitorCountsOnlyLastingDelaysThatTheProcessDoesNotCause(t *testing.T) 
 					return wait.Sleep(ctx, interval+max(0, test.stopDuration-offset))
 				}
 				readCPUTime := func() time.Duration { return time.Since(startTime) * test.busyCoreCount }
+				readStealTime := func() time.Duration { return time.Since(startTime) * test.stolenPercent / 100 }
 				var monitor Monitor
-				go monitor.runWindows(t.Context(), environment{sleep, readCPUTime, coreCount})
+				go monitor.runWindows(t.Context(), environment{sleep, readCPUTime, readStealTime, coreCount})
 				time.Sleep(3 * time.Second)
 				for range 20 {
 					time.Sleep(500 * millisecond)

@@ -31,6 +31,12 @@ const (
 	// Only clients of a leader can show that it does so again.
 	refusalRetention time.Duration = 10 * time.Minute
 
+	// Each failure of the leader's region stalls commits. So from the third return to an earlier
+	// region within returnRetention, each multiplies HoldDuration by returnBackoffFactor.
+	returnRetention       time.Duration = 10 * time.Minute
+	returnBackoffFactor   time.Duration = 4
+	maxReturnBackoffCount int           = 3
+
 	// A scheduling delay is worth a transfer within a region from slowMargin, and to a later one from stallMargin.
 	slowMargin  time.Duration = 2 * time.Millisecond
 	stallMargin time.Duration = 20 * time.Millisecond
@@ -61,6 +67,8 @@ type Facts struct {
 	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// HasRecentTransfer means that the voter has started a MinTransferInterval, which has not ended.
 	HasRecentTransfer bool `json:"has_recent_transfer,omitempty"`
+	// ReturnCount counts the voter's transfers to an earlier region in the last returnRetention.
+	ReturnCount int `json:"return_count,omitempty"`
 }
 
 // Voter is the leader's view of itself or of a responsive voter.
@@ -136,6 +144,7 @@ type Policy struct {
 	// These are the times of this voter's last transfer, of the last one that
 	// has started a MinTransferInterval, and of the last RecordRefusal.
 	transferTime, intervalStartTime, refusalTime time.Time
+	returnTimes                                  []time.Time // of its transfers to an earlier region
 	// betterTimes holds, by Raft id, since when each follower has outranked this voter as the leader of term.
 	betterTimes map[uint64]time.Time
 	term        uint64
@@ -143,8 +152,9 @@ type Policy struct {
 
 // BuildFacts adds the voter's past transfers to its measurements.
 func (p *Policy) BuildFacts(reachedNodeCount int, schedulingDelay time.Duration, now time.Time) Facts {
+	p.returnTimes = slices.DeleteFunc(p.returnTimes, func(returnTime time.Time) bool { return now.Sub(returnTime) >= returnRetention })
 	return Facts{
-		ReachedNodeCount: reachedNodeCount, SchedulingDelay: schedulingDelay,
+		ReachedNodeCount: reachedNodeCount, SchedulingDelay: schedulingDelay, ReturnCount: len(p.returnTimes),
 		HasRefusedConnections: now.Sub(p.refusalTime) < refusalRetention,
 		HasRecentTransfer:     now.Sub(p.intervalStartTime) < MinTransferInterval,
 	}
@@ -153,6 +163,9 @@ func (p *Policy) BuildFacts(reachedNodeCount int, schedulingDelay time.Duration,
 // RecordTransfer notes that this voter has started a transfer.
 func (p *Policy) RecordTransfer(reason Reason, now time.Time) {
 	p.transferTime = now
+	if reason == ReasonRegion {
+		p.returnTimes = append(p.returnTimes, now)
+	}
 	if reason != ReasonRegion && reason != ReasonRemoval && reason != ReasonShutdown {
 		p.intervalStartTime = now
 	}
@@ -181,10 +194,25 @@ func (p *Policy) PlanTransfer(term uint64, leader Voter, followers []Voter, now 
 
 	best := findBest(voters, minDelay)
 	_, deciding := compareRanks(best, leader, minDelay)
+	if deciding.reason == ReasonRegion {
+		deciding.holdDuration = computeReturnHoldDuration(leader, followers)
+	}
 	betterTime, isBetter := betterTimes[best.RaftID]
 	mayTransfer := now.Sub(p.transferTime) >= retryInterval && (!isInInterval || deciding.reason == ReasonRegion)
 	if !isBetter || now.Sub(betterTime) < deciding.holdDuration || !mayTransfer {
 		return Voter{}, ""
 	}
 	return best, deciding.reason
+}
+
+// computeReturnHoldDuration counts the returns of all voters, since any of them may have won the last election.
+func computeReturnHoldDuration(leader Voter, followers []Voter) time.Duration {
+	returnCount, duration := leader.ReturnCount, HoldDuration
+	for _, voter := range followers {
+		returnCount += voter.ReturnCount
+	}
+	for range min(returnCount-1, maxReturnBackoffCount) {
+		duration *= returnBackoffFactor
+	}
+	return duration
 }

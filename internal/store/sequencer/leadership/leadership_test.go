@@ -146,6 +146,26 @@ func TestReturnToTheFirstRegionDoesNotWaitForTheInterval(t *testing.T) {
 	g.expectTransfers(t, 0, ReasonReach, ReasonRegion)
 }
 
+func TestReturnsToARegionThatKeepsFailingBackOff(t *testing.T) {
+	g := newGroup(newVoter(9, 0, 0), newVoter(9, 1, 0), newVoter(9, 1, 0))
+	expectReturnAfter := func(electedIndex int, holdDuration time.Duration) {
+		t.Helper()
+		g.runFor(retryInterval)
+		g.leaderIndex, g.reasons = electedIndex, append(g.reasons, "election")
+		g.runFor(holdDuration)
+		hasWaited := g.leaderIndex == electedIndex
+		g.runFor(stepInterval)
+		if !hasWaited || g.leaderIndex != 0 {
+			t.Fatalf("voter %d leads after %q, expected a return to voter 0 after %v", g.leaderIndex, g.reasons, holdDuration)
+		}
+	}
+	for index, seconds := range []time.Duration{3, 3, 12, 48, 192, 192} {
+		expectReturnAfter(1+index%2, seconds*time.Second)
+	}
+	g.runFor(returnRetention)
+	expectReturnAfter(1, HoldDuration)
+}
+
 func TestVoterThatRefusedConnectionsDoesNotRegainTheRoleAtOnce(t *testing.T) {
 	g := newGroup(newVoter(9, 1, 0), newVoter(9, 0, 0))
 	g.policies[1].RecordRefusal(g.now)
