@@ -62,8 +62,21 @@ larger batches. The deciding thread is then saturated, while the connection loop
 | Corrections, and the work for each batch | 110 to 150 |
 | Raft, applying the record, and replies | 90 to 110 |
 
-Most of it is cache and TLB misses, which one core cannot overlap further. The next steps are to encode an add's state
-on the connection loop, and to look up and insert a record's keys in parallel, with only its repeated keys serial.
+Most of it is cache and TLB misses, which one core cannot overlap further.
+
+## On separate machines
+
+With 1,200 cores (05845af), the deciding thread saturated first, at 385,000 transactions a second. It took 1.8 µs of CPU time for each, and the host withheld up to 29% of its time. The profile was flat: 21% Raft and replies, 21% adds, 17% fetching transactions from other cores, 11% waiting to request buckets.
+
+`BenchmarkOrderPayments` has other threads decode the batches, as in production. Median ns for each transaction, six alternating runs on a busy machine:
+
+| Change | Commit | |
+|---|---|---|
+| None | 05845af | 912, 905, 845, 907, 915, 786 |
+| The connection loop encodes an add's state, and packs a batch into four arrays. Corrections share blocks | ffd0099 | **696, 614, 626, 717, 600, 643** |
+| A bucket is searched with no branch on its fill | 6e11d45, since removed | 582, 606, 656, 668, 647, 659 |
+
+A second thread for the large index was not built. By the profile it would take 33% of the work and return 8%, for two more hops. Compressing each record once for all followers would save about 5%.
 
 ## Wrong guesses
 
