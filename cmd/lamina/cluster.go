@@ -40,6 +40,7 @@ func newClusterCommand() *cobra.Command {
 	flags.IntVar(&options.APINodeCount, "api-nodes", 3, "number of API nodes")
 	flags.IntVar(&options.StoreNodeCount, "store-nodes", 6, "number of store nodes")
 	flags.IntVar(&options.RegionCount, "regions", 0, "number of regions, 1 or 3 (default: that of the last run, or 1)")
+	flags.IntSliceVar(&options.ReplicaCounts, "replicas", nil, "replicas in each of three regions, such as 2,2,2, or 2,2,0 with a witness (default: those of the last run, or 1,1,1)")
 	flags.IntVar(&options.BasePort, "base-port", 8000, "API node i listens on 127.0.0.1 at this port plus i")
 	flags.StringVar(&options.Directory, "data-dir", "", "directory for data, logs, certificates and nodes.json (required)")
 	flags.StringVar(&backupURL, "backup-url", "", "directory or s3://BUCKET/PREFIX for a continuous backup (default: a directory in --data-dir, used once a table asks for it)")

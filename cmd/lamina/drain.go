@@ -19,21 +19,21 @@ func newDrainCommand() *cobra.Command {
 	var target targetOptions
 	var skipsWait bool
 	command := &cobra.Command{
-		Use:   "drain NAME",
-		Short: "Move all data and roles off a store node, up or down, and remove it from the cluster",
-		Args:  requireOneArgument,
-		RunE: func(command *cobra.Command, arguments []string) error {
+		Use:   "drain NAME...",
+		Short: "Move all data and roles off store nodes, up or down, and remove them from the cluster",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
 			return target.runWithCluster(command, func(ctx context.Context, connection *store.Connection) error {
-				name := arguments[0]
-				if err := startDrain(ctx, connection, name, target.timeout); err != nil {
-					return err
+				for _, name := range names {
+					if err := startDrain(ctx, connection, name, target.timeout); err != nil {
+						return fmt.Errorf("%s: %w", name, err)
+					}
+					command.Printf("Draining %s. The drain continues if this command ends.\n", name)
 				}
-				command.Printf("Draining %s. The drain continues if this command ends.\n", name)
-				if skipsWait {
-					return nil
-				}
-				if err := waitForRemoval(ctx, command, connection, name, target.timeout); err != nil {
-					return fmt.Errorf("the drain continues, but this command has stopped waiting for it: %w", err)
+				for i := 0; i < len(names) && !skipsWait; i++ {
+					if err := waitForRemoval(ctx, command, connection, names[i], target.timeout); err != nil {
+						return fmt.Errorf("the drain continues, but this command has stopped waiting for it: %w", err)
+					}
 				}
 				return nil
 			})

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/beacon-ledger/lamina/internal/store"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -35,6 +36,10 @@ func newInitCommand() *cobra.Command {
 				command.Println("Created a cluster without replication. It keeps one copy of the data, even if more nodes join.")
 			} else {
 				command.Printf("Created a cluster of %d store nodes.\n", len(options.seeds))
+			}
+			regions, err := locator.CallLeader(ctx, connection.Locator, wire.SetRegions, wire.RegionsRequest{})
+			if err == nil && len(regions) > 0 { // the cluster exists in any case
+				command.Println(describeRegions(regions))
 			}
 			return nil
 		},

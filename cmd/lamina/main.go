@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(), newCertsCommand(), newStatusCommand(), newVerifyCommand(), newLookupCommand(),
 		newFeedCommand(),
 		newDrainCommand(), newDiscardCommand(), newAcceptCommand(), newRecoverCommand(), newClockCommand(),
+		newRegionsCommand(),
 		newLeaderRegionsCommand(),
 		newBackupCommand(), newRestoreCommand(), newRelocateCommand(), addRuntimeTuning(newBenchCommand()), newVersionCommand(),
 	)

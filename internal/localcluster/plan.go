@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/beacon-ledger/lamina/internal/store/placement"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -28,7 +29,10 @@ type Options struct {
 	StoreNodeCount int
 	// RegionCount is 1 for a cluster without regions, or 3. 0 selects that of the last run, or else 1.
 	RegionCount int
-	BasePort    int
+	// ReplicaCounts, unless it is nil, holds the replicas in each of three regions. In a new cluster,
+	// the nodes of a region with none lack the storage role.
+	ReplicaCounts []int
+	BasePort      int
 	// APIArguments and StoreArguments are appended to each node's command line.
 	APIArguments, StoreArguments []string
 	// PrepareDirectory, unless it is nil, runs once Directory is checked and locked, before any node starts.
@@ -45,10 +49,39 @@ func (o *Options) validate() error {
 		return errors.New("--regions must be 1 or 3; of two regions, one would hold a majority of the voters")
 	case o.RegionCount > o.StoreNodeCount:
 		return errors.New("--regions 3 needs at least 3 --store-nodes")
+	case o.ReplicaCounts != nil && (len(o.ReplicaCounts) != wire.MinRegionCount || o.RegionCount == 1):
+		return errors.New("--replicas needs a count for each of three regions, such as 2,2,0")
 	case o.BasePort < 1 || o.BasePort+portCount > 1<<16:
 		return fmt.Errorf("--base-port must be between 1 and %d, because the cluster uses %d ports", 1<<16-portCount, portCount)
 	}
+	if err := placement.CheckReplicaCounts(o.listRegions()); err != nil {
+		return fmt.Errorf("--replicas: %w", err)
+	}
+	for index, count := range o.ReplicaCounts {
+		if minCount := (max(1, count)-1)*wire.MinRegionCount + index + 1; o.StoreNodeCount < minCount {
+			return fmt.Errorf("--replicas needs at least %d --store-nodes for %s", minCount, getRegionName(index))
+		}
+	}
 	return nil
+}
+
+func getRegionName(index int) string { return fmt.Sprintf("region-%d", 1+index%wire.MinRegionCount) }
+
+// listRegions returns the regions of o.ReplicaCounts.
+func (o *Options) listRegions() (regions []wire.Region) {
+	for index, count := range o.ReplicaCounts {
+		regions = append(regions, wire.Region{Name: getRegionName(index), ReplicaCount: count})
+	}
+	return regions
+}
+
+// isWitness reports whether the store node at index is in a region that was created as a witness.
+func (o *Options) isWitness(index int, previous []Node) bool {
+	index %= wire.MinRegionCount
+	if len(previous) > 0 {
+		return index < len(previous) && !slices.Contains(previous[index].Roles, "storage")
+	}
+	return o.ReplicaCounts != nil && o.ReplicaCounts[index] == 0
 }
 
 // validateRestart checks o against the store nodes of the previous run.
@@ -56,8 +89,8 @@ func (o *Options) validateRestart(previous []Node) error {
 	if len(previous) == 1 && o.StoreNodeCount > 1 {
 		return fmt.Errorf("the cluster in %s was created without replication; pass --store-nodes 1, or use a new --data-dir", o.Directory)
 	}
-	if count := o.getRegionCount(previous); o.RegionCount != 0 && o.RegionCount != count {
-		return fmt.Errorf("the cluster in %s was created with --regions %d; omit --regions, or use a new --data-dir",
+	if count := o.getRegionCount(previous); (o.RegionCount != 0 && o.RegionCount != count) || len(o.ReplicaCounts) > count {
+		return fmt.Errorf("the cluster in %s was created with --regions %d; omit --regions and --replicas, or use a new --data-dir",
 			o.Directory, count)
 	}
 	for index, node := range slices.Backward(previous) {
@@ -83,7 +116,7 @@ func (o *Options) getAddress(portOffset int) string {
 func (o *Options) getRegionCount(previous []Node) int {
 	switch {
 	case len(previous) == 0:
-		return max(1, o.RegionCount)
+		return max(1, o.RegionCount, len(o.ReplicaCounts))
 	case previous[0].Region == "":
 		return 1
 	default:
@@ -126,7 +159,7 @@ func (o *Options) planNodes(previous []Node) ([]Node, error) {
 	addNode := func(command string, index int, node Node, arguments ...string) {
 		node.Name, node.Zone = fmt.Sprintf("%s-%d", command, index), fmt.Sprintf("zone-%c", 'a'+index/regionCount%zoneCount)
 		if regionCount > 1 {
-			node.Region = fmt.Sprintf("region-%d", 1+index%regionCount)
+			node.Region = getRegionName(index)
 			node.Zone, arguments = node.Region+"-"+node.Zone, append([]string{"--region", node.Region}, arguments...)
 		}
 		node.AdminAddress = adminAddresses[len(nodes)]
@@ -144,6 +177,9 @@ func (o *Options) planNodes(previous []Node) ([]Node, error) {
 		roles := []string{"sequencer", "log", "storage"}
 		if i >= sequencerCount {
 			roles = roles[1:]
+		}
+		if o.isWitness(i, previous) {
+			roles = roles[:len(roles)-1]
 		}
 		directory := filepath.Join(o.Directory, fmt.Sprintf("store-%d", i))
 		addNode("store", i, Node{Roles: roles, Address: address, DataDir: directory},

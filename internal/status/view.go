@@ -130,7 +130,14 @@ func (r *Report) listFacts() (facts []health.Fact) {
 func formatRegions(regions []wire.RegionStatus) string {
 	var names, losses []string
 	for _, region := range regions {
-		names = append(names, region.Name)
+		switch count := region.ReplicaCount; {
+		case count == nil:
+			names = append(names, region.Name+" (not listed)")
+		case *count == 0:
+			names = append(names, region.Name+" (witness)")
+		default:
+			names = append(names, fmt.Sprintf("%s (%s)", region.Name, english.Plural(*count, "replica", "")))
+		}
 		if !region.CanBeLost {
 			losses = append(losses, fmt.Sprintf("%s cannot be lost now (%s)", region.Name, region.Risk))
 		}

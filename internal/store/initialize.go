@@ -119,12 +119,9 @@ func planCluster(nodes []wire.Node) (wire.BootstrapRequest, error) {
 // checkRegionLayout refuses a cluster that has several regions, but would not survive the loss of each.
 func checkRegionLayout(request *wire.BootstrapRequest) error {
 	topology := new(wire.Topology).Apply(request.Genesis)
-	var voterNames []string
-	for _, voter := range request.Voters {
-		voterNames = append(voterNames, voter.Name)
-	}
-	if risk := placement.DescribeLayoutRisk(topology, voterNames); risk != "" && len(topology.ListLeaderRegions()) > 1 {
-		return fmt.Errorf("%s; list equal numbers of store nodes of each role in three regions", risk)
+	risk := placement.DescribeLayoutRisk(topology, placement.ListNames(request.Voters))
+	if risk != "" && len(topology.ListLeaderRegions()) > 1 {
+		return fmt.Errorf("%s; list equal numbers of store nodes in three regions, of which one may lack the storage role", risk)
 	}
 	return nil
 }

@@ -44,10 +44,11 @@ func TestClusterGainsRegionsAndOutlivesItsFirst(t *testing.T) {
 			waitUntilSettled(t, cluster)
 		}
 		addRegion("second")
-		waitForText("surviving the loss of one takes three")
+		waitForText(`node store-3 cannot join, because the cluster does not span its region "second"`)
 		addRegion("third")
 		addRegion("second")
 		addRegion("third")
+		cluster.SetRegions(wire.RegionsRequest{Regions: storetest.NameRegions("first", "second", "third")})
 		time.Sleep(5 * time.Second)
 		waitUntilSettled(t, cluster)
 		if status := cluster.GetStatus(); !isFullyHealthy(status) || !status.Regions[0].CanBeLost {
@@ -62,6 +63,7 @@ func TestClusterGainsRegionsAndOutlivesItsFirst(t *testing.T) {
 		}
 		waitForText("keeps its vote until a third region has a store node")
 		addRegion("fourth")
+		cluster.SetRegions(wire.RegionsRequest{Regions: storetest.NameRegions("second", "third", "fourth")})
 		waitUntilSettled(t, cluster)
 		for _, key := range keys {
 			expectKey(t, cluster.Admin, key, true)

@@ -62,15 +62,29 @@ func TestLargeCluster(t *testing.T) {
 // runSeedsOnLayouts runs runRounds under the history workload, on one of layouts for each seed.
 func runSeedsOnLayouts(t *testing.T, seedCount uint64, layouts []storetest.Options, runRounds func(*randomRun)) {
 	runSeeds(t, seedCount, func(t *testing.T, seed uint64) {
-		r := &randomRun{random: rand.New(rand.NewPCG(seed, 5)), diskImages: map[*storetest.Machine][]diskImage{}}
-		options := layouts[seed%uint64(len(layouts))]
-		options.Seed, options.SyncLatency = seed, r.drawDuration(200*time.Microsecond, 10*time.Millisecond)
-		options.Policy = placement.Policy{RebuildDelay: r.drawDuration(2*time.Second, 20*time.Second), MaxRangeBytes: drawElement(r, []int64{64 << 10, 0})}
-		options.ForcesRelays = shouldForceRelays(seed + 1)
-		r.system = startSystem(t, options, max(2, options.RegionCount), table.Config{})
-		t.Cleanup(r.operations.Wait)
-		r.startWorkload(seed, 0)
-		runRounds(r)
-		r.checkResults()
+		runOnLayout(t, seed, layouts[seed%uint64(len(layouts))], nil, runRounds)
 	})
+}
+
+// runOnLayout runs and checks a backup too, unless backups is nil.
+func runOnLayout(t *testing.T, seed uint64, options storetest.Options, backups *backupCheck, runRounds func(*randomRun)) {
+	r := &randomRun{random: rand.New(rand.NewPCG(seed, 5)), diskImages: map[*storetest.Machine][]diskImage{}, backups: backups}
+	options.Seed, options.SyncLatency = seed, r.drawDuration(200*time.Microsecond, 10*time.Millisecond)
+	options.Policy = placement.Policy{RebuildDelay: r.drawDuration(2*time.Second, 20*time.Second), MaxRangeBytes: drawElement(r, []int64{64 << 10, 0})}
+	options.ForcesRelays = shouldForceRelays(seed + 1)
+	var config table.Config
+	if backups != nil {
+		config.Backup.Location = backups.location
+	}
+	r.system = startSystem(t, options, max(2, options.RegionCount), config)
+	t.Cleanup(r.operations.Wait)
+	r.startWorkload(seed, 0)
+	if backups != nil {
+		defer backups.start(r.system)()
+	}
+	runRounds(r)
+	r.checkResults()
+	if backups != nil {
+		backups.checkResults(r)
+	}
 }

@@ -26,6 +26,8 @@ const (
 	// deadlineMargin is the time by which a response may follow the request's deadline.
 	deadlineMargin = 100 * time.Millisecond
 	clientCount    = 5
+	// From fixedSeedCount on, one seed in regionalSeedInterval spans regions.
+	regionalSeedInterval = 7
 	// maxRolloverCount bounds the generations of stream shards in the long round.
 	maxRolloverCount = 10
 	// shortStreamRetention applies to runs whose outages are far shorter.
@@ -79,6 +81,11 @@ func runSeed(t *testing.T, seed uint64) {
 	if options.NodeCount == 12 {
 		options.StorageNodeCount = 6
 	}
+	if seed >= fixedSeedCount && seed%regionalSeedInterval == 0 {
+		layout := replicaLayouts[seed/regionalSeedInterval%uint64(len(replicaLayouts))]
+		options.NodeCount, options.StorageNodeCount = layout.NodeCount, layout.StorageNodeCount
+		options.RegionCount, options.ReplicaCounts = layout.RegionCount, layout.ReplicaCounts
+	}
 	if r.drawChance(15) {
 		options.Policy = placement.Policy{}
 	}
@@ -95,6 +102,9 @@ func runSeed(t *testing.T, seed uint64) {
 	}
 	r.system = startSystem(t, options, 2+r.random.IntN(2), config)
 	t.Cleanup(r.operations.Wait)
+	if options.RegionCount > 0 {
+		r.SetRoundTrips(drawElement(r, regionRoundTrips))
+	}
 	r.logEvent("%+v, shard age %v, chunk size %d", options, config.ShardMaxAge, config.ChunkSize)
 	r.startWorkload(seed, config.StreamRetention)
 	if r.backups != nil {

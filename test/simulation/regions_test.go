@@ -40,9 +40,7 @@ var regionRoundTrips = []storetest.RoundTrips{
 
 func TestLossOfARegion(t *testing.T) {
 	runSeedsOnLayouts(t, *regionSeedCount, regionLayouts, func(r *randomRun) {
-		r.requireSuccess("CreateTable", `{"TableName":"`+probeTable+`","BillingMode":"PAY_PER_REQUEST",`+
-			`"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],`+
-			`"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`)
+		r.createProbeTable()
 		r.SetRoundTrips(drawElement(r, regionRoundTrips))
 		r.setLeaderRegion(storetest.GetRegion(r.random.IntN(regionCount)))
 		r.splitRanges()
@@ -99,7 +97,9 @@ func (r *randomRun) setLeaderRegion(region string) {
 func (r *randomRun) waitUntilLossIsTolerated(region string) {
 	r.waitUntil("the status allows the loss of "+region, recoveryTimeout, func() bool {
 		status, err := r.fetchStatus()
-		return err == nil && slices.Contains(status.Regions, wire.RegionStatus{Name: region, CanBeLost: true})
+		return err == nil && slices.ContainsFunc(status.Regions, func(other wire.RegionStatus) bool {
+			return other.Name == region && other.CanBeLost
+		})
 	})
 }
 
@@ -230,6 +230,12 @@ func (r *randomRun) destroyRegion(region string) (replace func()) {
 			node.startProcess()
 		}
 	}
+}
+
+func (r *randomRun) createProbeTable() {
+	r.requireSuccess("CreateTable", `{"TableName":"`+probeTable+`","BillingMode":"PAY_PER_REQUEST",`+
+		`"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],`+
+		`"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`)
 }
 
 func (r *randomRun) sendProbe(node *apiNode) (history.Response, error) {

@@ -29,6 +29,14 @@ func (c *Client) isRegional(topology *wire.Topology) bool {
 	return topology.SpansRegions && c.location.Region != ""
 }
 
+// getMinReadHedgeDelay returns 0 if a hedge finds a second replica in the client's region.
+func (c *Client) getMinReadHedgeDelay(topology *wire.Topology) time.Duration {
+	if topology.GetRegionReplicaCount(c.location.Region) > 1 {
+		return 0
+	}
+	return minRemoteHedgeDelay
+}
+
 // getPeerGroup returns the peerhealth group of node, which may be nil: its region if that is remote, or else "".
 func (c *Client) getPeerGroup(node *wire.Node) string {
 	if node != nil && c.location.IsRemote(node) {

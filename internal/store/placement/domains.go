@@ -29,37 +29,61 @@ func (c *cluster) countDomains(nodes []*nodeState) int {
 	return len(domains)
 }
 
+func (c *cluster) acceptsReplicas(node *nodeState) bool { return c.Topology.AcceptsReplicas(node.Node) }
+
 func (c *cluster) countStorageDomains() int {
-	return c.countDomains(selectMatches(c.nodes, func(node *nodeState) bool {
-		return node.HasRole(wire.RoleStorage) && !node.IsDraining
-	}))
+	return c.countDomains(selectMatches(c.nodes, c.acceptsReplicas))
 }
 
-// getOverlap ranks node by the count of ids in its failure domain, and then by the count in its zone.
+// hasExtraReplicas reports whether the regions ask for more replicas than the replication factor. Only
+// those up to that factor are rebuilt in another region, so the loss of a region adds no load to the others.
+func (c *cluster) hasExtraReplicas() bool { return c.replicaCount > c.Topology.ReplicationFactor }
+
+// countExcessInRegion returns how many more of ids are in the region of node than the layout asks for. It may be negative.
+func (c *cluster) countExcessInRegion(ids []wire.NodeID, node *nodeState) int {
+	return c.countInDomain(ids, node.Region) - node.regionReplicaCount
+}
+
+// isRegionFull reports whether a replica on node, beside others, would be an extra one in the wrong region.
+func (c *cluster) isRegionFull(others []wire.NodeID, node *nodeState) bool {
+	return c.hasExtraReplicas() && len(others) >= c.Topology.ReplicationFactor && c.countExcessInRegion(others, node) >= 0
+}
+
+// getOverlap ranks node as a replica beside ids: by the excess of its region,
+// then by the count of ids in its failure domain, and then by the count in its zone.
 func (c *cluster) getOverlap(ids []wire.NodeID, node *nodeState) int {
-	overlap := 0
+	zoneCount, regionCount, base := 0, 0, len(ids)+1
 	for _, id := range ids {
-		switch other := c.findNode(id); {
-		case other.Zone == node.Zone:
-			overlap += len(ids) + 2
-		case c.Topology.SpansRegions && other.Region == node.Region:
-			overlap += len(ids) + 1
+		other := c.findNode(id)
+		if other.Zone == node.Zone {
+			zoneCount++
+		}
+		if c.Topology.SpansRegions && other.Region == node.Region {
+			regionCount++
 		}
 	}
-	return overlap
+	return (max(0, regionCount+1-node.regionReplicaCount)*base+regionCount)*base + zoneCount
 }
 
-// isConcentrated reports whether r has more replicas in the domain of id than domainCount domains make necessary.
+// isConcentrated reports whether r has more replicas in the domain of id than the layout, or domainCount domains, make necessary.
 func (c *cluster) isConcentrated(r *rangeState, id wire.NodeID, domainCount int) bool {
-	maxCount := max(1, len(r.Replicas)+1-min(domainCount, c.Topology.ReplicationFactor))
+	if node := c.findNode(id); c.hasExtraReplicas() || node.regionReplicaCount == 0 {
+		return c.countExcessInRegion(r.Replicas, node) > 0
+	}
+	maxCount := max(1, len(r.Replicas)+1-min(domainCount, c.replicaCount))
 	return c.countInDomain(r.Replicas, c.getDomain(id)) > maxCount
 }
 
 // isConfinedToRegion reports whether replicas would be a full set in one region. No range gets such a set,
 // even if the storage nodes of all other regions are absent: writes are refused first.
 func (p *planner) isConfinedToRegion(replicas []wire.NodeID) bool {
-	return p.hasStorageInSeveralRegions && len(replicas) >= max(2, p.Topology.ReplicationFactor) &&
-		p.isInOneDomain(replicas)
+	return p.hasStorageInSeveralRegions && len(replicas) >= max(2, p.replicaCount) && p.isInOneDomain(replicas)
+}
+
+// isCurrentInSeveralRegions reports whether the cluster spans regions, and two have a current copy of r among ids.
+func (c *cluster) isCurrentInSeveralRegions(r *rangeState, ids []wire.NodeID) bool {
+	current := selectMatches(ids, func(id wire.NodeID) bool { return c.hasCurrentCopy(r, id) })
+	return c.Topology.SpansRegions && len(current) > 0 && !c.isInOneDomain(current)
 }
 
 func (c *cluster) countConcentratedRanges() int {
@@ -75,12 +99,18 @@ func DescribeLayoutRisk(topology *wire.Topology, voterNames []string) string {
 	if topology.ReplicationFactor == 1 {
 		return ""
 	}
-	if regions := topology.ListLeaderRegions(); !topology.SpansRegions && len(regions) > 0 {
+	regions := selectMatches(topology.ListLeaderRegions(), func(region string) bool {
+		return slices.ContainsFunc(topology.Nodes, func(node wire.Node) bool { return node.Region == region && !node.IsDraining })
+	})
+	if !topology.SpansRegions && len(regions) > 0 {
 		if index := slices.IndexFunc(topology.Nodes, func(node wire.Node) bool { return node.Region == "" }); index >= 0 {
 			return fmt.Sprintf("node %s has no region, but other store nodes have one", topology.Nodes[index].Name)
 		}
+		if len(regions) == wire.MinRegionCount {
+			return fmt.Sprintf("the store nodes are in the regions %q, but `lamina regions` has not listed them", regions)
+		}
 		if len(regions) > 1 {
-			return fmt.Sprintf("the store nodes are in the regions %q, but surviving the loss of one takes three", regions)
+			return fmt.Sprintf("the store nodes are in the regions %q, but surviving the loss of one takes three, and no more", regions)
 		}
 	}
 	totals, domainCounts, countsByDomain := map[string]int{}, map[string]int{}, map[string]map[string]int{}
@@ -91,7 +121,7 @@ func DescribeLayoutRisk(topology *wire.Topology, voterNames []string) string {
 		}
 		for part, isPresent := range map[string]bool{
 			"voter": slices.Contains(voterNames, node.Name), "log": node.AcceptsBatches(),
-			"storage": node.HasRole(wire.RoleStorage) && !node.IsDraining,
+			"storage": topology.AcceptsReplicas(&node),
 		} {
 			if isPresent {
 				totals[part]++
@@ -116,8 +146,10 @@ func DescribeLayoutRisk(topology *wire.Topology, voterNames []string) string {
 				"so the loss of that %[1]s stops writes", kind, domain, counts["log"], totals["log"], minBatchCopies)
 		}
 	}
-	if topology.SpansRegions && domainCounts["storage"] < wire.MinRegionCount {
-		return "only two regions have storage nodes, so after the loss of either the commit log fills and writes stop"
+	for _, region := range topology.Regions {
+		if count := countsByDomain[region.Name]["storage"]; count < region.ReplicaCount {
+			return fmt.Sprintf("region %s has %d storage nodes for %d replicas", region.Name, count, region.ReplicaCount)
+		}
 	}
 	return ""
 }
@@ -167,7 +199,11 @@ func (c *cluster) describeRegions() (statuses []wire.RegionStatus) {
 	regions := c.Topology.ListLeaderRegions()
 	for i := 0; i < len(regions) && len(regions) > 1; i++ {
 		risk := c.describeRegionLoss(regions[i])
-		statuses = append(statuses, wire.RegionStatus{Name: regions[i], CanBeLost: risk == "", Risk: risk})
+		status := wire.RegionStatus{Name: regions[i], CanBeLost: risk == "", Risk: risk}
+		if region := c.Topology.FindRegion(regions[i]); region != nil {
+			status.ReplicaCount = new(region.ReplicaCount)
+		}
+		statuses = append(statuses, status)
 	}
 	return statuses
 }

@@ -21,6 +21,7 @@ func newRegionalModel(t *testing.T) *model {
 		}
 	}
 	m.state.ActiveVoterNames, m.state.TargetVoterCount = m.state.VoterNames, 5
+	m.runFor(planInterval) // which records the regions
 	return m
 }
 
@@ -168,7 +169,9 @@ func TestLayoutRiskIsDescribed(t *testing.T) {
 		"x/a y/b x/c y/d x/e y/f": `the store nodes are in the regions ["x" "y"]`,
 		"x/a y/b z/c x/d x/e z/f": "region x has 3 of the 5 sequencer voters, so the loss of that region stops",
 		"x/a y/b z/c x/d z/e":     "",
-		"x/a y/b z/C x/d y/e z/F": "only two regions have storage nodes",
+		"x/a y/b z/C x/d y/e z/F": "",
+		"x/a y/b z/C x/d y/E z/F": "region y has 1 storage nodes for 2 replicas",
+		"x/a y/b z/c x/d y/e w/f": "the store nodes are in the regions",
 	} {
 		nodes := parseNodes(locations)
 		var names []string

@@ -98,7 +98,7 @@ func (c *cluster) isAnyRangeSpreading(keys [][]byte) bool {
 	nodeCount := countMatches(c.nodes, func(node *nodeState) bool {
 		return node.HasRole(wire.RoleStorage) && !node.IsDown && !c.needsEvacuation(node)
 	})
-	return nodeCount > c.Topology.ReplicationFactor && slices.ContainsFunc(keys, func(key []byte) bool {
+	return nodeCount > c.replicaCount && slices.ContainsFunc(keys, func(key []byte) bool {
 		r := c.findRange(key)
 		return r != nil && c.isBeingSpread(r)
 	})

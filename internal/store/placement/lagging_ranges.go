@@ -35,11 +35,15 @@ type storagePressure struct {
 	needsAllCommits bool
 }
 
-// getStoragePressure ignores the worst replica of a range that has another, and those that catch up after a failure.
+// countIgnoredReplicas returns how many of replicaCount may lag with no throttling. That is
+// one region of three equal ones. The others are in two regions, in every valid layout.
+func countIgnoredReplicas(replicaCount int) int { return max(1, replicaCount/wire.MinRegionCount) }
+
+// getStoragePressure ignores the worst replicas of a range that has others, and those that catch up after a failure.
 func (c *cluster) getStoragePressure() (result storagePressure) {
 	var signals []signal
 	isRecovering := func(s signal) bool { return !s.node.hasCaughtUp && !math.IsInf(s.pressure, 1) }
-	hasAllowance := countMatches(c.nodes, c.isFollowing) > minNodesPerReplica*c.Topology.ReplicationFactor
+	hasAllowance := c.countFollowingNodes() > minNodesPerReplica*c.replicaCount
 	result.needsAllCommits = !hasAllowance
 	for _, r := range c.ranges {
 		signals = signals[:0]
@@ -52,7 +56,7 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 			continue
 		}
 		slices.SortFunc(signals, compareSignals)
-		index := max(0, len(signals)-2)
+		index := max(0, len(signals)-1-countIgnoredReplicas(len(signals)))
 		for index > 0 && isRecovering(signals[index]) {
 			index--
 		}
@@ -72,6 +76,11 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 	return result
 }
 
+// countFollowingNodes omits the nodes of a witness, which may have the storage role.
+func (c *cluster) countFollowingNodes() int {
+	return countMatches(c.nodes, func(node *nodeState) bool { return node.regionReplicaCount > 0 && c.isFollowing(node) })
+}
+
 func (p *storagePressure) addLaggingNodes(signals []signal) {
 	for _, s := range signals {
 		if s.pressure >= backgroundPressure && !p.laggingNodes.Contains(s.node.ID) {
@@ -86,7 +95,7 @@ func (c *cluster) chooseScope(pressure *storagePressure) uint8 {
 	if pressure.laggingNodes == "" || pressure.needsAllCommits {
 		return 0
 	}
-	shared := wire.Admission{LaggingNodes: pressure.laggingNodes, MinLaggingReplicas: 2}
+	shared := wire.Admission{LaggingNodes: pressure.laggingNodes, MinLaggingReplicas: uint8(countIgnoredReplicas(c.replicaCount) + 1)}
 	lagging := selectMatches(c.nodes, func(node *nodeState) bool { return pressure.laggingNodes.Contains(node.ID) })
 	hasMostlyOtherWrites := func(node *nodeState) bool {
 		var sharedWrites, totalWrites float64
@@ -98,7 +107,7 @@ func (c *cluster) chooseScope(pressure *storagePressure) uint8 {
 		}
 		return 2*sharedWrites <= totalWrites
 	}
-	switch nodeCount := countMatches(c.nodes, c.isFollowing); {
+	switch nodeCount := c.countFollowingNodes(); {
 	case len(lagging)*sharedRangesNodeDivisor <= nodeCount && !slices.ContainsFunc(lagging, hasMostlyOtherWrites):
 		return shared.MinLaggingReplicas
 	case len(lagging)*allRangesNodeDivisor <= nodeCount:

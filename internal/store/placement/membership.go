@@ -11,8 +11,8 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// NewGenesis returns the first changes of a cluster. They number nodes from 1
-// and assign the whole key space to replicationFactor of their storage nodes.
+// NewGenesis returns the first changes of a cluster. They number nodes from 1, record
+// the result of ChooseRegions, and assign the whole key space to storage nodes.
 func NewGenesis(nodes []wire.Node, replicationFactor int) []wire.Change {
 	changes := []wire.Change{{Initialize: replicationFactor}}
 	var candidates []wire.Node
@@ -23,8 +23,11 @@ func NewGenesis(nodes []wire.Node, replicationFactor int) []wire.Change {
 			candidates = append(candidates, node)
 		}
 	}
-	assignment := &wire.KeyRange{Begin: []byte{}}
-	for _, node := range ChooseAcrossDomains(candidates, min(replicationFactor, len(candidates))) {
+	if regions := ChooseRegions(nodes); regions != nil {
+		changes = append(changes, wire.Change{Regions: regions})
+	}
+	assignment, replicaCount := &wire.KeyRange{Begin: []byte{}}, new(wire.Topology).Apply(changes).GetReplicaCount()
+	for _, node := range ChooseAcrossDomains(candidates, min(replicaCount, len(candidates))) {
 		assignment.Replicas = append(assignment.Replicas, node.ID)
 	}
 	return append(changes, wire.Change{Assign: assignment})
@@ -64,6 +67,9 @@ func (c *cluster) checkRegistration(node *wire.Node) error {
 // planRegistration requires that node has answered at its address.
 func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, error) {
 	if err := c.checkRegistration(&node); err != nil {
+		return 0, nil, err
+	}
+	if err := c.admitRegion(&node); err != nil {
 		return 0, nil, err
 	}
 	node.ID, node.IsDown, node.IsDraining, node.GrownEpoch = c.Topology.LastNodeID+1, false, false, 0
@@ -120,6 +126,10 @@ func (c *cluster) planDrain(name string) ([]wire.Change, error) {
 		count := c.countOthersWithRole(state, role)
 		if known.HasRole(role) && count < c.Topology.ReplicationFactor {
 			return nil, rpc.Refusef("draining %q would leave %d %s nodes for %d copies; add a node first", name, count, role, c.Topology.ReplicationFactor)
+		}
+		if err := c.checkRegionWithout(state, role); err != nil && !known.IsDown {
+			// The error is no refusal: the caller retries, since the node may have just failed.
+			return nil, fmt.Errorf("without %q, %v; add a node there first, or change the layout with `lamina regions`", name, err)
 		}
 	}
 	if known.HasRole(wire.RoleLog) && (!known.IsDown || c.isLive(state)) && !state.isLogFailing() {

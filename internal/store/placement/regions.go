@@ -2,12 +2,33 @@ package placement
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
+
+// This file decides which regions a cluster spans. A new node joins only in one of them,
+// so a misspelt region changes nothing. Any other node waits, until an operator lists its region.
+
+const (
+	maxRegionReplicaCount int = 3
+	// witnessedReplicaCount is the least count of replicas in a region beside a
+	// witness. After the other region's loss, the log is trimmed only on two copies.
+	witnessedReplicaCount int = minDurableCopies
+	// waitingNodeTimeout exceeds the interval in which a refused node repeats its registration.
+	waitingNodeTimeout time.Duration = 5 * time.Second
+)
+
+// waitingNode is a running node whose registration was refused for its region.
+type waitingNode struct {
+	wire.Node
+	refusalTime time.Time
+}
 
 // CheckLocation returns an error unless node can be in one cluster with others. An entry
 // with node's name is ignored. Nodes may lack a region only while the others do not span
@@ -30,30 +51,238 @@ func CheckLocation(node *wire.Node, others []wire.Node) error {
 	return nil
 }
 
-func (c *Controller) setLeaderRegions(ctx context.Context, regions []string) (order []string, err error) {
-	err = c.proposeChanges(ctx, func(current *cluster, proposal *wire.Proposal) (err error) {
-		proposal.Changes, err = planLeaderRegions(current.Topology, regions)
-		order = current.Topology.Apply(proposal.Changes).ListLeaderRegions()
-		return err
-	})
-	return order, err
+// admitRegion returns a refusal, and remembers node, unless its region belongs to the cluster.
+func (c *cluster) admitRegion(node *wire.Node) error {
+	delete(c.waitingNodes, node.Name)
+	known := c.Topology.FindNodeByName(node.Name)
+	isNeighbor := func(other *nodeState) bool {
+		return !other.IsDraining && (other.Region == node.Region || (other.Zone == node.Zone && node.Zone != ""))
+	}
+	switch {
+	case known != nil && known.Region == node.Region:
+		return nil
+	case c.Topology.SpansRegions:
+		if c.Topology.FindRegion(node.Region) != nil {
+			return nil
+		}
+	case known != nil || node.Region == "" || slices.ContainsFunc(c.nodes, isNeighbor):
+		return nil // a rolling restart gives a cluster its first region
+	}
+	c.waitingNodes[node.Name] = waitingNode{*node, c.now}
+	return rpc.Refusef("%s; correct its --region, or list that region with `lamina regions`", describeWaitingNode(node))
 }
 
-func planLeaderRegions(topology *wire.Topology, regions []string) ([]wire.Change, error) {
-	known := topology.ListLeaderRegions()
-	if len(known) == 0 {
-		return nil, rpc.Refusef("the cluster has no regions; start its store nodes with --region")
+func describeWaitingNode(node *wire.Node) string {
+	return fmt.Sprintf("node %s cannot join, because the cluster does not span its region %q", node.Name, node.Region)
+}
+
+// listWaitingNodes returns the nodes that admitRegion has refused recently, sorted by name.
+func (c *cluster) listWaitingNodes() (nodes []wire.Node) {
+	maps.DeleteFunc(c.waitingNodes, func(_ string, node waitingNode) bool {
+		return c.now.Sub(node.refusalTime) > waitingNodeTimeout
+	})
+	for _, name := range slices.Sorted(maps.Keys(c.waitingNodes)) {
+		nodes = append(nodes, c.waitingNodes[name].Node)
 	}
-	for index, region := range regions {
-		if !slices.Contains(known, region) {
-			return nil, rpc.Refusef("no store node is in region %q; the regions are %q", region, known)
-		}
-		if slices.Contains(regions[:index], region) {
-			return nil, rpc.Refusef("region %q is listed twice", region)
+	return nodes
+}
+
+// ChooseRegions returns the regions of nodes with their default counts of replicas, or nil unless there are three.
+func ChooseRegions(nodes []wire.Node) []wire.Region {
+	var regions []wire.Region
+	for _, node := range nodes {
+		region := wire.Region{Name: node.Region, ReplicaCount: wire.KeepReplicaCount}
+		if node.Region == "" {
+			return nil
+		} else if !node.IsDraining && !slices.Contains(regions, region) {
+			regions = append(regions, region)
 		}
 	}
-	if len(regions) == 0 || slices.Equal(regions, topology.LeaderRegions) {
+	if len(regions) != wire.MinRegionCount {
+		return nil
+	}
+	return addDefaultCounts(regions, nodes)
+}
+
+// addDefaultCounts makes a region with no storage node a witness. Another gets as many
+// replicas as the fewest of a listed one, and at least as many as the layout needs.
+func addDefaultCounts(regions []wire.Region, nodes []wire.Node) []wire.Region {
+	regions = slices.Clone(regions)
+	var listedCounts []int
+	minCount := 1
+	for i := range regions {
+		region := &regions[i]
+		hasStorage := slices.ContainsFunc(nodes, func(node wire.Node) bool {
+			return node.Region == region.Name && node.HasRole(wire.RoleStorage) && !node.IsDraining
+		})
+		if region.ReplicaCount == wire.KeepReplicaCount && !hasStorage {
+			region.ReplicaCount = 0
+		}
+		if region.ReplicaCount == 0 {
+			minCount = witnessedReplicaCount
+		} else if region.ReplicaCount > 0 {
+			listedCounts = append(listedCounts, region.ReplicaCount)
+		}
+	}
+	if len(listedCounts) > 0 {
+		minCount = max(minCount, slices.Min(listedCounts))
+	}
+	for i := range regions {
+		if regions[i].ReplicaCount == wire.KeepReplicaCount {
+			regions[i].ReplicaCount = minCount
+		}
+	}
+	return regions
+}
+
+// CheckReplicaCounts returns an error unless three regions with these counts of replicas survive the loss of each.
+func CheckReplicaCounts(regions []wire.Region) error {
+	witnessCount := countMatches(regions, func(region wire.Region) bool { return region.ReplicaCount == 0 })
+	for _, region := range regions {
+		switch count := region.ReplicaCount; {
+		case count < 0 || count > maxRegionReplicaCount:
+			return fmt.Errorf("region %s cannot have %d replicas; choose 0 to %d", region.Name, count, maxRegionReplicaCount)
+		case witnessCount > 1:
+			return fmt.Errorf("the layout %v has replicas in fewer than two regions, so the loss of a region loses data", regions)
+		case witnessCount == 1 && count > 0 && count < witnessedReplicaCount:
+			return fmt.Errorf("region %s needs %d replicas beside a witness, because it has the only ones after the other region's loss",
+				region.Name, witnessedReplicaCount)
+		}
+	}
+	return nil
+}
+
+func (c *Controller) setRegions(ctx context.Context, request wire.RegionsRequest) (regions []wire.Region, err error) {
+	err = c.proposeChanges(ctx, func(current *cluster, proposal *wire.Proposal) (err error) {
+		proposal.Changes, err = current.planRegions(request)
+		regions = current.Topology.Apply(proposal.Changes).Regions
+		return err
+	})
+	return regions, err
+}
+
+// planRegions records the regions of request, and drains the nodes of all others.
+func (c *cluster) planRegions(request wire.RegionsRequest) ([]wire.Change, error) {
+	if len(request.Regions) == 0 {
 		return nil, nil
 	}
-	return []wire.Change{{LeaderRegions: regions}}, nil
+	changes, err := c.buildRegionChanges(request)
+	switch {
+	case err == nil:
+		return changes, nil
+	case c.isLeaderNew():
+		return nil, errNewLeader // it may not know every waiting node
+	default:
+		return nil, rpc.Refusef("%v", err)
+	}
+}
+
+func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change, error) {
+	if c.Topology.ReplicationFactor == 1 {
+		return nil, errors.New("the cluster was created without replication, so it cannot span regions")
+	}
+	isListed := func(name string) bool {
+		return slices.ContainsFunc(request.Regions, func(region wire.Region) bool { return region.Name == name })
+	}
+	// remaining holds the nodes that the cluster has once the drains have ended and the waiting nodes have joined.
+	remaining := selectMatches(c.listWaitingNodes(), func(node wire.Node) bool { return isListed(node.Region) })
+	var drains []wire.Change
+	for _, node := range c.Topology.Nodes {
+		switch {
+		case node.IsDraining || slices.ContainsFunc(remaining, func(other wire.Node) bool { return other.Name == node.Name }):
+		case node.Region == "":
+			return nil, fmt.Errorf("node %s has no region; restart each store node with --region first", node.Name)
+		case isListed(node.Region):
+			remaining = append(remaining, node)
+		default:
+			node.IsDraining = true
+			drains = append(drains, wire.Change{PutNode: &node})
+		}
+	}
+	regions, err := c.resolveRegions(request.Regions, remaining)
+	if err == nil {
+		err = c.checkLayout(regions, remaining)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(request.DrainedRegions, isListed); index >= 0 {
+		return nil, fmt.Errorf("region %s is both listed and drained", request.DrainedRegions[index])
+	}
+	for _, drain := range drains {
+		if region := drain.PutNode.Region; !slices.Contains(request.DrainedRegions, region) {
+			return nil, fmt.Errorf("region %s has store nodes, but is not listed; to remove them for good, add --drain %[1]s", region)
+		}
+	}
+	return append(drains, wire.Change{Regions: regions}), nil
+}
+
+// resolveRegions replaces each wire.KeepReplicaCount in requested.
+func (c *cluster) resolveRegions(requested []wire.Region, nodes []wire.Node) ([]wire.Region, error) {
+	regions := slices.Clone(requested)
+	for index, region := range requested {
+		if !slices.ContainsFunc(nodes, func(node wire.Node) bool { return node.Region == region.Name }) {
+			return nil, fmt.Errorf("no store node is in region %q; check the name, and start its nodes first", region.Name)
+		}
+		if slices.ContainsFunc(requested[:index], func(other wire.Region) bool { return other.Name == region.Name }) {
+			return nil, fmt.Errorf("region %q is listed twice", region.Name)
+		}
+		if known := c.Topology.FindRegion(region.Name); known != nil && region.ReplicaCount == wire.KeepReplicaCount {
+			regions[index] = *known
+		}
+	}
+	switch factor := c.Topology.ReplicationFactor; {
+	case len(regions) == wire.MinRegionCount:
+		regions = addDefaultCounts(regions, nodes)
+		return regions, CheckReplicaCounts(regions)
+	case len(regions) > 1:
+		return nil, fmt.Errorf("%d regions are listed; list three to survive the loss of any, or one", len(regions))
+	case requested[0].ReplicaCount != wire.KeepReplicaCount && requested[0].ReplicaCount != factor:
+		return nil, fmt.Errorf("a cluster in one region has %d replicas", factor)
+	default:
+		return regions, nil
+	}
+}
+
+// checkLayout returns an error unless nodes suffice for regions, and survive the loss of each of three.
+func (c *cluster) checkLayout(regions []wire.Region, nodes []wire.Node) error {
+	factor := c.Topology.ReplicationFactor
+	if len(nodes) < c.TargetVoterCount {
+		return fmt.Errorf("the listed regions have %d store nodes for %d voters; add nodes first", len(nodes), c.TargetVoterCount)
+	}
+	for _, role := range []wire.Role{wire.RoleLog, wire.RoleStorage} {
+		if count := countMatches(nodes, func(node wire.Node) bool { return node.HasRole(role) }); count < factor {
+			return fmt.Errorf("the listed regions have %d %s nodes for %d copies; add nodes first", count, role, factor)
+		}
+	}
+	if len(regions) == 1 {
+		return nil
+	}
+	topology := &wire.Topology{ReplicationFactor: factor, Regions: regions, SpansRegions: true, Nodes: nodes}
+	if risk := DescribeLayoutRisk(topology, ListNames(ChooseAcrossDomains(nodes, c.TargetVoterCount))); risk != "" {
+		return fmt.Errorf("with the layout %v, %s; add store nodes first", regions, risk)
+	}
+	return nil
+}
+
+// planFirstRegions records the regions of a cluster whose members have been restarted with
+// three regions, if `lamina init` would accept them. Its zones then stood for regions.
+func (p *planner) planFirstRegions() {
+	if p.Topology.SpansRegions {
+		return
+	}
+	if regions := ChooseRegions(p.Topology.Nodes); regions != nil {
+		if changes, err := p.buildRegionChanges(wire.RegionsRequest{Regions: regions}); err == nil {
+			p.changes = append(p.changes, changes...)
+		}
+	}
+}
+
+// ListNames returns the name of each of nodes.
+func ListNames(nodes []wire.Node) []string {
+	names := make([]string, len(nodes))
+	for i := range nodes {
+		names[i] = nodes[i].Name
+	}
+	return names
 }

@@ -14,6 +14,25 @@ func (c *cluster) countOthersWithRole(node *nodeState, role wire.Role) int {
 	return countMatches(c.nodes, func(other *nodeState) bool { return other != node && !other.IsDraining && other.HasRole(role) })
 }
 
+// checkRegionWithout returns an error if the region of node needs it in role, for the loss of another region.
+func (c *cluster) checkRegionWithout(node *nodeState, role wire.Role) error {
+	region := c.Topology.FindRegion(node.Region)
+	if region == nil || !node.HasRole(role) {
+		return nil
+	}
+	minCount := 1
+	if role == wire.RoleStorage {
+		minCount = region.ReplicaCount
+	}
+	count := countMatches(c.nodes, func(other *nodeState) bool {
+		return other != node && other.Region == node.Region && !other.IsDraining && other.HasRole(role)
+	})
+	if count < minCount {
+		return fmt.Errorf("region %s would have %d %s nodes, and needs %d", region.Name, count, role, minCount)
+	}
+	return nil
+}
+
 // checkWritesWithout returns an error unless the other live log nodes can hold new batches.
 func (c *cluster) checkWritesWithout(node *nodeState) error {
 	var writable []wire.NodeID
@@ -38,7 +57,7 @@ func (c *cluster) needsRole(node *nodeState, role wire.Role) bool {
 	switch {
 	case role == wire.RoleSequencer:
 		return false // Every store node can vote.
-	case c.countOthersWithRole(node, role) < c.Topology.ReplicationFactor:
+	case c.countOthersWithRole(node, role) < c.Topology.ReplicationFactor || c.checkRegionWithout(node, role) != nil:
 		return true
 	case role == wire.RoleLog:
 		return c.Topology.ReplicationFactor == 1 || c.checkWritesWithout(node) != nil || slices.ContainsFunc(c.nodes, func(other *nodeState) bool {

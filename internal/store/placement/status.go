@@ -16,15 +16,15 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 		Problems: []string{}, Term: c.Term, ActiveVoterCount: c.ActiveVoterCount, TargetVoterCount: c.TargetVoterCount,
 		Epoch: c.Topology.Epoch, Version: c.Version, TrimVersion: c.TrimVersion,
 		Admission: c.admission.Admission, ThrottleReason: c.admission.reason,
-		ReplicationFactor: c.Topology.ReplicationFactor, RangeCount: len(c.ranges),
+		ReplicationFactor: c.replicaCount, RangeCount: len(c.ranges),
 		Nodes: c.describeNodes(), HotRanges: c.describeHotRanges(), Regions: c.describeRegions(),
 	}
 	silentVoterCount := countMatches(c.nodes, func(node *nodeState) bool { return !c.isLive(node) && slices.Contains(c.ActiveVoterNames, node.Name) })
 	tolerance := min(c.ActiveVoterCount-silentVoterCount-len(c.Voters)/2-1, c.getLogTolerance())
 	for _, r := range c.ranges {
 		copyCount := c.countCurrentCopies(r, r.Replicas)
-		tolerance = min(tolerance, min(copyCount, c.Topology.ReplicationFactor)-1)
-		isUnknown := copyCount < c.Topology.ReplicationFactor && slices.ContainsFunc(r.Replicas, c.isStateUnknown)
+		tolerance = min(tolerance, min(copyCount, c.replicaCount)-1)
+		isUnknown := copyCount < c.replicaCount && slices.ContainsFunc(r.Replicas, c.isStateUnknown)
 		if isUnknown {
 			status.UnknownRangeCount++
 		} else if copyCount == 0 {
@@ -36,10 +36,10 @@ func (c *cluster) getStatus() wire.ClusterStatus {
 		if len(r.Replicas) == 0 {
 			status.DiscardedRangeCount++
 		}
-		if copyCount < c.Topology.ReplicationFactor {
+		if copyCount < c.replicaCount {
 			status.UnderReplicatedRangeCount++
 		}
-		if len(r.Learners) > 0 || len(r.Replicas) > c.Topology.ReplicationFactor || c.scatterKeys[string(r.Begin)] {
+		if len(r.Learners) > 0 || len(r.Replicas) > c.replicaCount || c.scatterKeys[string(r.Begin)] {
 			status.MovingRangeCount++
 		}
 	}
@@ -109,7 +109,8 @@ const (
 	actionDisk          = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
 	actionLogDisk       = "Read that node's log, and repair or replace its disk. Restart no other node meanwhile."
 	actionZones         = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
-	actionRegions       = "Run equal numbers of store nodes of each role in three regions, and give each its --region."
+	actionWaitingNode   = "If the name is misspelt, restart the node with the right --region. To add that region, run `lamina regions`."
+	actionRegions       = "Run enough store nodes in three regions, each with its --region, and list the regions with `lamina regions`."
 )
 
 // addProblems lists the causes, which are the states of nodes, before their effects.
@@ -123,6 +124,9 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	}
 	for _, node := range c.nodes {
 		addProblem(node.IsDown, actionNodeDown, "node %s is down", node.Name)
+	}
+	for _, node := range c.listWaitingNodes() {
+		addProblem(true, actionWaitingNode, "%s", describeWaitingNode(&node))
 	}
 	if node := c.findIrreplaceableVoter(); node != nil {
 		addProblem(true, actionRegions, "draining node %s keeps its vote until a third region has a store node", node.Name)

@@ -75,7 +75,7 @@ func (c *cluster) getReplicatedVersion(node *nodeState) kv.Version {
 
 // getPairVersion returns the highest version that two replicas of r which satisfy isCounted have
 // flushed, or 0. The two are in different failure domains, unless all replicas are in one
-// or c.acceptsPairInOneZone.
+// or c.acceptsPairInOneDomain.
 func (c *cluster) getPairVersion(r *rangeState, isCounted func(wire.NodeID) bool) (version kv.Version) {
 	counted := make([]wire.NodeID, 0, 8)
 	for _, id := range r.Replicas {
@@ -83,7 +83,7 @@ func (c *cluster) getPairVersion(r *rangeState, isCounted func(wire.NodeID) bool
 			continue
 		}
 		for _, other := range counted {
-			if c.getDomain(id) != c.getDomain(other) || c.acceptsPairInOneZone || c.isInOneDomain(r.Replicas) {
+			if c.getDomain(id) != c.getDomain(other) || c.acceptsPairInOneDomain || c.isInOneDomain(r.Replicas) {
 				version = max(version, min(c.findNode(id).getDurableVersion(), c.findNode(other).getDurableVersion()))
 			}
 		}

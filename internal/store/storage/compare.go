@@ -164,7 +164,9 @@ func (c *comparison) comparePage(ctx context.Context, span kv.Range) (result Com
 		}
 		return result, mismatch.End, nil
 	}
-	isMajority := func(digest pageDigest) bool { return 2*voteCounts[digest.rowDigest] > len(nodes) }
+	// Replicas with no vote do not raise the majority, since half of them may be new. One vote is never enough.
+	minVoteCount := max(2, (len(nodes)-len(mismatch.Copied))/2+1)
+	isMajority := func(digest pageDigest) bool { return voteCounts[digest.rowDigest] >= minVoteCount }
 	if majorityIndex := slices.IndexFunc(digests, isMajority); majorityIndex >= 0 {
 		mismatch.hasMajority = true
 		mismatch.End = digests[majorityIndex].End // a replica with the same rows up to there has the same digest

@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -8,11 +9,45 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
+	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // GetRegion returns the name of the region with index.
 func GetRegion(index int) string { return fmt.Sprintf("region-%d", index) }
+
+// ListRegions returns the region with each index of replicaCounts.
+func ListRegions(replicaCounts ...int) (regions []wire.Region) {
+	for index, count := range replicaCounts {
+		regions = append(regions, wire.Region{Name: GetRegion(index), ReplicaCount: count})
+	}
+	return regions
+}
+
+// NameRegions returns regions that keep their counts of replicas.
+func NameRegions(names ...string) (regions []wire.Region) {
+	for _, name := range names {
+		regions = append(regions, wire.Region{Name: name, ReplicaCount: wire.KeepReplicaCount})
+	}
+	return regions
+}
+
+// SetRegions repeats request while it is refused, as it is until the nodes of a new region have started.
+func (c *Cluster) SetRegions(request wire.RegionsRequest) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+	defer cancel()
+	for {
+		_, err := locator.CallLeader(ctx, c.Admin.Locator, wire.SetRegions, request)
+		if err == nil {
+			return
+		}
+		if !wait.Sleep(ctx, time.Second) {
+			c.t.Fatalf("setting the regions %v: %v", request.Regions, err)
+		}
+	}
+}
 
 // ChooseZone returns the zone of the machine at index. With regions, it has the form region/zone.
 func (c *Cluster) ChooseZone(index int) string {
@@ -31,11 +66,11 @@ func (c *Cluster) GetLocation(zone string) wire.Location {
 }
 
 // PlaceHost puts host into the region of zone. CreateMachine and Connect call it.
+// A region with an index from 3 on has the round trips of the one with that index modulo 3.
 func (c *Cluster) PlaceHost(host, zone string) {
-	for index := range c.options.RegionCount {
-		if c.GetLocation(zone).Region == GetRegion(index) {
-			c.regionsByHost.Store(host, index)
-		}
+	var index int
+	if _, err := fmt.Sscanf(zone, "region-%d/", &index); err == nil {
+		c.regionsByHost.Store(host, index%len(RoundTrips{}))
 	}
 }
 

@@ -1,14 +1,12 @@
 package wire
 
-import "slices"
-
 // A failure domain is a set of nodes that the cluster can lose at once: a region if
 // Topology.SpansRegions, and otherwise a zone. Three rules give every commit a copy outside each:
 //
 //   - A batch is durable in two domains before it is ordered (IsSafePlacement).
 //   - The voters are spread over the domains, and no region gains a majority (GetMaxVotersPerDomain).
 //   - The commit log is kept until replicas in two domains have flushed it (package placement).
-//     Only zones have an exception, for a log that would otherwise stop commits.
+//     Zones, and two regions beside a witness, have an exception for a log that would otherwise stop commits.
 
 // MinRegionCount is the least count of regions of which any one can be lost.
 const MinRegionCount = 3
@@ -27,22 +25,6 @@ func (t *Topology) GetDomainKind() string {
 		return "region"
 	}
 	return "zone"
-}
-
-// updateSpansRegions keeps the value at two regions. Writes then never depend on the first
-// node of a second region, and stay in two regions after the nodes of a lost third are drained.
-func (t *Topology) updateSpansRegions() {
-	var regions []string
-	for i := range t.Nodes {
-		if node := &t.Nodes[i]; !node.IsDraining && !slices.Contains(regions, node.Region) {
-			regions = append(regions, node.Region)
-		}
-	}
-	if t.SpansRegions {
-		t.SpansRegions = len(regions) > 1
-	} else {
-		t.SpansRegions = len(regions) >= MinRegionCount && !slices.Contains(regions, "")
-	}
 }
 
 // GetMaxVotersPerDomain returns how many of voterCount voters one failure domain may gain. For

@@ -46,20 +46,31 @@ func (l Location) IsRemote(node *Node) bool {
 	return l.Region != "" && node.Region != "" && l.Region != node.Region
 }
 
-// ListLeaderRegions returns every region that has a node, the best one for the sequencer's
-// leader first: those of t.LeaderRegions, and then the others in the order of their node ids.
-// It is empty in a cluster without regions.
+// ListLeaderRegions returns every region that has a node, the best one for the sequencer's leader first: those
+// of t.LeaderRegions, then those of t.Regions with a witness last, and then the others in the order of their node ids.
+// A region that t.Regions no longer has counts as one of the others. The result is empty in a cluster without regions.
 func (t *Topology) ListLeaderRegions() []string {
 	var regions []string
-	for _, region := range t.LeaderRegions {
-		if slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.Region == region }) {
-			regions = append(regions, region)
+	addRegion := func(name string) {
+		if name != "" && !slices.Contains(regions, name) &&
+			slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.Region == name }) {
+			regions = append(regions, name)
+		}
+	}
+	for _, name := range t.LeaderRegions {
+		if !t.SpansRegions || t.FindRegion(name) != nil {
+			addRegion(name)
+		}
+	}
+	for _, isWitness := range [...]bool{false, true} {
+		for _, region := range t.Regions {
+			if (region.ReplicaCount == 0) == isWitness {
+				addRegion(region.Name)
+			}
 		}
 	}
 	for i := range t.Nodes {
-		if region := t.Nodes[i].Region; region != "" && !slices.Contains(regions, region) {
-			regions = append(regions, region)
-		}
+		addRegion(t.Nodes[i].Region)
 	}
 	return regions
 }

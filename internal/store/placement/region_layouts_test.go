@@ -1,0 +1,252 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/store/wire"
+)
+
+// parseRequest takes the arguments of `lamina regions`, with -REGION for a drained one.
+func parseRequest(text string) (request wire.RegionsRequest) {
+	for argument := range strings.FieldsSeq(text) {
+		region := wire.Region{Name: argument, ReplicaCount: wire.KeepReplicaCount}
+		if name, count, hasCount := strings.Cut(argument, "="); hasCount {
+			region = wire.Region{Name: name, ReplicaCount: int(count[0] - '0')}
+		}
+		if name, isDrained := strings.CutPrefix(argument, "-"); isDrained {
+			request.DrainedRegions = append(request.DrainedRegions, name)
+		} else {
+			request.Regions = append(request.Regions, region)
+		}
+	}
+	return request
+}
+
+// newLayoutModel is newRegionalModel with 12 settled ranges. No node votes, so drains can end.
+func newLayoutModel(t *testing.T, layout string) *model {
+	m := newRegionalModel(t)
+	m.state.VoterNames = nil
+	m.runFor(downTimeout)
+	m.setRegions(layout)
+	m.splitEvenly(11)
+	m.runFor(30 * time.Second)
+	return m
+}
+
+func (m *model) setRegions(text string) {
+	m.t.Helper()
+	changes, err := m.planRegions(parseRequest(text))
+	if err != nil {
+		m.t.Fatalf("%s: %v", text, err)
+	}
+	m.commitChanges(changes)
+}
+
+func (m *model) registerInRegion(name, region string) error {
+	_, changes, err := m.planRegistration(wire.Node{
+		Name: name, Address: name, Region: region, Zone: name, Roles: newTestNode(0).Roles, RegisteredEpoch: m.Topology.Epoch,
+	})
+	m.commitChanges(changes)
+	return err
+}
+
+func (m *model) drainNodes(ids ...wire.NodeID) {
+	m.t.Helper()
+	for _, id := range ids {
+		changes, err := m.planDrain(m.findNode(id).Name)
+		if err != nil {
+			m.t.Fatal(err)
+		}
+		m.commitChanges(changes)
+	}
+}
+
+// expectCounts checks the replicas of every range in the regions "0", "1" and so on.
+func (m *model) expectCounts(expected ...int) {
+	m.t.Helper()
+	for _, r := range m.ranges {
+		counts := make([]int, len(expected))
+		for _, id := range r.Replicas {
+			counts[m.findNode(id).Region[0]-'0']++
+		}
+		if !slices.Equal(counts, expected) || len(r.Learners) > 0 {
+			m.t.Fatalf("the range at %x has %v replicas by region and the learners %v, expected %v", r.Begin, counts, r.Learners, expected)
+		}
+	}
+}
+
+// runChecked requires three replicas in two regions in every round, and at most one copy at a time into a region with none.
+func (m *model) runChecked(duration time.Duration) {
+	m.t.Helper()
+	for range duration / planInterval {
+		m.runFor(planInterval)
+		for _, r := range m.ranges {
+			copiesTwice := func(id wire.NodeID) bool {
+				return m.countInDomain(r.Replicas, m.getDomain(id)) == 0 && m.countInDomain(r.Learners, m.getDomain(id)) > 1
+			}
+			if len(r.Replicas) < 3 || m.isInOneDomain(r.Replicas) || slices.ContainsFunc(r.Learners, copiesTwice) {
+				m.t.Fatalf("the range at %x has the replicas %v and the learners %v", r.Begin, r.Replicas, r.Learners)
+			}
+		}
+	}
+}
+
+func TestEveryLayoutBecomesEveryOther(t *testing.T) {
+	layouts := [][]int{{1, 1, 1}, {2, 2, 2}, {2, 2, 0}, {0, 3, 3}, {2, 1, 2}}
+	format := func(counts []int) string { return fmt.Sprintf("0=%d 1=%d 2=%d", counts[0], counts[1], counts[2]) }
+	for _, first := range layouts {
+		m := newLayoutModel(t, format(first))
+		for _, second := range layouts {
+			for _, counts := range [][]int{second, first} {
+				m.setRegions(format(counts))
+				m.runChecked(5 * time.Second)
+				m.expectCounts(counts...)
+				m.expectSettled()
+			}
+		}
+	}
+}
+
+func TestOnlyThreeReplicasAreRebuiltOutsideALostRegion(t *testing.T) {
+	for layout, expected := range map[string][]int{"0=2 1=2 2=2": {2, 2, 2}, "0=2 1=2 2=0": {1, 3, 0}} {
+		m := newLayoutModel(t, layout)
+		m.setSilent(true, 1, 4, 7)
+		m.runChecked(defaultMinRebuildDelay + 10*time.Second)
+		m.expectCounts(expected...)
+	}
+}
+
+func TestNodeDrainsWhileAnotherRegionIsLost(t *testing.T) {
+	for _, wasErased := range []bool{false, true} {
+		m := newLayoutModel(t, "0=2 1=2 2=2")
+		if wasErased {
+			m.editReportsOf(reportNeedsReset, 1)
+			m.runFor(planInterval)
+		}
+		m.setSilent(true, 1, 4, 7)
+		m.runFor(2 * downTimeout)
+		lostCount := m.describeNodes()[3].ReplicaCount
+		m.drainNodes(2)
+		m.runChecked(time.Minute)
+		if m.findNode(2) != nil || m.describeNodes()[2].ReplicaCount != lostCount {
+			t.Errorf("node 2 must leave, and node 4 keep %d replicas; the ranges are %v", lostCount, m.Topology.Ranges)
+		}
+	}
+}
+
+func TestRegionIsReplacedUnderANewName(t *testing.T) {
+	for _, count := range []int{1, 2} {
+		for _, isLost := range []bool{false, true} {
+			m := newLayoutModel(t, fmt.Sprintf("0=%d 1 2=%[1]d", count))
+			m.setSilent(isLost, 1, 4, 7)
+			m.runFor(2 * downTimeout)
+			for _, expectsRefusal := range []bool{true, false} {
+				for _, name := range []string{"new-1", "new-2"} {
+					if err := m.registerInRegion(name, "3"); (err != nil) != expectsRefusal {
+						t.Fatalf("the registration of %s returned %v", name, err)
+					}
+				}
+				m.setRegions(fmt.Sprintf("1 2 3=%d -0", count))
+				m.runChecked(time.Second)
+			}
+			m.runChecked(time.Minute)
+			m.expectCounts(0, 1, count, count)
+			m.expectSettled()
+			if len(m.nodes) != 8 {
+				t.Errorf("the nodes are %v", ListNames(m.Topology.Nodes))
+			}
+		}
+	}
+}
+
+func TestClusterReturnsToOneRegion(t *testing.T) {
+	m := newLayoutModel(t, "0=2 1=2 2=2")
+	m.state.TargetVoterCount = 3
+	m.runFor(planInterval)
+	m.setRegions("1 -0 -2")
+	m.runFor(time.Minute)
+	m.expectCounts(0, 3)
+	if len(m.nodes) != 3 || m.Topology.SpansRegions {
+		t.Errorf("the nodes are %v, and the regions %v", ListNames(m.Topology.Nodes), m.Topology.Regions)
+	}
+}
+
+func TestMisspeltRegionChangesNothing(t *testing.T) {
+	m := newLayoutModel(t, "0 1 2")
+	for _, name := range []string{"new", "node-1"} {
+		epoch, err := m.Topology.Epoch, m.registerInRegion(name, "O")
+		if err == nil || m.Topology.Epoch != epoch || !strings.Contains(fmt.Sprint(m.getStatus().Problems), "node "+name+" cannot join") {
+			t.Errorf("%s: error %v, problems %q", name, err, m.getStatus().Problems)
+		}
+	}
+	m.runFor(2 * waitingNodeTimeout)
+	m.expectSettled()
+}
+
+func TestUnsafeLayoutIsRefused(t *testing.T) {
+	m := newLayoutModel(t, "0=3 1=1 2=1")
+	m.drainNodes(3)
+	for text, expected := range map[string]string{
+		"0 1":           "list three to survive the loss of any",
+		"0 1 3":         `no store node is in region "3"`,
+		"0 1 1":         "listed twice",
+		"0=4 1 2":       "choose 0 to 3",
+		"0=3 1=0 2=0":   "replicas in fewer than two regions",
+		"0=2 1=1 2=0":   "region 1 needs 2 replicas beside a witness",
+		"0 1 2=3":       "region 2 has 2 storage nodes for 3 replicas",
+		"0 -1 -2":       "3 store nodes for 5 voters",
+		"0=2 -1 -2":     "a cluster in one region has 3 replicas",
+		"0 1 2 -2":      "both listed and drained",
+		"0=2 1=2 2=2 3": `no store node is in region "3"`,
+	} {
+		if _, err := m.planRegions(parseRequest(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error %v, expected %q", text, err, expected)
+		}
+	}
+	_ = m.registerInRegion("new", "3")
+	if _, err := m.planRegions(parseRequest("0 1 3")); err == nil || !strings.Contains(err.Error(), "add --drain 2") {
+		t.Errorf("omitting a region returned %v", err)
+	}
+	if _, err := m.planDrain("node-1"); err == nil || !strings.Contains(err.Error(), "region 0 would have 2 storage nodes") {
+		t.Errorf("draining a node that the layout needs returned %v", err)
+	}
+}
+
+func TestLogIsKeptBesideAWitnessUntilItIsFull(t *testing.T) {
+	m := newLayoutModel(t, "0=2 1=2 2=0")
+	m.setSilent(true, 1, 4, 7)
+	silenceVersion := m.Version
+	m.runFor(3 * time.Minute)
+	if m.TrimVersion > silenceVersion {
+		t.Errorf("the log is trimmed to version %d, which only one region has flushed", m.TrimVersion)
+	}
+	m.state.RetainedBytes = maxRetainedBytes / 2
+	m.runFor(time.Second)
+	if age := m.getAge(m.TrimVersion); age > maxFlushAge {
+		t.Errorf("the full log has %v", age)
+	}
+}
+
+func TestCommitsAreThrottledUnlessTwoRegionsKeepUp(t *testing.T) {
+	for _, test := range []struct {
+		layout      string
+		lagging     []wire.NodeID
+		isThrottled bool
+	}{
+		{"0=2 1=2 2=2", []wire.NodeID{1, 4, 7}, false},
+		{"0=2 1=2 2=2", []wire.NodeID{1, 4, 7, 2, 5, 8}, true},
+		{"0=2 1=2 2=0", []wire.NodeID{1}, false},
+		{"0=2 1=2 2=0", []wire.NodeID{1, 4, 7}, true},
+	} {
+		m := newLayoutModel(t, test.layout)
+		m.editReportsOf(func(report *wire.Report) { report.Storage.BacklogPercent = 100 }, test.lagging...)
+		m.runFor(5 * time.Second)
+		if admission := m.admission.Admission; (admission.ShedPercent+admission.RangeShedPercent > 0) != test.isThrottled {
+			t.Errorf("%+v: the admission is %+v", test, admission)
+		}
+	}
+}
