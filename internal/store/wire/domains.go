@@ -3,7 +3,7 @@ package wire
 // A failure domain is a set of nodes that the cluster can lose at once: a region if
 // Topology.SpansRegions, and otherwise a zone. Three rules give every commit a copy outside each:
 //
-//   - A batch is durable in two domains before it is ordered (IsSafePlacement).
+//   - A batch is durable in two domains before its order record commits (IsSafePlacement, UnlistedHolder).
 //   - The voters are spread over the domains, and no region gains a majority (GetMaxVotersPerDomain).
 //   - The commit log is kept until replicas in two domains have flushed it (package placement).
 //     Zones, and two regions beside a witness, have an exception for a log that would otherwise stop commits.
