@@ -94,3 +94,30 @@ func TestFiveStoreNodesGetFiveVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestWitnessLacksStorageAlsoAfterARestart(t *testing.T) {
+	options := Options{
+		Directory: t.TempDir(), APINodeCount: 1, StoreNodeCount: 6, ReplicaCounts: []int{2, 2, 0}, BasePort: 8000,
+	}
+	first, err := options.planNodes(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range first[1:] {
+		if slices.Contains(node.Roles, "storage") == (node.Region == "region-3") || !slices.Contains(node.Roles, "log") {
+			t.Errorf("%s in %s has the roles %v", node.Name, node.Region, node.Roles)
+		}
+	}
+	options.ReplicaCounts = nil
+	if second, err := options.planNodes(first[1:]); err != nil || !reflect.DeepEqual(second, first) {
+		t.Errorf("a restart without --replicas has the nodes %v, error %v", second, err)
+	}
+	for expected, counts := range map[string][]int{
+		"a count for each of three regions": {2, 2}, "beside a witness": {1, 2, 0}, "at least 9 --store-nodes": {1, 1, 3},
+	} {
+		options.ReplicaCounts = counts
+		if err := options.validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%v: error is %v, expected %q", counts, err, expected)
+		}
+	}
+}

@@ -129,7 +129,7 @@ func (c *cluster) planDrain(name string) ([]wire.Change, error) {
 		}
 		if err := c.checkRegionWithout(state, role); err != nil && !known.IsDown {
 			// The error is no refusal: the caller retries, since the node may have just failed.
-			return nil, fmt.Errorf("without %q, %v; add a node there first, or change the layout with `lamina regions`", name, err)
+			return nil, fmt.Errorf("without %q, %w; add a node there first, or change the layout with `lamina regions`", name, err)
 		}
 	}
 	if known.HasRole(wire.RoleLog) && (!known.IsDown || c.isLive(state)) && !state.isLogFailing() {
