@@ -152,7 +152,9 @@ func (r *randomRun) loseRegion() {
 	time.Sleep(r.drawDuration(4*time.Second, 15*time.Second))
 	stall := stopProbe()
 	r.t.Logf("%d nodes, absent %q, lost %s: commits stalled for %v", r.options.NodeCount, absent, lost, stall)
-	if stall > maxRegionStall {
+	// Beside a witness, a region that has just returned has the only replicas, and must first replay its absence.
+	awaitsReplay := absent != "" && r.Admin.Locator.GetTopology().GetRegionReplicaCount(r.GetLocation(probe.zone).Region) == 0
+	if stall > maxRegionStall && !awaitsReplay {
 		r.t.Errorf("commits through %s stalled for %v, expected at most %v", probe.name, stall, maxRegionStall)
 	}
 	r.waitForService()

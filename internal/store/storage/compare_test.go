@@ -120,6 +120,26 @@ func TestWrongReplicaAndItsCopyDoNotOutvoteTheRightOne(t *testing.T) {
 	})
 }
 
+func TestNewCopiesDoNotRaiseTheMajority(t *testing.T) {
+	runScenario(t, func(h *harness, _ *testNode) {
+		others, replicas := h.startReplicas(2, thirdStorageID), []wire.NodeID{1, 2, thirdStorageID}
+		for id := thirdStorageID + 1; len(replicas) < 6; id++ {
+			node := &wire.Node{ID: id, Name: getHostName(id), Address: getAddress(id), Zone: getZone(id)}
+			h.changeTopology(wire.Change{PutNode: node})
+			h.startNode(id, vfs.NewMem())
+			replicas = append(replicas, id)
+		}
+		h.changeTopology(newAssignChange("", replicas))
+		h.runIdleTicks(10 * time.Second)
+		others[0].restartWithOtherRows(kv.Clear(getRowKey(1500)))
+		h.runIdleTicks(time.Second)
+		mismatches := h.compareReplicas()
+		if len(mismatches) != 1 || len(mismatches[0].Copied) != 3 || !slices.Equal(mismatches[0].Outvoted, []string{getHostName(2)}) {
+			t.Errorf("mismatches %v, expected that the two other original replicas outvote node 2", mismatches)
+		}
+	})
+}
+
 func TestRowsOfAnEarlierReleaseAreComparedFasterUntilOnePassIsComplete(t *testing.T) {
 	runScenario(t, func(h *harness, first *testNode) {
 		h.startReplicas(2, thirdStorageID)

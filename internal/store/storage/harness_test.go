@@ -162,7 +162,7 @@ func (h *harness) newBatch() wire.OrderedBatch {
 	position := h.getPosition()
 	return wire.OrderedBatch{
 		ID: wire.BatchID{Client: 1, Sequence: uint64(position.Version)}, Holders: []wire.NodeID{localFollower, remoteFollower},
-		Routing: wire.Routing{Epoch: position.Topology.Epoch, Touched: wire.Bitmap{0b1000110}}, Committed: wire.Bitmap{0b101},
+		Routing: wire.Routing{Epoch: position.Topology.Epoch, Touched: wire.Bitmap{0b11000110, 0b11}}, Committed: wire.Bitmap{0b101},
 	}
 }
 
