@@ -130,7 +130,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	options.addFlags(verify)
 	command := &cobra.Command{Use: "backup", Short: "Prepare or inspect a backup, start a snapshot, or restore one table"}
-	command.AddCommand(newBackupInitCommand(), list, verify, newSnapshotCommand(), newRestoreTableCommand())
+	command.AddCommand(newBackupInitCommand(), list, verify, newSnapshotCommand(), newRestoreTableCommand(), newAdoptCommand())
 	return command
 }
 

@@ -38,7 +38,7 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		err = renameCutShards(ctx, cluster, p.recordRestore(ctx), restoredAt, change)
 	}
 	if err == nil {
-		err = backup.AdoptBackups(ctx, cluster, p.config.Location, func(manifest backup.Manifest) bool { return p.isFromSource(manifest, tables) }, change)
+		err = backup.AddLaterBackups(ctx, cluster, p.config.Location, func(manifest backup.Manifest) bool { return p.isFromSource(manifest, tables) }, change)
 	}
 	if err != nil {
 		return err

@@ -18,12 +18,10 @@ import (
 )
 
 // finishOperation publishes the result of an operation, or removes it if the operation has failed or was deleted.
-//
-// A restored or copied cluster has the operations of its source, whose locations it may share. It
-// leaves their files alone. An operation without a Point has written no file.
+// It leaves the files of another cluster alone.
 func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err error) {
 	location, isKept := j.config.Location, j.operation.Failure == "" && !j.operation.IsDeleted
-	ownsFiles := j.operation.Point != nil && status.IsOwnChain(j.operation.Point.Chain)
+	ownsFiles := j.operation.isOwnedBy(status)
 	switch {
 	case !ownsFiles:
 	case j.operation.Kind == KindExport:

@@ -63,9 +63,9 @@ func (m Manifest) BuildOperation(id string) *Operation {
 	}
 }
 
-// AdoptBackups adds to a restored cluster the on-demand backups that its source completed after the
+// AddLaterBackups adds to a restored cluster the on-demand backups that its source completed after the
 // restored second. isFromSource selects their manifests, and change runs a transaction on store.
-func AdoptBackups(ctx context.Context, store kv.Store, location blob.Location, isFromSource func(Manifest) bool, change func(func(*kv.Transaction) error) error) error {
+func AddLaterBackups(ctx context.Context, store kv.Store, location blob.Location, isFromSource func(Manifest) bool, change func(func(*kv.Transaction) error) error) error {
 	ids, listError := ListBackupIDs(ctx, location)
 	known, readError := listCompleteBackups(ctx, store)
 	if err := errors.Join(listError, readError); err != nil {
@@ -79,9 +79,9 @@ func AdoptBackups(ctx context.Context, store kv.Store, location blob.Location, i
 		if err == nil && isFromSource(manifest) {
 			err = change(func(transaction *kv.Transaction) error {
 				transaction.Write(kv.ClearRange(kv.PrefixRange(keys.BackupOperationJobPrefix(id))))
-				adopted := manifest.BuildOperation(id)
-				adopted.IsForeign = false // This incarnation skips the ids that the source went on to issue.
-				return endOperation(ctx, transaction, adopted)
+				added := manifest.BuildOperation(id)
+				added.IsForeign = false // This incarnation skips the ids that the source went on to issue.
+				return endOperation(ctx, transaction, added)
 			})
 		}
 		// `lamina backup list` reports a damaged manifest, which must not block this restore.

@@ -55,6 +55,8 @@ type Operation struct {
 	CompleteBefore kv.Version `json:",omitempty"`
 	// IsForeign means that Source.ID is from another cluster, and may be that of an unrelated table here.
 	IsForeign bool `json:",omitempty"`
+	// AdopterID is the archive.GetOwnerID of the cluster that has taken over the files of a KindBackup, if any.
+	AdopterID string `json:",omitempty"`
 	// ExpiryTime is set only for a system backup.
 	ExpiryTime time.Time `json:"-"`
 	// IsIncomplete marks a system backup whose Point has yet to reach the deletion.

@@ -204,6 +204,12 @@ func (c *Controller) DeleteBackup(ctx context.Context, caller Caller, request *s
 		} else if isInUse {
 			return nil, apierror.Errorf(codeBackupInUse, "Backup is being used to restore a table: %s", request.BackupArn)
 		}
+		if isInherited, err := backup.IsInherited(ctx, transaction, operation); err != nil {
+			return nil, err
+		} else if isInherited {
+			return nil, apierror.Errorf(codeBackupInUse, "Backup %s belongs to the cluster that this one was restored or copied from. "+
+				"Once that cluster is gone for good, an operator can run `lamina backup adopt`", request.BackupArn)
+		}
 		err = operation.StartDeletion(transaction)
 		return describeBackup(caller.Account, operation), err
 	})
