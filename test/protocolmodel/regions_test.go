@@ -55,8 +55,7 @@ func getMedian(samples []time.Duration) time.Duration {
 	return slices.Sorted(slices.Values(samples))[len(samples)/2]
 }
 
-// Region 0 leads. In simulated time, a read takes one wide-area round trip. A write takes that
-// of its batch to the nearest region, and that of its order record.
+// Region 0 leads. In simulated time, a read and a write each take one round trip to it, or from it to the nearest region.
 func TestRegionModel(t *testing.T) {
 	var roundTrips storetest.RoundTrips
 	if _, err := fmt.Sscanf(*roundTripsText, "%d,%d,%d", &roundTrips[0], &roundTrips[1], &roundTrips[2]); err != nil {
@@ -91,7 +90,7 @@ func TestRegionModel(t *testing.T) {
 			float64(byteCount.Load())/regionDuration.Seconds()/mix.paymentsPerSecond)
 		running.Wait()
 
-		const margin = 12 * time.Millisecond
+		const readMargin, writeMargin = 3 * time.Millisecond, 8 * time.Millisecond
 		commitTime := min(roundTrips.Get(0, 1), roundTrips.Get(0, 2))
 		for region := range loads {
 			writes, reads := loads[region].writeLatencies, loads[region].readLatencies
@@ -100,7 +99,7 @@ func TestRegionModel(t *testing.T) {
 			if region > 0 {
 				leaderTime = roundTrips.Get(0, region)
 			}
-			if getMedian(reads) > leaderTime+margin || getMedian(writes) > leaderTime+2*commitTime+margin {
+			if getMedian(reads) > leaderTime+readMargin || getMedian(writes) > leaderTime+writeMargin {
 				t.Errorf("region %d takes more round trips than expected", region)
 			}
 		}

@@ -73,3 +73,54 @@ func TestLossOfARegionWhoseBatchesAreLate(t *testing.T) {
 		})
 	})
 }
+
+// Raft messages are held while the API nodes reach every voter, so a follower and the leader disagree about what has
+// committed. Each time is shorter than an election timeout. After some, the leader and one more voter lose power.
+func TestCommitsThatOnlySomeVotersKnow(t *testing.T) {
+	layouts := []storetest.Options{separateRolesLayout, {NodeCount: 9, RegionCount: regionCount}}
+	runSeedsOnLayouts(t, *regionSeedCount, layouts, func(r *randomRun) {
+		r.SetRoundTrips(drawElement(r, regionRoundTrips))
+		for range 3 {
+			r.runRound(func() {
+				r.leadFromRandomRegion()
+				r.holdAcknowledgements()
+				r.loseLeaderWithItsOnlyRecipient()
+			})
+		}
+	})
+}
+
+// listFollowers returns the machines of the voters other than leader.
+func (r *randomRun) listFollowers(leader *storetest.Machine) []*storetest.Machine {
+	voters := r.Admin.Locator.GetVoters()
+	return slices.DeleteFunc(slices.Clone(r.members), func(machine *storetest.Machine) bool {
+		return machine == leader || !slices.Contains(voters, machine.Address)
+	})
+}
+
+// holdAcknowledgements lets the followers in other regions conclude commits that the leader does not know of.
+func (r *randomRun) holdAcknowledgements() {
+	leader := r.FindLeader()
+	remote := slices.DeleteFunc(r.listFollowers(leader), func(machine *storetest.Machine) bool {
+		return machine.Region == leader.Region
+	})
+	for range 4 {
+		unblock := r.blockLinks(nodeSet{machines: remote}.listHosts(), []string{leader.Host}, false)
+		time.Sleep(r.drawDuration(100*time.Millisecond, 300*time.Millisecond))
+		unblock()
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// loseLeaderWithItsOnlyRecipient lets the leader's records reach one follower, which is no majority.
+// The other three voters then replace those records.
+func (r *randomRun) loseLeaderWithItsOnlyRecipient() {
+	leader := r.FindLeader()
+	followers := r.listFollowers(leader)
+	r.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	unblock := r.blockLinks([]string{leader.Host}, nodeSet{machines: followers[1:]}.listHosts(), false)
+	time.Sleep(r.drawDuration(150*time.Millisecond, 300*time.Millisecond))
+	repairs := []func(){r.crashMachine(leader), r.crashMachine(followers[0])}
+	r.waitForCommits("commits resume without two voters")
+	r.runRepairs(append(repairs, unblock), 100*time.Millisecond)
+}

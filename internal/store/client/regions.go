@@ -102,15 +102,12 @@ func (c *Client) fetchLocalState(ctx context.Context) *wire.LeaderState {
 		!q.local.requestTime.CompareAndSwap(lastTime, now.UnixNano()) {
 		return nil
 	}
-	voters := c.appendRankedVoters(nil)
-	index := slices.IndexFunc(voters, func(address string) bool {
-		return c.getVoterGroup(address) == "" && !q.peers.IsSuspect(address, now)
-	})
-	if index < 0 {
+	voter := c.findLocalVoter(now)
+	if voter == "" {
 		return nil
 	}
 	var replies eventloop.Mailbox[sequencerReply]
-	c.callVoter(voters[index], wire.MethodGetAppliedVersion, &replies)
+	c.callVoter(voter, wire.MethodGetAppliedVersion, &replies)
 	if reply, err := replies.Receive(ctx, now.Add(localVersionTimeout)); err == nil && reply.err == nil {
 		response, err := wire.DecodeReadVersionResponse(reply.payload)
 		if err == nil && response.GroupID == c.locator.GetGroupID() {

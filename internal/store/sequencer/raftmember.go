@@ -43,7 +43,9 @@ type raftMember struct {
 	outbox       []*raftpb.Message
 	buffer       []byte
 
-	gate                appendGate
+	gate appendGate
+	// synced is the last entry that self.RaftID has acknowledged, and the term of that message. offer is the last commit offer.
+	synced, offer       membership.LogPosition
 	lastAcknowledgement acknowledgement
 	reservation         voterReservation
 
@@ -124,7 +126,7 @@ func (r *raftMember) loadContent(content *raftlog.Update) error {
 // startNode replaces the Raft node, which must have no unprocessed output, by
 // a follower with raftID. All ids of a node share one log and one hard state.
 func (r *raftMember) startNode(raftID uint64) {
-	r.self.RaftID = raftID
+	r.self.RaftID, r.synced, r.offer = raftID, membership.LogPosition{}, membership.LogPosition{}
 	r.node = raftnode.New(raftnode.Config{
 		ID: raftID, Log: r.memory, HardState: r.hardState,
 		ConfState: r.state.Configuration.BuildConfState(), AppliedIndex: r.state.Index,

@@ -103,16 +103,17 @@ func listCodecCases() map[string]codecCase {
 		"Slices":         newCodecCase(slices, encodeSlices, DecodeSlices),
 		"PullRequest": newCodecCase(PullRequest{Holder: 9, IDs: []BatchID{id, {}}, Spans: []kv.Range{{Begin: []byte{}, End: low}, {Begin: high, End: kv.MaxKey}}},
 			(*PullRequest).Encode, DecodePullRequest),
-		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, HolderEpochs: []Epoch{5, 6}, PendingHolders: []NodeID{12}, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
+		"SubmitRequest": newCodecCase(SubmitRequest{ID: id, Expiry: 7, Holders: []NodeID{8, 900}, HolderEpochs: []Epoch{5, 6}, PendingHolders: []NodeID{12}, AcceptsProvisional: true, Routing: routing, Written: PrefixHashes{}.Append(9), Transactions: []Transaction{{
 			ReadVersion: 10, ReservationID: 11, ChangesMetadata: true, Reads: Conflicts{}.Append(low, nil), Writes: Conflicts{}.Append(low, high),
 		}}}, newEncoder((*SubmitRequest).Append), DecodeSubmitRequest),
-		"SubmitResponse": newCodecCase(SubmitResponse{Outcome: OutcomeUnknown, State: state, Version: 7, Committed: Bitmap{8}, Aborts: []Abort{{9, []int{0, 200}}}},
+		"SubmitResponse": newCodecCase(SubmitResponse{ProvisionalTerm: 3, Outcome: OutcomeUnknown, State: state, Version: 7, Committed: Bitmap{8}, Aborts: []Abort{{9, []int{0, 200}}}},
 			newEncoder((*SubmitResponse).Append), DecodeSubmitResponse),
-		"ReadVersionRequest": newCodecCase(ReadVersionRequest{Since: 7, Prefixes: PrefixHashes{}.Append(8)}, (*ReadVersionRequest).Encode, DecodeReadVersionRequest),
-		"ReadVersionResponse": newCodecCase(ReadVersionResponse{State: state, GroupID: 6, Term: 7, RaftID: 8, Unchanged: Bitmap{5}, VoterSets: [][]Voter{{{9, "a:1"}, {10, "b:1"}}, {{11, "c:1"}}}},
+		"ReadVersionRequest": newCodecCase(ReadVersionRequest{Since: 7, Prefixes: PrefixHashes{}.Append(8), AcceptsProvisional: true}, (*ReadVersionRequest).Encode, DecodeReadVersionRequest),
+		"ReadVersionResponse": newCodecCase(ReadVersionResponse{IsProvisional: true, State: state, GroupID: 6, Term: 7, RaftID: 8, Unchanged: Bitmap{5}, VoterSets: [][]Voter{{{9, "a:1"}, {10, "b:1"}}, {{11, "c:1"}}}},
 			newEncoder((*ReadVersionResponse).Append), DecodeReadVersionResponse),
-		"TermResponse": newCodecCase(TermResponse{RaftID: 7, Term: 8, Leader: "a:1", GroupID: 6}, newEncoder((*TermResponse).Append), DecodeTermResponse),
-		"RelayRequest": newCodecCase(RelayRequest{Destination: "a:1", Method: MethodSubmit, Payload: []byte{1, 2}}, (*RelayRequest).Encode, DecodeRelayRequest),
+		"TermResponse":   newCodecCase(TermResponse{RaftID: 7, Term: 8, Leader: "a:1", GroupID: 6}, newEncoder((*TermResponse).Append), DecodeTermResponse),
+		"CommitPosition": newCodecCase(CommitPosition{GroupID: 1, Term: 2, Version: 3}, (*CommitPosition).Encode, DecodeCommitPosition),
+		"RelayRequest":   newCodecCase(RelayRequest{Destination: "a:1", Method: MethodSubmit, Payload: []byte{1, 2}}, (*RelayRequest).Encode, DecodeRelayRequest),
 		"OrderRecords": newCodecCase([]OrderRecord{
 			{PreviousVersion: 20, Version: 30, MetadataVersion: 7, TrimVersion: 8, Batches: []OrderedBatch{{ID: id, Version: 29, Holders: []NodeID{9}, Routing: routing, Committed: Bitmap{10}}}},
 			{PreviousVersion: 30, Version: 31, Batches: []OrderedBatch{}, Changes: []Change{{Split: high}}},

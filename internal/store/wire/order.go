@@ -60,12 +60,21 @@ func (r *OrderRecord) Append(buffer []byte) []byte {
 	return appendBytes(buffer, changes)
 }
 
+func (d *decoder) readRecordVersions() OrderRecord {
+	return OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
+}
+
+// DecodeRecordVersions decodes a valid record without its batches and changes.
+func DecodeRecordVersions(input []byte) OrderRecord {
+	return (&decoder{input: input}).readRecordVersions()
+}
+
 // DecodeOrderRecords decodes a list built with OrderRecord.Append.
 func DecodeOrderRecords(input []byte) ([]OrderRecord, error) {
 	d := decoder{input: input}
 	var records []OrderRecord
 	for d.hasMore() {
-		record := OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
+		record := d.readRecordVersions()
 		record.Batches = make([]OrderedBatch, d.readCount())
 		for i := range record.Batches {
 			record.Batches[i] = OrderedBatch{d.readBatchID(), record.Version - d.readVersion(), readUints[NodeID](&d), d.readRouting(), d.readBytes(), d.readCorrections()}

@@ -9,7 +9,7 @@
 //     the current version that the caller has passed.
 //  2. A batch is ordered at most once, and never after its expiry. A duplicate gets the original verdict.
 //  3. A verdict is final before the next transaction is checked, since that may depend on its adds.
-//  4. No verdict leaves before its record has committed.
+//  4. No verdict leaves before its record has committed, unless it is marked as provisional.
 //  5. Every sealed record is replicated, in order, or else the Orderer is aborted. Later verdicts
 //     depend on the writes of earlier records.
 package ordering

@@ -20,6 +20,8 @@ type Submission struct {
 
 	transactions []conflict.Transaction
 	byteCount    int
+	// acceptsProvisional outlives Request, which is released at the decision.
+	acceptsProvisional bool
 	// response is valid once the record that holds this Submission has committed.
 	response wire.SubmitResponse
 }
@@ -32,5 +34,8 @@ func DecodeSubmission(payload []byte, seed conflict.Seed, reply Reply) (*Submiss
 		return nil, err
 	}
 	transactions := seed.PrepareTransactions(request.Transactions)
-	return &Submission{Request: request, Reply: reply, transactions: transactions, byteCount: len(payload)}, nil
+	return &Submission{
+		Request: request, Reply: reply, transactions: transactions, byteCount: len(payload),
+		acceptsProvisional: request.AcceptsProvisional,
+	}, nil
 }

@@ -172,3 +172,24 @@ func TestSnapshotThatPrecedesTheLearnerIsAcceptedAndGivesNoVote(t *testing.T) {
 		t.Errorf("commit index %d and voters %v, expected index 9 without voter 4", status.GetCommit(), status.Config.Voters)
 	}
 }
+
+func TestFollowerCommitsAheadOfItsLeaderWithoutAResponse(t *testing.T) {
+	g := newGroup(t)
+	g[2].isDiskStalled, g[3].isDiskStalled = true, true
+	g.proposeEntry(t)
+	g[3].AdvanceCommit(1, 3)
+	if g[3].HasOutput() {
+		t.Fatal("a commit index of an earlier term had an effect")
+	}
+	g[2].AdvanceCommit(2, 3)
+	hardState, messages := g[2].TakeOutput()
+	isForLeader := func(message *raftpb.Message) bool { return message.GetTo() == 1 }
+	if hardState.GetCommit() != 3 || slices.ContainsFunc(messages, isForLeader) || g[1].appliedIndex != 2 {
+		t.Fatalf("hard state %v and messages %v, expected commit index 3 and nothing for the leader", hardState, messages)
+	}
+	g[2].isDiskStalled = false
+	g.proposeEntry(t)
+	if g[1].appliedIndex != 4 {
+		t.Errorf("the leader's applied index is %d, expected 4", g[1].appliedIndex)
+	}
+}

@@ -34,6 +34,9 @@
 //     library refuses it otherwise, and a snapshot is older than the entry that adds
 //     a new learner. A learner does not vote.
 //
+//  8. A forged heartbeat advances a follower's commit index (Node.AdvanceCommit), which may then
+//     exceed the leader's. The caller has evaluated the leader's commit rule. The response is dropped.
+//
 // The sequencer also drops two kinds of redundant message (transport.go), which Raft
 // must tolerate like any lost message.
 //

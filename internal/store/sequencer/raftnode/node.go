@@ -31,6 +31,8 @@ type Node struct {
 	id  uint64
 	raw *raft.RawNode
 	log *raft.MemoryStorage
+	// hasForgedHeartbeat means that the output has a response to AdvanceCommit. No other has a context.
+	hasForgedHeartbeat bool
 }
 
 // appliedStorage starts a RawNode at the applied state instead of the snapshot.
@@ -85,6 +87,12 @@ func (n *Node) HasOutput() bool { return n.raw.HasReady() }
 // TakeOutput returns the hard state, or nil if it is unchanged, and the messages to process.
 func (n *Node) TakeOutput() (*raftpb.HardState, []*raftpb.Message) {
 	ready := n.raw.Ready()
+	if n.hasForgedHeartbeat {
+		n.hasForgedHeartbeat = false
+		ready.Messages = slices.DeleteFunc(ready.Messages, func(message *raftpb.Message) bool {
+			return message.GetType() == raftpb.MsgHeartbeatResp && len(message.GetContext()) > 0
+		})
+	}
 	return ready.HardState, ready.Messages
 }
 
@@ -141,6 +149,18 @@ func (n *Node) Campaign() { _ = n.raw.Campaign() } // cannot fail
 func (n *Node) RaiseTerm(term uint64) {
 	if term > n.raw.BasicStatus().GetTerm() {
 		n.stepLocalMessage(raftpb.MsgStorageAppendResp, term)
+	}
+}
+
+// AdvanceCommit commits the entries up to index, if the node still follows the leader of term (departure 8).
+// That leader's entries must be in the log up to index.
+func (n *Node) AdvanceCommit(term, index uint64) {
+	status := n.raw.BasicStatus()
+	if status.GetTerm() == term && status.RaftState == raft.StateFollower && status.Lead != raft.None && index > status.GetCommit() {
+		n.hasForgedHeartbeat = true
+		n.Step(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(status.Lead), To: new(n.id), Term: &term, Commit: &index, Context: []byte{1},
+		})
 	}
 }
 
