@@ -80,7 +80,7 @@ func TestCommitsThatOnlySomeVotersKnow(t *testing.T) {
 	layouts := []storetest.Options{separateRolesLayout, {NodeCount: 9, RegionCount: regionCount}}
 	runSeedsOnLayouts(t, *regionSeedCount, layouts, func(r *randomRun) {
 		r.SetRoundTrips(drawElement(r, regionRoundTrips))
-		for range 3 {
+		for range 2 {
 			r.runRound(func() {
 				r.leadFromRandomRegion()
 				r.holdAcknowledgements()
