@@ -91,8 +91,10 @@ func (r *raftMember) isLogBehind() bool { return r.getLastEntry().Compare(r.minC
 
 func (r *raftMember) scheduleCampaign(delayTicks int) {
 	spansRegions := r.state.Topology.SpansRegions
+	// Across regions, a tie between a leader that has stepped down and its neighbor would cost seconds.
+	isLast := spansRegions && r.election.previousLeaderID == r.self.RaftID
 	rank := r.state.Configuration.Voters.CountMembers(func(voter membership.Member) bool {
-		return voter.Name < r.self.Name && voter.RaftID != r.election.previousLeaderID &&
+		return (voter.Name < r.self.Name || isLast) && voter.RaftID != r.election.previousLeaderID &&
 			(!spansRegions || voter.Region == r.self.Region)
 	})
 	r.election.remainingTicks = delayTicks + rank*rankTicks

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -201,37 +200,49 @@ func (r *raftMember) requestOverdueBatches() {
 	}
 }
 
-// requestBatch asks the holders in turn to forward batch, first to the log nodes of this region.
-// wire.Node.IsDown only orders the targets, because it cannot change while no record commits.
+// requestBatch asks a holder to forward batch to a log node of this region. Each repetition asks
+// every holder, for the next log node of this region, and for one in another.
 func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
 	topology := r.state.Topology
-	var sources, targets []*wire.Node
-	for _, id := range batch.Holders {
-		if node := topology.FindNode(id); node != nil {
-			sources = append(sources, node)
+	home, sources := topology.FindNode(batch.Holders[0]), batch.Holders[:slices.Index(batch.Holders, wire.UnlistedHolder)]
+	if home == nil {
+		return
+	}
+	targets := listForwardTargets(topology, batch, func(region string) bool { return region == r.self.Region })
+	remoteTargets := listForwardTargets(topology, batch, func(region string) bool {
+		return region != r.self.Region && region != home.Region
+	})
+	if attemptCount == 0 && len(targets) > 0 {
+		sources, remoteTargets = sources[batch.ID.Sequence%uint64(len(sources)):][:1], nil
+	}
+	for _, candidates := range [][]*wire.Node{targets, remoteTargets} {
+		for i := 0; i < len(sources) && len(candidates) > 0; i++ {
+			if source := topology.FindNode(sources[i]); source != nil {
+				r.callForwardBatch(source, wire.ForwardBatchRequest{ID: batch.ID, Target: candidates[attemptCount%len(candidates)].ID})
+			}
 		}
 	}
-	for _, index := range rand.Perm(len(topology.Nodes)) {
-		if node := &topology.Nodes[index]; len(sources) > 0 && node.AcceptsBatches() && node.Region != sources[0].Region {
+}
+
+// listForwardTargets returns the log nodes in the regions that isSelected accepts, the best first. One that was
+// sent batch is evidently slow. wire.Node.IsDown excludes none, because it cannot change while no record commits.
+func listForwardTargets(topology *wire.Topology, batch gatedBatch, isSelected func(region string) bool) (targets []*wire.Node) {
+	for i := range uint64(len(topology.Nodes)) {
+		node := &topology.Nodes[(batch.ID.Sequence+i)%uint64(len(topology.Nodes))]
+		if node.AcceptsBatches() && isSelected(node.Region) {
 			targets = append(targets, node)
 		}
 	}
-	if len(targets) == 0 {
-		return
-	}
-	const nearAttemptCount = 3
-	rankTarget := func(node *wire.Node) int {
-		if attemptCount >= nearAttemptCount {
-			return 0
-		}
-		return ranking.CombineFlags(node.IsDown, node.Region != r.self.Region, slices.Contains(batch.Holders, node.ID))
-	}
-	target := slices.MinFunc(targets, func(a, b *wire.Node) int { return cmp.Compare(rankTarget(a), rankTarget(b)) })
-	request, _ := json.Marshal(wire.ForwardBatchRequest{ID: batch.ID, Target: target.ID}) // cannot fail
-	r.metrics.forwardRequests.Inc()
-	s, source := r.Sequencer, sources[attemptCount%len(sources)]
-	s.config.Client.Start(source.Address, rpc.Method(wire.ForwardBatch), request, func(payload []byte, err error) {
-		notice := wire.DurableNotice{ID: batch.ID}
+	rankTarget := func(node *wire.Node) int { return ranking.CombineFlags(node.IsDown, slices.Contains(batch.Holders, node.ID)) }
+	slices.SortStableFunc(targets, func(a, b *wire.Node) int { return cmp.Compare(rankTarget(a), rankTarget(b)) })
+	return targets
+}
+
+func (s *Sequencer) callForwardBatch(source *wire.Node, request wire.ForwardBatchRequest) {
+	s.metrics.forwardRequests.Inc()
+	encoded, _ := json.Marshal(request) // cannot fail
+	s.config.Client.Start(source.Address, rpc.Method(wire.ForwardBatch), encoded, func(payload []byte, err error) {
+		notice := wire.DurableNotice{ID: request.ID}
 		if err == nil && json.Unmarshal(payload, &notice.AppendResponse) == nil {
 			s.recordNotices(notice)
 		}
