@@ -233,7 +233,9 @@ func listForwardTargets(topology *wire.Topology, batch gatedBatch, isSelected fu
 			targets = append(targets, node)
 		}
 	}
-	rankTarget := func(node *wire.Node) int { return ranking.CombineFlags(node.IsDown, slices.Contains(batch.Holders, node.ID)) }
+	rankTarget := func(node *wire.Node) int {
+		return ranking.CombineFlags(node.IsDown, slices.Contains(batch.Holders, node.ID))
+	}
 	slices.SortStableFunc(targets, func(a, b *wire.Node) int { return cmp.Compare(rankTarget(a), rankTarget(b)) })
 	return targets
 }
