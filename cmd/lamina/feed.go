@@ -47,8 +47,8 @@ func newFeedCommand() *cobra.Command {
 	flags.StringVar(&config.Until, "until", "", "now or a sequence number, at which to exit (default: never)")
 	flags.StringVar(&config.ReplacedCursor, "replace-cursor", "", "use --from if the saved cursor is this one")
 	options.sink.addFlags(command)
-	flags.IntVar(&config.Parallelism, "parallelism", 16,
-		"limit on the concurrent calls; each can take about 20 MB")
+	flags.IntVar(&config.Parallelism, "parallelism", follower.DefaultParallelism,
+		"limit on the concurrent calls, whose number adapts; each can take about 10 MB")
 	flags.DurationVar(&config.StartTimeout, "wait", 10*time.Second, "time to wait for the first answer")
 	flags.DurationVar(&options.reportInterval, "report-interval", 0, "log the rate and the lag at this interval")
 	flags.BoolVar(&options.acceptsGzip, "gzip", false, "request pages with gzip: fewer bytes, more CPU")

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -69,11 +70,13 @@ var errNoAnswer = errors.New("no endpoint has answered")
 
 // Client sends each call to the least busy endpoint that has not failed lately. It is safe for concurrent use.
 type Client struct {
-	tableNames []string
-	logger     *slog.Logger
-	warnings   rate.Sometimes
-	attempts   sync.WaitGroup
-	buffers    sync.Pool // of *bytes.Buffer
+	tableNames      []string
+	targetPageBytes float64
+	logger          *slog.Logger
+	warnings        rate.Sometimes
+	attempts        sync.WaitGroup
+	buffers         sync.Pool // of *bytes.Buffer
+	hasLargePages   atomic.Bool
 
 	// mutex guards the other fields, and the endpoints' states.
 	mutex     sync.Mutex
@@ -93,7 +96,7 @@ type endpointState struct {
 // NewClient returns a client of config.Endpoints.
 func NewClient(config Config) *Client {
 	client := &Client{
-		tableNames: config.TableNames, logger: config.Logger,
+		tableNames: config.TableNames, targetPageBytes: defaultTargetPageBytes, logger: config.Logger,
 		warnings: rate.Sometimes{Interval: warningInterval},
 		buffers:  sync.Pool{New: func() any { return new(bytes.Buffer) }},
 	}
@@ -178,11 +181,18 @@ func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte)
 	slowTimer := time.AfterFunc(hedgeDelay, func() { c.penalizeEndpoint(endpoint) })
 	response, sendTime := c.buffers.Get().(*bytes.Buffer), time.Now()
 	response.Reset()
+	if c.hasLargePages.Load() { // Growth by doubling would double the page faults, which dominate a feed's start.
+		response.Grow(int(2 * c.targetPageBytes))
+	}
 	result.body, result.err = response, endpoint.Call(ctx, operation, body, response)
 	if result.err == nil && operation == getTransactions {
 		result.page, result.err = parsePage(response, sendTime)
+		if float64(response.Len()) > c.targetPageBytes/2 {
+			c.hasLargePages.Store(true)
+		}
 	}
 	if result.err != nil {
+		c.buffers.Put(response)
 		result.err = fmt.Errorf("%s: %w", endpoint.Name, result.err)
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			c.penalizeEndpoint(endpoint)

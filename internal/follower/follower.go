@@ -16,6 +16,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
+// DefaultParallelism is for a feed of the peak, with room to catch up.
+const DefaultParallelism int = 128
+
 // Config describes one feed.
 type Config struct {
 	Endpoints  []Endpoint
@@ -26,7 +29,7 @@ type Config struct {
 	ReplacedCursor string
 	// Until is a sequence number, schema.FromNow, or empty for no end.
 	Until string
-	// Parallelism bounds the concurrent calls. Five times as many pages, and one batch, can be in memory.
+	// Parallelism bounds the concurrent calls, whose number adapts. Five times as many pages, and one batch, can be in memory.
 	Parallelism int
 	// StartTimeout bounds the retries of the first call. Later calls are retried without limit.
 	StartTimeout time.Duration

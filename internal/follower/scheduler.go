@@ -14,9 +14,9 @@ import (
 const (
 	// pollInterval is the time between the requests for the latest position. It is half of the usual lag.
 	pollInterval time.Duration = 50 * time.Millisecond
-	// targetPageBytes is about two thirds of a full page of small records.
-	targetPageBytes float64 = 1.75 * (1 << 20)
-	// A call may start up to windowFactor times the parallelism ahead of the oldest unsent page.
+	// defaultTargetPageBytes is about two thirds of a full page of small records.
+	defaultTargetPageBytes float64 = 1.75 * (1 << 20)
+	// A call may start up to windowFactor times the concurrency limit ahead of the oldest unsent page.
 	// The slowest call in a hundred takes about three times the mean.
 	windowFactor int = 4
 	// A sink that pays for each batch gets all ready pages at once, up to maxBatchBytes.
@@ -31,7 +31,8 @@ type interval struct {
 	from  stream.FeedCursor
 	until stream.Position
 	// cancel is nil until the interval's call starts.
-	cancel context.CancelFunc
+	cancel    context.CancelFunc
+	startTime time.Time
 	// result is nil until that call has ended.
 	result *attemptResult
 }
@@ -46,7 +47,7 @@ type completion struct {
 type scheduler struct {
 	nodes       *Client
 	tasks       *sync.WaitGroup
-	parallelism int
+	limit       concurrencyLimit
 	completions chan completion
 
 	// Invariant: the first interval starts at sent, each other where the page of its predecessor
@@ -66,9 +67,9 @@ type scheduler struct {
 
 func newScheduler(nodes *Client, tasks *sync.WaitGroup, parallelism int, first *page) *scheduler {
 	return &scheduler{
-		nodes: nodes, tasks: tasks, parallelism: parallelism, completions: make(chan completion),
+		nodes: nodes, tasks: tasks, limit: newConcurrencyLimit(parallelism), completions: make(chan completion),
 		sent: first.cursor, planned: first.cursor, polled: first.latest, pollTime: time.Now(),
-		byteSum: targetPageBytes, versionSum: maxSpan,
+		byteSum: nodes.targetPageBytes, versionSum: maxSpan,
 	}
 }
 
@@ -81,7 +82,7 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- []*page) error {
 		if isPlanComplete && len(s.intervals) == 0 {
 			return nil
 		}
-		if !isPlanComplete && !s.isPolling && len(s.intervals) < windowFactor*s.parallelism {
+		if !isPlanComplete && !s.isPolling && len(s.intervals) < windowFactor*s.limit.current {
 			s.startPoll(ctx)
 		}
 		ready, err := s.listReadyPages()
@@ -145,27 +146,32 @@ func (s *scheduler) extendPlan() {
 	if s.until != nil && s.until.Compare(end) < 0 {
 		end = *s.until
 	}
-	if !hasReached(s.planned, end) {
-		s.intervals, s.planned = append(s.intervals, &interval{from: s.planned, until: end}), s.getCursorAt(end)
+	if hasReached(s.planned, end) {
+		return
 	}
+	if count := len(s.intervals); count > 0 && s.intervals[count-1].cancel == nil {
+		s.intervals[count-1].until = end
+	} else {
+		s.intervals = append(s.intervals, &interval{from: s.planned, until: end})
+	}
+	s.planned = s.getCursorAt(end)
 }
 
 // startCalls starts the earliest waiting intervals, after dividing those that are likely to exceed a page.
 func (s *scheduler) startCalls(ctx context.Context) {
-	runningCount, window := 0, windowFactor*s.parallelism
-	for _, listed := range s.intervals {
-		if listed.cancel != nil && listed.result == nil {
-			runningCount++
-		}
-	}
-	for index := 0; index < min(len(s.intervals), window) && runningCount < s.parallelism; index++ {
+	runningCount, window := s.countRunningCalls(), windowFactor*s.limit.current
+	for index := 0; index < min(len(s.intervals), window) && runningCount < s.limit.current; index++ {
 		current := s.intervals[index]
 		if current.cancel != nil {
 			continue
 		}
+		// Each call seeks in every shard, so the newest interval grows to half a page while other calls run.
+		version, span := current.from.Position.GetVersion(), s.estimateSpan()
+		if index+1 == len(s.intervals) && runningCount > 0 && float64(current.until.GetVersion()-version) < span/2 {
+			break
+		}
 		runningCount++
 		// A rest of under a quarter of a span is not worth a call.
-		version, span := current.from.Position.GetVersion(), s.estimateSpan()
 		if float64(current.until.GetVersion()-version) > 1.25*span {
 			middle := stream.GetLastPosition(version + kv.Version(span))
 			s.intervals = slices.Insert(s.intervals, index+1,
@@ -175,7 +181,7 @@ func (s *scheduler) startCalls(ctx context.Context) {
 		s.startCall(ctx, current)
 	}
 	// A burst after a quiet time puts many intervals before the started ones, whose pages would pile up.
-	if maxCount := window + s.parallelism; len(s.intervals) > maxCount {
+	if maxCount := (windowFactor + 1) * s.limit.maximum; len(s.intervals) > maxCount {
 		for _, dropped := range s.intervals[maxCount:] {
 			if dropped.cancel != nil {
 				dropped.cancel()
@@ -186,9 +192,19 @@ func (s *scheduler) startCalls(ctx context.Context) {
 	}
 }
 
+func (s *scheduler) countRunningCalls() (count int) {
+	for _, listed := range s.intervals {
+		if listed.cancel != nil && listed.result == nil {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *scheduler) startCall(ctx context.Context, target *interval) {
 	from, until := target.from.String(), target.until.String()
 	ctx, target.cancel = context.WithCancel(ctx)
+	target.startTime = time.Now()
 	s.tasks.Go(func() {
 		result, err := s.nodes.fetchPage(ctx, from, until, noLimit)
 		s.reportCompletion(ctx, completion{target, attemptResult{page: result, err: err}})
@@ -220,6 +236,9 @@ func (s *scheduler) completeInterval(done completion) {
 	if index < 0 {
 		return // It was dropped.
 	}
+	// More calls help only if all allowed ones run, and the sink takes their pages.
+	readyCount := slices.IndexFunc(s.intervals, func(listed *interval) bool { return listed.result == nil })
+	s.limit.recordCall(done.interval.startTime, s.countRunningCalls() >= s.limit.current && readyCount < s.limit.current)
 	done.interval.result = &done.attemptResult
 	if done.err != nil {
 		return
@@ -234,10 +253,11 @@ func (s *scheduler) completeInterval(done completion) {
 // recordDensity adds a page that covers versionCount versions to the estimate.
 func (s *scheduler) recordDensity(received *page, versionCount float64) {
 	const decay, maxGrowth = 0.875, 4
+	targetBytes := s.nodes.targetPageBytes
 	// The floor limits the growth of the span after empty pages.
-	byteCount := max(float64(received.body.Len()), targetPageBytes/maxGrowth*min(versionCount/s.estimateSpan(), 1))
+	byteCount := max(float64(received.body.Len()), targetBytes/maxGrowth*min(versionCount/s.estimateSpan(), 1))
 	if received.hasMore {
-		byteCount = max(byteCount, 1.5*targetPageBytes)
+		byteCount = max(byteCount, 1.5*targetBytes)
 		if versionCount < s.estimateSpan()/2 {
 			s.byteSum, s.versionSum = 0, 0 // The earlier pages were from a quieter time.
 		}
@@ -245,7 +265,7 @@ func (s *scheduler) recordDensity(received *page, versionCount float64) {
 	s.byteSum, s.versionSum = decay*s.byteSum+byteCount, decay*s.versionSum+versionCount
 }
 
-// estimateSpan returns the number of versions that fill targetPageBytes.
+// estimateSpan returns the number of versions that fill a page of the target size.
 func (s *scheduler) estimateSpan() float64 {
-	return min(max(targetPageBytes*s.versionSum/s.byteSum, minSpan), maxSpan)
+	return min(max(s.nodes.targetPageBytes*s.versionSum/s.byteSum, minSpan), maxSpan)
 }

@@ -1,11 +1,13 @@
 package table
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -352,4 +354,41 @@ func TestOldestStartIncludesTheTimeBeforeATableWasCreated(t *testing.T) {
 	feed := node.openFeed("oldest", "orders", "refunds")
 	feed.request.Limit = new(int64(1))
 	feed.requireCalls("early o1+r1", "")
+}
+
+// slowRangeStore counts the calls of GetRanges, each of which takes a millisecond.
+type slowRangeStore struct {
+	kv.Store
+	callCount atomic.Int64
+}
+
+func (s *slowRangeStore) GetRanges(
+	ctx context.Context, version kv.Version, reads []kv.RangeRead,
+) ([]kv.RangeResult, error) {
+	s.callCount.Add(1)
+	time.Sleep(time.Millisecond)
+	return s.Store.GetRanges(ctx, version, reads)
+}
+
+func TestConcurrentFeedCallsShareOneLoadOfManyTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newOrdersNode(t, Config{Store: teststore.NewModel(t).NewClient()})
+		var tableNames []string
+		for index := range 20 {
+			tableNames = append(tableNames, fmt.Sprint("table-", index))
+			node.createTable(bothImagesMember, fmt.Sprintf(`"TableName": %q`, tableNames[index]))
+		}
+		cursor := must(node.openFeed("now", tableNames...).readPage()).Cursor
+		store := &slowRangeStore{Store: node.config.Store}
+		reader := stream.NewReader(store, nil)
+		request := &stream.FeedRequest{
+			TableNames: slices.Sorted(slices.Values(tableNames)), Start: stream.FeedStart{Cursor: &cursor},
+		}
+		var calls sync.WaitGroup
+		for range 16 {
+			calls.Go(func() { must(reader.GetTransactions(t.Context(), request)) })
+		}
+		calls.Wait()
+		requireEqual(t, "store calls", store.callCount.Load(), 2)
+	})
 }

@@ -1,4 +1,5 @@
 // Command feed-check reads the output of `lamina feed` for the tables of the benchmark's `peak` workload.
+// With -kafka or -webhook it reads what such a sink gets.
 // It checks that the cursors rise and that each line is one whole payment or settlement, and prints their counts.
 //
 // It searches the text instead of parsing it, so that a few cores follow the benchmark's full rate.
@@ -8,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -94,14 +96,14 @@ func checkBlock(block []byte) (sums totals) {
 }
 
 // checkBlocks starts the check of each block of whole lines, and sends the channel of its result.
-func checkBlocks(results chan<- chan totals) {
+func checkBlocks(input io.Reader, results chan<- chan totals) {
 	defer close(results)
 	buffers := sync.Pool{New: func() any { return new([blockBytes]byte) }}
 	var rest []byte
 	for isEnd := false; !isEnd; {
 		buffer := buffers.Get().(*[blockBytes]byte)
 		size := copy(buffer[:], rest)
-		count, err := io.ReadFull(os.Stdin, buffer[size:])
+		count, err := io.ReadFull(input, buffer[size:])
 		block := buffer[:size+count]
 		isEnd = errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 		if !isEnd && err != nil {
@@ -122,8 +124,24 @@ func checkBlocks(results chan<- chan totals) {
 }
 
 func main() {
+	brokerAndTopic := flag.String("kafka", "", "read the committed messages of HOST:PORT/TOPIC, to their present end")
+	address := flag.String("webhook", "", "receive a feed's requests at HOST:PORT, until SIGTERM")
+	createsTopic := flag.Bool("create", false, "create the topic of -kafka, and exit")
+	flag.Parse()
+	if *createsTopic {
+		if err := createTopic(*brokerAndTopic); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	var input io.Reader = os.Stdin
+	if *brokerAndTopic != "" {
+		input = startSource(func(lines io.Writer) error { return copyTopic(lines, *brokerAndTopic) })
+	} else if *address != "" {
+		input = startSource(func(lines io.Writer) error { return copyRequests(lines, *address) })
+	}
 	results := make(chan chan totals, runtime.GOMAXPROCS(0))
-	go checkBlocks(results)
+	go checkBlocks(input, results)
 	var sums totals
 	for result := range results {
 		if err := sums.addBlock(<-result); err != nil {

@@ -10,8 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // feedStream is one table's part of a feed.
@@ -45,17 +47,20 @@ func loadStreamSet(
 	ctx context.Context, transaction *kv.Transaction, tableNames []string,
 	isEligible func(feedStream) bool, explainAbsence func(tableName string) error,
 ) (*streamSet, error) {
+	streams, err := listStreams(ctx, transaction, tableNames)
+	if err != nil {
+		return nil, err
+	}
 	set := &streamSet{loadedAt: transaction.At}
 	var identities []byte
 	for _, tableName := range tableNames {
-		selected, err := selectStream(ctx, transaction, tableName, isEligible)
-		if err == nil && selected.Descriptor == nil {
-			err = explainAbsence(tableName)
+		index := slices.IndexFunc(streams,
+			func(stream feedStream) bool { return stream.TableName == tableName && isEligible(stream) })
+		if index < 0 {
+			return nil, explainAbsence(tableName)
 		}
-		if err == nil {
-			err = set.addStream(ctx, transaction, selected)
-		}
-		if err != nil {
+		selected := streams[index]
+		if err := set.addStream(ctx, transaction, selected); err != nil {
 			return nil, err
 		}
 		identities = fmt.Appendf(identities, "%d %s %d,", selected.ID, selected.FormatLabel(),
@@ -70,21 +75,44 @@ func hashTableNames(tableNames []string) uint32 {
 	return uint32(xxh3.HashString(strings.Join(tableNames, ",")))
 }
 
-// selectStream returns the zero feedStream if none is eligible.
-func selectStream(
-	ctx context.Context, transaction *kv.Transaction, tableName string, isEligible func(feedStream) bool,
-) (feedStream, error) {
-	descriptors, err := ListDescriptors(ctx, transaction, tableName, nil, 0)
-	for _, descriptor := range descriptors {
-		oldest, err := descriptor.ListShards(ctx, transaction, GetAllShardNumbers(), 1)
-		if err != nil {
-			return feedStream{}, err
-		}
-		if len(oldest) > 0 && isEligible(feedStream{descriptor, oldest[0].First}) {
-			return feedStream{descriptor, oldest[0].First}, nil
+// listStreams returns the streams that have a shard, each table's newest first. It takes two round trips.
+func listStreams(
+	ctx context.Context, transaction *kv.Transaction, tableNames []string,
+) (streams []feedStream, err error) {
+	var descriptorReads, openingReads []kv.RangeRead
+	for _, tableName := range tableNames {
+		listed := kv.PrefixRange(keys.StreamDescriptorPrefix(tableName))
+		descriptorReads = append(descriptorReads, kv.RangeRead{Range: listed})
+	}
+	results, err := transaction.Store.GetRanges(ctx, transaction.At.Version, descriptorReads)
+	if err != nil {
+		return nil, err
+	}
+	var descriptors []*Descriptor
+	for _, result := range results {
+		for _, row := range result.Rows {
+			descriptor, err := catalog.DecodeValue[Descriptor](row.Value)
+			if err != nil {
+				return nil, keys.LocateError(err, row.Key)
+			}
+			descriptors = append(descriptors, descriptor)
+			openingReads = append(openingReads,
+				kv.RangeRead{Range: descriptor.getShardEventRange(GetAllShardNumbers()), RowLimit: 1})
 		}
 	}
-	return feedStream{}, err
+	if len(descriptors) == 0 {
+		return nil, nil
+	}
+	results, err = transaction.Store.GetRanges(ctx, transaction.At.Version, openingReads)
+	if err != nil {
+		return nil, err
+	}
+	for index, result := range results {
+		if len(result.Rows) > 0 { // A shard's opening precedes its closing, and is deleted with it.
+			streams = append(streams, feedStream{descriptors[index], getKeyPosition(result.Rows[0].Key)})
+		}
+	}
+	return streams, nil
 }
 
 func (s *streamSet) addStream(ctx context.Context, transaction *kv.Transaction, stream feedStream) error {
@@ -123,6 +151,8 @@ const (
 type streamSetCache struct {
 	mutex sync.Mutex
 	sets  map[streamSetKey]*streamSet
+	// loads has a channel for each shared load in progress, which is closed at its end.
+	loads map[streamSetKey]chan struct{}
 }
 
 type streamSetKey struct {
@@ -138,14 +168,12 @@ func (c *streamSetCache) findSet(
 		return nil, apierror.Errorf(apierror.CodeValidation, "The cursor belongs to another set of tables. "+
 			"To continue with these tables, start from its sequence number, %s", cursor.Position)
 	}
-	key, at := streamSetKey{strings.Join(tableNames, ","), cursor.scope}, transaction.At
-	c.mutex.Lock()
-	set := c.sets[key]
-	c.mutex.Unlock()
-	if set != nil && set.loadedAt.MetadataVersion == at.MetadataVersion &&
-		(at.StoreTime-set.loadedAt.StoreTime).Abs() < streamSetLifetime {
+	key := streamSetKey{strings.Join(tableNames, ","), cursor.scope}
+	set, finishLoad := c.waitForSet(ctx, key, transaction.At)
+	if set != nil {
 		return set, nil
 	}
+	defer finishLoad()
 	set, err := loadStreamSet(ctx, transaction, tableNames,
 		func(stream feedStream) bool { return stream.ID <= cursor.scope.newestStreamID },
 		func(tableName string) error {
@@ -172,4 +200,41 @@ func (c *streamSetCache) findSet(
 	}
 	c.sets[key] = set
 	return set, nil
+}
+
+// waitForSet returns the cached set if it is valid at at, after waiting for at most one load by another call.
+// Otherwise the caller loads the set, and then calls finishLoad.
+func (c *streamSetCache) waitForSet(
+	ctx context.Context, key streamSetKey, at kv.ReadVersion,
+) (set *streamSet, finishLoad func()) {
+	isValid := func(set *streamSet) bool {
+		return set != nil && set.loadedAt.MetadataVersion == at.MetadataVersion &&
+			(at.StoreTime-set.loadedAt.StoreTime).Abs() < streamSetLifetime
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if loaded := c.loads[key]; loaded != nil && !isValid(c.sets[key]) {
+		c.mutex.Unlock()
+		select {
+		case <-loaded:
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+	}
+	if isValid(c.sets[key]) {
+		return c.sets[key], nil
+	}
+	if c.loads[key] != nil {
+		return nil, func() {}
+	}
+	if c.loads == nil {
+		c.loads = map[streamSetKey]chan struct{}{}
+	}
+	c.loads[key] = make(chan struct{})
+	return nil, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		close(c.loads[key])
+		delete(c.loads, key)
+	}
 }

@@ -1,0 +1,140 @@
+package follower
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/table/schema"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
+	"github.com/beacon-ledger/lamina/internal/wait"
+)
+
+// modelPageBytes stands for a page of the target size.
+const modelPageBytes float64 = 8192
+
+// liveFeed is a cluster that is written at a constant rate, and whose version is the time in microseconds.
+type liveFeed struct {
+	pagesPerSecond float64
+	// A page takes a log-normal time around medianLatency, and one of workerCount workers for serviceTime.
+	medianLatency, serviceTime time.Duration
+	workerCount                int
+
+	epoch   time.Time
+	workers chan struct{}
+	mutex   sync.Mutex
+	random  *rand.Rand
+	// pageCount and timeoutCount count the calls that read an interval.
+	pageCount, timeoutCount int
+}
+
+func (f *liveFeed) getVersion() kv.Version { return kv.Version(time.Since(f.epoch).Microseconds()) }
+
+func (f *liveFeed) serveCall(ctx context.Context, _ string, body []byte, output *bytes.Buffer) error {
+	var request schema.GetTransactionsRequest
+	if err := json.Unmarshal(body, &request); err != nil {
+		return err
+	}
+	cursor, _ := stream.ParseFeedCursor(request.From)
+	until, hasUntil := stream.ParseSequenceNumber(request.Until)
+	hasMore, line := false, ""
+	if hasUntil {
+		if err := f.spendTime(ctx); err != nil {
+			return err
+		}
+		from, versionsPerPage := cursor.Position.GetVersion(), 1e6/f.pagesPerSecond
+		end := min(until.GetVersion(), from+kv.Version(1.5*versionsPerPage))
+		cursor.Position, hasMore = stream.GetLastPosition(end), end < until.GetVersion()
+		line = fmt.Sprintf("\n%*d", int(float64(end-from)/versionsPerPage*modelPageBytes), end)
+	}
+	fmt.Fprintf(output, "%s%s\n"+`],"Cursor":"%s","HasMore":%t,"LatestSequenceNumber":"%s"}`,
+		pagePrefix, line, cursor, hasMore, stream.GetLastPosition(f.getVersion()))
+	return nil
+}
+
+// spendTime fails like an API node after 5 s. The worker's time is spent in any case.
+func (f *liveFeed) spendTime(ctx context.Context) error {
+	startTime := time.Now()
+	f.mutex.Lock()
+	latency := time.Duration(float64(f.medianLatency) * math.Exp(0.45*f.random.NormFloat64()))
+	f.pageCount++
+	f.mutex.Unlock()
+	f.workers <- struct{}{}
+	time.Sleep(f.serviceTime)
+	<-f.workers
+	if !wait.Sleep(ctx, latency) {
+		return ctx.Err()
+	}
+	if time.Since(startTime) > 5*time.Second {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.timeoutCount++
+		return errors.New("timeout")
+	}
+	return nil
+}
+
+// measureLags follows f for duration, from backlog ago. It returns the highest lag of each second.
+func (f *liveFeed) measureLags(t *testing.T, backlog, duration time.Duration) []time.Duration {
+	f.epoch, f.workers = time.Now().Add(-backlog), make(chan struct{}, f.workerCount)
+	f.random = rand.New(rand.NewPCG(1, 0))
+	client := NewClient(Config{Endpoints: []Endpoint{{Call: f.serveCall}}, Logger: slog.New(slog.DiscardHandler)})
+	defer client.Close()
+	client.targetPageBytes = modelPageBytes
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	lags, startTime, delivered := make([]time.Duration, duration/time.Second+1), time.Now(), kv.Version(0)
+	recordLag := func() {
+		second := min(int(time.Since(startTime)/time.Second), len(lags)-1)
+		lags[second] = max(lags[second], time.Duration(f.getVersion()-delivered)*time.Microsecond)
+	}
+	first, err := client.resolveStart(ctx, formatCursor(0))
+	if err == nil {
+		err = client.followFrom(ctx, first, nil, DefaultParallelism, func(batch Batch) error {
+			recordLag()
+			cursor, _ := stream.ParseFeedCursor(batch.Cursor)
+			delivered = cursor.Position.GetVersion()
+			return nil
+		})
+	}
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the feed ended with %v", err)
+	}
+	recordLag()
+	t.Logf("%d pages, %d timeouts, lags %v", f.pageCount, f.timeoutCount, lags)
+	return lags
+}
+
+// The rate and the latencies are those of 150,000 transactions a second on 40 API nodes.
+func TestFeedOfALargeClusterCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &liveFeed{pagesPerSecond: 250, medianLatency: 110 * time.Millisecond, workerCount: 1000}
+		lags := feed.measureLags(t, 5*time.Second, 10*time.Second)
+		if lag := slices.Max(lags[6:]); lag > time.Second {
+			t.Errorf("the simulated lag after 6 s reaches %v, expected at most 1 s", lag)
+		}
+	})
+}
+
+// The cluster can serve 10 pages a second, however small, as with thousands of shards on a few cores.
+func TestFeedOfAnOverloadedClusterSendsFewCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &liveFeed{pagesPerSecond: 1, serviceTime: 100 * time.Millisecond, workerCount: 1}
+		lags := feed.measureLags(t, 3*time.Minute, 40*time.Second)
+		if lag := slices.Max(lags[35:]); lag > 500*time.Millisecond || feed.timeoutCount > 0 {
+			t.Errorf("the simulated lag after 35 s reaches %v with %d timeouts, expected at most 500 ms and none",
+				lag, feed.timeoutCount)
+		}
+	})
+}
