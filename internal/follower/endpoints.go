@@ -181,8 +181,9 @@ func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte)
 	slowTimer := time.AfterFunc(hedgeDelay, func() { c.penalizeEndpoint(endpoint) })
 	response, sendTime := c.buffers.Get().(*bytes.Buffer), time.Now()
 	response.Reset()
-	if c.hasLargePages.Load() { // Growth by doubling would double the page faults, which dominate a feed's start.
-		response.Grow(int(2 * c.targetPageBytes))
+	// Page faults dominate a feed's start. Growth by doubling, or Buffer.Grow, would touch twice the memory.
+	if size := int(2 * c.targetPageBytes); c.hasLargePages.Load() && response.Cap() < size {
+		response = bytes.NewBuffer(make([]byte, 0, size))
 	}
 	result.body, result.err = response, endpoint.Call(ctx, operation, body, response)
 	if result.err == nil && operation == getTransactions {

@@ -1,13 +1,11 @@
 package table
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -356,20 +354,6 @@ func TestOldestStartIncludesTheTimeBeforeATableWasCreated(t *testing.T) {
 	feed.requireCalls("early o1+r1", "")
 }
 
-// slowRangeStore counts the calls of GetRanges, each of which takes a millisecond.
-type slowRangeStore struct {
-	kv.Store
-	callCount atomic.Int64
-}
-
-func (s *slowRangeStore) GetRanges(
-	ctx context.Context, version kv.Version, reads []kv.RangeRead,
-) ([]kv.RangeResult, error) {
-	s.callCount.Add(1)
-	time.Sleep(time.Millisecond)
-	return s.Store.GetRanges(ctx, version, reads)
-}
-
 func TestConcurrentFeedCallsShareOneLoadOfManyTables(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newOrdersNode(t, Config{Store: teststore.NewModel(t).NewClient()})
@@ -389,6 +373,6 @@ func TestConcurrentFeedCallsShareOneLoadOfManyTables(t *testing.T) {
 			calls.Go(func() { must(reader.GetTransactions(t.Context(), request)) })
 		}
 		calls.Wait()
-		requireEqual(t, "store calls", store.callCount.Load(), 2)
+		requireEqual(t, "store calls", store.readCount.Load(), 2)
 	})
 }
