@@ -236,9 +236,7 @@ func (s *scheduler) completeInterval(done completion) {
 	if index < 0 {
 		return // It was dropped.
 	}
-	// More calls help only if all allowed ones run, and the sink takes their pages.
-	readyCount := slices.IndexFunc(s.intervals, func(listed *interval) bool { return listed.result == nil })
-	s.limit.recordCall(done.interval.startTime, s.countRunningCalls() >= s.limit.current && readyCount < s.limit.current)
+	s.limit.recordCall(done.interval.startTime, done.err == nil && s.isLimitedByConcurrency(done.page))
 	done.interval.result = &done.attemptResult
 	if done.err != nil {
 		return
@@ -248,6 +246,13 @@ func (s *scheduler) completeInterval(done completion) {
 		s.intervals = slices.Insert(s.intervals, index+1, &interval{from: cursor, until: done.interval.until})
 	}
 	s.recordDensity(done.page, float64(cursor.Position.GetVersion()-done.interval.from.Position.GetVersion()))
+}
+
+// isLimitedByConcurrency reports whether all allowed calls run, their pages are large, and the sink takes them.
+func (s *scheduler) isLimitedByConcurrency(received *page) bool {
+	readyCount := slices.IndexFunc(s.intervals, func(listed *interval) bool { return listed.result == nil })
+	return s.countRunningCalls() >= s.limit.current && readyCount < s.limit.current &&
+		float64(received.body.Len()) > s.nodes.targetPageBytes/2
 }
 
 // recordDensity adds a page that covers versionCount versions to the estimate.
