@@ -3,8 +3,10 @@ package follower
 import "time"
 
 const (
-	initialConcurrency int = 16
 	minConcurrency     int = 2
+	initialConcurrency int = 4
+	// Up to moderateConcurrency, any call that is not slow counts as fast.
+	moderateConcurrency int = 16
 	// A call is fast below fastLatency, and slow above slowLatency. Both are scaled up for a network
 	// on which even the fastest call takes over baseLatency.
 	baseLatency time.Duration = 100 * time.Millisecond
@@ -34,7 +36,7 @@ func (l *concurrencyLimit) recordCall(startTime time.Time, isLimiting bool) {
 	case !startTime.After(l.decreaseTime): // The call ran under the earlier limit.
 	case scaled > slowLatency:
 		l.current, l.decreaseTime = max(l.current/2, min(minConcurrency, l.maximum)), time.Now()
-	case scaled < fastLatency && isLimiting:
+	case isLimiting && (scaled < fastLatency || l.current < moderateConcurrency):
 		l.current = min(l.current+1, l.maximum)
 	}
 }
