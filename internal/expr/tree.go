@@ -120,6 +120,7 @@ type template struct {
 	searchedPaths   []path            // The first operands of contains().
 	stepCount       int               // The sum of countSteps over the trees.
 	storedNameSize  int               // The bytes of the names in SET and ADD targets.
+	accessList
 }
 
 func (t *template) analyzeTree() {
@@ -155,7 +156,7 @@ func (t *template) analyzeTree() {
 	t.attributeNames = slices.Clip(slices.Compact(t.attributeNames))
 	slices.Sort(t.referencedNames)
 	t.referencedNames = slices.Clip(slices.Compact(t.referencedNames))
-	t.digest = digestTrees(roots)
+	t.digest, t.accessList = digestTrees(roots), listAccesses(roots)
 }
 
 // treeBuilder builds the tree of one request, from a legacy parameter or from terms.

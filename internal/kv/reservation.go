@@ -31,11 +31,11 @@ func GetReservationSeries(id uint64) uint64 { return id % reservationStep }
 func IsSameReservationSeries(id, otherID uint64) bool { return (id^otherID)%reservationStep == 0 }
 
 // IsReservableRead reports whether an abort may reserve the read at readIndex of a transaction with adds.
-// The key of an Add with a Shape is not reserved, since that would abort all its other adds.
+// The key of an Add for part of a value is not reserved, since that would abort all its other adds.
 func IsReservableRead(adds []Add, readIndex int) bool {
 	compareIndex := func(add Add, index int) int { return cmp.Compare(add.ReadIndex, index) }
 	i, isFound := slices.BinarySearchFunc(adds, readIndex, compareIndex)
-	return !isFound || len(adds[i].Shape) == 0
+	return !isFound || adds[i].CoversWholeValue()
 }
 
 func (r *CommitRequest) validateReservation(offered Capabilities) error {

@@ -44,7 +44,7 @@ func (c *commitCounts) Commit(ctx context.Context, request *kv.CommitRequest) (k
 		c.overlappingCount.Add(int64(request.CallCount))
 	}
 	for _, add := range request.Adds {
-		if request.CallCount > 1 && len(add.Shape) > 0 {
+		if request.CallCount > 1 && !add.CoversWholeValue() {
 			c.mergedAddCount.Add(1)
 		}
 	}

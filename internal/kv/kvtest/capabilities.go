@@ -1,7 +1,6 @@
 package kvtest
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -50,65 +49,6 @@ func (r plainReader) GetLargeValues(ctx context.Context, version kv.Version, key
 func (r plainReader) SplitAt(context.Context, [][]byte) error { return nil }
 
 func (r plainReader) WaitUntilSpread(context.Context, [][]byte) {}
-
-// addedValue is the state in which an Add left its key.
-type addedValue struct {
-	shape, constants []byte
-	counters         []int64
-}
-
-// resolveAdd applies add to key after laterSnapshots. ok is false if its read is invalid.
-func resolveAdd(add *kv.Add, key []byte, laterSnapshots []*snapshot) (result addedValue, correction []byte, ok bool) {
-	var last *addedValue
-	for _, later := range laterSnapshots {
-		if !later.hasWriteIn(convertKeyToRange(key)) {
-			continue
-		}
-		last = later.addedValues[string(key)]
-		if last == nil || !bytes.Equal(last.shape, add.Shape) || len(last.counters) != len(add.Counters) {
-			return result, nil, false
-		}
-	}
-	result = addedValue{shape: add.Shape, constants: add.Constants}
-	var offsets []int64
-	for i, counter := range add.Counters {
-		current := counter.Value
-		if last != nil {
-			current = last.counters[i]
-		}
-		if current < counter.Min || current > counter.Max {
-			return result, nil, false
-		}
-		result.counters = append(result.counters, current+counter.Delta)
-		offsets = append(offsets, current-counter.Value)
-	}
-	if last != nil && add.IsWrite() {
-		correction = kv.AppendCorrection(nil, offsets, last.constants)
-	}
-	return result, correction, true
-}
-
-// applyAdds records the adds of a valid request in s, sets their corrections, and returns
-// the request's mutations with those appended.
-func (s *snapshot) applyAdds(request *kv.CommitRequest, laterSnapshots []*snapshot) []kv.Mutation {
-	s.addedValues = map[string]*addedValue{}
-	for i := range request.Adds {
-		add := &request.Adds[i]
-		key := request.ReadKeys[add.ReadIndex]
-		result, correction, _ := resolveAdd(add, key, laterSnapshots)
-		add.Correction = correction
-		if add.IsWrite() {
-			s.addedValues[string(key)] = &result
-		}
-	}
-	mutations := slices.Clone(request.Mutations)
-	for i := range mutations {
-		if number := mutations[i].AddNumber; number != 0 {
-			mutations[i].Value = slices.Concat(mutations[i].Value, request.Adds[number-1].Correction)
-		}
-	}
-	return mutations
-}
 
 const reservationLifetime = 100 * time.Millisecond
 

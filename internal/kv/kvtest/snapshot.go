@@ -17,7 +17,7 @@ type snapshot struct {
 	// writeRanges is the write conflict set of the commit at this version.
 	writeRanges []kv.Range
 	// addedValues holds, by key, the results of that commit's adds.
-	addedValues map[string]*addedValue
+	addedValues map[string]*AddedValue
 }
 
 func newRowTree() *btree.BTreeG[*kv.Row] {

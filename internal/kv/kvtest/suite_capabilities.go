@@ -14,95 +14,6 @@ func (t *tester) skipUnless(isOffered bool) {
 	}
 }
 
-// newAddRequest returns an add on the key "k" that also writes a copy of its value.
-func newAddRequest(shape string, counter kv.Counter, constants string) kv.CommitRequest {
-	request := kv.CommitRequest{ReadKeys: newKeys("other", "k")}
-	request.Adds = []kv.Add{{ReadIndex: 1, Shape: []byte(shape), Counters: []kv.Counter{counter}, Constants: []byte(constants)}}
-	if counter.Delta != 0 {
-		request.Mutations = []kv.Mutation{newSet("k", constants), newSet("copy", constants).WithoutConflict(), newSet("plain", constants)}
-		request.Mutations[0].AddNumber = 1
-		request.Mutations[1].AddNumber = 1
-	}
-	return request
-}
-
-func checkAddsAreCorrected(t, other *tester) {
-	t.skipUnless(t.store.GetCapabilities().Adds)
-	at := t.getReadVersion()
-	for _, step := range []struct {
-		client             *tester
-		delta              int64
-		constants          string
-		expectedCorrection []byte
-	}{
-		{other, 5, "first", nil},
-		{t, -8, "second", kv.AppendCorrection(nil, []int64{5}, []byte("first"))},
-		{other, 1, "third", kv.AppendCorrection(nil, []int64{-3}, []byte("second"))},
-	} {
-		request := newAddRequest("shape", kv.Counter{Value: 10, Delta: step.delta, Max: 100}, step.constants)
-		_, err := step.client.commitAt(at, request)
-		t.requireError("Commit of the add "+step.constants, err, nil)
-		if actual := request.Adds[0].Correction; !bytes.Equal(actual, step.expectedCorrection) {
-			t.Fatalf("add %s: Correction is %x, expected %x", step.constants, actual, step.expectedCorrection)
-		}
-		corrected := step.constants + string(step.expectedCorrection)
-		t.requireContents(t.getReadVersion(), "copy", corrected, "k", corrected, "plain", step.constants)
-	}
-}
-
-func checkAddConflicts(t, other *tester) {
-	t.skipUnless(t.store.GetCapabilities().Adds)
-	credit := newAddRequest("shape", kv.Counter{Value: 10, Delta: 5, Max: 100}, "")
-	for name, testCase := range map[string]struct {
-		earlier  []kv.CommitRequest
-		request  kv.CommitRequest
-		expected error
-	}{
-		"at the bounds":           {[]kv.CommitRequest{credit}, newAddRequest("shape", kv.Counter{Value: 10, Delta: 1, Min: 15, Max: 15}, ""), nil},
-		"above the maximum":       {[]kv.CommitRequest{credit}, newAddRequest("shape", kv.Counter{Value: 10, Delta: 1, Max: 14}, ""), kv.ErrConflict},
-		"below the minimum":       {[]kv.CommitRequest{credit}, newAddRequest("shape", kv.Counter{Value: 10, Delta: 1, Min: 16, Max: 20}, ""), kv.ErrConflict},
-		"unchanged, below it":     {nil, newAddRequest("shape", kv.Counter{Value: 10, Delta: 1, Min: 15, Max: 15}, ""), kv.ErrConflict},
-		"test within the bounds":  {[]kv.CommitRequest{credit}, newAddRequest("shape", kv.Counter{Value: 10, Max: 15}, ""), nil},
-		"test outside the bounds": {[]kv.CommitRequest{credit}, newAddRequest("shape", kv.Counter{Value: 10, Max: 14}, ""), kv.ErrConflict},
-		"another shape":           {[]kv.CommitRequest{credit}, newAddRequest("other", kv.Counter{Value: 10, Delta: 1, Max: 100}, ""), kv.ErrConflict},
-		"ordinary read":           {[]kv.CommitRequest{credit}, kv.CommitRequest{ReadKeys: newKeys("k")}, kv.ErrConflict},
-		"set before an add":       {[]kv.CommitRequest{newWriteRequest(newSet("k", "")), credit}, credit, kv.ErrConflict},
-		"set after an add":        {[]kv.CommitRequest{credit, newWriteRequest(newSet("k", ""))}, credit, kv.ErrConflict},
-		"range clear":             {[]kv.CommitRequest{newWriteRequest(kv.ClearRange(newRange("j", "l")))}, credit, kv.ErrConflict},
-		"write of another read":   {[]kv.CommitRequest{newWriteRequest(newSet("other", ""))}, credit, kv.ErrConflict},
-	} {
-		t.commitMutations(newSet("k", ""))
-		at := t.getReadVersion()
-		for _, earlier := range testCase.earlier {
-			other.commitRequest(earlier)
-		}
-		_, err := t.commitAt(at, testCase.request)
-		t.requireError(name, err, testCase.expected)
-	}
-}
-
-func checkInvalidAdds(t, _ *tester) {
-	requests := map[string]kv.CommitRequest{
-		"read index outside the read set": {ReadKeys: newKeys("k"), Adds: []kv.Add{{ReadIndex: 1}}},
-		"repeated read index":             {ReadKeys: newKeys("k"), Adds: make([]kv.Add, 2)},
-		"oversized counter":               newAddRequest("", kv.Counter{Delta: kv.MaxCounterMagnitude + 1}, ""),
-		"add number with no add":          {Mutations: newAddRequest("", kv.Counter{Delta: 1}, "").Mutations},
-	}
-	var tooMany kv.CommitRequest
-	for i := range kv.MaxAddCount + 1 {
-		tooMany.ReadKeys = append(tooMany.ReadKeys, []byte{1, byte(i >> 8), byte(i)})
-		tooMany.Adds = append(tooMany.Adds, kv.Add{ReadIndex: i})
-	}
-	requests["too many adds"] = tooMany
-	if !t.store.GetCapabilities().Adds {
-		requests["add that is not offered"] = newAddRequest("", kv.Counter{Delta: 1}, "")
-	}
-	for name, request := range requests {
-		_, err := t.commitAt(t.getReadVersion(), request)
-		t.requireError(name, err, kv.ErrInvalidRequest)
-	}
-}
-
 func checkOldestReservationWins(t, other *tester) {
 	t.skipUnless(t.store.GetCapabilities().Reservations)
 	const olderID, youngerID = 7, 8
@@ -206,7 +117,7 @@ func checkAddsAreNotReserved(t, other *tester) {
 	other.commitMutations(newSet("k", "1"))
 	request := kv.CommitRequest{
 		ReservationID: 7, ReadKeys: newKeys("k"), Mutations: []kv.Mutation{newSet("k", "2")},
-		Adds: []kv.Add{{Shape: []byte{1}, Counters: []kv.Counter{{Delta: 1}}}},
+		Adds: []kv.Add{{Fields: kv.EncodeFields(NewCounter("a", 1, 100))}},
 	}
 	for range 2 * kv.ReservationThreshold {
 		_, err := t.commitAt(stale, request)

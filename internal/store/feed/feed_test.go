@@ -74,7 +74,7 @@ func TestFeedHasStampsAndCorrectionsButNoAborts(t *testing.T) {
 			mutation := kv.Set(counter, []byte{byte(i)})
 			mutation.AddNumber = 1
 			request := &kv.CommitRequest{ReadVersion: readVersion, ReadKeys: [][]byte{counter}, Mutations: []kv.Mutation{mutation}}
-			request.Adds = []kv.Add{{Shape: []byte("s"), Counters: []kv.Counter{{Delta: 5, Max: 100}}}}
+			request.Adds = []kv.Add{{Fields: kv.EncodeFields(kv.Field{Flags: kv.FieldIsCounter, Counter: kv.Counter{Delta: 5, Max: 100}})}}
 			if _, err := connection.Commit(t.Context(), request); err != nil {
 				t.Fatal(err)
 			}

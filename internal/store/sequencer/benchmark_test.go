@@ -76,7 +76,10 @@ func buildTransaction(previous *wire.Transaction, readVersion kv.Version, isPaym
 		addKey(rand.Uint64(), 28)
 		addKey(rand.Uint64N(1<<rand.N(20)), 28)
 		for index := 4 + len(adds); index <= 5; index++ {
-			adds = append(adds, kv.Add{ReadIndex: index, Shape: []byte{1, 2}, Constants: make([]byte, 26), Counters: []kv.Counter{{Delta: 1, Max: 1 << 60}}})
+			adds = append(adds, kv.Add{ReadIndex: index, Fields: kv.EncodeFields(
+				kv.Field{Path: []byte{1}, Flags: kv.FieldIsCounter, Counter: kv.Counter{Delta: 1, Max: 1 << 60}},
+				kv.Field{Path: []byte{2}, Flags: kv.FieldIsSet, Constant: make([]byte, 26)},
+			)})
 		}
 	}
 	return wire.Transaction{ReadVersion: readVersion, Reads: reads, Writes: reads[writesOffset:], Adds: adds}

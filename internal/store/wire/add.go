@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -55,46 +56,42 @@ func appendAdds(buffer []byte, adds []kv.Add) []byte {
 	buffer = appendUint(buffer, len(adds))
 	for i := range adds {
 		add := &adds[i]
-		buffer = appendBytes(appendBytes(appendUint(buffer, add.ReadIndex), add.Shape), add.Constants)
-		buffer = appendUint(buffer, len(add.Counters))
-		for _, c := range add.Counters {
-			buffer = appendUint(appendUint(appendUint(appendUint(buffer, c.Value), c.Delta), c.Min), c.Max)
-		}
+		buffer = appendBytes(appendBool(appendUint(buffer, add.ReadIndex), add.RequiresShape), add.Fields)
+		buffer = binary.LittleEndian.AppendUint64(buffer, add.Shape)
 	}
 	return buffer
 }
 
-// addBuffers allocates the adds and counters of a batch in blocks of at least blockLength.
-type addBuffers struct {
-	adds        []kv.Add
-	counters    []kv.Counter
+// addBuffer allocates the adds of a batch in blocks of at least blockLength.
+type addBuffer struct {
+	free        []kv.Add
 	blockLength int
 }
 
-// takeElements returns count zero elements from the start of buffer, or nil if count is 0.
-func takeElements[T any](buffer *[]T, count, blockLength int) []T {
+// takeAdds returns count zero adds, or nil if count is 0.
+func (b *addBuffer) takeAdds(count int) []kv.Add {
 	if count == 0 {
 		return nil
 	}
-	if len(*buffer) < count {
-		*buffer = make([]T, max(count, blockLength))
+	if len(b.free) < count {
+		b.free = make([]kv.Add, max(count, b.blockLength))
 	}
-	elements := (*buffer)[:count:count]
-	*buffer = (*buffer)[count:]
-	return elements
+	adds := b.free[:count:count]
+	b.free = b.free[count:]
+	return adds
 }
 
-func (d *decoder) readAdds(buffers *addBuffers) []kv.Add {
-	adds := takeElements(&buffers.adds, d.readCount(), buffers.blockLength)
+func (d *decoder) readAdds(buffer *addBuffer) []kv.Add {
+	const shapeSize = 8
+	adds := buffer.takeAdds(d.readCount())
 	for i := range adds {
 		add := &adds[i]
-		add.ReadIndex, add.Shape, add.Constants = int(d.readUint()), d.readBytes(), d.readBytes()
-		add.Counters = takeElements(&buffers.counters, d.readCount(), buffers.blockLength)
-		for j := range add.Counters {
-			add.Counters[j] = kv.Counter{
-				Value: int64(d.readUint()), Delta: int64(d.readUint()), Min: int64(d.readUint()), Max: int64(d.readUint()),
-			}
+		add.ReadIndex, add.RequiresShape, add.Fields = int(d.readUint()), d.readBool(), d.readBytes()
+		if !add.Fields.IsWellFormed() || len(d.input) < shapeSize {
+			d.fail()
+			return nil
 		}
+		add.Shape, d.input = binary.LittleEndian.Uint64(d.input), d.input[shapeSize:]
 	}
 	return adds
 }

@@ -37,14 +37,13 @@ const (
 // Use is one action of a call on an item.
 type Use struct {
 	KeyHash uint64
-	// ShapeID identifies the attributes of a commit-time add. It is 0 for any other action.
-	ShapeID uint64
+	// IsAdd is true for a commit-time add that commutes with others.
+	IsAdd bool
 	// IsCheck is true for a ConditionCheck.
 	IsCheck bool
 }
 
 type itemUsage struct {
-	shapeID uint64
 	lastUse time.Time
 	// writeCount counts the queue's writes, and the outside writes that aborted its checks, until lastWrite.
 	writeCount int
@@ -86,13 +85,10 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 			item = new(itemUsage)
 			u.items[use.KeyHash] = item
 		}
-		if item.lastUse.Before(oldest) {
-			item.shapeID = use.ShapeID
-		}
 		if item.lastWrite.Before(oldest) {
 			item.writeCount = 0
 		}
-		if use.ShapeID == 0 || use.ShapeID != item.shapeID {
+		if !use.IsAdd {
 			u.markExclusive(item, now)
 		}
 		if !use.IsCheck {
@@ -101,7 +97,7 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 				item.writeCount++
 			}
 		}
-		item.shapeID, item.lastUse = use.ShapeID, now
+		item.lastUse = now
 	}
 }
 

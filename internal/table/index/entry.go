@@ -4,7 +4,7 @@
 // An entry's key holds the index key and the table key. Its value is empty if
 // nothing else is projected, formatInline and the other projected attributes,
 // or formatPointer if those are large and must be read from the item. A commit-time
-// add writes formatTrailer in place of formatInline, and ends the value with a named trailer.
+// add writes formatTrailer in place of formatInline, and ends the value with a partial trailer.
 //
 // Entries are a blind difference of the old and new item and are in no conflict
 // set, so items that share an index value cannot conflict.
@@ -125,7 +125,7 @@ func decodeEntryValue(value []byte) (nonKey item.Item, isPointer bool, err error
 		if err != nil {
 			return nil, false, err
 		}
-		return nonKey, false, record.ApplyNamedTrailer(trailer, nonKey, false)
+		return nonKey, false, record.ApplyPartialTrailer(trailer, nonKey, false)
 	default:
 		return nil, false, corruption.NewVersionError(int(value[0] >> 4))
 	}

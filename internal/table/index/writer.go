@@ -38,12 +38,11 @@ func (w Writer) AppendMutations(mutations []kv.Mutation, table *catalog.Table, b
 		}
 		// A backfill skips items that change, so their entry is set even if it is the same.
 		// So is one that an add projects into, which may not hold what was read.
-		isCorrected := ProjectsAny(index, w.Add.Names)
 		var previous item.Item
-		if hasSameKey && index.State == catalog.IndexActive && !isCorrected {
+		if hasSameKey && index.State == catalog.IndexActive && !ProjectsAny(index, w.Add.Names) {
 			previous = before.Item
 		}
-		if value, hasChanged := w.buildValue(table, index, previous, after.Item, isCorrected); hasChanged {
+		if value, hasChanged := w.buildValue(table, index, previous, after.Item); hasChanged {
 			key, valueHash := newKey.appendEntryKey(w.Arena.Reserve(0), table, index, after.Item, bucket)
 			if !hasSameKey {
 				bucketOffset := keys.GetIndexBucketOffset(index.ID)
@@ -51,7 +50,7 @@ func (w Writer) AppendMutations(mutations []kv.Mutation, table *catalog.Table, b
 				key[bucketOffset] = bucket
 			}
 			mutation := kv.Set(w.Arena.Retain(key), value).WithoutConflict()
-			if isCorrected && value[0] == formatTrailer {
+			if len(value) > 0 && value[0] == formatTrailer {
 				mutation.AddNumber = w.Add.Number
 			}
 			mutations = append(mutations, mutation)
@@ -74,7 +73,7 @@ func chooseBucket(keySuffix []byte, bucketCount int) uint8 {
 
 // buildValue returns the entry value of current, unless previous, which may be
 // nil, has the same.
-func (w Writer) buildValue(table *catalog.Table, index *catalog.Index, previous, current item.Item, isCorrected bool) (value []byte, hasChanged bool) {
+func (w Writer) buildValue(table *catalog.Table, index *catalog.Index, previous, current item.Item) (value []byte, hasChanged bool) {
 	if index.Projection == catalog.ProjectKeysOnly {
 		return []byte{}, previous == nil
 	}
@@ -85,9 +84,9 @@ func (w Writer) buildValue(table *catalog.Table, index *catalog.Index, previous,
 	}
 	sizeHint := 1 + min(nonKey.EncodedSize(), w.ChunkSize.GetMaxProjectionSize())
 	value = appendEntryValue(w.Arena.Reserve(sizeHint), nonKey, w.ChunkSize)
-	if isCorrected && value[0] == formatInline {
+	if w.Add.Number != 0 && len(value) > 0 && value[0] == formatInline {
 		value[0] = formatTrailer
-		value = w.Add.AppendNamedTrailer(value)
+		value = w.Add.AppendPartialTrailer(value, nonKey, current)
 	}
 	return w.Arena.Retain(value), true
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
@@ -55,11 +53,7 @@ func (c *call) isCheck(actionIndex int) bool {
 func (c *call) appendUses(uses []hotkey.Use, offersAdds bool) []hotkey.Use {
 	for i := range c.targets {
 		use := hotkey.Use{KeyHash: c.targets[i].KeyHash, IsCheck: c.isCheck(i)}
-		if offersAdds && c.allowsAdd(i) && !slices.Contains(c.refusedAddHashes, use.KeyHash) {
-			for _, name := range c.request.Actions[i].Update.AttributeNames() {
-				use.ShapeID = xxh3.HashStringSeed(name, use.ShapeID)
-			}
-		}
+		use.IsAdd = offersAdds && c.allowsMergedAdd(i) && !slices.Contains(c.refusedAddHashes, use.KeyHash)
 		uses = append(uses, use)
 	}
 	return uses

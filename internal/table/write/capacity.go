@@ -1,7 +1,10 @@
 package write
 
 import (
+	"encoding/binary"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
@@ -58,49 +61,65 @@ const (
 	maxCounterSize = 12
 )
 
-// appendSizeClasses appends to an add's shape the write units of the updated item, and of
-// each index entry that the add rewrites. An add commits only after adds of its own shape,
-// so whichever of their items it replaces has those units too. isCertain means that the
-// capacity computed from old and updated is therefore that of a serial execution.
-func appendSizeClasses(shape []byte, table *catalog.Table, update *expr.Update, old, updated item.Item) (_ []byte, isCertain bool) {
-	class, isCertain := classifySize(update, old, updated)
-	shape = append(shape, class)
+// noShape is the kv.Add.Shape of writes that no add can require.
+const noShape uint64 = 0
+
+// computeShape returns a hash of the paths that an add uses, and of the size class of the updated item
+// and of each index entry that the add rewrites. An add that returns its capacity commits only after adds of its
+// own shape, so whichever of their items it replaces has those units too. isCertain means that the
+// capacity computed from old and updated is then that of a serial execution.
+func computeShape(table *catalog.Table, update *expr.Update, old, updated item.Item) (shape uint64, isCertain bool) {
+	description := make([]byte, 0, 128)
+	accesses, _ := update.ListAccesses()
+	for _, access := range accesses {
+		for _, name := range access.Names {
+			description = item.AppendName(description, name)
+		}
+		description = append(description, 0, byte(access.Kind))
+	}
+	description, isCertain = appendSizeClass(description, update, old, updated)
 	for _, descriptor := range table.Indexes {
 		if !index.ProjectsAny(descriptor, update.AttributeNames()) {
 			continue
 		}
 		if newEntry := index.Project(table, descriptor, updated); newEntry != nil {
-			class, isEntryCertain := classifySize(update, index.Project(table, descriptor, old), newEntry)
-			shape = append(shape, class)
+			var isEntryCertain bool
+			description, isEntryCertain = appendSizeClass(description, update, index.Project(table, descriptor, old), newEntry)
 			isCertain = isCertain && isEntryCertain
 		}
 	}
-	return shape, isCertain
+	return max(xxh3.Hash(description), noShape+1), isCertain
 }
 
-// classifySize returns the write units of updated, an item or an entry, or 0 if they depend
-// on the numbers that update sets. isCertain is also false if it is possible that the
+// appendSizeClass appends, for updated, an item or an entry, the size of the part that update keeps, and the write
+// units, or 0 if they depend on the numbers that update sets. isCertain is also false if it is possible that the
 // write changes nothing, since only a counter's change does not depend on the last write.
-func classifySize(update *expr.Update, old, updated item.Item) (class byte, isCertain bool) {
-	minSize, slack := updated.Size(), 0
+func appendSizeClass(dst []byte, update *expr.Update, old, updated item.Item) (_ []byte, isCertain bool) {
+	keptSize, minSize, slack := updated.Size(), 0, 0
 	changesCounter := false
-	for i, name := range update.AttributeNames() {
-		value, _ := updated.Get(name)
-		if value.Type() != item.TypeNumber {
+	accesses, _ := update.ListAccesses()
+	for i := range accesses {
+		access := &accesses[i]
+		if access.Kind != expr.AccessAdd && access.Kind != expr.AccessSet {
 			continue
 		}
-		minSize -= value.Size() - minNumberSize
-		if update.IsCounter(i) {
-			oldValue, _ := old.Get(name)
-			changesCounter = changesCounter || oldValue != value
-			slack += maxCounterSize - minNumberSize
-		} else {
-			slack += maxNumberSize - minNumberSize
+		value := access.GetValue(updated)
+		size := value.Size()
+		keptSize -= size
+		switch {
+		case value.Type() != item.TypeNumber:
+			minSize += size
+		case access.Kind == expr.AccessAdd:
+			changesCounter = changesCounter || access.GetValue(old) != value
+			minSize, slack = minSize+minNumberSize, slack+maxCounterSize-minNumberSize
+		default:
+			minSize, slack = minSize+minNumberSize, slack+maxNumberSize-minNumberSize
 		}
 	}
-	units := consumed.CountUnits(minSize, consumed.WriteUnitSize)
-	if units != consumed.CountUnits(minSize+slack, consumed.WriteUnitSize) {
-		return 0, false
+	dst = binary.AppendUvarint(dst, uint64(keptSize))
+	units := consumed.CountUnits(keptSize+minSize, consumed.WriteUnitSize)
+	if units != consumed.CountUnits(keptSize+minSize+slack, consumed.WriteUnitSize) {
+		return append(dst, 0), false
 	}
-	return byte(units), changesCounter && consumed.CountUnits(old.Size(), consumed.WriteUnitSize) <= units
+	return append(dst, byte(units)), changesCounter && consumed.CountUnits(old.Size(), consumed.WriteUnitSize) <= units
 }

@@ -1,7 +1,6 @@
 package write
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -13,8 +12,8 @@ import (
 // conflicts with outside adds of that item nor aborts them, so the item needs no queue.
 //
 // The merged add has the sum of the deltas, the last constants, and the bounds within which every
-// call keeps its result. The store's offsets apply to the values of every call. Its constants
-// apply only to the old image of the first write, since the others replace the group's own.
+// call keeps its result. The store's correction of a field applies to the images of every call,
+// until one sets that field.
 //
 // Invariant: an item can fall back to an exclusive write at any point of the evaluation. It was evaluated
 // on the stored head either way, and a trailer with no correction changes nothing.
@@ -30,8 +29,8 @@ const maxAddConflictCount int = 12
 type mergedAdd struct {
 	// number is the AddNumber of the item's mutations until setAdds.
 	number uint16
-	// add has no Counters before the first call.
-	add kv.Add
+	// add has no fields before the first call.
+	add plannedAdd
 	// isCanceled is true once the item has fallen back to an exclusive write.
 	isCanceled bool
 }
@@ -69,37 +68,60 @@ func (a *attempt) planMergedAdds() {
 	}
 }
 
-// mergeAdd adds one call's add, with the trailer's shape and names, to the group's add of the item.
-func (s *itemState) mergeAdd(add kv.Add, shape []byte, names []string) {
+// mergeAdd adds one call's add, which may change the attributes with names, to the group's add of the item.
+func (a *attempt) mergeAdd(s *itemState, add *plannedAdd, names []string) {
 	sum := &s.merged.add
-	switch {
-	case sum.Counters == nil:
-		*sum = add
-	case !bytes.Equal(sum.Shape, add.Shape):
+	setFields := sum.fields.appendSetFields(a.arena.Reserve(0), true)
+	setFields = a.arena.Retain(add.fields.appendSetFields(setFields, false)) // The first entry of a path counts.
+	if hasDelta, _ := add.fields.findChanges(); hasDelta {
+		sum.requiresShape = sum.requiresShape || add.requiresShape
+		if s.headIndex < 0 {
+			sum.shape = add.shape
+		} else if sum.shape != add.shape {
+			sum.shape = noShape
+		}
+	}
+	ok := sum.shape != noShape || !sum.requiresShape
+	for i := 0; i < len(add.fields) && ok; i++ {
+		total := sum.fields.findOrInsert(add.fields[i].Path)
+		ok = total != nil && mergeField(total, &add.fields[i])
+	}
+	if !ok || !sum.fields.isWithinLimits() || !sum.fields.isCommutative() {
 		s.cancelMerge()
+		s.hasRefusedAdd = true
 		return
-	default:
-		for i, counter := range add.Counters {
-			total := &sum.Counters[i]
-			total.Min, total.Max = max(total.Min, counter.Min-total.Delta), min(total.Max, counter.Max-total.Delta)
-			total.Delta += counter.Delta
-		}
-		if add.IsWrite() {
-			sum.Constants = add.Constants
-		}
 	}
-	s.add = record.Add{Number: s.merged.number, Shape: shape, Names: names}
-	if s.headIndex >= 0 {
-		s.add = s.add.OmitConstants()
-	}
+	s.add = record.Add{Number: s.merged.number, SetFields: setFields, Names: names}
 }
 
-// finishMerge follows the evaluation. The store takes an add whose deltas sum to 0 for a read.
+// mergeField extends total, the earlier calls' use of a field, by that of the next call.
+// It returns false if the field would be both a counter and a constant.
+func mergeField(total, next *kv.Field) (ok bool) {
+	if next.Has(kv.FieldIsSet) {
+		total.Constant = next.Constant
+	}
+	if total.Has(kv.FieldIsSet) { // The call has tested the group's own constant.
+		return next.Counter.Delta == 0
+	}
+	switch sum, counter := &total.Counter, next.Counter; {
+	case !next.Has(kv.FieldIsCounter):
+	case total.Has(kv.FieldIsCounter):
+		sum.Min, sum.Max = max(sum.Min, counter.Min-sum.Delta), min(sum.Max, counter.Max-sum.Delta)
+		sum.Delta += counter.Delta
+	default:
+		*sum = counter
+	}
+	total.Flags |= next.Flags
+	return !total.Has(kv.FieldIsSet) || !total.Has(kv.FieldIsCounter)
+}
+
+// finishMerge follows the evaluation. The store would take a write whose deltas sum to 0 for a read, or for no change.
 func (s *itemState) finishMerge() {
 	if !s.isMerged() {
 		return
 	}
-	if add := &s.merged.add; s.readIndex < 0 || add.Counters == nil || add.IsWrite() != (s.headIndex >= 0) {
+	fields := s.merged.add.fields
+	if hasDelta, _ := fields.findChanges(); s.readIndex < 0 || fields == nil || hasDelta != (s.headIndex >= 0) {
 		s.cancelMerge()
 	}
 }
@@ -109,7 +131,7 @@ func (a *attempt) setAdds(links []kv.Add) {
 	adds := links
 	for i := range a.states {
 		if state := &a.states[i]; state.isMerged() {
-			adds = append(adds, state.merged.add)
+			adds = append(adds, a.encodeAdd(state, &state.merged.add))
 		}
 	}
 	compareIndexes := func(x, y kv.Add) int { return cmp.Compare(x.ReadIndex, y.ReadIndex) }
@@ -119,7 +141,7 @@ func (a *attempt) setAdds(links []kv.Add) {
 	newNumbers := make([]uint16, 1+len(a.dependencies.additiveItems))
 	for i := range a.states {
 		if state := &a.states[i]; state.isMerged() {
-			index, _ := slices.BinarySearchFunc(adds, state.merged.add, compareIndexes)
+			index, _ := slices.BinarySearchFunc(adds, kv.Add{ReadIndex: state.readIndex}, compareIndexes)
 			newNumbers[state.merged.number] = uint16(index + 1)
 		}
 	}

@@ -28,7 +28,7 @@ type writeResult struct {
 	// of the token record, one with chunks is the whole item; see getAttributes.
 	attributes record.Image
 	// trailer, if the write is an add that returns attributes, lets the store correct them
-	// in the token's record. It is a byte that is 1 for old attributes, and a named trailer.
+	// in the token's record. It is a byte that is 1 for old attributes, and a partial trailer.
 	trailer           []byte
 	unprocessedCount  int
 	capacity          []consumed.Capacity
@@ -235,7 +235,7 @@ func decodeWriteResult(encoded []byte) (writeResult, error) {
 			metrics.PartitionKey.Value, reader.rest, reader.err = item.DecodeValue(reader.rest)
 			result.collectionMetrics = append(result.collectionMetrics, metrics)
 		case tag == tagTrailer && len(reader.rest) > 0:
-			return result, record.ApplyNamedTrailer(reader.rest[1:], result.attributes.Item, reader.rest[0] == 1)
+			return result, record.ApplyPartialTrailer(reader.rest[1:], result.attributes.Item, reader.rest[0] == 1)
 		default:
 			reader.err = corruption.ErrCorrupt
 		}

@@ -12,7 +12,7 @@ import (
 func TestFingerprintCollisionNamesNoKey(t *testing.T) {
 	const writtenHash, collidingHash = 0x1234_5678_0000_0001, 0x1234_5678_0001_0001
 	key, counters := wire.Conflicts{}.Append(encodeKey(1), nil), []kv.Counter{{Delta: 1}}
-	for name, adds := range map[string][]kv.Add{"read": nil, "add": {{Counters: counters}}} {
+	for name, adds := range map[string][]kv.Add{"read": nil, "add": {{Fields: kv.EncodeFields(kv.Field{Flags: kv.FieldIsCounter, Counter: counters[0]})}}} {
 		table := NewTable(1, ampleBytes)
 		writer := wire.Transaction{ReadVersion: 1, Writes: key}
 		table.Decide(&Transaction{Transaction: &writer, writeHashes: []uint64{writtenHash}}, 2)

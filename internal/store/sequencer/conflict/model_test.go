@@ -2,36 +2,35 @@ package conflict
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// modelWrite is one write of a key, whose value is a counter. shape is nil unless the write was an add.
+// modelWrite is one write of a key. added is nil unless it was an add.
 type modelWrite struct {
-	version          kv.Version
-	value            int64
-	shape, constants []byte
+	version kv.Version
+	added   *kvtest.AddedValue
 }
 
 // model keeps every write of every key, oldest first.
 type model map[int][]modelWrite
 
-// readKey returns the value of key at readVersion, and the writes after it.
-func (m model) readKey(key int, readVersion kv.Version) (value int64, unseen []modelWrite) {
+// listUnseenWrites returns the writes of key after readVersion.
+func (m model) listUnseenWrites(key int, readVersion kv.Version) (unseen []*kvtest.AddedValue) {
 	history := m[key]
 	index := len(history)
 	for index > 0 && history[index-1].version > readVersion {
 		index--
 	}
-	if index > 0 {
-		value = history[index-1].value
+	for _, write := range history[index:] {
+		unseen = append(unseen, write.added)
 	}
-	return value, history[index:]
+	return unseen
 }
 
 // modelTransaction is a transaction with its result in a serial execution.
@@ -55,10 +54,9 @@ func (x *modelTransaction) addRead(begin, end []byte, isStale bool) {
 func (x *modelTransaction) addPlainAccess(random *rand.Rand, m model, first, last int, end []byte) {
 	isStale, isWrite := false, random.IntN(2) == 0
 	for key := first; key <= last; key++ {
-		_, unseen := m.readKey(key, x.ReadVersion)
-		isStale = isStale || len(unseen) > 0
+		isStale = isStale || len(m.listUnseenWrites(key, x.ReadVersion)) > 0
 		if isWrite {
-			x.writes[key] = modelWrite{value: random.Int64N(100)}
+			x.writes[key] = modelWrite{}
 		}
 	}
 	if isWrite {
@@ -69,25 +67,40 @@ func (x *modelTransaction) addPlainAccess(random *rand.Rand, m model, first, las
 	}
 }
 
-func (x *modelTransaction) addCounterAccess(random *rand.Rand, m model, key int) {
-	value, unseen := m.readKey(key, x.ReadVersion)
-	last := modelWrite{value: value}
-	if len(unseen) > 0 {
-		last = unseen[len(unseen)-1]
+// generateField uses path in any way, but most often as a counter or, if it ends in "c", as a constant.
+func generateField(random *rand.Rand, path string) kv.Field {
+	switch choice := random.IntN(20); {
+	case path == "b" || path == "":
+		return kvtest.NewCounter(path, 1, 100) // A store may forget a field whose path an add overlaps with no write.
+	case choice == 0 && path[0] != 'b':
+		return kv.Field{Path: []byte(path), Flags: kv.FieldIsRead * kv.FieldFlags(random.IntN(2))}
+	case (choice == 1) != (path[len(path)-1] == 'c'):
+		field := kvtest.NewConstant(path, "xyz"[:random.IntN(3)])
+		field.Flags &^= kv.FieldIsChanged * kv.FieldFlags(random.IntN(2))
+		return field
 	}
-	counter := kv.Counter{Value: value, Delta: random.Int64N(7) - 3, Min: value - random.Int64N(9), Max: value + random.Int64N(9)}
-	shape, constants := []byte{byte(random.IntN(20) / 19)}, encodeKey(random.Int())
-	x.Adds = append(x.Adds, kv.Add{ReadIndex: x.readCount, Shape: shape, Counters: []kv.Counter{counter}, Constants: constants})
-	hasOtherWrite := slices.ContainsFunc(unseen, func(write modelWrite) bool { return !bytes.Equal(write.shape, shape) })
-	x.addRead(encodeKey(key), nil, hasOtherWrite || last.value < counter.Min || last.value > counter.Max)
-	if counter.Delta == 0 {
-		return
+	field := kvtest.NewCounter(path, random.Int64N(7)-3, 10+random.Int64N(9))
+	field.Counter.Min = 10 - random.Int64N(9)
+	return field
+}
+
+func (x *modelTransaction) addFieldAccess(random *rand.Rand, m model, key int) {
+	paths := slices.DeleteFunc([]string{"a", "ba", "bc", "c"}, func(string) bool { return random.IntN(2) == 0 })
+	if len(paths) == 0 {
+		paths = []string{[]string{"", "b", "d", "d"}[random.IntN(4)]}
 	}
-	x.Writes = x.Writes.Append(encodeKey(key), nil)
-	x.writes[key] = modelWrite{value: last.value + counter.Delta, shape: shape, constants: constants}
-	if len(unseen) > 0 {
-		suffix := append(binary.AppendVarint(nil, last.value-value), last.constants...)
-		x.corrections = append(x.corrections, wire.Correction{AddNumber: uint16(len(x.Adds)), Suffix: suffix})
+	add := kv.Add{ReadIndex: x.readCount, Shape: uint64(random.IntN(8) / 7), RequiresShape: random.IntN(4) == 0}
+	for _, path := range paths {
+		add.Fields = add.Fields.Append(new(generateField(random, path)))
+	}
+	added, correction, isValid := kvtest.ResolveAdd(&add, m.listUnseenWrites(key, x.ReadVersion))
+	x.Adds = append(x.Adds, add)
+	x.addRead(encodeKey(key), nil, !isValid)
+	if add.IsWrite() {
+		x.Writes, x.writes[key] = x.Writes.Append(encodeKey(key), nil), modelWrite{added: added}
+	}
+	if correction != nil {
+		x.corrections = append(x.corrections, wire.Correction{AddNumber: uint16(len(x.Adds)), Suffix: correction})
 	}
 }
 
@@ -111,7 +124,7 @@ func (c modelCase) generateTransaction(random *rand.Rand, m model, readVersion k
 		case random.IntN(4) == 0:
 			x.addPlainAccess(random, m, key, key, nil)
 		default:
-			x.addCounterAccess(random, m, key)
+			x.addFieldAccess(random, m, key)
 		}
 		usedGroups[group] = true
 	}

@@ -59,8 +59,7 @@ func (t *Table) PrefetchKeys(transactions []Transaction) {
 	for i := range transactions {
 		for j, key := range transactions[i].addKeys {
 			prefetchSlice(key)
-			prefetchSlice(transactions[i].Adds[j].Constants)
-			prefetchSlice(transactions[i].Adds[j].Counters)
+			prefetchSlice(transactions[i].Adds[j].Fields)
 		}
 	}
 	p.sum += sum

@@ -143,14 +143,17 @@ func TestEveryCallGetsTheCommittedVerdictOnce(t *testing.T) {
 }
 
 func TestRecordSizeIsLimitedOnlyByItsCorrections(t *testing.T) {
-	const batchCount, expiry = 8, 1_000_000
-	for constantBytes, expectedCount := range map[int]int{0: batchCount, maxCorrectionBytes / 4: 5} {
+	const batchCount, expiry = 80, 1_000_000
+	for constantBytes, expectedCount := range map[int]int{0: batchCount, maxCorrectionBytes / 64: 65} {
 		f := newFixture(t)
 		var queue []*Submission
 		for sequence := range uint64(batchCount) {
 			transaction := newIncrement(1, startVersion)
 			transaction.Reads = transaction.Reads.Append(make([]byte, maxCallBytes/2), nil)
-			transaction.Adds = []kv.Add{{Counters: []kv.Counter{{Delta: 1, Max: batchCount}}, Constants: make([]byte, constantBytes)}}
+			transaction.Adds = []kv.Add{{Fields: kv.EncodeFields(
+				kv.Field{Path: []byte{1}, Flags: kv.FieldIsCounter, Counter: kv.Counter{Delta: 1, Max: batchCount}},
+				kv.Field{Path: []byte{2}, Flags: kv.FieldIsSet, Constant: make([]byte, constantBytes)},
+			)}}
 			queue = append(queue, f.newSubmission(sequence, expiry, transaction))
 		}
 		now := kv.Version(startVersion)
