@@ -12,6 +12,8 @@ import (
 // AddedValue is what one Add wrote to its key.
 type AddedValue struct {
 	shape uint64
+	// paths holds those of all its fields, written or not.
+	paths []string
 	// fields holds, by path, the value of each written field as a CorrectionCounter or a CorrectionConstant.
 	fields map[string]kv.FieldCorrection
 }
@@ -24,18 +26,17 @@ func ResolveAdd(add *kv.Add, laterWrites []*AddedValue) (result *AddedValue, cor
 		if write == nil || (add.RequiresShape && write.shape != add.Shape) {
 			return nil, nil, false
 		}
-		for path, written := range write.fields {
-			if containsOverlap(stale, path) { // A store may have forgotten the earlier field.
-				return nil, nil, false
-			}
-			stale[path] = written
+		if slices.ContainsFunc(write.paths, func(path string) bool { return containsOverlap(stale, path) }) {
+			return nil, nil, false // A store may have forgotten the earlier field.
 		}
+		maps.Copy(stale, write.fields)
 	}
-	result, changesValue := &AddedValue{add.Shape, map[string]kv.FieldCorrection{}}, false
+	result, changesValue := &AddedValue{shape: add.Shape, fields: map[string]kv.FieldCorrection{}}, false
 	for fields := slices.Clone(add.Fields); len(fields) > 0; {
 		var field kv.Field
 		fields = fields.DecodeNext(&field)
 		path := string(field.Path)
+		result.paths = append(result.paths, path)
 		current, isStale := stale[path]
 		if containsOverlap(stale, path) || (isStale && field.Has(kv.FieldIsRead)) {
 			return nil, nil, false

@@ -52,7 +52,7 @@ func checkAddsAreCorrected(t, other *tester) {
 			[][]byte{constant("a", "edit"), number("b", offset, -3), constant("c", "second")},
 		},
 		{
-			[]kv.Field{NewConstant("b", "text")},
+			[]kv.Field{NewConstant("b", "text"), NewConstant("e", "text")},
 			[][]byte{constant("a", "edit"), number("b", counter, 7), constant("c", "second"), number("d", counter, 11)},
 		},
 	} {

@@ -100,7 +100,9 @@ func (s fieldSet) appendSetFields(dst []byte, isInOldImage bool) []byte {
 type fieldBuilder struct {
 	arena        *keys.Arena
 	old, updated item.Item
-	fields       fieldSet
+	// hasFailed means that updated will not be stored.
+	hasFailed bool
+	fields    fieldSet
 }
 
 // addAction returns false if fields cannot express the action, or would be too large.
@@ -138,10 +140,10 @@ func (b *fieldBuilder) addAccess(access *expr.Access, condition *expr.Condition)
 	switch oldValue := access.GetValue(b.old); access.Kind {
 	case expr.AccessAdd:
 		value, isOldValid := convertCounter(oldValue)
-		newValue, isNewValid := convertCounter(access.GetValue(b.updated))
+		newValue, isNewValid := access.GetValue(b.updated).ToFixedPoint()
 		field.Flags |= kv.FieldIsCounter
 		field.Counter = kv.Counter{Value: value, Delta: newValue - value, Min: -item.MaxFixedPoint, Max: item.MaxFixedPoint}
-		return isOldValid && isNewValid
+		return isOldValid && isNewValid && (b.hasFailed || max(newValue, -newValue) <= item.MaxFixedPoint)
 	case expr.AccessSet:
 		newValue := access.GetValue(b.updated)
 		if newValue.EncodedSize() > maxFieldBytes {

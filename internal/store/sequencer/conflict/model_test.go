@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -70,11 +71,9 @@ func (x *modelTransaction) addPlainAccess(random *rand.Rand, m model, first, las
 // generateField uses path in any way, but most often as a counter or, if it ends in "c", as a constant.
 func generateField(random *rand.Rand, path string) kv.Field {
 	switch choice := random.IntN(20); {
-	case path == "b" || path == "":
-		return kvtest.NewCounter(path, 1, 100) // A store may forget a field whose path an add overlaps with no write.
-	case choice == 0 && path[0] != 'b':
+	case choice == 0:
 		return kv.Field{Path: []byte(path), Flags: kv.FieldIsRead * kv.FieldFlags(random.IntN(2))}
-	case (choice == 1) != (path[len(path)-1] == 'c'):
+	case (choice == 1) != strings.HasSuffix(path, "c"):
 		field := kvtest.NewConstant(path, "xyz"[:random.IntN(3)])
 		field.Flags &^= kv.FieldIsChanged * kv.FieldFlags(random.IntN(2))
 		return field
