@@ -116,7 +116,7 @@ func (g *generator) appendBalanceUpdate(body []byte, p *payment, posting posting
 	}
 	if data.workload == HotOrdinary {
 		// It changes nothing, but rules out a commit-time add.
-		body = append(body, ", currency = if_not_exists(currency, :now)"...)
+		body = append(body, " REMOVE closed_at"...)
 	}
 	if data.hasTotals {
 		body = wire.Append(body, " ADD ", totalName, " :amount")

@@ -43,7 +43,8 @@ type contendedRun struct {
 	propertyRun
 	cluster *simulatedCluster
 	// exclusivePercents holds, for each item, the share of its actions that are not adds of one shape.
-	exclusivePercents []int
+	// pathPercents, which takes precedence, holds the share from generatePathAction.
+	exclusivePercents, pathPercents []int
 
 	// mutex guards the outcomes and end times of calls, and indexScans.
 	mutex      sync.Mutex
@@ -54,7 +55,7 @@ type contendedRun struct {
 }
 
 func (r *contendedRun) generateItem(id, writer int) item.Item {
-	return makeItem("id", id, "writer", writer, "balance", 300, "hits", 0, "kind", "a", "note", "")
+	return makePathItem(id, writer, 300)
 }
 
 // generateContendedAction returns an action on item id. It sets "writer", unless isInTransaction.
@@ -63,6 +64,12 @@ func (r *contendedRun) generateContendedAction(id, writer int, isInTransaction b
 	action := makeCounterUpdate(id, writer, ", note = :1 ADD balance :2", strings.Repeat("n", random.IntN(3)), amount)
 	if random.IntN(2) == 0 {
 		action.Condition = compileCondition("balance >= :0", pickOne(random, -amount, -amount, -amount, 290, 1e6))
+	}
+	if random.IntN(100) < r.pathPercents[id] {
+		if isInTransaction {
+			writer = -1
+		}
+		return generatePathAction(random, id, writer, 300, 100)
 	}
 	if random.IntN(100) >= r.exclusivePercents[id] {
 		return action
@@ -219,6 +226,15 @@ func (r *contendedRun) saveState() {
 	r.states = append(r.states, maps.Clone(r.naive.items))
 }
 
+// isInvalidUpdate reports whether action is an update that cannot apply to old, which may be nil.
+func isInvalidUpdate(action Action, old item.Item) bool {
+	if old == nil {
+		old = action.Item
+	}
+	_, err := action.Update.Apply(old)
+	return err != nil
+}
+
 // isFailureOf reports whether err is the answer of request in state.
 func isFailureOf(err error, request *WriteRequest, state map[string]item.Item) (isEqual bool) {
 	failure, hasFailed := errors.AsType[*Error](err)
@@ -229,12 +245,20 @@ func isFailureOf(err error, request *WriteRequest, state map[string]item.Item) (
 		if !isMet && action.ReturnOldOnFailure {
 			expectedItem = old
 		}
+		expectedReason := apierror.ReasonNone
+		if !isMet {
+			expectedReason = apierror.ReasonConditionFailed
+		} else if isInvalidUpdate(action, old) {
+			expectedReason = apierror.ReasonValidation
+		}
 		switch {
 		case !hasFailed:
 			return false
+		case request.Operation != TransactWriteItems && isMet:
+			return expectedReason == apierror.ReasonValidation && failure.Code == CodeValidation
 		case request.Operation != TransactWriteItems:
-			return !isMet && failure.Code == CodeConditionFailed && failure.Item.Equal(expectedItem)
-		case len(failure.Reasons) <= i || isMet != (failure.Reasons[i].Code == apierror.ReasonNone):
+			return failure.Code == CodeConditionFailed && failure.Item.Equal(expectedItem)
+		case len(failure.Reasons) <= i || failure.Reasons[i].Code != expectedReason:
 			return false
 		case !failure.Reasons[i].Item.Equal(expectedItem):
 			return false
@@ -315,9 +339,11 @@ func runContendedWrites(t *testing.T, seed uint64) {
 		probes.Go(func() { node.peers.ProbePeers(t.Context(), node.config.Logger, node.SendProbe) })
 	}
 	// Item 0 keeps a queue busy, and item 1 takes only adds, which that queue's groups merge.
-	r.exclusivePercents = []int{30, 0}
+	// Item 2 takes updates and checks of any paths.
+	r.exclusivePercents, r.pathPercents = []int{30, 0, 0}, []int{10, 0, 100}
 	for id := range contendedItemCount {
 		r.exclusivePercents = append(r.exclusivePercents, pickOne(r.random, 0, 0, 1, 10, 100))
+		r.pathPercents = append(r.pathPercents, pickOne(r.random, 0, 10, 50))
 		put := Action{TableName: "counters", Item: r.generateItem(id, -1)}
 		cluster.sendWrite(t, r.nodes[0], makeSingleWrite(put))
 		r.naive.applyActions(r.table.KeySchema, []Action{put})

@@ -108,33 +108,45 @@ func (c *mergedAddCase) describeExecution(t *testing.T, execute func(*kvtest.Mod
 	return lines
 }
 
-// compareWithSerialExecution returns the number of attempts that the group took.
-func (c *mergedAddCase) compareWithSerialExecution(t *testing.T, name string) (attemptCount int) {
-	expected := c.describeExecution(t, func(model *kvtest.Model) (outcomes []writeOutcome) {
+// describeSerialExecution is describeExecution for c.outside, unless it is nil, and then c.requests.
+func (c *mergedAddCase) describeSerialExecution(t *testing.T) (lines []string) {
+	return c.describeExecution(t, func(model *kvtest.Model) (outcomes []writeOutcome) {
 		service := NewService(Config{Store: model})
-		mustWrite(t, service, c.outside)
+		if c.outside != nil {
+			_, _ = service.Write(t.Context(), c.outside) // It may fail its condition.
+		}
 		for _, request := range c.requests {
 			response, err := service.Write(t.Context(), request)
 			outcomes = append(outcomes, writeOutcome{request, response, err})
 		}
 		return outcomes
 	})
+}
+
+func requireEqualLines(t *testing.T, name string, actual, expected []string) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("%s:\n%s\nexpected:\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
+	}
+}
+
+// compareWithSerialExecution returns the number of attempts that the group took.
+func (c *mergedAddCase) compareWithSerialExecution(t *testing.T, name string) (attemptCount int) {
+	expected := c.describeSerialExecution(t)
 	actual := c.describeExecution(t, func(model *kvtest.Model) []writeOutcome {
 		store := kvtest.NewFaultStore(model.NewClient())
 		store.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
 			if commit.CallCount > 1 {
 				attemptCount++
 				if attemptCount == 1 {
-					mustWrite(t, NewService(Config{Store: model}), c.outside)
+					_, _ = NewService(Config{Store: model}).Write(t.Context(), c.outside)
 				}
 			}
 			return kvtest.NoFault
 		})
 		return writeAsGroup(t, Config{Store: store}, absentAccountDeletion, c.requests)
 	})
-	if !slices.Equal(actual, expected) {
-		t.Fatalf("%s:\n%s\nexpected:\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
-	}
+	requireEqualLines(t, name, actual, expected)
 	return attemptCount
 }
 

@@ -13,7 +13,7 @@ import (
 // dataFormatVersion rises with every release that stores a row which the previous
 // release cannot read. It is stored as one byte under keys.DataFormat. Release 0.1.0
 // stored none, which means version 1.
-const dataFormatVersion = 3
+const dataFormatVersion = 4
 
 // ErrNewerFormat means that a later release has used the store.
 var ErrNewerFormat = errors.New("the store holds data of a later release")
