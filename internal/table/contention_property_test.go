@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -45,6 +46,8 @@ type contendedRun struct {
 	// exclusivePercents holds, for each item, the share of its actions that are not adds of one shape.
 	// pathPercents, which takes precedence, holds the share from generatePathAction.
 	exclusivePercents, pathPercents []int
+	// avoidsQueues means that most calls are on different paths, and so commit on the node that received them.
+	avoidsQueues bool
 
 	// mutex guards the outcomes and end times of calls, and indexScans.
 	mutex      sync.Mutex
@@ -58,6 +61,19 @@ func (r *contendedRun) generateItem(id, writer int) item.Item {
 	return makePathItem(id, writer, 300)
 }
 
+// isRarelyInConflict reports whether action only adds to numbers and sets texts, on a condition that reads neither.
+func isRarelyInConflict(action Action) bool {
+	updateAccesses, _ := action.Update.ListAccesses()
+	conditionAccesses, _ := action.Condition.ListAccesses()
+	isText := func(access expr.Access) bool {
+		return slices.Contains([]string{"note", "label", "writer"}, access.Names[len(access.Names)-1])
+	}
+	return !slices.ContainsFunc(updateAccesses, func(access expr.Access) bool {
+		return access.Kind == expr.AccessRead || (access.Kind == expr.AccessSet && !isText(access))
+	}) && !slices.ContainsFunc(conditionAccesses, func(access expr.Access) bool { return access.Kind != expr.AccessExists }) &&
+		(action.Update.IsAdditive() || len(updateAccesses) == 0 || slices.Contains(action.Update.AttributeNames(), "writer"))
+}
+
 // generateContendedAction returns an action on item id. It sets "writer", unless isInTransaction.
 func (r *contendedRun) generateContendedAction(id, writer int, isInTransaction bool) Action {
 	random, amount := r.random, r.random.IntN(41)-20
@@ -69,7 +85,12 @@ func (r *contendedRun) generateContendedAction(id, writer int, isInTransaction b
 		if isInTransaction {
 			writer = -1
 		}
-		return generatePathAction(random, id, writer, 300, 100)
+		for {
+			action = generatePathAction(random, id, writer, 300, 100)
+			if !r.avoidsQueues || random.IntN(100) == 0 || isRarelyInConflict(action) {
+				return action
+			}
+		}
 	}
 	if random.IntN(100) >= r.exclusivePercents[id] {
 		return action
@@ -102,7 +123,8 @@ func (r *contendedRun) appendEntry(request *WriteRequest, writer int) {
 	sourceIndex := 1 + r.random.IntN(len(request.Actions)-1)
 	source := request.Actions[sourceIndex]
 	id, _ := source.Item.Get("id")
-	if r.random.IntN(4) > 0 || id == toValue(1) || source.Kind == ActionDelete || source.Kind == ActionConditionCheck {
+	setsWriter := source.Kind == ActionPut || slices.Contains(source.Update.AttributeNames(), "writer")
+	if r.random.IntN(4) > 0 || id == toValue(1) || !setsWriter || r.avoidsQueues {
 		return
 	}
 	text := "SET is_marker = :0, writer = new_value(%[1]d, writer)"
@@ -252,7 +274,7 @@ func isInvalidUpdate(action Action, old item.Item) bool {
 		old = action.Item
 	}
 	_, err := action.Update.Apply(old)
-	return err != nil
+	return err != nil && action.Update.ListReferences() == nil
 }
 
 // isFailureOf reports whether err is the answer of request in state.
@@ -305,7 +327,7 @@ func (r *contendedRun) checkFailures() {
 			isWrong := func(outcome writeOutcome) bool { return !isFailureOf(outcome.err, call.request, state) }
 			return !slices.ContainsFunc(call.outcomes, isWrong)
 		}) {
-			r.Errorf("call %d has no stream record, and no state explains its answers %+v", i, call.outcomes)
+			r.Errorf("call %d has no stream record, and no state explains its answers, such as %#v", i, call.outcomes[0].err)
 		}
 	}
 }
@@ -338,9 +360,9 @@ func (r *contendedRun) checkIndex(descriptor *catalog.Index) {
 	}
 }
 
-func runContendedWrites(t *testing.T, seed uint64) {
+func runContendedWrites(t *testing.T, seed uint64, avoidsQueues bool) {
 	cluster, backend := startBuiltInCluster(t)
-	r := &contendedRun{cluster: cluster, calls: make([]contendedCall, contendedCallCount)}
+	r := &contendedRun{cluster: cluster, calls: make([]contendedCall, contendedCallCount), avoidsQueues: avoidsQueues}
 	r.indexScans = map[string][][]item.Item{}
 	r.propertyRun = propertyRun{T: t, random: rand.New(rand.NewPCG(seed, 1)), nodes: cluster.nodes}
 	r.store, r.naive.items = kvtest.NewFaultStore(backend.Admin), map[string]item.Item{}
@@ -364,6 +386,9 @@ func runContendedWrites(t *testing.T, seed uint64) {
 	for id := range contendedItemCount {
 		r.exclusivePercents = append(r.exclusivePercents, pickOne(r.random, 0, 0, 1, 10, 100))
 		r.pathPercents = append(r.pathPercents, pickOne(r.random, 0, 10, 50))
+		if avoidsQueues {
+			r.exclusivePercents[id], r.pathPercents[id] = 0, 100
+		}
 		put := Action{TableName: "counters", Item: r.generateItem(id, -1)}
 		cluster.sendWrite(t, r.nodes[0], makeSingleWrite(put))
 		r.naive.applyActions(r.table.KeySchema, []Action{put})
@@ -384,15 +409,15 @@ func runContendedWrites(t *testing.T, seed uint64) {
 	}
 	t.Logf("%d calls applied, %d were forwarded, and groups had %d merged adds",
 		len(r.states)-1, cluster.forwardCount.Load(), mergedAddCount)
-	if mergedAddCount == 0 || len(r.states) < contendedCallCount/10 {
+	if len(r.states) < contendedCallCount/10 || (mergedAddCount == 0 && !avoidsQueues) {
 		t.Error("the run has no merged add, or too few calls that apply")
 	}
 }
 
 func TestContendedWritesEqualSerialExecutionUnderFaults(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runContendedWrites(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runContendedWrites(t, seed, seed%9 >= 6) })
 		})
 	}
 }
