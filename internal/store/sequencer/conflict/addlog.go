@@ -117,6 +117,7 @@ func (l *addLog) finishState(extended []byte, hash uint64, state *addState) {
 	binary.LittleEndian.PutUint32(header[24:], uint32(len(state.key)))
 	binary.LittleEndian.PutUint32(header[28:], uint32(len(extended)-offset-stateHeaderSize-len(state.key)))
 	l.current, l.pending = extended, append(l.pending, pendingState{hash, offset})
+	prefetchSpareCapacity(extended)
 }
 
 // commitStates makes the pending states the newest of their keys.
