@@ -148,17 +148,12 @@ func (c *Condition) ListAccesses() (accesses []Access, ok bool) {
 	return c.template.accesses, c.template.isComplete
 }
 
-// IsAdditive reports whether the update has an AccessAdd, and reads no attribute that it changes.
-func (u *Update) IsAdditive() bool {
+// ReadsTargets reports whether the update has an AccessRead in an attribute that it changes.
+func (u *Update) ReadsTargets() bool {
 	accesses, _ := u.ListAccesses()
-	hasAdd := false
-	for i := range accesses {
-		if !accesses[i].IsTarget() && slices.Contains(u.AttributeNames(), accesses[i].Names[0]) {
-			return false
-		}
-		hasAdd = hasAdd || accesses[i].Kind == AccessAdd
-	}
-	return hasAdd
+	return slices.ContainsFunc(accesses, func(access Access) bool {
+		return access.Kind == AccessRead && slices.Contains(u.AttributeNames(), access.Names[0])
+	})
 }
 
 // FindBounds returns an interval around counter, the fixed-point value at the path of one of the condition's

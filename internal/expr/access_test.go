@@ -21,19 +21,19 @@ func formatAccesses(accesses []Access, ok bool) string {
 
 func TestUpdateAccesses(t *testing.T) {
 	for text, expected := range map[string]struct {
-		accesses   string
-		isAdditive bool
+		accesses     string
+		readsTargets bool
 	}{
-		"ADD n :1":                          {"add n", true},
-		"SET n = n - :1, s = :a ADD m.k :2": {"add m.k, add n, set s", true},
-		"SET n = if_not_exists(n, :1) + :2": {"add n", true},
-		"SET n = :1 + n, k = s":             {"set k, read s, add n", true},
+		"ADD n :1":                          {"add n", false},
+		"SET n = n - :1, s = :a ADD m.k :2": {"add m.k, add n, set s", false},
+		"SET n = if_not_exists(n, :1) + :2": {"add n", false},
+		"SET n = :1 + n, k = s":             {"set k, read s, add n", false},
 		"SET s = if_not_exists(s, :a)":      {"keep s", false},
 		"SET m.k = :a":                      {"set m.k", false},
-		"SET n = n + n":                     {"set n, read n, read n", false},
-		"SET n = :1 - n":                    {"set n, read n", false},
+		"SET n = n + n":                     {"set n, read n, read n", true},
+		"SET n = :1 - n":                    {"set n, read n", true},
 		"SET n = if_not_exists(k, :1) + :2": {"set n, read k", false},
-		"ADD n :1 SET k = n":                {"set k, read n, add n", false},
+		"ADD n :1 SET k = n":                {"set k, read n, add n", true},
 		"SET k = list_append(l[0].k, m.l)":  {"set k, read l, read m.l", false},
 		"ADD n :1 REMOVE s":                 {"incomplete", false},
 		"SET l[0] = l[0] + :1":              {"incomplete", false},
@@ -42,9 +42,9 @@ func TestUpdateAccesses(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		actual, isAdditive := formatAccesses(compiled.Update.ListAccesses()), compiled.Update.IsAdditive()
-		if actual != expected.accesses || isAdditive != expected.isAdditive {
-			t.Errorf("%s: accesses %q and IsAdditive %t, expected %v", text, actual, isAdditive, expected)
+		actual, readsTargets := formatAccesses(compiled.Update.ListAccesses()), compiled.Update.ReadsTargets()
+		if actual != expected.accesses || readsTargets != expected.readsTargets {
+			t.Errorf("%s: accesses %q and ReadsTargets %t, expected %v", text, actual, readsTargets, expected)
 		}
 	}
 }

@@ -25,7 +25,7 @@ const (
 //   - none of them wrote a field whose path is a proper prefix or extension of one in Fields;
 //   - none of them wrote a field with FieldIsRead;
 //   - no counter of Fields was last written as a constant, and each is within its bounds;
-//   - an Add that is a write changes the value: it has a Delta, or sets a constant that the field does not hold.
+//   - every FieldHasExclusion holds.
 //
 // If there was such a write, the store appends a correction (see FieldCorrection) to the value of each
 // mutation whose AddNumber names this Add. A store may abort a transaction whose correction would need a field

@@ -10,8 +10,9 @@ const (
 	FieldIsCounter FieldFlags = 1 << iota
 	// FieldIsSet means that the Add sets the field to Field.Constant. It excludes FieldIsCounter.
 	FieldIsSet
-	// FieldIsChanged means that Field.Constant differs from the field at the read version.
-	FieldIsChanged
+	// FieldHasExclusion means that if the field was written since the read version, it must hold a constant
+	// other than Field.Excluded. A caller that sets it so knows that the value changes. It needs FieldIsSet.
+	FieldHasExclusion
 	// FieldIsRead means that the field must not have been written since the read version.
 	FieldIsRead
 )
@@ -19,10 +20,10 @@ const (
 // Field is an Add's use of one part of a value.
 type Field struct {
 	// Path identifies the part. A path contains every path that it is a prefix of.
-	Path     []byte
-	Flags    FieldFlags
-	Counter  Counter
-	Constant []byte
+	Path               []byte
+	Flags              FieldFlags
+	Counter            Counter
+	Constant, Excluded []byte
 }
 
 // Counter is a field that holds a number.
@@ -53,51 +54,65 @@ func ComparePaths(a, b []byte) (order int, overlaps bool) {
 //
 //	field = flags (1), path size (1), content size (2), path, content
 //
-// The content is the four numbers of a counter, or a constant. Numbers are little-endian.
+// The content is the four numbers of a counter, or [size (2), excluded] and a constant. Numbers are little-endian.
 type Fields []byte
 
 const fieldHeaderSize, counterSize int = 4, 32
 
 // Append returns list with field added, whose Path is at most MaxPathSize.
 func (list Fields) Append(field *Field) Fields {
-	if !field.Has(FieldIsCounter) {
-		list = binary.LittleEndian.AppendUint16(append(list, byte(field.Flags), byte(len(field.Path))), uint16(len(field.Constant)))
-		return append(append(list, field.Path...), field.Constant...)
+	start := len(list)
+	list = append(append(list, byte(field.Flags), byte(len(field.Path)), 0, 0), field.Path...)
+	if field.Has(FieldIsCounter) {
+		for _, number := range [...]int64{field.Counter.Value, field.Counter.Delta, field.Counter.Min, field.Counter.Max} {
+			list = binary.LittleEndian.AppendUint64(list, uint64(number))
+		}
+	} else if field.Has(FieldHasExclusion) {
+		list = append(binary.LittleEndian.AppendUint16(list, uint16(len(field.Excluded))), field.Excluded...)
 	}
-	list = append(append(list, byte(field.Flags), byte(len(field.Path)), byte(counterSize), 0), field.Path...)
-	for _, number := range [...]int64{field.Counter.Value, field.Counter.Delta, field.Counter.Min, field.Counter.Max} {
-		list = binary.LittleEndian.AppendUint64(list, uint64(number))
-	}
+	list = append(list, field.Constant...)
+	binary.LittleEndian.PutUint16(list[start+2:], uint16(len(list)-start-fieldHeaderSize-len(field.Path)))
 	return list
 }
 
 // DecodeNext sets field to the first of list, which must be well-formed, and returns the others.
+// Constant and Excluded are undefined without their flags.
 func (list Fields) DecodeNext(field *Field) (rest Fields) {
 	pathEnd := fieldHeaderSize + int(list[1])
 	end := pathEnd + int(binary.LittleEndian.Uint16(list[2:]))
 	field.Flags, field.Path = FieldFlags(list[0]), list[fieldHeaderSize:pathEnd]
 	if !field.Has(FieldIsCounter) {
 		field.Counter, field.Constant = Counter{}, list[pathEnd:end]
+		if field.Has(FieldHasExclusion) {
+			content := field.Constant[2:]
+			size := binary.LittleEndian.Uint16(field.Constant)
+			field.Excluded, field.Constant = content[:size], content[size:]
+		}
 		return list[end:]
 	}
 	numbers, counter := (*[counterSize]byte)(list[pathEnd:]), &field.Counter
 	counter.Value, counter.Delta = int64(binary.LittleEndian.Uint64(numbers[0:])), int64(binary.LittleEndian.Uint64(numbers[8:]))
 	counter.Min, counter.Max = int64(binary.LittleEndian.Uint64(numbers[16:])), int64(binary.LittleEndian.Uint64(numbers[24:]))
-	field.Constant = nil
 	return list[end:]
 }
 
 // IsWellFormed reports whether list has at least one field, is within MaxFieldsSize, and can be decoded.
 func (list Fields) IsWellFormed() bool {
-	offset := 0
-	for offset+fieldHeaderSize <= len(list) {
-		flags, contentSize := FieldFlags(list[offset]), int(binary.LittleEndian.Uint16(list[offset+2:]))
-		if flags&FieldIsCounter != 0 && (contentSize != counterSize || flags&FieldIsSet != 0) {
+	for rest := list; len(rest) > 0; {
+		if len(rest) < fieldHeaderSize {
 			return false
 		}
-		offset += fieldHeaderSize + int(list[offset+1]) + contentSize
+		flags, pathEnd := FieldFlags(rest[0]), fieldHeaderSize+int(rest[1])
+		size := int(binary.LittleEndian.Uint16(rest[2:]))
+		switch {
+		case pathEnd+size > len(rest),
+			flags&FieldIsCounter != 0 && (size != counterSize || flags&(FieldIsSet|FieldHasExclusion) != 0),
+			flags&FieldHasExclusion != 0 && (size < 2 || size < 2+int(binary.LittleEndian.Uint16(rest[pathEnd:]))):
+			return false
+		}
+		rest = rest[pathEnd+size:]
 	}
-	return offset == len(list) && offset > 0 && offset <= MaxFieldsSize
+	return len(list) > 0 && len(list) <= MaxFieldsSize
 }
 
 // EncodeFields returns the list of fields.

@@ -200,8 +200,7 @@ func TestGroupsOnAnyPathsEqualSerialExecution(t *testing.T) {
 		c.outside, c.requests = c.requests[0], nil
 		for len(c.requests) < 3 { // A group merges only calls that commute.
 			request := generatePathCase(random).requests[0]
-			isAdditive := func(action Action) bool { return action.Update == nil || action.Update.IsAdditive() }
-			if isAdditive(request.Actions[0]) {
+			if !request.Actions[0].Update.ReadsTargets() {
 				request.Identity.ClientToken = formatID("member", len(c.requests))
 				c.requests = append(c.requests, request)
 			}

@@ -70,8 +70,7 @@ func isRarelyInConflict(action Action) bool {
 	}
 	return !slices.ContainsFunc(updateAccesses, func(access expr.Access) bool {
 		return access.Kind == expr.AccessRead || (access.Kind == expr.AccessSet && !isText(access))
-	}) && !slices.ContainsFunc(conditionAccesses, func(access expr.Access) bool { return access.Kind != expr.AccessExists }) &&
-		(action.Update.IsAdditive() || len(updateAccesses) == 0 || slices.Contains(action.Update.AttributeNames(), "writer"))
+	}) && !slices.ContainsFunc(conditionAccesses, func(access expr.Access) bool { return access.Kind != expr.AccessExists })
 }
 
 // generateContendedAction returns an action on item id. It sets "writer", unless isInTransaction.

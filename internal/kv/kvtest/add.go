@@ -31,7 +31,7 @@ func ResolveAdd(add *kv.Add, laterWrites []*AddedValue) (result *AddedValue, cor
 		}
 		maps.Copy(stale, write.fields)
 	}
-	result, changesValue := &AddedValue{shape: add.Shape, fields: map[string]kv.FieldCorrection{}}, false
+	result = &AddedValue{shape: add.Shape, fields: map[string]kv.FieldCorrection{}}
 	for fields := slices.Clone(add.Fields); len(fields) > 0; {
 		var field kv.Field
 		fields = fields.DecodeNext(&field)
@@ -41,9 +41,11 @@ func ResolveAdd(add *kv.Add, laterWrites []*AddedValue) (result *AddedValue, cor
 		if containsOverlap(stale, path) || (isStale && field.Has(kv.FieldIsRead)) {
 			return nil, nil, false
 		}
+		isOtherConstant := current.Kind == kv.CorrectionConstant && !bytes.Equal(current.Constant, field.Excluded)
+		if isStale && field.Has(kv.FieldHasExclusion) && !isOtherConstant {
+			return nil, nil, false
+		}
 		if field.Has(kv.FieldIsSet) {
-			isOtherConstant := current.Kind == kv.CorrectionConstant && !bytes.Equal(current.Constant, field.Constant)
-			changesValue = changesValue || isOtherConstant || (!isStale && field.Has(kv.FieldIsChanged))
 			result.fields[path] = kv.FieldCorrection{Path: field.Path, Kind: kv.CorrectionConstant, Constant: field.Constant}
 		}
 		if !field.Has(kv.FieldIsCounter) {
@@ -58,7 +60,6 @@ func ResolveAdd(add *kv.Add, laterWrites []*AddedValue) (result *AddedValue, cor
 			return nil, nil, false
 		}
 		if counter.Delta != 0 {
-			changesValue = true
 			result.fields[path] = kv.FieldCorrection{Path: field.Path, Kind: kv.CorrectionCounter, Number: value + counter.Delta}
 		}
 	}
@@ -68,7 +69,7 @@ func ResolveAdd(add *kv.Add, laterWrites []*AddedValue) (result *AddedValue, cor
 	for _, path := range slices.Sorted(maps.Keys(stale)) {
 		correction = new(stale[path]).Append(correction)
 	}
-	return result, correction, changesValue
+	return result, correction, true
 }
 
 func containsOverlap(fields map[string]kv.FieldCorrection, path string) bool {

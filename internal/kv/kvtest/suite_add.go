@@ -13,9 +13,9 @@ func NewCounter(path string, delta, maximum int64) kv.Field {
 	return kv.Field{Path: []byte(path), Flags: kv.FieldIsCounter, Counter: counter}
 }
 
-// NewConstant returns a field that is set to constant, and held another at the read version.
+// NewConstant returns a field that is set to constant.
 func NewConstant(path, constant string) kv.Field {
-	return kv.Field{Path: []byte(path), Flags: kv.FieldIsSet | kv.FieldIsChanged, Constant: []byte(constant)}
+	return kv.Field{Path: []byte(path), Flags: kv.FieldIsSet, Constant: []byte(constant)}
 }
 
 // newAddRequest returns an add on the key "k". If it is a write, it also writes two copies of the value "v".
@@ -52,7 +52,7 @@ func checkAddsAreCorrected(t, other *tester) {
 			[][]byte{constant("a", "edit"), number("b", offset, -3), constant("c", "second")},
 		},
 		{
-			[]kv.Field{NewConstant("b", "text"), NewConstant("e", "text")},
+			[]kv.Field{NewConstant("b", "text")},
 			[][]byte{constant("a", "edit"), number("b", counter, 7), constant("c", "second"), number("d", counter, 11)},
 		},
 	} {
@@ -78,6 +78,11 @@ func checkAddConflicts(t, other *tester) {
 	test := func(path string, flags kv.FieldFlags) kv.CommitRequest {
 		return newAddRequest(kv.Field{Path: []byte(path), Flags: flags})
 	}
+	excluding := func(path, excluded string) kv.CommitRequest {
+		field := NewConstant(path, "x")
+		field.Flags, field.Excluded = field.Flags|kv.FieldHasExclusion, []byte(excluded)
+		return newAddRequest(field)
+	}
 	shaped := func(shape uint64) kv.CommitRequest {
 		request := newAddRequest(NewCounter("ab", 5, 100))
 		request.Adds[0].Shape, request.Adds[0].RequiresShape = shape, true
@@ -102,9 +107,10 @@ func checkAddConflicts(t, other *tester) {
 		"extension of a path":        {requests{credit}, test("abc", 0), kv.ErrConflict},
 		"whole value":                {requests{newAddRequest(NewCounter("", 1, 100))}, credit, kv.ErrConflict},
 		"counter after a constant":   {requests{newAddRequest(NewConstant("ab", "x"))}, credit, kv.ErrConflict},
-		"another constant":           {requests{edit}, newAddRequest(NewConstant("c", "y")), nil},
-		"constant changes nothing":   {requests{edit}, edit, kv.ErrConflict},
-		"one constant changes":       {requests{edit}, newAddRequest(NewConstant("c", "x"), NewConstant("d", "x")), nil},
+		"same constant":              {requests{edit}, edit, nil},
+		"excluded constant":          {requests{edit}, excluding("c", "x"), kv.ErrConflict},
+		"another is excluded":        {requests{edit}, excluding("c", "y"), nil},
+		"exclusion of a counter":     {requests{credit}, excluding("ab", "y"), kv.ErrConflict},
 		"required shape":             {requests{shaped(1)}, shaped(1), nil},
 		"another shape":              {requests{shaped(2), shaped(1)}, shaped(1), kv.ErrConflict},
 		"shape that is not required": {requests{shaped(1)}, credit, nil},

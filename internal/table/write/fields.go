@@ -44,16 +44,13 @@ func (s fieldSet) isWithinLimits() bool {
 		if len(s[i].Path) > kv.MaxPathSize {
 			return false
 		}
-		byteCount += len(s[i].Path) + len(s[i].Constant)
+		byteCount += len(s[i].Path) + len(s[i].Constant) // An exclusion is not stored.
 	}
 	return byteCount <= maxFieldBytes
 }
 
-func (s fieldSet) findChanges() (hasDelta, changesConstant bool) {
-	for i := range s {
-		hasDelta, changesConstant = hasDelta || s[i].Counter.Delta != 0, changesConstant || s[i].Has(kv.FieldIsChanged)
-	}
-	return hasDelta, changesConstant
+func (s fieldSet) isWrite() bool {
+	return slices.ContainsFunc(s, func(field kv.Field) bool { return field.IsWrite() })
 }
 
 // isCommutative reports whether no written field depends on its exact value.
@@ -74,7 +71,7 @@ func (s fieldSet) removeWrites(readsConstants bool) {
 		if readsConstants && field.Has(kv.FieldIsSet) {
 			field.Flags |= kv.FieldIsRead
 		}
-		field.Flags &^= kv.FieldIsSet | kv.FieldIsChanged
+		field.Flags &^= kv.FieldIsSet
 		field.Counter.Delta, field.Constant = 0, nil
 	}
 }
@@ -103,6 +100,9 @@ type fieldBuilder struct {
 	// hasFailed means that updated will not be stored.
 	hasFailed bool
 	fields    fieldSet
+	// hasDelta is true once a counter changes. changedPath is that of the last constant that does, or nil.
+	hasDelta    bool
+	changedPath []byte
 }
 
 // addAction returns false if fields cannot express the action, or would be too large.
@@ -120,6 +120,16 @@ func (b *fieldBuilder) addAction(action *Action) (ok bool) {
 		b.fields = append(b.fields, kv.Field{Path: noAttributePath})
 	}
 	return b.fields.isWithinLimits()
+}
+
+// requireChange makes the add conflict unless it changes the item, since it writes a stream record.
+// It returns false if the action changes nothing in the item that it read.
+func (b *fieldBuilder) requireChange() (isChange bool) {
+	if !b.hasDelta && b.changedPath != nil {
+		field := b.fields.findOrInsert(b.changedPath)
+		field.Flags, field.Excluded = field.Flags|kv.FieldHasExclusion, field.Constant
+	}
+	return b.hasDelta || b.changedPath != nil
 }
 
 // addAccess must get the accesses of the update before those of condition.
@@ -143,6 +153,7 @@ func (b *fieldBuilder) addAccess(access *expr.Access, condition *expr.Condition)
 		newValue, isNewValid := access.GetValue(b.updated).ToFixedPoint()
 		field.Flags |= kv.FieldIsCounter
 		field.Counter = kv.Counter{Value: value, Delta: newValue - value, Min: -item.MaxFixedPoint, Max: item.MaxFixedPoint}
+		b.hasDelta = b.hasDelta || newValue != value
 		return isOldValid && isNewValid && (b.hasFailed || max(newValue, -newValue) <= item.MaxFixedPoint)
 	case expr.AccessSet:
 		newValue := access.GetValue(b.updated)
@@ -151,7 +162,7 @@ func (b *fieldBuilder) addAccess(access *expr.Access, condition *expr.Condition)
 		}
 		field.Flags, field.Constant = field.Flags|kv.FieldIsSet, b.arena.Retain(item.AppendValue(b.arena.Reserve(0), newValue))
 		if newValue != oldValue {
-			field.Flags |= kv.FieldIsChanged
+			b.changedPath = field.Path
 		}
 	case expr.AccessCompare:
 		if !narrowBounds(field, oldValue, access, condition) {

@@ -73,7 +73,7 @@ func (a *attempt) mergeAdd(s *itemState, add *plannedAdd, names []string) {
 	sum := &s.merged.add
 	setFields := sum.fields.appendSetFields(a.arena.Reserve(0), true)
 	setFields = a.arena.Retain(add.fields.appendSetFields(setFields, false)) // The first entry of a path counts.
-	if hasDelta, _ := add.fields.findChanges(); hasDelta {
+	if add.fields.isWrite() {
 		sum.requiresShape = sum.requiresShape || add.requiresShape
 		if s.headIndex < 0 {
 			sum.shape = add.shape
@@ -111,17 +111,17 @@ func mergeField(total, next *kv.Field) (ok bool) {
 	default:
 		*sum = counter
 	}
-	total.Flags |= next.Flags
+	total.Flags, total.Excluded = total.Flags|next.Flags, next.Excluded
 	return !total.Has(kv.FieldIsSet) || !total.Has(kv.FieldIsCounter)
 }
 
-// finishMerge follows the evaluation. The store would take a write whose deltas sum to 0 for a read, or for no change.
+// finishMerge follows the evaluation. The store would take a write whose deltas sum to 0 for a read.
 func (s *itemState) finishMerge() {
 	if !s.isMerged() {
 		return
 	}
 	fields := s.merged.add.fields
-	if hasDelta, _ := fields.findChanges(); s.readIndex < 0 || fields == nil || hasDelta != (s.headIndex >= 0) {
+	if s.readIndex < 0 || fields == nil || fields.isWrite() != (s.headIndex >= 0) {
 		s.cancelMerge()
 	}
 }

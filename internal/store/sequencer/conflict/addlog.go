@@ -26,7 +26,7 @@ type addState struct {
 	fields []byte
 }
 
-const stateHeaderSize int = 32
+const stateHeaderSize, typicalStateSize int = 32, 128
 
 // writtenField is the last write of a field. It is at the start of the slice.
 //
@@ -128,17 +128,24 @@ func (l *addLog) commitStates() {
 	l.committedSize = len(l.current)
 }
 
+// locateState returns the log from the newest committed state with hash, or nil.
+func (l *addLog) locateState(hash uint64) []byte {
+	position, isFound := l.index.findLast(hash, l.index.floor)
+	switch {
+	case !isFound:
+		return nil
+	case position <= l.currentOffset:
+		return l.previous[position-l.index.floor-1:]
+	}
+	return l.current[position-l.currentOffset-1:]
+}
+
 // findState sets state to the newest committed one with hash.
 func (l *addLog) findState(hash uint64, state *addState) (isFound bool) {
-	position, isFound := l.index.findLast(hash, l.index.floor)
-	if !isFound {
+	data := l.locateState(hash)
+	if data == nil {
 		return false
 	}
-	segment, offset := l.current, l.currentOffset
-	if position <= offset {
-		segment, offset = l.previous, l.index.floor
-	}
-	data := segment[position-offset-1:]
 	header := (*[stateHeaderSize]byte)(data)
 	state.baseVersion = kv.Version(binary.LittleEndian.Uint64(header[0:]))
 	state.shapeVersion = kv.Version(binary.LittleEndian.Uint64(header[8:]))

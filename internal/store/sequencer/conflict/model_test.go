@@ -75,7 +75,8 @@ func generateField(random *rand.Rand, path string) kv.Field {
 		return kv.Field{Path: []byte(path), Flags: kv.FieldIsRead * kv.FieldFlags(random.IntN(2))}
 	case (choice == 1) != strings.HasSuffix(path, "c"):
 		field := kvtest.NewConstant(path, "xyz"[:random.IntN(3)])
-		field.Flags &^= kv.FieldIsChanged * kv.FieldFlags(random.IntN(2))
+		field.Flags |= kv.FieldHasExclusion * kv.FieldFlags(random.IntN(2))
+		field.Excluded = []byte("xyz"[:random.IntN(3)])
 		return field
 	}
 	field := kvtest.NewCounter(path, random.Int64N(7)-3, 10+random.Int64N(9))

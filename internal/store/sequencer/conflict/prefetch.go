@@ -15,6 +15,15 @@ type prefetcher struct {
 	// addresses has those of the buckets, in the order of use. The first requestedCount have been requested.
 	addresses      []uintptr
 	requestedCount int
+	// adds has the adds, in the order of use. The states of the first requestedAddCount have been requested.
+	adds              []upcomingAdd
+	requestedAddCount int
+}
+
+type upcomingAdd struct {
+	hash uint64
+	// addressIndex is that of its bucket in addLog.index.
+	addressIndex int
 }
 
 func (p *prefetcher) addBucket(index *hashIndex, hash uint64) {
@@ -29,6 +38,19 @@ func (p *prefetcher) requestBuckets(count int) {
 	}
 }
 
+// requestStates requests the states of the adds whose buckets have had the time to arrive.
+func (p *prefetcher) requestStates(log *addLog) {
+	for ; p.requestedAddCount < len(p.adds); p.requestedAddCount++ {
+		add := &p.adds[p.requestedAddCount]
+		if add.addressIndex+bucketLeadCount/2 > p.requestedCount && p.requestedCount < len(p.addresses) {
+			return
+		}
+		if state := log.locateState(add.hash); state != nil {
+			prefetchSlice(state[:min(len(state), typicalStateSize)])
+		}
+	}
+}
+
 // PrefetchKeys brings what Decide needs for transactions into the CPU cache. They must be
 // decided next, and be a part of one result of PrepareTransactions. It changes speed, never a verdict.
 //
@@ -37,6 +59,7 @@ func (p *prefetcher) requestBuckets(count int) {
 func (t *Table) PrefetchKeys(transactions []Transaction) {
 	p := &t.prefetcher
 	p.addresses, p.requestedCount = p.addresses[:0], 0
+	p.adds, p.requestedAddCount = p.adds[:0], 0
 	for i := range transactions {
 		prefetchSlice(transactions[i].readHashes)
 		prefetchSlice(transactions[i].adds)
@@ -47,6 +70,7 @@ func (t *Table) PrefetchKeys(transactions []Transaction) {
 			p.addBucket(t.points, hash)
 		}
 		for j := range transaction.adds {
+			p.adds = append(p.adds, upcomingAdd{transaction.adds[j].hash, len(p.addresses)})
 			p.addBucket(t.adds.index, transaction.adds[j].hash)
 			prefetchSlice(transaction.adds[j].data)
 		}
