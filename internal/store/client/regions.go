@@ -29,6 +29,14 @@ func (c *Client) isRegional(topology *wire.Topology) bool {
 	return topology.SpansRegions && c.location.Region != ""
 }
 
+// getMinReadHedgeDelay returns 0 if a hedge finds a second replica in the client's region.
+func (c *Client) getMinReadHedgeDelay(topology *wire.Topology) time.Duration {
+	if topology.GetRegionReplicaCount(c.location.Region) > 1 {
+		return 0
+	}
+	return minRemoteHedgeDelay
+}
+
 // getPeerGroup returns the peerhealth group of node, which may be nil: its region if that is remote, or else "".
 func (c *Client) getPeerGroup(node *wire.Node) string {
 	if node != nil && c.location.IsRemote(node) {
@@ -102,15 +110,12 @@ func (c *Client) fetchLocalState(ctx context.Context) *wire.LeaderState {
 		!q.local.requestTime.CompareAndSwap(lastTime, now.UnixNano()) {
 		return nil
 	}
-	voters := c.appendRankedVoters(nil)
-	index := slices.IndexFunc(voters, func(address string) bool {
-		return c.getVoterGroup(address) == "" && !q.peers.IsSuspect(address, now)
-	})
-	if index < 0 {
+	voter := c.findLocalVoter(now)
+	if voter == "" {
 		return nil
 	}
 	var replies eventloop.Mailbox[sequencerReply]
-	c.callVoter(voters[index], wire.MethodGetAppliedVersion, &replies)
+	c.callVoter(voter, wire.MethodGetAppliedVersion, &replies)
 	if reply, err := replies.Receive(ctx, now.Add(localVersionTimeout)); err == nil && reply.err == nil {
 		response, err := wire.DecodeReadVersionResponse(reply.payload)
 		if err == nil && response.GroupID == c.locator.GetGroupID() {
