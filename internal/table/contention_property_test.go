@@ -68,7 +68,7 @@ func isRarelyInConflict(action Action) bool {
 	isText := func(access expr.Access) bool {
 		return slices.Contains([]string{"note", "label", "writer"}, access.Names[len(access.Names)-1])
 	}
-	return !slices.ContainsFunc(updateAccesses, func(access expr.Access) bool {
+	return !action.ReturnOldOnFailure && !slices.ContainsFunc(updateAccesses, func(access expr.Access) bool {
 		return access.Kind == expr.AccessRead || (access.Kind == expr.AccessSet && !isText(access))
 	}) && !slices.ContainsFunc(conditionAccesses, func(access expr.Access) bool { return access.Kind != expr.AccessExists })
 }
@@ -81,12 +81,12 @@ func (r *contendedRun) generateContendedAction(id, writer int, isInTransaction b
 		action.Condition = compileCondition("balance >= :0", pickOne(random, -amount, -amount, -amount, 290, 1e6))
 	}
 	if random.IntN(100) < r.pathPercents[id] {
-		if isInTransaction {
+		if isInTransaction && !r.avoidsQueues {
 			writer = -1
 		}
 		for {
 			action = generatePathAction(random, id, writer, 300, 100)
-			if !r.avoidsQueues || random.IntN(100) == 0 || isRarelyInConflict(action) {
+			if !r.avoidsQueues || random.IntN(500) == 0 || isRarelyInConflict(action) {
 				return action
 			}
 		}

@@ -172,6 +172,9 @@ func TestAddsThatCannotBeMergedEqualSerialExecution(t *testing.T) {
 	} {
 		c := mergedAddCase{items: []item.Item{makeItem("id", 0, "writer", -1, "balance", 0, "hits", 0, "kind", "a")}}
 		outside, first := makeCounterUpdate(0, 0, addBalance, 0, 100), makeCounterUpdate(0, 1, addBalance, 1, 5)
+		if name == "deltas sum to 0" { // With a constant, the merged add would still be a write.
+			first.Update, second.Update = compileUpdate("ADD balance :0", 5), compileUpdate("ADD balance :0", -5)
+		}
 		for i, action := range []Action{outside, first, second} {
 			c.requests = append(c.requests, makeSingleWrite(action))
 			c.requests[i].Identity.ClientToken = formatID("token", i)

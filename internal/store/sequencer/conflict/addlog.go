@@ -53,6 +53,12 @@ func (f writtenField) getCounter() int64 {
 	return int64(binary.LittleEndian.Uint64(f[writtenHeaderSize+int(f[9]):]))
 }
 
+func setFieldVersions(fields []byte, version kv.Version) {
+	for ; len(fields) > 0; fields = fields[writtenField(fields).getSize():] {
+		binary.LittleEndian.PutUint64(fields, uint64(version))
+	}
+}
+
 func appendWrittenCounter(dst []byte, version kv.Version, path []byte, value int64) []byte {
 	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(version)), 1, byte(len(path)), 8, 0)
 	return binary.LittleEndian.AppendUint64(appendPath(dst, path), uint64(value))
@@ -101,10 +107,10 @@ func (l *addLog) beginTransaction() {
 	}
 }
 
-// beginState returns current with the start of a state of key, to which the caller appends fields.
-func (l *addLog) beginState(key []byte) []byte {
+// beginState returns current with the start of a state: a header, and data, which starts with its key.
+func (l *addLog) beginState(data []byte) []byte {
 	var header [stateHeaderSize]byte
-	return append(append(l.current, header[:]...), key...)
+	return append(append(l.current, header[:]...), data...)
 }
 
 // finishState makes a pending state of the result of beginState, which is now extended. It ignores state.fields.

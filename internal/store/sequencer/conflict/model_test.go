@@ -39,8 +39,10 @@ type modelTransaction struct {
 	wire.Transaction
 	readCount    int
 	staleIndexes []int
-	corrections  []wire.Correction
-	writes       map[int]modelWrite
+	// correctedIndexes are those of the valid adds whose key was written after the read.
+	correctedIndexes []int
+	corrections      []wire.Correction
+	writes           map[int]modelWrite
 }
 
 func (x *modelTransaction) addRead(begin, end []byte, isStale bool) {
@@ -95,6 +97,9 @@ func (x *modelTransaction) addFieldAccess(random *rand.Rand, m model, key int) {
 	}
 	added, correction, isValid := kvtest.ResolveAdd(&add, m.listUnseenWrites(key, x.ReadVersion))
 	x.Adds = append(x.Adds, add)
+	if isValid && len(m.listUnseenWrites(key, x.ReadVersion)) > 0 {
+		x.correctedIndexes = append(x.correctedIndexes, x.readCount)
+	}
 	x.addRead(encodeKey(key), nil, !isValid)
 	if add.IsWrite() {
 		x.Writes, x.writes[key] = x.Writes.Append(encodeKey(key), nil), modelWrite{added: added}
@@ -102,6 +107,16 @@ func (x *modelTransaction) addFieldAccess(random *rand.Rand, m model, key int) {
 	if correction != nil {
 		x.corrections = append(x.corrections, wire.Correction{AddNumber: uint16(len(x.Adds)), Suffix: correction})
 	}
+}
+
+// isConflictFromEviction reports whether a conflict has the stale reads, and otherwise only adds of written
+// keys whose shard has evicted an entry since the read. Their state may then start after the read.
+func (x *modelTransaction) isConflictFromEviction(table *Table, verdict Verdict, indexes []int) bool {
+	hashes := Seed(1).PrepareTransactions([]wire.Transaction{x.Transaction})[0].readHashes
+	return verdict == Conflicted && slices.Equal(x.staleIndexes, slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		lastEvicted := kv.Version(table.points.shards[hashes[index]%shardCount].lastEvicted)
+		return slices.Contains(x.correctedIndexes, index) && lastEvicted > x.ReadVersion
+	}))
 }
 
 type modelCase struct {
@@ -131,7 +146,7 @@ func (c modelCase) generateTransaction(random *rand.Rand, m model, readVersion k
 	return x
 }
 
-// With ample memory the table must equal the model. With less it may return TooOld instead of any verdict.
+// With ample memory the table must equal the model. With less it may return TooOld instead of any verdict, and see isConflictFromEviction.
 // Each case passes several multiples of 2^32 versions, at which the offsets of a shard overflow.
 func TestTableMatchesNaiveModel(t *testing.T) {
 	for name, c := range map[string]modelCase{
@@ -163,7 +178,7 @@ func (c modelCase) run(t *testing.T) {
 		}
 		actual, actualIndexes := decideTransaction(table, &x.Transaction, version)
 		if actual != expected || !slices.Equal(actualIndexes, expectedIndexes) {
-			if actual != TooOld || c.maxBytes == ampleBytes {
+			if c.maxBytes == ampleBytes || (actual != TooOld && !x.isConflictFromEviction(table, actual, actualIndexes)) {
 				t.Fatalf("step %d: verdict %d %v, expected %d %v", step, actual, actualIndexes, expected, expectedIndexes)
 			}
 			needlessAbortCount++

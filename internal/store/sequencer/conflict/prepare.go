@@ -32,11 +32,22 @@ type Transaction struct {
 
 type preparedAdd struct {
 	hash, shape uint64
-	// data has the key, and then the kv.Fields.
-	data          []byte
-	readIndex     int32
-	keySize       int32
-	requiresShape bool
+	// data has the key up to keyEnd, the result of appendFirstFields up to firstFieldsEnd, and then the kv.Fields.
+	data                              []byte
+	readIndex, keyEnd, firstFieldsEnd int32
+	// isValidIfUnwritten means that the counters that the add read are within their bounds.
+	requiresShape, isValidIfUnwritten bool
+}
+
+// prepareAdd takes the add's data from the spare capacity of buffer.
+func prepareAdd(buffer *[]byte, add *kv.Add, key []byte, hash uint64) preparedAdd {
+	data, isValid := appendFirstFields(append(*buffer, key...), add.Fields)
+	*buffer = append(data, add.Fields...)
+	return preparedAdd{
+		hash: hash, shape: add.Shape, data: takeElements(buffer),
+		readIndex: int32(add.ReadIndex), keyEnd: int32(len(key)), firstFieldsEnd: int32(len(data)),
+		requiresShape: add.RequiresShape, isValidIfUnwritten: isValid,
+	}
 }
 
 // PrepareTransactions does the part of a verdict that needs no Table, so it may run on
@@ -47,7 +58,7 @@ func (s Seed) PrepareTransactions(transactions []wire.Transaction) []Transaction
 	for i := range transactions {
 		addCount, byteCount = addCount+len(transactions[i].Adds), byteCount+len(transactions[i].Writes)
 		for j := range transactions[i].Adds {
-			byteCount += typicalKeyBytes + len(transactions[i].Adds[j].Fields)
+			byteCount += typicalKeyBytes + 2*len(transactions[i].Adds[j].Fields)
 		}
 	}
 	prepared, hashes := make([]Transaction, len(transactions)), make([]uint64, 0, typicalHashCount*len(transactions))
@@ -61,9 +72,7 @@ func (s Seed) PrepareTransactions(transactions []wire.Transaction) []Transaction
 			begin, end, reads = reads.DecodeNext()
 			hash := s.hashEntry(begin, end)
 			if len(adds) < len(source.Adds) && source.Adds[len(adds)].ReadIndex == len(hashes) && hash != rangeHash {
-				add := &source.Adds[len(adds)]
-				data = append(append(data, begin...), add.Fields...)
-				adds = append(adds, preparedAdd{hash, add.Shape, takeElements(&data), int32(len(hashes)), int32(len(begin)), add.RequiresShape})
+				adds = append(adds, prepareAdd(&data, &source.Adds[len(adds)], begin, hash))
 			}
 			hashes = append(hashes, hash)
 			t.hasRangeReads = t.hasRangeReads || hash == rangeHash

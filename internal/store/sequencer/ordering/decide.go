@@ -113,6 +113,7 @@ func (o *Orderer) checkHolders(request *wire.SubmitRequest) (holders []wire.Node
 
 // decideTransactions fills response, which has the batch's version.
 func (o *Orderer) decideTransactions(transactions []conflict.Transaction, response *wire.SubmitResponse) {
+	corrections := o.correctionBuffer[:0]
 	for position := range transactions {
 		if position%prefetchCount == 0 {
 			o.conflicts.PrefetchKeys(transactions[position:min(position+prefetchCount, len(transactions))])
@@ -122,7 +123,7 @@ func (o *Orderer) decideTransactions(transactions []conflict.Transaction, respon
 		switch verdict {
 		case conflict.Committed:
 			response.Committed.Add(position)
-			response.Corrections = o.conflicts.AppendCorrections(response.Corrections, position)
+			corrections = o.conflicts.AppendCorrections(corrections, position)
 			if transactions[position].ChangesMetadata {
 				o.open.MetadataVersion = response.Version
 			}
@@ -130,7 +131,8 @@ func (o *Orderer) decideTransactions(transactions []conflict.Transaction, respon
 			response.Aborts = append(response.Aborts, wire.Abort{Position: position, ReadIndexes: readIndexes})
 		}
 	}
-	for _, correction := range response.Corrections {
+	o.correctionBuffer, response.Corrections = corrections, append(wire.Corrections(nil), corrections...)
+	for _, correction := range corrections {
 		o.open.correctionBytes += len(correction.Suffix)
 	}
 }

@@ -72,6 +72,8 @@ type Orderer struct {
 	// unfinishedBatches has the batches of open and pending. config.Log has every other batch that was ordered.
 	unfinishedBatches map[wire.BatchID]*Submission
 	responseBuffer    []byte
+	// correctionBuffer collects those of one batch, which then take one allocation.
+	correctionBuffer wire.Corrections
 }
 
 // openRecord has no Version yet.
