@@ -60,7 +60,7 @@ func TestStartupCheckEndsWhenLaterReleaseStarts(t *testing.T) {
 		check, result := newStartupCheck(nil, model), make(chan error)
 		go func() { result <- check.run(t.Context()) }()
 		laminatest.RequireNoError(t, check.checkReady(t.Context()))
-		laminatest.RequireEqual(t, "stored version", model.ListRows(kv.PrefixRange(keys.DataFormat()))[0].Value, []byte{3})
+		laminatest.RequireEqual(t, "stored version", model.ListRows(kv.PrefixRange(keys.DataFormat()))[0].Value, []byte{4})
 		laminatest.RequireNoError(t, writeNewerFormat(t.Context(), model))
 		laminatest.RequireEqual(t, "refusal", errors.Is(<-result, catalog.ErrNewerFormat), true)
 	})

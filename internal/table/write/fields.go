@@ -93,6 +93,33 @@ func (s fieldSet) appendSetFields(dst []byte, isInOldImage bool) []byte {
 	return dst
 }
 
+// fieldUses has one bit, by a hash of the path, for each field that some adds have used in each way.
+type fieldUses struct{ read, set, tested, added uint64 }
+
+// recordFields reports whether the adds so far, with that of fields, would conflict if they were concurrent.
+func (u *fieldUses) recordFields(fields fieldSet) (hasConflict bool) {
+	for i := range fields {
+		field, hash := &fields[i], 0
+		for _, element := range field.Path {
+			hash = 31*hash + int(element)
+		}
+		bit := uint64(1) << (uint(hash) % 64)
+		if field.Has(kv.FieldIsRead) {
+			u.read |= bit
+		}
+		if field.Has(kv.FieldIsSet) {
+			u.set |= bit
+		}
+		if field.Has(kv.FieldIsCounter) {
+			u.tested |= bit
+		}
+		if field.Counter.Delta != 0 {
+			u.added |= bit
+		}
+	}
+	return u.read&(u.set|u.added)|u.tested&u.set != 0
+}
+
 // fieldBuilder builds the fields of an action that takes an item from old to updated.
 type fieldBuilder struct {
 	arena        *keys.Arena
