@@ -73,7 +73,8 @@ func listAccesses(roots []*node) accessList {
 }
 
 func (l *accessList) addAccess(p path, kind AccessKind, comparison *node) {
-	if l.isComplete = l.isComplete && len(l.accesses) < maxAccessCount; !l.isComplete {
+	if len(l.accesses) == maxAccessCount {
+		l.isComplete = false
 		return
 	}
 	if end := slices.IndexFunc(p, step.isIndex); end >= 0 {

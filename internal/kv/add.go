@@ -49,7 +49,8 @@ type Add struct {
 func (a *Add) IsWrite() bool {
 	var field Field
 	for rest := a.Fields; len(rest) > 0; {
-		if rest = rest.DecodeNext(&field); field.IsWrite() {
+		rest = rest.DecodeNext(&field)
+		if field.IsWrite() {
 			return true
 		}
 	}

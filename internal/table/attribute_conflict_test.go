@@ -158,7 +158,7 @@ func (s *staleWriterStore) GetRecentReadVersion(ctx context.Context) (kv.ReadVer
 	if s.at != nil {
 		return *s.at, nil
 	}
-	return s.Store.GetReadVersion(ctx)
+	return s.GetReadVersion(ctx)
 }
 
 func (s *staleWriterStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {

@@ -123,7 +123,8 @@ func (m correctedImages) applyTrailer(trailer []byte) error {
 	for len(correction) > 0 {
 		var field kv.FieldCorrection
 		var ok bool
-		if correction, ok = field.DecodeNext(correction); !ok || len(field.Path) == 0 {
+		correction, ok = field.DecodeNext(correction)
+		if !ok || len(field.Path) == 0 {
 			return corruption.ErrCorrupt
 		}
 		index := int(field.Path[0])

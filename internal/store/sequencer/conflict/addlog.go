@@ -61,20 +61,12 @@ func setFieldVersions(fields []byte, version kv.Version) {
 
 func appendWrittenCounter(dst []byte, version kv.Version, path []byte, value int64) []byte {
 	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(version)), 1, byte(len(path)), 8, 0)
-	return binary.LittleEndian.AppendUint64(appendPath(dst, path), uint64(value))
+	return binary.LittleEndian.AppendUint64(append(dst, path...), uint64(value))
 }
 
 func appendWrittenConstant(dst []byte, version kv.Version, path, constant []byte) []byte {
 	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(version)), 0, byte(len(path)), byte(len(constant)), byte(len(constant)>>8))
-	return append(appendPath(dst, path), constant...)
-}
-
-// appendPath is faster than append for the typical path of one byte.
-func appendPath(dst, path []byte) []byte {
-	for _, element := range path {
-		dst = append(dst, element)
-	}
-	return dst
+	return append(append(dst, path...), constant...)
 }
 
 // addLog holds the newest states in two reused segments, so an add allocates nothing.
