@@ -95,6 +95,16 @@ func (c *separateRoles) destroyMachines(machines []*storetest.Machine) {
 	crashMachines(machines)
 }
 
+// stopAllProcesses also drops the messages that are held, and heals the network.
+func (c *separateRoles) stopAllProcesses() {
+	c.client.Close()
+	crashMachines(c.Machines)
+	for _, machine := range c.Machines {
+		c.Network.ResetConnections(machine.Host)
+	}
+	c.Network.Heal()
+}
+
 // expectService checks "key" through a new client in region 1, and that commits are applied.
 func (c *separateRoles) expectService(hasKey bool) {
 	c.t.Helper()
@@ -128,6 +138,26 @@ func TestCommitsResumeAfterTheLossOfABatchThatNeverLeftItsRegion(t *testing.T) {
 	})
 }
 
+// The cold start must keep the record, and no log node can register before that has committed.
+func TestColdStartCommitsARecordWhoseBatchHadNotLeftItsRegion(t *testing.T) {
+	for name, hasNewAddresses := range map[string]bool{"same addresses": false, "new addresses": true} {
+		t.Run(name, func(t *testing.T) {
+			runSeparateRoles(t, func(_ *testing.T, c *separateRoles) {
+				c.commitWithoutRemoteAppends(false)
+				c.stopAllProcesses()
+				for _, machine := range c.listMachines(wire.RoleLog, 0, 1, 2) {
+					if hasNewAddresses {
+						machine.SetAddress(machine.Host + ":7001")
+					}
+				}
+				startMachines(c.Machines)
+				time.Sleep(5 * time.Second)
+				c.expectService(true)
+			})
+		})
+	}
+}
+
 // The remote storage nodes are down, so the forwarded copies are the only ones outside region 0.
 func TestDrainWaitsForAForwardedBatch(t *testing.T) {
 	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
@@ -159,16 +189,10 @@ func TestDrainWaitsForAForwardedBatch(t *testing.T) {
 func TestForcedRecoveryFindsNoRecordWithoutItsBatch(t *testing.T) {
 	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
 		c.commitWithoutRemoteAppends(false)
-		c.Network.SetIsolated(homeClientHost, true)
-		c.client.Close()
-		crashMachines(c.Machines)
+		c.stopAllProcesses()
 		for _, machine := range c.listMachines("", 0) {
 			machine.WipeDisk()
 		}
-		for _, machine := range c.Machines {
-			c.Network.ResetConnections(machine.Host)
-		}
-		c.Network.Heal()
 		forceRecovery(t, c.Cluster, c.Machines[1], false)
 		c.expectService(false)
 	})

@@ -62,11 +62,12 @@ func (f *fixture) start() {
 	f.server, f.client = rpc.NewServer(host.Listen(logAddress)), rpc.NewClient(host.Dial)
 	var err error
 	f.log, err = Open(Config{
-		ID: 1, FS: f.disk, Directory: "/", Server: f.server, Client: f.client, WorkerLoops: f.workerLoops,
+		FS: f.disk, Directory: "/", Server: f.server, Client: f.client,
 		GetRelayLayout: func() *relay.Layout { return relay.NewLayout(topology, false) },
 		GetTopology:    func() *wire.Topology { return topology }, Logger: slog.New(slog.NewTextHandler(&f.logOutput, nil)),
 	})
 	f.requireNoError(err)
+	f.log.Start(Registration{ID: 1, WorkerLoops: f.workerLoops})
 }
 
 func (f *fixture) stop() {

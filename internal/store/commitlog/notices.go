@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -28,7 +29,7 @@ func (l *Log) notifyVoters(group []pendingAppend) {
 	}
 	topology, leader := l.config.GetTopology(), l.config.GetLeader()
 	isLocal := func(address string) bool {
-		self, voter := topology.FindNode(l.config.ID), topology.FindNodeByAddress(address)
+		self, voter := topology.FindNodeByName(l.config.Name), topology.FindNodeByAddress(address)
 		return self != nil && voter != nil && self.Region == voter.Region
 	}
 	if !topology.SpansRegions || isLocal(leader) {
@@ -45,11 +46,7 @@ func (l *Log) notifyVoters(group []pendingAppend) {
 func (l *Log) handleForwardBatch(ctx context.Context, request wire.ForwardBatchRequest) (wire.AppendResponse, error) {
 	at, isFound := l.segments.findBatch(request.ID)
 	if !isFound {
-		return wire.AppendResponse{}, fmt.Errorf("log node %d does not have batch %v", l.config.ID, request.ID)
-	}
-	target := l.config.GetTopology().FindNode(request.Target)
-	if target == nil {
-		return wire.AppendResponse{}, fmt.Errorf("log node %d does not know the target node %d", l.config.ID, request.Target)
+		return wire.AppendResponse{}, fmt.Errorf("log node %q does not have batch %v", l.config.Name, request.ID)
 	}
 	batch, err := new(batchReader).readBatch(at, request.ID)
 	if err != nil {
@@ -57,10 +54,27 @@ func (l *Log) handleForwardBatch(ctx context.Context, request wire.ForwardBatchR
 	}
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
-	payload := wire.AppendPushTargets(batch.Append(nil), nil)
-	response, err := l.config.Client.Call(ctx, target.Address, wire.MethodAppendAndNotify, payload)
+	payload := wire.AppendCopyRequest{TargetName: request.TargetName, EncodedBatch: batch.Append(nil)}.Encode()
+	response, err := l.config.Client.Call(ctx, request.TargetAddress, wire.MethodAppendCopy, payload)
 	if err != nil {
 		return wire.AppendResponse{}, err
 	}
 	return wire.DecodeAppendResponse(response)
+}
+
+func (l *Log) handleAppendCopy(payload []byte, reply rpc.Reply) {
+	request, err := wire.DecodeAppendCopyRequest(payload)
+	if err == nil && request.TargetName != l.config.Name {
+		err = fmt.Errorf("the copy is for log node %q, but node %q has its address", request.TargetName, l.config.Name)
+	}
+	pending := pendingAppend{encoded: request.EncodedBatch, reply: reply, notifiesLeader: true}
+	if err == nil {
+		pending.batch, _, err = wire.DecodeBatchHeader(request.EncodedBatch)
+	}
+	if err == nil {
+		err = l.writer.queueAppend(pending)
+	}
+	if err != nil {
+		reply.Fail(err)
+	}
 }

@@ -33,10 +33,11 @@ func TestTornWritesLoseNoAcknowledgedBatch(t *testing.T) {
 		for round := range kv.Version(200) {
 			host := simnet.New(1).NewHost("log")
 			server, client := rpc.NewServer(host.Listen(address)), rpc.NewClient(host.Dial)
-			log, err := commitlog.Open(commitlog.Config{ID: 1, FS: disk, Directory: "/", Server: server, Client: client, Logger: slog.New(slog.DiscardHandler)})
+			log, err := commitlog.Open(commitlog.Config{FS: disk, Directory: "/", Server: server, Client: client, Logger: slog.New(slog.DiscardHandler)})
 			if err != nil {
 				t.Fatal(err)
 			}
+			log.Start(commitlog.Registration{ID: 1})
 			request := wire.PullRequest{Holder: 1, IDs: slices.Collect(maps.Keys(expected)), Spans: []kv.Range{{End: kv.MaxKey}}}
 			payload, err := client.Call(t.Context(), address, wire.MethodPullSlices, request.Encode())
 			pulled, _ := wire.DecodeSlices(payload)

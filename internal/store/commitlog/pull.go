@@ -35,8 +35,8 @@ func (l *Log) handlePull(_ context.Context, payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if request.Holder != l.config.ID {
-		return nil, fmt.Errorf("the request is for log node %d, but node %d has its address", request.Holder, l.config.ID)
+	if id := l.registration.Load().ID; request.Holder != id {
+		return nil, fmt.Errorf("the request is for log node %d, but node %d has its address", request.Holder, id)
 	}
 	var response []byte
 	var slice wire.Slice

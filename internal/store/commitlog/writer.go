@@ -126,5 +126,6 @@ func (l *Log) finishGroup(err error) {
 }
 
 func (l *Log) buildResponse(synced *pendingAppend) wire.AppendResponse {
-	return wire.AppendResponse{Holder: l.config.ID, Routing: synced.routing, RegisteredEpoch: l.config.RegisteredEpoch}
+	self := l.registration.Load()
+	return wire.AppendResponse{Holder: self.ID, Routing: synced.routing, RegisteredEpoch: self.RegisteredEpoch}
 }

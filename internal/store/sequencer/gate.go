@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
-	"encoding/json"
 	"math"
 	"slices"
 
@@ -10,8 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rpc"
-	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -25,16 +21,8 @@ import (
 // The gate delays the append, which Raft tolerates like any slow message. It would not suffice to delay the
 // acknowledgement: a voter that is elected commits its whole log, and forced recovery does too.
 
-const (
-	// forwardDelayTicks is how long a batch may follow its record before a holder is asked to forward it.
-	forwardDelayTicks int = 2
-	// forwardRetryTicks covers that request's round trip.
-	forwardRetryTicks int = int(wire.MaxRegionRoundTrip / tickInterval)
-	// maxForwardCount bounds the batches that are requested at one time.
-	maxForwardCount int = 256
-	// gateTimeoutTicks is how long a leader waits for a record that voters may be unable to append.
-	gateTimeoutTicks int = 80
-)
+// gateTimeoutTicks is how long a leader waits for a record that voters may be unable to append.
+const gateTimeoutTicks int = 80
 
 // appendGate holds a follower's MsgApp messages until their batches have arrived.
 type appendGate struct {
@@ -59,8 +47,6 @@ type gatedBatch struct {
 	*wire.OrderedBatch
 	entryIndex uint64
 }
-
-type forwardAttempt struct{ tick, count int }
 
 // listGatedBatches returns the batches with commits and an unlisted holder in the entries after commitIndex.
 func listGatedBatches(entries []*raftpb.Entry, commitIndex uint64) (batches []gatedBatch) {
@@ -163,92 +149,16 @@ func (r *raftMember) mayAppend(held *heldAppend, batch gatedBatch) bool {
 	if batch.entryIndex <= r.gate.commit.Index {
 		return true
 	}
-	// A draining log node stays only for the batches of one more transaction lifetime, so an older topology proves no copy.
+	// A draining log node stays only for the batches of one more transaction lifetime, so an older topology proves
+	// no copy. A leader that has committed nothing can bring no newer one, and first asks that node for its batches.
+	isTopologyStale := r.state.Term == r.gate.commit.Term && batch.Version > r.state.Version+wire.VersionsIn(kv.TransactionLifetime)
 	home := r.state.Topology.FindNode(batch.Holders[0])
-	if home == nil || batch.Version > r.state.Version+wire.VersionsIn(kv.TransactionLifetime) {
+	if home == nil || isTopologyStale {
 		return false
 	}
 	senderRegion, isSenderFound := r.findVoterRegion(held.message.GetFrom())
 	return home.Region == r.self.Region || (isSenderFound && senderRegion != home.Region) ||
 		r.earlyBatches.hasCopyOutside(batch.ID, r.state.Topology, home.Region)
-}
-
-// requestOverdueBatches asks for the batches whose client has failed or is slow, or whose notice was lost.
-func (r *raftMember) requestOverdueBatches() {
-	g := &r.gate
-	if g.lastScanTick == r.tickCount {
-		return
-	}
-	g.lastScanTick = r.tickCount
-	previous := g.forwards
-	g.forwards = map[wire.BatchID]forwardAttempt{}
-	for i := 0; i < len(g.held) && r.tickCount-g.held[i].arrivalTick > forwardDelayTicks; i++ {
-		for _, batch := range g.held[i].batches {
-			if len(g.forwards) == maxForwardCount {
-				return
-			}
-			if r.mayAppend(&g.held[i], batch) {
-				continue
-			}
-			attempt := previous[batch.ID]
-			if attempt.count == 0 || r.tickCount-attempt.tick >= forwardRetryTicks {
-				r.requestBatch(batch, attempt.count)
-				attempt = forwardAttempt{r.tickCount, attempt.count + 1}
-			}
-			g.forwards[batch.ID] = attempt
-		}
-	}
-}
-
-// requestBatch asks a holder to forward batch to a log node of this region. Each repetition asks
-// every holder, for the next log node of this region, and for one in another.
-func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
-	topology := r.state.Topology
-	home, sources := topology.FindNode(batch.Holders[0]), batch.Holders[:slices.Index(batch.Holders, wire.UnlistedHolder)]
-	if home == nil {
-		return
-	}
-	targets := listForwardTargets(topology, batch, func(region string) bool { return region == r.self.Region })
-	remoteTargets := listForwardTargets(topology, batch, func(region string) bool {
-		return region != r.self.Region && region != home.Region
-	})
-	if attemptCount == 0 && len(targets) > 0 {
-		sources, remoteTargets = sources[batch.ID.Sequence%uint64(len(sources)):][:1], nil
-	}
-	for _, candidates := range [][]*wire.Node{targets, remoteTargets} {
-		for i := 0; i < len(sources) && len(candidates) > 0; i++ {
-			if source := topology.FindNode(sources[i]); source != nil {
-				r.callForwardBatch(source, wire.ForwardBatchRequest{ID: batch.ID, Target: candidates[attemptCount%len(candidates)].ID})
-			}
-		}
-	}
-}
-
-// listForwardTargets returns the log nodes in the regions that isSelected accepts, the best first. One that was
-// sent batch is evidently slow. wire.Node.IsDown excludes none, because it cannot change while no record commits.
-func listForwardTargets(topology *wire.Topology, batch gatedBatch, isSelected func(region string) bool) (targets []*wire.Node) {
-	for i := range uint64(len(topology.Nodes)) {
-		node := &topology.Nodes[(batch.ID.Sequence+i)%uint64(len(topology.Nodes))]
-		if node.AcceptsBatches() && isSelected(node.Region) {
-			targets = append(targets, node)
-		}
-	}
-	rankTarget := func(node *wire.Node) int {
-		return ranking.CombineFlags(node.IsDown, slices.Contains(batch.Holders, node.ID))
-	}
-	slices.SortStableFunc(targets, func(a, b *wire.Node) int { return cmp.Compare(rankTarget(a), rankTarget(b)) })
-	return targets
-}
-
-func (s *Sequencer) callForwardBatch(source *wire.Node, request wire.ForwardBatchRequest) {
-	s.metrics.forwardRequests.Inc()
-	encoded, _ := json.Marshal(request) // cannot fail
-	s.config.Client.Start(source.Address, rpc.Method(wire.ForwardBatch), encoded, func(payload []byte, err error) {
-		notice := wire.DurableNotice{ID: request.ID}
-		if err == nil && json.Unmarshal(payload, &notice.AppendResponse) == nil {
-			s.recordNotices(notice)
-		}
-	})
 }
 
 // getGatedRegion returns the leader's region if every majority that can commit the next record has a voter outside it, or else "".

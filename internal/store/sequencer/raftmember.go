@@ -40,8 +40,10 @@ type raftMember struct {
 	addresses     map[uint64]string // by Raft id
 	// probeSources holds, by node name, the addresses that cold starts came from.
 	probeSources map[string]string
-	outbox       []*raftpb.Message
-	buffer       []byte
+	// announcedAddresses holds, by node name, the last address of Sequencer.AnnounceAddress. It may be stale.
+	announcedAddresses map[string]string
+	outbox             []*raftpb.Message
+	buffer             []byte
 
 	gate appendGate
 	// synced is the last entry that self.RaftID has acknowledged, and the term of that message. offer is the last commit offer.
@@ -79,7 +81,7 @@ func openRaftMember(s *Sequencer) (*raftMember, error) {
 	self := &s.config.Self
 	r := &raftMember{
 		Sequencer: s, memory: raft.NewMemoryStorage(), state: newState(), recordLog: newOrderRecordLog(0), probeSources: map[string]string{},
-		ended: make(chan error, 1),
+		ended: make(chan error, 1), announcedAddresses: map[string]string{},
 		self: membership.Member{
 			Name: self.Name, Region: self.Region, Zone: self.Zone, Address: self.Address,
 			IsPreferred: self.HasRole(wire.RoleSequencer),

@@ -112,9 +112,10 @@ func listCodecCases() map[string]codecCase {
 		"ReadVersionRequest": newCodecCase(ReadVersionRequest{Since: 7, Prefixes: PrefixHashes{}.Append(8), AcceptsProvisional: true}, (*ReadVersionRequest).Encode, DecodeReadVersionRequest),
 		"ReadVersionResponse": newCodecCase(ReadVersionResponse{IsProvisional: true, State: state, GroupID: 6, Term: 7, RaftID: 8, Unchanged: Bitmap{5}, VoterSets: [][]Voter{{{9, "a:1"}, {10, "b:1"}}, {{11, "c:1"}}}},
 			newEncoder((*ReadVersionResponse).Append), DecodeReadVersionResponse),
-		"CommitPosition": newCodecCase(CommitPosition{GroupID: 1, Term: 2, Version: 3}, (*CommitPosition).Encode, DecodeCommitPosition),
-		"TermResponse":   newCodecCase(TermResponse{RaftID: 7, Term: 8, Leader: "a:1", GroupID: 6}, newEncoder((*TermResponse).Append), DecodeTermResponse),
-		"RelayRequest":   newCodecCase(RelayRequest{Destination: "a:1", Method: MethodSubmit, Payload: rpc.PackedPayload{Data: []byte{1, 2}, IsCompressed: true}}, (*RelayRequest).Encode, DecodeRelayRequest),
+		"CommitPosition":    newCodecCase(CommitPosition{GroupID: 1, Term: 2, Version: 3}, (*CommitPosition).Encode, DecodeCommitPosition),
+		"TermResponse":      newCodecCase(TermResponse{RaftID: 7, Term: 8, Leader: "a:1", GroupID: 6}, newEncoder((*TermResponse).Append), DecodeTermResponse),
+		"AppendCopyRequest": newCodecCase(AppendCopyRequest{TargetName: "a", EncodedBatch: []byte{1, 2}}, (*AppendCopyRequest).Encode, DecodeAppendCopyRequest),
+		"RelayRequest":      newCodecCase(RelayRequest{Destination: "a:1", Method: MethodSubmit, Payload: rpc.PackedPayload{Data: []byte{1, 2}, IsCompressed: true}}, (*RelayRequest).Encode, DecodeRelayRequest),
 		"OrderRecords": newCodecCase([]OrderRecord{
 			{PreviousVersion: 20, Version: 30, MetadataVersion: 7, TrimVersion: 8, Batches: []OrderedBatch{{ID: id, Version: 29, Holders: []NodeID{9}, Routing: routing, Committed: Bitmap{10}}}},
 			{PreviousVersion: 30, Version: 31, Batches: []OrderedBatch{}, Changes: []Change{{Split: high}}},

@@ -28,11 +28,34 @@ func (t *Topology) HasHomeCopies(ids []NodeID, region string) bool {
 		!slices.ContainsFunc(ids, isOutside)
 }
 
-// ForwardBatch makes a holder append its copy of a batch to another log node, and returns that node's response.
-const ForwardBatch rpc.JSONMethod[ForwardBatchRequest, AppendResponse] = 50
+// A log node serves these two even before it has registered. Its AppendResponse is then zero.
+const (
+	// ForwardBatch makes a holder send its copy of a batch to another log node, and returns that node's response.
+	ForwardBatch     rpc.JSONMethod[ForwardBatchRequest, AppendResponse] = 50
+	MethodAppendCopy rpc.Method                                          = 52 // log: AppendCopyRequest -> AppendResponse
+)
 
 // ForwardBatchRequest names a batch and the log node that should get it.
 type ForwardBatchRequest struct {
-	ID     BatchID `json:"id"`
-	Target NodeID  `json:"target"`
+	ID            BatchID `json:"id"`
+	TargetName    string  `json:"target_name"`
+	TargetAddress string  `json:"target_address"`
+}
+
+// AppendCopyRequest is a forwarded batch. Its recipient pushes no slices, and sends MethodNotifyDurable.
+type AppendCopyRequest struct {
+	TargetName   string
+	EncodedBatch []byte
+}
+
+// Encode returns the binary form of r.
+func (r AppendCopyRequest) Encode() []byte {
+	return appendBytes(appendBytes(nil, r.TargetName), r.EncodedBatch)
+}
+
+// DecodeAppendCopyRequest reverses AppendCopyRequest.Encode.
+func DecodeAppendCopyRequest(input []byte) (AppendCopyRequest, error) {
+	d := decoder{input: input}
+	request := AppendCopyRequest{string(d.readBytes()), d.readBytes()}
+	return request, d.finish()
 }
