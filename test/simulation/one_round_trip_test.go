@@ -124,3 +124,27 @@ func (r *randomRun) loseLeaderWithItsOnlyRecipient() {
 	r.waitForCommits("commits resume without two voters")
 	r.runRepairs(append(repairs, unblock), 100*time.Millisecond)
 }
+
+// Store nodes lose power while batches are on their way to another region: all of them, or the log nodes and one voter.
+// No restarted log node can register before the leader's last records have committed.
+func TestRestartsWhileBatchesAreLate(t *testing.T) {
+	layouts := []storetest.Options{{NodeCount: 6, RegionCount: regionCount}, separateRolesLayout}
+	runSeedsOnLayouts(t, *regionSeedCount, layouts, func(r *randomRun) {
+		r.SetRoundTrips(drawElement(r, regionRoundTrips))
+		r.runRound(func() {
+			home := r.leadFromRandomRegion()
+			homeLogs, remoteLogs := r.listRoleHosts(wire.RoleLog, home)
+			follower, isTotal := drawElement(r, r.listFollowers(r.FindLeader())), r.drawChance(50)
+			unblock := r.blockLinks(append(homeLogs, r.listRegionNodes(home).apiNodes[0].name), remoteLogs, false)
+			time.Sleep(r.drawDuration(100*time.Millisecond, 400*time.Millisecond))
+			var repairs []func()
+			for _, machine := range r.members {
+				if isTotal || machine.HasRole(wire.RoleLog) || machine == follower {
+					repairs = append(repairs, r.crashMachine(machine))
+				}
+			}
+			unblock()
+			r.runRepairs(repairs, 100*time.Millisecond)
+		})
+	})
+}
