@@ -57,10 +57,14 @@ type balancedLink struct {
 	totalBytes, recentBytes int64
 }
 
-func (b *loopBalancer) addLink(added *link) {
+// addLink moves added to one of initialLoops in rotation, unless that is empty.
+func (b *loopBalancer) addLink(added *link, initialLoops []*eventloop.Loop) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.links = append(b.links, balancedLink{link: added})
+	if len(initialLoops) > 0 {
+		added.moveToLoop(initialLoops[len(b.links)%len(initialLoops)])
+	}
 }
 
 func (b *loopBalancer) removeLink(removed *link) {
@@ -107,7 +111,8 @@ func (b *loopBalancer) assignLinks(loops []*eventloop.Loop) {
 	plannedBytes, targets := make([]int64, len(loops)), make([]*eventloop.Loop, len(b.links))
 	for i, l := range b.links {
 		index := slices.Index(plannedBytes, slices.Min(plannedBytes))
-		plannedBytes[index], targets[i] = plannedBytes[index]+l.recentBytes, loops[index]
+		plannedBytes[index] += max(l.recentBytes, 1) // Idle links spread too.
+		targets[i] = loops[index]
 	}
 	if hasStrayLink || float64(slices.Max(plannedBytes)) < maxRebalancedShare*float64(slices.Max(currentBytes)) {
 		for i, l := range b.links {

@@ -101,7 +101,7 @@ func TestMovingConnectionKeepsItsFramesInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer (&ConnectionLoops{loops: loops}).Close()
+	defer (&ConnectionLoops{balanced: loops}).Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -12,43 +12,52 @@ import (
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 )
 
-func TestConnectionsBeyondTheThresholdUseOtherLoops(t *testing.T) {
+func TestServerSpreadsOnlyOnRequestAndAboveTheThreshold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, loop, connectionLoops := simnet.New(1), eventloop.NewPortable(), StartPortableConnectionLoops(3, 3)
 		defer loop.Close()
 		defer connectionLoops.Close()
+		connectionLoops.chooseActiveCount = chooseActiveCount
 		server := NewServerOnLoops(loop, connectionLoops, network.NewHost("server").Listen(serverAddress))
 		defer server.Close()
-		handlerLoops := make(chan *eventloop.Loop, 1)
-		server.Handle(methodEcho, func(request []byte, reply Reply) {
-			handlerLoops <- reply.GetLoop()
-			loop.NewJob(eventloop.PriorityHigh, func() { reply.Send(request) }).Schedule()
+		server.HandleOnAnyLoop(methodEcho, func(_ []byte, reply Reply) {
+			reply.Send([]byte{byte(slices.Index(server.ListHandlerLoops(), reply.GetLoop()))})
 		})
-		// countLoopUses opens clientCount connections, and closes them afterwards.
-		countLoopUses := func(clientCount int) map[*eventloop.Loop]int {
-			counts := map[*eventloop.Loop]int{}
-			for index := range clientCount {
-				name := fmt.Sprint("client-", index)
-				client := NewClient(network.NewHost(name).Dial)
-				defer client.Close()
-				response, err := client.Call(t.Context(), serverAddress, methodEcho, []byte(name))
-				if err != nil || string(response) != name {
-					t.Fatalf("response %q and error %v, expected %q", response, err, name)
+		var clients []*Client
+		// countLoopUses calls from clientCount clients, and returns the count of their handlers on each loop.
+		countLoopUses := func(clientCount int) map[byte]int {
+			for len(clients) < clientCount {
+				clients = append(clients, NewClient(network.NewHost(fmt.Sprint("client-", len(clients))).Dial))
+				t.Cleanup(clients[len(clients)-1].Close)
+			}
+			counts := map[byte]int{}
+			for _, client := range clients {
+				response, err := client.Call(t.Context(), serverAddress, methodEcho, nil)
+				if err != nil {
+					t.Fatal(err)
 				}
-				counts[<-handlerLoops]++
-				if workerLoop := server.GetWorkerLoop(); (workerLoop == loop) != (index < 3) || (index >= 3 && counts[workerLoop] > 0) {
-					t.Errorf("with %d connections the worker loop has %d, expected 0 exactly above 3", index+1, counts[workerLoop])
-				}
+				counts[response[0]]++
+				synctest.Wait()
 			}
 			return counts
 		}
-		counts := countLoopUses(7)
-		if sorted := slices.Sorted(maps.Values(counts)); counts[loop] != 3 || !slices.Equal(sorted, []int{2, 2, 3}) {
-			t.Errorf("connection counts %v with %d on the server's loop, expected 3 there and 2 on each other", sorted, counts[loop])
+		requireLoops := func(state string, clientCount int, expected map[byte]int) {
+			t.Helper()
+			counts, usesWorker := countLoopUses(clientCount), server.GetWorkerLoop() != loop
+			if !maps.Equal(counts, expected) || usesWorker != (expected[0] == 0) {
+				t.Errorf("%s: connections by loop %v and worker loop in use %t, expected %v", state, counts, usesWorker, expected)
+			}
 		}
-		time.Sleep(time.Second) // The server notices the closed connections.
-		if counts := countLoopUses(3); counts[loop] != 3 {
-			t.Errorf("%d of 3 later connections are on the server's loop, expected all", counts[loop])
-		}
+		server.SetSpread(true)
+		requireLoops("at the threshold", 3, map[byte]int{0: 3})
+		server.SetSpread(false)
+		requireLoops("without a request", 6, map[byte]int{0: 6})
+		server.SetSpread(true)
+		requireLoops("just after the request", 6, map[byte]int{1: 3, 2: 3})
+		countLoopUses(8)
+		requireLoops("after the first call of new connections", 8, map[byte]int{1: 4, 2: 4})
+		server.SetSpread(false)
+		time.Sleep(4 * balanceInterval)
+		requireLoops("after the request has ended", 8, map[byte]int{0: 8})
 	})
 }

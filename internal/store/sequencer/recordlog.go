@@ -15,7 +15,7 @@ const (
 	checkpointInterval = 10 * time.Second
 	// These estimate the memory of a record's Raft entry, and of a batch's index entry.
 	recordOverheadBytes = 200
-	batchOverheadBytes  = 50
+	batchOverheadBytes  = 60
 )
 
 // orderRecordLog indexes the applied order records that are still in the log.
@@ -35,12 +35,18 @@ type storedRecord struct {
 	encoded                  []byte
 }
 
+// batchLocation lets a duplicate be answered without decoding the other batches of its record.
+type batchLocation struct {
+	recordVersion kv.Version
+	offset        uint32
+}
+
 // period is the unit of compaction.
 type period struct {
-	batchVersions map[wire.BatchID]kv.Version
-	startVersion  kv.Version
-	checkpoint    state // at the end of the period
-	byteCount     int64
+	batches      map[wire.BatchID]batchLocation
+	startVersion kv.Version
+	checkpoint   state // at the end of the period
+	byteCount    int64
 }
 
 func newOrderRecordLog(baseVersion kv.Version) orderRecordLog {
@@ -50,7 +56,7 @@ func newOrderRecordLog(baseVersion kv.Version) orderRecordLog {
 }
 
 func (l *orderRecordLog) startPeriod(version kv.Version) {
-	l.periods = append(l.periods, period{batchVersions: map[wire.BatchID]kv.Version{}, startVersion: version})
+	l.periods = append(l.periods, period{batches: map[wire.BatchID]batchLocation{}, startVersion: version})
 }
 
 // addRecord adds the record of applied, which resulted in current.
@@ -61,7 +67,7 @@ func (l *orderRecordLog) addRecord(applied command, current *state) {
 	open.byteCount += byteCount
 	l.retainedBytes += byteCount
 	for i := range record.Batches {
-		open.batchVersions[record.Batches[i].ID] = record.Batches[i].Version
+		open.batches[record.Batches[i].ID] = batchLocation{record.Version, applied.batchOffsets[i]}
 	}
 	if record.Version-open.startVersion >= wire.VersionsIn(checkpointInterval) {
 		open.checkpoint = *current
@@ -77,9 +83,10 @@ func (l *orderRecordLog) getRecordsAfter(version kv.Version) []storedRecord {
 // findBatch returns the verdict on the batch with id, or nil.
 func (l *orderRecordLog) findBatch(id wire.BatchID) *wire.OrderedBatch {
 	for i := range l.periods {
-		if version, isFound := l.periods[i].batchVersions[id]; isFound {
-			record, _ := decodeRecord(l.getRecordsAfter(version - 1)[0].encoded) // it was decoded when applied
-			return &record.Batches[slices.IndexFunc(record.Batches, func(batch wire.OrderedBatch) bool { return batch.ID == id })]
+		if at, isFound := l.periods[i].batches[id]; isFound {
+			encoded := l.getRecordsAfter(at.recordVersion - 1)[0].encoded
+			batch, _ := wire.DecodeOrderedBatch(encoded[at.offset:], at.recordVersion) // it was decoded when applied
+			return &batch
 		}
 	}
 	return nil

@@ -61,7 +61,9 @@ func decodeState(snapshot *raftpb.Snapshot) (state, error) {
 type command struct {
 	record        *wire.OrderRecord
 	encodedRecord []byte
-	confChange    *raftpb.ConfChangeV2
+	// batchOffsets has the offset in encodedRecord of each batch.
+	batchOffsets []uint32
+	confChange   *raftpb.ConfChangeV2
 }
 
 func appendRecordEntry(buffer []byte, reading clockReading, record *wire.OrderRecord) []byte {
@@ -69,11 +71,8 @@ func appendRecordEntry(buffer []byte, reading clockReading, record *wire.OrderRe
 }
 
 func decodeRecord(encoded []byte) (*wire.OrderRecord, error) {
-	records, err := wire.DecodeOrderRecords(encoded)
-	if err != nil || len(records) != 1 {
-		return nil, wire.ErrMalformed
-	}
-	return &records[0], nil
+	record, _, err := wire.DecodeIndexedRecord(encoded)
+	return &record, err
 }
 
 func decodeConfChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, result membership.Configuration, err error) {
@@ -96,7 +95,7 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 		return command{}, nil
 	}
 	encoded := entry.GetData()[clockReadingSize:]
-	record, err := decodeRecord(encoded)
+	record, batchOffsets, err := wire.DecodeIndexedRecord(encoded)
 	if err != nil {
 		return command{}, fmt.Errorf("entry %d: %w", s.Index, err)
 	}
@@ -108,8 +107,8 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 		return command{}, fmt.Errorf("entry %d: %w", s.Index, err)
 	}
 	s.applyReading(reading, s.Version, record.Version)
-	s.recordIncarnation(record, reading.kind)
+	s.recordIncarnation(&record, reading.kind)
 	s.Version, s.MetadataVersion, s.TrimVersion = record.Version, record.MetadataVersion, record.TrimVersion
 	s.Topology, s.Bootstrap = s.Topology.Apply(record.Changes), nil
-	return command{record: record, encodedRecord: encoded}, nil
+	return command{record: &record, encodedRecord: encoded, batchOffsets: batchOffsets}, nil
 }

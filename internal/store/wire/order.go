@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -65,21 +66,55 @@ func DecodeOrderRecords(input []byte) ([]OrderRecord, error) {
 	d := decoder{input: input}
 	var records []OrderRecord
 	for d.hasMore() {
-		record := OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
-		record.Batches = make([]OrderedBatch, d.readCount())
-		for i := range record.Batches {
-			record.Batches[i] = OrderedBatch{d.readBatchID(), record.Version - d.readVersion(), readUints[NodeID](&d), d.readRouting(), d.readBytes(), d.readCorrections()}
-		}
-		if encoded := d.readBytes(); len(encoded) > 0 {
-			var changes []Change
-			if err := json.Unmarshal(encoded, &changes); err != nil {
-				return nil, err
-			}
-			record.Changes = changes
+		record, err := d.readOrderRecord(nil)
+		if err != nil {
+			return nil, err
 		}
 		records = append(records, record)
 	}
 	return records, d.finish()
+}
+
+// DecodeIndexedRecord decodes exactly one record, and returns the offset in input of each of its batches.
+func DecodeIndexedRecord(input []byte) (record OrderRecord, batchOffsets []uint32, err error) {
+	d := decoder{input: input}
+	record, err = d.readOrderRecord(&batchOffsets)
+	return record, batchOffsets, cmp.Or(err, d.finish())
+}
+
+// DecodeOrderedBatch decodes the batch at the start of input, which belongs to the record of recordVersion.
+func DecodeOrderedBatch(input []byte, recordVersion kv.Version) (OrderedBatch, error) {
+	d := decoder{input: input}
+	batch := d.readOrderedBatch(recordVersion)
+	if d.hasFailed {
+		return OrderedBatch{}, ErrMalformed
+	}
+	return batch, nil
+}
+
+// readOrderRecord appends to batchOffsets, unless that is nil.
+func (d *decoder) readOrderRecord(batchOffsets *[]uint32) (OrderRecord, error) {
+	inputSize := len(d.input)
+	record := OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
+	record.Batches = make([]OrderedBatch, d.readCount())
+	for i := range record.Batches {
+		if batchOffsets != nil {
+			*batchOffsets = append(*batchOffsets, uint32(inputSize-len(d.input)))
+		}
+		record.Batches[i] = d.readOrderedBatch(record.Version)
+	}
+	if encoded := d.readBytes(); len(encoded) > 0 {
+		var changes []Change
+		if err := json.Unmarshal(encoded, &changes); err != nil {
+			return OrderRecord{}, err
+		}
+		record.Changes = changes
+	}
+	return record, nil
+}
+
+func (d *decoder) readOrderedBatch(recordVersion kv.Version) OrderedBatch {
+	return OrderedBatch{d.readBatchID(), recordVersion - d.readVersion(), readUints[NodeID](d), d.readRouting(), d.readBytes(), d.readCorrections()}
 }
 
 // A subscription ends after this time or size, whichever comes first. The

@@ -53,7 +53,7 @@ func BenchmarkOrderPayments(b *testing.B) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	position := Position{Version: startVersion, Topology: (&wire.Topology{}).Apply([]wire.Change{{Initialize: 1}})}
-	orderer := New(Config{Term: 1, Log: &fixture{}, Committed: position, MaxConflictBytes: 1 << 30})
+	orderer := New(Config{Term: 1, Log: &fixture{}, Committed: position, MaxConflictBytes: 1 << 30, RunOutputTask: func(task func()) { task() }})
 	getVersion := func(recordIndex int) kv.Version { return kv.Version(1e6 + recordIndex*batchesPerRecord*batchInterval) }
 
 	var queues [3]chan []*Submission

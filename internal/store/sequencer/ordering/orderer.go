@@ -48,6 +48,8 @@ type Config struct {
 	Genesis []wire.Change
 	// MaxConflictBytes is the memory limit of the conflict.Table.
 	MaxConflictBytes int
+	// RunOutputTask runs a task that sends verdicts, at once or later and on any thread. Tasks must not overlap.
+	RunOutputTask func(task func())
 }
 
 // Orderer is not safe for concurrent use, but its PrefixTable is.
@@ -71,7 +73,8 @@ type Orderer struct {
 	pending []pendingRecord
 	// unfinishedBatches has the batches of open and pending. config.Log has every other batch that was ordered.
 	unfinishedBatches map[wire.BatchID]*Submission
-	responseBuffer    []byte
+	// outputBuffer belongs to the output tasks.
+	outputBuffer []byte
 }
 
 // openRecord has no Version yet.
@@ -198,14 +201,23 @@ func (o *Orderer) FinishRecord(state wire.LeaderState) kv.Version {
 	o.pending = slices.Delete(o.pending, 0, 1)
 	for _, submitted := range record.submissions {
 		delete(o.unfinishedBatches, submitted.Request.ID)
-		submitted.response.State = state
-		o.responseBuffer = submitted.response.Append(o.responseBuffer[:0])
-		submitted.Reply.Send(o.responseBuffer)
+	}
+	if len(record.submissions) > 0 {
+		o.config.RunOutputTask(func() { o.sendVerdicts(record.submissions, state) })
 	}
 	if record.finishProposal != nil {
 		record.finishProposal(nil)
 	}
 	return record.version
+}
+
+// sendVerdicts is an output task, and owns submissions.
+func (o *Orderer) sendVerdicts(submissions []*Submission, state wire.LeaderState) {
+	for _, submitted := range submissions {
+		submitted.response.State = state
+		o.outputBuffer = submitted.response.Append(o.outputBuffer[:0])
+		submitted.Reply.Send(o.outputBuffer)
+	}
 }
 
 // Abort fails every call in progress with err. Their records may still commit. The Orderer is then unusable.

@@ -42,7 +42,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, batches: map[wire.BatchID]*wire.OrderedBatch{}}
 	f.position = Position{Version: startVersion, Topology: (&wire.Topology{}).Apply([]wire.Change{{Initialize: 1}})}
-	f.Orderer = New(Config{Term: 1, Log: f, Committed: f.position, MaxConflictBytes: 1 << 20})
+	f.Orderer = New(Config{Term: 1, Log: f, Committed: f.position, MaxConflictBytes: 1 << 20, RunOutputTask: func(task func()) { task() }})
 	return f
 }
 
