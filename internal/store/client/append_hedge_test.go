@@ -117,19 +117,44 @@ func TestFailoverCausesNoAppendHedgeStorm(t *testing.T) {
 		if copyCount > 4.5 {
 			t.Errorf("a commit had %.1f appends on average, expected at most 4.5", copyCount)
 		}
-	})
-}
-
-// The zone has more log nodes than the budget has hedges.
-func TestAppendHedgeBudgetCoversASilentZone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startAppendFixture(t, 60, 10)
-		f.runCommits(300 * time.Millisecond)
-		for i := 3; i < len(f.Machines); i += 3 {
-			f.Network.SetIsolated(f.Machines[i].Name, true)
-		}
-		if maxLatency, _ := f.runCommits(300 * time.Millisecond); maxLatency > 500*time.Millisecond {
+		if maxLatency > 500*time.Millisecond {
 			t.Errorf("a commit took up to %v, expected at most 500ms", maxLatency)
 		}
 	})
+}
+
+func TestAppendHedgeBudgetCoversASilentZone(t *testing.T) {
+	// A zone of the second cluster has more log nodes than the budget has hedges.
+	for _, logNodeCount := range []int{15, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startAppendFixture(t, logNodeCount, 10)
+			f.runCommits(300 * time.Millisecond)
+			f.isolateLogNodesOfOneZone()
+			maxLatency, _ := f.runCommits(300 * time.Millisecond)
+			t.Logf("%d log nodes: the longest commit took %v", logNodeCount, maxLatency)
+			if maxLatency > 100*time.Millisecond {
+				t.Errorf("%d log nodes: a commit took up to %v, expected at most 100ms", logNodeCount, maxLatency)
+			}
+		})
+	}
+}
+
+// With one batch in progress, a client learns of the silent nodes only from that batch.
+func TestIdleClientLeavesASilentZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startAppendFixture(t, 60, 10)
+		f.runCommits(300 * time.Millisecond)
+		f.isolateLogNodesOfOneZone()
+		startTime := time.Now()
+		err := commitValue(t.Context(), f.clients[0], []byte("key"), nil)
+		if latency := time.Since(startTime); err != nil || latency > 100*time.Millisecond {
+			t.Errorf("the commit took %v with error %v, expected at most 100ms", latency, err)
+		}
+	})
+}
+
+func (f *appendFixture) isolateLogNodesOfOneZone() {
+	for i := 3; i < len(f.Machines); i += 3 {
+		f.Network.SetIsolated(f.Machines[i].Name, true)
+	}
 }

@@ -35,10 +35,10 @@ func (l *Locator) watchTopology(ctx context.Context) {
 // followEach reports whether any of addresses answered.
 func (l *Locator) followEach(ctx context.Context, addresses []string) (hasContact bool) {
 	for _, index := range rand.Perm(len(addresses)) {
-		err := l.watchSequencer(ctx, addresses[index])
+		err := l.fetchTopology(ctx, addresses[index])
 		for err == nil {
 			hasContact = true
-			err = l.watchSequencer(ctx, addresses[index])
+			err = l.fetchTopology(ctx, addresses[index])
 		}
 		l.recordError(err)
 	}
@@ -117,7 +117,11 @@ func (l *Locator) serveStaleReports(ctx context.Context) {
 	for {
 		select {
 		case <-l.staleReports:
-			_ = l.fetchTopology(ctx, l.GetLeader()) // watchTopology reports and retries failures
+			leader := l.GetLeader()
+			// watchTopology reports and retries other failures.
+			if l.fetchTopology(ctx, leader) != nil && l.GetLeader() != leader {
+				l.ReportStaleTopology()
+			}
 			wait.Sleep(ctx, RetryInterval)
 		case <-ctx.Done():
 			return
@@ -125,22 +129,14 @@ func (l *Locator) serveStaleReports(ctx context.Context) {
 	}
 }
 
-// watchSequencer is fetchTopology, which a change of the leader interrupts.
-func (l *Locator) watchSequencer(ctx context.Context, address string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	l.mu.Lock()
-	l.cancelWatch = cancel
-	l.mu.Unlock()
-	return l.fetchTopology(ctx, address)
-}
-
+// fetchTopology waits for a newer topology from the sequencer at address. A change of the leader interrupts it.
 func (l *Locator) fetchTopology(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, wire.WatchTimeout+replyTimeout)
 	defer cancel()
 	l.mu.Lock()
 	topology := l.GetTopology()
 	request := wire.WatchRequest{Epoch: topology.Epoch, Term: l.term}
+	defer context.AfterFunc(l.leaderContext, cancel)()
 	l.mu.Unlock()
 	response, err := wire.WatchTopology.Call(ctx, l.client, address, request)
 	if err == nil {

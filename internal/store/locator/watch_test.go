@@ -57,3 +57,26 @@ func TestStaleTopologyIsReplacedWhileTheFollowedSequencerIsSilent(t *testing.T) 
 		}
 	})
 }
+
+func TestLeaderChangeMovesTheFetchOfAStaleTopology(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const successorAddress = "successor:1"
+		network := simnet.New(1)
+		startSequencer(t, network.NewHost("follower"), followerAddress, 1)
+		startSequencer(t, network.NewHost("leader"), leaderAddress, 1)
+		startSequencer(t, network.NewHost("successor"), successorAddress, 2)
+		client := rpc.NewClient(network.NewHost("api").Dial)
+		defer client.Close()
+		l := New(client, []string{followerAddress})
+		defer l.Close()
+
+		time.Sleep(wire.WatchTimeout / 4)
+		l.ReportStaleTopology()
+		time.Sleep(RetryInterval)
+		l.ObserveLeader(2, successorAddress, nil)
+		time.Sleep(2 * RetryInterval)
+		if epoch := l.GetTopology().Epoch; epoch != 2 {
+			t.Errorf("epoch %d after the change of the leader, expected its successor's 2", epoch)
+		}
+	})
+}
