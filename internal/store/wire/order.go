@@ -61,6 +61,15 @@ func (r *OrderRecord) Append(buffer []byte) []byte {
 	return appendBytes(buffer, changes)
 }
 
+func (d *decoder) readRecordVersions() OrderRecord {
+	return OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
+}
+
+// DecodeRecordVersions decodes a valid record without its batches and changes.
+func DecodeRecordVersions(input []byte) OrderRecord {
+	return (&decoder{input: input}).readRecordVersions()
+}
+
 // DecodeOrderRecords decodes a list built with OrderRecord.Append.
 func DecodeOrderRecords(input []byte) ([]OrderRecord, error) {
 	d := decoder{input: input}
@@ -95,7 +104,7 @@ func DecodeOrderedBatch(input []byte, recordVersion kv.Version) (OrderedBatch, e
 // readOrderRecord appends to batchOffsets, unless that is nil.
 func (d *decoder) readOrderRecord(batchOffsets *[]uint32) (OrderRecord, error) {
 	inputSize := len(d.input)
-	record := OrderRecord{PreviousVersion: d.readVersion(), Version: d.readVersion(), MetadataVersion: d.readVersion(), TrimVersion: d.readVersion()}
+	record := d.readRecordVersions()
 	record.Batches = make([]OrderedBatch, d.readCount())
 	for i := range record.Batches {
 		if batchOffsets != nil {
