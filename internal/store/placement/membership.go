@@ -61,7 +61,7 @@ func (c *cluster) checkRegistration(node *wire.Node) error {
 			return fmt.Errorf("node %q registered at epoch %d, after epoch %d of this request", other.Name, other.RegisteredEpoch, node.RegisteredEpoch)
 		}
 	}
-	return CheckLocation(node, c.Topology.Nodes)
+	return nil
 }
 
 // planRegistration requires that node has answered at its address.
@@ -69,7 +69,7 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 	if err := c.checkRegistration(&node); err != nil {
 		return 0, nil, err
 	}
-	if err := c.admitRegion(&node); err != nil {
+	if err := c.admitLocation(&node); err != nil {
 		return 0, nil, err
 	}
 	node.ID, node.IsDown, node.IsDraining, node.GrownEpoch = c.Topology.LastNodeID+1, false, false, 0

@@ -211,6 +211,10 @@ func TestUnsafeLayoutIsRefused(t *testing.T) {
 	if _, err := m.planRegions(parseRequest("0 1 3")); err == nil || !strings.Contains(err.Error(), "add --drain 2") {
 		t.Errorf("omitting a region returned %v", err)
 	}
+	_, _, _ = m.planRegistration(wire.Node{Name: "other", Address: "other", Region: "3", Zone: "node-1"})
+	if _, err := m.planRegions(parseRequest("0 1 3 -2")); err == nil || !strings.Contains(err.Error(), "its own --zone names") {
+		t.Errorf("a zone in two regions returned %v", err)
+	}
 	if _, err := m.planDrain("node-1"); err == nil || !strings.Contains(err.Error(), "region 0 would have 2 storage nodes") {
 		t.Errorf("draining a node that the layout needs returned %v", err)
 	}

@@ -24,9 +24,10 @@ const (
 	waitingNodeTimeout time.Duration = 5 * time.Second
 )
 
-// waitingNode is a running node whose registration was refused for its region.
+// waitingNode is a running node whose registration was refused for its location.
 type waitingNode struct {
 	wire.Node
+	refusal     error
 	refusalTime time.Time
 }
 
@@ -51,32 +52,34 @@ func CheckLocation(node *wire.Node, others []wire.Node) error {
 	return nil
 }
 
-// admitRegion returns a refusal, and remembers node, unless its region belongs to the cluster.
-func (c *cluster) admitRegion(node *wire.Node) error {
+// admitLocation returns a refusal, and remembers node, unless its region and zone fit the cluster.
+func (c *cluster) admitLocation(node *wire.Node) error {
 	delete(c.waitingNodes, node.Name)
-	known := c.Topology.FindNodeByName(node.Name)
-	isNeighbor := func(other *nodeState) bool {
-		return !other.IsDraining && (other.Region == node.Region || (other.Zone == node.Zone && node.Zone != ""))
+	err := CheckLocation(node, c.Topology.Nodes)
+	if err == nil && !c.isInOwnRegion(node) {
+		err = fmt.Errorf("the cluster does not span its region %q", node.Region)
 	}
-	switch {
-	case known != nil && known.Region == node.Region:
+	if err == nil {
 		return nil
-	case c.Topology.SpansRegions:
-		if c.Topology.FindRegion(node.Region) != nil {
-			return nil
-		}
-	case known != nil || node.Region == "" || slices.ContainsFunc(c.nodes, isNeighbor):
-		return nil // a rolling restart gives a cluster its first region
 	}
-	c.waitingNodes[node.Name] = waitingNode{*node, c.now}
-	return rpc.Refusef("%s; correct its --region, or list that region with `lamina regions`", describeWaitingNode(node))
+	err = fmt.Errorf("node %s cannot join, because %w", node.Name, err)
+	c.waitingNodes[node.Name] = waitingNode{*node, err, c.now}
+	return rpc.Refusef("%v. %s", err, actionWaitingNode)
 }
 
-func describeWaitingNode(node *wire.Node) string {
-	return fmt.Sprintf("node %s cannot join, because the cluster does not span its region %q", node.Name, node.Region)
+// isInOwnRegion reports whether a registering node adds no region to the cluster, or is a member that may get one.
+func (c *cluster) isInOwnRegion(node *wire.Node) bool {
+	known := c.Topology.FindNodeByName(node.Name)
+	if c.Topology.SpansRegions {
+		return c.Topology.FindRegion(node.Region) != nil || (known != nil && known.Region == node.Region)
+	}
+	// A rolling restart gives a cluster its first region.
+	return known != nil || node.Region == "" || slices.ContainsFunc(c.nodes, func(other *nodeState) bool {
+		return !other.IsDraining && (other.Region == node.Region || (other.Zone == node.Zone && node.Zone != ""))
+	})
 }
 
-// listWaitingNodes returns the nodes that admitRegion has refused recently, sorted by name.
+// listWaitingNodes returns the nodes that admitLocation has refused recently, sorted by name.
 func (c *cluster) listWaitingNodes() (nodes []wire.Node) {
 	maps.DeleteFunc(c.waitingNodes, func(_ string, node waitingNode) bool {
 		return c.now.Sub(node.refusalTime) > waitingNodeTimeout
@@ -197,6 +200,11 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 		default:
 			node.IsDraining = true
 			drains = append(drains, wire.Change{PutNode: &node})
+		}
+	}
+	for i := range remaining {
+		if err := CheckLocation(&remaining[i], slices.Concat(remaining, c.Topology.Nodes)); err != nil {
+			return nil, err
 		}
 	}
 	regions, err := c.resolveRegions(request.Regions, remaining)

@@ -109,7 +109,7 @@ const (
 	actionDisk          = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
 	actionLogDisk       = "Read that node's log, and repair or replace its disk. Restart no other node meanwhile."
 	actionZones         = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
-	actionWaitingNode   = "If the name is misspelt, restart the node with the right --region. To add that region, run `lamina regions`."
+	actionWaitingNode   = "Restart it with the right --region and --zone, or add its region with `lamina regions`."
 	actionRegions       = "Run enough store nodes in three regions, each with its --region, and list the regions with `lamina regions`."
 )
 
@@ -126,7 +126,7 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 		addProblem(node.IsDown, actionNodeDown, "node %s is down", node.Name)
 	}
 	for _, node := range c.listWaitingNodes() {
-		addProblem(true, actionWaitingNode, "%s", describeWaitingNode(&node))
+		addProblem(true, actionWaitingNode, "%v", c.waitingNodes[node.Name].refusal)
 	}
 	if node := c.findIrreplaceableVoter(); node != nil {
 		addProblem(true, actionRegions, "draining node %s keeps its vote until a third region has a store node", node.Name)
