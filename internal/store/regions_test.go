@@ -1,11 +1,16 @@
 package store_test
 
 import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
@@ -83,5 +88,40 @@ func TestNodeAtANewAddressFindsVotersInOtherRegions(t *testing.T) {
 		moved.SetAddress(moved.Host + ":7001")
 		moved.Start()
 		waitUntilSettled(t, cluster)
+	})
+}
+
+// The rows are random, so each copy between regions takes at least their size.
+func TestRangeEntersARegionOnce(t *testing.T) {
+	const rowCount, rowBytes = 100, 50_000
+	options := storetest.Options{NodeCount: 9, RegionCount: 3}
+	runLoadedCluster(t, options, func(t *testing.T, cluster *storetest.Cluster, keys []string) {
+		source := rand.NewChaCha8([32]byte{})
+		for index := range rowCount {
+			value := make([]byte, rowBytes)
+			_, _ = source.Read(value)
+			err := runTransaction(t, cluster.Admin, func(_ context.Context, transaction *kv.Transaction) error {
+				transaction.Write(kv.Set(fmt.Append(nil, keys[index%len(keys)], index), value))
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		byteCount := cluster.SetRoundTrips(longRoundTrips)
+		time.Sleep(2 * wire.FlushInterval)
+		for _, step := range []struct {
+			replicaCounts     []int
+			expectedCopyCount float64
+		}{{[]int{2, 2, 2}, 0}, {[]int{3, 3, 0}, 0}, {[]int{2, 2, 3}, 1}} {
+			byteCount.Store(0)
+			cluster.SetRegions(wire.RegionsRequest{Regions: storetest.ListRegions(step.replicaCounts...)})
+			waitUntilSettled(t, cluster)
+			copyCount := float64(byteCount.Load()) / (rowCount * rowBytes)
+			t.Logf("%v: the data crossed between regions %.2f times", step.replicaCounts, copyCount)
+			if math.Round(copyCount) != step.expectedCopyCount {
+				t.Errorf("expected %v times", step.expectedCopyCount)
+			}
+		}
 	})
 }

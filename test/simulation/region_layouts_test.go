@@ -36,6 +36,9 @@ func TestLayoutsOfRegions(t *testing.T) {
 			if r.drawChance(60) {
 				r.runRound(r.loseRegion)
 			}
+			if r.drawChance(30) {
+				r.runRound(r.eraseRegion)
+			}
 			r.runRound(r.renameRegion)
 		})
 	})
@@ -121,6 +124,26 @@ func (r *randomRun) changeLayout() {
 		})
 	})
 	r.setRegionsDuringFaults(wire.RegionsRequest{Regions: storetest.ListRegions(drawElement(r, layouts)...)})
+	r.waitUntilHealthy()
+	r.checkLayout()
+}
+
+// eraseRegion destroys a region, and starts its nodes again with their names and empty disks.
+func (r *randomRun) eraseRegion() {
+	region := r.drawMachine(50).Region
+	r.waitUntilLossIsTolerated(region)
+	r.destroyRegion(region)
+	r.waitForService()
+	time.Sleep(r.drawDuration(10*time.Millisecond, 30*time.Second))
+	nodes := r.listRegionNodes(region)
+	for _, machine := range nodes.machines {
+		machine.WipeDisk()
+		r.Network.SetIsolated(machine.Host, false)
+		machine.Start()
+	}
+	for _, node := range nodes.apiNodes {
+		r.restartAPINode(node, region)
+	}
 	r.waitUntilHealthy()
 	r.checkLayout()
 }
