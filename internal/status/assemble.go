@@ -271,13 +271,16 @@ func (r *Report) addAPIRegionWarnings() {
 			continue
 		}
 		regions[node.Region] = true
-		if !slices.ContainsFunc(r.Regions, func(region wire.RegionStatus) bool { return region.Name == node.Region }) {
+		hasLocalReplicas := func(region wire.RegionStatus) bool {
+			return region.Name == node.Region && (region.ReplicaCount == nil || *region.ReplicaCount > 0)
+		}
+		if !slices.ContainsFunc(r.Regions, hasLocalReplicas) {
 			outsideNames = append(outsideNames, cmp.Or(node.Name, node.Address))
 		}
 	}
 	if len(outsideNames) > 0 {
-		r.addWarning("Restart each with the --region of the store nodes beside it.",
-			"API nodes that are in none of the store's regions, and so read across regions: %s", joinNames(outsideNames))
+		r.addWarning("Run each beside storage nodes, with their --region.",
+			"API nodes that are in no region with replicas, and so read across regions: %s", joinNames(outsideNames))
 	} else if len(regions) == 1 {
 		r.addWarning("Run API nodes in a second region.",
 			"every API node is in region %s, so its loss stops every call", slices.Collect(maps.Keys(regions))[0])

@@ -9,13 +9,15 @@ import (
 
 func TestRegionsAreReported(t *testing.T) {
 	for apiRegions, expected := range map[string]string{
-		"east,west": "Regions:     east (2 replicas), west (witness); west cannot be lost now (a reason)",
-		"east,east": "warning: every API node is in region east",
-		"east,":     "warning: API nodes that are in none of the store's regions, and so read across regions: api-",
+		"east,north": "warning: API nodes that are in no region with replicas, and so read across regions: api-north",
+		"east,west":  "Regions:     east (2 replicas), west (2 replicas), north (witness); west cannot be lost now (a reason)",
+		"east,east":  "warning: every API node is in region east",
+		"east,":      "warning: API nodes that are in no region with replicas, and so read across regions: api-",
 	} {
 		report := &Report{HasStoreStatus: true}
 		report.Regions = []wire.RegionStatus{
-			{Name: "east", ReplicaCount: new(2), CanBeLost: true}, {Name: "west", ReplicaCount: new(0), Risk: "a reason"},
+			{Name: "east", ReplicaCount: new(2), CanBeLost: true}, {Name: "west", ReplicaCount: new(2), Risk: "a reason"},
+			{Name: "north", ReplicaCount: new(0), CanBeLost: true},
 		}
 		for region := range strings.SplitSeq(apiRegions, ",") {
 			report.APINodes = append(report.APINodes, APINode{Name: "api-" + region, Region: region, State: stateUp})

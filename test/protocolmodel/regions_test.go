@@ -16,6 +16,7 @@ import (
 
 var (
 	roundTripsText = flag.String("round-trips", "12,65,50", "milliseconds between the regions 0-1, 0-2 and 1-2")
+	replicasText   = flag.String("replicas", "1,1,1", "replicas in each region")
 	regionRate     = flag.Float64("region-rate", 300, "calls per second in each region")
 	regionDuration = flag.Duration("region-duration", 2*time.Second, "simulated time that TestRegionModel measures")
 )
@@ -64,9 +65,14 @@ func TestRegionModel(t *testing.T) {
 	for i := range roundTrips {
 		roundTrips[i] *= time.Millisecond
 	}
+	replicaCounts := make([]int, regionCount)
+	if _, err := fmt.Sscanf(*replicasText, "%d,%d,%d", &replicaCounts[0], &replicaCounts[1], &replicaCounts[2]); err != nil {
+		t.Fatal(err)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		cluster := storetest.Start(t, storetest.Options{
 			NodeCount: 3 * regionCount, RegionCount: regionCount, Seed: rand.Uint64(), SyncLatency: *syncLatency,
+			ReplicaCounts: replicaCounts,
 		})
 		splitKeys := splitKeySpaces(t, cluster, 2)
 		byteCount := cluster.SetRoundTrips(roundTrips)
@@ -77,11 +83,14 @@ func TestRegionModel(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		mix := &workload{merchantCount: 1e6, paymentsPerSecond: *regionRate * regionCount * 3 / 22}
+		loadCount := len(slices.DeleteFunc(slices.Clone(replicaCounts), func(count int) bool { return count == 0 }))
+		mix := &workload{merchantCount: 1e6, paymentsPerSecond: *regionRate * float64(loadCount) * 3 / 22}
 		startTime := time.Now().Add(2 * time.Second)
 		var running sync.WaitGroup
 		for region := range loads {
-			running.Go(func() { loads[region].run(t, mix, startTime) })
+			if replicaCounts[region] > 0 { // a witness has no API node
+				running.Go(func() { loads[region].run(t, mix, startTime) })
+			}
 		}
 		time.Sleep(time.Until(startTime))
 		byteCount.Store(0)
@@ -93,6 +102,9 @@ func TestRegionModel(t *testing.T) {
 		const readMargin, writeMargin = 3 * time.Millisecond, 8 * time.Millisecond
 		commitTime := min(roundTrips.Get(0, 1), roundTrips.Get(0, 2))
 		for region := range loads {
+			if replicaCounts[region] == 0 {
+				continue
+			}
 			writes, reads := loads[region].writeLatencies, loads[region].readLatencies
 			t.Logf("region %d, p50 / p99: write %s, read %s", region, formatLatency(writes), formatLatency(reads))
 			leaderTime := commitTime
