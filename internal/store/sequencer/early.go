@@ -48,14 +48,15 @@ func (b *earlyBatch) addCopy(response wire.AppendResponse) {
 	}
 }
 
-// appendHolders appends to output the nodes whose copy counts in topology.
-func (b *earlyBatch) appendHolders(output []*wire.Node, topology *wire.Topology) []*wire.Node {
+// listHolders returns the nodes that isEligible accepts, and whose registered process has a copy.
+func (b *earlyBatch) listHolders(topology *wire.Topology, isEligible func(*wire.Node) bool) []*wire.Node {
+	holders := make([]*wire.Node, 0, 4)
 	for _, id := range topology.SelectCurrentHolders(make([]wire.NodeID, 0, 4), &b.copies) {
-		if node := topology.FindNode(id); node.AcceptsBatches() {
-			output = append(output, node)
+		if node := topology.FindNode(id); isEligible(node) {
+			holders = append(holders, node)
 		}
 	}
-	return output
+	return holders
 }
 
 func (e *earlyBatches) findBatchLocked(id wire.BatchID) *earlyBatch {
@@ -79,7 +80,7 @@ func (e *earlyBatches) updateBatch(id wire.BatchID, topology *wire.Topology, upd
 	}
 	update(batch)
 	if batch.submitted == nil || topology.Epoch == 0 ||
-		!topology.IsSafePlacement(batch.appendHolders(make([]*wire.Node, 0, 4), topology), topology.ReplicationFactor) {
+		!topology.IsSafePlacement(batch.listHolders(topology, (*wire.Node).AcceptsBatches), topology.ReplicationFactor) {
 		return nil
 	}
 	delete(e.current, id)
@@ -92,13 +93,12 @@ func (e *earlyBatches) updateBatch(id wire.BatchID, topology *wire.Topology, upd
 	return batch.submitted
 }
 
-// hasCopyOutside reports whether the batch with id has a copy that counts in topology, and is not in region.
-func (e *earlyBatches) hasCopyOutside(id wire.BatchID, topology *wire.Topology, region string) bool {
+// hasCopy reports whether the batch with id has a copy on a node that isEligible accepts.
+func (e *earlyBatches) hasCopy(id wire.BatchID, topology *wire.Topology, isEligible func(*wire.Node) bool) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	batch := e.findBatchLocked(id)
-	isOutside := func(holder *wire.Node) bool { return holder.Region != region }
-	return batch != nil && slices.ContainsFunc(batch.appendHolders(make([]*wire.Node, 0, 4), topology), isOutside)
+	return batch != nil && len(batch.listHolders(topology, isEligible)) > 0
 }
 
 func (e *earlyBatches) rotateLocked() {

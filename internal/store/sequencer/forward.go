@@ -62,8 +62,8 @@ func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
 	if home == nil {
 		return
 	}
-	targets := listForwardTargets(topology, batch, func(region string) bool { return region == r.self.Region })
-	remoteTargets := listForwardTargets(topology, batch, func(region string) bool {
+	targets := r.listForwardTargets(batch, func(region string) bool { return region == r.self.Region })
+	remoteTargets := r.listForwardTargets(batch, func(region string) bool {
 		return region != r.self.Region && region != home.Region
 	})
 	if attemptCount == 0 && len(targets) > 0 {
@@ -80,10 +80,11 @@ func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
 
 // listForwardTargets returns the log nodes in the regions that isSelected accepts, the best first. One that was
 // sent batch is evidently slow. wire.Node.IsDown excludes none, because it cannot change while no record commits.
-func listForwardTargets(topology *wire.Topology, batch gatedBatch, isSelected func(region string) bool) (targets []*wire.Node) {
+func (r *raftMember) listForwardTargets(batch gatedBatch, isSelected func(region string) bool) (targets []*wire.Node) {
+	topology := r.state.Topology
 	for i := range uint64(len(topology.Nodes)) {
 		node := &topology.Nodes[(batch.ID.Sequence+i)%uint64(len(topology.Nodes))]
-		if node.AcceptsBatches() && isSelected(node.Region) {
+		if r.mayHoldCopy(node, batch) && isSelected(node.Region) {
 			targets = append(targets, node)
 		}
 	}
@@ -96,8 +97,8 @@ func listForwardTargets(topology *wire.Topology, batch gatedBatch, isSelected fu
 
 // callForwardBatch records the copy on target once source has sent it.
 func (r *raftMember) callForwardBatch(id wire.BatchID, source, target *wire.Node) {
-	// A process that has not registered might be a clone. It counts only if this leader has committed nothing, and so cannot register it.
-	s, acceptsUnregistered := r.Sequencer, r.state.Term < r.gate.commit.Term
+	// A process that has not registered might be a clone. It counts only while no leader can register it.
+	s, acceptsUnregistered := r.Sequencer, r.isLeaderNew()
 	recordCopy := func(payload []byte, err error) {
 		notice := wire.DurableNotice{ID: id}
 		if err != nil || json.Unmarshal(payload, &notice.AppendResponse) != nil {

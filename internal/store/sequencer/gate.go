@@ -149,17 +149,27 @@ func (r *raftMember) mayAppend(held *heldAppend, batch gatedBatch) bool {
 	if batch.entryIndex <= r.gate.commit.Index {
 		return true
 	}
-	// A draining log node stays only for the batches of one more transaction lifetime, so an older topology proves
-	// no copy. A leader that has committed nothing can bring no newer one, and first asks that node for its batches.
-	isTopologyStale := r.state.Term == r.gate.commit.Term && batch.Version > r.state.Version+wire.VersionsIn(kv.TransactionLifetime)
+	// mayHoldCopy could miss a drain that began over a transaction lifetime before the batch.
+	isTopologyStale := !r.isLeaderNew() && batch.Version > r.state.Version+wire.VersionsIn(kv.TransactionLifetime)
 	home := r.state.Topology.FindNode(batch.Holders[0])
 	if home == nil || isTopologyStale {
 		return false
 	}
 	senderRegion, isSenderFound := r.findVoterRegion(held.message.GetFrom())
 	return home.Region == r.self.Region || (isSenderFound && senderRegion != home.Region) ||
-		r.earlyBatches.hasCopyOutside(batch.ID, r.state.Topology, home.Region)
+		r.earlyBatches.hasCopy(batch.ID, r.state.Topology, func(node *wire.Node) bool {
+			return node.Region != home.Region && r.mayHoldCopy(node, batch)
+		})
 }
+
+// mayHoldCopy reports whether node will stay in the cluster for as long as batch is needed. A draining node stays for one
+// transaction lifetime after a leader first sees it drain. That covers a listed node, and any under a new leader.
+func (r *raftMember) mayHoldCopy(node *wire.Node, batch gatedBatch) bool {
+	return node.HasRole(wire.RoleLog) && (!node.IsDraining || r.isLeaderNew() || slices.Contains(batch.Holders, node.ID))
+}
+
+// isLeaderNew reports whether this follower has applied no entry of its leader. That leader's placement has not started.
+func (r *raftMember) isLeaderNew() bool { return r.state.Term < r.gate.commit.Term }
 
 // getGatedRegion returns the leader's region if every majority that can commit the next record has a voter outside it, or else "".
 func (l *leader) getGatedRegion() string {

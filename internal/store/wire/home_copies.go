@@ -7,7 +7,7 @@ import (
 )
 
 // UnlistedHolder, in OrderedBatch.Holders, marks a batch that was ordered with copies in only its home region,
-// which is that of the holders before the mark. Those after it have been sent the batch. A voter in another region
+// which is that of the holders before the mark. Those after it accepted batches then, and were sent this one. A voter in another region
 // appends the order record only once a log node outside the home region has the batch. That may be any log node.
 // Stored format: no node has this id.
 const UnlistedHolder NodeID = 0

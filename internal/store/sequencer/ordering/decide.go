@@ -101,14 +101,17 @@ func (o *Orderer) decideBatch(submitted *Submission, version kv.Version) error {
 func (o *Orderer) checkHolders(request *wire.SubmitRequest) (holders []wire.NodeID, isSafe bool) {
 	topology := o.committed.Topology
 	current := topology.SelectCurrentHolders(make([]wire.NodeID, 0, 4), request)
-	switch {
-	case len(request.Holders) == 0 || o.holderRule.AcceptsHolders(current):
+	if len(request.Holders) == 0 || o.holderRule.AcceptsHolders(current) {
 		return append(request.Holders, request.PendingHolders...), true
-	case len(request.PendingHolders) > 0 && topology.HasHomeCopies(current, o.gatedRegion):
-		return slices.Concat(current, []wire.NodeID{wire.UnlistedHolder}, request.PendingHolders), true
-	default:
-		return request.Holders, false
 	}
+	pending := slices.DeleteFunc(request.PendingHolders, func(id wire.NodeID) bool {
+		node := topology.FindNode(id)
+		return node == nil || !node.AcceptsBatches()
+	})
+	if len(pending) > 0 && topology.HasHomeCopies(current, o.gatedRegion) {
+		return slices.Concat(current, []wire.NodeID{wire.UnlistedHolder}, pending), true
+	}
+	return request.Holders, false
 }
 
 // decideTransactions fills response, which has the batch's version.
