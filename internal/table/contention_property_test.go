@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -43,7 +44,10 @@ type contendedRun struct {
 	propertyRun
 	cluster *simulatedCluster
 	// exclusivePercents holds, for each item, the share of its actions that are not adds of one shape.
-	exclusivePercents []int
+	// pathPercents, which takes precedence, holds the share from generatePathAction.
+	exclusivePercents, pathPercents []int
+	// avoidsQueues means that most calls are on different paths, and so commit on the node that received them.
+	avoidsQueues bool
 
 	// mutex guards the outcomes and end times of calls, and indexScans.
 	mutex      sync.Mutex
@@ -54,7 +58,19 @@ type contendedRun struct {
 }
 
 func (r *contendedRun) generateItem(id, writer int) item.Item {
-	return makeItem("id", id, "writer", writer, "balance", 300, "hits", 0, "kind", "a", "note", "")
+	return makePathItem(id, writer, 300)
+}
+
+// isRarelyInConflict reports whether action only adds to numbers and sets texts, on a condition that reads neither.
+func isRarelyInConflict(action Action) bool {
+	updateAccesses, _ := action.Update.ListAccesses()
+	conditionAccesses, _ := action.Condition.ListAccesses()
+	isText := func(access expr.Access) bool {
+		return slices.Contains([]string{"note", "label", "writer"}, access.Names[len(access.Names)-1])
+	}
+	return !action.ReturnOldOnFailure && !slices.ContainsFunc(updateAccesses, func(access expr.Access) bool {
+		return access.Kind == expr.AccessRead || (access.Kind == expr.AccessSet && !isText(access))
+	}) && !slices.ContainsFunc(conditionAccesses, func(access expr.Access) bool { return access.Kind != expr.AccessExists })
 }
 
 // generateContendedAction returns an action on item id. It sets "writer", unless isInTransaction.
@@ -63,6 +79,17 @@ func (r *contendedRun) generateContendedAction(id, writer int, isInTransaction b
 	action := makeCounterUpdate(id, writer, ", note = :1 ADD balance :2", strings.Repeat("n", random.IntN(3)), amount)
 	if random.IntN(2) == 0 {
 		action.Condition = compileCondition("balance >= :0", pickOne(random, -amount, -amount, -amount, 290, 1e6))
+	}
+	if random.IntN(100) < r.pathPercents[id] {
+		if isInTransaction && !r.avoidsQueues {
+			writer = -1
+		}
+		for {
+			action = generatePathAction(random, id, writer, 300, 100)
+			if !r.avoidsQueues || random.IntN(500) == 0 || isRarelyInConflict(action) {
+				return action
+			}
+		}
 	}
 	if random.IntN(100) >= r.exclusivePercents[id] {
 		return action
@@ -95,7 +122,8 @@ func (r *contendedRun) appendEntry(request *WriteRequest, writer int) {
 	sourceIndex := 1 + r.random.IntN(len(request.Actions)-1)
 	source := request.Actions[sourceIndex]
 	id, _ := source.Item.Get("id")
-	if r.random.IntN(4) > 0 || id == toValue(1) || source.Kind == ActionDelete || source.Kind == ActionConditionCheck {
+	setsWriter := source.Kind == ActionPut || slices.Contains(source.Update.AttributeNames(), "writer")
+	if r.random.IntN(4) > 0 || id == toValue(1) || !setsWriter || r.avoidsQueues {
 		return
 	}
 	text := "SET is_marker = :0, writer = new_value(%[1]d, writer)"
@@ -239,6 +267,15 @@ func (r *contendedRun) saveState() {
 	r.states = append(r.states, maps.Clone(r.naive.items))
 }
 
+// isInvalidUpdate reports whether action is an update that cannot apply to old, which may be nil.
+func isInvalidUpdate(action Action, old item.Item) bool {
+	if old == nil {
+		old = action.Item
+	}
+	_, err := action.Update.Apply(old)
+	return err != nil && action.Update.ListReferences() == nil
+}
+
 // isFailureOf reports whether err is the answer of request in state.
 func isFailureOf(err error, request *WriteRequest, state map[string]item.Item) (isEqual bool) {
 	failure, hasFailed := errors.AsType[*Error](err)
@@ -249,12 +286,20 @@ func isFailureOf(err error, request *WriteRequest, state map[string]item.Item) (
 		if !isMet && action.ReturnOldOnFailure {
 			expectedItem = old
 		}
+		expectedReason := apierror.ReasonNone
+		if !isMet {
+			expectedReason = apierror.ReasonConditionFailed
+		} else if isInvalidUpdate(action, old) {
+			expectedReason = apierror.ReasonValidation
+		}
 		switch {
 		case !hasFailed:
 			return false
+		case request.Operation != TransactWriteItems && isMet:
+			return expectedReason == apierror.ReasonValidation && failure.Code == CodeValidation
 		case request.Operation != TransactWriteItems:
-			return !isMet && failure.Code == CodeConditionFailed && failure.Item.Equal(expectedItem)
-		case len(failure.Reasons) <= i || isMet != (failure.Reasons[i].Code == apierror.ReasonNone):
+			return failure.Code == CodeConditionFailed && failure.Item.Equal(expectedItem)
+		case len(failure.Reasons) <= i || failure.Reasons[i].Code != expectedReason:
 			return false
 		case !failure.Reasons[i].Item.Equal(expectedItem):
 			return false
@@ -281,7 +326,7 @@ func (r *contendedRun) checkFailures() {
 			isWrong := func(outcome writeOutcome) bool { return !isFailureOf(outcome.err, call.request, state) }
 			return !slices.ContainsFunc(call.outcomes, isWrong)
 		}) {
-			r.Errorf("call %d has no stream record, and no state explains its answers %+v", i, call.outcomes)
+			r.Errorf("call %d has no stream record, and no state explains its answers, such as %#v", i, call.outcomes[0].err)
 		}
 	}
 }
@@ -314,9 +359,9 @@ func (r *contendedRun) checkIndex(descriptor *catalog.Index) {
 	}
 }
 
-func runContendedWrites(t *testing.T, seed uint64) {
+func runContendedWrites(t *testing.T, seed uint64, avoidsQueues bool) {
 	cluster, backend := startBuiltInCluster(t)
-	r := &contendedRun{cluster: cluster, calls: make([]contendedCall, contendedCallCount)}
+	r := &contendedRun{cluster: cluster, calls: make([]contendedCall, contendedCallCount), avoidsQueues: avoidsQueues}
 	r.indexScans = map[string][][]item.Item{}
 	r.propertyRun = propertyRun{T: t, random: rand.New(rand.NewPCG(seed, 1)), nodes: cluster.nodes}
 	r.store, r.naive.items = kvtest.NewFaultStore(backend.Admin), map[string]item.Item{}
@@ -335,9 +380,14 @@ func runContendedWrites(t *testing.T, seed uint64) {
 		probes.Go(func() { node.peers.ProbePeers(t.Context(), node.config.Logger, node.SendProbe) })
 	}
 	// Item 0 keeps a queue busy, and item 1 takes only adds, which that queue's groups merge.
-	r.exclusivePercents = []int{30, 0}
+	// Item 2 takes updates and checks of any paths.
+	r.exclusivePercents, r.pathPercents = []int{30, 0, 0}, []int{10, 0, 100}
 	for id := range contendedItemCount {
 		r.exclusivePercents = append(r.exclusivePercents, pickOne(r.random, 0, 0, 1, 10, 100))
+		r.pathPercents = append(r.pathPercents, pickOne(r.random, 0, 10, 50))
+		if avoidsQueues {
+			r.exclusivePercents[id], r.pathPercents[id] = 0, 100
+		}
 		put := Action{TableName: "counters", Item: r.generateItem(id, -1)}
 		cluster.sendWrite(t, r.nodes[0], makeSingleWrite(put))
 		r.naive.applyActions(r.table.KeySchema, []Action{put})
@@ -358,15 +408,15 @@ func runContendedWrites(t *testing.T, seed uint64) {
 	}
 	t.Logf("%d calls applied, %d were forwarded, and groups had %d merged adds",
 		len(r.states)-1, cluster.forwardCount.Load(), mergedAddCount)
-	if mergedAddCount == 0 || len(r.states) < contendedCallCount/10 {
+	if len(r.states) < contendedCallCount/10 || (mergedAddCount == 0 && !avoidsQueues) {
 		t.Error("the run has no merged add, or too few calls that apply")
 	}
 }
 
 func TestContendedWritesEqualSerialExecutionUnderFaults(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runContendedWrites(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runContendedWrites(t, seed, seed%9 >= 6) })
 		})
 	}
 }
