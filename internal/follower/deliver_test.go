@@ -94,6 +94,30 @@ func TestSinkThatIsDownCostsOnlyLagWhichTheStatusAndTheMetricShow(t *testing.T) 
 	})
 }
 
+func TestOutageBeyondTheRetentionIsAnErrorAndNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := teststore.NewModel(t).NewClient()
+		f, sink := followertest.NewFixtureOn(t, store), &memorySink{t: t}
+		feed := followertest.StartInstance(t, f.NewConfig(""), sink)
+		time.Sleep(time.Second)
+		sink.isDown.Store(true)
+		f.WriteCall(1, "trimmed")
+		time.Sleep(time.Minute)
+		laminatest.RequireNoError(t, kv.RunTransaction(t.Context(), store, kv.PriorityDefault,
+			func(transaction *kv.Transaction) error {
+				descriptors, err := stream.ListDescriptors(t.Context(), transaction, "orders", nil, 1)
+				laminatest.RequireNoError(t, err)
+				return descriptors[0].Trim(t.Context(), transaction, transaction.At.Version)
+			}))
+		f.WriteCall(1, "retained")
+		sink.isDown.Store(false)
+		err := feed.Wait()
+		followertest.RequireError(t, err, "TrimmedDataAccessException")
+		followertest.RequireError(t, err, "stopped at cursor "+sink.cursor)
+		laminatest.RequireEqual(t, "calls", len(sink.ids), 0)
+	})
+}
+
 func TestCursorOfOtherTablesIsRefusedBeforeFencingAndCanBeReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, sink := followertest.NewFixture(t), &memorySink{t: t}
