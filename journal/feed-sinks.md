@@ -1,0 +1,39 @@
+# The feed's sinks
+
+## Problem
+
+The [feed](transaction-feed.md) went only to a pipe or a file. Fraud checks and notifications are usually behind Kafka or a URL, and a bridge that is exactly once is hard to write. The options below were reasoned about, and only the chosen ones built.
+
+## One loop
+
+`follower.Deliver` drives all sinks: read the saved cursor, check it with an API node, fence the other instances, follow. After an error it starts again, so a commit of unknown outcome needs no code of its own. The check precedes the fencing, because an instance with wrong tables would otherwise end a working one and then exit.
+
+While a sink accepts nothing, the feed reads its first undelivered transaction every 2 s. API nodes already report the age of each page, so the status and the metric needed no change, and the feed needs no port.
+
+A flag that resets the cursor would repeat the feed at each restart if it stayed in a unit file. `--replace-cursor` names the cursor that it discards, and so acts once.
+
+## Kafka
+
+| Place of the cursor | Assessment |
+|---|---|
+| The topic's last message | Expires with the retention, and does not advance while nothing is written |
+| A consumer group's offset metadata | Expires after 7 days |
+| A compacted topic | Chosen. A start reads only its last 16 offsets, and more if those were aborted |
+
+| A transaction above the message limit | Assessment |
+|---|---|
+| Stop | One legal write would stop the feed until an operator acts |
+| Divide between records | One record can be 4.8 MB of JSON, and a consumer that ignores the parts would silently apply half a payment |
+| Divide the bytes | Chosen. Such a consumer fails to parse |
+
+A payment has three keys, so no partitioning by key keeps both whole transactions and each item's order. The default is one partition.
+
+**A broker reports a timed-out transaction like a fenced one.** An instance that exits on that error does not survive an outage, and one that initializes again fences its successor. Each saved cursor therefore has a generation, and an instance exits only when it sees a higher one. Two earlier drafts were wrong. With an owner's id, an instance whose own claim was not yet stable took its predecessor for a successor. With a check only before the initialization, the older instance could win a race.
+
+A commit costs the same for any size, so the scheduler now hands over all ready pages as one batch.
+
+## Webhooks
+
+A key made from a request's first and last cursor is useless after a crash, because the new instance divides the feed differently. The sink therefore saves the ends of up to 64 requests before it sends them. One save for each request would put a commit's latency on each MiB. The save is conditional on the owner, so it also fences.
+
+A saved request that is too large would be repeated for ever, even with a lower limit. So 413 divides it. Other 4xx answers end the command: dropping the request would be a gap, and a restart reads the secret again.
