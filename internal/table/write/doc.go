@@ -8,7 +8,7 @@
 //     that only adds to numbers is submitted so that it does not conflict (add.go). One may use
 //     the result of an earlier action (reference.go).
 //   - A forward (forward.go) sends the call to the node that owns its contended item.
-//   - A queue (queue.go) runs the calls of one contended item as groups (group.go). A
+//   - A queue (queue.go) runs the calls of one contended item as groups (dispatcher.go, group.go). A
 //     group is an attempt with several calls, and may follow others that are still in
 //     flight (dependencies.go). It merges their adds (group_add.go), and may reserve their
 //     other keys before it reads (reserve.go). Queues that share items become one (assign.go).

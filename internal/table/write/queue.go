@@ -9,16 +9,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
 )
 
-// This file is the callers' side of the queues. group.go is the other side.
+// This file is the callers' side of the queues. dispatcher.go is the other side.
 
 const (
 	// maxGroupWeight bounds the serial work, and so the duration, of one group. A call's
 	// weight is its number of actions.
 	maxGroupWeight = 4096
+	// maxOverlappingWeight applies instead where groups overlap. Smaller ones keep every step busy.
+	maxOverlappingWeight = maxQueueWeight / maxGroupsInFlight
 	// maxQueueWeight bounds a call's wait to a few groups.
 	maxQueueWeight = 3 * maxGroupWeight
 )
@@ -41,13 +44,14 @@ type queue struct {
 	// a member: after an outage, the oldest member has almost no time left.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// wakeup receives a value when a call arrives.
+	// wakeup receives a value when arrivals reaches the length awaitedCount.
 	wakeup chan struct{}
 
 	// queueSet.mutex guards these. weight and memberCount include the running calls.
 	arrivals            []*member
 	weight, memberCount int
 	arrivalCount        uint64
+	awaitedCount        int
 	pausedUntil         time.Time
 }
 
@@ -78,8 +82,8 @@ type member struct {
 	status              atomic.Uint32
 	// isAudited is call.wasAudited, for a caller that leaves early.
 	isAudited atomic.Bool
-	// done is closed when the queue no longer uses call.
-	done chan struct{}
+	// done is set when the queue no longer uses call.
+	done eventloop.Event
 }
 
 // The values of member.status.
@@ -93,7 +97,7 @@ const (
 )
 
 func newMember(c *call) *member {
-	m := &member{call: *c, request: *c.request, initialFailureCount: c.failureCount, done: make(chan struct{})}
+	m := &member{call: *c, request: *c.request, initialFailureCount: c.failureCount}
 	m.call.request, m.maxGroupSize = &m.request, maxGroupWeight
 	m.call.conflictHashes = slices.Clone(c.conflictHashes)
 	m.call.refusedAddHashes = slices.Clone(c.refusedAddHashes)
@@ -124,17 +128,16 @@ func (s *queueSet) executeCall(ctx context.Context, c *call) {
 		return
 	}
 	defer s.removeMember(q, m)
-	select {
-	case <-m.done:
+	if m.done.Wait(ctx) {
 		m.call.request = c.request
 		*c = m.call
-	case <-ctx.Done():
-		if m.status.Swap(memberGone) == memberExposed {
-			c.applyEvent(outcome.NoReply, nil)
-		}
-		c.wasQueued, c.wasAudited = true, c.wasAudited || m.isAudited.Load()
-		c.applyEvent(outcome.Stop, ctx.Err())
+		return
 	}
+	if m.status.Swap(memberGone) == memberExposed {
+		c.applyEvent(outcome.NoReply, nil)
+	}
+	c.wasQueued, c.wasAudited = true, c.wasAudited || m.isAudited.Load()
+	c.applyEvent(outcome.Stop, ctx.Err())
 }
 
 // addMember returns the queue that m has joined, or nil if it is full.
@@ -157,7 +160,7 @@ func (s *queueSet) addMember(queueID uint64, m *member) *queue {
 	q.arrivals = append(q.arrivals, m)
 	q.weight += len(m.request.Actions)
 	q.memberCount++
-	q.wake()
+	q.wakeIfArrived()
 	return q
 }
 
@@ -172,11 +175,23 @@ func (s *queueSet) removeMember(q *queue, m *member) {
 	}
 }
 
-func (q *queue) wake() {
+func (q *queue) wakeIfArrived() {
+	if len(q.arrivals) < q.awaitedCount {
+		return
+	}
 	select {
 	case q.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+// awaitArrivals returns a channel that receives a value once takeArrivals would return arrivalCount members, or earlier.
+func (s *queueSet) awaitArrivals(q *queue, arrivalCount int) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.awaitedCount = arrivalCount
+	q.wakeIfArrived()
+	return q.wakeup
 }
 
 // takeArrivals returns the new members of q.

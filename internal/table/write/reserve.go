@@ -71,7 +71,7 @@ func (d *dispatcher) getGroupReservationID(isStarving bool) uint64 {
 	}
 }
 
-func (d *dispatcher) canReserve() bool { return len(d.requests) < maxGroupsInFlight }
+func (d *dispatcher) canReserve() bool { return len(d.requests) < maxCommitsInFlight }
 
 // reserveKeys takes members from d.unreserved. Those that need no reservation can run at once.
 func (d *dispatcher) reserveKeys() {
