@@ -21,7 +21,8 @@ type bulkQueue struct {
 
 	mutex                   sync.Mutex
 	heldBytes, waitingBytes int64
-	runningCount            int
+	// lentCount is the part of runningCount that waits for groups.
+	runningCount, lentCount int
 	classes                 [classCount]classQueue
 	batch                   batchShare
 	isShortOfMemory         bool
@@ -94,9 +95,11 @@ func (q *bulkQueue) dispatch() {
 // getStartLimit returns the memory that may be held once a call of a class has started.
 func (q *bulkQueue) getStartLimit(starting class) int64 {
 	switch {
+	case starting == classGroup && q.runningCount <= q.lentCount:
+		return q.heldBytes + q.maxBytes
 	case q.runningCount == 0:
 		return q.maxBytes
-	case starting == classHigh:
+	case starting <= classHigh:
 		return q.maxBytes * 3 / 4
 	}
 	return q.maxBytes / 2

@@ -50,13 +50,16 @@ const (
 	PriorityLow
 	// priorityJob is that of Pace.
 	priorityJob
+	// priorityGroup is that of StartGroup.
+	priorityGroup
 )
 
 // class is a queue of bulk calls. Memory goes to the classes in this order.
 type class uint8
 
 const (
-	classHigh class = iota
+	classGroup class = iota
+	classHigh
 	classModerate
 	classBatch
 	classLow
@@ -69,6 +72,8 @@ func (c class) isBatch() bool { return c >= classBatch }
 
 func (t *Ticket) chooseClass(cost int64) class {
 	switch priority := t.caller.Priority; {
+	case priority == priorityGroup:
+		return classGroup
 	case priority == PriorityHigh:
 		return classHigh
 	case priority == PriorityLow:

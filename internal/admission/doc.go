@@ -12,7 +12,7 @@
 //
 //  1. A slot, which bounds the calls in the store (slots.go).
 //  2. Its event loop, while that has a backlog (loop.go).
-//  3. Memory, if it is bulk (bulk.go).
+//  3. Memory, if it is bulk (bulk.go). Groups of writes use the same (group.go).
 //  4. Its flow's share, if it is batch work and interactive calls queue for a resource (batch.go).
 //  5. The bulkhead, if it reads an overloaded range (bulkhead.go).
 //

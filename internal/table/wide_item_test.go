@@ -42,14 +42,19 @@ func storeWideAccounts(t *testing.T, store kv.Store, accountCount int) (*Service
 
 // writeBesideResponse runs request on a node with 4 MiB for bulk calls, of which an unsent response holds heldBytes.
 func writeBesideResponse(t *testing.T, service *Service, request *WriteRequest, heldBytes int) error {
-	gate, unsent, ticket := admission.NewGate(admission.Config{MaxBulkBytes: 4 << 20}), new(admission.Ticket), new(admission.Ticket)
+	gate, unsent := admission.NewGate(admission.Config{MaxBulkBytes: 4 << 20}), new(admission.Ticket)
 	unsent.Open(gate, admission.Caller{}, nil)
 	unsent.Finish(false, admission.OutcomeSuccess, heldBytes, time.Now())
-	ticket.Open(gate, admission.Caller{}, nil)
+	ticket := startTicket(t, gate)
 	defer ticket.Release()
-	must(0, ticket.Start(t.Context(), time.Now(), false))
 	_, err := service.Write(ticket, request)
 	return err
+}
+
+func startTicket(t *testing.T, gate *admission.Gate) *admission.Ticket {
+	ticket := new(admission.Ticket)
+	ticket.Open(gate, admission.Caller{}, nil)
+	return must(ticket, ticket.Start(t.Context(), time.Now(), false))
 }
 
 func TestWriteIsChargedForTheAttributesOfWideItems(t *testing.T) {
@@ -196,7 +201,7 @@ func (r keyCountRouter) ChooseRoute(keyHashes, _ []uint64) (hotkey.Route, bool) 
 	return hotkey.Route{QueueID: r.queueID}, len(keyHashes) == r.keyCount
 }
 
-// Each of the two calls has over 3 million attributes, and the group is outside its call's admission ticket.
+// Each of the two calls needs nearly all of the node's memory, and the queued one holds some while it waits.
 func TestOversizedGroupAndOversizedDirectCallDoNotOverlap(t *testing.T) {
 	const accountCount = 62
 	synctest.Test(t, func(t *testing.T) {
@@ -212,14 +217,37 @@ func TestOversizedGroupAndOversizedDirectCallDoNotOverlap(t *testing.T) {
 			return kvtest.NoFault
 		})
 		service := NewService(Config{Store: store, router: keyCountRouter{groupingRouter, accountCount}})
+		gate := admission.NewGate(admission.Config{})
 		var calls sync.WaitGroup
 		for _, actions := range [][]Action{request.Actions[1:], request.Actions} {
 			calls.Go(func() {
-				must(service.Write(t.Context(), &WriteRequest{Operation: TransactWriteItems, Actions: actions}))
+				ticket := startTicket(t, gate)
+				defer ticket.Release()
+				must(service.Write(ticket, &WriteRequest{Operation: TransactWriteItems, Actions: actions}))
 			})
 			synctest.Wait()
 		}
 		calls.Wait()
 		checkBalance(t, service, formatID("wide", 1), 2)
+	})
+}
+
+// The group needs twice the node's memory, of which its own call and another that runs each hold a part.
+func TestGroupWaitsForTheMemoryOfAllCallsButItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewModel()
+		reader, request := storeWideAccounts(t, store, 2)
+		gate := admission.NewGate(admission.Config{MaxBulkBytes: 4 << 20})
+		member, other := startTicket(t, gate), startTicket(t, gate)
+		must(0, errors.Join(admission.Prepay(member, 1<<20), admission.Prepay(other, 100<<10)))
+		var call sync.WaitGroup
+		call.Go(func() { must(NewService(Config{Store: store, router: groupingRouter}).Write(member, request)) })
+		time.Sleep(time.Second)
+		checkBalance(t, reader, formatID("wide", 1), 0)
+		other.Release()
+		call.Wait()
+		checkBalance(t, reader, formatID("wide", 1), 1)
+		member.Release()
+		requireEqual(t, "error of a call that needs all memory", admission.Prepay(startTicket(t, gate), 4<<20), nil)
 	})
 }

@@ -3,25 +3,19 @@ package write
 import (
 	"cmp"
 	"context"
-	"fmt"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
-// This file decodes an attempt's items and reads their chunks. A group runs outside the
-// admission tickets of its calls, so it has bounds of its own.
+// This file decodes an attempt's items and reads their chunks. The admission ticket of its
+// call or group pays for them. The bounds here limit the duration of a group, and the wait in a queue.
 
 const (
 	// maxGroupChunkSize is the size of chunks, loaded or evaluated, from which a group takes no further call.
 	maxGroupChunkSize = 8 << 20
 	// maxQueueChunkSize bounds the chunks that are evaluated before a call that evaluates more, and so the wait of every call.
 	maxQueueChunkSize = 4 * maxGroupChunkSize
-	// maxLoadedChunkSize bounds the chunks that all groups of a node hold. It exceeds those of any one group.
-	maxLoadedChunkSize = 128 << 20
 )
 
 // loadItems reads the chunks of each decoded item that will be evaluated. It removes the calls
@@ -57,11 +51,6 @@ func (a *attempt) loadItems(ctx context.Context) error {
 		}
 	}
 	a.calls = a.calls[:callCount]
-	if a.dependencies != nil && loadedSize > 0 {
-		if err := reserveForGroup(ctx, a.writer.loadedChunks, int64(loadedSize)); err != nil {
-			return err
-		}
-	}
 	if err := record.ReadChunks(ctx, a.writer.store, a.at.Version, unloaded...); err != nil {
 		return err
 	}
@@ -87,15 +76,6 @@ func (c *attemptCall) measureEvaluatedChunks() (size int) {
 		}
 	}
 	return size
-}
-
-// reserveForGroup holds size units of budget until ctx, which is a group's, ends.
-func reserveForGroup(ctx context.Context, budget *semaphore.Weighted, size int64) error {
-	if err := budget.Acquire(ctx, size); err != nil {
-		return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
-	}
-	context.AfterFunc(ctx, func() { budget.Release(size) })
-	return nil
 }
 
 // decodeItems decodes the heads that c needs, and ends c if one is corrupt.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
@@ -40,6 +41,8 @@ type queueSet struct {
 // queue holds the calls of the contended item whose KeyHash is id, and of the items assigned to it.
 type queue struct {
 	id uint64
+	// gate, unless it is nil, has the memory account of the node.
+	gate *admission.Gate
 	// ctx ends when the last call has left. Groups run under it, not under the deadline of
 	// a member: after an outage, the oldest member has almost no time left.
 	ctx    context.Context
@@ -121,13 +124,15 @@ func (m *member) expose() bool {
 // executeCall keeps c in the queue of its route until it leaves the phase Queued.
 func (s *queueSet) executeCall(ctx context.Context, c *call) {
 	m := newMember(c)
-	q := s.addMember(c.route.QueueID, m)
+	q := s.addMember(c.route.QueueID, m, admission.FindGate(ctx))
 	if q == nil {
 		c.wasQueued = true
 		c.applyEvent(outcome.Stop, errQueueFull)
 		return
 	}
 	defer s.removeMember(q, m)
+	endLoan := admission.LendTicket(ctx)
+	defer endLoan()
 	if m.done.Wait(ctx) {
 		m.call.request = c.request
 		*c = m.call
@@ -141,12 +146,12 @@ func (s *queueSet) executeCall(ctx context.Context, c *call) {
 }
 
 // addMember returns the queue that m has joined, or nil if it is full.
-func (s *queueSet) addMember(queueID uint64, m *member) *queue {
+func (s *queueSet) addMember(queueID uint64, m *member, gate *admission.Gate) *queue {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	q := s.queues[queueID]
 	if q == nil {
-		q = &queue{id: queueID, wakeup: make(chan struct{}, 1)}
+		q = &queue{id: queueID, gate: gate, wakeup: make(chan struct{}, 1)}
 		q.ctx, q.cancel = context.WithCancel(context.Background())
 		s.queues[queueID] = q
 		go s.writer.newDispatcher(q).run()

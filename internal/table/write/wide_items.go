@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"fmt"
 	"unsafe"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
@@ -28,9 +27,6 @@ const (
 	maxGroupAttributeCount int = 1_500_000
 	// maxQueueAttributeCount bounds the attributes that are evaluated before a call that evaluates more.
 	maxQueueAttributeCount int = 16 * maxGroupAttributeCount
-	// maxLoadedAttributeCount bounds the attributes of all groups of a node. An attempt that has
-	// more by itself is oversized. Those are not counted, and run one at a time, in a group or not.
-	maxLoadedAttributeCount int = 2 * maxGroupAttributeCount
 )
 
 func countExcessAttributes(image *record.Image) int {
@@ -60,8 +56,9 @@ func chargeAttributes(ctx context.Context, attributeCount, usedBytes int) error 
 // admitAttributes precedes the decoding of the loadedSize bytes of chunks that a has read. In a
 // group, it removes the calls that do not fit from a.calls, and throttles those that would wait too long.
 func (a *attempt) admitAttributes(ctx context.Context, loadedSize int) error {
+	usedBytes := loadedSize
 	if a.dependencies == nil {
-		return a.admitUngroupedAttributes(ctx, loadedSize)
+		usedBytes += admission.RequestByteCost * len(a.calls[0].request.Body)
 	}
 	var callCount, groupAttributeCount, queueAttributeCount int
 	for i := range a.calls {
@@ -76,35 +73,7 @@ func (a *attempt) admitAttributes(ctx context.Context, loadedSize int) error {
 		}
 	}
 	a.calls = a.calls[:callCount]
-	switch {
-	case groupAttributeCount == 0:
-		return nil
-	case groupAttributeCount > maxLoadedAttributeCount:
-		return reserveForGroup(ctx, a.writer.oversizedAttempts, 1)
-	}
-	return reserveForGroup(ctx, a.writer.loadedAttributes, int64(groupAttributeCount))
-}
-
-// admitUngroupedAttributes is admitAttributes for a call that runs under its admission ticket.
-func (a *attempt) admitUngroupedAttributes(ctx context.Context, loadedSize int) error {
-	c := &a.calls[0]
-	attributeCount := c.countEvaluatedAttributes()
-	err := chargeAttributes(ctx, attributeCount, loadedSize+admission.RequestByteCost*len(c.request.Body))
-	if err != nil || attributeCount <= maxLoadedAttributeCount {
-		return err
-	}
-	if err := a.writer.oversizedAttempts.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
-	}
-	a.holdsOversizedPermit = true
-	return nil
-}
-
-// releaseOversizedPermit follows an attempt that is not a group.
-func (a *attempt) releaseOversizedPermit() {
-	if a.holdsOversizedPermit {
-		a.writer.oversizedAttempts.Release(1)
-	}
+	return chargeAttributes(ctx, groupAttributeCount, usedBytes)
 }
 
 // loadImages is record.Load for images that a call keeps all at once, such as those of a recorded result.

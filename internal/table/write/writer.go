@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -48,20 +47,11 @@ type Writer struct {
 	usages           hotkey.UsageSet
 	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
-	// loadedChunks counts the bytes of chunks that groups hold.
-	loadedChunks *semaphore.Weighted
-	// loadedAttributes counts the attributes of wide items that groups evaluate.
-	loadedAttributes *semaphore.Weighted
-	// oversizedAttempts has one permit, for an attempt above maxLoadedAttributeCount.
-	oversizedAttempts *semaphore.Weighted
 }
 
 // NewWriter returns a Writer.
 func NewWriter(config Config) *Writer {
 	w := &Writer{config: config, store: config.Store, metrics: newWriteMetrics(config.Registerer), reservationSalt: rand.Uint64()}
-	w.loadedChunks = semaphore.NewWeighted(maxLoadedChunkSize)
-	w.loadedAttributes = semaphore.NewWeighted(int64(maxLoadedAttributeCount))
-	w.oversizedAttempts = semaphore.NewWeighted(1)
 	w.capabilities = config.Store.GetCapabilities()
 	w.queues.writer, w.queues.queues = w, map[uint64]*queue{}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
