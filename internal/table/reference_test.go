@@ -36,7 +36,11 @@ func checkEntries(t *testing.T, service *Service, expectedCount int) {
 	t.Helper()
 	query := &PageRequest{TableName: "payments", IndexName: "by_time", Select: SelectAllAttributes}
 	query.KeyCondition = compileKeyCondition("payer_id = :0", "payer")
-	entries := must(service.Query(t.Context(), query)).Items
+	var entries []item.Item
+	for hasMore := true; hasMore; hasMore = query.ExclusiveStartKey != nil {
+		page := must(service.Query(t.Context(), query))
+		entries, query.ExclusiveStartKey = append(entries, page.Items...), page.LastEvaluatedKey
+	}
 	requireEqual(t, "entry count", len(entries), expectedCount)
 	balance := 100
 	for i, entry := range entries {

@@ -69,6 +69,7 @@ type Usage struct {
 	// conflictPeriod is the duration of the latest period that ends at conflictPeriodEnd.
 	conflictPeriod    time.Duration
 	conflictPeriodEnd time.Time
+	pauseEnd          time.Time
 }
 
 // RecordUses records the actions of one call. isRepeated is true if it has recorded them before.
@@ -187,6 +188,20 @@ func (u *Usage) HasRecentConflict() bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return time.Until(u.conflictPeriodEnd) > 0
+}
+
+// Pause asks the queue to start no group for duration, even if it is empty between its calls.
+func (u *Usage) Pause(duration time.Duration) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.pauseEnd = time.Now().Add(duration)
+}
+
+// GetPauseEnd returns the end of the last Pause.
+func (u *Usage) GetPauseEnd() time.Time {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.pauseEnd
 }
 
 // AssignItems assigns the busy, exclusive items of a recorded call to the queue, in directory. known is

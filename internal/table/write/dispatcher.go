@@ -175,11 +175,11 @@ func (d *dispatcher) startGroup() {
 	if len(d.waiting) == 0 {
 		return
 	}
-	w, first := d.writer, &d.waiting[0].call
+	first := &d.waiting[0].call
 	if d.waiting[0].hasFailed() {
 		waitBeforeRetry(d.queue.ctx, first.failureCount)
 	}
-	w.waitForTurn(d.queue, first)
+	d.waitForTurn(first)
 
 	g := newGroup(d.queueContext, d.takeCandidates(), d.inFlight)
 	d.inFlight = append(d.inFlight, g)

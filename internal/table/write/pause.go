@@ -19,9 +19,9 @@ const (
 
 // waitForTurn precedes a group whose oldest call is first. A queue that is starving itself
 // ignores a pause, or two could yield to each other.
-func (w *Writer) waitForTurn(q *queue, first *call) {
-	if remaining := time.Until(w.queues.getPauseEnd(q)); remaining > 0 && first.failureCount < kv.ReservationThreshold {
-		wait.Sleep(q.ctx, remaining)
+func (d *dispatcher) waitForTurn(first *call) {
+	if remaining := time.Until(d.usage.GetPauseEnd()); remaining > 0 && first.failureCount < kv.ReservationThreshold {
+		wait.Sleep(d.queue.ctx, remaining)
 	}
 }
 
@@ -60,7 +60,7 @@ func (w *Writer) pauseItemQueue(ctx context.Context, request pauseRequest) {
 	switch owner := w.config.Peers.FindOwner(queueID); {
 	case queueID == request.requesterID:
 	case owner == nil:
-		w.queues.pauseQueue(queueID, request.duration)
+		w.usages.GetUsage(queueID).Pause(request.duration)
 	case request.hopCount > 0:
 		request.hopCount--
 		w.forwardPause(ctx, owner, request)

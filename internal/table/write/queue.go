@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
@@ -55,7 +54,6 @@ type queue struct {
 	weight, memberCount int
 	arrivalCount        uint64
 	awaitedCount        int
-	pausedUntil         time.Time
 }
 
 // member is a call's stay in a queue. The queue works on its own copy of the call, so
@@ -212,21 +210,6 @@ func (s *queueSet) countMembers(q *queue) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return q.memberCount
-}
-
-// pauseQueue asks a busy queue to start no group for duration.
-func (s *queueSet) pauseQueue(queueID uint64, duration time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if q := s.queues[queueID]; q != nil {
-		q.pausedUntil = time.Now().Add(duration)
-	}
-}
-
-func (s *queueSet) getPauseEnd(q *queue) time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return q.pausedUntil
 }
 
 func (s *queueSet) countCalls() (count int) {
