@@ -34,8 +34,10 @@ func buildWrite(random *rand.Rand, merchants *rand.Zipf, readVersion kv.Version)
 		writes = writes.Append(buildKey(28, 4, random.Uint64N(30_000_000)), nil).Append(buildKey(28, 5, merchants.Uint64()), nil)
 		for index := range 2 {
 			transaction.Adds = append(transaction.Adds, kv.Add{
-				ReadIndex: 3 + index, Shape: []byte{3, 14, 1}, Constants: make([]byte, 28),
-				Counters: []kv.Counter{{Value: 1e13, Delta: 1e6, Max: 1e18}},
+				ReadIndex: 3 + index, Shape: 1, Fields: kv.EncodeFields(
+					kv.Field{Path: []byte{1}, Flags: kv.FieldIsCounter, Counter: kv.Counter{Value: 1e13, Delta: 1e6, Max: 1e18}},
+					kv.Field{Path: []byte{7}, Flags: kv.FieldIsSet, Constant: make([]byte, 28)},
+				),
 			})
 		}
 	}
