@@ -126,6 +126,13 @@ func (r *contendedRun) appendEntry(request *WriteRequest, writer int) {
 	if r.random.IntN(4) > 0 || id == toValue(1) || !setsWriter || r.avoidsQueues {
 		return
 	}
+	// The reference may also be in an update of a contended item, which could otherwise be an add.
+	last := &request.Actions[len(request.Actions)-1]
+	if sourceIndex < len(request.Actions)-1 && last.Kind == ActionUpdate && r.random.IntN(2) == 0 {
+		text := "SET writer = new_value(%[1]d, writer), hits = if_not_exists(hits, :0) + new_value(%[1]d, writer) ADD balance :0"
+		last.Update = compileUpdate(fmt.Sprintf(text, sourceIndex), 1)
+		return
+	}
 	text := "SET is_marker = :0, writer = new_value(%[1]d, writer)"
 	if source.Kind == ActionPut || slices.Contains(source.Update.AttributeNames(), "balance") {
 		text += ", balance_after = new_value(%[1]d, balance)"
