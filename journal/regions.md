@@ -20,7 +20,7 @@ The first and last rows are `TestLossOfARegion` on nine nodes, and the others `T
 
 **Zones get the rule for trimming, but not the limit on voters.** 1b3a7b0 gave them both. A voter then stayed missing whenever its zone had no spare node, and three fault tests failed, which require that any failed voter is replaced. The limit protects against the destruction of a second zone while the first is absent. It costs one tolerated node failure for as long as the voter is missing, which is the more frequent case. A zone can therefore still [hold a majority](bugs/zone-gains-voter-majority.md) during another's absence. Its rule for trimming [has an exception for a full log](bugs/two-replicas-in-a-zone-fill-the-log.md).
 
-**Regions count from three, and down to two.** With a threshold of two, one mistyped `--region` would make every write depend on that node. With a fixed threshold of three, draining a lost region would let batches stay in one.
+**Regions were first inferred from the nodes,** from three on and down to two. They are now [recorded, each with its replicas](replicas-per-region.md).
 
 ## Locality
 
@@ -71,7 +71,6 @@ They also found [a range that kept a lost replica](bugs/range-confined-to-a-regi
 ## What stands in the way
 
 - A write takes two round trips, since its batch is durable before it is ordered. A prototype that holds the Raft append until the batch arrives, and lets followers conclude commits, took 18 / 21 ms in A.
-- Each region has one replica, so a read leaves the region while that is down.
 - The farthest region's holder is not in the order record, so its storage pulls missed slices from another region.
 - A region whose nodes have restarted votes again only once a leader admits them. If the leader's region is destroyed in that second, the cluster [needs an operator](bugs/region-lost-as-another-restarts.md). The status shows that time.
 - A key reservation lasts about 100 ms, which a retry from a far region can exceed. That was not measured, and neither were packet loss and limited bandwidth.

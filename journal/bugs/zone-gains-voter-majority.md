@@ -6,7 +6,7 @@
 
 **Cause.** A failed voter is replaced from any zone.
 
-**Why it stays.** Regions have a limit instead, which costs one tolerated node failure for as long as the voter is missing. For zones that is the [more frequent case](../regions.md#safety).
+**Why it stays.** Regions have a limit instead, which costs one tolerated node failure for as long as the voter is missing. For zones that is the [more frequent case](../regions.md#safety). A limit for only five voters, and only while the nodes could meet it, was tried too. It fails `TestAnyTwoOfFiveVotersAreReplaced`, since two nodes can be a whole zone.
 
 **What was fixed.** The manual promises the full tolerance once the status is healthy. After the zone's return, the status could be healthy before the voter had moved back, in one simulated run of four. During the absence it did not name the zone at all. A majority that the nodes' layout could avoid is now a problem of the status.
 
