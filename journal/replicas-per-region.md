@@ -14,6 +14,7 @@ The topology records three regions, each with a count of replicas (38250c4e). Th
 | Leaving a region out of the list | Refused without `--drain` | `lamina regions ohio` looks like a preference, and would remove two regions for good |
 | Rebuilding a lost region's replicas | Only up to three a range | Keeping six would add 50% to the disks and writes of two regions that have just taken over its clients |
 | Trimming beside a witness, while a full region is absent | The log is kept until it is over its budget, and then two replicas in one region suffice | Never trimming stops writes, so the layout would not survive a region. Trimming at once loses writes if the second region is destroyed while the first returns |
+| A surplus replica | It leaves the region that has too many | Removing first those that are not current, as with three replicas: a move in one region would discard the intact disks of an absent one |
 | The majority of a digest | More than half of the replicas that have a vote, and at least two | More than half of all replicas: after growth from three to six, three are copies with no vote, so nothing could be outvoted |
 | Throttling | The worst third of a range's replicas is ignored | Ignoring one lets a slow region throttle 2, 2, 2. Ignoring a region's count lets 2, 2, 0 run on one region |
 | Default | 1, 1, 1, or 2, 2, 0 if a region has no storage node | 2, 2, 2 doubles disk and storage CPU, and tolerates no more regions |
@@ -38,8 +39,7 @@ One run on real processes, with no delay between them, started from a cluster of
 
 ## What failed
 
-- The first rule for a surplus removed replicas that are not current first, as with three. A move in one region would then have discarded the intact disks of an absent one. A replica now leaves the region that has too many.
-- The simulation of these layouts found two permanent outages in the gate that lets a batch and its record cross together: after a power loss of all nodes, and when one command drained every log node outside the leader's region.
+The simulation of these layouts found two permanent outages in the gate that lets a batch and its record cross together: after a power loss of all nodes, and when one command drained every log node outside the leader's region.
 
 ## What stands in the way
 

@@ -57,10 +57,12 @@ func (o *Options) validate() error {
 	if err := placement.CheckReplicaCounts(o.listRegions()); err != nil {
 		return fmt.Errorf("--replicas: %w", err)
 	}
+	minNodeCount := 0
 	for index, count := range o.ReplicaCounts {
-		if minCount := (max(1, count)-1)*wire.MinRegionCount + index + 1; o.StoreNodeCount < minCount {
-			return fmt.Errorf("--replicas needs at least %d --store-nodes for %s", minCount, getRegionName(index))
-		}
+		minNodeCount = max(minNodeCount, (max(1, count)-1)*wire.MinRegionCount+index+1)
+	}
+	if o.StoreNodeCount < minNodeCount {
+		return fmt.Errorf("--replicas needs at least %d --store-nodes", minNodeCount)
 	}
 	return nil
 }
@@ -156,10 +158,12 @@ func (o *Options) planNodes(previous []Node) ([]Node, error) {
 
 	sequencerCount, regionCount := o.getSequencerCount(previous), o.getRegionCount(previous)
 	var nodes []Node
-	addNode := func(command string, index int, node Node, arguments ...string) {
-		node.Name, node.Zone = fmt.Sprintf("%s-%d", command, index), fmt.Sprintf("zone-%c", 'a'+index/regionCount%zoneCount)
+	// The locations go through the regions in turn, and then through the zones.
+	addNode := func(command string, index, locationIndex int, node Node, arguments ...string) {
+		node.Name = fmt.Sprintf("%s-%d", command, index)
+		node.Zone = fmt.Sprintf("zone-%c", 'a'+locationIndex/regionCount%zoneCount)
 		if regionCount > 1 {
-			node.Region = getRegionName(index)
+			node.Region = getRegionName(locationIndex)
 			node.Zone, arguments = node.Region+"-"+node.Zone, append([]string{"--region", node.Region}, arguments...)
 		}
 		node.AdminAddress = adminAddresses[len(nodes)]
@@ -169,9 +173,14 @@ func (o *Options) planNodes(previous []Node) ([]Node, error) {
 		}, arguments...)
 		nodes = append(nodes, node)
 	}
+	locationIndex := 0
 	for i, peerAddress := range peerAddresses {
-		addNode("api", i, Node{Roles: []string{roleAPI}, Address: o.getAddress(i)},
+		if o.isWitness(locationIndex, previous) {
+			locationIndex++
+		}
+		addNode("api", i, locationIndex, Node{Roles: []string{roleAPI}, Address: o.getAddress(i)},
 			slices.Concat([]string{"--peer-listen", peerAddress, drainDelayArgument}, o.APIArguments)...)
+		locationIndex++
 	}
 	for i, address := range storeAddresses {
 		roles := []string{"sequencer", "log", "storage"}
@@ -182,7 +191,7 @@ func (o *Options) planNodes(previous []Node) ([]Node, error) {
 			roles = roles[:len(roles)-1]
 		}
 		directory := filepath.Join(o.Directory, fmt.Sprintf("store-%d", i))
-		addNode("store", i, Node{Roles: roles, Address: address, DataDir: directory},
+		addNode("store", i, i, Node{Roles: roles, Address: address, DataDir: directory},
 			slices.Concat([]string{"--roles", strings.Join(roles, ","), "--data-dir", directory}, o.StoreArguments)...)
 	}
 	return nodes, nil

@@ -97,19 +97,20 @@ func TestFiveStoreNodesGetFiveVoters(t *testing.T) {
 
 func TestWitnessLacksStorageAlsoAfterARestart(t *testing.T) {
 	options := Options{
-		Directory: t.TempDir(), APINodeCount: 1, StoreNodeCount: 6, ReplicaCounts: []int{2, 2, 0}, BasePort: 8000,
+		Directory: t.TempDir(), APINodeCount: 3, StoreNodeCount: 6, ReplicaCounts: []int{2, 2, 0}, BasePort: 8000,
 	}
 	first, err := options.planNodes(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, node := range first[1:] {
-		if slices.Contains(node.Roles, "storage") == (node.Region == "region-3") || !slices.Contains(node.Roles, "log") {
+	for _, node := range first {
+		servesData := slices.Contains(node.Roles, "storage") || slices.Contains(node.Roles, roleAPI)
+		if servesData == (node.Region == "region-3") {
 			t.Errorf("%s in %s has the roles %v", node.Name, node.Region, node.Roles)
 		}
 	}
 	options.ReplicaCounts = nil
-	if second, err := options.planNodes(first[1:]); err != nil || !reflect.DeepEqual(second, first) {
+	if second, err := options.planNodes(first[3:]); err != nil || !reflect.DeepEqual(second, first) {
 		t.Errorf("a restart without --replicas has the nodes %v, error %v", second, err)
 	}
 	for expected, counts := range map[string][]int{
