@@ -10,7 +10,8 @@ import (
 // This file keeps the transactions of one reservation series in order. A later one may depend on an
 // earlier one's writes, and aborts if its batch is appended faster and reaches the sequencer first.
 //
-// Invariant: a batch's predecessors have started before it does, so no two wait for each other.
+// Invariant: a batch's predecessors have started, or are bulk batches that have joined their only series. So no two
+// wait for each other.
 
 // maxOrderDelay bounds the wait for a predecessor, which the batch's other transactions share.
 const maxOrderDelay time.Duration = 50 * time.Millisecond
