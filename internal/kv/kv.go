@@ -70,6 +70,10 @@ type Store interface {
 	// GetRanges returns one result for each of reads, all at version.
 	GetRanges(ctx context.Context, version Version, reads []RangeRead) ([]RangeResult, error)
 
+	// EstimateSize returns about the stored bytes of keyRange. It may be off by some tens of kilobytes,
+	// lack the writes of the last minutes, and include deleted rows.
+	EstimateSize(ctx context.Context, keyRange Range) (int64, error)
+
 	// Commit validates the read set and applies the mutations atomically, in
 	// order. A request with no mutations is still validated. An error that
 	// matches ErrUnknownOutcome means that the commit may have happened or may

@@ -1,6 +1,9 @@
 package kv
 
-import "bytes"
+import (
+	"bytes"
+	"math/big"
+)
 
 // MaxKey is the exclusive upper bound of the key space. Keys from it upwards
 // belong to the Store implementation.
@@ -92,4 +95,19 @@ type RangeResult struct {
 	Rows []Row
 	// More is true if a limit was reached. Further rows may or may not exist.
 	More bool
+}
+
+// FindMidpoint returns a key in (low, high] near their mean, if keys are read as base-256 fractions. low must be below high.
+func FindMidpoint(low, high []byte) []byte {
+	length := max(len(low), len(high))
+	sum := big.NewInt(1) // This rounds the mean up.
+	for _, key := range [][]byte{low, high} {
+		value := new(big.Int).SetBytes(key)
+		sum.Add(sum, value.Lsh(value, uint(8*(length-len(key)))))
+	}
+	middle := sum.Rsh(sum, 1).FillBytes(make([]byte, length))
+	if bytes.Compare(middle, high) > 0 { // They differ only in trailing zeros.
+		return high
+	}
+	return middle
 }

@@ -1,18 +1,20 @@
 package table
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
-	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-// measureItemCount returns the ItemCount of a new table whose partitions have these counts of items.
-func measureItemCount(t *testing.T, partitionSizes []int) int64 {
+// sampledPaddingSize makes 25,000 items too large to be read without a sample.
+const sampledPaddingSize = 300
+
+// measureItemCount returns the ItemCount of a new table whose partitions have these counts of items, each with paddingSize more bytes.
+func measureItemCount(t *testing.T, partitionSizes []int, paddingSize int) int64 {
 	const batchSize = 25
 	node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
 	node.createTable(`"AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "S"}, {"AttributeName": "line", "AttributeType": "N"}],
@@ -20,7 +22,7 @@ func measureItemCount(t *testing.T, partitionSizes []int) int64 {
 	var actions []Action
 	for partition, size := range partitionSizes {
 		for line := range size {
-			item := makeItem("id", formatID("order", partition), "line", line)
+			item := makeItem("id", formatID("order", partition), "line", line, "padding", strings.Repeat("x", paddingSize))
 			actions = append(actions, Action{TableName: "orders", Item: item})
 		}
 	}
@@ -34,15 +36,16 @@ func measureItemCount(t *testing.T, partitionSizes []int) int64 {
 
 func TestItemCountIsExactWithUnevenSegments(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		requireEqual(t, "ItemCount", measureItemCount(t, slices.Repeat([]int{25}, 1000)), 25_000)
+		requireEqual(t, "ItemCount", measureItemCount(t, slices.Repeat([]int{25}, 1000), sampledPaddingSize), 25_000)
 	})
 }
 
 func TestItemCountIncludesAPartitionWithMuchOfTheTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const expected = 60_000
-		itemCount := measureItemCount(t, append(slices.Repeat([]int{1}, 45_000), 15_000))
-		isWrong := itemCount < expected*9/10 || itemCount > expected*11/10
-		laminatest.LogExpectedFailure(t, isWrong, fmt.Sprintf("ItemCount is %d for %d items", itemCount, expected))
+		itemCount := measureItemCount(t, append(slices.Repeat([]int{1}, 45_000), 15_000), sampledPaddingSize)
+		if itemCount < expected*9/10 || itemCount > expected*11/10 {
+			t.Errorf("ItemCount is %d for %d items", itemCount, expected)
+		}
 	})
 }

@@ -95,6 +95,18 @@ func (s *Store) readRanges(ctx context.Context, version kv.Version, reads []kv.R
 	return results, nil
 }
 
+// EstimateSize implements kv.Store.
+func (s *Store) EstimateSize(ctx context.Context, keyRange kv.Range) (size int64, err error) {
+	if keyRange.IsEmpty() {
+		return 0, nil
+	}
+	err = s.runRead(ctx, func(transaction foundationdb.Transaction) (err error) {
+		size, err = transaction.GetEstimatedRangeSizeBytes(s.encodeRange(keyRange)).Get()
+		return err
+	})
+	return size, err
+}
+
 // collectRows applies read.ByteLimit itself, since the bindings do not expose one.
 func (s *Store) collectRows(iterator *foundationdb.RangeIterator, read kv.RangeRead) (kv.RangeResult, error) {
 	var result kv.RangeResult

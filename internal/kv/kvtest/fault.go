@@ -230,3 +230,11 @@ func (s *FaultStore) ListClockResets(ctx context.Context, version kv.Version) ([
 func (s *FaultStore) ListIncarnations(ctx context.Context, version kv.Version) ([]kv.Incarnation, error) {
 	return s.store.ListIncarnations(ctx, version)
 }
+
+// EstimateSize implements kv.Store.
+func (s *FaultStore) EstimateSize(ctx context.Context, keyRange kv.Range) (int64, error) {
+	if err := s.getError(); err != nil {
+		return 0, err
+	}
+	return s.store.EstimateSize(ctx, keyRange)
+}

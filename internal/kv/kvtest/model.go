@@ -128,6 +128,17 @@ func (m *Model) GetRanges(ctx context.Context, version kv.Version, reads []kv.Ra
 	return readEach(ctx, m, version, reads, (*snapshot).scanRange)
 }
 
+// EstimateSize implements kv.Store. It returns the exact size of the keys and values.
+func (m *Model) EstimateSize(ctx context.Context, keyRange kv.Range) (size int64, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.history[len(m.history)-1].rows.AscendRange(&kv.Row{Key: keyRange.Begin}, &kv.Row{Key: keyRange.End}, func(row *kv.Row) bool {
+		size += int64(len(row.Key) + len(row.Value))
+		return true
+	})
+	return size, checkContext(ctx)
+}
+
 func readEach[Input, Output any](ctx context.Context, m *Model, version kv.Version, inputs []Input, read func(*snapshot, Input) Output) ([]Output, error) {
 	if err := checkContext(ctx); err != nil {
 		return nil, err

@@ -56,20 +56,28 @@ func (d *rowDigest) addRow(key, value []byte) {
 	d.HashSum += xxh3.HashSeed(key, xxh3.Hash(value))
 }
 
-type digestCall struct {
-	request digestRequest
-	result  pageDigest
-	// done receives the error once result is set.
+// spanCall reads span at version, on a goroutine that may block.
+type spanCall struct {
+	version kv.Version
+	span    kv.Range
+	read    func(*engine.DB, *snapshot) error
+	// done receives the error once read has returned.
 	done chan error
 }
 
-func (s *Storage) handleDigest(ctx context.Context, request digestRequest) (pageDigest, error) {
-	call := &digestCall{request: request, done: make(chan error, 1)}
-	if err := sendWithinLifetime(ctx, s.digestCalls, call); err != nil {
-		return pageDigest{}, err
+func (s *Storage) runSpanCall(ctx context.Context, call spanCall) error {
+	call.done = make(chan error, 1)
+	if err := sendWithinLifetime(ctx, s.spanCalls, call); err != nil {
+		return err
 	}
-	err := <-call.done
-	return call.result, err
+	return <-call.done
+}
+
+func (s *Storage) handleDigest(ctx context.Context, request digestRequest) (digest pageDigest, err error) {
+	err = s.runSpanCall(ctx, spanCall{version: request.Version, span: request.Span, read: func(_ *engine.DB, at *snapshot) error {
+		return computeDigest(at, request, &digest)
+	}})
+	return digest, err
 }
 
 func (s *Storage) handleOutvote(ctx context.Context, span kv.Range) (struct{}, error) {
@@ -105,15 +113,15 @@ func sendWithinLifetime[T any](ctx context.Context, channel chan<- T, value T) e
 	}
 }
 
-// startDigestWorkers serves methodDigest until ctx ends.
+// startDigestWorkers serves each spanCall until ctx ends.
 func (a *applier) startDigestWorkers(ctx context.Context, r *reader) {
 	for range max(1, processors.CountCores()/digestThreadDivisor) {
 		a.workers.Go(func() {
 			for {
 				select {
-				case call := <-a.role.digestCalls:
-					r.waitForVersion(call.request.Version)
-					call.done <- a.computeDigest(call.request, &call.result)
+				case call := <-a.role.spanCalls:
+					r.waitForVersion(call.version)
+					call.done <- a.serveSpanCall(call)
 				case <-ctx.Done():
 					return
 				}
@@ -122,15 +130,19 @@ func (a *applier) startDigestWorkers(ctx context.Context, r *reader) {
 	}
 }
 
-func (a *applier) computeDigest(request digestRequest, digest *pageDigest) error {
-	at, refusal := a.history.acquireSnapshot(request.Version)
+func (a *applier) serveSpanCall(call spanCall) error {
+	at, refusal := a.history.acquireSnapshot(call.version)
 	if at == nil {
-		return fmt.Errorf("a digest at version %d was refused with read status %d", request.Version, refusal)
+		return fmt.Errorf("a call at version %d was refused with read status %d", call.version, refusal)
 	}
 	defer at.releaseReference()
-	if request.Span.IsEmpty() || !at.readable.ContainsRange(request.Span) {
-		return fmt.Errorf("the node lacks keys from %s at version %d", formatSpan(request.Span), request.Version)
+	if call.span.IsEmpty() || !at.readable.ContainsRange(call.span) {
+		return fmt.Errorf("the node lacks keys from %s at version %d", formatSpan(call.span), call.version)
 	}
+	return call.read(a.database, at)
+}
+
+func computeDigest(at *snapshot, request digestRequest, digest *pageDigest) error {
 	var iterator engine.Iterator
 	iterator.Open(at.rows.WithPebbleReads())
 	defer iterator.Close()

@@ -10,20 +10,12 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/index"
-	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
 )
 
-// Items are ordered by a hash of their partition key, so the start of a segment
-// is a random sample of whole partitions. A segment is read until it ends or its
-// sample has both minimum sizes. If that takes fewer than maxExactItemCount items in
-// all, reading continues, since segments are uneven and the table may be that small.
-const (
-	sampleSegmentCount  = 64
-	minSampleItems      = 400
-	minSamplePartitions = 16
-	maxExactItemCount   = sampleSegmentCount * minSampleItems
-)
+// A table is counted again, exactly, if its sample shows fewer than recountThreshold items.
+// That leaves a margin for the sample's error above the 25,000 items that are always exact.
+const recountThreshold int64 = 50_000
 
 // The wait between two measurements of a table is minRefreshInterval plus the
 // time that keeps their reads below sampleBytesPerSecond.
@@ -59,60 +51,19 @@ func (r *Runner) refreshStatistics(ctx context.Context, at kv.ReadVersion, table
 }
 
 func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) (usageTotals, error) {
-	samples, err := r.sampleTable(ctx, table)
+	counter := itemCounter{runner: r, table: table}
+	total, err := counter.estimateUsage(ctx)
 	if err != nil {
 		return nil, err
-	}
-	total, readBytes := usageTotals{}, 0
-	for segment, sample := range samples {
-		readBytes += sample.readBytes
-		if sample.remaining.IsEmpty() {
-			total.addScaled(sample.whole, 1)
-			total.addScaled(sample.last, 1)
-		} else {
-			total.addScaled(sample.whole, 1/(sample.lastHash*sampleSegmentCount-float64(segment)))
-		}
 	}
 	return total, r.runCleanup(ctx, func(transaction *kv.Transaction) error {
 		if current, err := catalog.Read(ctx, transaction, table.Name); err != nil || current.ID != table.ID {
 			return err
 		}
-		refreshAt := transaction.At.StoreTime + minRefreshInterval + time.Duration(readBytes/sampleBytesPerSecond)*time.Second
+		refreshAt := transaction.At.StoreTime + minRefreshInterval + time.Duration(counter.readBytes/sampleBytesPerSecond)*time.Second
 		statistics := catalog.Statistics{UsageByID: total, MeasuredAt: transaction.At.StoreTime, RefreshAt: refreshAt}
 		return catalog.WriteValue(transaction, keys.TableStatistics(table.ID), statistics)
 	})
-}
-
-// sampleTable returns a sample of each segment, or a single one that has every item.
-func (r *Runner) sampleTable(ctx context.Context, table *catalog.Table) (samples []*segmentSample, err error) {
-	newSample := func(keyRange kv.Range) *segmentSample {
-		return &segmentSample{chunkSize: r.ChunkSize, whole: usageTotals{}, last: usageTotals{}, remaining: keyRange}
-	}
-	readBatch := func(sample *segmentSample) (itemCount int) {
-		previousCount := sample.itemCount
-		sample.remaining, err = r.VisitBatch(ctx, table, sample.remaining, sample.addBatch)
-		return sample.itemCount - previousCount
-	}
-	// One read settles a small table.
-	first := newSample(kv.PrefixRange(keys.ItemPrefix(table.ID)))
-	readBatch(first)
-	if err != nil || first.remaining.IsEmpty() {
-		return []*segmentSample{first}, err
-	}
-	itemCount := 0
-	for segment := range sampleSegmentCount {
-		sample := newSample(keys.SegmentRange(keys.ItemPrefix(table.ID), segment, sampleSegmentCount))
-		for err == nil && !sample.remaining.IsEmpty() && (sample.whole[table.ID].ItemCount < minSampleItems || sample.partitionCount <= minSamplePartitions) {
-			itemCount += readBatch(sample)
-		}
-		samples = append(samples, sample)
-	}
-	for _, sample := range samples {
-		for err == nil && !sample.remaining.IsEmpty() && itemCount <= maxExactItemCount {
-			itemCount += readBatch(sample)
-		}
-	}
-	return samples, err
 }
 
 // usageTotals is keyed by the id of a table or index.
@@ -128,40 +79,60 @@ func (t usageTotals) addScaled(other usageTotals, factor float64) {
 	}
 }
 
-// segmentSample sums consecutive items. The partition at lastHash may be
-// incomplete, so it is kept apart from the whole ones before it.
-type segmentSample struct {
-	chunkSize      record.ChunkSize
-	whole, last    usageTotals
-	lastHash       float64
-	partitionCount int
-	readBytes      int
-	itemCount      int
-	remaining      kv.Range
+// itemCounter reads the items of one measurement.
+type itemCounter struct {
+	runner    *Runner
+	table     *catalog.Table
+	readBytes int
 }
 
-func (s *segmentSample) addBatch(ctx context.Context, batch *walk.Batch) error {
-	items, err := batch.LoadIndexedAttributes(ctx, s.chunkSize)
-	if err != nil {
-		return err
+func (c *itemCounter) estimateUsage(ctx context.Context) (usageTotals, error) {
+	// One read settles a small table.
+	first := usageTotals{}
+	rest, err := c.runner.VisitBatch(ctx, c.table, kv.PrefixRange(keys.ItemPrefix(c.table.ID)), c.newVisitor(first))
+	if err != nil || rest.IsEmpty() {
+		return first, err
 	}
-	table := batch.Table
-	for i := range items {
-		if hash := keys.GetItemHashFraction(table.ID, batch.Rows[i].Key); hash != s.lastHash {
-			s.whole.addScaled(s.last, 1)
-			clear(s.last)
-			s.lastHash = hash
-			s.partitionCount++
+	spans, err := chooseSpans(ctx, c.runner.Store, rest, interval{sampleOffset, sampleOffset + sampleSpanCount}, nil)
+	if err != nil {
+		return nil, err
+	}
+	total, err := c.countSpans(ctx, spans)
+	isExact := len(spans) == 1 && spans[0].weight == 1
+	if err == nil && !isExact && total[c.table.ID].ItemCount < recountThreshold {
+		total, err = c.countSpans(ctx, []sampledSpan{{rest, 1}})
+	}
+	total.addScaled(first, 1)
+	return total, err
+}
+
+func (c *itemCounter) countSpans(ctx context.Context, spans []sampledSpan) (total usageTotals, err error) {
+	total = usageTotals{}
+	for i := 0; i < len(spans) && err == nil; i++ {
+		counted := usageTotals{}
+		err = c.runner.VisitRange(ctx, c.table, spans[i].Range, c.newVisitor(counted))
+		total.addScaled(counted, spans[i].weight)
+	}
+	return total, err
+}
+
+// newVisitor returns a function that adds the items of a batch to totals.
+func (c *itemCounter) newVisitor(totals usageTotals) walk.Visitor {
+	return func(ctx context.Context, batch *walk.Batch) error {
+		items, err := batch.LoadIndexedAttributes(ctx, c.runner.ChunkSize)
+		if err != nil {
+			return err
 		}
-		size := items[i].Item.Size()
-		s.readBytes += size
-		s.itemCount++
-		s.last.add(table.ID, 1, float64(size))
-		for _, secondary := range table.Indexes {
-			if projected := index.Project(table, secondary, items[i].Item); projected != nil {
-				s.last.add(secondary.ID, 1, float64(projected.Size()))
+		for i := range items {
+			size := items[i].Item.Size()
+			c.readBytes += size
+			totals.add(batch.Table.ID, 1, float64(size))
+			for _, secondary := range batch.Table.Indexes {
+				if projected := index.Project(batch.Table, secondary, items[i].Item); projected != nil {
+					totals.add(secondary.ID, 1, float64(projected.Size()))
+				}
 			}
 		}
+		return nil
 	}
-	return nil
 }

@@ -1,0 +1,85 @@
+package maintenance
+
+import (
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/store/storetest"
+	"github.com/beacon-ledger/lamina/test/laminatest"
+)
+
+var (
+	sampleRowCount  = flag.Int("sample-rows", 80_000, "rows of TestSampleCountsTheRowsOfTheBuiltInStore")
+	sampleSeedCount = flag.Uint64("sample-seeds", 1, "seeds of TestSampleCountsTheRowsOfTheBuiltInStore")
+)
+
+// writeRows returns the sorted keys of rows with 100 to 300 random bytes, in the partitions that drawPartition chooses.
+func writeRows(t *testing.T, store kv.Store, random *rand.Rand, drawPartition func() uint64) (rowKeys [][]byte) {
+	const rowsPerCommit = 2000
+	source, hashSeed := rand.NewChaCha8([32]byte{}), random.Uint64()
+	for len(rowKeys) < *sampleRowCount {
+		var mutations []kv.Mutation
+		for range rowsPerCommit {
+			partition := fmt.Appendf(nil, "\x10%08d", drawPartition())
+			key := binary.BigEndian.AppendUint32(keys.ItemPrefix(1), uint32(xxh3.HashSeed(partition, hashSeed)))
+			key = fmt.Appendf(key, "%s%d", partition, len(rowKeys))
+			value := make([]byte, 100+random.IntN(200))
+			_, _ = source.Read(value) // never fails
+			rowKeys, mutations = append(rowKeys, key), append(mutations, kv.Set(key, value).WithoutConflict())
+		}
+		laminatest.RequireNoError(t, kv.RunTransaction(t.Context(), store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+			transaction.Write(mutations...)
+			return nil
+		}))
+		time.Sleep(100 * time.Millisecond)
+	}
+	slices.SortFunc(rowKeys, bytes.Compare)
+	return rowKeys
+}
+
+func TestSampleCountsTheRowsOfTheBuiltInStore(t *testing.T) {
+	for name, newDistribution := range map[string]func(*rand.Rand) func() uint64{
+		"uniform": func(random *rand.Rand) func() uint64 { return func() uint64 { return random.Uint64N(1e8) } },
+		"Zipf":    func(random *rand.Rand) func() uint64 { return rand.NewZipf(random, 1.01, 1, 1e6).Uint64 },
+		"one large partition": func(random *rand.Rand) func() uint64 {
+			return func() uint64 { return random.Uint64N(1e8) * (random.Uint64N(7) / 5) }
+		},
+	} {
+		for seed := range *sampleSeedCount {
+			t.Run(fmt.Sprint(name, " seed ", seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					store, random := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin, rand.New(rand.NewPCG(seed, 0))
+					laminatest.RequireNoError(t, store.SplitAt(t.Context(), keys.SplitPoints(keys.ItemPrefix(1), 3)))
+					rowKeys := writeRows(t, store, random, newDistribution(random))
+					time.Sleep(30 * time.Second) // The store flushes the rows.
+					units := interval{sampleOffset, sampleOffset + sampleSpanCount}
+					spans, err := chooseSpans(t.Context(), store, kv.PrefixRange(keys.ItemPrefix(1)), units, nil)
+					laminatest.RequireNoError(t, err)
+					estimate, readCount := 0.0, 0
+					for _, span := range spans {
+						begin, _ := slices.BinarySearchFunc(rowKeys, span.Begin, bytes.Compare)
+						end, _ := slices.BinarySearchFunc(rowKeys, span.End, bytes.Compare)
+						estimate, readCount = estimate+span.weight*float64(end-begin), readCount+end-begin
+					}
+					ratio := estimate / float64(len(rowKeys))
+					t.Logf("the estimate from %d rows is %.3f times the row count", readCount, ratio)
+					if math.Abs(ratio-1) > 0.1 || readCount > len(rowKeys)/3 {
+						t.Error("expected an error of at most 10%, from at most a third of the rows")
+					}
+				})
+			})
+		}
+	}
+}
