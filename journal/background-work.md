@@ -41,7 +41,7 @@ Scanning 4 TB once an hour is 1.1 GB a second whether or not anything expires. A
 | Full scan every six hours | 185 MB a second at 4 TB |
 | Sample whole partitions at 64 points of the hash space | Nothing per write; about 50 kB a second per table at most |
 
-We chose the sample. It is exact for small tables, and within 3% in a test with 60,000 single-item partitions. It is poor when a few partitions hold most items. The protocol allows these figures to lag by hours, so that did not justify a cost on every payment.
+We chose the sample. It is exact for small tables, and within 3% in a test with 60,000 single-item partitions. It was poor when a few partitions held most items, so it now [samples by stored bytes](bugs/item-count-misses-large-partition.md). The protocol allows these figures to lag by hours, so that did not justify a cost on every payment.
 
 ## Finding leaked chunks under live traffic
 

@@ -243,15 +243,15 @@ func (p *Pool[State]) claimJob(ctx context.Context, key []byte) (claim *Claim[St
 }
 
 func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State], crashCount int) error {
-	workContext, cancel := context.WithCancel(ctx)
+	workContext, cancel := context.WithCancelCause(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
-		defer cancel()
+		defer cancel(ErrLeaseLost) // This has no effect if workContext has ended.
 		claim.renewLease(workContext)
 	})
 	err := p.workWithinLimits(workContext, claim, crashCount)
 	p.reportFailure(workContext, err)
-	cancel()
+	cancel(nil)
 	renewal.Wait()
 
 	delay := retryDelay

@@ -8,6 +8,8 @@
 
 **Fix.** If the table has an export of T or later, and a reset within the retained shards has repeated T, the iterator starts no later than at that reset.
 
-**What remains.** An export of T's second pass gets the same start, and so repeats records. A restored cluster does not know of an export that was requested after its restored second.
+**What remains.** An export of T's second pass gets the same start, and so repeats records.
+
+**An export after the restored second.** A restored cluster did not know of it, and its iterator returned 0 of 3 writes too. If the restored second is ahead of the new cluster's time, the restore now assumes an export of that second for each table with a recovery setting. The test has that case.
 
 **Test.** `TestAtTimestampContinuesAnExportWhoseSecondIsRepeated` in `test/backup`.

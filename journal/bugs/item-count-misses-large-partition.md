@@ -1,17 +1,35 @@
-# ItemCount misses a partition that holds much of its table
+# ItemCount missed a partition that held much of its table
 
-**Open.** **Found by** a model that used the service through connectors, which size their work from this figure.
+**Found by** a model that used the service through connectors, which size their work from this figure.
 
 **Symptom.** `ItemCount` was 80,000 for 280,000 items, of which one partition key had 200,000.
 
-**Cause.** Above about 25,000 items, the count is [scaled up from whole partitions](../background-work.md) at 64 points of the hash space. A partition is one point of that space whatever its size, so a large one is usually missed. If it is hit, it is scaled up like the others.
+**Cause.** Above about 25,000 items, the count was [scaled up from whole partitions](../background-work.md) at 64 points of the hash space. A partition is one point of that space whatever its size, so a large one was usually missed.
 
-**Options.** None is built.
+**Options.**
 
 | Option | Cost or limit |
 |---|---|
 | Count more items exactly | It only moves the limit. At 50 kB a second, 1 GB takes 5.5 hours |
 | A marker row for one in 1,024 items, by a hash of the whole key | A new key class, which writes, loads, deletions and the backup must keep, and a backfill of existing tables |
-| Ask the store for keys that divide the table's bytes evenly. Count a partition that has two of them exactly, and leave it out of the sample | One new call of the store. The engine has `FindSplitKey`, and FoundationDB has split points. This is the one to try |
+| Ask the store for keys that divide the table's bytes evenly, and count a partition that has two of them exactly | It reads all of a partition of any size. It still misses those below about 1% each, which hold much of a large table with Zipf-distributed keys |
+| Sample by stored bytes, and ignore partitions | Chosen, and the only one built. It needs one new call, `EstimateSize`, which FoundationDB has too |
 
-**Test.** `TestItemCountIncludesAPartitionWithMuchOfTheTable` is an expected failure: 44,980 for 60,000 items.
+**Fix.** The measurement bisects the table's keys, follows each half in proportion to its estimated size, and reads 48 spans of up to 128 kB. A span counts with the inverse of its probability, so a wrong size adds variance, but no bias. It replaces the sample of the hash space.
+
+**Accuracy** on the built-in store, for uniform keys, Zipf-distributed keys and one partition with 71% of the rows (`TestSampleCountsTheRowsOfTheBuiltInStore`, with `-sample-rows` and `-sample-seeds`):
+
+| Spans | Rows | Runs | Estimate over true count |
+|---|---|---|---|
+| 64 of 64 kB | 80,000 | 15 | 0.935 to 1.132 |
+| 64 of 64 kB | 1,000,000 | 9 | 0.964 to 1.077 |
+| 48 of 128 kB, chosen | 80,000 | 30 | 0.965 to 1.058 |
+| 48 of 128 kB, chosen | 1,000,000 | 9 | 0.973 to 1.045 |
+
+The first guess was that more spans matter most. But a size is known only to a block of 16 kB, so longer spans gained more.
+
+@E2E@
+
+**Cost.** A uniform table's figure is less exact than before. The sample is bounded in stored bytes, so items that compress well take longer to read, and their figures are refreshed less often. The call to FoundationDB has not been run.
+
+**Tests.** That one, `TestItemCountIncludesAPartitionWithMuchOfTheTable` and `TestSizeEstimateSumsRangesWhileAReplicaIsDown`.

@@ -69,28 +69,31 @@ func TestExpiryEmptiesAFullLocationOfWholeAndPartialFiles(t *testing.T) {
 	}
 }
 
+// The longer write ends after the deletion that follows the cancellation by a minute.
 func TestCancelledBackupLeavesNoLateFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startStore(t, 1, 0, backup.Options{})
-		var isWriting atomic.Bool
-		s.location.Location = hookedLocation{s.location.Location, func(name string) error {
-			if strings.HasPrefix(name, "tables/") {
-				isWriting.Store(true)
-				time.Sleep(10 * time.Second)
+	for _, writeDuration := range []time.Duration{10 * time.Second, 100 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startStore(t, 1, 0, backup.Options{})
+			var isWriting atomic.Bool
+			s.location.Location = hookedLocation{s.location.Location, func(name string) error {
+				if strings.HasPrefix(name, "tables/") {
+					isWriting.Store(true)
+					time.Sleep(writeDuration)
+				}
+				return nil
+			}}
+			s.startAPINode()
+			s.createTable("accounts")
+			s.putItems("accounts", 3, "a")
+			arn := s.createBackup()
+			s.waitUntil("a file is being written", isWriting.Load)
+			s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
+			time.Sleep(writeDuration + time.Minute)
+			if files := s.listFiles("tables/"); len(files) > 0 {
+				t.Errorf("after a write of %v, the cancelled backup has left %v", writeDuration, files)
 			}
-			return nil
-		}}
-		s.startAPINode()
-		s.createTable("accounts")
-		s.putItems("accounts", 3, "a")
-		arn := s.createBackup()
-		s.waitUntil("a file is being written", isWriting.Load)
-		s.call("DeleteBackup", `{"BackupArn":%q}`, arn)
-		time.Sleep(70 * time.Second)
-		if files := s.listFiles("tables/"); len(files) > 0 {
-			t.Errorf("the cancelled backup has left %v", files)
-		}
-	})
+		})
+	}
 }
 
 // slowSnapshotListing delays one listing of snapshots, for as long as an audit of a large backup can take.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 )
@@ -122,13 +123,16 @@ func TestAtTimestampSkipsNoRecordAfterRestoringAClusterThatWasAhead(t *testing.T
 
 // The later writes have times before the export's, and their shards have no record near that time.
 func TestAtTimestampContinuesAnExportWhoseSecondIsRepeated(t *testing.T) {
-	for name, lowerTime := range map[string]func(s *system) *system{
-		"reset": func(s *system) *system {
+	for name, lowerTime := range map[string]func(s *system, beforeExport archive.Second) *system{
+		"reset": func(s *system, _ archive.Second) *system {
 			s.stepClockBack(0)
 			return s
 		},
-		"restore": func(s *system) *system {
+		"restore": func(s *system, _ archive.Second) *system {
 			return s.startRestoredSystem(restore.Selection{Source: s.getStatus().Source})
+		},
+		"restore to before the export's call": func(s *system, beforeExport archive.Second) *system {
+			return s.startRestoredSystem(restore.Selection{Source: s.getStatus().Source, Time: beforeExport})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,10 +146,11 @@ func TestAtTimestampContinuesAnExportWhoseSecondIsRepeated(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				timestamp := fmt.Sprint(time.Now().Add(clockError).Unix())
 				time.Sleep(3 * time.Second)
+				beforeExport := archive.GetSecond(time.Now().Add(clockError)) - 1
 				s.exportIDs("payments", timestamp)
 				time.Sleep(3 * time.Second)
 
-				s = lowerTime(s)
+				s = lowerTime(s, beforeExport)
 				for i := range writeCount {
 					s.call("PutItem", putPayment, "a", i)
 				}

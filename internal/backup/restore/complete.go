@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 // completeRestore accounts for what the source did after the restored second, and then lets the
@@ -38,6 +39,9 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		err = renameCutShards(ctx, cluster, p.recordRestore(ctx), restoredAt, change)
 	}
 	if err == nil {
+		err = p.recordPossibleExports(ctx, cluster, change)
+	}
+	if err == nil {
 		err = backup.AddLaterBackups(ctx, cluster, p.config.Location, func(manifest backup.Manifest) bool { return p.isFromSource(manifest, tables) }, change)
 	}
 	if err != nil {
@@ -61,6 +65,23 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		progress.IsComplete = true
 		return catalog.WriteValue(transaction, keys.RestoreProgress(), progress)
 	})
+}
+
+// recordPossibleExports assumes that the source later exported the restored second of each table that allowed it.
+// That matters only if the second is ahead of this cluster's time, so that new writes have earlier times than the export.
+func (p *Plan) recordPossibleExports(ctx context.Context, store kv.Store, change changeFunction) error {
+	at, err := store.GetReadVersion(ctx)
+	if err != nil || !at.WallTime.Before(p.Point.Time.Time()) {
+		return err
+	}
+	settings, err := jobs.ListResults[backup.Setting](ctx, store, keys.RecoverySettingPrefix(""))
+	for i := 0; i < len(settings) && err == nil; i++ {
+		err = change(func(transaction *kv.Transaction) error {
+			table := &catalog.Table{Name: settings[i].TableName, ID: settings[i].TableID}
+			return stream.RecordExport(ctx, transaction, table, int64(p.Point.Time))
+		})
+	}
+	return err
 }
 
 // isFromSource keeps the backups of another cluster in a shared location from this one's callers.

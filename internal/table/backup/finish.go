@@ -39,9 +39,7 @@ func (j *job) finishOperation(ctx context.Context, status *capture.Status) (err 
 	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
 		if ownsFiles && !isKept && operation.EndTime.IsZero() {
-			// Its key is outside the operation's prefix, which a later deletion clears.
-			cleanup := task{Kind: operation.Kind, ID: operation.ID, IsCleanup: true}
-			if err := jobs.AddDelayed(transaction, keys.BackupOperationJobPrefix("cleanup-"+operation.ID), cleanup, cleanupDelay); err != nil {
+			if err := operation.queueCleanup(transaction, cleanupDelay); err != nil {
 				return err
 			}
 		}
@@ -63,6 +61,26 @@ func (j *job) deleteBackupFiles(ctx context.Context, status *capture.Status) err
 
 // cleanupDelay lets the cancelled jobs of an operation finish the writes that they had begun.
 const cleanupDelay = time.Minute
+
+func (o *Operation) queueCleanup(transaction *kv.Transaction, delay time.Duration) error {
+	// Its key is outside the operation's prefix, which a later deletion clears.
+	key := keys.BackupOperationJobPrefix("cleanup-" + o.ID)
+	return jobs.AddDelayed(transaction, key, task{Kind: o.Kind, ID: o.ID, IsCleanup: true}, delay)
+}
+
+// repeatCleanup follows a job that has lost its lease. If its operation has ended without
+// a result, the job may have written a file after the cleanup, as after a pause of its node.
+func (j *job) repeatCleanup(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), kv.TransactionLifetime)
+	defer cancel()
+	return jobs.RunIdempotentTransaction(ctx, j.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		stored, err := ReadOperation(ctx, transaction, j.operation.Kind, j.operation.ID)
+		if err != nil || (stored != nil && (!stored.IsDone() || stored.Failure == "")) {
+			return err
+		}
+		return j.operation.queueCleanup(transaction, 0)
+	})
+}
 
 // deleteLateFiles repeats the removal of the output of an operation that was cancelled or has failed.
 func (r *Runner) deleteLateFiles(ctx context.Context, claim *jobs.Claim[task]) error {

@@ -157,6 +157,10 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 		return err
 	}
 	err = j.runPhase(ctx, status)
+	isLeaseLost := errors.Is(err, jobs.ErrLeaseLost) || (err != nil && errors.Is(context.Cause(ctx), jobs.ErrLeaseLost))
+	if isLeaseLost && j.operation.isOwnedBy(status) {
+		return errors.Join(err, j.repeatCleanup(ctx))
+	}
 	if errors.Is(err, archive.ErrDamaged) {
 		err = cmp.Or(j.checkLocation(ctx, status), err)
 	}

@@ -22,6 +22,9 @@ const recountThreshold int64 = 50_000
 const (
 	minRefreshInterval   = time.Minute
 	sampleBytesPerSecond = 50_000
+	// Only maxChargedRowBytes of a sample's rows count. It has more if they compress well, or if the store's
+	// estimate lacks them during a load, whose partial count must not stay for long.
+	maxChargedRowBytes = 16 << 20
 )
 
 // refreshStatistics measures each table whose statistics are due.
@@ -81,9 +84,10 @@ func (t usageTotals) addScaled(other usageTotals, factor float64) {
 
 // itemCounter reads the items of one measurement.
 type itemCounter struct {
-	runner    *Runner
-	table     *catalog.Table
-	readBytes int
+	runner *Runner
+	table  *catalog.Table
+	// readBytes includes the chunks of the items, and rowBytes does not.
+	readBytes, rowBytes int
 }
 
 func (c *itemCounter) estimateUsage(ctx context.Context) (usageTotals, error) {
@@ -98,6 +102,9 @@ func (c *itemCounter) estimateUsage(ctx context.Context) (usageTotals, error) {
 		return nil, err
 	}
 	total, err := c.countSpans(ctx, spans)
+	if c.rowBytes > maxChargedRowBytes {
+		c.readBytes = c.readBytes * maxChargedRowBytes / c.rowBytes
+	}
 	isExact := len(spans) == 1 && spans[0].weight == 1
 	if err == nil && !isExact && total[c.table.ID].ItemCount < recountThreshold {
 		total, err = c.countSpans(ctx, []sampledSpan{{rest, 1}})
@@ -125,7 +132,7 @@ func (c *itemCounter) newVisitor(totals usageTotals) walk.Visitor {
 		}
 		for i := range items {
 			size := items[i].Item.Size()
-			c.readBytes += size
+			c.readBytes, c.rowBytes = c.readBytes+size, c.rowBytes+len(batch.Rows[i].Value)
 			totals.add(batch.Table.ID, 1, float64(size))
 			for _, secondary := range batch.Table.Indexes {
 				if projected := index.Project(batch.Table, secondary, items[i].Item); projected != nil {
