@@ -31,11 +31,23 @@ type Transaction struct {
 }
 
 type preparedAdd struct {
-	hash      uint64
-	state     addState // checkAdd completes it
-	counters  []kv.Counter
-	readIndex int32
-	isWrite   bool
+	hash, shape uint64
+	// data has the key up to keyEnd, the result of appendFirstFields up to firstFieldsEnd, and then the kv.Fields.
+	data                              []byte
+	readIndex, keyEnd, firstFieldsEnd int32
+	// isValidIfUnwritten means that the counters that the add read are within their bounds.
+	requiresShape, isValidIfUnwritten bool
+}
+
+// prepareAdd takes the add's data from the spare capacity of buffer.
+func prepareAdd(buffer *[]byte, add *kv.Add, key []byte, hash uint64) preparedAdd {
+	data, isValid := appendFirstFields(append(*buffer, key...), add.Fields)
+	*buffer = append(data, add.Fields...)
+	return preparedAdd{
+		hash: hash, shape: add.Shape, data: takeElements(buffer),
+		readIndex: int32(add.ReadIndex), keyEnd: int32(len(key)), firstFieldsEnd: int32(len(data)),
+		requiresShape: add.RequiresShape, isValidIfUnwritten: isValid,
+	}
 }
 
 // PrepareTransactions does the part of a verdict that needs no Table, so it may run on
@@ -46,7 +58,7 @@ func (s Seed) PrepareTransactions(transactions []wire.Transaction) []Transaction
 	for i := range transactions {
 		addCount, byteCount = addCount+len(transactions[i].Adds), byteCount+len(transactions[i].Writes)
 		for j := range transactions[i].Adds {
-			byteCount += typicalKeyBytes + measureAddState(nil, &transactions[i].Adds[j])
+			byteCount += typicalKeyBytes + 2*len(transactions[i].Adds[j].Fields)
 		}
 	}
 	prepared, hashes := make([]Transaction, len(transactions)), make([]uint64, 0, typicalHashCount*len(transactions))
@@ -60,9 +72,7 @@ func (s Seed) PrepareTransactions(transactions []wire.Transaction) []Transaction
 			begin, end, reads = reads.DecodeNext()
 			hash := s.hashEntry(begin, end)
 			if len(adds) < len(source.Adds) && source.Adds[len(adds)].ReadIndex == len(hashes) && hash != rangeHash {
-				add := &source.Adds[len(adds)]
-				data = appendAddState(data, begin, add)
-				adds = append(adds, preparedAdd{hash, takeElements(&data), add.Counters, int32(len(hashes)), add.IsWrite()})
+				adds = append(adds, prepareAdd(&data, &source.Adds[len(adds)], begin, hash))
 			}
 			hashes = append(hashes, hash)
 			t.hasRangeReads = t.hasRangeReads || hash == rangeHash

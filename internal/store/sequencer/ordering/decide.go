@@ -101,18 +101,22 @@ func (o *Orderer) decideBatch(submitted *Submission, version kv.Version) error {
 func (o *Orderer) checkHolders(request *wire.SubmitRequest) (holders []wire.NodeID, isSafe bool) {
 	topology := o.committed.Topology
 	current := topology.SelectCurrentHolders(make([]wire.NodeID, 0, 4), request)
-	switch {
-	case len(request.Holders) == 0 || o.holderRule.AcceptsHolders(current):
+	if len(request.Holders) == 0 || o.holderRule.AcceptsHolders(current) {
 		return append(request.Holders, request.PendingHolders...), true
-	case len(request.PendingHolders) > 0 && topology.HasHomeCopies(current, o.gatedRegion):
-		return slices.Concat(current, []wire.NodeID{wire.UnlistedHolder}, request.PendingHolders), true
-	default:
-		return request.Holders, false
 	}
+	pending := slices.DeleteFunc(request.PendingHolders, func(id wire.NodeID) bool {
+		node := topology.FindNode(id)
+		return node == nil || !node.AcceptsBatches()
+	})
+	if len(pending) > 0 && topology.HasHomeCopies(current, o.gatedRegion) {
+		return slices.Concat(current, []wire.NodeID{wire.UnlistedHolder}, pending), true
+	}
+	return request.Holders, false
 }
 
 // decideTransactions fills response, which has the batch's version.
 func (o *Orderer) decideTransactions(transactions []conflict.Transaction, response *wire.SubmitResponse) {
+	corrections := o.correctionBuffer[:0]
 	for position := range transactions {
 		if position%prefetchCount == 0 {
 			o.conflicts.PrefetchKeys(transactions[position:min(position+prefetchCount, len(transactions))])
@@ -122,7 +126,7 @@ func (o *Orderer) decideTransactions(transactions []conflict.Transaction, respon
 		switch verdict {
 		case conflict.Committed:
 			response.Committed.Add(position)
-			response.Corrections = o.conflicts.AppendCorrections(response.Corrections, position)
+			corrections = o.conflicts.AppendCorrections(corrections, position)
 			if transactions[position].ChangesMetadata {
 				o.open.MetadataVersion = response.Version
 			}
@@ -130,7 +134,8 @@ func (o *Orderer) decideTransactions(transactions []conflict.Transaction, respon
 			response.Aborts = append(response.Aborts, wire.Abort{Position: position, ReadIndexes: readIndexes})
 		}
 	}
-	for _, correction := range response.Corrections {
+	o.correctionBuffer, response.Corrections = corrections, append(wire.Corrections(nil), corrections...)
+	for _, correction := range corrections {
 		o.open.correctionBytes += len(correction.Suffix)
 	}
 }
