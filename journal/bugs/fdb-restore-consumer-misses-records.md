@@ -12,6 +12,6 @@ A first version advanced by a constant ten years. A model testing it found that 
 
 **Tests.** `TestNodeClosesShardsOnceAfterAnExternalRestore` and, with the tag `fdb`, `TestRestoreAdvancesTheVersionByTheAgeOfItsBackup`. With the real tools, the consumer missed none of 21 in either case.
 
-**Still open.** Two restores share only the clock, and each recovery puts a cluster's version 100 s further ahead of it. So a second restore can issue sequence numbers below the first one's. Its shards are new, so only a consumer that compares an item's numbers across shards drops records. A term that grows with the date alone would order them, but would skip years of versions. Each restore also adds a day, so the source's backup starts a day below a restore of a restore. The advance is also too small after a source that ran for over a year more, or a fast clock that was in force. The manual gives a step that needs no clock, `advanceversion` to the consumers' highest number. With the real tools it ordered two restores that were 300 s and 25 hours apart in versions. `TestSecondRestoreExceedsTheVersionsOfEarlierRestores`, `TestRestoreExceedsTheVersionsOfItsSource` and, with the tag `fdb`, `TestSecondRestoreExceedsTheVersionsOfTheFirst` are expected to fail.
+**Still open.** Two restores share only the clock, and each recovery puts a cluster's version 100 s further ahead of it. So a second restore can issue sequence numbers below the first one's. Its shards are new, so only a consumer that compares an item's numbers across shards drops records. A term that grows with the date alone would order them, but would skip years of versions. Each restore also adds a day, so the source's backup starts a day below a restore of a restore. The advance is also too small after a source that ran for over a year more, or a fast clock that was in force. An [incarnation number](../incarnation.md#sequence-numbers-on-foundationdb) cannot order them either. The manual gives a step that needs no clock, `advanceversion` to the consumers' highest number. With the real tools it ordered two restores that were 300 s and 25 hours apart in versions. `TestSecondRestoreExceedsTheVersionsOfEarlierRestores`, `TestRestoreExceedsTheVersionsOfItsSource` and, with the tag `fdb`, `TestSecondRestoreExceedsTheVersionsOfTheFirst` are expected to fail.
 
 **Cost.** One recovery of FoundationDB after a restore. A running `fdbbackup` took 51 s to pass a skipped day, and 460 s and 267 MiB for 21 days. Another program's change of `\xff/metadataVersion` counts as a restore, and expires iterators once.

@@ -28,8 +28,17 @@
 
 The first guess was that more spans matter most. But a size is known only to a block of 16 kB, so longer spans gained more.
 
-@E2E@
+Through `lamina dev`, with 280,000 items in each table:
 
-**Cost.** A uniform table's figure is less exact than before. The sample is bounded in stored bytes, so items that compress well take longer to read, and their figures are refreshed less often. The call to FoundationDB has not been run.
+| Table | Before (05845af9) | After |
+|---|---|---|
+| One partition has 200,000 tiny items | 79,922 | 280,000 |
+| The same, with 400 bytes that compress well | 79,922 | 281,988 |
+| Its items have 40 bytes, and the others 800 | 78,582 | 291,985 to 302,002 |
+| One item in each partition | 282,211 | 271,544 to 276,383 |
+
+That run also showed a fault of the first version. A table that was being loaded had no flushed bytes, so all its 168,000 items were read, which postponed the next measurement by about 18 minutes. At most 16 MB of a sample's rows now count toward that delay (`TestItemCountOfUnflushedItemsIsRefreshedWithinMinutes`).
+
+**Cost.** A uniform table's figure is less exact than before. The sample is bounded in stored bytes, so items that compress well take longer to read. The call to FoundationDB has not been run.
 
 **Tests.** That one, `TestItemCountIncludesAPartitionWithMuchOfTheTable` and `TestSizeEstimateSumsRangesWhileAReplicaIsDown`.
