@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -28,11 +29,16 @@ type separateRoles struct {
 }
 
 func runSeparateRoles(t *testing.T, scenario func(*testing.T, *separateRoles)) {
+	runSeparateRolesWithRelays(t, false, scenario)
+}
+
+func runSeparateRolesWithRelays(t *testing.T, forcesRelays bool, scenario func(*testing.T, *separateRoles)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		roles := []wire.Role{wire.RoleSequencer, wire.RoleSequencer, wire.RoleLog, wire.RoleLog, wire.RoleLog, wire.RoleStorage}
 		c := &separateRoles{t: t, Cluster: storetest.Start(t, storetest.Options{
-			NodeCount: 3 * len(roles), RegionCount: 3, GetRoles: func(index int) []wire.Role { return roles[index/3:][:1] },
+			NodeCount: 3 * len(roles), RegionCount: 3, ForcesRelays: forcesRelays,
+			GetRoles: func(index int) []wire.Role { return roles[index/3:][:1] },
 		})}
 		c.SetRoundTrips(storetest.RoundTrips{wideAreaRoundTrip, wideAreaRoundTrip, wideAreaRoundTrip})
 		c.client = c.Connect(homeClientHost, c.ChooseZone(0))
@@ -112,6 +118,35 @@ func (c *separateRoles) expectService(hasKey bool) {
 	writeKey(c.t, client, "last")
 	expectKey(c.t, client, "last", true)
 	expectKey(c.t, client, "key", hasKey)
+}
+
+// The durations are in simulated time, and include the read version and the read of the key.
+func TestFirstWriteOfAnIdleClientTakesOneRoundTripInEveryRegion(t *testing.T) {
+	for name, forcesRelays := range map[string]bool{"direct": false, "proxies": true} {
+		t.Run(name, func(t *testing.T) {
+			runSeparateRolesWithRelays(t, forcesRelays, func(t *testing.T, c *separateRoles) {
+				for region := range 3 {
+					key := fmt.Sprint("idle-", region)
+					client := c.Connect(key, c.ChooseZone(region))
+					expectKey(t, client, key, false)
+					time.Sleep(10 * time.Second)
+					startTime := time.Now()
+					at, err := client.GetRecentReadVersion(t.Context())
+					if err == nil {
+						_, err = client.Get(t.Context(), at.Version, [][]byte{[]byte(key)})
+					}
+					if err == nil {
+						request := &kv.CommitRequest{ReadVersion: at.Version, Mutations: []kv.Mutation{kv.Set([]byte(key), []byte("value"))}}
+						_, err = client.Commit(t.Context(), request)
+					}
+					if duration := time.Since(startTime); err != nil || duration > wideAreaRoundTrip*3/2 {
+						t.Errorf("the write in region %d took %v, error %v", region, duration, err)
+					}
+					expectKey(t, c.client, key, true)
+				}
+			})
+		})
+	}
 }
 
 func TestRecordWithoutASecondCopyIsLostWithItsRegion(t *testing.T) {
