@@ -193,6 +193,25 @@ func TestColdStartCommitsARecordWhoseBatchHadNotLeftItsRegion(t *testing.T) {
 	}
 }
 
+// The batch has reached the other regions, but their voters do not learn that before the outage.
+func TestColdStartFindsTheOnlyCopiesOutsideTheHomeRegion(t *testing.T) {
+	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
+		for _, machine := range c.listMachines(wire.RoleLog, 0, 1, 2) {
+			c.blockHost(machine.Host, c.listMachines(wire.RoleSequencer, 1, 2))
+		}
+		if _, err := c.commitValue(c.client, "key", []byte("value"), 300*time.Millisecond); err == nil {
+			t.Fatal("a record committed although no remote voter knows of a copy")
+		}
+		c.stopAllProcesses()
+		for _, machine := range c.listMachines(wire.RoleLog, 0) {
+			machine.WipeDisk()
+		}
+		startMachines(c.Machines)
+		time.Sleep(5 * time.Second)
+		c.expectService(true)
+	})
+}
+
 // The remote storage nodes are down, so the forwarded copies are the only ones outside region 0.
 func TestDrainWaitsForAForwardedBatch(t *testing.T) {
 	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {

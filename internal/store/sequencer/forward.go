@@ -54,8 +54,8 @@ func (r *raftMember) requestOverdueBatches() {
 	}
 }
 
-// requestBatch asks a holder to forward batch to a log node of this region. Each repetition asks
-// every holder, for the next log node of this region, and for one in another.
+// requestBatch asks a holder to forward batch to a log node of this region. Each repetition asks every holder, for the
+// next log node of this region and for one in another. It also asks those nodes, and the listed ones, for their own copy.
 func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
 	topology := r.state.Topology
 	home, sources := topology.FindNode(batch.Holders[0]), batch.Holders[:slices.Index(batch.Holders, wire.UnlistedHolder)]
@@ -70,10 +70,22 @@ func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
 		sources, remoteTargets = sources[batch.ID.Sequence%uint64(len(sources)):][:1], nil
 	}
 	for _, candidates := range [][]*wire.Node{targets, remoteTargets} {
-		for i := 0; i < len(sources) && len(candidates) > 0; i++ {
-			if source := topology.FindNode(sources[i]); source != nil {
-				r.callForwardBatch(batch.ID, source, candidates[attemptCount%len(candidates)])
+		if len(candidates) == 0 {
+			continue
+		}
+		target := candidates[attemptCount%len(candidates)]
+		for _, id := range sources {
+			if source := topology.FindNode(id); source != nil {
+				r.callForwardBatch(batch.ID, source, target)
 			}
+		}
+		if attemptCount > 0 { // Its notice may have been lost, and the holders with it.
+			r.callForwardBatch(batch.ID, target, target)
+		}
+	}
+	for _, id := range batch.Holders[slices.Index(batch.Holders, wire.UnlistedHolder):] {
+		if pending := topology.FindNode(id); pending != nil && attemptCount > 0 {
+			r.callForwardBatch(batch.ID, pending, pending)
 		}
 	}
 }

@@ -21,8 +21,8 @@ import (
 // The gate delays the append, which Raft tolerates like any slow message. It would not suffice to delay the
 // acknowledgement: a voter that is elected commits its whole log, and forced recovery does too.
 
-// gateTimeoutTicks is how long a leader waits for a record that voters may be unable to append.
-const gateTimeoutTicks int = 80
+// gateTimeoutTicks is how long a leader without commits waits for the remote voters to append any record.
+const gateTimeoutTicks int = 70
 
 // appendGate holds a follower's MsgApp messages until their batches have arrived.
 type appendGate struct {
@@ -191,11 +191,25 @@ func (l *leader) hasStableVoters() bool {
 // isBlockedByGate reports whether a batch that may never leave this region has stopped all commits, as after
 // the loss of its holders. The leader then steps down, and one in another region overwrites the record.
 func (l *leader) isBlockedByGate() bool {
-	stalledTicks := l.tickCount - max(l.lastRecordTick, l.electionTick)
 	lastIndex := l.getLastEntry().Index
-	if stalledTicks == 0 || stalledTicks%gateTimeoutTicks != 0 || lastIndex == l.state.Index {
+	if l.tickCount-max(l.lastRecordTick, l.electionTick) < 2*heartbeatTicks || lastIndex == l.state.Index {
+		l.lastProgressTick = l.tickCount
 		return false
 	}
+	// A voter that is catching up is not blocked.
+	var matchIndexSum uint64
+	for _, voter := range l.state.Configuration.Voters {
+		if voter.Region != l.self.Region {
+			matchIndexSum += l.node.GetMatchIndex(voter.RaftID)
+		}
+	}
+	if matchIndexSum != l.remoteMatchIndexSum {
+		l.remoteMatchIndexSum, l.lastProgressTick = matchIndexSum, l.tickCount
+	}
+	if l.tickCount-l.lastProgressTick < gateTimeoutTicks {
+		return false
+	}
+	l.lastProgressTick = l.tickCount
 	entries, _ := l.memory.Entries(l.state.Index+1, lastIndex+1, math.MaxUint64) // only applied entries are compacted
 	return slices.ContainsFunc(listGatedBatches(entries, l.state.Index), func(batch gatedBatch) bool {
 		home := l.state.Topology.FindNode(batch.Holders[0])
