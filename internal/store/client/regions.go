@@ -129,19 +129,25 @@ func (c *Client) fetchLocalState(ctx context.Context) *wire.LeaderState {
 // region. The nearest region then completes the batch, and each gets it once. A region with no healthy
 // node is skipped only while the others suffice and answer in time: it may just have returned.
 func (r *replication) addRegionalHolders(topology *wire.Topology, expected []*wire.Node) []*wire.Node {
-	isNeeded := func(node *wire.Node) bool {
-		missingCount := 1
-		if node.Region == r.client.location.Region {
-			missingCount = topology.ReplicationFactor - 1
-		}
-		for _, other := range expected {
-			if other.Region == node.Region {
-				missingCount--
+	home := r.client.location.Region
+	needsEveryRegion := slices.ContainsFunc(r.selectNodes(appendOverdue), r.client.location.IsRemote)
+	countCopies := func(region string) (count int) {
+		for _, holder := range expected {
+			if holder.Region == region {
+				count++
 			}
 		}
-		return missingCount > 0
+		return count
 	}
-	needsEveryRegion := slices.ContainsFunc(r.selectNodes(appendOverdue), r.client.location.IsRemote)
+	isNeeded := func(node *wire.Node) bool {
+		copyCount := 1
+		if node.Region == home {
+			copyCount = topology.GetHomeCopyCount()
+		} else if needsEveryRegion { // Any one of them must complete the batch, also if the home region is short of nodes.
+			copyCount = max(1, topology.ReplicationFactor-countCopies(home))
+		}
+		return countCopies(node.Region) < copyCount
+	}
 	for len(r.attempts) < maxAppendAttempts {
 		attempt := r.chooseLogNode(topology, expected, isNeeded)
 		if attempt.isSuspect && !topology.IsSafePlacement(expected, topology.GetMinBatchCopies()) {

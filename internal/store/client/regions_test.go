@@ -49,7 +49,7 @@ func writeValue(ctx context.Context, client kv.Store, key string, value []byte) 
 	})
 }
 
-// The client still reaches the leader, which still reaches every voter.
+// The client still reaches the leader, which still reaches every voter. Those may have the batch forwarded, which the client cannot see.
 func TestBatchInOneRegionDoesNotCommit(t *testing.T) {
 	runInRegion(t, 0, func(t *testing.T, f *regionalFixture) {
 		at, err := f.client.GetReadVersion(t.Context())
