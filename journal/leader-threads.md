@@ -129,7 +129,8 @@ round trip is short, the two are nearly equal:
 If one must go, it is early submission: it needs the other as its fallback, and makes a timeout during the append an
 unknown outcome. Commit 2c29826 removes it, and passed the simulation. It was not kept, because small clusters would
 be 5 to 9% slower in the model of separate machines. A protocol for several regions needs the notices again, but as a condition for
-appending a record, with the submission after the first copies. That is the time to replace both.
+appending a record, with the submission after the first copies. That is the time to replace both. It [has since
+joined them](one-round-trip.md#one-protocol).
 
 ## The range map in a flush
 

@@ -70,7 +70,6 @@ They also found [a range that kept a lost replica](bugs/range-confined-to-a-regi
 
 ## What stands in the way
 
-- A write takes two round trips, since its batch is durable before it is ordered. A prototype that holds the Raft append until the batch arrives, and lets followers conclude commits, took 18 / 21 ms in A.
-- The farthest region's holder is not in the order record, so its storage pulls missed slices from another region.
+- The figures above have two round trips for a write. It [now takes one](one-round-trip.md).
 - A region whose nodes have restarted votes again only once a leader admits them. If the leader's region is destroyed in that second, the cluster [needs an operator](bugs/region-lost-as-another-restarts.md). The status shows that time.
 - A key reservation lasts about 100 ms, which a retry from a far region can exceed. That was not measured, and neither were packet loss and limited bandwidth.
