@@ -212,6 +212,35 @@ func TestColdStartFindsTheOnlyCopiesOutsideTheHomeRegion(t *testing.T) {
 	})
 }
 
+// The first append that reaches the returning voters is far ahead of their logs and of their topology.
+func TestVoterThatIsFarBehindRefusesARecordWithoutWaitingForItsBatch(t *testing.T) {
+	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {
+		leader, absent := c.FindLeader(), c.listMachines("", 1)
+		for _, machine := range absent {
+			c.Network.SetIsolated(machine.Host, true)
+		}
+		for range 40 {
+			writeKey(t, c.client, "other")
+			time.Sleep(500 * time.Millisecond)
+		}
+		writeKey(t, c.client, "other")
+		c.destroyMachines(c.listMachines("", 2))
+		request := &kv.CommitRequest{Mutations: []kv.Mutation{kv.Set([]byte("held"), nil)}}
+		if at, err := c.client.GetRecentReadVersion(t.Context()); err == nil {
+			request.ReadVersion = at.Version
+		}
+		go func() { _, _ = c.client.Commit(t.Context(), request) }() // the next write follows its record
+		time.Sleep(5 * time.Millisecond)
+		for _, machine := range absent {
+			c.Network.SetIsolated(machine.Host, false)
+		}
+		writeKey(t, c.client, "key")
+		if current := c.FindLeader(); current != leader {
+			t.Errorf("%s leads, expected %s to stay", current.Name, leader.Name)
+		}
+	})
+}
+
 // The remote storage nodes are down, so the forwarded copies are the only ones outside region 0.
 func TestDrainWaitsForAForwardedBatch(t *testing.T) {
 	runSeparateRoles(t, func(t *testing.T, c *separateRoles) {

@@ -107,7 +107,14 @@ func (r *raftMember) releaseAppends() error {
 		g.held = nil
 	}
 	for len(g.held) > 0 {
+		// The log and the topology must include the entries that were stepped before.
+		if err := r.processReady(); err != nil {
+			return err
+		}
 		next := &g.held[0]
+		if term, err := r.memory.Term(next.message.GetIndex()); err != nil || term != next.message.GetLogTerm() {
+			next.message.Entries, next.batches = nil, nil // Raft refuses it, and the leader needs that answer to find this log's end
+		}
 		for len(next.batches) > 0 && r.mayAppend(next, next.batches[0]) {
 			next.batches = next.batches[1:]
 		}
@@ -123,11 +130,6 @@ func (r *raftMember) releaseAppends() error {
 		}
 		if err := r.stepMessage(released); err != nil {
 			return err
-		}
-		if len(g.held) > 0 { // The next batch may need the topology of the released entries.
-			if err := r.processReady(); err != nil {
-				return err
-			}
 		}
 	}
 	g.forwards = nil
