@@ -29,6 +29,12 @@ const (
 	// exclusiveConflictCount conflicts of an item's adds, each within the hold duration of the previous one, make
 	// it exclusive. One outside write causes up to two. If those sufficed, queues would keep each other exclusive.
 	exclusiveConflictCount int = 6
+	// A queue *escalates* after escalationConflictCount conflicts of adds on any busy items, each within
+	// escalationRoundCount groups' durations of the previous one: all its items are then exclusive. Its groups
+	// would otherwise abort at every outside write of one of them. That lasts for the hold duration, and for twice
+	// as long, up to maxConflictPeriod, whenever such a conflict follows its end within two hold durations.
+	escalationConflictCount int           = 3
+	escalationRoundCount    time.Duration = 12
 	// After a conflict, a queue expects another for holdRoundCount groups' durations. That time doubles, up
 	// to maxConflictPeriod, whenever the next conflict follows its end within the hold duration.
 	maxConflictPeriod time.Duration = 4 * time.Second
@@ -50,11 +56,28 @@ type itemUsage struct {
 	lastWrite  time.Time
 	// An assignment outlasts exclusiveUntil, because the groups in flight then would still abort outside adds.
 	exclusiveUntil, assignableUntil time.Time
-	// addConflictCount counts conflicts of groups that started after the previous one, at lastAddConflict.
-	addConflictCount int
-	lastAddConflict  time.Time
+	addConflicts                    conflictSeries
 	// publishedExpiry is that of the last assignment for the item's own queue's owner.
 	publishedExpiry time.Time
+}
+
+// conflictSeries counts aborted groups, each of which started after the previous abort, at lastTime.
+type conflictSeries struct {
+	count    int
+	lastTime time.Time
+}
+
+// recordConflict returns the count with a group that started at startTime, or 0 if that group does
+// not count. A gap above maxGap starts a new series.
+func (s *conflictSeries) recordConflict(startTime, now time.Time, maxGap time.Duration) (count int) {
+	if startTime.Before(s.lastTime) {
+		return 0
+	}
+	if now.Sub(s.lastTime) > maxGap {
+		s.count = 0
+	}
+	s.count, s.lastTime = s.count+1, now
+	return s.count
 }
 
 // Usage is the recent history of one queue on its owner. It is safe for concurrent use.
@@ -68,6 +91,10 @@ type Usage struct {
 	// conflictPeriod is the duration of the latest period that ends at conflictPeriodEnd.
 	conflictPeriod    time.Duration
 	conflictPeriodEnd time.Time
+	// addConflicts counts those of all busy items. The last escalation, of escalationPeriod, ends at escalationEnd.
+	addConflicts     conflictSeries
+	escalationPeriod time.Duration
+	escalationEnd    time.Time
 }
 
 // RecordUses records the actions of one call. isRepeated is true if it has recorded them before.
@@ -88,7 +115,7 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 		if item.lastWrite.Before(oldest) {
 			item.writeCount = 0
 		}
-		if !use.IsAdd {
+		if !use.IsAdd || now.Before(u.escalationEnd) {
 			u.markExclusive(item, now)
 		}
 		if !use.IsCheck {
@@ -110,17 +137,25 @@ func (u *Usage) RecordAddConflict(keyHash uint64, startTime time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	item, now := u.items[keyHash], time.Now()
-	if item == nil || startTime.Before(item.lastAddConflict) {
+	if item == nil {
 		return
 	}
-	if now.Sub(item.lastAddConflict) > u.holdDuration {
-		item.addConflictCount = 0
-	}
-	item.lastAddConflict = now
-	item.addConflictCount++
-	if item.addConflictCount >= exclusiveConflictCount {
+	if item.addConflicts.recordConflict(startTime, now, u.holdDuration) >= exclusiveConflictCount {
 		u.markExclusive(item, now)
 	}
+	sinceEnd := now.Sub(u.escalationEnd)
+	if item.writeCount < busyWriteCount || sinceEnd < 0 {
+		return
+	}
+	switch count := u.addConflicts.recordConflict(startTime, now, escalationRoundCount*u.groupDuration); {
+	case count > 0 && sinceEnd < 2*u.holdDuration:
+		u.escalationPeriod = min(2*u.escalationPeriod, maxConflictPeriod)
+	case count >= escalationConflictCount:
+		u.escalationPeriod = u.holdDuration
+	default:
+		return
+	}
+	u.escalationEnd = now.Add(u.escalationPeriod)
 }
 
 // RecordReadConflict records that an outside write aborted a group that started at startTime, and only read the item.
