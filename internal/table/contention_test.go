@@ -164,7 +164,7 @@ func TestEditsAndChecksOfAMerchantDoNotSpreadToFeeAccounts(t *testing.T) {
 			request := drawFeePayment(random)
 			switch merchant := &request.Actions[0]; random.IntN(100) {
 			case 0:
-				merchant.Update = compileUpdate("SET risk = :0", random.IntN(1000))
+				merchant.Update = compileUpdate("SET risk = :0 REMOVE closed_at", random.IntN(1000)) // It cannot be an add.
 				return makeSingleWrite(*merchant)
 			case 1:
 				merchant.Kind, merchant.Update = ActionConditionCheck, nil
@@ -180,6 +180,41 @@ func TestEditsAndChecksOfAMerchantDoNotSpreadToFeeAccounts(t *testing.T) {
 		counts = cluster.runPhase(t, clientCount, 200*time.Millisecond, drawFeePayment)
 		if counts.evaluationsPerCall > 1.05 || counts.forwardCount > int64(merchantCount)/2 {
 			t.Errorf("a second after the last edit, the counts are %+v, expected only direct adds", counts)
+		}
+	})
+}
+
+// Each put makes one merchant exclusive. A queue that kept adding to the others would abort at each of their puts.
+func TestPutsOfManyMerchantsDoNotKeepAbortingAQueue(t *testing.T) {
+	const clientCount, maxEvaluationsPerCall = 48, 1.5
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startBuiltInCluster(t)
+		cluster.createMarketplace(t)
+		drawTransfer := func(random *rand.Rand) *WriteRequest {
+			request := drawFeePayment(random)
+			request.Actions = request.Actions[:1]
+			for other := request.Actions[0]; len(request.Actions) < 2; other = drawFeePayment(random).Actions[0] {
+				if !other.Item.Equal(request.Actions[0].Item) {
+					request.Actions = append(request.Actions, other)
+				}
+			}
+			return request
+		}
+		drawWrite := func(random *rand.Rand) *WriteRequest {
+			request := drawTransfer(random)
+			if random.IntN(10) > 0 {
+				return request
+			}
+			merchant := request.Actions[0].Item.With("balance", toValue(random.Int()%1000))
+			return makeSingleWrite(Action{TableName: "accounts", Item: merchant})
+		}
+		cluster.runPhase(t, clientCount, time.Second, drawWrite)
+		if counts := cluster.runPhase(t, clientCount, 1500*time.Millisecond, drawWrite); counts.evaluationsPerCall > maxEvaluationsPerCall {
+			t.Errorf("beside puts, a call took %v evaluations", counts.evaluationsPerCall)
+		}
+		cluster.runPhase(t, clientCount, 1500*time.Millisecond, drawTransfer)
+		if counts := cluster.runPhase(t, clientCount, 200*time.Millisecond, drawTransfer); counts.forwardCount > int64(merchantCount) {
+			t.Errorf("after the last put, the counts are %+v, expected only direct adds", counts)
 		}
 	})
 }
@@ -228,7 +263,7 @@ func TestPayoutCommitsBesideTheAddsOfItsAccounts(t *testing.T) {
 		payout := &WriteRequest{Operation: TransactWriteItems}
 		for i := range merchantCount {
 			debit := makeCredit(formatID("merchant", i), -1)
-			debit.Update = compileUpdate("SET risk = :0 ADD balance :1", 1, -1)
+			debit.Update = compileUpdate("SET risk = :0 ADD balance :1 REMOVE closed_at", 1, -1) // It cannot be an add.
 			payout.Actions = append(payout.Actions, debit)
 		}
 		time.AfterFunc(100*time.Millisecond, func() { cluster.sendWrite(t, cluster.nodes[0], payout) })

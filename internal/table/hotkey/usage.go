@@ -33,6 +33,7 @@ const (
 	// escalationRoundCount groups' durations of the previous one: all its items are then exclusive. Its groups
 	// would otherwise abort at every outside write of one of them. That lasts for the hold duration, and for twice
 	// as long, up to maxConflictPeriod, whenever such a conflict follows its end within two hold durations.
+	// It pauses once the queue has had only adds for the hold duration.
 	escalationConflictCount int           = 3
 	escalationRoundCount    time.Duration = 12
 	// After a conflict, a queue expects another for holdRoundCount groups' durations. That time doubles, up
@@ -95,6 +96,8 @@ type Usage struct {
 	addConflicts     conflictSeries
 	escalationPeriod time.Duration
 	escalationEnd    time.Time
+	// lastEscalationCause is the time of its conflict, or of a later use that was not an add.
+	lastEscalationCause time.Time
 }
 
 // RecordUses records the actions of one call. isRepeated is true if it has recorded them before.
@@ -115,7 +118,10 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 		if item.lastWrite.Before(oldest) {
 			item.writeCount = 0
 		}
-		if !use.IsAdd || now.Before(u.escalationEnd) {
+		if !use.IsAdd {
+			u.lastEscalationCause = now
+		}
+		if !use.IsAdd || u.isEscalated(now) {
 			u.markExclusive(item, now)
 		}
 		if !use.IsCheck {
@@ -126,6 +132,10 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 		}
 		item.lastUse = now
 	}
+}
+
+func (u *Usage) isEscalated(now time.Time) bool {
+	return now.Before(u.escalationEnd) && now.Sub(u.lastEscalationCause) < u.holdDuration
 }
 
 func (u *Usage) markExclusive(item *itemUsage, now time.Time) {
@@ -144,7 +154,7 @@ func (u *Usage) RecordAddConflict(keyHash uint64, startTime time.Time) {
 		u.markExclusive(item, now)
 	}
 	sinceEnd := now.Sub(u.escalationEnd)
-	if item.writeCount < busyWriteCount || sinceEnd < 0 {
+	if item.writeCount < busyWriteCount || u.isEscalated(now) {
 		return
 	}
 	switch count := u.addConflicts.recordConflict(startTime, now, escalationRoundCount*u.groupDuration); {
@@ -155,7 +165,7 @@ func (u *Usage) RecordAddConflict(keyHash uint64, startTime time.Time) {
 	default:
 		return
 	}
-	u.escalationEnd = now.Add(u.escalationPeriod)
+	u.escalationEnd, u.lastEscalationCause = now.Add(u.escalationPeriod), now
 }
 
 // RecordReadConflict records that an outside write aborted a group that started at startTime, and only read the item.
