@@ -186,7 +186,7 @@ func TestEditsAndChecksOfAMerchantDoNotSpreadToFeeAccounts(t *testing.T) {
 
 // Each put makes one merchant exclusive. A queue that kept adding to the others would abort at each of their puts.
 func TestPutsOfManyMerchantsDoNotKeepAbortingAQueue(t *testing.T) {
-	const clientCount, maxEvaluationsPerCall = 48, 1.5
+	const clientCount, maxEvaluationsPerCall = 48, 1.15
 	synctest.Test(t, func(t *testing.T) {
 		cluster, _ := startBuiltInCluster(t)
 		cluster.createMarketplace(t)
