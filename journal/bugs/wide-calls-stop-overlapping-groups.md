@@ -8,6 +8,6 @@
 
 **Fix.** A call that only does not fit is not counted. It keeps its order, and the first call of a group always fits. The rate is now 682 to 687.
 
-**What remains.** Four groups in flight hold at most 1,020 adds, which is the rest of the gap. Calls with 60 adds make 1,400 a second, against 1,970 in 0.3.0. These runs have no CPU time, which would lower both.
+**The rest of the gap.** Four groups in flight held at most 1,020 adds. Commit `e061606d` lets a commit have as many adds as a group has actions. With 48 clients, half of whose calls are wide, 60 and 99 adds then both give 3,172 calls a second, which is one call per client and round trip. These runs have no CPU time.
 
 **Test.** `TestGroupsOverlapWhileWideCallsWait` in `internal/table`.

@@ -5,7 +5,7 @@
 //
 //   - An attempt (attempt.go) is one store transaction: read the tokens and items in one
 //     round, evaluate (evaluate.go), record the result (replay.go), commit. An update
-//     that only adds to numbers is submitted so that it does not conflict (add.go). One may use
+//     is submitted so that it conflicts only on its attribute paths (add.go, fields.go). One may use
 //     the result of an earlier action (reference.go).
 //   - A forward (forward.go) sends the call to the node that owns its contended item.
 //   - A queue (queue.go) runs the calls of one contended item as groups (group.go). A
