@@ -4,6 +4,10 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, unconvert, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # Released data is compressed with S2, so the package stays although it has a successor.
+      - linters: [staticcheck]
+        text: S2 is superseded
   settings:
     depguard:
       # Imports point down the package list in docs/develop/contributing.md.

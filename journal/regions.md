@@ -68,8 +68,35 @@ The target is 1.5 s without a commit in a healthy region. Runs of 100 to 500 see
 
 They also found [a range that kept a lost replica](bugs/range-confined-to-a-region.md). After these fixes (bb62d9b), 500 of 500 seeds passed, with stalls of 0.76 s at the median and 1.29 s at most. On real processes, the destruction of the leader's region as another returned stalled commits for 0.99 s, in one run.
 
+## On separate machines
+
+A quarter of the full size ran on 52 machines of 4 cores (6b6b2c1), with one replica in each region and 7.5 million accounts. The leader's region C was 12 ms from A and 50 from B, and those were 65 apart. Each link lost 0.05% of its packets and carried at most 2 Gbit/s. A bare round trip inside a region took 3 to 4 ms. Each figure is one run, with checked answers and no violation.
+
+| Clients in | Calls/s | Write, p50 / p99 ms | Read |
+|---|---|---|---|
+| A | 3,000; 15,000 | 36 / 78; 33 / 96 | 20 / 78; 20 / 58 |
+| B | 3,000; 15,000 | 74 / 160; 76 / 156 | 59 / 129; 61 / 131 |
+| Both | 137,500 | 74 / 193 | 60 / 168 |
+
+So a write takes its wide-area round trip plus 21 to 26 ms, of which three local round trips are about 10. The p99 is one to four wide-area round trips more. Lost packets are the probable cause, since one delays its whole connection; no run without loss tested that.
+
+Then all 12 machines of C were destroyed at 137,500 calls a second:
+
+| Time | Event |
+|---|---|
+| 0 | Commits stalled for 666 ms |
+| To 13 s | A backlog drained. 36,432 attempts were throttled, and 5 calls failed |
+| To 80 s | Two regions served the whole load, at 125 / 279 for a write |
+| 80 s | Ten new machines had started, and `lamina regions d a b --drain c` ran |
+| 90 s | The leader was in D, and the status said that any region could be lost |
+| 122 s | The status was healthy. No call failed during the replacement |
+
+`lamina verify --replicas-only` then found no mismatch in 41.7 million rows.
+
+**The backlog drained slowly because of the API nodes' slots.** All 2,048 were taken while a core was idle: at 120 ms a call, they allow 17,000 calls a second, against 13,750 offered. There are now 1,024 for each thread instead of 512. That run was not repeated.
+
 ## What stands in the way
 
 - The figures above have two round trips for a write. It [now takes one](one-round-trip.md).
 - A region whose nodes have restarted votes again only once a leader admits them. If the leader's region is destroyed in that second, the cluster [needs an operator](bugs/region-lost-as-another-restarts.md). The status shows that time.
-- A key reservation lasts about 100 ms, which a retry from a far region can exceed. That was not measured, and neither were packet loss and limited bandwidth.
+- A key reservation lasts about 100 ms, which a retry from a far region can exceed. That was not measured.
