@@ -7,18 +7,21 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
 )
 
-// This file is the callers' side of the queues. group.go is the other side.
+// This file is the callers' side of the queues. dispatcher.go is the other side.
 
 const (
 	// maxGroupWeight bounds the serial work, and so the duration, of one group. A call's
 	// weight is its number of actions.
 	maxGroupWeight = 4096
+	// maxOverlappingWeight applies instead where groups overlap. Smaller ones keep every step busy.
+	maxOverlappingWeight = maxQueueWeight / maxGroupsInFlight
 	// maxQueueWeight bounds a call's wait to a few groups.
 	maxQueueWeight = 3 * maxGroupWeight
 )
@@ -37,18 +40,20 @@ type queueSet struct {
 // queue holds the calls of the contended item whose KeyHash is id, and of the items assigned to it.
 type queue struct {
 	id uint64
+	// gate, unless it is nil, has the memory account of the node.
+	gate *admission.Gate
 	// ctx ends when the last call has left. Groups run under it, not under the deadline of
 	// a member: after an outage, the oldest member has almost no time left.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// wakeup receives a value when a call arrives.
+	// wakeup receives a value when arrivals reaches the length awaitedCount.
 	wakeup chan struct{}
 
 	// queueSet.mutex guards these. weight and memberCount include the running calls.
 	arrivals            []*member
 	weight, memberCount int
 	arrivalCount        uint64
-	pausedUntil         time.Time
+	awaitedCount        int
 }
 
 // member is a call's stay in a queue. The queue works on its own copy of the call, so
@@ -78,8 +83,8 @@ type member struct {
 	status              atomic.Uint32
 	// isAudited is call.wasAudited, for a caller that leaves early.
 	isAudited atomic.Bool
-	// done is closed when the queue no longer uses call.
-	done chan struct{}
+	// done is set when the queue no longer uses call.
+	done eventloop.Event
 }
 
 // The values of member.status.
@@ -93,7 +98,7 @@ const (
 )
 
 func newMember(c *call) *member {
-	m := &member{call: *c, request: *c.request, initialFailureCount: c.failureCount, done: make(chan struct{})}
+	m := &member{call: *c, request: *c.request, initialFailureCount: c.failureCount}
 	m.call.request, m.maxGroupSize = &m.request, maxGroupWeight
 	m.call.conflictHashes = slices.Clone(c.conflictHashes)
 	m.call.refusedAddHashes = slices.Clone(c.refusedAddHashes)
@@ -117,33 +122,34 @@ func (m *member) expose() bool {
 // executeCall keeps c in the queue of its route until it leaves the phase Queued.
 func (s *queueSet) executeCall(ctx context.Context, c *call) {
 	m := newMember(c)
-	q := s.addMember(c.route.QueueID, m)
+	q := s.addMember(c.route.QueueID, m, admission.FindGate(ctx))
 	if q == nil {
 		c.wasQueued = true
 		c.applyEvent(outcome.Stop, errQueueFull)
 		return
 	}
 	defer s.removeMember(q, m)
-	select {
-	case <-m.done:
+	endLoan := admission.LendTicket(ctx)
+	defer endLoan()
+	if m.done.Wait(ctx) {
 		m.call.request = c.request
 		*c = m.call
-	case <-ctx.Done():
-		if m.status.Swap(memberGone) == memberExposed {
-			c.applyEvent(outcome.NoReply, nil)
-		}
-		c.wasQueued, c.wasAudited = true, c.wasAudited || m.isAudited.Load()
-		c.applyEvent(outcome.Stop, ctx.Err())
+		return
 	}
+	if m.status.Swap(memberGone) == memberExposed {
+		c.applyEvent(outcome.NoReply, nil)
+	}
+	c.wasQueued, c.wasAudited = true, c.wasAudited || m.isAudited.Load()
+	c.applyEvent(outcome.Stop, ctx.Err())
 }
 
 // addMember returns the queue that m has joined, or nil if it is full.
-func (s *queueSet) addMember(queueID uint64, m *member) *queue {
+func (s *queueSet) addMember(queueID uint64, m *member, gate *admission.Gate) *queue {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	q := s.queues[queueID]
 	if q == nil {
-		q = &queue{id: queueID, wakeup: make(chan struct{}, 1)}
+		q = &queue{id: queueID, gate: gate, wakeup: make(chan struct{}, 1)}
 		q.ctx, q.cancel = context.WithCancel(context.Background())
 		s.queues[queueID] = q
 		go s.writer.newDispatcher(q).run()
@@ -157,7 +163,7 @@ func (s *queueSet) addMember(queueID uint64, m *member) *queue {
 	q.arrivals = append(q.arrivals, m)
 	q.weight += len(m.request.Actions)
 	q.memberCount++
-	q.wake()
+	q.wakeIfArrived()
 	return q
 }
 
@@ -172,11 +178,23 @@ func (s *queueSet) removeMember(q *queue, m *member) {
 	}
 }
 
-func (q *queue) wake() {
+func (q *queue) wakeIfArrived() {
+	if len(q.arrivals) < q.awaitedCount {
+		return
+	}
 	select {
 	case q.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+// awaitArrivals returns a channel that receives a value once takeArrivals would return arrivalCount members, or earlier.
+func (s *queueSet) awaitArrivals(q *queue, arrivalCount int) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.awaitedCount = arrivalCount
+	q.wakeIfArrived()
+	return q.wakeup
 }
 
 // takeArrivals returns the new members of q.
@@ -192,21 +210,6 @@ func (s *queueSet) countMembers(q *queue) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return q.memberCount
-}
-
-// pauseQueue asks a busy queue to start no group for duration.
-func (s *queueSet) pauseQueue(queueID uint64, duration time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if q := s.queues[queueID]; q != nil {
-		q.pausedUntil = time.Now().Add(duration)
-	}
-}
-
-func (s *queueSet) getPauseEnd(q *queue) time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return q.pausedUntil
 }
 
 func (s *queueSet) countCalls() (count int) {
