@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,9 +135,29 @@ func (t *overloadTracker) isOverloaded(id wire.NodeID, now time.Time) bool {
 	return endTimes != nil && now.Before((*endTimes)[id])
 }
 
+// selectOverloadTracker returns the tracker of the queue in which a node keeps a message of operations.
+func (q *readQueue) selectOverloadTracker(operations []*readOperation) *overloadTracker {
+	if slices.ContainsFunc(operations, func(operation *readOperation) bool { return !operation.IsScan }) {
+		return &q.overload
+	}
+	return &q.scanOverload
+}
+
+// isOverloadedForScans covers both queues of a node, since a scan may share a message with point reads.
+func (q *readQueue) isOverloadedForScans(id wire.NodeID, now time.Time) bool {
+	return q.overload.isOverloaded(id, now) || q.scanOverload.isOverloaded(id, now)
+}
+
 // GetReadQueues implements admission.Config.GetReadQueues.
 func (c *Client) GetReadQueues() admission.ReadQueues {
-	t := &c.reads.overload
+	shared, scans := c.reads.overload.getQueues(), c.reads.scanOverload.getQueues()
+	return admission.ReadQueues{
+		MessageCount: shared.MessageCount + scans.MessageCount, TotalWait: shared.TotalWait + scans.TotalWait,
+		BulkheadExcess: shared.BulkheadExcess + scans.BulkheadExcess,
+	}
+}
+
+func (t *overloadTracker) getQueues() admission.ReadQueues {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.endTimes.Load() != nil && len(t.copyCurrentLocked(time.Now())) == 0 {
@@ -166,23 +187,24 @@ func getBulkheadUse(operations []*readOperation) (use bulkheadUse) {
 // needsOverloadedRange reports whether one of operations has only overloaded replicas, apart from those that are down
 // and a minority of suspect ones. Bulk reads do not count, since they have their own windows.
 func (c *Client) needsOverloadedRange(operations []readOperation) bool {
-	if c.reads.overload.endTimes.Load() == nil {
+	if c.reads.overload.endTimes.Load() == nil && c.reads.scanOverload.endTimes.Load() == nil {
 		return false
 	}
 	topology, now := c.locator.GetTopology(), time.Now()
 	for i := range operations {
-		if !operations[i].IsBulk && c.isRangeOverloaded(topology, topology.FindRange(operations[i].Begin), now) {
+		if !operations[i].IsBulk && c.isRangeOverloaded(topology, &operations[i], now) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *Client) isRangeOverloaded(topology *wire.Topology, index int, now time.Time) bool {
+func (c *Client) isRangeOverloaded(topology *wire.Topology, operation *readOperation, now time.Time) bool {
 	var overloadedCount, otherCount int
 	var other *wire.Node
-	for _, id := range topology.Ranges[index].Replicas {
-		if node := topology.FindNode(id); c.reads.overload.isOverloaded(id, now) {
+	for _, id := range topology.Ranges[topology.FindRange(operation.Begin)].Replicas {
+		isOverloaded := c.reads.overload.isOverloaded(id, now) || (operation.IsScan && c.reads.scanOverload.isOverloaded(id, now))
+		if node := topology.FindNode(id); isOverloaded {
 			overloadedCount++
 		} else if node != nil && !node.IsDown && !c.location.IsRemote(node) {
 			other, otherCount = node, otherCount+1

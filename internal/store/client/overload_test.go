@@ -80,6 +80,17 @@ type readSeries struct {
 func (s *readSeries) sendReads(
 	f *fixture, gate *admission.Gate, kind admission.Kind, prefix string, rate int, duration time.Duration,
 ) {
+	s.sendCalls(f, gate, kind, rate, duration, func(ctx context.Context, index int) error {
+		key := fmt.Appendf([]byte(prefix), "%03d-%d", index*7919%1000, index)
+		_, _, err := f.client.GetCapabilities().FreshReader.GetFresh(ctx, [][]byte{key})
+		return err
+	})
+}
+
+func (s *readSeries) sendCalls(
+	f *fixture, gate *admission.Gate, kind admission.Kind, rate int, duration time.Duration,
+	read func(ctx context.Context, index int) error,
+) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for index := range rate * int(duration.Seconds()) {
@@ -93,8 +104,7 @@ func (s *readSeries) sendReads(
 			ticket.SetOperation(int(kind), kind)
 			err := ticket.Start(ctx, start, false)
 			if err == nil {
-				key := fmt.Appendf([]byte(prefix), "%03d-%d", index*7919%1000, index)
-				_, _, err = f.client.GetCapabilities().FreshReader.GetFresh(ticket, [][]byte{key})
+				err = read(ticket, index)
 			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -24,20 +24,25 @@ func (t *operationTimer) recordOperations(count int, elapsed time.Duration) {
 	t.meanNanoseconds.Store((mean*meanWindow + int64(elapsed)) / int64(meanWindow+count))
 }
 
-// choosePartSize returns how many operations of a call one goroutine should execute.
-func (t *operationTimer) choosePartSize(operationCount int) int {
-	mean := time.Duration(t.meanNanoseconds.Load())
-	if mean < slowOperationTime {
-		return operationCount
+// planExecution returns how many operations of a call one goroutine should execute. A call that computes
+// takes maxPartCount slots. One that waits for the disk takes a slot for each part, so the count of
+// concurrent disk reads does not depend on the size of the calls.
+func (t *operationTimer) planExecution(call *readCall) (partSize int, slotCount int64) {
+	operationCount, mean := len(call.operations), time.Duration(t.meanNanoseconds.Load())
+	if hasFailedOnLoop := call.results != nil; hasFailedOnLoop {
+		mean = max(mean, slowOperationTime)
 	}
-	return max(int(targetPartTime/mean), (operationCount+maxPartCount-1)/maxPartCount)
+	if mean < slowOperationTime || operationCount == 0 {
+		return operationCount, maxPartCount
+	}
+	partSize = max(int(targetPartTime/mean), (operationCount+maxPartCount-1)/maxPartCount)
+	return partSize, int64((operationCount + partSize - 1) / partSize)
 }
 
 // executeConcurrently sets w.response. A call carries the reads of many clients, and in sequence
 // each would wait for the disk reads of all the others. While operations are slow, the call is
 // therefore divided into parts, whose disk reads overlap.
-func (w *readWorker) executeConcurrently(call readCall) error {
-	partSize := w.reader.timer.choosePartSize(len(call.operations))
+func (w *readWorker) executeConcurrently(call readCall, partSize int) error {
 	if partSize >= len(call.operations) {
 		return w.executeTimed(call, maxResponseBytes)
 	}

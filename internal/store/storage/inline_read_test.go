@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -78,6 +79,37 @@ func TestResultsKeepTheirOrderAroundAColdRead(t *testing.T) {
 	})
 }
 
+func TestLoopDefersOnlyColdReads(t *testing.T) {
+	runScenario(t, func(h *harness, n *testNode) {
+		h.commitMutations(parseSet("b=cold"))
+		h.runIdleTicks(0)
+		n.stop()
+		n = h.startNode(n.config.ID, n.config.FS)
+		version := h.commitMutations(parseSet("a=hot"))
+		h.runIdleTicks(0)
+		hot, cold := newGet(version, []byte("a")), newGet(version, []byte("b"))
+		scan := newScan(version, kv.Range{Begin: []byte("b"), End: []byte("c")}, 1, false)
+		expectResponse := func(expected []byte, operations ...wire.ReadOperation) {
+			h.t.Helper()
+			var request []byte
+			for _, operation := range operations {
+				operation.MayDefer = true
+				request = operation.Append(request)
+			}
+			actual, err := h.client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, request)
+			if err != nil || !bytes.Equal(actual, expected) {
+				h.t.Errorf("response %q and error %v, expected %q", actual, err, expected)
+			}
+		}
+		deferred := wire.AppendReadStatus(nil, wire.ReadDeferred)
+		expectResponse(slices.Concat(deferred, wire.AppendReadValue(nil, []byte("hot")), deferred), cold, hot, scan)
+		expectResponse(slices.Concat(deferred, deferred), cold, scan)
+		n.expectWorkerReads(0)
+		n.expectStatus(version, "b", wire.ReadValue)
+		n.expectWorkerReads(1)
+	})
+}
+
 // A damaged sector fails only after the disk's retries, and the loop must not wait for those.
 func TestLoopServesReadsWhileAReadOfATableFails(t *testing.T) {
 	runScenario(t, func(h *harness, n *testNode) {
@@ -120,11 +152,9 @@ func TestWorkerWaitsForAnExecutionSlot(t *testing.T) {
 		n.stop()
 		n = h.startNode(n.config.ID, n.config.FS)
 		version, slots := h.commitMutations(parseSet("a=buffered")), n.reader.Load().smallSlots
-		for range cap(slots) {
-			slots <- struct{}{}
-		}
+		requireNoError(h.t, slots.Acquire(h.t.Context(), countSlots()))
 		startTime := time.Now()
-		time.AfterFunc(time.Second, func() { <-slots })
+		time.AfterFunc(time.Second, func() { slots.Release(maxPartCount) })
 		for _, key := range []string{"a", "b"} {
 			n.expectStatus(version, key, wire.ReadValue)
 			if hasWaited := time.Since(startTime) >= time.Second; hasWaited != (key == "b") {

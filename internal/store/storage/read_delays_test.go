@@ -16,10 +16,8 @@ func TestResponseReportsTheWaitForAThread(t *testing.T) {
 		n := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20)
 		n.commitStep(nil)
 		slots := n.worker.reader.smallSlots
-		for range cap(slots) {
-			slots <- struct{}{}
-		}
-		time.AfterFunc(executionWait, func() { <-slots })
+		requireNoError(t, slots.Acquire(t.Context(), countSlots()))
+		time.AfterFunc(executionWait, func() { slots.Release(maxPartCount) })
 		requireNoError(t, n.worker.executeRequest(new(newGet(n.version, []byte("key"))).Append(nil)))
 		_, remaining, err := wire.DecodeReadResult(n.worker.response)
 		requireNoError(t, err)

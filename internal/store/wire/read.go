@@ -12,13 +12,16 @@ type ReadOperation struct {
 	IsScan  bool
 	// IsBulk marks a costly operation, which yields to the others. It is equal within a request.
 	IsBulk bool
+	// MayDefer permits the result ReadDeferred. It is equal within a request.
+	MayDefer bool
 	// RangeRead of a scan has 0 < ByteLimit <= MaxScanBytes.
 	kv.RangeRead
 }
 
 // Append adds o to an encoded list of operations.
 func (o *ReadOperation) Append(buffer []byte) []byte {
-	buffer = appendBytes(appendBool(appendBool(appendUint(buffer, o.Version), o.IsScan), o.IsBulk), o.Begin)
+	buffer = appendBool(appendBool(appendBool(appendUint(buffer, o.Version), o.IsScan), o.IsBulk), o.MayDefer)
+	buffer = appendBytes(buffer, o.Begin)
 	if !o.IsScan {
 		return buffer
 	}
@@ -29,7 +32,7 @@ func (o *ReadOperation) Append(buffer []byte) []byte {
 func DecodeReadOperations(operations []ReadOperation, input []byte) ([]ReadOperation, error) {
 	d := decoder{input: input}
 	for d.hasMore() {
-		o := ReadOperation{Version: d.readVersion(), IsScan: d.readBool(), IsBulk: d.readBool()}
+		o := ReadOperation{Version: d.readVersion(), IsScan: d.readBool(), IsBulk: d.readBool(), MayDefer: d.readBool()}
 		o.Begin = d.readBytes()
 		if o.IsScan {
 			o.End, o.RowLimit, o.ByteLimit, o.Reverse = d.readBytes(), int(d.readUint()), int(d.readUint()), d.readBool()
@@ -57,6 +60,9 @@ const (
 	ReadBusy
 	// ReadBehind means that the node has not reached the version yet.
 	ReadBehind
+	// ReadDeferred means that the operation needs the disk, for which the others of its request have not waited.
+	// The node has usually started the disk read, so the client repeats the operation there, without MayDefer.
+	ReadDeferred
 )
 
 // ReadResult answers one ReadOperation. A response has one per operation, in order.
