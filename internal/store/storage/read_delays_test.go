@@ -26,3 +26,28 @@ func TestResponseReportsTheWaitForAThread(t *testing.T) {
 		}
 	})
 }
+
+func TestLoopReportsTheWaitOfQueuedWorkers(t *testing.T) {
+	runScenario(t, func(h *harness, n *testNode) {
+		const startWait = 30 * time.Millisecond
+		version, queue := h.commitMutations(parseSet("a=value")), &n.reader.Load().startQueue
+		expectWait := func(expected time.Duration) {
+			h.t.Helper()
+			request := new(newGet(version, []byte("a"))).Append(nil)
+			response, err := h.client.Call(h.t.Context(), getAddress(n.config.ID), wire.MethodRead, request)
+			requireNoError(h.t, err)
+			_, remaining, err := wire.DecodeReadResult(response)
+			if actual := wire.DecodeReadDelays(remaining).ExecutionWait; err != nil || actual != expected {
+				h.t.Errorf("a wait of %v and error %v, expected %v", actual, err, expected)
+			}
+		}
+		first, second := queue.addCall(), queue.addCall()
+		time.Sleep(startWait)
+		queue.removeCall(first)
+		expectWait(startWait)
+		queue.removeCall(second)
+		queue.addCall()
+		expectWait(0)
+		n.expectWorkerReads(0)
+	})
+}

@@ -3,7 +3,7 @@ package wire
 import "time"
 
 // ReadDelays are the waits of a read message at a storage node. They follow the last
-// ReadResult of a response, unless the event loop has answered it or it is a bulk read.
+// ReadResult of a response, unless they are 0. An event loop reports the current wait of the node's workers.
 type ReadDelays struct {
 	// VersionWait is for the node to apply the version, and ExecutionWait for a free thread.
 	VersionWait, ExecutionWait time.Duration
