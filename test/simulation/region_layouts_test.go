@@ -49,6 +49,7 @@ func TestGrowthToThreeRegions(t *testing.T) {
 	runSeeds(t, max(1, *regionSeedCount/2), func(t *testing.T, seed uint64) {
 		options := storetest.Options{NodeCount: []int{5, 3, 6}[seed%3]}
 		runOnLayout(t, seed, options, newBackupCheck(seed), func(r *randomRun) {
+			r.createProbeTable()
 			r.SetRoundTrips(drawElement(r, regionRoundTrips))
 			r.splitRanges()
 			r.hasLatentCorruption = true
@@ -104,12 +105,22 @@ func (r *randomRun) restartAPINode(node *apiNode, region string) {
 	node.startProcess()
 }
 
+// setRegionsDuringFaults may also inject no fault, and then requires that commits continue.
 func (r *randomRun) setRegionsDuringFaults(request wire.RegionsRequest) {
 	r.logEvent("set the regions %+v", request)
-	r.SetRegions(request)
 	if r.drawChance(60) {
+		r.SetRegions(request)
 		time.Sleep(r.drawDuration(10*time.Millisecond, 3*time.Second))
 		r.injectOverlappingFaults()
+		return
+	}
+	stopProbe := r.startProbe(r.apiNodes[0])
+	r.SetRegions(request)
+	r.waitUntilHealthy()
+	stall := stopProbe()
+	r.t.Logf("regions %v: commits stalled for %v", request.Regions, stall)
+	if stall > maxRegionStall {
+		r.t.Errorf("the stall exceeds %v", maxRegionStall)
 	}
 }
 
