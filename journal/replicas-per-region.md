@@ -17,6 +17,7 @@ The topology records three regions, each with a count of replicas (38250c4e). Th
 | A surplus replica | It leaves the region that has too many | Removing first those that are not current, as with three replicas: a move in one region would discard the intact disks of an absent one |
 | The majority of a digest | More than half of the replicas that have a vote, and at least two | More than half of all replicas: after growth from three to six, three are copies with no vote, so nothing could be outvoted |
 | Throttling | The worst third of a range's replicas is ignored | Ignoring one lets a slow region throttle 2, 2, 2. Ignoring a region's count lets 2, 2, 0 run on one region |
+| Full disks | Ignored while the other replicas suffice for trimming | The rule for throttling: two full disks stopped all writes beside a witness, although two failed nodes did not (seed 37086) |
 | Default | 1, 1, 1, or 2, 2, 0 if a region has no storage node | 2, 2, 2 doubles disk and storage CPU, and tolerates no more regions |
 
 **Beside a witness, the limit of 1.5 s on a stall does not hold for one case:** a full region is destroyed just as the other returns. That one has the only replicas, and must first replay its absence. Two such seeds stalled for 1.6 s, and a longer absence takes longer. `TestLayoutsOfRegions` requires there that commits resume within 30 s, and that nothing is lost.
@@ -36,6 +37,8 @@ A client in the witness took 171 ms for a write instead of 72, so the status war
 A region with no replica of a range gets one learner first, and the others copy from that. In `TestRangeEntersARegionOnce` with 10 MB, the bytes between regions were 0.02 times the data for a second replica in each region, and 1.06 times for three replicas in a former witness.
 
 One run on real processes, with no delay between them, started from a cluster of release 0.3.0 with 400,000 accounts. Under 1,000 calls a second it got a region by a rolling restart, grew to 1, 1, 1 and to 2, 2, 2, lost its leader's region, replaced that under a new name, became 2, 2, 0, lost and replaced a full region under its name, and returned to one region. None of 248,054 attempts was refused, no answer was wrong, and the longest stall was 218 ms.
+
+In the simulation, a change of the regions with no fault stalled commits for at most 0.41 s in 79 runs.
 
 ## What failed
 

@@ -57,6 +57,9 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 		}
 		slices.SortFunc(signals, compareSignals)
 		index := max(0, len(signals)-1-countIgnoredReplicas(len(signals)))
+		if math.IsInf(signals[index].pressure, 1) {
+			index = c.skipFullReplicas(signals, index)
+		}
 		for index > 0 && isRecovering(signals[index]) {
 			index--
 		}
@@ -74,6 +77,21 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 		}
 	}
 	return result
+}
+
+// skipFullReplicas returns the index of the worst of the sorted signals with disk space, if those replicas suffice
+// to trim the log, and otherwise fullIndex. The full ones then cost no more than if they had failed.
+func (c *cluster) skipFullReplicas(signals []signal, fullIndex int) int {
+	var ids []wire.NodeID
+	for _, s := range signals {
+		if !math.IsInf(s.pressure, 1) {
+			ids = append(ids, s.node.ID)
+		}
+	}
+	if c.hasExtraReplicas() && len(ids) >= minDurableCopies && (c.Topology.HasWitness() || !c.isInOneDomain(ids)) {
+		return len(ids) - 1
+	}
+	return fullIndex
 }
 
 // countFollowingNodes omits the nodes of a witness, which may have the storage role.

@@ -254,3 +254,23 @@ func TestCommitsAreThrottledUnlessTwoRegionsKeepUp(t *testing.T) {
 		}
 	}
 }
+
+func TestFullDisksRefuseCommitsOnlyIfTheOtherReplicasCannotTrim(t *testing.T) {
+	for _, test := range []struct {
+		layout    string
+		full      []wire.NodeID
+		isRefused bool
+	}{
+		{"0=2 1=2 2=0", []wire.NodeID{1, 4, 7}, false},
+		{"0=2 1=2 2=0", []wire.NodeID{1, 4, 7, 2}, true},
+		{"0=2 1=2 2=2", []wire.NodeID{1, 4, 7, 2}, false},
+		{"0=2 1=2 2=2", []wire.NodeID{1, 4, 7, 2, 5, 8}, true},
+	} {
+		m := newLayoutModel(t, test.layout)
+		m.editReportsOf(func(report *wire.Report) { report.DiskFreeBytes = 0 }, test.full...)
+		m.runFor(planInterval)
+		if admission := m.admission.Admission; (admission.ShedPercent == 100) != test.isRefused {
+			t.Errorf("%+v: the admission is %+v", test, admission)
+		}
+	}
+}
