@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -101,7 +102,7 @@ func (r *OrderRelay) serveLocked() {
 		r.retainedBytes -= r.parts[0].Records.GetSize()
 		r.parts[0], r.parts = retainedPart{}, r.parts[1:]
 	}
-	r.subscriptions.Serve(r.findPart)
+	r.subscriptions.Serve(r.findPart, math.MaxInt) // A group is small, and shares the retained parts.
 }
 
 // findPart may return records that the subscriber has, since that accepts only the successor of its last.

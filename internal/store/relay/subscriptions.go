@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -50,10 +51,13 @@ func (s *Subscriptions) Count() int { return len(s.open) }
 
 // Serve sends each subscriber the records that it lacks, and ends the subscriptions that are over.
 // Subscribers at the same version share one Part, which is compressed once.
-func (s *Subscriptions) Serve(findPart FindPartFunc) {
+//
+// It serves the most current subscribers first, and stops after about maxBytes. It then returns true, and must be called again.
+func (s *Subscriptions) Serve(findPart FindPartFunc, maxBytes int) (hasBacklog bool) {
 	if len(s.open) == 0 {
-		return
+		return false
 	}
+	slices.SortFunc(s.open, func(x, y *subscription) int { return cmp.Compare(y.after, x.after) })
 	var last Part
 	var lastAfter kv.Version
 	findSharedPart := func(after kv.Version) (Part, error) {
@@ -67,11 +71,16 @@ func (s *Subscriptions) Serve(findPart FindPartFunc) {
 		return part, err
 	}
 	now := time.Now()
-	s.open = slices.DeleteFunc(s.open, func(open *subscription) bool { return open.sendParts(findSharedPart, now) })
+	s.open = slices.DeleteFunc(s.open, func(open *subscription) bool { return open.sendParts(findSharedPart, now, &maxBytes) })
+	return maxBytes <= 0
 }
 
-func (s *subscription) sendParts(findPart FindPartFunc, now time.Time) (hasEnded bool) {
+// sendParts subtracts what it sends from remainingBytes.
+func (s *subscription) sendParts(findPart FindPartFunc, now time.Time, remainingBytes *int) (hasEnded bool) {
 	for s.sentByteCount < wire.SubscriptionBytes {
+		if *remainingBytes <= 0 {
+			return false
+		}
 		part, err := findPart(s.after)
 		switch {
 		case errors.Is(err, ErrTrimmed):
@@ -89,6 +98,7 @@ func (s *subscription) sendParts(findPart FindPartFunc, now time.Time) (hasEnded
 			return true
 		}
 		s.after, s.sentByteCount = part.Version, s.sentByteCount+part.Records.GetSize()
+		*remainingBytes -= part.Records.GetSize()
 	}
 	s.reply.Send(wire.SubscribeEnd{}.Encode())
 	return true

@@ -71,6 +71,8 @@ type raftMember struct {
 	minCandidateLog membership.LogPosition
 	leader          *leader // nil unless this node leads
 	subscriptions   relay.Subscriptions
+	// hasUnservedSubscriber means that serveSubscriptions is due.
+	hasUnservedSubscriber bool
 }
 
 // generateID returns a random id that is not reserved by the Raft library and

@@ -9,7 +9,12 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-const maxPartBytes = 256 << 10
+const (
+	maxPartBytes = 256 << 10
+	// maxServedBytes take a few milliseconds to copy and compress. Raft's messages are then
+	// handled again, so subscribers that catch up delay neither a commit nor a heartbeat for longer.
+	maxServedBytes = 1 << 20
+)
 
 func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 	request, err := wire.DecodeSubscribeRequest(payload)
@@ -20,7 +25,7 @@ func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 				return
 			}
 			r.subscriptions.Add(request, reply)
-			r.serveSubscriptions()
+			r.hasUnservedSubscriber = true
 		})
 	}
 	if err != nil {
@@ -28,7 +33,19 @@ func (s *Sequencer) handleSubscribe(payload []byte, reply rpc.Reply) {
 	}
 }
 
-func (r *raftMember) serveSubscriptions() { r.subscriptions.Serve(r.findPart) }
+func (r *raftMember) serveSubscriptions() {
+	r.hasUnservedSubscriber = r.subscriptions.Serve(r.findPart, maxServedBytes)
+}
+
+// serveBacklog ends a turn. It requests another if a subscriber still lacks records.
+func (r *raftMember) serveBacklog() {
+	if r.hasUnservedSubscriber {
+		r.serveSubscriptions()
+	}
+	if r.hasUnservedSubscriber {
+		r.turnJob.Schedule()
+	}
+}
 
 // findPart is a relay.FindPartFunc.
 func (r *raftMember) findPart(after kv.Version) (relay.Part, error) {

@@ -47,7 +47,10 @@ func startStoreNodes(identity *pki.Identity, layout *relay.Layout) ([]*subscribe
 			transport: transport, voter: getVoterAddress(1 + index%(voterCount-1)),
 			parent: layout.FindOrderRelay(node.ID, voters),
 		}
-		if relays[node.Address] {
+		if s.parent != "" && !*hasLeaves {
+			continue
+		}
+		if relays[node.Address] && *hasLeaves {
 			s.relay = new(relay.OrderRelay)
 			s.relay.Serve(server, func() uint64 { return 0 })
 		}
