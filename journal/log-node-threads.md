@@ -6,18 +6,19 @@ On separate machines at 1,400,000 calls a second, a log node's one loop was 62 t
 idled. An append took 22 ms with a sync of 0.8. Busy clients send at the same instants, so the loop's work comes in
 bursts, and an append waits for most of its burst. Log nodes are also the proxies, whose calls waited there too.
 
-The profile of one such node, as shares of its CPU time:
+The profile of one such node at an offered 1,830,000, as shares of its CPU time:
 
 | Work | Share |
 |---|---|
-| Compressing pushes | 18% |
-| Compressing again in the link: a relayed push, which was compressed already, and the rare direct one | 9% |
+| Compressing pushes | 24% |
+| Compressing a relayed push a second time, in the link | 2% |
 | Decompressing batches | 6% |
-| Decompressing in the link: batches that the client's link had compressed a second time | 3% |
+| Decompressing in the link: batches that the client's link had compressed a second time | 1% |
 | Cutting batches | 16% |
 | Encrypting and writing to sockets | 13% |
+| Serving pulls, on goroutines | 5% |
 
-A proxy also decompressed each submission and compressed it again.
+That node was no proxy. A proxy also decompressed each submission and compressed it again.
 
 ## Options
 
@@ -55,7 +56,7 @@ The host withheld 4 to 7 cores during the first pair, which overloaded the clust
 
 So the busiest loop has half the load, and the wake-ups and the moves between caches cost a fifth more CPU time. This
 cluster is too small for relays. The second compression of relayed pushes, and that of proxied calls, are therefore not
-in these figures, and their gain is known only from the profile above.
+in these figures. The first was 2% of the profile above, and the second has no measurement.
 
 ## What stands in the way
 
