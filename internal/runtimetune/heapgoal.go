@@ -2,9 +2,7 @@ package runtimetune
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"slices"
 	"time"
 )
@@ -27,32 +25,13 @@ func LimitHeapGrowth() {
 	}
 	debug.SetGCPercent(minGrowthPercent)
 	if IsEnabled() {
-		(&heapGoal{percent: minGrowthPercent}).watchNextCollection()
+		followCollections(minGrowthPercent, new(heapGoal).choosePercent)
 	}
 }
 
 type heapGoal struct {
 	// peaks has the samples of the last peakLifetime that no later one has reached, oldest first.
-	peaks   []heapSample
-	percent int
-}
-
-type heapSample struct {
-	time      time.Time
-	liveBytes uint64
-}
-
-// watchNextCollection relies on a cleanup, because a timer would wake an idle process.
-func (g *heapGoal) watchNextCollection() {
-	runtime.AddCleanup(new(*byte), func(g *heapGoal) {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(live)
-		if percent := g.choosePercent(heapSample{time.Now(), live[0].Value.Uint64()}); percent != g.percent {
-			g.percent = percent
-			debug.SetGCPercent(percent)
-		}
-		g.watchNextCollection()
-	}, g)
+	peaks []heapSample
 }
 
 // choosePercent returns the GOGC with which the heap goal is at most that of the recent peak.
