@@ -1,18 +1,13 @@
 package sequencer
 
 import (
-	"cmp"
-	"encoding/json"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/rpc"
-	"github.com/beacon-ledger/lamina/internal/store/ranking"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -26,16 +21,8 @@ import (
 // The gate delays the append, which Raft tolerates like any slow message. It would not suffice to delay the
 // acknowledgement: a voter that is elected commits its whole log, and forced recovery does too.
 
-const (
-	// forwardDelayTicks is how long a batch may follow its record before a holder is asked to forward it.
-	forwardDelayTicks int = 2
-	// forwardRetryTicks covers that request's round trip.
-	forwardRetryTicks int = int(wire.MaxRegionRoundTrip / tickInterval)
-	// maxForwardCount bounds the batches that are requested at one time.
-	maxForwardCount int = 256
-	// gateTimeoutTicks is how long a leader waits for a record that voters may be unable to append.
-	gateTimeoutTicks int = 80
-)
+// gateTimeoutTicks is how long a leader waits for a record that voters may be unable to append.
+const gateTimeoutTicks int = 80
 
 // appendGate holds a follower's MsgApp messages until their batches have arrived.
 type appendGate struct {
@@ -60,8 +47,6 @@ type gatedBatch struct {
 	*wire.OrderedBatch
 	entryIndex uint64
 }
-
-type forwardAttempt struct{ tick, count int }
 
 // listGatedBatches returns the batches with commits and an unlisted holder in the entries after commitIndex.
 func listGatedBatches(entries []*raftpb.Entry, commitIndex uint64) (batches []gatedBatch) {
@@ -164,79 +149,27 @@ func (r *raftMember) mayAppend(held *heldAppend, batch gatedBatch) bool {
 	if batch.entryIndex <= r.gate.commit.Index {
 		return true
 	}
-	// A draining log node stays only for the batches of one more transaction lifetime, so an older topology proves no copy.
+	// mayHoldCopy could miss a drain that began over a transaction lifetime before the batch.
+	isTopologyStale := !r.isLeaderNew() && batch.Version > r.state.Version+wire.VersionsIn(kv.TransactionLifetime)
 	home := r.state.Topology.FindNode(batch.Holders[0])
-	if home == nil || batch.Version > r.state.Version+wire.VersionsIn(kv.TransactionLifetime) {
+	if home == nil || isTopologyStale {
 		return false
 	}
 	senderRegion, isSenderFound := r.findVoterRegion(held.message.GetFrom())
 	return home.Region == r.self.Region || (isSenderFound && senderRegion != home.Region) ||
-		r.earlyBatches.hasCopyOutside(batch.ID, r.state.Topology, home.Region)
+		r.earlyBatches.hasCopy(batch.ID, r.state.Topology, func(node *wire.Node) bool {
+			return node.Region != home.Region && r.mayHoldCopy(node, batch)
+		})
 }
 
-// requestOverdueBatches asks for the batches whose client has failed or is slow, or whose notice was lost.
-func (r *raftMember) requestOverdueBatches() {
-	g := &r.gate
-	if g.lastScanTick == r.tickCount {
-		return
-	}
-	g.lastScanTick = r.tickCount
-	previous := g.forwards
-	g.forwards = map[wire.BatchID]forwardAttempt{}
-	for i := 0; i < len(g.held) && r.tickCount-g.held[i].arrivalTick > forwardDelayTicks; i++ {
-		for _, batch := range g.held[i].batches {
-			if len(g.forwards) == maxForwardCount {
-				return
-			}
-			if r.mayAppend(&g.held[i], batch) {
-				continue
-			}
-			attempt := previous[batch.ID]
-			if attempt.count == 0 || r.tickCount-attempt.tick >= forwardRetryTicks {
-				r.requestBatch(batch, attempt.count)
-				attempt = forwardAttempt{r.tickCount, attempt.count + 1}
-			}
-			g.forwards[batch.ID] = attempt
-		}
-	}
+// mayHoldCopy reports whether node will stay in the cluster for as long as batch is needed. A draining node stays for one
+// transaction lifetime after a leader first sees it drain. That covers a listed node, and any under a new leader.
+func (r *raftMember) mayHoldCopy(node *wire.Node, batch gatedBatch) bool {
+	return node.HasRole(wire.RoleLog) && (!node.IsDraining || r.isLeaderNew() || slices.Contains(batch.Holders, node.ID))
 }
 
-// requestBatch asks the holders in turn to forward batch, first to the log nodes of this region.
-// wire.Node.IsDown only orders the targets, because it cannot change while no record commits.
-func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
-	topology := r.state.Topology
-	var sources, targets []*wire.Node
-	for _, id := range batch.Holders {
-		if node := topology.FindNode(id); node != nil {
-			sources = append(sources, node)
-		}
-	}
-	for _, index := range rand.Perm(len(topology.Nodes)) {
-		if node := &topology.Nodes[index]; len(sources) > 0 && node.AcceptsBatches() && node.Region != sources[0].Region {
-			targets = append(targets, node)
-		}
-	}
-	if len(targets) == 0 {
-		return
-	}
-	const nearAttemptCount = 3
-	rankTarget := func(node *wire.Node) int {
-		if attemptCount >= nearAttemptCount {
-			return 0
-		}
-		return ranking.CombineFlags(node.IsDown, node.Region != r.self.Region, slices.Contains(batch.Holders, node.ID))
-	}
-	target := slices.MinFunc(targets, func(a, b *wire.Node) int { return cmp.Compare(rankTarget(a), rankTarget(b)) })
-	request, _ := json.Marshal(wire.ForwardBatchRequest{ID: batch.ID, Target: target.ID}) // cannot fail
-	r.metrics.forwardRequests.Inc()
-	s, source := r.Sequencer, sources[attemptCount%len(sources)]
-	s.config.Client.Start(source.Address, rpc.Method(wire.ForwardBatch), request, func(payload []byte, err error) {
-		notice := wire.DurableNotice{ID: batch.ID}
-		if err == nil && json.Unmarshal(payload, &notice.AppendResponse) == nil {
-			s.recordNotices(notice)
-		}
-	})
-}
+// isLeaderNew reports whether this follower has applied no entry of its leader. That leader's placement has not started.
+func (r *raftMember) isLeaderNew() bool { return r.state.Term < r.gate.commit.Term }
 
 // getGatedRegion returns the leader's region if every majority that can commit the next record has a voter outside it, or else "".
 func (l *leader) getGatedRegion() string {
