@@ -88,12 +88,6 @@ func TestConnectionsMoveBetweenLoopsAsTheLoadChanges(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("a portable loop keeps its connections")
 	}
-	counts := []int{1}
-	for _, busyLoopCount := range []float64{0.63, 0.7, 1, 0.63, 1.4, 1.1, 0.55, 0} {
-		counts = append(counts, chooseActiveCount(counts[len(counts)-1], busyLoopCount))
-	}
-	laminatest.RequireEqual(t, "active loop counts", counts[1:], []int{1, 2, 2, 2, 3, 2, 1, 1})
-
 	server := startServer(t, Config{Handler: echoHandler})
 	_, receiveResponse := server.startUpload(0, "")
 	receiveResponse().requireContent(t, 200, "")

@@ -42,6 +42,7 @@ type epollPoller struct {
 	// processorCount is 0 if the loop always parks: after NewParking, or if the kernel lacks epoll_pwait2 (before Linux 5.11).
 	processorCount  int32
 	shortSleepCount int
+	timeSlice       timeSlice
 	hasRequests     atomic.Bool
 	binding         atomic.Pointer[threadBinding] // nil without ScheduleThreads
 	events          []unix.EpollEvent
@@ -110,6 +111,9 @@ func (p *epollPoller) wake() {
 
 func (p *epollPoller) collectEvents(timeout time.Duration, includesRequests bool) {
 	includesRequests = includesRequests && p.hasRequests.Load()
+	if !p.isParkingEnabled {
+		p.timeSlice.renewIfDue()
+	}
 	if timeout == 0 {
 		p.followThread()
 		p.collectReadyEvents(includesRequests)

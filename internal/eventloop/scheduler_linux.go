@@ -41,6 +41,8 @@ type threadBinding struct {
 	threadID atomic.Int64
 	claim    *coreClaim // nil unless the loop is pinned
 	policy   pinningPolicy
+	// lacksCore means that the loop was busy enough for a claim in the last interval, and has none.
+	lacksCore bool
 	// waitTime is that of the current interval, up to the moment at which the thread's total was threadWaitTime.
 	waitTime, threadWaitTime time.Duration
 	// busyTime is the loop's total at the start of the interval.
@@ -163,11 +165,12 @@ func (s *threadScheduler) runInterval(elapsed time.Duration) {
 		busyTime := b.loop.GetStatistics().BusyTime
 		s.mutex.Lock()
 		b.updateWaitTimeLocked()
-		b.setPinnedLocked(b.policy.shouldPin(pinningSample{
+		sample := pinningSample{
 			isPinned:  b.claim != nil,
 			busyShare: float64(busyTime-b.busyTime) / float64(elapsed), waitShare: float64(b.waitTime) / float64(elapsed),
-		}))
-		b.busyTime, b.waitTime = busyTime, 0
+		}
+		b.setPinnedLocked(b.policy.shouldPin(sample))
+		b.busyTime, b.waitTime, b.lacksCore = busyTime, 0, b.claim == nil && sample.busyShare >= minClaimShare
 		s.mutex.Unlock()
 	}
 	s.resetNewThreads()

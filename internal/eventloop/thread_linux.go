@@ -14,10 +14,10 @@ import (
 // slice, and gets no more CPU time for it. Earlier kernels ignore the value.
 const loopTimeSlice = 100 * time.Microsecond
 
-// configureThread keeps the thread's nice value and policy. A timeSlice of 0 selects the default. It
+// configureThread keeps the thread's nice value and policy. A timeSlice of 0 undoes loopTimeSlice. It
 // ignores errors: the thread may have ended or a sandbox may refuse the calls, and only speed depends on them.
 func configureThread(threadID int, cores *unix.CPUSet, timeSlice time.Duration) {
-	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
+	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil && (timeSlice > 0 || attributes.Runtime == uint64(loopTimeSlice)) {
 		attributes.Runtime = uint64(timeSlice)
 		_ = unix.SchedSetAttr(threadID, attributes, 0)
 	}

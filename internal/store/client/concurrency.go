@@ -17,7 +17,8 @@ type concurrencyEstimator struct {
 	arrivalCount, peakCount atomic.Int32
 	// windowStart belongs to the caller of finishWindow.
 	windowStart time.Time
-	estimate    atomic.Int32
+	// These describe the previous window. arrivalsPerTick refers to busyTick.
+	estimate, arrivalsPerTick atomic.Int32
 }
 
 func (e *concurrencyEstimator) recordArrival(activeCount int32) {
@@ -35,8 +36,12 @@ func (e *concurrencyEstimator) finishWindow(now time.Time) {
 	}
 	arrivalsPerTick := int32(time.Duration(e.arrivalCount.Swap(0)) * busyTick / elapsed)
 	e.estimate.Store(min(e.peakCount.Swap(0), arrivalsPerTick))
+	e.arrivalsPerTick.Store(arrivalsPerTick)
 	e.windowStart = now
 }
+
+// getArrivalCount returns the calls that have recently arrived in each busyTick.
+func (e *concurrencyEstimator) getArrivalCount() int { return int(e.arrivalsPerTick.Load()) }
 
 // getCallCount returns the count of calls by which the intervals are chosen.
 func (e *concurrencyEstimator) getCallCount(activeCount int32) int {
