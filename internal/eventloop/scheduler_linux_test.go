@@ -136,3 +136,23 @@ func TestEachCoreHasOneClaim(t *testing.T) {
 	}
 	third.release()
 }
+
+func TestSpareCoresExcludeThoseThatLoopsHaveOrLack(t *testing.T) {
+	s, first, second := newTestScheduler(t)
+	coreCount := s.allowed.Count()
+	requireCount := func(maxCount, expected int) {
+		t.Helper()
+		if actual := s.countSpareCores(maxCount); actual != expected {
+			t.Errorf("%d of at most %d cores are spare, expected %d", actual, maxCount, expected)
+		}
+	}
+	requireCount(1, 1)
+	requireCount(coreCount+1, coreCount)
+	otherProcess := claimCore(s.namespace, &s.allowed, 0)
+	defer otherProcess.release()
+	requireCount(coreCount, coreCount-1)
+	first.lacksCore = true
+	requireCount(coreCount, coreCount-2)
+	second.lacksCore = true
+	requireCount(coreCount, max(coreCount-3, 0))
+}

@@ -23,3 +23,12 @@ func TestLeaderClockFollowsTheFastestRecentReply(t *testing.T) {
 		origin = origin.Add(351 * time.Millisecond) // Versions do not advance during a failover.
 	}
 }
+
+func TestBusyTickShortensOnlyWhileItGathersEnoughCalls(t *testing.T) {
+	for arrivalCount, expected := range map[int]time.Duration{0: busyTick, 40: busyTick, 48: minBusyTick, 1000: minBusyTick} {
+		load := clientLoad{callCount: 100, nodeCount: 3, loopTick: chooseBusyTick(arrivalCount)}
+		if actual := chooseIntervals(load).tick; actual != expected {
+			t.Errorf("with %d arrivals in each busyTick, the tick is %v, expected %v", arrivalCount, actual, expected)
+		}
+	}
+}
