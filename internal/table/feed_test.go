@@ -353,3 +353,26 @@ func TestOldestStartIncludesTheTimeBeforeATableWasCreated(t *testing.T) {
 	feed.request.Limit = new(int64(1))
 	feed.requireCalls("early o1+r1", "")
 }
+
+func TestConcurrentFeedCallsShareOneLoadOfManyTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newOrdersNode(t, Config{Store: teststore.NewModel(t).NewClient()})
+		var tableNames []string
+		for index := range 20 {
+			tableNames = append(tableNames, fmt.Sprint("table-", index))
+			node.createTable(bothImagesMember, fmt.Sprintf(`"TableName": %q`, tableNames[index]))
+		}
+		cursor := must(node.openFeed("now", tableNames...).readPage()).Cursor
+		store := &slowRangeStore{Store: node.config.Store}
+		reader := stream.NewReader(store, nil)
+		request := &stream.FeedRequest{
+			TableNames: slices.Sorted(slices.Values(tableNames)), Start: stream.FeedStart{Cursor: &cursor},
+		}
+		var calls sync.WaitGroup
+		for range 16 {
+			calls.Go(func() { must(reader.GetTransactions(t.Context(), request)) })
+		}
+		calls.Wait()
+		requireEqual(t, "store calls", store.readCount.Load(), 2)
+	})
+}
