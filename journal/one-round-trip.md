@@ -39,8 +39,21 @@ One run at 5 calls a second had a p99 of 63 ms in one region, from about 270 wri
 The first version made no offer while a change of the topology was pending, which raised the remote p99 to 27, 79 and 65 ms.
 That guard was needless, because the leader refuses every plan of placement that was made for an earlier epoch.
 
-On real processes, with a network namespace for each region, 660 calls a second on four shared cores and data in memory,
-one run gave writes of 18.9 / 44 ms in A, 19.5 / 44 in B and 76 / 139 in C. [Before](regions.md#locality), the medians were 32, 32 and 86.
+Real processes had a network namespace for each region, data in memory, and 660 calls a second on four cores of a busy machine.
+These are the medians of three alternating runs, with the worst p99 in brackets. The target was the round trip plus 15 / 30.
+
+| | Write in A | B | C | Read in A | B | C |
+|---|---|---|---|---|---|---|
+| 05845af9 | 28.7 / 34 (43) | 28.7 / 35 (43) | 84 / 90 (94) | 13.3 / 16 | 13.3 / 17 | 68 / 72 |
+| 2909bf45 | 15.6 / 23 (25) | 15.6 / 23 (25) | 72 / 78 (80) | 13.3 / 16 | 13.3 / 17 | 68 / 72 |
+
+An earlier run, with the machine busier, gave 19 / 44, 20 / 44 and 76 / 139. The destruction of the leader's region as another
+returned stalled commits for 0.93 s, in one run. No run had a violation.
+
+**The target of 4 kB a payment between regions was not shown.** With TCP and TLS, those processes sent 1.3 MB/s at 90 payments
+a second (1.4 before), 5.1 kB a payment at 1,000, and 3.3 and 3.6 kB at 2,000. There they were overloaded, which makes messages
+fewer and larger. From the rate at 1,000 and 2.95 kB of batches, a cluster with spare CPU should need at least 4.0 kB at 2,000. Offers replace the appends that
+only carried a commit index, so the model's bytes are unchanged: 1,310 to 1,390 at 2,000 payments a second, against 1,400.
 
 ## Guards
 
@@ -57,6 +70,9 @@ Each guard was removed in turn, and the simulation run with seeds from 30000.
 | An offer counts one voter too few | The same | 4 of 5; a sixth was stopped after two minutes | The same, or storage has applied a lost record |
 | A voter confirms a version in any term, and the client waits 2 s for it | The same | 6 of 6 | The history check fails |
 
+With the guards, 500 of 500 seeds of `TestLossOfARegion` passed (d0f8ac3d), with stalls of 0.75 s at the median and 1.41 s at most.
+So did 80 regional seeds of `TestRandomFaults`, and 8 of each test in the table.
+
 ## What went wrong
 
 Every bug was one of liveness. While a record is held, nothing commits, so nothing that releases it may depend on a commit.
@@ -66,7 +82,8 @@ Every bug was one of liveness. While a record is held, nothing commits, so nothi
 | A stall of 4.6 s, in 1 of 40 seeds | The voter had the batch forwarded to the lost region, since its own still counted as down. The leader stepped down, and then tied with its neighbor in three elections | The voter's own region comes first, and a leader that has stepped down campaigns last (6b3b6e60) |
 | No service after a power cut of all nodes, in about 1 of 20 seeds | A cold start must keep the longest log, and a log node served only once its registration had committed | It forwards and stores batches before that, and announces a new address to the voters (18878b7e) |
 | No service after a drain of two regions, in 1 of 5 | One record made every remote log node ineligible | A draining node counts if it will outlast the batch (4634b4fb) |
-| A stall of 1.505 s, in 1 of 140; not caused by the gate | With one log node at home, each batch counted on a node of the lost region | While a region may be lost, every other gets enough copies |
+| Stalls of 1.50 to 1.93 s, in 3 of 500 | A voter that returned from a partition held an append far ahead of its log, which Raft would have refused, so it did not catch up | Such an append is refused at once (d0f8ac3d) |
+| A stall of 1.505 s, in 1 of 220; not caused by the gate | With one log node at home, each batch counted on a node of the lost region | While a region may be lost, every other gets enough copies (96cb54f8) |
 
 For the cold start, two simpler fixes were rejected without being built. Dropping the held record is unsafe, since the one
 voter that had appended it may have a rolled-back disk. Waiving the gate after a timeout commits a batch that has one region.
@@ -91,7 +108,9 @@ these changes and after them (087c49d4).
 
 - A transaction of 64 KiB or more takes two round trips, because a voter that waited for its transfer would delay every commit.
   So does a write from a region with one running log node, and the eight batches after a failed early submission.
-- A batch that is late in every remote region delays all commits by 30 ms and a round trip.
+- A lost packet blocks its TCP connection for a round trip, and a submission, its verdict and a voter's Raft messages have no second path.
+  That probably explains a write's p99 on separate machines with 0.05% loss, which was about two round trips above the median.
+- A batch that is late in every remote region delays all commits, and so reads, by 30 ms and a round trip.
 - If both home copies of a held batch are lost, the leader steps down and another region overwrites the record. That needs the
   three other voters. With a third failure, or in a cold start, the cluster waits for a holder, or for a forced recovery from a voter in another region.
 - If every log node outside the leader's region is lost while a record is held, new nodes cannot register. An empty node with the
