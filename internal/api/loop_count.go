@@ -1,0 +1,55 @@
+package api
+
+import "time"
+
+const (
+	// A further loop starts when the active ones are busy for more than maxBusyShare of the time.
+	// One stops when the others could take its work and stay below mergedBusyShare. The two
+	// are close because the same work takes about a tenth less time on one loop fewer.
+	maxBusyShare    = 0.65
+	mergedBusyShare = 0.6
+	// The crowded values apply if the further loop leaves no core for the other threads. Loops that
+	// wait for a core delay calls for longer than fewer and busier ones, and take more CPU time.
+	crowdedMaxBusyShare    = 0.88
+	crowdedMergedBusyShare = 0.82
+	// minSpareCoreCount has one core for a further loop, and one for the other threads.
+	minSpareCoreCount = 2
+	// starvationMemory is how long a loop stays that was added because the others got too little CPU time.
+	starvationMemory time.Duration = 30 * time.Second
+)
+
+// loopDemand is the input of chooseActiveCount.
+type loopDemand struct {
+	now time.Time
+	// busyLoopCount is the sum of the loops' busy shares, without their waits for a core.
+	busyLoopCount   float64
+	isSaturated     bool
+	countSpareCores func() int
+}
+
+// loopCountPolicy decides how many loops are active. Its zero value is ready.
+type loopCountPolicy struct {
+	// starvationTime is when the loops last saturated below crowdedMaxBusyShare, as beside other programs.
+	starvationTime time.Time
+}
+
+// chooseActiveCount returns the next count of active loops.
+func (p *loopCountPolicy) chooseActiveCount(activeCount int, demand loopDemand) int {
+	busyShare := demand.busyLoopCount / float64(activeCount)
+	switch {
+	case busyShare > crowdedMaxBusyShare || (busyShare > maxBusyShare && demand.countSpareCores() >= minSpareCoreCount):
+		return activeCount + 1
+	case busyShare > maxBusyShare && demand.isSaturated:
+		p.starvationTime = demand.now
+		return activeCount + 1
+	case activeCount > 1 && p.shouldMerge(demand.busyLoopCount/float64(activeCount-1), demand):
+		return activeCount - 1
+	}
+	return activeCount
+}
+
+// shouldMerge takes the busy share that the loops would have with one fewer.
+func (p *loopCountPolicy) shouldMerge(busyShare float64, demand loopDemand) bool {
+	isStarved := demand.now.Sub(p.starvationTime) < starvationMemory
+	return busyShare < mergedBusyShare || (busyShare < crowdedMergedBusyShare && !isStarved && demand.countSpareCores() == 0)
+}
