@@ -38,6 +38,9 @@ type pinningSample struct {
 
 // shouldPin is called once in each pinningInterval.
 func (p *pinningPolicy) shouldPin(sample pinningSample) bool {
+	if X("NOPIN", 0) > 0 {
+		return false
+	}
 	if !sample.isPinned {
 		p.waitShare, p.pinnedTime, p.remainingDelay = 0, 0, max(p.remainingDelay-pinningInterval, 0)
 		return p.remainingDelay == 0 && sample.busyShare >= minClaimShare

@@ -30,3 +30,5 @@ func AddSpares() {
 
 // CountCores returns the count of threads that long computations may use together.
 func CountCores() int { return runtime.GOMAXPROCS(0) - int(spareCount.Load()) }
+
+func SetTotal(n int) { c := CountCores(); runtime.GOMAXPROCS(n); spareCount.Store(int32(n - c)) }
