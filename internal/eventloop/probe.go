@@ -40,7 +40,7 @@ func X(name string, def float64) float64 {
 type probe struct {
 	id, tid                      int
 	fds                          map[int]int
-	start, second                time.Time
+	yielded, start, second       time.Time
 	cpu, wait, longest           time.Duration
 	faults                       int64
 	job                          func()
@@ -101,6 +101,10 @@ func (p *probe) turn(slept, allowed time.Duration, parking bool) {
 			fmt.Fprintf(probeFile, "E %d %d %.1f %.1f %.1f %v %s\n", now.UnixMilli(), p.id, max(wall, dw).Seconds()*1e3, dc.Seconds()*1e3, dw.Seconds()*1e3, gc || p.gc, name)
 		}
 	}
+	if xYield && now.Sub(p.yielded) > 4*time.Millisecond {
+		p.yielded = now
+		goyield()
+	}
 	p.turns++
 	if parking {
 		p.parks++
@@ -110,4 +114,38 @@ func (p *probe) turn(slept, allowed time.Duration, parking bool) {
 		p.second, p.busy, p.waited, p.turns, p.moves, p.parks = now, 0, 0, 0, 0, 0
 	}
 	p.start, p.tid, p.cpu, p.wait, p.gc, p.longest, p.job = now, tid, cpu, wait, gc, 0, nil
+}
+
+//go:linkname goyield runtime.goyield
+func goyield()
+
+var xYield, xAvoid = X("YIELD", 0) > 0, X("AVOID", 0) > 0
+
+func (s *threadScheduler) avoid() {
+	free := s.allowed
+	content, _ := os.ReadFile("/proc/net/unix")
+	for _, part := range strings.Split(string(content), claimNamespace)[1:] {
+		core, _ := strconv.Atoi(strings.Fields(part)[0])
+		free.Clear(core)
+	}
+	if free.Count() == 0 {
+		free = s.allowed
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if free == s.free {
+		return
+	}
+	s.free = free
+outer:
+	for _, id := range listThreadIDs() {
+		for _, b := range s.bindings {
+			if b.threadID.Load() == int64(id) {
+				continue outer
+			}
+		}
+		if id != unix.Gettid() {
+			s.resetThreadLocked(id)
+		}
+	}
 }

@@ -25,7 +25,7 @@ type threadScheduler struct {
 	mutex     sync.Mutex // guards the fields below, and those of the bindings
 	isStopped bool
 	// allowed is the process's affinity, which every thread has unless it runs a pinned loop.
-	allowed unix.CPUSet
+	allowed, free unix.CPUSet
 	// hasBoundThread means that a loop has had a thread since the last call of resetNewThreads.
 	hasBoundThread bool
 
@@ -152,6 +152,10 @@ func (s *threadScheduler) getCoresLocked(claim *coreClaim) *unix.CPUSet {
 
 func (s *threadScheduler) resetThreadLocked(threadID int) {
 	if threadID != 0 {
+		if s.free.Count() > 0 {
+			configureThread(threadID, &s.free, 0)
+			return
+		}
 		configureThread(threadID, &s.allowed, 0)
 	}
 }
@@ -169,6 +173,9 @@ func (s *threadScheduler) runInterval(elapsed time.Duration) {
 		}))
 		b.busyTime, b.waitTime = busyTime, 0
 		s.mutex.Unlock()
+	}
+	if xAvoid {
+		s.avoid()
 	}
 	s.resetNewThreads()
 }
