@@ -130,7 +130,14 @@ func (r *Report) listFacts() (facts []health.Fact) {
 func formatRegions(regions []wire.RegionStatus) string {
 	var names, losses []string
 	for _, region := range regions {
-		names = append(names, region.Name)
+		switch count := region.ReplicaCount; {
+		case count == nil:
+			names = append(names, region.Name+" (not listed)")
+		case *count == 0:
+			names = append(names, region.Name+" (witness)")
+		default:
+			names = append(names, fmt.Sprintf("%s (%s)", region.Name, english.Plural(*count, "replica", "")))
+		}
 		if !region.CanBeLost {
 			losses = append(losses, fmt.Sprintf("%s cannot be lost now (%s)", region.Name, region.Risk))
 		}
@@ -251,7 +258,7 @@ func (r *Report) formatUnavailableRanges() Section {
 func (r *Report) formatHotItems() Section {
 	section := Section{
 		Title: "Hot items, which a Scan of their segment returns", TextColumnCount: 1,
-		Headings: []string{"Hot item in", "Scan segment", "Total segments", "Grouped writes/s", "Operations/s per replica"},
+		Headings: []string{"Hot item in", "Scan segment", "Total segments", "Grouped writes/s", "Failed conditions/s", "Operations/s per replica"},
 	}
 	formatSampledRate := func(rate float64) string {
 		if rate == 0 {
@@ -260,7 +267,8 @@ func (r *Report) formatHotItems() Section {
 		return formatRate(rate)
 	}
 	for _, hot := range r.HotItems {
-		section.addRow(false, hot.Table, strconv.Itoa(hot.Segment), strconv.Itoa(hot.TotalSegments), formatSampledRate(hot.GroupedWrites), formatSampledRate(hot.StoreOperations))
+		section.addRow(false, hot.Table, strconv.Itoa(hot.Segment), strconv.Itoa(hot.TotalSegments),
+			formatSampledRate(hot.GroupedWrites), formatSampledRate(hot.FailedConditions), formatSampledRate(hot.StoreOperations))
 	}
 	return section
 }

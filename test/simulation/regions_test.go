@@ -40,9 +40,7 @@ var regionRoundTrips = []storetest.RoundTrips{
 
 func TestLossOfARegion(t *testing.T) {
 	runSeedsOnLayouts(t, *regionSeedCount, regionLayouts, func(r *randomRun) {
-		r.requireSuccess("CreateTable", `{"TableName":"`+probeTable+`","BillingMode":"PAY_PER_REQUEST",`+
-			`"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],`+
-			`"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`)
+		r.createProbeTable()
 		r.SetRoundTrips(drawElement(r, regionRoundTrips))
 		r.setLeaderRegion(storetest.GetRegion(r.random.IntN(regionCount)))
 		r.splitRanges()
@@ -99,7 +97,9 @@ func (r *randomRun) setLeaderRegion(region string) {
 func (r *randomRun) waitUntilLossIsTolerated(region string) {
 	r.waitUntil("the status allows the loss of "+region, recoveryTimeout, func() bool {
 		status, err := r.fetchStatus()
-		return err == nil && slices.Contains(status.Regions, wire.RegionStatus{Name: region, CanBeLost: true})
+		return err == nil && slices.ContainsFunc(status.Regions, func(other wire.RegionStatus) bool {
+			return other.Name == region && other.CanBeLost
+		})
 	})
 }
 
@@ -152,7 +152,9 @@ func (r *randomRun) loseRegion() {
 	time.Sleep(r.drawDuration(4*time.Second, 15*time.Second))
 	stall := stopProbe()
 	r.t.Logf("%d nodes, absent %q, lost %s: commits stalled for %v", r.options.NodeCount, absent, lost, stall)
-	if stall > maxRegionStall {
+	// Beside a witness, a region that has just returned has the only replicas, and must first replay its absence.
+	awaitsReplay := absent != "" && r.Admin.Locator.GetTopology().GetRegionReplicaCount(r.GetLocation(probe.zone).Region) == 0
+	if stall > maxRegionStall && !awaitsReplay {
 		r.t.Errorf("commits through %s stalled for %v, expected at most %v", probe.name, stall, maxRegionStall)
 	}
 	r.waitForService()
@@ -230,6 +232,12 @@ func (r *randomRun) destroyRegion(region string) (replace func()) {
 			node.startProcess()
 		}
 	}
+}
+
+func (r *randomRun) createProbeTable() {
+	r.requireSuccess("CreateTable", `{"TableName":"`+probeTable+`","BillingMode":"PAY_PER_REQUEST",`+
+		`"KeySchema":[{"AttributeName":"id","KeyType":"HASH"}],`+
+		`"AttributeDefinitions":[{"AttributeName":"id","AttributeType":"S"}]}`)
 }
 
 func (r *randomRun) sendProbe(node *apiNode) (history.Response, error) {
