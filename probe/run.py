@@ -22,20 +22,21 @@ try:
     t0=int(T[0]['unix_ms']); t1=int(T[-1]['unix_ms'])
     P=[float(t['read_p99_ms']) for t in T]
     print(' med%.1f >10:%d/%d'%(sorted(P)[len(P)//2],sum(p>10 for p in P),len(P)),' '.join('%.0f'%max(P[i:i+10]) for i in range(0,len(P),10)))
-    C=co.defaultdict(list); out=[]
+    C=co.defaultdict(list); out=[]; H=co.Counter()
     for n in N:
         f=f"{D}/probe-{n['pid']}"
         if not os.path.exists(f): continue
         S=co.defaultdict(list)
         for l in open(f):
             x=l.split()
+            if x[0]=='H': H[max((int(x[1])-t0)//1000,-1)]+=1; continue
             if not t0<=int(x[1])<=t1: continue
             if x[0]=='S': S[x[2]].append(list(map(float,x[3:]))); continue
             w,cpu,q=map(float,x[3:6])
             k='move' if cpu<0 else 'runq' if q>w/2 else 'cpu:'+x[7] if cpu>w/2 else 'off:'+x[7]
             C[n['name'][0]+('0' if x[2]=='0' else 'n')+('GC' if x[6]=='true' else '')+'.'+k].append(w)
         out.append(n['name'][0]+n['name'][-1]+':'+','.join('%.0f/%.0f/%.0f/%.0f/%.0f'%tuple(sum(v[i] for v in V)/int(secs)/d for i,d in enumerate([10,10,100,1,100])) for k,V in sorted(S.items()) if sum(v[0] for v in V)/int(secs)>20))
-    print(' ',*out)
+    print(' H',*['%d:%d'%k for k in sorted(H.items())]); print(' ',*out)
     print(' ',*['%s %dx%.1f<%.0f;'%(k,len(v),sum(v)/len(v),max(v)) for k,v in sorted(C.items(),key=lambda x:-sum(w*w for w in x[1]))[:int(os.environ.get('XN',13))]])
 finally:
     for n in N: os.kill(n['pid'],9)

@@ -100,6 +100,7 @@ func (c *connection) runHandshake(backlogTime time.Duration) error {
 	c.transport.handshakeTimer.stop()
 	c.transport.isHandshaking = false
 	if state := encrypted.ConnectionState(); state.CipherSuite != 0 { // The key exchange has been paid for.
+		eventloop.Note("H", c.transport.handshakeTimer.total)
 		s.gate.RecordHandshake(c.transport.handshakeTimer.total)
 		s.metrics.handshakes.WithLabelValues(strconv.FormatBool(state.DidResume)).Inc()
 	}

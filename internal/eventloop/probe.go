@@ -149,3 +149,9 @@ outer:
 		}
 	}
 }
+
+func Note(k string, d time.Duration) {
+	if probeFile != nil {
+		fmt.Fprintf(probeFile, "%s %d %d\n", k, time.Now().UnixMilli(), d.Microseconds())
+	}
+}
