@@ -1,5 +1,6 @@
 package eventloop
 
+import "github.com/beacon-ledger/lamina/internal/processors"
 import (
 	"time"
 	_ "unsafe" // for go:linkname
@@ -15,7 +16,7 @@ const renewalInterval time.Duration = 2 * time.Millisecond
 type timeSlice struct{ startTime time.Time }
 
 func (s *timeSlice) renewIfDue() {
-	if time.Since(s.startTime) >= renewalInterval {
+	if time.Since(s.startTime) >= renewalInterval && !processors.NoRenew {
 		yieldOnProcessor()
 		s.startTime = time.Now()
 	}

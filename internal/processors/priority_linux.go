@@ -33,4 +33,4 @@ func LowerPriority() {
 
 // YieldCore lets an event loop run that waits for the caller's core. The kernel would switch
 // only at its next timer interrupt, up to 4 ms later. Long background work calls it about every 0.2 ms.
-func YieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+func YieldCore() { if NoYield {return}; _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
