@@ -12,6 +12,10 @@ const (
 	// wait for a core delay calls for longer than fewer and busier ones, and take more CPU time.
 	crowdedMaxBusyShare    = 0.88
 	crowdedMergedBusyShare = 0.82
+	// On a machine that withholds CPU time, loops are busy for longer than they compute. With spare
+	// cores, these values apply to that elapsed time too, so the node uses more of its slower cores.
+	maxElapsedShare    = 0.8
+	mergedElapsedShare = 0.72
 	// minSpareCoreCount has one core for a further loop, and one for the other threads.
 	minSpareCoreCount = 2
 	// starvationMemory is how long a loop stays that was added because the others got too little CPU time.
@@ -21,10 +25,10 @@ const (
 // loopDemand is the input of chooseActiveCount.
 type loopDemand struct {
 	now time.Time
-	// busyLoopCount is the sum of the loops' busy shares, without their waits for a core.
-	busyLoopCount   float64
-	isSaturated     bool
-	countSpareCores func() int
+	// These are sums of the loops' busy shares. Only elapsedLoopCount includes their waits for a core.
+	busyLoopCount, elapsedLoopCount float64
+	isSaturated                     bool
+	countSpareCores                 func() int
 }
 
 // loopCountPolicy decides how many loops are active. Its zero value is ready.
@@ -36,20 +40,25 @@ type loopCountPolicy struct {
 // chooseActiveCount returns the next count of active loops.
 func (p *loopCountPolicy) chooseActiveCount(activeCount int, demand loopDemand) int {
 	busyShare := demand.busyLoopCount / float64(activeCount)
+	isBusy := busyShare > maxBusyShare || demand.elapsedLoopCount/float64(activeCount) > maxElapsedShare
 	switch {
-	case busyShare > crowdedMaxBusyShare || (busyShare > maxBusyShare && demand.countSpareCores() >= minSpareCoreCount):
+	case busyShare > crowdedMaxBusyShare || (isBusy && demand.countSpareCores() >= minSpareCoreCount):
 		return activeCount + 1
 	case busyShare > maxBusyShare && demand.isSaturated:
 		p.starvationTime = demand.now
 		return activeCount + 1
-	case activeCount > 1 && p.shouldMerge(demand.busyLoopCount/float64(activeCount-1), demand):
+	case activeCount > 1 && !demand.isSaturated && p.canServeDemand(activeCount-1, demand):
 		return activeCount - 1
 	}
 	return activeCount
 }
 
-// shouldMerge takes the busy share that the loops would have with one fewer.
-func (p *loopCountPolicy) shouldMerge(busyShare float64, demand loopDemand) bool {
+// canServeDemand reports whether loopCount loops, which is one fewer than are active, would suffice.
+func (p *loopCountPolicy) canServeDemand(loopCount int, demand loopDemand) bool {
+	busyShare := demand.busyLoopCount / float64(loopCount)
+	if busyShare < mergedBusyShare && demand.elapsedLoopCount/float64(loopCount) < mergedElapsedShare {
+		return true
+	}
 	isStarved := demand.now.Sub(p.starvationTime) < starvationMemory
-	return busyShare < mergedBusyShare || (busyShare < crowdedMergedBusyShare && !isStarved && demand.countSpareCores() == 0)
+	return busyShare < crowdedMergedBusyShare && !isStarved && demand.countSpareCores() == 0
 }

@@ -38,3 +38,18 @@ func TestSaturatedLoopWithoutASpareCoreGetsAnotherForAWhile(t *testing.T) {
 	demand.now = demand.now.Add(starvationMemory)
 	laminatest.RequireEqual(t, "the count long after the queue", policy.chooseActiveCount(2, demand), 1)
 }
+
+// The loops compute for half of their busy time, and 3 cores of CPU time would serve the load.
+func TestLoopsSpreadOverCoresThatWithholdCPUTime(t *testing.T) {
+	var policy loopCountPolicy
+	activeCount, counts := 3, []int{}
+	for _, neededCoreCount := range []float64{3, 3, 3, 3, 3, 3, 2.4, 1, 1, 1, 1, 1} {
+		busyLoopCount := min(neededCoreCount, float64(activeCount)/2)
+		activeCount = policy.chooseActiveCount(activeCount, loopDemand{
+			now: time.Now(), busyLoopCount: busyLoopCount, elapsedLoopCount: 2 * busyLoopCount,
+			isSaturated: busyLoopCount < neededCoreCount, countSpareCores: func() int { return 8 - activeCount },
+		})
+		counts = append(counts, activeCount)
+	}
+	laminatest.RequireEqual(t, "active loop counts", counts, []int{4, 5, 6, 7, 7, 7, 7, 6, 5, 4, 3, 3})
+}

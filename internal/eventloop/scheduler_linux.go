@@ -10,7 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const claimNamespace = "lamina-loop-core-"
+const (
+	claimNamespace = "lamina-loop-core-"
+	// Following a loop to another thread takes about 0.1 ms under the scheduler's mutex, on which other loops then
+	// block and change threads too. So after maxMovesPerInterval, a loop has no thread until the next interval.
+	maxMovesPerInterval int32 = 8
+)
 
 // threadScheduler keeps a process's busy loops out of the kernel's run queues. Each gets a short
 // time slice and, as pinningPolicy decides, a core that no other loop of the machine has.
@@ -37,10 +42,12 @@ type threadScheduler struct {
 type threadBinding struct {
 	scheduler *threadScheduler
 	loop      *Loop
-	// threadID is 0 while the loop parks. It changes only under the mutex, and no two bindings have the same.
+	// threadID is 0 while the loop parks or moves too often. It changes only under the mutex, and no two bindings have the same.
 	threadID atomic.Int64
-	claim    *coreClaim // nil unless the loop is pinned
-	policy   pinningPolicy
+	// moveCount counts the threads that the loop has had in the current interval.
+	moveCount atomic.Int32
+	claim     *coreClaim // nil unless the loop is pinned
+	policy    pinningPolicy
 	// lacksCore means that the loop was busy enough for a claim in the last interval, and has none.
 	lacksCore bool
 	// waitTime is that of the current interval, up to the moment at which the thread's total was threadWaitTime.
@@ -100,11 +107,14 @@ func newThreadScheduler(namespace string, loops []*Loop) *threadScheduler {
 // followThread runs on the loop at each poll. A loop that parks changes its thread too often to be followed.
 func (b *threadBinding) followThread(isParking bool) {
 	threadID := 0
-	if !isParking {
+	if !isParking && b.moveCount.Load() <= maxMovesPerInterval {
 		threadID = unix.Gettid()
 	}
 	if int64(threadID) == b.threadID.Load() {
 		return
+	}
+	if threadID != 0 && b.moveCount.Add(1) > maxMovesPerInterval {
+		threadID = 0
 	}
 	s := b.scheduler
 	s.mutex.Lock()
@@ -163,6 +173,7 @@ func (s *threadScheduler) runInterval(elapsed time.Duration) {
 	s.followAffinity()
 	for _, b := range s.bindings {
 		busyTime := b.loop.GetStatistics().BusyTime
+		b.moveCount.Store(0)
 		s.mutex.Lock()
 		b.updateWaitTimeLocked()
 		sample := pinningSample{

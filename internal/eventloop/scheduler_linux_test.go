@@ -156,3 +156,19 @@ func TestSpareCoresExcludeThoseThatLoopsHaveOrLack(t *testing.T) {
 	second.lacksCore = true
 	requireCount(coreCount, max(coreCount-3, 0))
 }
+
+func TestLoopThatKeepsChangingThreadsIsNotFollowed(t *testing.T) {
+	threads := [...]*testThread{startTestThread(t), startTestThread(t)}
+	s, binding, _ := newTestScheduler(t)
+	threads[0].pollLoop(binding, false)
+	binding.setPinnedLocked(true)
+	for index := range 2 * maxMovesPerInterval {
+		threads[index%2].pollLoop(binding, false)
+	}
+	threads[0].requireCores(t, s, nil)
+	threads[1].requireCores(t, s, nil)
+
+	binding.moveCount.Store(0) // as runInterval does
+	threads[1].pollLoop(binding, false)
+	threads[1].requireCores(t, s, binding.claim)
+}

@@ -5,8 +5,9 @@ import (
 	_ "unsafe" // for go:linkname
 )
 
-// renewalInterval and the longest sleep of a busy loop, maxShortSleep, add up to about the runtime's 10 ms.
-const renewalInterval time.Duration = 2 * time.Millisecond
+// renewalInterval is just far enough below the runtime's 10 ms. Each renewal runs the goroutines that
+// no other thread has taken yet, and can thereby move the loop as well.
+const renewalInterval time.Duration = 7 * time.Millisecond
 
 // timeSlice keeps the runtime from preempting a loop that holds its processor.
 //
