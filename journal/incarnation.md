@@ -33,7 +33,7 @@ The review proposed to derive shard ids from the incarnation. That had been [bui
 |---|---|
 | A first restore, or one to the same or an earlier time | None |
 | An earlier restore cut a shard that is still retained | That shard and all later ones. Its descendants must be repeated too, or a consumer would end with an item's older record |
-| The record cannot be written or read | All |
+| The earlier restore was a [rehearsal, or could not write its record](bugs/first-restore-repeats-records.md) | None |
 
 ## Sequence numbers on FoundationDB
 
@@ -42,7 +42,7 @@ They do not derive from an incarnation. `fdbrestore` copies only keys, so two re
 ## Costs and limits
 
 - After any of the four commands, a new table's id takes three bytes of each key instead of one or two. Before, a restore or a recovery did not cause that.
-- A rehearsal within the stream retention makes a real restore repeat the records from the rehearsal's shards on. A rehearsal with read-only credentials does not.
+- A rehearsal while the source's backup is stopped makes a real restore within the stream retention repeat the records from the rehearsal's shards on.
 - If two incarnations both lose the counter, their margins can overlap, with a chance of about one in a million for each lost id. Only a table that has left tokens and no row is then affected.
 - An acceptance or a discarding by an earlier release is listed only while the sequencer's log has its record.
 

@@ -23,4 +23,4 @@ Nor can the second copy recognize such a consumer. One that finished the shard o
 
 **Second fix.** Each restore therefore [records its time](../incarnation.md#shard-ids) in the location. A later one renames the first shard that it cut, and all that follow. The consumer gets 28 of 28 records, 5 of them twice (`TestConsumerMissesNoRecordAfterASecondRestoreToALaterTime`). That test once forbade every duplicate; it now requires exactly those 5, and `TestSecondRestoreToTheSameOrAnEarlierTimeRepeatsNoRecord` requires none.
 
-**Still open.** Two restores share no record if they read different copies of the location, if 0.3.0 ran the first, or if they use `fdbrestore`. Nor do they if only the second can write to the location. The second then gets the same input as a first restore, so only the attempt above would cover it. `TestConsumerMissesNoRecordAfterRestoresFromTwoCopiesOfALocation` is expected to fail.
+**Still open.** Two restores share no record if they read different copies of the location, if 0.3.0 ran the first, or if they use `fdbrestore`. Nor do they if the first [could not write to the location, or ran beside its source](first-restore-repeats-records.md). The second then gets the same input as a first restore, so only the attempt above would cover it. `TestConsumerMissesNoRecordAfterAnUnrecordedRestore` is expected to fail.

@@ -38,7 +38,12 @@ func recordFiles(t *testing.T, location blob.Location) (requireUnchanged func())
 // startRestoredSystem stops the API node of s, and returns a restore of selection that shares its locations.
 func (s *system) startRestoredSystem(selection restore.Selection) *system {
 	s.killAPINode()
-	plan := s.planRestore(selection)
+	return s.startSystemFromPlan(s.planRestore(selection))
+}
+
+// startSystemFromPlan is startRestoredSystem for a plan that may have been made while s was running.
+func (s *system) startSystemFromPlan(plan *restore.Plan) *system {
+	s.killAPINode()
 	target := startStore(s.t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
 	_, err := plan.Restore(s.t.Context(), target.Admin, ignoreProgress)
 	requireNoError(s.t, err)

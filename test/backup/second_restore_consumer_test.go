@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,25 +153,115 @@ func TestSecondRestoreToTheSameOrAnEarlierTimeRepeatsNoRecord(t *testing.T) {
 	})
 }
 
-func TestConsumerMissesNoRecordAfterTwoRestoresFromAReadOnlyLocation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := startTwoRestores(t, (*system).rollShardsOver)
-		r.source.killAPINode()
-		r.source.location.Location = hookedLocation{r.source.location.Location, func(string) error { return fs.ErrPermission }}
-		r.consumeRestore(r.firstTime)
-		if _, recordCount := r.consumeRestore(0); recordCount != 28 {
-			t.Errorf("the consumer got %d records, expected 28", recordCount)
-		}
-	})
+// consumeSource finishes the source's shards, as a consumer does that has no lag when the source is lost.
+func (r *twoRestores) consumeSource() {
+	r.source.rollShardsOver()
+	time.Sleep(3 * time.Second)
+	r.consumer.consumeClosedShards(r.source)
 }
 
-// The second restore has no record of the first, as with `fdbrestore`.
-func TestConsumerMissesNoRecordAfterRestoresFromTwoCopiesOfALocation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := startTwoRestores(t, func(*system) {})
-		r.consumeRestore(r.firstTime)
-		requireNoError(t, blob.DeleteAll(t.Context(), r.source.location, "restores/"))
-		_, recordCount := r.consumeRestore(0)
-		laminatest.LogExpectedFailure(t, recordCount != 28, fmt.Sprintf("the consumer got %d records, expected 28", recordCount))
-	})
+func (r *twoRestores) requireNoDuplicateAfterRestore() {
+	if deliveryCount, recordCount := r.consumeRestore(0); recordCount != 28 || deliveryCount != 28 {
+		r.source.t.Errorf("the consumer has %d records in %d deliveries, expected 28 in 28", recordCount, deliveryCount)
+	}
+}
+
+// rehearseRestore restores into a cluster that no consumer reads, while the source runs.
+func (r *twoRestores) rehearseRestore() {
+	plan := r.source.planRestore(restore.Selection{Source: r.sourceID, Time: r.firstTime})
+	target := startStore(r.source.t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+	_, err := plan.Restore(r.source.t.Context(), target.Admin, ignoreProgress)
+	requireNoError(r.source.t, err)
+}
+
+func (r *twoRestores) makeLocationReadOnly() {
+	r.source.killAPINode()
+	r.source.location.Location = hookedLocation{r.source.location.Location, func(string) error { return fs.ErrPermission }}
+}
+
+// rootOwnedLocation has a directory restores/ that another user has created.
+type rootOwnedLocation struct{ blob.Location }
+
+func (l rootOwnedLocation) List(ctx context.Context, prefix string) ([]blob.File, error) {
+	if strings.HasPrefix(prefix, "restores/") {
+		return nil, fs.ErrPermission
+	}
+	return l.Location.List(ctx, prefix)
+}
+
+func TestFirstRestoreRepeatsNoRecord(t *testing.T) {
+	for name, prepare := range map[string]func(*twoRestores){
+		"rehearsal":          (*twoRestores).rehearseRestore,
+		"read-only location": (*twoRestores).makeLocationReadOnly,
+		"unreadable records": func(r *twoRestores) {
+			r.makeLocationReadOnly()
+			r.source.location.Location = rootOwnedLocation{r.source.location.Location}
+		},
+		"unrelated file": func(r *twoRestores) {
+			requireNoError(r.source.t, r.source.location.Write(r.source.t.Context(), "restores/"+r.sourceID+"/.DS_Store", []byte("x")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := startTwoRestores(t, func(*system) {})
+				r.consumeSource()
+				prepare(r)
+				r.requireNoDuplicateAfterRestore()
+			})
+		})
+	}
+}
+
+func TestConsumerMissesNoRecordAfterARecordedRestore(t *testing.T) {
+	for name, restoreFirst := range map[string]func(*twoRestores){
+		"the location becomes read-only": func(r *twoRestores) {
+			r.consumeRestore(r.firstTime)
+			r.makeLocationReadOnly()
+		},
+		"the source starts again": func(r *twoRestores) {
+			r.consumeRestore(r.firstTime)
+			r.source.startAPINode()
+			time.Sleep(time.Minute)
+		},
+		"the source stops during the restore": func(r *twoRestores) {
+			plan := r.source.planRestore(restore.Selection{Source: r.sourceID, Time: r.firstTime})
+			time.Sleep(5 * time.Second)
+			target := r.source.startSystemFromPlan(plan)
+			r.consumer.consumeClosedShards(target)
+			target.killAPINode()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := startTwoRestores(t, func(*system) {})
+				restoreFirst(r)
+				if deliveryCount, recordCount := r.consumeRestore(0); recordCount != 28 || deliveryCount != 33 {
+					t.Errorf("the consumer got %d records in %d deliveries, expected 28 in 33", recordCount, deliveryCount)
+				}
+			})
+		})
+	}
+}
+
+// The second restore has the input of a first one, as with `fdbrestore`.
+func TestConsumerMissesNoRecordAfterAnUnrecordedRestore(t *testing.T) {
+	for name, restoreFirst := range map[string]func(*twoRestores){
+		"two copies of the location": func(r *twoRestores) {
+			r.consumeRestore(r.firstTime)
+			requireNoError(r.source.t, blob.DeleteAll(r.source.t.Context(), r.source.location, "restores/"))
+		},
+		"read-only location": func(r *twoRestores) {
+			r.makeLocationReadOnly()
+			r.consumeRestore(r.firstTime)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := startTwoRestores(t, func(*system) {})
+				restoreFirst(r)
+				_, recordCount := r.consumeRestore(0)
+				laminatest.LogExpectedFailure(t, recordCount != 28, fmt.Sprintf("the consumer got %d records, expected 28", recordCount))
+			})
+		})
+	}
 }

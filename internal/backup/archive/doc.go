@@ -9,7 +9,7 @@
 //
 //	checkpoints/CHAIN[.DEPTH-PERIOD]                 document: Checkpoint, rewritten as the log grows
 //	clocks/CHAIN/record                              document: the Chain with the seconds that it excludes
-//	restores/OWNER/CHAIN-TIME                        document: a RestoreRecord
+//	restores/OWNER/TIME-VERSION-VERSION-CHAIN        empty: a RestoreRecord
 //	snapshots/CHAIN/TIME-BEGIN-VERSION               document: the files of one complete Snapshot
 //	ranges/CHAIN/BEGIN/RANDOM                        data: consecutive rows of that snapshot
 //	logs/CHAIN/PERIOD/UNTIL-AFTER-SECOND-END-LEVEL   data: a LogFile

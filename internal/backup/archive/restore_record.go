@@ -3,12 +3,17 @@ package archive
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-const restoreDirectory string = "restores/"
+// Stored format: a RestoreRecord is the name of an empty file, so it cannot be damaged.
+const (
+	restoreDirectory  string = "restores/"
+	restoreNameFormat string = "%d-%x-%x-%s"
+)
 
 // RestoreRecord says that a cluster was restored to the second Time of a chain. It never expires.
 type RestoreRecord struct {
@@ -23,16 +28,21 @@ func getRestorePrefix(source string) string { return restoreDirectory + GetOwner
 
 // WriteRestoreRecord stores record for the cluster that wrote source. It may be repeated.
 func WriteRestoreRecord(ctx context.Context, location blob.Location, source string, record RestoreRecord) error {
-	name := fmt.Sprintf("%s%s-%d", getRestorePrefix(source), record.ChainID, int64(record.Time))
-	return WriteDocument(ctx, location, name, record)
+	name := fmt.Sprintf(restoreNameFormat, int64(record.Time), record.MinVersion, record.MaxVersion, record.ChainID)
+	return location.Write(ctx, getRestorePrefix(source)+name, nil)
 }
 
-// ListRestoreRecords returns the restores of the cluster that wrote source.
-func ListRestoreRecords(ctx context.Context, location blob.Location, source string) ([]RestoreRecord, error) {
-	files, err := location.List(ctx, getRestorePrefix(source))
-	records := make([]RestoreRecord, len(files))
-	for index := 0; index < len(files) && err == nil; index++ {
-		records[index], err = ReadDocument[RestoreRecord](ctx, location, files[index].Name)
+// ListRestoreRecords returns the restores of the cluster that wrote source. It ignores the files that no restore wrote.
+func ListRestoreRecords(ctx context.Context, location blob.Location, source string) (records []RestoreRecord, err error) {
+	prefix := getRestorePrefix(source)
+	files, err := location.List(ctx, prefix)
+	for _, file := range files {
+		var record RestoreRecord
+		name := strings.TrimPrefix(file.Name, prefix)
+		_, parseError := fmt.Sscanf(name, restoreNameFormat, &record.Time, &record.MinVersion, &record.MaxVersion, &record.ChainID)
+		if parseError == nil && chainIDPattern.MatchString(record.ChainID) {
+			records = append(records, record)
+		}
 	}
 	return records, err
 }

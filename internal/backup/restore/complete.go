@@ -36,7 +36,7 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 	restoredAt := time.Duration(firstVersion) * time.Microsecond
 	tables, err := closeRestoredShards(ctx, cluster, restoredAt, change)
 	if err == nil {
-		err = renameCutShards(ctx, cluster, p.recordRestore(ctx), restoredAt, change)
+		err = p.renameCutShards(ctx, cluster, restoredAt, change)
 	}
 	if err == nil {
 		err = p.recordPossibleExports(ctx, cluster, change)

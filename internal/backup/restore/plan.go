@@ -32,6 +32,7 @@ type Plan struct {
 	boundaries [][]byte
 	// isLocationShared means that another cluster has a chain in the location.
 	isLocationShared bool
+	sourceProgress   sourceProgress
 }
 
 // NewPlan finds the files of the selected state. It fails if one is missing, with the times that remain.
@@ -45,6 +46,7 @@ func NewPlan(ctx context.Context, config Config, selection Selection) (*Plan, er
 		return nil, appendWindows(ctx, config.Location, err)
 	}
 	plan := &Plan{Point: archive.Point{Chain: chosen.chain.Chain, Time: chosen.time}, config: config, chosen: chosen, isLocationShared: countOwners(chains) > 1}
+	plan.sourceProgress = findSourceProgress(chains, chosen.chain.Source)
 	err = plan.findFiles(ctx)
 	if errors.Is(err, archive.ErrDamaged) && chosen.time < chosen.chain.Horizon {
 		err = appendWindows(ctx, config.Location, fmt.Errorf("%v cannot be restored: it is beyond the retention, and has expired", chosen.time))

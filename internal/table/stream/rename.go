@@ -28,20 +28,20 @@ type Renaming struct {
 // to all later shards. A repeated call with the same restoredAt changes nothing.
 func RenameShards(
 	ctx context.Context, transaction *kv.Transaction, tableName, label string, cuts []VersionRange, restoredAt time.Duration,
-) error {
+) (isRenamed bool, err error) {
 	d, err := ReadDescriptor(ctx, transaction, tableName, label)
 	if err != nil || slices.ContainsFunc(d.Renamings, func(done Renaming) bool { return done.RestoredAt == restoredAt }) {
-		return err
+		return err == nil, err
 	}
 	shards, err := d.ListShards(ctx, transaction, GetAllShardNumbers(), 0)
 	index := slices.IndexFunc(shards, func(shard *Shard) bool { return slices.ContainsFunc(cuts, shard.wasOpenIn) })
 	if index < 0 {
-		return err
+		return false, err
 	}
 	d.NewestShard.CreatedAtMillis = max(d.NewestShard.CreatedAtMillis+1, getCurrentTime(transaction.At).UnixMilli())
 	numbers := ShardNumberRange{Begin: shards[index].Number, End: d.NewestShard.Number + 1}
 	d.Renamings = append(d.Renamings, Renaming{numbers, d.NewestShard.CreatedAtMillis, restoredAt})
-	return catalog.WriteValue(transaction, d.buildKey(), d)
+	return true, catalog.WriteValue(transaction, d.buildKey(), d)
 }
 
 func (s *Shard) wasOpenIn(versions VersionRange) bool {
