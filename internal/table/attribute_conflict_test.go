@@ -12,8 +12,11 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/table/index"
 )
 
 // This file tests calls that use different attribute paths of one item.
@@ -134,13 +137,14 @@ func generatePathCase(random *rand.Rand) (c mergedAddCase) {
 	return c
 }
 
-// writeWithStaleReads commits requests in order. Each first reads before some of its predecessors commit.
-// It returns the number of corrections.
-func writeWithStaleReads(t *testing.T, random *rand.Rand, model *kvtest.Model, requests []*WriteRequest) (outcomes []writeOutcome, correctionCount int) {
+// writeWithStaleReads commits requests in order. The one at index first reads the result of countSeen(index) of them.
+func writeWithStaleReads(
+	t *testing.T, model *kvtest.Model, requests []*WriteRequest, countSeen func(index int) int,
+) (outcomes []writeOutcome, correctionCount int) {
 	versions := make([]kv.ReadVersion, len(requests))
 	for i, request := range requests {
 		versions[i] = must(model.GetReadVersion(t.Context()))
-		store := &staleWriterStore{Store: model, at: &versions[random.IntN(i+1)]}
+		store := &staleWriterStore{Store: model, at: &versions[countSeen(i)]}
 		response, err := NewService(Config{Store: store}).Write(t.Context(), request)
 		outcomes, correctionCount = append(outcomes, writeOutcome{request, response, err}), correctionCount+store.correctionCount
 	}
@@ -180,7 +184,7 @@ func TestStaleCallsOnAnyPathsEqualSerialExecution(t *testing.T) {
 		c := generatePathCase(random)
 		expected := c.describeSerialExecution(t)
 		actual := c.describeExecution(t, func(model *kvtest.Model) []writeOutcome {
-			outcomes, count := writeWithStaleReads(t, random, model, c.requests)
+			outcomes, count := writeWithStaleReads(t, model, c.requests, func(index int) int { return random.IntN(index + 1) })
 			correctionCount += count
 			return outcomes
 		})
@@ -188,6 +192,54 @@ func TestStaleCallsOnAnyPathsEqualSerialExecution(t *testing.T) {
 	}
 	if correctionCount < caseCount/3 {
 		t.Errorf("%d adds were corrected, expected at least %d", correctionCount, caseCount/3)
+	}
+}
+
+// Random cases rarely have these. Each call misses the write before it.
+func TestStaleCallsAfterUnusualWritesEqualSerialExecution(t *testing.T) {
+	longText := strings.Repeat("x", 250)
+	presenceTest := makeCounterUpdate(0, 2, " ADD balance :1", 1)
+	presenceTest.Condition = compileCondition("attribute_exists(funds.limits.label)")
+	for name, actions := range map[string][]Action{
+		"a new map lacks the entry": {makeCounterUpdate(0, 1, ", funds.limits = :1", item.Map(item.Item{})), presenceTest},
+		"two texts cross a capacity unit only together": {
+			makeCounterUpdate(0, 1, ", note = :1", longText),
+			makeCounterUpdate(0, 2, ", funds.limits.label = :1 ADD balance :2", longText, 1),
+			makeCounterUpdate(0, 3, ", funds.limits.label = :1 ADD balance :2", "", 1),
+		},
+	} {
+		c := mergedAddCase{items: []item.Item{makePathItem(0, 0, 10).With("padding", toValue(strings.Repeat("p", 550)))}}
+		for i, action := range actions {
+			c.requests = append(c.requests, makeSingleWrite(action))
+			c.requests[i].Identity.ClientToken = formatID("token", i)
+		}
+		if len(actions) == 3 {
+			c.requests[2].ReturnCapacity = CapacityIndexes
+		}
+		actual := c.describeExecution(t, func(model *kvtest.Model) []writeOutcome {
+			outcomes, _ := writeWithStaleReads(t, model, c.requests, func(index int) int { return max(0, index-1) })
+			return outcomes
+		})
+		requireEqualLines(t, name, actual, c.describeSerialExecution(t))
+	}
+}
+
+// During a backfill an add sets the entry even if it changes no projected attribute.
+func TestEntryOfABackfillingIndexIsCorrected(t *testing.T) {
+	model, descriptor := kvtest.NewCapableModel(), makeKindIndex(catalog.ProjectInclude, "hits")
+	descriptor.Name, descriptor.State = "by_kind", catalog.IndexBackfilling
+	table := storeDescriptor(t, model, "counters", makeKeySchema(1, "id:N"), descriptor)
+	requests := []*WriteRequest{
+		makeSingleWrite(Action{TableName: "counters", Item: makePathItem(0, 0, 10)}),
+		makeSingleWrite(makeCounterUpdate(0, 1, " ADD hits :1", 7)),
+		makeSingleWrite(makeCounterUpdate(0, 2, " ADD balance :1", 1)),
+	}
+	_, correctionCount := writeWithStaleReads(t, model, requests, func(index int) int { return min(index, 1) })
+	requireEqual(t, "correction count", correctionCount, 1)
+	entries := model.ListRows(kv.PrefixRange(keys.IndexPrefix(descriptor.ID)))
+	attributes, _, err := index.NewDecoder(table, descriptor).DecodeEntry(entries[0])
+	if expected := makeItem("id", 0, "kind", "a", "hits", 7); err != nil || !attributes.Equal(expected) {
+		t.Errorf("the entry has %v and the error %v, expected %v", attributes, err, expected)
 	}
 }
 
