@@ -23,7 +23,7 @@ One burst decides the p99 of so short a run. The *typical p99* is therefore give
 |---|---|---|
 | Each API node started a fourth loop at 1.95 cores, so 11 loops shared 8 cores | Each API loop spent 16 to 20% of its time in run queues, against 2 to 6% with two loops. With as many loops as processors all of them park, and each changed threads 250 to 600 times a second | A loop that would leave no unclaimed core starts at 88%, not 65%, unless the others are saturated |
 | The runtime preempts a loop every 10 ms, and another thread often takes it | 20 changes a second for each loop. In 18 s, 21 to 215 of the API nodes' changes took over 2 ms, and 6 ms on average | The loop passes through the scheduler on its own processor, now every 7 ms. At 4 ms that left 2 to 17 changes a second |
-| A collection stops a loop for 5 to 20 ms | An API node collected every 1.5 s. Each task starts without credit, so it must assist | The heap grows until collections are 10 s apart, by at most 1.5 GiB or a twelfth of the memory |
+| A collection stops a loop for 5 to 20 ms | An API node collected every 1.5 s. Each task starts without credit, so it must assist | The heap grows until collections are 10 s apart, by at most 1 GiB (1.5 in these runs) or a twelfth of the memory |
 | A tick of 2 ms moves 50 calls at once through every node | Read p50 was 4.5 ms, and 2.7 with a tick of 1 ms | The tick is 1 ms from about 21,000 calls a second on a node |
 | A loop waits for a background thread until the next timer interrupt | 20 waits a second in the cluster, of 2.9 ms each. The longest runners were the flush and the mapping of huge pages | Both yield their core, the flush every 0.2 ms |
 
@@ -47,6 +47,8 @@ Runs in which the host withheld more than about one CPU-second are left out: six
 Together the changes cut the typical p99 by more than half. **No run was inside the gates, and the cost is unchanged:** the shorter tick spends what the fewer loops save. The yields rest on one run.
 
 Two changes have no measured gain here. The rarer collections halved their count, from 22 to 12 with the start, and raise a busy node's memory. Further loops now [defer their requests](event-loop.md#each-change-by-itself) with the first, which once gave 3% at a tick of 8 ms; a node of a large cluster slept 4,300 times a second. Reads also find their range through the index, which was 1% of such a node. Neither was measured alone on separate machines.
+
+The growth first applied to any load. The first access to that memory then took half of an API node's CPU time during 5 s of `breadth`'s pages, and a counted Query page fell to 186 to 281 calls a second, against 0.3.0's 505 to 587. So the heap no longer grows if collections would still be under 4 s apart.
 
 ## Separate machines that withhold CPU time
 

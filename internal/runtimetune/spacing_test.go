@@ -18,8 +18,9 @@ func TestHeapGrowsWithTheAllocationRateUpToItsLimit(t *testing.T) {
 		{"a light load", time.Minute, 300, 300, 100},
 		{"a moderate load", 3 * time.Second, 300, 300, 300},
 		{"the same load", 9 * time.Second, 300, 900, 300},
-		{"a load beyond the limit", time.Second, 300, 900, 500},
-		{"a large live heap", time.Second, 2000, 1500, 100},
+		{"a load that needs the limit", 3 * time.Second, 300, 900, 500},
+		{"a load far beyond the limit", time.Second, 300, 900, 100},
+		{"a large live heap", 5 * time.Second, 2000, 1500, 100},
 		{"two collections at one instant", 0, 300, 0, 100},
 	} {
 		sample = heapSample{sample.time.Add(c.elapsed), c.liveBytes, sample.allocatedBytes + c.allocatedBytes}
