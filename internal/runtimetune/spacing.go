@@ -2,6 +2,7 @@ package runtimetune
 
 import (
 	"os"
+	"slices"
 	"time"
 )
 
@@ -34,10 +35,18 @@ func SpaceCollections() {
 type collectionSpacing struct {
 	garbageLimitBytes uint64
 	previous          heapSample
+	// proposedPercents has the last results of proposePercent, oldest first.
+	proposedPercents [3]int
 }
 
-// choosePercent returns the GOGC for the allocation rate since the previous sample. It is never below the default.
+// choosePercent returns a GOGC above the default only for a load that has lasted several collections.
 func (s *collectionSpacing) choosePercent(sample heapSample) int {
+	s.proposedPercents = [...]int{s.proposedPercents[1], s.proposedPercents[2], s.proposePercent(sample)}
+	return max(slices.Min(s.proposedPercents[:]), defaultGrowthPercent)
+}
+
+// proposePercent returns the GOGC for the allocation rate since the previous sample.
+func (s *collectionSpacing) proposePercent(sample heapSample) int {
 	bytesPerSecond := float64(sample.allocatedBytes-s.previous.allocatedBytes) / max(sample.time.Sub(s.previous.time), time.Millisecond).Seconds()
 	s.previous = sample
 	if bytesPerSecond*minCollectionInterval.Seconds() > float64(s.garbageLimitBytes) {

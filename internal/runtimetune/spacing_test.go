@@ -1,6 +1,7 @@
 package runtimetune
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -24,8 +25,21 @@ func TestHeapGrowsWithTheAllocationRateUpToItsLimit(t *testing.T) {
 		{"two collections at one instant", 0, 300, 0, 100},
 	} {
 		sample = heapSample{sample.time.Add(c.elapsed), c.liveBytes, sample.allocatedBytes + c.allocatedBytes}
-		if actual := spacing.choosePercent(sample); actual != c.expectedPercent {
+		if actual := spacing.proposePercent(sample); actual != c.expectedPercent {
 			t.Errorf("%s: GOGC is %d, expected %d", c.name, actual, c.expectedPercent)
 		}
+	}
+}
+
+func TestHeapGrowsOnlyForALastingLoad(t *testing.T) {
+	spacing := collectionSpacing{garbageLimitBytes: 1500}
+	sample := heapSample{time: time.Now(), liveBytes: 300}
+	var actual []int
+	for range 5 {
+		actual = append(actual, spacing.choosePercent(sample))
+		sample.time, sample.allocatedBytes = sample.time.Add(3*time.Second), sample.allocatedBytes+300
+	}
+	if expected := []int{100, 100, 100, 300, 300}; !slices.Equal(actual, expected) {
+		t.Errorf("GOGC is %v, expected %v", actual, expected)
 	}
 }
