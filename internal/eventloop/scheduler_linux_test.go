@@ -136,3 +136,39 @@ func TestEachCoreHasOneClaim(t *testing.T) {
 	}
 	third.release()
 }
+
+func TestSpareCoresExcludeThoseThatLoopsHaveOrLack(t *testing.T) {
+	s, first, second := newTestScheduler(t)
+	coreCount := s.allowed.Count()
+	requireCount := func(maxCount, expected int) {
+		t.Helper()
+		if actual := s.countSpareCores(maxCount); actual != expected {
+			t.Errorf("%d of at most %d cores are spare, expected %d", actual, maxCount, expected)
+		}
+	}
+	requireCount(1, 1)
+	requireCount(coreCount+1, coreCount)
+	otherProcess := claimCore(s.namespace, &s.allowed, 0)
+	defer otherProcess.release()
+	requireCount(coreCount, coreCount-1)
+	first.lacksCore = true
+	requireCount(coreCount, coreCount-2)
+	second.lacksCore = true
+	requireCount(coreCount, max(coreCount-3, 0))
+}
+
+func TestLoopThatKeepsChangingThreadsIsNotFollowed(t *testing.T) {
+	threads := [...]*testThread{startTestThread(t), startTestThread(t)}
+	s, binding, _ := newTestScheduler(t)
+	threads[0].pollLoop(binding, false)
+	binding.setPinnedLocked(true)
+	for index := range 2 * maxMovesPerInterval {
+		threads[index%2].pollLoop(binding, false)
+	}
+	threads[0].requireCores(t, s, nil)
+	threads[1].requireCores(t, s, nil)
+
+	binding.moveCount.Store(0) // as runInterval does
+	threads[1].pollLoop(binding, false)
+	threads[1].requireCores(t, s, binding.claim)
+}
