@@ -97,7 +97,6 @@ At 25,000 the servers used only 6.5 to 7.8 cores, so the limit is probably the o
 
 ## What stands in the way
 - A forwarded call is parsed twice, and its group runs outside the event loop. That is the rest of the gap on saturated cores.
-- A commit has at most 255 adds, so a group ends at 223 calls if each adds to a cold payer.
 - One goroutine reads and evaluates a queue's groups in turn.
-- A transaction that adds to many hot items in another shape aborts their adds for two round trips. Two payouts of 100 merchants a second left 57 to 67% of the rate (single runs on busy cores). Conflicts by attribute would remove that.
+- A transaction that adds to many hot items in another shape aborts their adds for two round trips. Two payouts of 100 merchants a second left 57 to 67% of the rate (single runs on busy cores). [Conflicts by attribute path](attribute-conflicts.md) have since removed that.
 - Groups still have memory limits of their own. A ticket above three quarters of the calls' account starts only when no other runs, and a group's own members hold tickets. So they must lend theirs to the group first.

@@ -8,6 +8,11 @@
 
 **Fix.** A call that only does not fit is not counted. It keeps its order, and the first call of a group always fits. The rate is now 682 to 687.
 
-**The rest of the gap.** Four groups in flight held at most 1,020 adds. Commit `e061606d` lets a commit have as many adds as a group has actions. With 48 clients, half of whose calls are wide, 60 and 99 adds then both give 3,172 calls a second, which is one call per client and round trip. These runs have no CPU time.
+**The rest of the gap.** Four groups in flight held at most 1,020 adds. Commit `e061606d` lets a commit have as many adds as a group has actions. With 48 clients, half of whose calls are wide, single runs with no CPU time gave these calls a second:
+
+| Adds | 0.3.0 | Before | After |
+|---|---|---|---|
+| 60 | 2,244 | 2,623 | 3,177 |
+| 99 | 1,789 | 1,331 | 3,168 |
 
 **Test.** `TestGroupsOverlapWhileWideCallsWait` in `internal/table`.
