@@ -97,6 +97,5 @@ At 25,000 the servers used only 6.5 to 7.8 cores, so the limit is probably the o
 
 ## What stands in the way
 - A forwarded call is parsed twice, and its group runs outside the event loop. That is the rest of the gap on saturated cores.
-- One goroutine reads and evaluates a queue's groups in turn.
+- One goroutine read and evaluated a queue's groups in turn, and groups had memory limits of their own. [Both have since changed](queue-pipeline.md).
 - A transaction that adds to many hot items in another shape aborts their adds for two round trips. Two payouts of 100 merchants a second left 57 to 67% of the rate (single runs on busy cores). [Conflicts by attribute path](attribute-conflicts.md) have since removed that.
-- Groups still have memory limits of their own. A ticket above three quarters of the calls' account starts only when no other runs, and a group's own members hold tickets. So they must lend theirs to the group first.

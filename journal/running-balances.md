@@ -18,3 +18,12 @@ A ledger entry records its account's new balance and a sequence number. With Dyn
 - A missing value is a `ValidationException`, where a missing attribute of the action's own item cancels the transaction. It is nearly always a misspelling.
 - One call may copy 64 KiB. Without a bound, a request of 400 kB could build 40 MB of rows that no admission ticket covers.
 - A table's key cannot be computed, because keys are bound and routed before the read. An index on the entry number gives the order.
+
+## Results
+2 API nodes, 3 store nodes and a generator with 256 clients in a closed loop shared four busy cores, at `c9bc9f1`. Every payment credited one account. The generator checked all balances and the sequence of entries.
+
+| Payments a second, alternately | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Adds, with no entry | 9,517 | 8,084 | 12,515 |
+| With an entry as a fourth action | 7,709 | 6,467 | 10,017 |
+| Share | 81% | 80% | 80% |
