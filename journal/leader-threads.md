@@ -92,9 +92,46 @@ A second thread for the large index was not built. By the profile it would take 
 
 ## When the loops are used
 
-Only a node with no other role starts them, since the log and storage need their cores. It uses them from the 33rd
-connection. The count stands for the load, because a connection cannot move once the load is known. A large cluster
-that is idle therefore pays for wake-ups that it does not need.
+Only a node with no other role starts them, since the log and storage need their cores. At first every voter assigned
+them from its 33rd connection, in rotation. Followers then paid for wake-ups that they did not need, and the few proxies'
+connections, which carry nearly all bytes, shared a loop by chance. Now connections [move](read-loops.md). A leader with
+over 32 uses all loops from its election, and balances them by bytes. A follower uses them by its measured load.
+
+## What is not the decision
+
+On separate machines at an offered 1,830,000 calls a second, the deciding thread used 0.72 cores, and a submission took
+126 ms with a Raft round of 7. Verdicts were 70% of that thread. Commit 462e37f1 removes most of the rest:
+
+| Work | Share of the thread | Change |
+|---|---|---|
+| Encoding, compressing and sending Raft messages | 8% | `outputQueue` runs it on the first loop |
+| The same for replies, with a wake-up of each connection loop | 6% | The same |
+| Answering a duplicate, which decoded its whole record. A backlog causes hedges and larger records, so this grew with it | 6% | The index has the batch's offset |
+
+The driver shows little of that, since its links do not compress and its proxies rarely hedge. 73f6e15e against
+9e35873b, three times alternately on 32 cores. The host withheld 4 to 7 cores during the first pair.
+
+| Clients, storage nodes; offered | | Before | After |
+|---|---|---|---|
+| 75, 54; 520,000 | Deciding thread busy | 0.59, 0.47, 0.49 | 0.70, 0.44, 0.45 |
+| | Submit p50, ms | 6.9, 5.7, 5.8 | 11.6, 5.1, 5.3 |
+| | A follower's cores | 0.19, 0.15, 0.17 | 0.28, 0.14, 0.16 |
+| 75, 54; 1,600,000 | Thousand transactions/s | 1,227, 1,374, 1,276 | 877, 1,471, 1,369 |
+| 400, 400; 1,000,000 | Thousand transactions/s | 27, 604, 576 | 187, **218, 321** |
+
+**With 400 subscribers the followers were the limit, and the change made it worse.** The deciding thread was at most half
+busy, a follower used 1.2 to 1.4 cores, and the last subscriber was 3 to 5 s behind. The driver cannot receive 400 copies
+of the order, so its subscribers fall behind their relays and ask the followers. A follower then built up to 4 MiB for
+each of them between two Raft steps, and their connections had just lost their own loops. That is also the likely cause
+of [the changes of leader](relays.md#the-sequencer-alone), which both builds had in the first pair. Real storage nodes
+do the same after a stall. Since 82c63dcd a voter sends at most 1 MiB between two steps, to the most current subscribers
+first, and their connections move by load. The driver's `-leaves=false` omits the subscribers that follow a relay.
+
+That fix has a unit test, and no measurement yet.
+
+A second, small index for recent writes was not built. With the whole index cut to 8 MiB, which bounds its gain,
+`BenchmarkOrderPayments` took 426, 493 and 536 ns against 701, 657 and 562, on a busy machine. But another thread would
+have to fill the large index, and a backlog makes every read old, just when the gain is needed.
 
 ## Rejected
 

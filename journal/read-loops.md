@@ -22,7 +22,7 @@ notice. A move costs two system calls.
 Reads needed no new synchronization, because workers already read the same snapshots. Each loop has its own queue of
 calls, and publishes the lowest version that they wait for. That also saves the applier a job for each step.
 
-The leader keeps its rule. Balancing adds one loop in 250 ms, and a new leader needs all of them at once.
+The leader has its own rule. Balancing adds one loop in 250 ms, and a new leader needs all of them at once.
 
 ## Result
 

@@ -84,4 +84,3 @@ That took the version rounds at 20,000 calls a second from 1.2 back to 0.6.
   tick is still short, to protect callers that wait for their previous call. The client cannot yet tell the two apart.
 - **Three replicas** each insert, compress and write the same 18 keys. The inserts alone take 51 µs.
 - **Pebble's table writer** wakes a goroutine for each block, which is a tenth of a flush.
-- Raft followers of a large cluster use their connection loops at any load.
