@@ -39,6 +39,17 @@ Through `lamina dev`, with 280,000 items in each table:
 
 That run also showed a fault of the first version. A table that was being loaded had no flushed bytes, so all its 168,000 items were read, which postponed the next measurement by about 18 minutes. At most 16 MB of a sample's rows now count toward that delay (`TestItemCountOfUnflushedItemsIsRefreshedWithinMinutes`).
 
+**Still open.** A span stands for a 48th of the stored bytes. So adjacent rows with less than about that share are missed, or count several times, however many they are. The built-in store gave these ratios for 300,000 rows, with four seeds each:
+
+| Rows | Estimate over true count |
+|---|---|
+| 80% deleted: at random, in one partition, or 75% by hash range | 0.986 to 1.032 |
+| 10 bytes, with one in 50 of 8,000 bytes | 0.981 to 1.076 |
+| 80% of 10 bytes in one partition, the others of 3,000 | 0.959 to 1.070 |
+| 600 bytes; half are zeros in one partition, and the others random | 0.520 to 1.178 |
+
+No store reports row counts, and only the marker rows above would sample by rows. They cost every write, so they were not built. `TestSampleCountsAPartitionOfMuchSmallerRows` is expected to fail.
+
 **Cost.** A uniform table's figure is less exact than before. The sample is bounded in stored bytes, so items that compress well take longer to read. The call to FoundationDB has not been run.
 
 **Tests.** That one, `TestItemCountIncludesAPartitionWithMuchOfTheTable` and `TestSizeEstimateSumsRangesWhileAReplicaIsDown`.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
@@ -49,6 +50,44 @@ func writeRows(t *testing.T, store kv.Store, random *rand.Rand, drawPartition fu
 	return rowKeys
 }
 
+// sampleRows returns the estimated count of the sorted rowKeys over their true count, and the count of those in the sample.
+func sampleRows(t *testing.T, store kv.Store, rowKeys [][]byte) (ratio float64, readCount int) {
+	units := interval{sampleOffset, sampleOffset + sampleSpanCount}
+	spans, err := chooseSpans(t.Context(), store, kv.PrefixRange(keys.ItemPrefix(1)), units, nil)
+	laminatest.RequireNoError(t, err)
+	for _, span := range spans {
+		begin, _ := slices.BinarySearchFunc(rowKeys, span.Begin, bytes.Compare)
+		end, _ := slices.BinarySearchFunc(rowKeys, span.End, bytes.Compare)
+		ratio, readCount = ratio+span.weight*float64(end-begin)/float64(len(rowKeys)), readCount+end-begin
+	}
+	return ratio, readCount
+}
+
+// Half of the rows are adjacent, and have 1% of the bytes.
+func TestSampleCountsAPartitionOfMuchSmallerRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, rowsPerCommit = 100_000, 2000
+		store, largeValue := kvtest.NewModel(), make([]byte, 600)
+		var rowKeys [][]byte
+		var mutations []kv.Mutation
+		for index := range uint32(rowCount) {
+			key, value := binary.BigEndian.AppendUint32(keys.ItemPrefix(1), index), largeValue
+			if index < rowCount/2 {
+				value = largeValue[:1]
+			}
+			rowKeys, mutations = append(rowKeys, key), append(mutations, kv.Set(key, value).WithoutConflict())
+		}
+		for batch := range slices.Chunk(mutations, rowsPerCommit) {
+			laminatest.RequireNoError(t, kv.RunTransaction(t.Context(), store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+				transaction.Write(batch...)
+				return nil
+			}))
+		}
+		ratio, _ := sampleRows(t, store, rowKeys)
+		laminatest.LogExpectedFailure(t, math.Abs(ratio-1) > 0.1, fmt.Sprintf("the estimate is %.3f times the row count, expected 0.9 to 1.1", ratio))
+	})
+}
+
 func TestSampleCountsTheRowsOfTheBuiltInStore(t *testing.T) {
 	for name, newDistribution := range map[string]func(*rand.Rand) func() uint64{
 		"uniform": func(random *rand.Rand) func() uint64 { return func() uint64 { return random.Uint64N(1e8) } },
@@ -64,16 +103,7 @@ func TestSampleCountsTheRowsOfTheBuiltInStore(t *testing.T) {
 					laminatest.RequireNoError(t, store.SplitAt(t.Context(), keys.SplitPoints(keys.ItemPrefix(1), 3)))
 					rowKeys := writeRows(t, store, random, newDistribution(random))
 					time.Sleep(30 * time.Second) // The store flushes the rows.
-					units := interval{sampleOffset, sampleOffset + sampleSpanCount}
-					spans, err := chooseSpans(t.Context(), store, kv.PrefixRange(keys.ItemPrefix(1)), units, nil)
-					laminatest.RequireNoError(t, err)
-					estimate, readCount := 0.0, 0
-					for _, span := range spans {
-						begin, _ := slices.BinarySearchFunc(rowKeys, span.Begin, bytes.Compare)
-						end, _ := slices.BinarySearchFunc(rowKeys, span.End, bytes.Compare)
-						estimate, readCount = estimate+span.weight*float64(end-begin), readCount+end-begin
-					}
-					ratio := estimate / float64(len(rowKeys))
+					ratio, readCount := sampleRows(t, store, rowKeys)
 					t.Logf("the estimate from %d rows is %.3f times the row count", readCount, ratio)
 					if math.Abs(ratio-1) > 0.1 || readCount > len(rowKeys)/3 {
 						t.Error("expected an error of at most 10%, from at most a third of the rows")
