@@ -86,6 +86,12 @@ Only unit tests cover the first change. Why the kernel leaves those threads wait
 
 The wrong guess was that the tick's wait can be removed. With half the tick, the leader's exchanges take as much longer as the wait is shorter. Nothing was changed, and 10 and 5 round trips remain out of reach.
 
+## Breadth
+
+All cases ran against 0.3.0 for 0.4 s each, three times alternately, at 247a05e8, with one API and three store nodes on 4 cores of a busy machine. The median ratio of the best runs was 1.07. Runs of one build differed by up to a factor of two, and over 20 cases were below 0.93, so this does not show that none is slower. Two pairs on a larger machine were disturbed by its host.
+
+The worst was TransactWriteItems of ten items of 350 kB: 18 to 20 calls a second against 26 to 45, at the same CPU time. It was as slow before the yields. By itself it ran at 38 and 39 against 33 and 40, so the suspect is the background flush of the preceding cases' data.
+
 ## What stands in the way
 
 - **CPU time.** At 52,000 calls a second the servers use 6.3 to 6.5 of the 8 cores, 4 of them in API nodes. 8,100 payments a second would need 7.4. A saturated loop, which never sleeps, still took 74 µs for a call beside a second cluster, so wake-ups are not the main cost. Half of the samples in user space fall on 500 instructions, mostly just after loads and atomic operations, which suggests cache misses. None has 1%.
