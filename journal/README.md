@@ -30,6 +30,8 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Hot items: group commit](hot-item-group-commit.md) | Current, except that [groups now overlap](hot-items-in-ordinary-schemas.md) |
 | [Hot items: commit-time add beside group commit](hot-item-commit-time-add.md) | Current, and [extended](hot-items-in-ordinary-schemas.md) |
 | [Contended items: merged queues and reservations](contended-items.md) | Current; it replaces the routing of the other entries on hot items |
+| [Conflicts by attribute path](attribute-conflicts.md) | Current |
+| [Running balances](running-balances.md) | Current |
 | [Hot items: starvation among lanes that share items](hot-item-starvation.md) | Current |
 | [Hot items in ordinary schemas](hot-items-in-ordinary-schemas.md) | Current |
 
@@ -43,6 +45,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Where an export ends in its stream](export-boundary.md) | Current |
 | [Stream records in their own files](stream-files.md) | Current |
 | [The transaction feed](transaction-feed.md) | Current |
+| [The feed's sinks](feed-sinks.md) | Current |
 
 ## API nodes
 
@@ -56,6 +59,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Admission control by cost](admission-control.md) | Its pacer is replaced by fair queueing |
 | [Fair queueing](fair-queueing.md) | Current |
 | [Scheduling the event loops](loop-scheduling.md) | Current |
+| [What ends the gates on 8 cores](latency-gates.md) | Current |
 | [Self-clocked messages](self-clocked-messages.md) | Current |
 | [The Go runtime's monitor thread](runtime-monitor.md) | Current |
 | [The CPU time of an API call](api-call-cost.md) | Current |
@@ -70,6 +74,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [The conflict table](conflict-table.md) | Current |
 | [The leader's threads](leader-threads.md) | Current |
 | [One cluster time](cluster-time.md) | Current |
+| [Incarnations: recording where commits were undone](incarnation.md) | Current |
 | [The sequencer's Raft loop](sequencer-loop.md) | It now runs on the [event loop](store-loop.md) |
 | [When a restarted sequencer may vote](sequencer-restart.md) | Current |
 | [A copy of a cluster](cluster-copies.md) | Current |
@@ -78,7 +83,10 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [The latency of a commit on separate machines](commit-latency.md) | Current |
 | [One policy chooses the leader](leader-choice.md) | Current |
 | [The order tree, proxies and relayed pushes](relays.md) | Current |
+| [A log node's threads](log-node-threads.md) | Current |
 | [Surviving the loss of a region](regions.md) | Current |
+| [One wide-area round trip for a write](one-round-trip.md) | Current |
+| [Replicas per region, and changing the regions](replicas-per-region.md) | Current |
 
 ## Storage and repair
 
