@@ -274,3 +274,30 @@ func TestFullDisksRefuseCommitsOnlyIfTheOtherReplicasCannotTrim(t *testing.T) {
 		}
 	}
 }
+
+// No command ends a drain, so writes would stay stopped until the failed nodes return.
+func TestDrainOfRegionsIsRefusedIfWritesWouldStop(t *testing.T) {
+	for _, test := range []struct {
+		request   string
+		silent    []wire.NodeID
+		isRefused bool
+	}{
+		{"0 -1 -2", []wire.NodeID{1, 4, 7}, true},
+		{"0 -1 -2", []wire.NodeID{1, 4}, true},
+		{"0 -1 -2", []wire.NodeID{1, 2, 5, 8}, false},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7}, false},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7, 2}, false},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7, 2, 5}, true},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7, 2, 5, 3, 6, 9}, false},
+	} {
+		m := newLayoutModel(t, "0 1 2")
+		m.state.TargetVoterCount = 3
+		m.setSilent(true, test.silent...)
+		m.runFor(2 * downTimeout)
+		_ = m.registerInRegion("new", "3")
+		_, err := m.planRegions(parseRequest(test.request))
+		if (err != nil) != test.isRefused || (err != nil && !strings.Contains(err.Error(), `writes would stop, because the log nodes ["node-1"`)) {
+			t.Errorf("%+v: error %v", test, err)
+		}
+	}
+}

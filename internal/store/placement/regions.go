@@ -187,8 +187,9 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 	isListed := func(name string) bool {
 		return slices.ContainsFunc(request.Regions, func(region wire.Region) bool { return region.Name == name })
 	}
+	waiting := selectMatches(c.listWaitingNodes(), func(node wire.Node) bool { return isListed(node.Region) })
 	// remaining holds the nodes that the cluster has once the drains have ended and the waiting nodes have joined.
-	remaining := selectMatches(c.listWaitingNodes(), func(node wire.Node) bool { return isListed(node.Region) })
+	remaining := slices.Clone(waiting)
 	var drains []wire.Change
 	for _, node := range c.Topology.Nodes {
 		switch {
@@ -222,7 +223,30 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 			return nil, fmt.Errorf("region %s has store nodes, but is not listed; to remove them for good, add --drain %[1]s", region)
 		}
 	}
-	return append(drains, wire.Change{Regions: regions}), nil
+	changes := slices.Concat(drains, []wire.Change{{Regions: regions}})
+	writable := c.listWritableLogNodes(c.nodes)
+	if slices.ContainsFunc(drains, func(drain wire.Change) bool { return slices.Contains(writable, drain.PutNode.ID) }) {
+		err = c.checkWritesAfter(changes, waiting, writable)
+	}
+	return changes, err
+}
+
+// checkWritesAfter returns an error unless the nodes of writable and waiting can hold new batches once changes apply.
+func (c *cluster) checkWritesAfter(changes []wire.Change, waiting []wire.Node, writable []wire.NodeID) error {
+	topology := c.Topology.Apply(changes)
+	for _, node := range waiting {
+		node.ID = topology.LastNodeID + 1
+		if known := topology.FindNodeByName(node.Name); known != nil {
+			node.ID = known.ID
+		}
+		topology, writable = topology.Apply([]wire.Change{{PutNode: &node}}), append(writable, node.ID)
+	}
+	if wire.NewHolderRule(topology).AcceptsHolders(writable) {
+		return nil
+	}
+	failed := selectMatches(topology.Nodes, func(node wire.Node) bool { return node.AcceptsBatches() && !slices.Contains(writable, node.ID) })
+	return fmt.Errorf("writes would stop, because the log nodes %q of the listed regions are down or cannot write; "+
+		"check the list, or start those first", ListNames(failed))
 }
 
 // resolveRegions replaces each wire.KeepReplicaCount in requested.
