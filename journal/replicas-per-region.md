@@ -20,7 +20,7 @@ The topology records three regions, each with a count of replicas (38250c4e). Th
 | Full disks | Ignored while the other replicas suffice for trimming | The rule for throttling: two full disks stopped all writes beside a witness, although two failed nodes did not (seed 37086) |
 | Default | 1, 1, 1, or 2, 2, 0 if a region has no storage node | 2, 2, 2 doubles disk and storage CPU, and tolerates no more regions |
 
-**Beside a witness, the limit of 1.5 s on a stall does not hold for one case:** a full region is destroyed just as the other returns. That one has the only replicas, and must first replay its absence. Two such seeds stalled for 1.6 s, and a longer absence takes longer. `TestLayoutsOfRegions` requires there that commits resume within 30 s, and that nothing is lost.
+**Beside a witness, the limit of 1.5 s on a stall does not hold for one case:** a full region is destroyed just as the other returns. That one has the only replicas, and must first replay its absence. Two such seeds stalled for 1.6 s, and a longer absence takes longer. `TestLayoutsOfRegions` requires there that commits resume within 30 s, and that nothing is lost. Once the status allows the loss, the replay has ended, and the limit holds.
 
 ## Measurements
 

@@ -153,7 +153,8 @@ func (r *randomRun) loseRegion() {
 	stall := stopProbe()
 	r.t.Logf("%d nodes, absent %q, lost %s: commits stalled for %v", r.options.NodeCount, absent, lost, stall)
 	// Beside a witness, a region that has just returned has the only replicas, and must first replay its absence.
-	awaitsReplay := absent != "" && r.Admin.Locator.GetTopology().GetRegionReplicaCount(r.GetLocation(probe.zone).Region) == 0
+	// After a restart, the status has allowed the loss, so the replay has ended.
+	awaitsReplay := absent != "" && !isRestart && r.Admin.Locator.GetTopology().GetRegionReplicaCount(r.GetLocation(probe.zone).Region) == 0
 	if stall > maxRegionStall && !awaitsReplay {
 		r.t.Errorf("commits through %s stalled for %v, expected at most %v", probe.name, stall, maxRegionStall)
 	}

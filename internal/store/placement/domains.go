@@ -213,6 +213,9 @@ func (c *cluster) describeRegionLoss(region string) string {
 	if !c.Topology.SpansRegions {
 		return "the cluster does not span three regions"
 	}
+	if count := countMatches(c.ranges, func(r *rangeState) bool { return c.hasOnlyCopyIn(r, region) }); count > 0 {
+		return fmt.Sprintf("it has the only copy of recent writes to %d ranges", count)
+	}
 	outside := selectMatches(c.nodes, func(node *nodeState) bool { return node.Region != region })
 	voterCount := countMatches(outside, func(node *nodeState) bool {
 		return c.isLive(node) && slices.Contains(c.ActiveVoterNames, node.Name)
@@ -238,4 +241,12 @@ func (c *cluster) describeRegionLoss(region string) string {
 		return fmt.Sprintf("ranges with no current replica in another region: %d", rangeCount)
 	}
 	return ""
+}
+
+// hasOnlyCopyIn reports whether r has a replica in region, and each other one is lost or has been down since before the trim version.
+func (c *cluster) hasOnlyCopyIn(r *rangeState, region string) bool {
+	return c.countInDomain(r.Replicas, region) > 0 && !slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool {
+		node := c.findNode(id)
+		return node.Region != region && !c.isLost(node) && (!node.IsDown || node.DownVersion >= c.TrimVersion)
+	})
 }

@@ -228,10 +228,19 @@ func TestLogIsKeptBesideAWitnessUntilItIsFull(t *testing.T) {
 	if m.TrimVersion > silenceVersion {
 		t.Errorf("the log is trimmed to version %d, which only one region has flushed", m.TrimVersion)
 	}
+	const lossRisk = "it has the only copy of recent writes"
+	if risk := m.describeRegionLoss("1"); risk == "" || strings.Contains(risk, lossRisk) {
+		t.Errorf("the risk of region 1 is %q before the trim", risk)
+	}
 	m.state.RetainedBytes = maxRetainedBytes / 2
 	m.runFor(time.Second)
 	if age := m.getAge(m.TrimVersion); age > maxFlushAge {
 		t.Errorf("the full log has %v", age)
+	}
+	for _, region := range m.describeRegions() {
+		if strings.Contains(region.Risk, lossRisk) != (region.Name == "1") {
+			t.Errorf("the risk of region %s is %q after the trim", region.Name, region.Risk)
+		}
 	}
 }
 
