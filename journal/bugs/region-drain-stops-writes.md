@@ -1,11 +1,13 @@
 # `lamina regions --drain` stopped all writes
 
-**Found by** a run on real processes. No release had it.
+**Found by** a run on real processes, and the simulation. No release had it.
 
-**Symptom.** With `ohio` down, `lamina regions ohio --drain virginia,oregon` succeeded, and every write then failed until `ohio` returned. No command ends a drain, so if `ohio` was gone, only new store nodes helped. Replacing a running region had the same effect while too many log nodes of the others were down.
+**Symptom.** With `ohio` down, `lamina regions ohio --drain virginia,oregon` succeeded, and every write then failed until `ohio` returned. No command ends a drain, so if `ohio` was gone, only new store nodes helped.
 
-**Cause.** The command counted the nodes of the listed regions, whether they ran or not. A draining node takes no batch. `lamina drain` has the check that it lacked.
+Replacing a running region while another was down stopped writes until the new nodes had joined. That took up to 2.2 s in 12 seeds, and had no end if they failed first.
 
-**Fix.** A command that drains a working log node is refused unless the running and the waiting log nodes of the listed regions can hold a batch. The message names those that are down.
+**Cause.** The command counted the nodes of the listed regions, whether they ran or not. A draining node takes no batch, and a waiting node repeats its registration once a second.
 
-**Test.** `TestDrainOfRegionsIsRefusedIfWritesWouldStop` in `internal/store/placement`.
+**Fix.** A command that drains a writable log node is refused unless the running and the waiting log nodes of the listed regions can hold a batch. If that takes the waiting ones, it records only the regions, and the leader starts the drains once those have joined. The longest stall of the same seeds is then 0.6 s.
+
+**Tests.** `TestDrainOfRegionsIsRefusedIfWritesWouldStop` and `TestRegionHoldsBatchesUntilItsReplacementHasJoined` in `internal/store/placement`.

@@ -310,3 +310,25 @@ func TestDrainOfRegionsIsRefusedIfWritesWouldStop(t *testing.T) {
 		}
 	}
 }
+
+func TestRegionHoldsBatchesUntilItsReplacementHasJoined(t *testing.T) {
+	m := newLayoutModel(t, "0 1 2")
+	m.setSilent(true, 1, 4, 7)
+	m.runFor(2 * downTimeout)
+	_ = m.registerInRegion("new", "3")
+	m.setRegions("0 1 3 -2")
+	for round := range 20 {
+		if round == 10 {
+			if err := m.registerInRegion("new", "3"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !wire.NewHolderRule(m.Topology).AcceptsHolders(m.listWritableLogNodes(m.nodes)) {
+			t.Fatalf("no batch can be written in round %d; the nodes are %+v", round, m.Topology.Nodes)
+		}
+		m.runFor(planInterval)
+	}
+	if slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.Region == "2" && !node.IsDraining }) {
+		t.Errorf("region 2 does not drain; the nodes are %+v", m.Topology.Nodes)
+	}
+}

@@ -224,15 +224,39 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 		}
 	}
 	changes := slices.Concat(drains, []wire.Change{{Regions: regions}})
-	writable := c.listWritableLogNodes(c.nodes)
-	if slices.ContainsFunc(drains, func(drain wire.Change) bool { return slices.Contains(writable, drain.PutNode.ID) }) {
-		err = c.checkWritesAfter(changes, waiting, writable)
+	if err := c.checkWritesAfter(changes, waiting); err != nil {
+		return nil, err
 	}
-	return changes, err
+	if len(regions) > 1 && c.checkWritesAfter(changes, nil) != nil {
+		return changes[len(drains):], nil // planDeferredDrains follows once the waiting nodes have joined
+	}
+	return changes, nil
 }
 
-// checkWritesAfter returns an error unless the nodes of writable and waiting can hold new batches once changes apply.
-func (c *cluster) checkWritesAfter(changes []wire.Change, waiting []wire.Node, writable []wire.NodeID) error {
+// planDeferredDrains drains the nodes of unlisted regions as soon as writes continue without them.
+func (p *planner) planDeferredDrains() {
+	if !p.Topology.SpansRegions || len(p.changes) > 0 { // an earlier change may put the same node
+		return
+	}
+	var drains []wire.Change
+	for _, state := range p.nodes {
+		if !state.IsDraining && p.Topology.FindRegion(state.Region) == nil {
+			node := *state.Node
+			node.IsDraining = true
+			drains = append(drains, wire.Change{PutNode: &node})
+		}
+	}
+	if p.checkWritesAfter(drains, nil) == nil {
+		p.changes = drains
+	}
+}
+
+// checkWritesAfter returns an error if changes drain a writable log node, and the others cannot hold new batches together with waiting.
+func (c *cluster) checkWritesAfter(changes []wire.Change, waiting []wire.Node) error {
+	writable := c.listWritableLogNodes(c.nodes)
+	if !slices.ContainsFunc(changes, func(change wire.Change) bool { return change.PutNode != nil && slices.Contains(writable, change.PutNode.ID) }) {
+		return nil
+	}
 	topology := c.Topology.Apply(changes)
 	for _, node := range waiting {
 		node.ID = topology.LastNodeID + 1
