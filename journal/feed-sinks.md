@@ -37,3 +37,17 @@ A commit costs the same for any size, so the scheduler now hands over all ready 
 A key made from a request's first and last cursor is useless after a crash, because the new instance divides the feed differently. The sink therefore saves the ends of up to 64 requests before it sends them. One save for each request would put a commit's latency on each MiB. The save is conditional on the owner, so it also fences.
 
 A saved request that is too large would be repeated for ever, even with a lower limit. So 413 divides it. Other 4xx answers end the command: dropping the request would be a gap, and a restart reads the secret again.
+
+## Results
+
+`test/measure/feed ./lamina 74000 20` on a quiet 32-core machine: 3 API and 6 store nodes, `peak` at 10,000 payments a second, and a feed into each sink at once. One broker and the receiver ran on loopback, without TLS. `b8f1fdf8` alternated with `10161dcb`, which has the sinks but a fixed 16 calls. Three runs each, with two drains a run. Every output had all of the table's payments, whole and in order.
+
+| `b8f1fdf8` | Lag p99 of the first two 5 s, ms | Of the later ones | Drain, thousand payments a second | The same on `10161dcb` |
+|---|---|---|---|---|
+| Pipe | 92 to 218 | 90 to 110 | 79 to 99 | 71 to 95 |
+| Kafka | 139 to 4,745 | 102 to 219 | 58 to 68 | 50 to 59 |
+| Webhook | 100 to 452 | 110 to 190 | 37 to 45 | 41 to 50 |
+
+Kafka's first seconds include a new broker's first transaction, probably its creation of the transaction log. That was not isolated. The benchmark's gates failed in all six runs, beside three feeds and a broker. Its write p99 was 19 to 21 ms, and 119 in one run of `10161dcb` whose host withheld CPU time.
+
+The webhook's drain became slower, perhaps because the larger window touches more memory. Both sinks are the limit of their drains, at 75 to 97% of the time. Neither one partition nor one request at a time reaches the peak of 75,000 payments a second. `--kafka-unordered` on several brokers was not timed.

@@ -89,10 +89,34 @@ At full size, 40 API nodes and 75,000 payments a second, `fa806e5` ran once with
 - Finished pages counted against the parallelism until all earlier ones were sent. Now only running calls do, within a window of four times as many. In a model with the measured latencies plus 40 ms, 32 calls fell behind before (lag p99 4 s) and keep up now (513 and 552 ms). But 64 kept up before too, at a p99 of 332 and 520 ms, so the model does not reproduce the run.
 - A pipe holds 64 KiB, so its writer and reader take turns. It is now enlarged to 1 MiB, with no measured gain on shared cores, where the store is the limit. `--report-interval` now shows the share of time spent writing.
 
+## Concurrency that adapts
+
+No fixed number of calls suits every cluster. `concurrency_test.go` models both ends in simulated time:
+
+| Calls at once | 250 pages a second at 110 ms, starting 5 s behind | A cluster that serves 10 calls a second, starting 3 minutes behind |
+|---|---|---|
+| 16 | Falls behind by 0.5 s a second | Catches up, to a lag of 200 ms |
+| 64 | Catches up in 5 s | 349 timeouts, and no page in 40 s |
+| From 4 to 128, by latency | Catches up in 3 s | Catches up, to 200 ms |
+| The same, but each poll's interval gets its own call | The same | A lag of 1 s |
+
+The streams of a cursor were loaded one table after another, by every call that found the cached set over 1 s old. With 85 tables that is 170 round trips, which at 6 ms outlast the set. A load now takes two, and concurrent calls share it.
+
+Three feeds with `--parallelism 64` drained 40,394 transactions from 85 tables of 50 shards, with the cluster on one core, once each:
+
+| Build | Result |
+|---|---|
+| `10161dcb` | 705 to 4,493 transactions in 50 s |
+| `2a9774e1`: the shared load, and a limit that starts at 16 | All in 34 s |
+| `4bc841aa`: it starts at 4 | All in 21 s |
+
+On four cores the first two took the same 5 to 7 s. On 32 cores the ranges of the [drains](feed-sinks.md#results) overlap.
+
+A new feed's CPU time is mostly page faults. Sizing its buffers with `Buffer.Grow` doubled them, since that clears the memory, and the servers' runtime tuning tripled them. A plain allocation changed little.
+
 ## What stands in the way
 
-- Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second.
-- A cursor's streams are loaded one table after another, by every call that finds the cached set over 1 s old. With 85 tables of 50 shards on four overloaded cores, three feeds of 64 calls each got timeouts and did not finish in 40 s. One feed of 16 calls returned everything in 17 s, and the loads took 29% of its API node's CPU. The next step is one shared load, and fewer calls after a timeout.
+- Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second, and two where a stream has no row: about one core of the store at 4,250 shards. The newest trimming checkpoint could replace the second read, at the price of a new invariant between the two.
 - A payment and its settlement are 6 kB of JSON, so the peak is 450 MB a second for one process.
 - A page takes a version round and usually two read rounds, each as slow as the slowest storage node.
 - It has not run on FoundationDB, only on the model without the built-in store's capabilities.
