@@ -112,6 +112,8 @@ Three feeds with `--parallelism 64` drained 40,394 transactions from 85 tables o
 
 On four cores the first two took the same 5 to 7 s. On 32 cores the ranges of the [drains](feed-sinks.md#results) overlap.
 
+**That controller failed at full size.** With 2,048 shards, 12 endpoints and hosts that withheld CPU time, `2909bf45` returned 32,000 to 66,000 transactions a second against 149,000 written, at 6% of the time on its output. It was not profiled. A model in which one page in 50 stalls for 2 s also falls behind, to 5 s after 20 s, and three changes together make it follow at 1.2 to 1.5 s: the limit halves only when most calls are slow, the window behind a missing page is that of the highest limit, and one page in 20 may be hedged by the mean latency instead of the maximum. Hedging all by the mean overloaded the small cluster of the table above.
+
 A new feed's CPU time is mostly page faults. Sizing its buffers with `Buffer.Grow` doubled them, since that clears the memory, and the servers' runtime tuning tripled them. A plain allocation changed little.
 
 ## What stands in the way

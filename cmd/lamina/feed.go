@@ -136,11 +136,17 @@ type feedReport struct {
 	transactionCount, byteCount int
 	outputDuration              time.Duration
 	// lags has each batch's lag once for each of its transactions.
-	lags histogram.Histogram
+	lags          histogram.Histogram
+	callLatencies histogram.Histogram
+	concurrency   int
 }
 
 func (r *feedReport) addBatch(batch follower.Batch, writeDuration time.Duration) {
 	r.outputDuration += writeDuration
+	r.concurrency = batch.Concurrency
+	for _, latency := range batch.CallLatencies {
+		r.callLatencies.Record(latency)
+	}
 	r.transactionCount += len(batch.Transactions)
 	for _, transaction := range batch.Transactions {
 		r.byteCount += len(transaction)
@@ -153,6 +159,8 @@ func (r *feedReport) logAndReset(logger *slog.Logger) {
 	logger.Info("progress", "transactions", r.transactionCount, "per_second", int(float64(r.transactionCount)/seconds),
 		"mb_per_second", int(float64(r.byteCount)/seconds/1e6),
 		"output_percent", int(100*r.outputDuration.Seconds()/seconds),
-		"lag_p50_ms", int(r.lags.QuantileMilliseconds(0.5)), "lag_p99_ms", int(r.lags.QuantileMilliseconds(0.99)))
+		"lag_p50_ms", int(r.lags.QuantileMilliseconds(0.5)), "lag_p99_ms", int(r.lags.QuantileMilliseconds(0.99)),
+		"concurrency", r.concurrency, "call_p50_ms", int(r.callLatencies.QuantileMilliseconds(0.5)),
+		"call_p99_ms", int(r.callLatencies.QuantileMilliseconds(0.99)))
 	*r = feedReport{startTime: time.Now()}
 }

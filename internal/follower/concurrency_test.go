@@ -30,6 +30,8 @@ type liveFeed struct {
 	// A page takes a log-normal time around medianLatency, and one of workerCount workers for serviceTime.
 	medianLatency, serviceTime time.Duration
 	workerCount                int
+	// Every stallInterval-th page takes 2 s more, unless that is 0.
+	stallInterval int
 
 	epoch   time.Time
 	workers chan struct{}
@@ -69,6 +71,9 @@ func (f *liveFeed) spendTime(ctx context.Context) error {
 	f.mutex.Lock()
 	latency := time.Duration(float64(f.medianLatency) * math.Exp(0.45*f.random.NormFloat64()))
 	f.pageCount++
+	if f.stallInterval > 0 && f.pageCount%f.stallInterval == 0 {
+		latency += 2 * time.Second
+	}
 	f.mutex.Unlock()
 	f.workers <- struct{}{}
 	time.Sleep(f.serviceTime)
@@ -123,6 +128,18 @@ func TestFeedOfALargeClusterCatchesUp(t *testing.T) {
 		lags := feed.measureLags(t, 5*time.Second, 10*time.Second)
 		if lag := slices.Max(lags[6:]); lag > time.Second {
 			t.Errorf("the simulated lag after 6 s reaches %v, expected at most 1 s", lag)
+		}
+	})
+}
+
+func TestFeedFollowsALargeClusterWhosePagesSometimesStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &liveFeed{
+			pagesPerSecond: 250, medianLatency: 200 * time.Millisecond, workerCount: 1000, stallInterval: 50,
+		}
+		lags := feed.measureLags(t, 0, 20*time.Second)
+		if lag := slices.Max(lags[15:]); lag > 3*time.Second {
+			t.Errorf("the simulated lag after 15 s reaches %v, expected at most 3 s", lag)
 		}
 	})
 }

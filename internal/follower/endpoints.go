@@ -2,6 +2,7 @@ package follower
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,6 +54,8 @@ const (
 	hedgeDelay         time.Duration = time.Second
 	attemptTimeout     time.Duration = 30 * time.Second
 	maxPendingAttempts int           = 3
+	hedgesPerPage      float64       = 0.05
+	maxHedgeCredit     float64       = 32
 	// The delay between a call's attempts doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay time.Duration = 10 * time.Millisecond
 	maxRetryDelay time.Duration = time.Second
@@ -82,8 +85,10 @@ type Client struct {
 	mutex     sync.Mutex
 	endpoints []*endpointState
 	nextIndex int
-	// recentLatency is a decaying maximum over the successful attempts.
-	recentLatency time.Duration
+	// recentLatency is a decaying maximum over the successful attempts, and meanLatency a decaying mean.
+	recentLatency, meanLatency time.Duration
+	// hedgeCredit grows with each page, and is spent on the hedges of calls that are slower than the mean.
+	hedgeCredit float64
 }
 
 type endpointState struct {
@@ -141,7 +146,7 @@ func (c *Client) sendCall(ctx context.Context, operation string, input any) atte
 	for pendingCount, delay, lastError := 0, minRetryDelay, errNoAnswer; ; {
 		select {
 		case <-nextAttempt.C:
-			if remaining := time.Until(lastStartTime.Add(c.getUsualLatencyBound())); remaining > 0 {
+			if remaining := c.reserveHedge(lastStartTime); remaining > 0 {
 				nextAttempt.Reset(remaining)
 				continue
 			}
@@ -203,7 +208,12 @@ func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte)
 	defer c.mutex.Unlock()
 	endpoint.callCount--
 	if result.err == nil {
-		c.recentLatency = max(time.Since(sendTime), c.recentLatency*7/8)
+		latency := time.Since(sendTime)
+		c.recentLatency = max(latency, c.recentLatency*7/8)
+		c.meanLatency = (latency + 15*cmp.Or(c.meanLatency, latency)) / 16
+		if result.page != nil && len(result.page.transactions) > 0 {
+			c.hedgeCredit = min(c.hedgeCredit+hedgesPerPage, maxHedgeCredit)
+		}
 	}
 	if isFast := slowTimer.Stop(); isFast && result.err == nil {
 		endpoint.penalty, endpoint.avoidedUntil = 0, time.Time{}
@@ -211,11 +221,17 @@ func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte)
 	return result
 }
 
-// getUsualLatencyBound returns the age below which an attempt is not hedged. Hedges would add to an overload.
-func (c *Client) getUsualLatencyBound() time.Duration {
+// reserveHedge returns the time to wait before asking again, or at most 0 if the attempt from startTime may be hedged.
+// Unlimited hedges would add to an overload.
+func (c *Client) reserveHedge(startTime time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return 3 * c.recentLatency
+	remaining := time.Until(startTime.Add(3 * c.recentLatency))
+	if remaining > 0 && c.hedgeCredit >= 1 && time.Since(startTime) > 3*c.meanLatency {
+		c.hedgeCredit--
+		return 0
+	}
+	return min(remaining, hedgeDelay/4)
 }
 
 // acquireEndpoint takes turns among equal endpoints, so that a call tries all of them while all are avoided.

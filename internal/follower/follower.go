@@ -44,6 +44,9 @@ type Batch struct {
 	Cursor string
 	// Lag is at least the age of the first transaction, or 0 if there is none.
 	Lag time.Duration
+	// Concurrency is the present limit on the calls. CallLatencies has the time of each page, retries included.
+	Concurrency   int
+	CallLatencies []time.Duration
 }
 
 // Follow calls sink with one batch after another, until config.Until or an error. The first batch is empty.

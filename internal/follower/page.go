@@ -28,6 +28,9 @@ type page struct {
 	hasMore      bool
 	// firstRecordTime is by this machine's clock, and early by up to the call's duration.
 	firstRecordTime time.Time
+	// The scheduler sets these, for Batch.
+	concurrency int
+	latency     time.Duration
 }
 
 // parsePage divides body, the response to a call that was sent at sendTime, without parsing its records.
@@ -49,7 +52,10 @@ func parsePage(body *bytes.Buffer, sendTime time.Time) (*page, error) {
 		transactions[index] = bytes.TrimSuffix(line, []byte(","))
 	}
 	firstRecordTime := sendTime.Add(-time.Duration(trailer.LagMillis) * time.Millisecond)
-	return &page{transactions, body, cursor, latest, trailer.HasMore, firstRecordTime}, nil
+	return &page{
+		transactions: transactions, body: body, cursor: cursor, latest: latest, hasMore: trailer.HasMore,
+		firstRecordTime: firstRecordTime,
+	}, nil
 }
 
 // FindCursor returns the cursor of a transaction's JSON. It needs only the end of that text.
@@ -73,6 +79,7 @@ type transactionJoiner struct {
 // addPages returns the batch that pages complete. Its Cursor is empty if all of them end inside a transaction.
 func (j *transactionJoiner) addPages(pages []*page) (batch Batch) {
 	for _, next := range pages {
+		batch.Concurrency, batch.CallLatencies = next.concurrency, append(batch.CallLatencies, next.latency)
 		transactions := next.transactions
 		if j.unfinished != nil {
 			transactions[0], j.unfinished = append(j.unfinished, transactions[0][len(transactionPrefix):]...), nil

@@ -82,7 +82,7 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- []*page) error {
 		if isPlanComplete && len(s.intervals) == 0 {
 			return nil
 		}
-		if !isPlanComplete && !s.isPolling && len(s.intervals) < windowFactor*s.limit.current {
+		if !isPlanComplete && !s.isPolling && len(s.intervals) < s.getWindow() {
 			s.startPoll(ctx)
 		}
 		ready, err := s.listReadyPages()
@@ -159,7 +159,7 @@ func (s *scheduler) extendPlan() {
 
 // startCalls starts the earliest waiting intervals, after dividing those that are likely to exceed a page.
 func (s *scheduler) startCalls(ctx context.Context) {
-	runningCount, window := s.countRunningCalls(), windowFactor*s.limit.current
+	runningCount, window := s.countRunningCalls(), s.getWindow()
 	for index := 0; index < min(len(s.intervals), window) && runningCount < s.limit.current; index++ {
 		current := s.intervals[index]
 		if current.cancel != nil {
@@ -190,6 +190,14 @@ func (s *scheduler) startCalls(ctx context.Context) {
 		s.planned = s.intervals[maxCount].from
 		s.intervals = slices.Delete(s.intervals, maxCount, len(s.intervals))
 	}
+}
+
+// getWindow returns the number of intervals that may be started. It is smaller while the sink is the limit.
+func (s *scheduler) getWindow() int {
+	if len(s.intervals) > 0 && s.intervals[0].result == nil {
+		return windowFactor * s.limit.maximum
+	}
+	return windowFactor * s.limit.current
 }
 
 func (s *scheduler) countRunningCalls() (count int) {
@@ -241,6 +249,7 @@ func (s *scheduler) completeInterval(done completion) {
 	if done.err != nil {
 		return
 	}
+	done.page.concurrency, done.page.latency = s.limit.current, time.Since(done.interval.startTime)
 	cursor := done.page.cursor
 	if !hasReached(cursor, done.interval.until) {
 		s.intervals = slices.Insert(s.intervals, index+1, &interval{from: cursor, until: done.interval.until})
