@@ -127,7 +127,8 @@ of [the changes of leader](relays.md#the-sequencer-alone), which both builds had
 do the same after a stall. Since 82c63dcd a voter sends at most 1 MiB between two steps, to the most current subscribers
 first, and their connections move by load. The driver's `-leaves=false` omits the subscribers that follow a relay.
 
-That fix has a unit test, and no measurement yet.
+That fix has a unit test, and no valid measurement yet. On four cores of an overloaded machine the driver was the limit:
+53 to 96 thousand transactions a second with the fix, and 63 to 91 thousand at f58c86fd.
 
 A second, small index for recent writes was not built. With the whole index cut to 8 MiB, which bounds its gain,
 `BenchmarkOrderPayments` took 426, 493 and 536 ns against 701, 657 and 562, on a busy machine. But another thread would
