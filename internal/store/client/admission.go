@@ -26,6 +26,15 @@ func (c *Client) getAdmission() wire.Admission {
 	return wire.Admission{}
 }
 
+// refreshAdmission asks the leader for its state. A client whose commits are all refused,
+// and whose read versions come from a local voter, would otherwise never receive a newer one.
+func (c *Client) refreshAdmission() {
+	if c.versions.getRecentState() == nil && c.versions.activeRoundCount.Load() == 0 {
+		c.versions.joinNextRound(nil)
+		c.requestFlush()
+	}
+}
+
 func (c *Client) isSlow(id wire.NodeID) bool { return c.getAdmission().SlowNodes.Contains(id) }
 
 // GetAdmittedShare returns the part of its full load, from 0 to 1, that the store asks this client for.
