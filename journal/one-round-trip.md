@@ -113,5 +113,5 @@ these changes and after them (087c49d4).
 - A batch that is late in every remote region delays all commits, and so reads, by 30 ms and a round trip.
 - If both home copies of a held batch are lost, the leader steps down and another region overwrites the record. That needs the
   three other voters. With a third failure, or in a cold start, the cluster waits for a holder, or for a forced recovery from a voter in another region.
-- If every log node outside the leader's region is lost while a record is held, new nodes cannot register. An empty node with the
-  name of a lost one should release the record; that was not tested.
+- If every log node outside the leader's region is lost while a record is held, [new nodes cannot register](bugs/held-record-without-remote-log-node.md).
+  An empty node with the name of a lost one releases the record.
