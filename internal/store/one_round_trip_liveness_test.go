@@ -81,7 +81,8 @@ func TestClientThatOnlyWritesLearnsThatThrottlingHasEnded(t *testing.T) {
 			t.Helper()
 			var err error
 			for range 200 {
-				if err = commitAtRecentVersion(t.Context(), c.client, "key"); errors.Is(err, expected) {
+				err = commitAtRecentVersion(t.Context(), c.client, "key")
+				if errors.Is(err, expected) {
 					return
 				}
 				time.Sleep(100 * time.Millisecond)
