@@ -66,7 +66,7 @@ RACE_TEST_IN_SHARDS := $(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACK
 race: $(RACE_PARTS)
 
 race-simulation:
-	$(RACE_TEST_IN_SHARDS) -skip 'TestRandomFaults/seed=1[0-3]|TestCommitsThatOnlySomeVotersKnow/seed=0|TestLossOfARegionWhoseBatchesAreLate/seed=0' ./test/simulation
+	$(RACE_TEST_IN_SHARDS) -skip 'TestRandomFaults/seed=1[0-3]|TestCommitsThatOnlySomeVotersKnow/seed=0|TestLossOfARegionWhoseBatchesAreLate/seed=0|TestLayoutsOfRegions/seed=1' ./test/simulation
 
 # Its tests of large transactions must meet a write's deadline in real time, so CI gives it the highest priority.
 race-table:

@@ -254,7 +254,10 @@ func (p *planner) planDeferredDrains() {
 // checkWritesAfter returns an error if changes drain a writable log node, and the others cannot hold new batches together with waiting.
 func (c *cluster) checkWritesAfter(changes []wire.Change, waiting []wire.Node) error {
 	writable := c.listWritableLogNodes(c.nodes)
-	if !slices.ContainsFunc(changes, func(change wire.Change) bool { return change.PutNode != nil && slices.Contains(writable, change.PutNode.ID) }) {
+	drainsWritable := func(change wire.Change) bool {
+		return change.PutNode != nil && slices.Contains(writable, change.PutNode.ID)
+	}
+	if !slices.ContainsFunc(changes, drainsWritable) {
 		return nil
 	}
 	topology := c.Topology.Apply(changes)

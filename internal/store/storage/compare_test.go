@@ -120,6 +120,23 @@ func TestWrongReplicaAndItsCopyDoNotOutvoteTheRightOne(t *testing.T) {
 	})
 }
 
+func TestHalfOfTheReplicasOutvotesNone(t *testing.T) {
+	for _, test := range []struct{ replicaCount, wrongCount, outvotedCount int }{{4, 1, 1}, {4, 2, 0}, {6, 2, 2}, {6, 3, 0}} {
+		runScenario(t, func(h *harness, _ *testNode) {
+			ids := []wire.NodeID{2, thirdStorageID, thirdStorageID + 1, thirdStorageID + 2, thirdStorageID + 3}
+			for _, node := range h.startReplicas(ids[:test.replicaCount-1]...)[:test.wrongCount] {
+				node.restartWithOtherRows(kv.Clear(getRowKey(1500)))
+			}
+			h.runIdleTicks(time.Second)
+			mismatches := h.compareReplicas()
+			if len(mismatches) != 1 || len(mismatches[0].Outvoted) != test.outvotedCount ||
+				slices.Contains(mismatches[0].Outvoted, getHostName(1)) {
+				t.Errorf("%+v: mismatches %v", test, mismatches)
+			}
+		})
+	}
+}
+
 func TestNewCopiesDoNotRaiseTheMajority(t *testing.T) {
 	runScenario(t, func(h *harness, _ *testNode) {
 		others, replicas := h.startReplicas(2, thirdStorageID), []wire.NodeID{1, 2, thirdStorageID}
