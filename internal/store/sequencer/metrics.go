@@ -1,15 +1,11 @@
 package sequencer
 
 import (
-	"sync"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/ordering"
-	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 var verdictLabels = [...]string{conflict.Committed: "committed", conflict.Conflicted: "conflict", conflict.TooOld: "too_old"}
@@ -56,22 +52,4 @@ func (m *metrics) countTransactions(statistics *ordering.Statistics) {
 		m.transactions[verdict].Add(float64(count))
 	}
 	m.unsafeHolders.Add(float64(statistics.UnsafeHolderCount))
-}
-
-// latencyHistogram is safe for concurrent use.
-type latencyHistogram struct {
-	mutex  sync.Mutex
-	counts wire.LatencyCounts
-}
-
-func (h *latencyHistogram) addLatency(latency time.Duration) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.counts.AddLatency(latency)
-}
-
-func (h *latencyHistogram) getCounts() wire.LatencyCounts {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.counts
 }

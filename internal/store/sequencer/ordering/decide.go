@@ -49,9 +49,6 @@ func (o *Orderer) DecideBatches(queue []*Submission, now kv.Version) (takenCount
 			continue
 		}
 		o.open.statistics.TransactionCount += len(submitted.transactions)
-		if readVersion := submitted.Request.Expiry - wire.VersionsIn(kv.TransactionLifetime); len(o.open.submissions) == 0 || readVersion < o.open.readVersion {
-			o.open.readVersion = readVersion
-		}
 		submitted.Request, submitted.transactions = wire.SubmitRequest{ID: submitted.Request.ID}, nil // releases the payload
 		o.open.submissions = append(o.open.submissions, submitted)
 	}

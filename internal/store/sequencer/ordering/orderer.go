@@ -90,8 +90,6 @@ type openRecord struct {
 
 // pendingRecord has the calls that wait for a record. Unlike its batches, they include duplicates and expired batches.
 type pendingRecord struct {
-	// readVersion is the lowest of the newest read versions of the batches, or 0 if there is none.
-	readVersion    kv.Version
 	version        kv.Version
 	submissions    []*Submission
 	finishProposal func(error) // nil if the record has no proposal
@@ -215,9 +213,6 @@ func (o *Orderer) FinishRecord(state wire.LeaderState) kv.Version {
 	}
 	return record.version
 }
-
-// GetPendingReadVersion returns the readVersion of the record that FinishRecord finishes next.
-func (o *Orderer) GetPendingReadVersion() kv.Version { return o.pending[0].readVersion }
 
 // sendVerdicts is an output task, and owns submissions.
 func (o *Orderer) sendVerdicts(submissions []*Submission, state wire.LeaderState) {
