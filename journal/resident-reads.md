@@ -104,6 +104,6 @@ The prototype failed four tests of package `storage`:
 
 - **Small messages** cost more than the reads on a node with idle cores, as above.
 - **System calls** are 30% of the read CPU, and filter probes, which miss the CPU's cache and TLB, 10%. Batched direct reads cost 10 µs each instead of 45 in a separate measurement.
-- **A message waits for its coldest scan.** Compactions were [paced later](compaction-pacing.md).
+- **A message waited for its coldest scan,** until such reads were [deferred](deferred-reads.md). Compactions were [paced later](compaction-pacing.md).
 - **Beyond the budget, reads fall back to Pebble with a small cache.** At 30 times the memory, 525 tables were not resident. Reads took 971 µs against 0.3.0's 1,426, in one run each, in which both were overloaded.
 - **Each flush and compaction lists all tables.** A background refresh pauses for four times its duration, up to 1 s.

@@ -25,7 +25,6 @@ From a prototype: three nodes with 2.8 GB and two cores each, under 500 payments
 | Pieces of a table, with Pebble's `CopySpan` | Each piece gets the whole table's filter, which multiplies the resident metadata |
 | Merging the upper levels on the receiver | It would cost one receiver what it now costs eight sources together |
 | A page in one message | A table and its overlay take 40 MB, which exceeds a send queue. Twelve do not fit in a small node |
-| A budget that follows the clients' latency | It was built for [catch-up](catch-up.md) and showed no gain. The budget counts elapsed time, so a busy source already slows down |
 
 ## Design
 
@@ -58,9 +57,23 @@ With one core a node on a busy machine and 1.9 GB, 0.3.0's copier took 102 s, an
 
 On separate machines at 550,000 calls a second (fa806e5), an erased node received 186 MB/s in its best 3 s, and write p99 rose from 113 to 129 ms. Its ranges were so small that only 7% was shipped. The last dozen ranges took another 12 s, which is not explained.
 
+## The budget and the latency
+
+`test/measure/refill` with variants of 5c9cd2be on a quiet 32-core machine, three times. The four clusters of three nodes ran at once, on their own cores and in tmpfs, with 1.7 GB a node. The load ended 16 s after the erasure. The rates include the slow start, and only 40% of this younger tree was shipped unchanged.
+
+| Variant | MB/s | Write p99 before (ms) | During |
+|---|---|---|---|
+| A budget of 12% | 34, 36, 34 | 9.2, 7.3, 4.6 | 11.8, 9.7, 9.0 |
+| **25%** | 53, 58, 61 | 11.8, 4.7, 4.7 | 13.6, 10.8, 9.7 |
+| 25%, falling to 10% while the leader sees commits take 1.5 times as long as before (5c9cd2be) | 50, 62, 59 | 7.9, 4.0, 6.8 | 12.8, 9.7, 10.8 |
+| 35%, a receiver at the background priority, and 64 KiB per turn of a connection | 62, 71, 73 | 10.0, 4.2, 5.8 | 14.3, 10.8, 11.8 |
+| Nine nodes on one disk of 1.9 GB/s, 25%, in separate runs | 89, 94, 101 | 8.5, 5.0, 6.4 | 10.5, 9.2, 9.2 |
+
+**Half the budget costs 40% of the rate, and takes only 1 to 2 ms off p99,** which still nearly doubled in the quietest run. So the budget cannot reach 1.5 times. The latency signal changed neither figure, and was removed, as an earlier one was for [catch-up](catch-up.md). The rise remains without a disk.
+
 ## What stands in the way
 
-- **Large ranges from eight sources are not measured:** the workload of that run did not start. With small ranges and 55 MB a node, the script works with nine nodes. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
+- **Nine nodes refill at a twentieth of the disk's speed,** not half. The others spent 1.2 cores together, of a budget of 4, and the receiver half a core. The cause is not isolated: the count of sources that share ranges with the node, or the receiver's one write at a time. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
 - **The entries above the bottom level** were a third of this young tree, and cost 17 ms per MB. At a level ratio of 5 they are a fifth.
 - **The cause of the doubled p99 is not isolated.** In the prototype read p99 rose as much at every rate, probably because two nodes serve all reads.
 - **Summaries are not shipped,** so the first Query of each table builds one.
