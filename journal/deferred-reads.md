@@ -47,7 +47,7 @@ A node this small is at its heap limit. With 480 MiB and a higher `GOMEMLIMIT`, 
 
 A node reported only the wait for a slot. But a worker that computes keeps its processor, so a node without CPU time has its queue in the Go scheduler, and the event loop's replies reported no wait at all. ceb27503 reports the scheduler's wait in both.
 
-One core served 1,500 concurrent `BatchGetItem` calls of 100 keys, on a busy machine, once with each build. In the slowest 2 s before the change, messages took 165 ms and reported 12; the next 2 s reported 0.2, and the overload had ended for the client. Afterwards they took 263 ms and reported 41, and the bulkhead stayed on. **Most of that latency is still not reported;** it is probably in the sockets and the API node.
+One core served 1,500 concurrent `BatchGetItem` calls of 100 keys, on a busy machine, once with each build. In the slowest 2 s before the change, messages took 165 ms and reported 12, and 20% reported the 20 ms that count as an overload. With the change, in 2 s of that overload, they took 263 ms and reported 41, and 64% did. The bulkhead engaged in both runs. **Most of that latency is still not reported;** it is probably in the sockets and the API node.
 
 ## What stands in the way
 
