@@ -20,7 +20,7 @@ type uncutAppend struct {
 	targets             wire.Bitmap
 }
 
-// cutWorker cuts batches on one of Config.WorkerLoops, in the order of their arrival.
+// cutWorker cuts batches on one of Registration.WorkerLoops, in the order of their arrival.
 type cutWorker struct {
 	cutter      cutter
 	job         *eventloop.Job

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -111,6 +112,42 @@ func TestAppendDoesNotWaitForTheLoopThatPushes(t *testing.T) {
 		close(resumed)
 		if count := len(getPushedSlices()); count != 1 {
 			f.t.Errorf("%d pushed slices, expected 1", count)
+		}
+	})
+}
+
+func TestStalledCutWorkerBoundsItsQueueAndLosesNoBatch(t *testing.T) {
+	runWithWorkerLoops(t, 2, func(f *fixture, _ func() []wire.Slice) {
+		resumed := make(chan struct{})
+		f.log.cutWorkers[0] = newCutWorker(f.workerLoops[0], func(c *cutter, uncut uncutAppend) {
+			<-resumed
+			f.log.pushAndQueue(c, uncut)
+		})
+		mutation := kv.Set([]byte("x"), make([]byte, largeBatchBytes/2))
+		_, _ = rand.NewChaCha8([32]byte{}).Read(mutation.Value)
+		batch := wire.Batch{Expiry: 10, Mutations: wire.Mutations(nil).Append(0, &mutation)}
+		const batchCount = maxQueuedBytes/(largeBatchBytes/2) + 10
+		var durableCount, refusedCount atomic.Int32
+		for batch.ID.Sequence = range uint64(batchCount) {
+			request := wire.AppendPushTargets(batch.Append(nil), wire.Bitmap{1 << 1})
+			f.client.Start(logAddress, wire.MethodAppend, request, func(_ []byte, err error) {
+				if err == nil {
+					durableCount.Add(1)
+				} else {
+					refusedCount.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if queuedBytes := f.log.GetReport().QueuedBytes; queuedBytes < maxQueuedBytes || queuedBytes > maxQueuedBytes+largeBatchBytes {
+			f.t.Errorf("%d queued bytes, expected just above %d", queuedBytes, maxQueuedBytes)
+		}
+		expectedRefusedCount := refusedCount.Load()
+		close(resumed)
+		time.Sleep(time.Second)
+		if expectedRefusedCount == 0 || durableCount.Load() != batchCount-expectedRefusedCount {
+			f.t.Errorf("%d of %d batches are durable after %d refusals, expected some refusals and all other batches",
+				durableCount.Load(), batchCount, expectedRefusedCount)
 		}
 	})
 }
