@@ -17,6 +17,8 @@ const (
 	// A backlog below usualBacklogPercent is no pressure, since a healthy node has one for minutes.
 	usualBacklogPercent = 35
 	targetLogQueueBytes = 16 << 20
+	// Adds begin to conflict once their reads are older than the leader's states, which last 0.4 s at its capacity.
+	targetQueueDelay = 150 * time.Millisecond
 )
 
 // All commits are refused once the voters retain maxRetainedBytes of order records
@@ -120,7 +122,7 @@ func (a *admissionState) isShedding() bool { return a.ShedsBackground || a.Laggi
 // It then throttles all until that is no longer needed, because its success leaves only the slowest nodes lagging.
 func (c *cluster) updateAdmission() wire.Admission {
 	a, storage := &c.admission, c.getStoragePressure()
-	other := slices.MaxFunc([]signal{c.getLogSignal(), c.getRetentionSignal()}, compareSignals)
+	other := slices.MaxFunc([]signal{c.getLogSignal(), c.getSequencerSignal(), c.getRetentionSignal()}, compareSignals)
 	worst := slices.MaxFunc([]signal{storage.worst, other}, compareSignals)
 	a.lastPressure = max(other.pressure, storage.bulkPressure)
 	a.trend.addRound(worst.pressure, a.isShedding())
@@ -185,6 +187,14 @@ func (c *cluster) getLogSignal() signal {
 	}
 	slices.SortFunc(signals, compareSignals)
 	return signals[min(max(c.Topology.GetMinBatchCopies(), len(signals)/2), len(signals))-1]
+}
+
+func (c *cluster) getSequencerSignal() signal {
+	leader := c.Topology.FindNodeByName(c.LeaderName)
+	if c.QueueDelay == 0 || leader == nil {
+		return signal{}
+	}
+	return signal{float64(c.QueueDelay) / float64(targetQueueDelay), c.findNode(leader.ID), "is behind with ordering commits"}
 }
 
 // getRetentionSignal protects the voters' memory while a range has too few current replicas for trimming.

@@ -59,6 +59,20 @@ func TestAdmissionSignals(t *testing.T) {
 	}
 }
 
+func TestLongQueueOfTheLeaderLowersTheAdmittedShare(t *testing.T) {
+	m := newModel(t, 6)
+	m.runFor(5 * time.Second)
+	m.state.LeaderName = newTestNode(1).Name
+	for _, delay := range []time.Duration{targetQueueDelay / 2, 2 * targetQueueDelay, 0} {
+		m.state.QueueDelay = delay
+		m.runFor(3 * time.Second)
+		status, isOverloaded := m.getStatus(), delay > targetQueueDelay
+		if (status.Admission.ShedPercent > 0) != isOverloaded || strings.Contains(status.ThrottleReason, "node-2 is behind with ordering") != isOverloaded {
+			t.Errorf("with a delay of %v: %+v because %q", delay, status.Admission, status.ThrottleReason)
+		}
+	}
+}
+
 func TestAdmissionKeepsStorageBusyAtThreeTimesCapacity(t *testing.T) {
 	m := newModel(t, 3)
 	m.runFor(5 * time.Second)

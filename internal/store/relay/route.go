@@ -17,12 +17,18 @@ const (
 	// A relayed call has twice the hops, and is hedged after hedgeFactor times the direct latency.
 	hedgeFactor   = 4
 	minHedgeDelay = 8 * time.Millisecond
+	// In the long run about a tenth of a route's calls are hedged for being late. The
+	// burst covers those that a relay gets between its failure and the end of its use.
+	hedgeCreditPerCall = 1
+	hedgeBurst         = 64
 )
 
 // route estimates the latency of the direct calls of one method to one destination. It is safe for concurrent use.
 type route struct {
 	// pushCount counts the relayed pushes.
 	pushCount atomic.Uint64
+	// hedges keeps a slow destination from getting every call twice.
+	hedges peerhealth.HedgeBudget
 
 	mutex       sync.Mutex
 	callCount   uint64

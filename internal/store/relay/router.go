@@ -80,6 +80,7 @@ func (r *Router) Start(destination string, method rpc.Method, payload []byte, do
 	}
 	r.relayedCalls.Inc()
 	route := r.getRoute(routeKey{destination, method})
+	route.hedges.Deposit(hedgeCreditPerCall)
 	c := &relayedCall{
 		router: r, route: route, relay: relay, done: done,
 		request: wire.RelayRequest{Destination: destination, Method: method, Payload: rpc.PackPayload(nil, payload)},
@@ -113,8 +114,8 @@ type relayedCall struct {
 
 	mutex sync.Mutex
 	// done is nil once it has been called.
-	done                                          rpc.Callback
-	isHedged, hasHedgeSucceeded, hasRelayAnswered bool
+	done                                                         rpc.Callback
+	isHedged, hasHedgeSucceeded, hasRelayAnswered, hasRelayError bool
 }
 
 func (c *relayedCall) startDirectCall(done rpc.Callback) {
@@ -134,13 +135,13 @@ func (c *relayedCall) startDirectCall(done rpc.Callback) {
 
 // handleRelayReply does not pass on an error, which may be the relay's own.
 func (c *relayedCall) handleRelayReply(response []byte, err error) {
+	c.mutex.Lock()
+	c.hasRelayAnswered, c.hasRelayError = err == nil, err != nil
+	c.mutex.Unlock()
 	if err != nil {
 		c.timer.Schedule()
 		return
 	}
-	c.mutex.Lock()
-	c.hasRelayAnswered = true
-	c.mutex.Unlock()
 	c.timer.StopTimer()
 	c.finish(response, nil)
 }
@@ -168,12 +169,16 @@ func (c *relayedCall) handleHedgeReply(response []byte, err error) {
 func (c *relayedCall) handleTimeout() {
 	c.mutex.Lock()
 	needsHedge, hasRelayFailed := !c.hasRelayAnswered && !c.isHedged, !c.hasRelayAnswered && c.hasHedgeSucceeded
-	c.isHedged = true
+	isDeferred := needsHedge && !c.hasRelayError && !c.route.hedges.TryWithdraw(hedgeBurst)
+	c.isHedged = !isDeferred
 	c.mutex.Unlock()
-	if needsHedge {
+	switch {
+	case isDeferred:
+		c.timer.ScheduleAfter(c.route.getHedgeDelay())
+	case needsHedge:
 		c.router.hedgedCalls.Inc()
 		c.startDirectCall(c.handleHedgeReply)
-	} else if hasRelayFailed {
+	case hasRelayFailed:
 		c.router.selector.RecordFailure(c.relay)
 	}
 }

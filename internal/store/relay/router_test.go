@@ -1,9 +1,12 @@
 package relay
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
@@ -58,4 +61,39 @@ func TestProxiesAreInTheRegionOfTheClient(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSlowDestinationGetsFewCallsTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, callInterval, latency = 1000, 10 * time.Millisecond, 1500 * time.Millisecond
+		network := simnet.New(1)
+		answerLate := func(_ []byte, reply rpc.Reply) { time.AfterFunc(latency, func() { reply.Send(nil) }) }
+		for address, method := range map[string]rpc.Method{"relay": wire.MethodForward, "leader": wire.MethodSubmit} {
+			server := rpc.NewServer(network.NewHost(address).Listen(address + ":1"))
+			defer server.Close()
+			server.Handle(method, answerLate)
+		}
+		client := rpc.NewClient(network.NewHost("client").Dial)
+		defer client.Close()
+		calls := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "calls"}, []string{"event"})
+		router := newRouter(client, func(string) []string { return []string{"relay:1"} }, calls)
+
+		var successCount atomic.Int64
+		sendCalls := func() (hedgeCount float64) {
+			for range callCount {
+				router.Start("leader:1", wire.MethodSubmit, nil, func(_ []byte, err error) {
+					if err == nil {
+						successCount.Add(1)
+					}
+				})
+				time.Sleep(callInterval)
+			}
+			time.Sleep(2 * latency)
+			return testutil.ToFloat64(router.hedgedCalls)
+		}
+		earlierCount := sendCalls() // The hedge delay rises meanwhile.
+		if count := sendCalls() - earlierCount; count > callCount/4 || successCount.Load() != 2*callCount {
+			t.Errorf("%v of the last %d calls were hedged, and %d succeeded in all", count, callCount, successCount.Load())
+		}
+	})
 }

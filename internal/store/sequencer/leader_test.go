@@ -36,6 +36,41 @@ func (l *leader) decideIntoOpenRecord(t *testing.T, submitted *ordering.Submissi
 	}
 }
 
+// A full queue once refused batches, whose retries then took most of the leader's time.
+func TestLongQueueIsReportedAndNotRefused(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		const batchCount, waitDuration = 2 * queueCapacity, time.Millisecond
+		node := c.waitUntilHealthy()
+		readVersion := c.commitUpdate("other").response.State.Version
+		var submissions []*ordering.Submission
+		var replies []channelReply
+		for range batchCount {
+			submitted, reply := prepareUpdate(t, node.hashSeed, readVersion)
+			submissions, replies = append(submissions, submitted), append(replies, reply)
+		}
+		c.commitUpdate("other") // Each batch needs a version, and few are free after this record.
+		c.inspectRaftMember(node, func(r *raftMember) {
+			for _, submitted := range submissions {
+				r.queueSubmission(submitted)
+				submitted.ArrivalTime = submitted.ArrivalTime.Add(-waitDuration)
+			}
+			r.leader.proposeEntries()
+			if delay := node.GetState().QueueDelay; delay != waitDuration {
+				t.Errorf("the queue's delay is %v, expected %v", delay, waitDuration)
+			}
+		})
+		for index, reply := range replies {
+			if <-reply == nil {
+				t.Fatalf("batch %d of %d was refused", index, batchCount)
+			}
+		}
+		if delay := node.GetState().QueueDelay; delay != 0 {
+			t.Errorf("the delay of an empty queue is %v", delay)
+		}
+	})
+}
+
 func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {

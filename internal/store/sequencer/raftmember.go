@@ -158,9 +158,10 @@ func (r *raftMember) queueSubmission(submitted *ordering.Submission) {
 	switch {
 	case r.leader == nil:
 		submitted.Reply.Fail(errNotLeader)
-	case len(r.leader.queue) >= queueCapacity:
+	case len(r.leader.queue) >= maxQueuedBatchCount:
 		submitted.Reply.Fail(errOverloaded)
 	default:
+		submitted.ArrivalTime = time.Now()
 		r.leader.queue = append(r.leader.queue, submitted)
 	}
 }

@@ -1,6 +1,8 @@
 package ordering
 
 import (
+	"time"
+
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -17,6 +19,8 @@ type Submission struct {
 	Reply   Reply
 	// IsEarly means that the client submits again, with more holders, if the call fails.
 	IsEarly bool
+	// ArrivalTime is set by the leader, which measures its queue with it.
+	ArrivalTime time.Time
 
 	transactions []conflict.Transaction
 	byteCount    int
