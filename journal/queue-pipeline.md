@@ -39,4 +39,4 @@ Those runs are limited by the four cores, not by the queue. **`c9bc9f1` has not 
 - With `updated_at` as an index key, wallets kept 71, 69, 58, 88 and 78% of their rate without the index, on four busy cores. Payments with no contention kept 76 and 70% under that index, so the queue is not the main cost.
 
 ## Memory
-Groups had three semaphores of their own. They now pay from the calls' account, with the first claim on it. A group above the limit starts once every running call waits for a group, since those calls hold memory until it ends.
+Groups had three semaphores of their own. They now pay from the calls' account, with the first claim on [a quarter of it](bugs/groups-starve-bulk-calls.md). A group above the limit starts once every running call waits for a group, since those calls hold memory until it ends.

@@ -15,12 +15,15 @@ const waiterOverhead = 16 << 10
 // bulkQueue starts bulk calls when there is memory, and batch work only within its flow's share.
 //
 // New calls may fill half of maxBytes. The other half lets running calls grow, and a call
-// that runs alone may take all. Waiting calls hold at most a further quarter.
+// that runs alone may take all. Waiting calls hold at most a further quarter, and
+// with waiting groups a half.
 type bulkQueue struct {
 	maxBytes int64
 
 	mutex                   sync.Mutex
 	heldBytes, waitingBytes int64
+	// groupBytes is the part of heldBytes that groups hold.
+	groupBytes int64
 	// lentCount is the part of runningCount that waits for groups.
 	runningCount, lentCount int
 	classes                 [classCount]classQueue
@@ -48,7 +51,11 @@ func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout ti
 	}
 	queue.pushWaiter(queued)
 	q.dispatch()
-	if !queued.isAdmitted && q.waitingBytes+waiterBytes <= q.maxBytes/4 {
+	maxWaitingBytes := q.maxBytes / 4
+	if ticket.class == classGroup {
+		maxWaitingBytes *= 2
+	}
+	if !queued.isAdmitted && q.waitingBytes+waiterBytes <= maxWaitingBytes {
 		q.waitingBytes += waiterBytes
 		q.mutex.Unlock()
 		ticket.setSlotCount(0)
@@ -68,9 +75,12 @@ func (q *bulkQueue) admitBulk(ticket *Ticket, total, usedBytes int64, timeout ti
 }
 
 // dispatch starts the waiting calls that may run. The caller holds q.mutex.
-func (q *bulkQueue) dispatch() {
+func (q *bulkQueue) dispatch() { q.dispatchClasses(q.getClassOrder()) }
+
+// dispatchClasses is dispatch for the classes in order.
+func (q *bulkQueue) dispatchClasses(order *classOrder) {
 	q.isShortOfMemory = false
-	for index := range classCount {
+	for _, index := range order {
 		for queue := &q.classes[index]; queue.waiterCount > 0; {
 			first := queue.peekWaiter()
 			startTag := first.flow.startTag
@@ -111,13 +121,20 @@ func (q *bulkQueue) tryReserve(ticket *Ticket, total, limit int64) bool {
 	if addedBytes > 0 && q.heldBytes+addedBytes > limit {
 		return false
 	}
-	q.heldBytes += addedBytes
-	ticket.heldBytes += addedBytes
+	q.addHeldBytes(ticket, addedBytes)
 	ticket.reserved = total
 	if callOverheadCost+total > ticket.chargedCost {
 		q.setCharge(ticket, total)
 	}
 	return true
+}
+
+func (q *bulkQueue) addHeldBytes(ticket *Ticket, addedBytes int64) {
+	q.heldBytes += addedBytes
+	ticket.heldBytes += addedBytes
+	if ticket.caller.Priority == priorityGroup {
+		q.groupBytes += addedBytes
+	}
 }
 
 // setCharge makes the charge of ticket's flow for it equal to cost, which may be a refund. It returns that flow.
@@ -157,8 +174,12 @@ func (q *bulkQueue) settleReservation(ticket *Ticket, retainedBytes int64) {
 		q.setCharge(ticket, ticket.reserved).recordCost(ticket.reserved)
 		ticket.chargedCost = 0
 	}
-	q.heldBytes += retainedBytes - ticket.heldBytes
-	ticket.heldBytes = retainedBytes
+	// Memory that groups held above their share goes to the calls first.
+	previousOrder := q.getClassOrder()
+	q.addHeldBytes(ticket, retainedBytes-ticket.heldBytes)
+	if previousOrder != q.getClassOrder() {
+		q.dispatchClasses(previousOrder)
+	}
 	q.dispatch()
 }
 

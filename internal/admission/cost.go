@@ -54,7 +54,7 @@ const (
 	priorityGroup
 )
 
-// class is a queue of bulk calls. Memory goes to the classes in this order.
+// class is a queue of bulk calls. Memory goes to the classes in a classOrder.
 type class uint8
 
 const (

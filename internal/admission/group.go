@@ -13,6 +13,23 @@ import (
 //
 // Invariant: at most one group is above the Gate's limit, and by at most that limit.
 
+// classOrder is an order in which the classes get memory.
+type classOrder [classCount]class
+
+var (
+	groupsFirst classOrder = classOrder{classGroup, classHigh, classModerate, classBatch, classLow, classJob}
+	callsFirst  classOrder = classOrder{classHigh, classModerate, classBatch, classGroup, classLow, classJob}
+)
+
+// getClassOrder gives groups the first claim while they hold at most a quarter of the memory. With
+// an unlimited claim, two busy queues would keep every bulk call from starting. The caller holds q.mutex.
+func (q *bulkQueue) getClassOrder() *classOrder {
+	if q.groupBytes > q.maxBytes/4 {
+		return &callsFirst
+	}
+	return &groupsFirst
+}
+
 // FindGate returns the Gate of the call or the background work of ctx, or nil.
 func FindGate(ctx context.Context) *Gate {
 	if ticket := findTicket(ctx); ticket != nil {
@@ -22,7 +39,7 @@ func FindGate(ctx context.Context) *Gate {
 	return gate
 }
 
-// StartGroup returns a context whose costs take the memory of gate before any call's do, until
+// StartGroup returns a context whose costs take the memory of gate, in the order of getClassOrder, until
 // release. They are free if gate is nil. A group is never batch work, since its calls have had their turn.
 func StartGroup(ctx context.Context, gate *Gate) (groupContext context.Context, release func()) {
 	if gate == nil {

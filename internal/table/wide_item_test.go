@@ -14,8 +14,10 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/item"
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/bind"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
 	"github.com/beacon-ledger/lamina/internal/wait"
 )
@@ -203,6 +205,11 @@ func (r keyCountRouter) ChooseRoute(keyHashes, _ []uint64) (hotkey.Route, bool) 
 
 // Each of the two calls needs nearly all of the node's memory, and the queued one holds some while it waits.
 func TestOversizedGroupAndOversizedDirectCallDoNotOverlap(t *testing.T) {
+	t.Run("direct call first", func(t *testing.T) { writeOversizedCalls(t, false) })
+	t.Run("group first", func(t *testing.T) { writeOversizedCalls(t, true) })
+}
+
+func writeOversizedCalls(t *testing.T, isGroupFirst bool) {
 	const accountCount = 62
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewFaultStore(kvtest.NewModel())
@@ -219,7 +226,11 @@ func TestOversizedGroupAndOversizedDirectCallDoNotOverlap(t *testing.T) {
 		service := NewService(Config{Store: store, router: keyCountRouter{groupingRouter, accountCount}})
 		gate := admission.NewGate(admission.Config{})
 		var calls sync.WaitGroup
-		for _, actions := range [][]Action{request.Actions[1:], request.Actions} {
+		actionLists := [][]Action{request.Actions[1:], request.Actions}
+		if isGroupFirst {
+			slices.Reverse(actionLists)
+		}
+		for _, actions := range actionLists {
 			calls.Go(func() {
 				ticket := startTicket(t, gate)
 				defer ticket.Release()
@@ -249,5 +260,30 @@ func TestGroupWaitsForTheMemoryOfAllCallsButItsOwn(t *testing.T) {
 		checkBalance(t, reader, formatID("wide", 1), 1)
 		member.Release()
 		requireEqual(t, "error of a call that needs all memory", admission.Prepay(startTicket(t, gate), 4<<20), nil)
+	})
+}
+
+// The deletion is background work, which has no ticket of its own. It must decode the item to find its time to live.
+func TestExpiryOfAWideItemWaitsForTheMemoryOfCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newOrdersNode(t, Config{Store: kvtest.NewModel()})
+		node.createTable()
+		var pairs []any
+		for i := range wideAttributeCount {
+			pairs = append(pairs, fmt.Sprintf("c%04x", i), item.Bool(true))
+		}
+		node.setTimeToLive(true)
+		node.putOrder("wide", append(pairs, "expires", int(time.Now().Unix())-1)...)
+		table, gate := node.readDescriptor(), admission.NewGate(admission.Config{MaxBulkBytes: 4 << 20})
+		target := must(bind.AppendTarget(nil, new(keys.Arena), table, makeItem("id", "wide"), false))[0]
+		other := startTicket(t, gate)
+		must(0, admission.Prepay(other, 1<<20))
+		var deletion sync.WaitGroup
+		deletion.Go(func() { must(0, node.DeleteExpiredItems(admission.WithGate(t.Context(), gate), table, [][]byte{target.Key})) })
+		time.Sleep(time.Second)
+		requireEqual(t, "item count beside the call", node.countItems(""), 1)
+		other.Release()
+		deletion.Wait()
+		requireEqual(t, "item count after the call", node.countItems(""), 0)
 	})
 }
