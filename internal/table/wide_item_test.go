@@ -203,14 +203,15 @@ func (r keyCountRouter) ChooseRoute(keyHashes, _ []uint64) (hotkey.Route, bool) 
 	return hotkey.Route{QueueID: r.queueID}, len(keyHashes) == r.keyCount
 }
 
-// Each of the two calls needs nearly all of the node's memory, and the queued one holds some while it waits.
+// Each of the two calls needs nearly all of the node's memory. With many items, the queued one holds some while
+// it waits, which alone keeps the calls apart. With few, it is a small call, and only its group's ticket does.
 func TestOversizedGroupAndOversizedDirectCallDoNotOverlap(t *testing.T) {
-	t.Run("direct call first", func(t *testing.T) { writeOversizedCalls(t, false) })
-	t.Run("group first", func(t *testing.T) { writeOversizedCalls(t, true) })
+	t.Run("many items", func(t *testing.T) { writeOversizedCalls(t, 62, admission.DefaultMaxBulkBytes, false) })
+	t.Run("few items, direct call first", func(t *testing.T) { writeOversizedCalls(t, 4, 16<<20, false) })
+	t.Run("few items, group first", func(t *testing.T) { writeOversizedCalls(t, 4, 16<<20, true) })
 }
 
-func writeOversizedCalls(t *testing.T, isGroupFirst bool) {
-	const accountCount = 62
+func writeOversizedCalls(t *testing.T, accountCount, maxBulkBytes int, isGroupFirst bool) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewFaultStore(kvtest.NewModel())
 		_, request := storeWideAccounts(t, store, accountCount)
@@ -224,7 +225,7 @@ func writeOversizedCalls(t *testing.T, isGroupFirst bool) {
 			return kvtest.NoFault
 		})
 		service := NewService(Config{Store: store, router: keyCountRouter{groupingRouter, accountCount}})
-		gate := admission.NewGate(admission.Config{})
+		gate := admission.NewGate(admission.Config{MaxBulkBytes: maxBulkBytes})
 		var calls sync.WaitGroup
 		actionLists := [][]Action{request.Actions[1:], request.Actions}
 		if isGroupFirst {

@@ -11,3 +11,5 @@
 Strict alternation between groups and calls was not built. A flood of scans would then limit a node to one group with large items at a time.
 
 **Tests.** `TestGroupsAndCallsDoNotStarveEachOther`, `TestGroupWaitsForMemoryWhileFurtherCallsAreRefused` and `TestExpiryOfAWideItemWaitsForTheMemoryOfCalls`.
+
+`TestOversizedGroupAndOversizedDirectCallDoNotOverlap` had become weaker: it passed with groups that paid nothing, because the queued call's own ticket kept the other call out. It now also runs with a small queued call, in both orders.
