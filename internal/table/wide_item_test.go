@@ -280,7 +280,9 @@ func TestExpiryOfAWideItemWaitsForTheMemoryOfCalls(t *testing.T) {
 		other := startTicket(t, gate)
 		must(0, admission.Prepay(other, 1<<20))
 		var deletion sync.WaitGroup
-		deletion.Go(func() { must(0, node.DeleteExpiredItems(admission.WithGate(t.Context(), gate), table, [][]byte{target.Key})) })
+		deletion.Go(func() {
+			must(0, node.DeleteExpiredItems(admission.WithGate(t.Context(), gate), table, [][]byte{target.Key}))
+		})
 		time.Sleep(time.Second)
 		requireEqual(t, "item count beside the call", node.countItems(""), 1)
 		other.Release()
