@@ -3,6 +3,8 @@ package write
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
@@ -93,31 +95,26 @@ func (s fieldSet) appendSetFields(dst []byte, isInOldImage bool) []byte {
 	return dst
 }
 
-// fieldUses has one bit, by a hash of the path, for each field that some adds have used in each way.
-type fieldUses struct{ read, set, tested, added uint64 }
+// fieldUse is how some adds have used one field.
+type fieldUse struct{ isRead, isSet, isTested, isAdded bool }
 
-// recordFields reports whether the adds so far, with that of fields, would conflict if they were concurrent.
-func (u *fieldUses) recordFields(fields fieldSet) (hasConflict bool) {
+// fieldUses holds those of a group's calls, by a hash of the item and the path.
+type fieldUses map[uint64]fieldUse
+
+// recordFields reports whether the adds of an item so far, with that of fields, would conflict if they were concurrent.
+func (u fieldUses) recordFields(keyHash uint64, fields fieldSet) (hasConflict bool) {
 	for i := range fields {
-		field, hash := &fields[i], 0
-		for _, element := range field.Path {
-			hash = 31*hash + int(element)
-		}
-		bit := uint64(1) << (uint(hash) % 64)
-		if field.Has(kv.FieldIsRead) {
-			u.read |= bit
-		}
-		if field.Has(kv.FieldIsSet) {
-			u.set |= bit
-		}
-		if field.Has(kv.FieldIsCounter) {
-			u.tested |= bit
-		}
-		if field.Counter.Delta != 0 {
-			u.added |= bit
-		}
+		field := &fields[i]
+		hash := xxh3.HashSeed(field.Path, keyHash)
+		use := u[hash]
+		use.isRead = use.isRead || field.Has(kv.FieldIsRead)
+		use.isSet = use.isSet || field.Has(kv.FieldIsSet)
+		use.isTested = use.isTested || field.Has(kv.FieldIsCounter)
+		use.isAdded = use.isAdded || field.Counter.Delta != 0
+		u[hash] = use
+		hasConflict = hasConflict || (use.isRead && (use.isSet || use.isAdded)) || (use.isTested && use.isSet)
 	}
-	return u.read&(u.set|u.added)|u.tested&u.set != 0
+	return hasConflict
 }
 
 // fieldBuilder builds the fields of an action that takes an item from old to updated.

@@ -56,6 +56,7 @@ func (a *attempt) planMergedAdds() {
 	if a.dependencies == nil {
 		return
 	}
+	a.fieldUses = fieldUses{}
 	adds := make([]mergedAdd, 0, len(a.dependencies.additiveItems))
 	for i := range a.states {
 		// Of two items with one hash, only the first is merged.
