@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -94,4 +95,28 @@ func TestStaleCallAfterAGroupEqualsSerialExecution(t *testing.T) {
 		})
 		requireEqualLines(t, fmt.Sprint("case ", i), actual, c.describeSerialExecution(t))
 	}
+}
+
+// The indexes of the counter and the constant are equal modulo 64.
+func TestQueueOfAWideItemEndsAfterItsLastPut(t *testing.T) {
+	const clientCount, fillerCount = 24, 62
+	synctest.Test(t, func(t *testing.T) {
+		cluster, backend := startBuiltInCluster(t)
+		storeDescriptor(t, backend.Admin, "counters", makeKeySchema(1, "id:N"))
+		stored := makeItem("balance", 0, "id", 0, "writer", 0)
+		for i := range fillerCount {
+			stored = stored.With(formatID("filler", i), toValue(i))
+		}
+		drawPut := func(random *rand.Rand) *WriteRequest {
+			return makeSingleWrite(Action{TableName: "counters", Item: stored.With("writer", toValue(random.Int()))})
+		}
+		drawCredit := func(random *rand.Rand) *WriteRequest { return makeCounterCredit(random.Int()) }
+		if counts := cluster.runPhase(t, clientCount, 300*time.Millisecond, drawPut); counts.forwardCount == 0 {
+			t.Fatalf("during the puts, the counts are %+v, expected a queue", counts)
+		}
+		cluster.runPhase(t, clientCount, 1500*time.Millisecond, drawCredit)
+		if counts := cluster.runPhase(t, clientCount, 200*time.Millisecond, drawCredit); counts.forwardCount != 0 {
+			t.Errorf("after the last put, the counts are %+v, expected only direct adds", counts)
+		}
+	})
 }
