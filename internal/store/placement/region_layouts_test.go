@@ -228,10 +228,19 @@ func TestLogIsKeptBesideAWitnessUntilItIsFull(t *testing.T) {
 	if m.TrimVersion > silenceVersion {
 		t.Errorf("the log is trimmed to version %d, which only one region has flushed", m.TrimVersion)
 	}
+	const lossRisk = "it has the only copy of recent writes"
+	if risk := m.describeRegionLoss("1"); risk == "" || strings.Contains(risk, lossRisk) {
+		t.Errorf("the risk of region 1 is %q before the trim", risk)
+	}
 	m.state.RetainedBytes = maxRetainedBytes / 2
 	m.runFor(time.Second)
 	if age := m.getAge(m.TrimVersion); age > maxFlushAge {
 		t.Errorf("the full log has %v", age)
+	}
+	for _, region := range m.describeRegions() {
+		if strings.Contains(region.Risk, lossRisk) != (region.Name == "1") {
+			t.Errorf("the risk of region %s is %q after the trim", region.Name, region.Risk)
+		}
 	}
 }
 
@@ -272,5 +281,54 @@ func TestFullDisksRefuseCommitsOnlyIfTheOtherReplicasCannotTrim(t *testing.T) {
 		if admission := m.admission.Admission; (admission.ShedPercent == 100) != test.isRefused {
 			t.Errorf("%+v: the admission is %+v", test, admission)
 		}
+	}
+}
+
+// No command ends a drain, so writes would stay stopped until the failed nodes return.
+func TestDrainOfRegionsIsRefusedIfWritesWouldStop(t *testing.T) {
+	for _, test := range []struct {
+		request   string
+		silent    []wire.NodeID
+		isRefused bool
+	}{
+		{"0 -1 -2", []wire.NodeID{1, 4, 7}, true},
+		{"0 -1 -2", []wire.NodeID{1, 4}, true},
+		{"0 -1 -2", []wire.NodeID{1, 2, 5, 8}, false},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7}, false},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7, 2}, false},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7, 2, 5}, true},
+		{"0 1 3 -2", []wire.NodeID{1, 4, 7, 2, 5, 3, 6, 9}, false},
+	} {
+		m := newLayoutModel(t, "0 1 2")
+		m.state.TargetVoterCount = 3
+		m.setSilent(true, test.silent...)
+		m.runFor(2 * downTimeout)
+		_ = m.registerInRegion("new", "3")
+		_, err := m.planRegions(parseRequest(test.request))
+		if (err != nil) != test.isRefused || (err != nil && !strings.Contains(err.Error(), `writes would stop, because the log nodes ["node-1"`)) {
+			t.Errorf("%+v: error %v", test, err)
+		}
+	}
+}
+
+func TestRegionHoldsBatchesUntilItsReplacementHasJoined(t *testing.T) {
+	m := newLayoutModel(t, "0 1 2")
+	m.setSilent(true, 1, 4, 7)
+	m.runFor(2 * downTimeout)
+	_ = m.registerInRegion("new", "3")
+	m.setRegions("0 1 3 -2")
+	for round := range 20 {
+		if round == 10 {
+			if err := m.registerInRegion("new", "3"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !wire.NewHolderRule(m.Topology).AcceptsHolders(m.listWritableLogNodes(m.nodes)) {
+			t.Fatalf("no batch can be written in round %d; the nodes are %+v", round, m.Topology.Nodes)
+		}
+		m.runFor(planInterval)
+	}
+	if slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.Region == "2" && !node.IsDraining }) {
+		t.Errorf("region 2 does not drain; the nodes are %+v", m.Topology.Nodes)
 	}
 }
