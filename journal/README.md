@@ -32,6 +32,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Contended items: merged queues and reservations](contended-items.md) | Current; it replaces the routing of the other entries on hot items |
 | [Conflicts by attribute path](attribute-conflicts.md) | Current |
 | [Running balances](running-balances.md) | Current |
+| [The pipeline of a busy queue](queue-pipeline.md) | Current |
 | [Hot items: starvation among lanes that share items](hot-item-starvation.md) | Current |
 | [Hot items in ordinary schemas](hot-items-in-ordinary-schemas.md) | Current |
 
@@ -98,6 +99,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Scans over the deleted head of a queue](queue-tombstones.md) | Current |
 | [Reads of data that is not in memory](cold-reads.md) | Partly replaced by resident reads |
 | [Reads from resident table metadata](resident-reads.md) | Current |
+| [Deferring cold reads](deferred-reads.md) | Current |
 | [Disk writes of a large node](write-amplification.md) | Current |
 | [Moving ranges, balancing and admission](range-moves.md) | Its copying is replaced by [table files](range-copies.md), and its rebuild delay by [handoff logs](absent-nodes.md) |
 | [Copying ranges as table files, and repairing damage](range-copies.md) | Its repair is [replaced](damage-repair.md), and stored tables are now [shipped](shipped-tables.md) |

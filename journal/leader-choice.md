@@ -58,7 +58,7 @@ The timer [missed a host that withheld half of the cores](bugs/leader-stays-unde
 | About 2.5 | 0.5 to 0.9 | 5 to 15 | 4.5 |
 | About 4 | 1.0 to 2.6 | 9 to 15 | 10 |
 
-A machine's steal time hardly followed its load: each wake-up waits for the host too, and idle followers lost as much as the leader. So it is comparable between voters. The delay is now at least 10 ms × s ÷ (1 − s) for a stolen share s, which roughly fits the round trips. One measure keeps one policy, and placement and the status see such machines too. Beside a quiet voter, a leader leaves once a quarter of its cores has been stolen for 10 s.
+A machine's steal time hardly followed its load: each wake-up waits for the host too, and idle followers lost as much as the leader. So it is comparable between voters. The delay is now at least 10 ms × s ÷ (1 − s) for a stolen share s, which roughly fits the round trips. One measure keeps one policy, and placement and the status see such machines too. Beside a quiet voter, a leader leaves once a quarter of its cores has been stolen for 10 s. That happened once in each of two later runs. In the second, the leader had been short of CPU time for 30 s, so the rule is slow near the capacity.
 
 ## What remains
 

@@ -2,7 +2,7 @@
 
 [The table for 0.3.0](where-the-time-goes-0.3.0.md) has the method and the limits. The full size is 40 API, 40 storage, 15 log and 5 sequencer machines, with 40 generators. Sequencers have 8 cores and the others 4. Traffic passes through tunnels that use those cores. Clients use HTTPS, and the data fits in memory.
 
-**Each figure is one run, and no run had a violation.** Latency is p50 / p99 in ms. There were five sets of machines, A to E. Their speeds differ by up to half, so only figures of one set are comparable.
+**Each figure is one run, and no run had a violation.** Latency is p50 / p99 in ms. There were nine sets of machines, A to I. Their speeds differ by up to half, so only figures of one set are comparable.
 
 ## Questions that needed separate machines
 
@@ -97,6 +97,51 @@ The [calls' own phases](call-phases.md) give the mean waits, timers included. A 
 
 **The leader's loss at 1,100,000 failed calls in both runs.** On D, commits stalled 150 ms, and then [hedged appends](bugs/append-hedge-storm.md) overloaded the log nodes: 95,724 calls failed. E had the first version of that fix, and does not test it: [the leader's host](bugs/leader-stays-under-steal.md) had stopped the commits 3 s before the kill, and 286,000 calls failed.
 
+## 1,830,000 calls a second
+
+Four runs on at most 1,200 server cores, each on new machines, with five sequencers of 8 cores and a generator for each API node. Each removed the bottleneck of the one before. [The regions' run](regions.md#on-separate-machines) answers the fifth question.
+
+| Machines, build | API, storage and log nodes × cores | Highest rate with no dropped call | Answered of 1,830,000 | What saturated |
+|---|---|---|---|---|
+| F, 05845af | 69 × 8, 54 × 8, 42 × 4 | 1,100,000, at 113 / 950 | 1,531,000 for 20 s | [The leader's deciding thread](leader-threads.md#on-separate-machines), at 385,000 transactions a second. Log nodes' loops were 60% busy |
+| G, 2909bf4 with c1056e1 and 9db03e5 | The same | 1,100,000, at 84 / 1,245 | 1,652,000 for 30 s | API nodes, which [started too few loops](latency-gates.md#separate-machines-that-withhold-cpu-time). The slowest storage appliers were 93% busy. The leader's thread was at 49%, and [log nodes' first loops](log-node-threads.md) at 17% |
+| H, e6831e9 | 78 × 8, 66 × 6, 27 × 5 | 1,500,000, at 65 / 434 | All for 12 s; 1,424,000 over 60 s | The leader's host withheld up to 3.5 cores. After the transfer, [refused submissions overloaded its successor](bugs/refused-submissions-overload-leader.md) |
+| I, 584ddac | The same | 1,500,000, at 62 / 426 | **1,823,738 for 60 s** | Nothing in the cluster |
+
+F had 10 million accounts, and the others 30. The layout and the hosts' steal time changed too, so no row isolates a change. No run was long enough for steady compaction.
+
+**On I, 246,671 payments a second committed for 60 s.** That is all but 0.2% of what the rate offers, since 1% of the payments are declined. No call failed, and 241 of 111 million attempts were refused. **The generators dropped 172,444 calls,** 0.16%, after 2 s in their own queues, so the target of none is missed.
+
+| 584ddac on I | Measured | Limit | Ratio |
+|---|---|---|---|
+| Write | 80 / 1,835 | 23.3: four bare round trips of 5.7 ms, and a sync | 3.4 |
+| Read | 40 / 1,835 | 11.4 | 3.5 |
+| Payments per CPU-second | 704, on 350 cores | 2,650 | 3.8 |
+
+At 1,100,000 calls a second the same machines gave 47 / 147, 23 / 98 and 678. They did not run the full size, so the comparison at an equal load per core is missing. Against B, the cost is 4% higher and the median write twice as long, on a network with 1.8 times the round trip.
+
+| Phase | p50 / p99 | Machines' medians: half, 90%, last |
+|---|---|---|
+| A payment inside the API node | 75 / 245 | 74, 95, 172 |
+| A GetItem inside the API node | 31 / 118 | 31, 41, 72 |
+| Read version | 14 / 73 | 14, 22, 41 |
+| One read message | 10 / 67 | 9.9, 17, 30 |
+| Append | 12 / 55 | 11, 19, 35 |
+| Submit | 21 / 111 | 21, 29, 48 |
+| ... its Raft round | 4.0 / 45 | |
+| Bare round trip, API to storage | 5.7 / 42 | |
+
+| Share of the mean machine's cores | Computing | Sending: system calls; tunnel and kernel | Withheld by the host | Idle | Busiest serial stage |
+|---|---|---|---|---|---|
+| API | 24% | 7%; 18% | 10% | 40% | |
+| Storage | 24% | 8%; 17% | 7% | 43% | The applier: 44%, and 71% on the last |
+| Log | 16% | 4%; 16% | 6% | 57% | The first loop: 20% |
+| Leader | | | 14% | 42% | The deciding thread: 71% |
+
+**Why the last were last:** their hosts. The last API node lost 3.3 of its 8 cores. The p99 of 1.8 s arises outside the API nodes, whose own was 245 ms. Five generators lost 2.1 to 3.1 of their 6 cores, and 3.4% of all calls waited because a generator had 8,192 in flight. Which generators dropped calls was not recorded.
+
+**The leader's kill** at 1,830,000 stopped writes for about 0.35 s, and failed no call. The backlog took 15 s to drain, with 487,000 refused attempts and 136,000 dropped calls. On G, at 1,250,000, writes stopped as long, and no call failed either.
+
 ## One machine
 
 24ecdfb and 0.3.0 ran alternately on 32 cores, at 60,000 calls a second over HTTPS, for 15 s each. The host withheld 3 to 7 cores, and no run was inside the gates.
@@ -110,7 +155,8 @@ So at this load the CPU cuts have bought shorter waits, and no lower cost.
 
 ## What stands in the way
 
-- A log node uses one core of four, and proxies share that loop.
-- The measure of a slow machine misses CPU time that the host withholds from a busy leader.
-- An API call takes about 95 µs of CPU time on B. [The cuts so far](api-call-cost.md) gained about 7%.
-- The client's tick of 8 ms adds about 4 ms to a read, and twice that to a write.
+- Machines whose hosts withhold a third of their cores make the tail, and generators among them drop calls.
+- The leader's deciding thread has about 30% to spare at 1,830,000 calls a second, which one busy host can take away.
+- A storage node applies keys on one thread, at 2.4 µs each. So more storage nodes help, and more cores for each do not.
+- An API call takes about 100 µs of CPU time. [The cuts so far](api-call-cost.md) gained about 7%.
+- The client's tick of 8 ms adds about 4 ms to a read, and twice that to a write. [A shorter one gains nothing](latency-gates.md#the-tick-of-a-large-cluster).

@@ -25,6 +25,6 @@ Found on separate machines: 30 log nodes, 80 storage and 80 API nodes, at 1,100,
 
 **An idle client still walked through a silent zone.** A batch prefers a zone that has no copy, and a client with one batch in progress knows no other silent node. With 20 silent log nodes of 60, it spent all 16 appends there, and its commit took 3.2 s. A batch now avoids a zone in which two of its appends are overdue and none is confirmed. The longest commit of the busy clients fell too: from 206 to 209 ms to 30 to 32 with 60 log nodes, and from 38 to 21 with 15. The test's limit had been raised to 500 ms for the 60 nodes, and is 100 ms again for both sizes.
 
-The fix is not confirmed on separate machines: [another fault](leader-stays-under-steal.md) spoiled the one run.
+On separate machines, the leader's kill then [failed no call](../where-the-time-goes.md#1830000-calls-a-second), at 1,250,000 and at 1,830,000 calls a second.
 
 **Tests:** `internal/store/client/append_hedge_test.go`.
