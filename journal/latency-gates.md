@@ -48,6 +48,8 @@ Together the changes cut the typical p99 by more than half. **No run was inside 
 
 Two changes have no measured gain here. The rarer collections halved their count, from 22 to 12 with the start, and raise a busy node's memory. Further loops now [defer their requests](event-loop.md#each-change-by-itself) with the first, which once gave 3% at a tick of 8 ms; a node of a large cluster slept 4,300 times a second. Reads also find their range through the index, which was 1% of such a node. Neither was measured alone on separate machines.
 
+The yields have a cost beside a CPU-bound program, since each forfeits the rest of a time slice. On Linux 7.3, with such a program on the same core of a busy machine, a background flush of 24 MiB took 4.6 and 5.0 s with values of 100 bytes, against 2.6 and 4.3 s without the yields. With values of 60 kB it took 3.1 and 3.4 s, against 1.0 and 2.2. Yielding by elapsed time was no better. After a late flush, the next 32 do not yield.
+
 The growth first applied to any load. The first access to that memory then took half of an API node's CPU time during 5 s of `breadth`'s pages, and a counted Query page fell to 186 to 281 calls a second, against 0.3.0's 505 to 587. So the heap grows only after three collections of a load, and not if they would still be under 4 s apart.
 
 ## Separate machines that withhold CPU time
