@@ -103,7 +103,7 @@ Four runs on at most 1,200 server cores, each on new machines, with five sequenc
 
 | Machines, build | API, storage and log nodes × cores | Highest rate with no dropped call | Answered of 1,830,000 | What saturated |
 |---|---|---|---|---|
-| F, 05845af | 69 × 8, 54 × 8, 42 × 4 | 1,100,000, at 113 / 950 | 1,531,000 for 20 s | [The leader's deciding thread](leader-threads.md#on-separate-machines), at 385,000 transactions a second. Log nodes' loops were 60% busy |
+| F, 05845af | 69 × 8, 54 × 8, 42 × 4 | 550,000, at 59 / 229 | 1,531,000 for 20 s | [The leader's deciding thread](leader-threads.md#on-separate-machines), at 385,000 transactions a second. Log nodes' loops were 60% busy |
 | G, 2909bf4 with c1056e1 and 9db03e5 | The same | 1,100,000, at 84 / 1,245 | 1,652,000 for 30 s | API nodes, which [started too few loops](latency-gates.md#separate-machines-that-withhold-cpu-time). The slowest storage appliers were 93% busy. The leader's thread was at 49%, and [log nodes' first loops](log-node-threads.md) at 17% |
 | H, e6831e9 | 78 × 8, 66 × 6, 27 × 5 | 1,500,000, at 65 / 434 | All for 12 s; 1,424,000 over 60 s | The leader's host withheld up to 3.5 cores. After the transfer, [refused submissions overloaded its successor](bugs/refused-submissions-overload-leader.md) |
 | I, 584ddac | The same | 1,500,000, at 62 / 426 | **1,823,738 for 60 s** | Nothing in the cluster |
