@@ -18,7 +18,7 @@ const (
 	hedgeFactor   = 4
 	minHedgeDelay = 8 * time.Millisecond
 	// In the long run about a tenth of a route's calls are hedged for being late. The
-	// burst covers those that a relay gets between its failure and the end of its use.
+	// burst detects a failed relay, whose other calls are then hedged without the budget.
 	hedgeCreditPerCall = 1
 	hedgeBurst         = 64
 )

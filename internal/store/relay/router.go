@@ -169,7 +169,9 @@ func (c *relayedCall) handleHedgeReply(response []byte, err error) {
 func (c *relayedCall) handleTimeout() {
 	c.mutex.Lock()
 	needsHedge, hasRelayFailed := !c.hasRelayAnswered && !c.isHedged, !c.hasRelayAnswered && c.hasHedgeSucceeded
-	isDeferred := needsHedge && !c.hasRelayError && !c.route.hedges.TryWithdraw(hedgeBurst)
+	// The budget protects a slow destination, which has not got the calls of a failed relay.
+	needsBudget := needsHedge && !c.hasRelayError && c.router.selector.IsUsable(c.relay)
+	isDeferred := needsBudget && !c.route.hedges.TryWithdraw(hedgeBurst)
 	c.isHedged = !isDeferred
 	c.mutex.Unlock()
 	switch {

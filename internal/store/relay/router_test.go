@@ -66,17 +66,8 @@ func TestProxiesAreInTheRegionOfTheClient(t *testing.T) {
 func TestSlowDestinationGetsFewCallsTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount, callInterval, latency = 1000, 10 * time.Millisecond, 1500 * time.Millisecond
-		network := simnet.New(1)
 		answerLate := func(_ []byte, reply rpc.Reply) { time.AfterFunc(latency, func() { reply.Send(nil) }) }
-		for address, method := range map[string]rpc.Method{"relay": wire.MethodForward, "leader": wire.MethodSubmit} {
-			server := rpc.NewServer(network.NewHost(address).Listen(address + ":1"))
-			defer server.Close()
-			server.Handle(method, answerLate)
-		}
-		client := rpc.NewClient(network.NewHost("client").Dial)
-		defer client.Close()
-		calls := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "calls"}, []string{"event"})
-		router := newRouter(client, func(string) []string { return []string{"relay:1"} }, calls)
+		router := startRouter(t, answerLate, answerLate)
 
 		var successCount atomic.Int64
 		sendCalls := func() (hedgeCount float64) {
@@ -96,4 +87,51 @@ func TestSlowDestinationGetsFewCallsTwice(t *testing.T) {
 			t.Errorf("%v of the last %d calls were hedged, and %d succeeded in all", count, callCount, successCount.Load())
 		}
 	})
+}
+
+// The calls that a relay gets before its failure is known can far exceed hedgeBurst.
+func TestCallsBehindASilentRelayNeedNoBudget(t *testing.T) {
+	for _, latency := range []time.Duration{time.Millisecond, 70 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const callCount, callInterval = 3000, 500 * time.Microsecond
+			var isSilent atomic.Bool
+			answerDirectly := func(_ []byte, reply rpc.Reply) { time.AfterFunc(latency, func() { reply.Send(nil) }) }
+			router := startRouter(t, answerDirectly, func(request []byte, reply rpc.Reply) {
+				if !isSilent.Load() {
+					answerDirectly(request, reply)
+				}
+			})
+			durations := make(chan time.Duration, 2*callCount)
+			for index := range 2 * callCount {
+				isSilent.Store(index >= callCount)
+				startTime := time.Now()
+				router.Start("leader:1", wire.MethodSubmit, nil, func([]byte, error) { durations <- time.Since(startTime) })
+				time.Sleep(callInterval)
+			}
+			var maxDuration time.Duration
+			for range 2 * callCount {
+				maxDuration = max(maxDuration, <-durations)
+			}
+			// The first hedge and the verdict on the relay take two hedge delays, and a deferred call notices within a third.
+			if limit := 4 * router.getRoute(routeKey{"leader:1", wire.MethodSubmit}).getHedgeDelay(); maxDuration > limit {
+				t.Errorf("with a direct latency of %v a call took %v, expected at most %v", latency, maxDuration, limit)
+			}
+		})
+	}
+}
+
+// startRouter returns a Router whose calls of wire.MethodSubmit to "leader:1" go through "relay:1".
+func startRouter(t *testing.T, handleSubmit, handleForward rpc.Handler) *Router {
+	network := simnet.New(1)
+	startServer := func(host string, method rpc.Method, handler rpc.Handler) {
+		server := rpc.NewServer(network.NewHost(host).Listen(host + ":1"))
+		t.Cleanup(func() { server.Close() })
+		server.Handle(method, handler)
+	}
+	startServer("leader", wire.MethodSubmit, handleSubmit)
+	startServer("relay", wire.MethodForward, handleForward)
+	client := rpc.NewClient(network.NewHost("client").Dial)
+	t.Cleanup(func() { client.Close() })
+	calls := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "calls"}, []string{"event"})
+	return newRouter(client, func(string) []string { return []string{"relay:1"} }, calls)
 }
