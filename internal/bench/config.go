@@ -6,6 +6,18 @@
 // tables and indexes and compares them with what was acknowledged (audit.go).
 // Memory does not grow with the number of payments. Several generator processes
 // share a run through a table on the cluster (coordinator.go).
+//
+// # Resources of a generator
+//
+// A generator uses 2 threads plus 1 per 12,000 calls a second, unless
+// GOMAXPROCS is set.
+//
+// Before the load, a generator opens as many connections as its highest rate
+// needs at a latency of 50 ms, and keeps them open. A call's attempt timeout
+// applies to its wait for one, and again to the request.
+//
+// After four large pages in a row, a stream consumer reads up to six
+// consecutive intervals of its shard's sequence numbers at once.
 package bench
 
 import (

@@ -29,6 +29,14 @@
 // bytes(x) is uvarint(length) and x. Fixed-width integers are big-endian. A second that is
 // absent or 0 is the file's own. Version 1 stores no second, and its names end with BEGIN
 // and SECOND. It is still read.
+//
+// A checkpoint's name changes every 34 minutes, because a bucket may limit the
+// versions of a name. Readers find the current name through two files that
+// rarely change.
+//
+// Up to release 0.3.0 the time followed the clocks backward. A second is
+// restorable only if the clock has passed it once, which ExcludeAmbiguousTimes
+// decides for those chains.
 package archive
 
 import (

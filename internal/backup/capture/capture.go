@@ -10,6 +10,22 @@
 // Commits never wait for any of it. The store keeps its log for the coordinator only
 // within fixed bounds. When those are exceeded the chain ends, and a new one starts
 // with a new snapshot; the time between them is a gap.
+//
+// # Unmounted volumes
+//
+// An empty mount point looks like an empty directory. So a file counts as
+// written only once its node has seen the chain's checkpoint and then the file
+// itself, and a first chain or an export starts only if most API nodes see its
+// first file. A node whose volume is unmounted fails its work, and another node
+// repeats it. A missing file counts as damage only on a node that has the right
+// location.
+//
+// # Losses and expiry
+//
+// A merge or a table restore reports any damaged file to the coordinator. The
+// status and the table calls subtract the recorded losses from the chains.
+// Expiry also runs while the location is full, and removes the partial files of
+// interrupted writes.
 package capture
 
 import (

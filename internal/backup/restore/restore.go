@@ -4,6 +4,23 @@
 // its first moment. API nodes serve such a cluster only once its Progress says that the
 // restore is complete. The work is a set of jobs in that cluster, so any number of
 // processes can share it, and a new one resumes it.
+//
+// # Streams after a restore
+//
+// The cluster's shard iterators name its first version, so they have expired on
+// any other restore of the backup.
+//
+// Every open stream shard is closed and gets a child, because a consumer may
+// have seen the source close it. The children's numbers skip 4 million, so that
+// they follow every shard of the source. Two restores of one backup use the
+// same numbers, so a listing after an unknown id compares whole ids, which
+// start with their time. Unless its source is running, a restore writes a
+// record under restores/, which tells a later one which shards to rename.
+//
+// # Paused processes
+//
+// Every bulk write reads a row that the last part sets, so a paused process
+// cannot change data in use.
 package restore
 
 import (

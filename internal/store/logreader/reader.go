@@ -4,6 +4,13 @@
 // A caller that must not block works in turns of three steps: Collect the finished pulls,
 // Request each slice that it still needs, in order, and Send. It then waits until
 // Finished is signalled, or the delay that Send has returned has passed.
+//
+// # Cost of a replay
+//
+// A log node decodes a whole batch to serve one node's slice of it, so a
+// storage node that is behind after a start or a failure paces its pulls. A
+// backup's pulls are paced while it is 30 to 150 s behind; later they are not,
+// since the log is held for only five minutes.
 package logreader
 
 import (
