@@ -71,6 +71,21 @@ func TestLongQueueIsReportedAndNotRefused(t *testing.T) {
 	})
 }
 
+// A delay that outlasted its term would throttle the node's next term until its first decision.
+func TestFormerLeaderReportsNoQueueDelay(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		node := c.waitUntilHealthy()
+		c.inspectRaftMember(node, func(r *raftMember) {
+			r.queueDelay.Store(int64(time.Second))
+			r.setLeader(0)
+			if delay := node.GetState().QueueDelay; delay != 0 {
+				t.Errorf("the delay after the end of the term is %v, expected 0", delay)
+			}
+		})
+	})
+}
+
 func TestStepOfTheClockWaitsForTheDecidedBatches(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
