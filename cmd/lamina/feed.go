@@ -51,7 +51,7 @@ func newFeedCommand() *cobra.Command {
 		"limit on the concurrent calls, whose number adapts; each can take about 10 MB")
 	flags.DurationVar(&config.StartTimeout, "wait", 10*time.Second, "time to wait for the first answer")
 	flags.DurationVar(&options.reportInterval, "report-interval", 0, "log the rate and the lag at this interval")
-	flags.BoolVar(&options.acceptsGzip, "gzip", false, "request pages with gzip: fewer bytes, more CPU")
+	flags.BoolVar(&options.acceptsGzip, "gzip", true, "request compressed pages; --gzip=false takes less CPU time, but more bandwidth")
 	options.endpoint.addAccessFlags(command)
 	return command
 }
