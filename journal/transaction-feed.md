@@ -116,9 +116,28 @@ On four cores the first two took the same 5 to 7 s. On 32 cores the ranges of th
 
 A new feed's CPU time is mostly page faults. Sizing its buffers with `Buffer.Grow` doubled them, since that clears the memory, and the servers' runtime tuning tripled them. A plain allocation changed little.
 
+## Compression by default
+
+On separate machines, `e6831e93` followed 149,000 transactions a second from 26 endpoints, for 13 s each way, first without gzip. It has the three changes above (`49cff4ae`).
+
+| Pages | Transactions a second | |
+|---|---|---|
+| Plain | 19,000 to 102,000 | It fell behind. The network was the limit, at up to 312 MB/s |
+| gzip | 145,000 to 154,000 after the first 2 s | Lag p50 376 to 540 ms, p99 504 to 841 ms, on 1.07 cores |
+
+So `0b3b642b` makes gzip the default. On one quiet 32-core machine, where it saves nothing, that commit alternated with its parent in `test/measure/feed ./lamina 74000 10`: three runs each, with two drains a run. Every output had all of the table's payments.
+
+| Drain, thousand payments a second | Plain | gzip |
+|---|---|---|
+| Pipe | 45 to 92 | 52 to 73 |
+| Kafka | 44 to 65 | 54 to 64 |
+| Webhook | 25 to 41 | 25 to 43 |
+
+The target is 30,000. Two plain drains into the webhook missed it, and one with gzip, which spent 91% of its time on the webhook. Beside the three live feeds the write p99 was 17, 20 and 57 ms without gzip, and 24, 25 and 36 ms with it. The benchmark's gates passed in one plain run only.
+
 ## What stands in the way
 
 - Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second, and two where a stream has no row: about one core of the store at 4,250 shards. The newest trimming checkpoint could replace the second read, at the price of a new invariant between the two.
-- A payment and its settlement are 6 kB of JSON, so the peak is 450 MB a second for one process.
+- A payment and its settlement are 6 kB of JSON, so the peak is 450 MB a second of output for one process.
 - A page takes a version round and usually two read rounds, each as slow as the slowest storage node.
 - It has not run on FoundationDB, only on the model without the built-in store's capabilities.

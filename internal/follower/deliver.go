@@ -38,7 +38,7 @@ type Sink interface {
 	Acquire(ctx context.Context) (string, error)
 	// WriteBatch continues the feed. The first batch after Acquire is empty, and has the start's cursor.
 	WriteBatch(ctx context.Context, batch Batch) error
-	// Close is for the caller of Deliver. It saves the cursor if that spares a later instance a repetition.
+	// Close is for the caller of Deliver. It saves the last batch's cursor, even if no transaction precedes it.
 	Close() error
 }
 

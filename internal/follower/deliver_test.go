@@ -161,3 +161,30 @@ func TestCancellationEndsAFeedWhoseOutputIsBlocked(t *testing.T) {
 		laminatest.RequireEqual(t, "line", followertest.DecodeIDs(t, []byte(output.String())), f.WrittenIDs[0])
 	})
 }
+
+func TestOutputRefusesAReplacementThatWouldRepeatItsLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, path := followertest.NewFixture(t), filepath.Join(t.TempDir(), "feed.jsonl")
+		f.CreateTable("refunds")
+		config := f.NewConfig("now")
+		runFeed := func() error {
+			sink, err := follower.OpenLineSink(nil, path, "")
+			laminatest.RequireNoError(t, err)
+			return followertest.StartInstance(t, config, sink).Wait()
+		}
+		f.WriteCall(1, "small")
+		laminatest.RequireNoError(t, runFeed())
+		f.WriteCall(1, "small")
+
+		config.TableNames = []string{"orders", "refunds"}
+		config.ReplacedCursor = strings.TrimSpace(laminatest.ReadFile(t, path+".cursor"))
+		followertest.RequireError(t, runFeed(), "already has the transactions up to")
+		config.From, _, _ = strings.Cut(config.ReplacedCursor, "-")
+		laminatest.RequireNoError(t, runFeed())
+		var ids []string
+		for line := range strings.Lines(laminatest.ReadFile(t, path)) {
+			ids = append(ids, followertest.DecodeIDs(t, []byte(line)))
+		}
+		laminatest.RequireEqual(t, "calls", ids, f.WrittenIDs)
+	})
+}

@@ -32,6 +32,8 @@ type LineSink struct {
 	buffer []byte
 	// file is nil unless the sink has opened its output.
 	file *os.File
+	// outputEnd is the sequence number of the last line that file had when it was opened, or empty.
+	outputEnd string
 	// cursorPath is empty, or holds a cursor up to which all lines are written, and synced if they are in file.
 	cursorPath          string
 	cursor, savedCursor string
@@ -117,6 +119,7 @@ func (s *LineSink) openOutput(path string) (err error) {
 		return fmt.Errorf("%s does not end with a line of a feed", path)
 	}
 	s.cursor = max(s.cursor, cursor)
+	s.outputEnd, _, _ = strings.Cut(cursor, "-")
 	if err := s.file.Truncate(wholeSize); err != nil {
 		return err
 	}
@@ -180,6 +183,10 @@ func (s *LineSink) Acquire(ctx context.Context) (string, error) { return s.ReadC
 
 // WriteBatch writes the batch's lines, and saves its cursor if the last save is old enough. No error is retried.
 func (s *LineSink) WriteBatch(ctx context.Context, batch Batch) error {
+	if batch.Cursor < s.outputEnd { // Only a replaced cursor can be. A restart relies on the order of the lines.
+		return RefusalErrorf("%s already has the transactions up to sequence number %s; to start before that, "+
+			"use another --output", s.file.Name(), s.outputEnd)
+	}
 	if err := s.writeLines(ctx, batch.Transactions); err != nil {
 		return &RefusalError{Cause: err}
 	}

@@ -183,6 +183,34 @@ func (i *Instance) Stop() error {
 	}
 }
 
+// CheckIdleCursorIsSaved checks the sinks of newSink, which share a destination, for cursors that follow no transaction.
+func (f *Fixture) CheckIdleCursorIsSaved(newSink func() follower.Sink) {
+	runFeed := func() (savedCursor string) {
+		time.Sleep(time.Hour)
+		reader := newSink()
+		runError := StartInstance(f.t, f.NewConfig("now"), newSink()).Wait()
+		savedCursor, err := reader.ReadCursor(f.t.Context())
+		if err := errors.Join(runError, err, reader.Close()); err != nil {
+			f.t.Fatal(err)
+		}
+		return savedCursor
+	}
+	if first, second := runFeed(), runFeed(); second <= first {
+		f.t.Errorf("a run without transactions left the cursor at %s, expected one after %s", second, first)
+	}
+
+	// The error names the cursor that ReplacedCursor needs.
+	feed := StartInstance(f.t, f.NewConfig(""), newSink())
+	time.Sleep(2 * time.Second)
+	f.RequireSuccess("UpdateTable", `{"TableName":"orders","StreamSpecification":{"StreamEnabled":false}}`)
+	runError := feed.Wait()
+	savedCursor, err := newSink().ReadCursor(f.t.Context())
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	RequireError(f.t, runError, "stopped at cursor "+savedCursor)
+}
+
 // RequireError fails the test unless err has expectedText.
 func RequireError(t *testing.T, err error, expectedText string) {
 	t.Helper()

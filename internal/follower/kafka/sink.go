@@ -54,6 +54,8 @@ type Sink struct {
 	producer *kgo.Client
 	// commitTime is zero until the first batch after Acquire.
 	commitTime time.Time
+	// idleCursor is empty, or follows the last commit of producer without a transaction between them.
+	idleCursor string
 }
 
 // NewSink returns a sink, which has not connected yet.
@@ -71,6 +73,11 @@ func (s *Sink) ReadCursor(ctx context.Context) (cursor string, err error) {
 		if err := reader.prepareCursorTopic(ctx, s.cursorTopic); err != nil {
 			return err
 		}
+		// An instance commits a state before its first message, so the state is read last.
+		var emptinessError error
+		if !s.hasAcquired && !s.config.MayAppend {
+			emptinessError = reader.checkEmpty(ctx, s.config.Topic)
+		}
 		saved, err := reader.readState(ctx, s.cursorTopic, false)
 		switch cursor = saved.Cursor; {
 		case err != nil:
@@ -80,8 +87,8 @@ func (s *Sink) ReadCursor(ctx context.Context) (cursor string, err error) {
 		case saved.Cursor != "" && saved.TopicID != s.topic.id:
 			return follower.RefusalErrorf("the cursor %s in topic %s belongs to a deleted topic of this name; "+
 				"delete %[2]s to start again", saved.Cursor, s.cursorTopic)
-		case saved.Generation == 0 && !s.hasAcquired && !s.config.MayAppend:
-			return reader.checkEmpty(ctx, s.config.Topic)
+		case saved.Generation == 0:
+			return emptinessError
 		}
 		return nil
 	})
@@ -127,6 +134,7 @@ func (s *Sink) Acquire(ctx context.Context) (cursor string, err error) {
 // WriteBatch returns after the commit.
 func (s *Sink) WriteBatch(ctx context.Context, batch follower.Batch) error {
 	if len(batch.Transactions) == 0 && time.Since(s.commitTime) < idleCommitInterval {
+		s.idleCursor = batch.Cursor
 		return nil
 	}
 	return s.commitBatch(ctx, batch)
@@ -142,7 +150,7 @@ func (s *Sink) commitBatch(ctx context.Context, batch follower.Batch) error {
 		s.closeProducer()
 		return convertError(err)
 	}
-	s.commitTime = time.Now()
+	s.commitTime, s.idleCursor = time.Now(), ""
 	return nil
 }
 
@@ -203,12 +211,17 @@ func (s *Sink) encodeMessages(transaction []byte) (messages []*kgo.Record) {
 func (s *Sink) closeProducer() {
 	if s.producer != nil {
 		s.producer.Close()
-		s.producer = nil
+		s.producer, s.idleCursor = nil, ""
 	}
 }
 
-// Close releases the connections. Every written transaction has been committed with its cursor.
+// Close commits the last batch's cursor, and releases the connections.
 func (s *Sink) Close() error {
+	if s.idleCursor != "" {
+		ctx, cancel := context.WithTimeout(context.Background(), follower.StopTimeout)
+		defer cancel()
+		_ = s.produceAndCommit(ctx, follower.Batch{Cursor: s.idleCursor}) // The saved cursor follows the same transactions.
+	}
 	s.closeProducer()
 	return nil
 }

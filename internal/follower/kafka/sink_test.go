@@ -328,3 +328,61 @@ func TestUnsafeTopicsAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestCloseSavesAnIdleCursor(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.CheckIdleCursorIsSaved(func() follower.Sink { return NewSink(f.newSinkConfig()) })
+	})
+}
+
+func TestCloseOfAFencedInstanceDoesNotSetTheCursorBack(t *testing.T) {
+	for _, initializesAgain := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			first := NewSink(f.newSinkConfig())
+			laminatest.RequireNoError(t, follower.Deliver(t.Context(), f.NewConfig("now"), first))
+			f.WriteCall(1, "small")
+			laminatest.RequireNoError(t, f.runFeed())
+			if initializesAgain {
+				_, err := first.Acquire(t.Context())
+				followertest.RequireError(t, err, follower.ErrFenced.Error())
+			}
+			laminatest.RequireNoError(t, first.Close())
+			laminatest.RequireNoError(t, f.runFeed())
+			f.requireEachCallOnceInOrder()
+		})
+	}
+}
+
+func TestRacingInstancesWriteEachTransactionOnceAndOneSurvives(t *testing.T) {
+	for seed := range uint64(8) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			t.Log("seed", seed)
+			random := rand.New(rand.NewPCG(seed, 1))
+			var feeds []*followertest.Instance
+			var links []*link
+			for step := range 30 {
+				if step%10 == 0 {
+					config, connections := f.newLinkedSinkConfig()
+					feeds, links = append(feeds, f.startFeed("", config)), append(links, connections)
+				}
+				links[random.IntN(len(links))].setRemainingWrites([]int{1, 2, 5, 12, 25, 1 << 30}[random.IntN(6)], step%2 == 0)
+				f.WriteCall(1, "small")
+				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+			}
+			for _, connections := range links {
+				connections.setRemainingWrites(1<<30, false)
+			}
+			time.Sleep(2 * transactionTimeout)
+			f.requireEachCallOnceInOrder()
+			runningCount := 0
+			for _, feed := range feeds {
+				if err := feed.Stop(); err == nil {
+					runningCount++
+				} else {
+					followertest.RequireError(t, err, follower.ErrFenced.Error())
+				}
+			}
+			laminatest.RequireEqual(t, "running instances", runningCount, 1)
+		}, kfake.MaxVersions([]*kversion.Versions{kversion.Stable(), kversion.V3_6_0()}[seed%2]))
+	}
+}

@@ -67,7 +67,7 @@ func (s *Sink) postBody(ctx context.Context, key string, body []byte) (retryDela
 	case status/100 == 2:
 		return 0, nil
 	case status == http.StatusRequestEntityTooLarge:
-		return 0, fmt.Errorf("post %d bytes: %w", len(body), errTooLarge)
+		return 0, fmt.Errorf("post %d bytes with Idempotency-Key %s: %w", len(body), key, errTooLarge)
 	case status >= http.StatusInternalServerError, status == http.StatusRequestTimeout, status == http.StatusConflict,
 		status == http.StatusTooEarly, status == http.StatusTooManyRequests:
 		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31)

@@ -49,6 +49,8 @@ type Sink struct {
 	// saveTime is zero until the first batch after Acquire. hasUnsavedRequest is set by each accepted request.
 	saveTime          time.Time
 	hasUnsavedRequest bool
+	// savedCursor is progress.Cursor as of the last Acquire or save.
+	savedCursor string
 }
 
 // NewSink returns a sink, which has made no call yet.
@@ -61,6 +63,7 @@ func (s *Sink) ReadCursor(ctx context.Context) (string, error) { return s.table.
 func (s *Sink) Acquire(ctx context.Context) (cursor string, err error) {
 	s.unsent, s.saveTime = nil, time.Time{}
 	s.progress, err = s.table.acquireItem(ctx)
+	s.savedCursor, s.hasUnsavedRequest = s.progress.Cursor, false
 	return s.progress.Cursor, err
 }
 
@@ -144,19 +147,19 @@ func (s *Sink) deliverRequest(ctx context.Context, count int) error {
 func (s *Sink) saveProgress(ctx context.Context) error {
 	err := s.table.saveProgress(ctx, s.progress)
 	if err == nil {
-		s.saveTime, s.hasUnsavedRequest = time.Now(), false
+		s.saveTime, s.savedCursor, s.hasUnsavedRequest = time.Now(), s.progress.Cursor, false
 	}
 	return err
 }
 
-// Close saves the cursor, so that a restart repeats no accepted request.
+// Close saves the cursor, so that a restart repeats no accepted request. It fails only if a restart would.
 func (s *Sink) Close() error {
-	if !s.hasUnsavedRequest {
+	if s.progress.Cursor == s.savedCursor {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), follower.StopTimeout)
 	defer cancel()
-	if err := s.saveProgress(ctx); !errors.Is(err, follower.ErrFenced) {
+	if err := s.saveProgress(ctx); s.hasUnsavedRequest && !errors.Is(err, follower.ErrFenced) {
 		return err
 	}
 	return nil

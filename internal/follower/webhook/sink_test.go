@@ -271,3 +271,58 @@ func TestDelayedSaveDoesNotUndoALaterOne(t *testing.T) {
 			"ConditionalCheckFailed")
 	})
 }
+
+func TestCloseSavesAnIdleCursor(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.CheckIdleCursorIsSaved(func() follower.Sink { return NewSink(f.newSinkConfig(1 << 20)) })
+	})
+}
+
+func TestCloseAfterAFailedAcquireKeepsTheCursor(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.WriteCall(1, "small")
+		sink := NewSink(f.newSinkConfig(1 << 20))
+		laminatest.RequireNoError(t, follower.Deliver(t.Context(), f.NewConfig("now"), sink))
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := sink.Acquire(canceled)
+		followertest.RequireError(t, err, "canceled")
+		laminatest.RequireNoError(t, sink.Close())
+		cursor, err := sink.ReadCursor(t.Context())
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireEqual(t, "cursor is empty", cursor == "", false)
+	})
+}
+
+func TestRequestsThatAreDividedAroundKillsArriveOnce(t *testing.T) {
+	for seed := range uint64(3) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			random, statusRandom := rand.New(rand.NewPCG(seed, 3)), rand.New(rand.NewPCG(seed, 4))
+			f.chooseStatus = func(bodyBytes int) int {
+				if bodyBytes > 2000 {
+					return http.StatusRequestEntityTooLarge
+				}
+				return []int{200, 200, 200, 200, 200, lostResponse}[statusRandom.IntN(6)]
+			}
+			for range 25 {
+				for range random.IntN(20) {
+					f.WriteCall(1+random.IntN(2), "small")
+				}
+				config, remainingCount := f.newSinkConfig(1<<20), 3+random.IntN(6)
+				config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
+					if remainingCount--; remainingCount > 0 {
+						return f.client.CallOperation(ctx, operation, input, output)
+					} else if remainingCount == 0 { // The instance is killed before the response.
+						_ = f.client.CallOperation(ctx, operation, input, output)
+					}
+					return follower.RefusalErrorf("killed")
+				}
+				if err := f.startFeed("now", config).Wait(); err != nil {
+					followertest.RequireError(t, err, "killed")
+				}
+			}
+			laminatest.RequireNoError(t, f.runFeed())
+			f.requireEachCallOnceInOrder()
+		})
+	}
+}
