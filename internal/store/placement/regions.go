@@ -187,8 +187,9 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 	isListed := func(name string) bool {
 		return slices.ContainsFunc(request.Regions, func(region wire.Region) bool { return region.Name == name })
 	}
+	waiting := selectMatches(c.listWaitingNodes(), func(node wire.Node) bool { return isListed(node.Region) })
 	// remaining holds the nodes that the cluster has once the drains have ended and the waiting nodes have joined.
-	remaining := selectMatches(c.listWaitingNodes(), func(node wire.Node) bool { return isListed(node.Region) })
+	remaining := slices.Clone(waiting)
 	var drains []wire.Change
 	for _, node := range c.Topology.Nodes {
 		switch {
@@ -222,7 +223,57 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 			return nil, fmt.Errorf("region %s has store nodes, but is not listed; to remove them for good, add --drain %[1]s", region)
 		}
 	}
-	return append(drains, wire.Change{Regions: regions}), nil
+	changes := slices.Concat(drains, []wire.Change{{Regions: regions}})
+	if err := c.checkWritesAfter(changes, waiting); err != nil {
+		return nil, err
+	}
+	if len(regions) > 1 && c.checkWritesAfter(changes, nil) != nil {
+		return changes[len(drains):], nil // planDeferredDrains follows once the waiting nodes have joined
+	}
+	return changes, nil
+}
+
+// planDeferredDrains drains the nodes of unlisted regions as soon as writes continue without them.
+func (p *planner) planDeferredDrains() {
+	if !p.Topology.SpansRegions || len(p.changes) > 0 { // an earlier change may put the same node
+		return
+	}
+	var drains []wire.Change
+	for _, state := range p.nodes {
+		if !state.IsDraining && p.Topology.FindRegion(state.Region) == nil {
+			node := *state.Node
+			node.IsDraining = true
+			drains = append(drains, wire.Change{PutNode: &node})
+		}
+	}
+	if p.checkWritesAfter(drains, nil) == nil {
+		p.changes = drains
+	}
+}
+
+// checkWritesAfter returns an error if changes drain a writable log node, and the others cannot hold new batches together with waiting.
+func (c *cluster) checkWritesAfter(changes []wire.Change, waiting []wire.Node) error {
+	writable := c.listWritableLogNodes(c.nodes)
+	drainsWritable := func(change wire.Change) bool {
+		return change.PutNode != nil && slices.Contains(writable, change.PutNode.ID)
+	}
+	if !slices.ContainsFunc(changes, drainsWritable) {
+		return nil
+	}
+	topology := c.Topology.Apply(changes)
+	for _, node := range waiting {
+		node.ID = topology.LastNodeID + 1
+		if known := topology.FindNodeByName(node.Name); known != nil {
+			node.ID = known.ID
+		}
+		topology, writable = topology.Apply([]wire.Change{{PutNode: &node}}), append(writable, node.ID)
+	}
+	if wire.NewHolderRule(topology).AcceptsHolders(writable) {
+		return nil
+	}
+	failed := selectMatches(topology.Nodes, func(node wire.Node) bool { return node.AcceptsBatches() && !slices.Contains(writable, node.ID) })
+	return fmt.Errorf("writes would stop, because the log nodes %q of the listed regions are down or cannot write; "+
+		"check the list, or start those first", ListNames(failed))
 }
 
 // resolveRegions replaces each wire.KeepReplicaCount in requested.
