@@ -19,4 +19,4 @@
 | Of two first instances, one could read no state, then see the other's messages, and exit with "has no cursor" | It reads the offsets before the state |
 | `--replace-cursor` with an earlier `--from` appended an `--output` file's lines again. A restart before the first of them would have continued after the old last line | It is refused |
 
-**Tests.** `TestCloseSavesAnIdleCursor`, `TestCloseAfterAFailedAcquireKeepsTheCursor`, `TestRacingInstancesWriteEachTransactionOnceAndOneSurvives` and `TestOutputRefusesAReplacementThatWouldRepeatItsLines` in `internal/follower`.
+**Tests.** `TestCloseSavesAnIdleCursor`, `TestCloseAfterAFailedAcquireKeepsTheCursor`, `TestMessagesOfAConcurrentFirstInstanceAreNotRefused` and `TestOutputRefusesAReplacementThatWouldRepeatItsLines` in `internal/follower`.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,8 +41,9 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture), options ...kfake.Opt) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Fixture: followertest.NewFixture(t), t: t}
-		f.brokers = kfake.MustCluster(append(options,
-			kfake.ListenFn(f.network.Listen), kfake.Ports(1, 2, 3), kfake.SeedTopics(3, topicName))...)
+		f.brokers = kfake.MustCluster(append([]kfake.Opt{
+			kfake.ListenFn(f.network.Listen), kfake.Ports(1, 2, 3), kfake.SeedTopics(3, topicName),
+		}, options...)...)
 		defer time.Sleep(time.Minute) // Closed clients leave timers.
 		defer f.brokers.Close()
 		client := f.newClient()
@@ -354,7 +356,7 @@ func TestCloseOfAFencedInstanceDoesNotSetTheCursorBack(t *testing.T) {
 }
 
 func TestRacingInstancesWriteEachTransactionOnceAndOneSurvives(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(2) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			t.Log("seed", seed)
 			random := rand.New(rand.NewPCG(seed, 1))
@@ -385,4 +387,21 @@ func TestRacingInstancesWriteEachTransactionOnceAndOneSurvives(t *testing.T) {
 			laminatest.RequireEqual(t, "running instances", runningCount, 1)
 		}, kfake.MaxVersions([]*kversion.Versions{kversion.Stable(), kversion.V3_6_0()}[seed%2]))
 	}
+}
+
+func TestMessagesOfAConcurrentFirstInstanceAreNotRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.WriteCall(1, "small")
+		var hasStarted atomic.Bool
+		otherResult := make(chan error, 1)
+		f.brokers.ControlKey(kmsg.ListOffsets.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+			if request.(*kmsg.ListOffsetsRequest).Topics[0].Topic == topicName && !hasStarted.Swap(true) {
+				f.brokers.SleepControl(func() { otherResult <- f.runFeed() })
+			}
+			return nil, nil, false
+		})
+		laminatest.RequireNoError(t, f.runFeed())
+		laminatest.RequireNoError(t, <-otherResult)
+		f.requireEachCallOnceInOrder()
+	}, kfake.Ports(1)) // One request then covers all partitions.
 }

@@ -310,7 +310,8 @@ func TestRequestsThatAreDividedAroundKillsArriveOnce(t *testing.T) {
 				}
 				config, remainingCount := f.newSinkConfig(1<<20), 3+random.IntN(6)
 				config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
-					if remainingCount--; remainingCount > 0 {
+					remainingCount--
+					if remainingCount > 0 {
 						return f.client.CallOperation(ctx, operation, input, output)
 					} else if remainingCount == 0 { // The instance is killed before the response.
 						_ = f.client.CallOperation(ctx, operation, input, output)
