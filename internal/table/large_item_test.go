@@ -64,52 +64,56 @@ func TestLargePutIsStoredOnce(t *testing.T) {
 
 func TestLargeTransactionsFitInOneCommit(t *testing.T) {
 	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
-		service, commit := newDocumentService(t, teststore.Open(t), 5, 0)
-		random := rand.New(rand.NewPCG(1, 2))
-		transact := func(name string, count, maxByteCount int, makeAction func(i int) Action) {
-			request := &WriteRequest{Operation: TransactWriteItems}
-			for i := range count {
-				request.Actions = append(request.Actions, makeAction(i))
-			}
-			mustWrite(t, service, request)
-			t.Logf("%s wrote %d bytes", name, countWrittenBytes(commit))
-			if countWrittenBytes(commit) > maxByteCount || len(commit.Mutations) < 2*count {
-				t.Errorf("expected at most %d bytes, and all %d actions in the commit", maxByteCount, count)
-			}
-		}
-		for batch := range 10 {
-			transact("a 4 MB transaction", 10, 4_800_000, func(i int) Action { return makeDocumentPut(random, 10*batch+i, 409_000) })
-		}
-		for _, test := range []struct {
-			text         string
-			value        any
-			maxByteCount int
-		}{
-			{"SET stage = :0", "SETTLED", 100_000},
-			{"SET parts[1] = :0", "a longer middle element", 6_000_000},
-			{"SET parts = list_append(parts, :0)", item.List(toValue("end")), 4_000_000},
-		} {
-			transact(test.text, 100, test.maxByteCount, func(i int) Action {
-				return Action{Kind: ActionUpdate, TableName: "documents", Item: makeItem("id", i), Update: compileUpdate(test.text, test.value)}
-			})
-		}
-
-		gets := make([]Get, 100)
-		for i := range gets {
-			gets[i] = Get{TableName: "documents", Key: makeItem("id", i)}
-		}
-		if count := len(must(service.Read(t.Context(), &ReadRequest{Operation: BatchGetItem, Gets: gets})).Items); count != 41 {
-			t.Errorf("BatchGetItem returned %d items, expected the 41 that fit in 16 MiB", count)
-		}
-		_, err := service.Read(t.Context(), &ReadRequest{Operation: TransactGetItems, Gets: gets[:11]})
-		_ = requireErrorCode(t, err, CodeValidation)
-		for _, indexName := range []string{"", formatID("index", 0)} {
-			if page := must(service.Scan(t.Context(), &PageRequest{TableName: "documents", IndexName: indexName})); page.Count != 3 || page.LastEvaluatedKey == nil {
-				t.Errorf("a page of index %q has %d items, expected 3 and a cursor", indexName, page.Count)
-			}
-		}
-		transact("100 deletes", 100, 100_000, func(i int) Action { return Action{Kind: ActionDelete, TableName: "documents", Item: makeItem("id", i)} })
+		teststore.RunOnStoreClock(t, checkLargeTransactions)
 	})
+}
+
+func checkLargeTransactions(t *testing.T) {
+	service, commit := newDocumentService(t, teststore.Open(t), 5, 0)
+	random := rand.New(rand.NewPCG(1, 2))
+	transact := func(name string, count, maxByteCount int, makeAction func(i int) Action) {
+		request := &WriteRequest{Operation: TransactWriteItems}
+		for i := range count {
+			request.Actions = append(request.Actions, makeAction(i))
+		}
+		mustWrite(t, service, request)
+		t.Logf("%s wrote %d bytes", name, countWrittenBytes(commit))
+		if countWrittenBytes(commit) > maxByteCount || len(commit.Mutations) < 2*count {
+			t.Errorf("expected at most %d bytes, and all %d actions in the commit", maxByteCount, count)
+		}
+	}
+	for batch := range 10 {
+		transact("a 4 MB transaction", 10, 4_800_000, func(i int) Action { return makeDocumentPut(random, 10*batch+i, 409_000) })
+	}
+	for _, test := range []struct {
+		text         string
+		value        any
+		maxByteCount int
+	}{
+		{"SET stage = :0", "SETTLED", 100_000},
+		{"SET parts[1] = :0", "a longer middle element", 6_000_000},
+		{"SET parts = list_append(parts, :0)", item.List(toValue("end")), 4_000_000},
+	} {
+		transact(test.text, 100, test.maxByteCount, func(i int) Action {
+			return Action{Kind: ActionUpdate, TableName: "documents", Item: makeItem("id", i), Update: compileUpdate(test.text, test.value)}
+		})
+	}
+
+	gets := make([]Get, 100)
+	for i := range gets {
+		gets[i] = Get{TableName: "documents", Key: makeItem("id", i)}
+	}
+	if count := len(must(service.Read(t.Context(), &ReadRequest{Operation: BatchGetItem, Gets: gets})).Items); count != 41 {
+		t.Errorf("BatchGetItem returned %d items, expected the 41 that fit in 16 MiB", count)
+	}
+	_, err := service.Read(t.Context(), &ReadRequest{Operation: TransactGetItems, Gets: gets[:11]})
+	_ = requireErrorCode(t, err, CodeValidation)
+	for _, indexName := range []string{"", formatID("index", 0)} {
+		if page := must(service.Scan(t.Context(), &PageRequest{TableName: "documents", IndexName: indexName})); page.Count != 3 || page.LastEvaluatedKey == nil {
+			t.Errorf("a page of index %q has %d items, expected 3 and a cursor", indexName, page.Count)
+		}
+	}
+	transact("100 deletes", 100, 100_000, func(i int) Action { return Action{Kind: ActionDelete, TableName: "documents", Item: makeItem("id", i)} })
 }
 
 func TestBatchReturnsWhatDoesNotFitAsUnprocessed(t *testing.T) {

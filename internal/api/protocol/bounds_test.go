@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
@@ -27,7 +28,12 @@ func (f *fixture) putItems(count int, valueJSON string) {
 	}
 }
 
+// Simulated time keeps the timeout of a call independent of the speed of the machine.
 func TestResponsesOfLongNumbersAreBounded(t *testing.T) {
+	synctest.Test(t, checkResponsesOfLongNumbers)
+}
+
+func checkResponsesOfLongNumbers(t *testing.T) {
 	const itemCount, itemJSONSize = 18, 4 << 20 // Each item has a size of 93 kB.
 	f := newFixture(t, kvtest.NewModel())
 	f.putItems(itemCount, `{"L":[`+repeatElement(`{"N":"1e125"}`, itemJSONSize/135)+`]}`)

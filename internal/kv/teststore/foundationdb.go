@@ -77,3 +77,8 @@ func CreateKeySpace(t testing.TB) (foundationdb.Database, []byte) {
 	})
 	return database, keyPrefix
 }
+
+// RunOnStoreClock runs body in real time, which FoundationDB requires.
+func RunOnStoreClock(t *testing.T, body func(*testing.T)) {
+	body(t)
+}
