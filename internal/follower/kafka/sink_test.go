@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,8 +41,9 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture), options ...kfake.Opt) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Fixture: followertest.NewFixture(t), t: t}
-		f.brokers = kfake.MustCluster(append(options,
-			kfake.ListenFn(f.network.Listen), kfake.Ports(1, 2, 3), kfake.SeedTopics(3, topicName))...)
+		f.brokers = kfake.MustCluster(append([]kfake.Opt{
+			kfake.ListenFn(f.network.Listen), kfake.Ports(1, 2, 3), kfake.SeedTopics(3, topicName),
+		}, options...)...)
 		defer time.Sleep(time.Minute) // Closed clients leave timers.
 		defer f.brokers.Close()
 		client := f.newClient()
@@ -327,4 +329,79 @@ func TestUnsafeTopicsAreRefused(t *testing.T) {
 			followertest.RequireError(t, f.runFeed(), expected)
 		})
 	}
+}
+
+func TestCloseSavesAnIdleCursor(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.CheckIdleCursorIsSaved(func() follower.Sink { return NewSink(f.newSinkConfig()) })
+	})
+}
+
+func TestCloseOfAFencedInstanceDoesNotSetTheCursorBack(t *testing.T) {
+	for _, initializesAgain := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			first := NewSink(f.newSinkConfig())
+			laminatest.RequireNoError(t, follower.Deliver(t.Context(), f.NewConfig("now"), first))
+			f.WriteCall(1, "small")
+			laminatest.RequireNoError(t, f.runFeed())
+			if initializesAgain {
+				_, err := first.Acquire(t.Context())
+				followertest.RequireError(t, err, follower.ErrFenced.Error())
+			}
+			laminatest.RequireNoError(t, first.Close())
+			laminatest.RequireNoError(t, f.runFeed())
+			f.requireEachCallOnceInOrder()
+		})
+	}
+}
+
+func TestRacingInstancesWriteEachTransactionOnceAndOneSurvives(t *testing.T) {
+	for seed := range uint64(2) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			t.Log("seed", seed)
+			random := rand.New(rand.NewPCG(seed, 1))
+			var feeds []*followertest.Instance
+			var links []*link
+			for step := range 30 {
+				if step%10 == 0 {
+					config, connections := f.newLinkedSinkConfig()
+					feeds, links = append(feeds, f.startFeed("", config)), append(links, connections)
+				}
+				links[random.IntN(len(links))].setRemainingWrites([]int{1, 2, 5, 12, 25, 1 << 30}[random.IntN(6)], step%2 == 0)
+				f.WriteCall(1, "small")
+				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+			}
+			for _, connections := range links {
+				connections.setRemainingWrites(1<<30, false)
+			}
+			time.Sleep(2 * transactionTimeout)
+			f.requireEachCallOnceInOrder()
+			runningCount := 0
+			for _, feed := range feeds {
+				if err := feed.Stop(); err == nil {
+					runningCount++
+				} else {
+					followertest.RequireError(t, err, follower.ErrFenced.Error())
+				}
+			}
+			laminatest.RequireEqual(t, "running instances", runningCount, 1)
+		}, kfake.MaxVersions([]*kversion.Versions{kversion.Stable(), kversion.V3_6_0()}[seed%2]))
+	}
+}
+
+func TestMessagesOfAConcurrentFirstInstanceAreNotRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.WriteCall(1, "small")
+		var hasStarted atomic.Bool
+		otherResult := make(chan error, 1)
+		f.brokers.ControlKey(kmsg.ListOffsets.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+			if request.(*kmsg.ListOffsetsRequest).Topics[0].Topic == topicName && !hasStarted.Swap(true) {
+				f.brokers.SleepControl(func() { otherResult <- f.runFeed() })
+			}
+			return nil, nil, false
+		})
+		laminatest.RequireNoError(t, f.runFeed())
+		laminatest.RequireNoError(t, <-otherResult)
+		f.requireEachCallOnceInOrder()
+	}, kfake.Ports(1)) // One request then covers all partitions.
 }
