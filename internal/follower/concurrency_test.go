@@ -117,6 +117,8 @@ func (f *liveFeed) measureLags(t *testing.T, backlog, duration time.Duration) []
 		t.Fatalf("the feed ended with %v", err)
 	}
 	recordLag()
+	f.mutex.Lock() // Calls run until client.Close returns.
+	defer f.mutex.Unlock()
 	t.Logf("%d pages, %d timeouts, lags %v", f.pageCount, f.timeoutCount, lags)
 	return lags
 }
