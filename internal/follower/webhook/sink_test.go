@@ -260,7 +260,7 @@ func TestDelayedSaveDoesNotUndoALaterOne(t *testing.T) {
 		var saves []any
 		config := f.newSinkConfig(1 << 20)
 		config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
-			if input.(object)["ConditionExpression"] != nil {
+			if values, _ := input.(object)["ExpressionAttributeValues"].(object); values[":cursor"] != nil {
 				saves = append(saves, input)
 			}
 			return f.client.CallOperation(ctx, operation, input, output)
@@ -269,6 +269,35 @@ func TestDelayedSaveDoesNotUndoALaterOne(t *testing.T) {
 		laminatest.RequireNoError(t, f.startFeed("now", config).Wait())
 		followertest.RequireError(t, f.client.CallOperation(t.Context(), "UpdateItem", saves[0], &struct{}{}),
 			"ConditionalCheckFailed")
+	})
+}
+
+func TestDelayedAcquireOfAKilledInstanceDoesNotFenceItsSuccessor(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// In the first round the item does not exist, and in the second it has an owner.
+		for range 2 {
+			var delayedInput any
+			config := f.newSinkConfig(1 << 20)
+			config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
+				if operation == "UpdateItem" {
+					delayedInput = input
+					return context.Canceled
+				}
+				return f.client.CallOperation(ctx, operation, input, output)
+			}
+			killed, successor := NewSink(config), NewSink(f.newSinkConfig(1<<20))
+			_, err := killed.ReadCursor(t.Context())
+			laminatest.RequireNoError(t, err)
+			_, err = killed.Acquire(t.Context())
+			followertest.RequireError(t, err, "canceled")
+			_, err = successor.Acquire(t.Context())
+			laminatest.RequireNoError(t, err)
+
+			followertest.RequireError(t, f.client.CallOperation(t.Context(), "UpdateItem", delayedInput, &struct{}{}),
+				"ConditionalCheckFailed")
+			_, err = successor.ReadCursor(t.Context())
+			laminatest.RequireNoError(t, err)
+		}
 	})
 }
 

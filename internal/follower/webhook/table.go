@@ -34,8 +34,10 @@ type cursorItem struct {
 type cursorTable struct {
 	config Config
 	// owner identifies this instance.
-	owner       string
-	hasAcquired bool
+	owner string
+	// observedOwner is the item's owner at the latest read, or empty.
+	observedOwner string
+	hasAcquired   bool
 	// revision counts this instance's saves, so that a delayed attempt cannot undo a later one.
 	revision int64
 }
@@ -82,6 +84,7 @@ func (t *cursorTable) readCursor(ctx context.Context) (string, error) {
 	if t.hasAcquired && output.Item.Owner.S != t.owner {
 		return "", follower.ErrFenced
 	}
+	t.observedOwner = output.Item.Owner.S
 	saved, err := t.decodeProgress(output.Item)
 	return saved.Cursor, err
 }
@@ -97,19 +100,30 @@ func (t *cursorTable) decodeProgress(item cursorItem) (progress, error) {
 	return saved, nil
 }
 
+// acquireItem replaces only observedOwner, so that a delayed attempt of a killed instance cannot fence its successor.
 func (t *cursorTable) acquireItem(ctx context.Context) (progress, error) {
-	var output struct{ Attributes cursorItem }
-	err := t.callOperation(ctx, "UpdateItem", object{
-		"UpdateExpression":          "SET #owner = :owner REMOVE revision",
-		"ExpressionAttributeNames":  object{"#owner": "owner"},
-		"ExpressionAttributeValues": object{":owner": encodeString(t.owner)},
-		"ReturnValues":              "ALL_NEW",
-	}, &output)
-	if err != nil {
-		return progress{}, err
+	for {
+		var output struct{ Attributes cursorItem }
+		err := t.callOperation(ctx, "UpdateItem", object{
+			"UpdateExpression":         "SET #owner = :owner REMOVE revision",
+			"ConditionExpression":      "attribute_not_exists(#owner) OR #owner = :observed",
+			"ExpressionAttributeNames": object{"#owner": "owner"},
+			"ExpressionAttributeValues": object{
+				":owner": encodeString(t.owner), ":observed": encodeString(t.observedOwner),
+			},
+			"ReturnValues": "ALL_NEW",
+		}, &output)
+		if err == nil {
+			t.hasAcquired = true
+			return t.decodeProgress(output.Attributes)
+		}
+		if hasCode(err, apierror.CodeConditionFailed) {
+			_, err = t.readCursor(ctx)
+		}
+		if err != nil {
+			return progress{}, err
+		}
 	}
-	t.hasAcquired = true
-	return t.decodeProgress(output.Attributes)
 }
 
 func (t *cursorTable) saveProgress(ctx context.Context, current progress) error {

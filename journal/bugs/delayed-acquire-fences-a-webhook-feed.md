@@ -1,0 +1,9 @@
+# A killed webhook feed ended its successor
+
+**Symptom.** The only running instance of a webhook feed exited with "another instance of this feed has taken over". No transaction was lost or repeated. It occurred with real processes, while feeds were killed and an API node was paused for 8 s.
+
+**Cause.** An instance acquired the cursor's item with an unconditional `UpdateItem`. That of a killed instance waited in the paused API node, and committed after its successor's.
+
+**Fix.** The update requires the owner that the instance last read. If that fails, a live instance reads again and repeats it.
+
+**Test.** `TestDelayedAcquireOfAKilledInstanceDoesNotFenceItsSuccessor`.
