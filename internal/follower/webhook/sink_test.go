@@ -260,7 +260,7 @@ func TestDelayedSaveDoesNotUndoALaterOne(t *testing.T) {
 		var saves []any
 		config := f.newSinkConfig(1 << 20)
 		config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
-			if input.(object)["ConditionExpression"] != nil {
+			if values, _ := input.(object)["ExpressionAttributeValues"].(object); values[":cursor"] != nil {
 				saves = append(saves, input)
 			}
 			return f.client.CallOperation(ctx, operation, input, output)
@@ -270,4 +270,89 @@ func TestDelayedSaveDoesNotUndoALaterOne(t *testing.T) {
 		followertest.RequireError(t, f.client.CallOperation(t.Context(), "UpdateItem", saves[0], &struct{}{}),
 			"ConditionalCheckFailed")
 	})
+}
+
+func TestDelayedAcquireOfAKilledInstanceDoesNotFenceItsSuccessor(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// In the first round the item does not exist, and in the second it has an owner.
+		for range 2 {
+			var delayedInput any
+			config := f.newSinkConfig(1 << 20)
+			config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
+				if operation == "UpdateItem" {
+					delayedInput = input
+					return context.Canceled
+				}
+				return f.client.CallOperation(ctx, operation, input, output)
+			}
+			killed, successor := NewSink(config), NewSink(f.newSinkConfig(1<<20))
+			_, err := killed.ReadCursor(t.Context())
+			laminatest.RequireNoError(t, err)
+			_, err = killed.Acquire(t.Context())
+			followertest.RequireError(t, err, "canceled")
+			_, err = successor.Acquire(t.Context())
+			laminatest.RequireNoError(t, err)
+
+			followertest.RequireError(t, f.client.CallOperation(t.Context(), "UpdateItem", delayedInput, &struct{}{}),
+				"ConditionalCheckFailed")
+			_, err = successor.ReadCursor(t.Context())
+			laminatest.RequireNoError(t, err)
+		}
+	})
+}
+
+func TestCloseSavesAnIdleCursor(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.CheckIdleCursorIsSaved(func() follower.Sink { return NewSink(f.newSinkConfig(1 << 20)) })
+	})
+}
+
+func TestCloseAfterAFailedAcquireKeepsTheCursor(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.WriteCall(1, "small")
+		sink := NewSink(f.newSinkConfig(1 << 20))
+		laminatest.RequireNoError(t, follower.Deliver(t.Context(), f.NewConfig("now"), sink))
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := sink.Acquire(canceled)
+		followertest.RequireError(t, err, "canceled")
+		laminatest.RequireNoError(t, sink.Close())
+		cursor, err := sink.ReadCursor(t.Context())
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireEqual(t, "cursor is empty", cursor == "", false)
+	})
+}
+
+func TestRequestsThatAreDividedAroundKillsArriveOnce(t *testing.T) {
+	for seed := range uint64(3) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			random, statusRandom := rand.New(rand.NewPCG(seed, 3)), rand.New(rand.NewPCG(seed, 4))
+			f.chooseStatus = func(bodyBytes int) int {
+				if bodyBytes > 2000 {
+					return http.StatusRequestEntityTooLarge
+				}
+				return []int{200, 200, 200, 200, 200, lostResponse}[statusRandom.IntN(6)]
+			}
+			for range 25 {
+				for range random.IntN(20) {
+					f.WriteCall(1+random.IntN(2), "small")
+				}
+				config, remainingCount := f.newSinkConfig(1<<20), 3+random.IntN(6)
+				config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
+					remainingCount--
+					if remainingCount > 0 {
+						return f.client.CallOperation(ctx, operation, input, output)
+					} else if remainingCount == 0 { // The instance is killed before the response.
+						_ = f.client.CallOperation(ctx, operation, input, output)
+					}
+					return follower.RefusalErrorf("killed")
+				}
+				if err := f.startFeed("now", config).Wait(); err != nil {
+					followertest.RequireError(t, err, "killed")
+				}
+			}
+			laminatest.RequireNoError(t, f.runFeed())
+			f.requireEachCallOnceInOrder()
+		})
+	}
 }
