@@ -78,6 +78,15 @@ With 1,200 cores (05845af), the deciding thread saturated first, at 385,000 tran
 
 A second thread for the large index was not built. By the profile it would take 33% of the work and return 8%, for two more hops. Compressing each record once for all followers would save about 5%.
 
+With the later changes, the driver ran again with 400 clients and 400 storage nodes, offered 1,000,000 transactions a second, on a quiet machine:
+
+| Build | Thousand transactions/s | Submit p99 (ms) | Greatest lag of a subscriber |
+|---|---|---|---|
+| 05845af | 424, 663, 679 | 840, 765, 117 | 0, 2.1 and 0 s |
+| 95150d0 | 785, 780, 798 | 114, 111, 107 | **8.8 to 9.0 s** |
+
+A voter now bounds what it sends to subscribers between Raft steps, so at this rate some get almost nothing. The higher rate is therefore not one that storage could follow. That lag was not seen with 66 real storage nodes at 500,000 a second.
+
 ## Wrong guesses
 
 - **A small budget for each turn.** 256 KiB was meant to keep Raft's messages prompt. But one turn of a saturated loop

@@ -27,7 +27,19 @@ The CPU times are from single profiles on four busy cores. On the same cores, wi
 | `69a153e` | 6,166, 8,011, 7,658 | 2,145, 2,644, 2,480 | 2, 0, 1 |
 | `c9bc9f1` | 7,208, 9,922, 8,603 | 2,501, 3,241, 2,724 | 0, 0, 0 |
 
-Those runs are limited by the four cores, not by the queue. **`c9bc9f1` has not run on 32 cores.**
+Those runs are limited by the four cores, not by the queue.
+
+## On 32 cores
+`test/measure/cost ./lamina ./lamina https 3 6 --workload transfers --accounts 30000 --warmup 4s --duration 8s`, three times alternately on a quiet machine. No answer was wrong.
+
+| Offered a second | Build | Committed | Write p99, ms | Failed calls |
+|---|---|---|---|---|
+| 25,000 | `05845af` | 17,927, 14,954, 19,797 | 2,294 to 2,490 | 344 to 499 |
+| | `95150d0` | 24,053, 25,283, 22,756 | 803, 500, 1,180 | 0, 2, 4 |
+| 50,000 | `05845af` | 15,075, 15,243, 16,344 | 2,425 to 2,490 | 297 to 413 |
+| | `95150d0` | 25,656, 24,653, 26,814 | 2,294 | 9, 0, 0 |
+
+So 25,000 is now the capacity, and goodput holds at twice that. The target's p99 of 50 ms needs spare capacity, and is missed.
 
 ## What failed
 - **Groups of 1,024 actions everywhere.** Without adds only one group is in flight, so that quartered FoundationDB's limit. It keeps 4,096.
