@@ -51,3 +51,7 @@ A saved request that is too large would be repeated for ever, even with a lower 
 Kafka's first seconds include a new broker's first transaction, probably its creation of the transaction log. That was not isolated. The benchmark's gates failed in all six runs, beside three feeds and a broker. Its write p99 was 19 to 21 ms, and 119 in one run of `10161dcb` whose host withheld CPU time.
 
 The webhook's drain became slower, perhaps because the larger window touches more memory. Both sinks are the limit of their drains, at 75 to 97% of the time. Neither one partition nor one request at a time reaches the peak of 75,000 payments a second. `--kafka-unordered` on several brokers was not timed.
+
+## Open
+
+Found by reading, and not reproduced. A webhook repeats an interrupted request with the same transactions, so that its idempotency key stays the same. If the next run's `--until` falls inside that request, the sink waits for its rest, and the feed exits with status 0 without sending it. The cursor does not pass it, so a later run sends it. No fix has been tried.
