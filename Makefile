@@ -14,16 +14,16 @@ export AWS_EC2_METADATA_DISABLED := true
 
 # These tests use simulated time or none, so a busy machine only slows them. All others count as real-time tests.
 SIMULATED_PACKAGES = $(shell go list \
-	$(addprefix ./internal/,admission api/protocol backup/... bulk expr item jobs keys kv/... store/... table/...) \
+	$(addprefix ./internal/,admission api/protocol backup/... bench bulk expr item jobs keys kv/... metadata restore status store/... table/...) \
 	$(addprefix ./test/,backup compatibility history protocolmodel simulation))
 REAL_TIME_PACKAGES = $(filter-out $(SIMULATED_PACKAGES),$(shell go list ./...))
 
 # .ci/run runs the parts of these targets as separate stages.
-RACE_PARTS := race-simulation race-table race-store race-synctest race-untimed race-real-time race-real-time-synctest
+RACE_PARTS := race-simulation race-table race-store race-backup race-synctest race-untimed race-real-time race-real-time-synctest
 CROSS_PARTS := no-cgo-store no-cgo-commands archives
 FAULT_PARTS := faults-timed faults-upgrade faults-restore faults-long faults-short
 
-.PHONY: test test-simulated build-real-time-tests lint race cross faults sdk browser kafka deploy fdb seeds nightly release
+.PHONY: test test-simulated compile compile-race compile-no-cgo build-real-time-tests lint race cross faults sdk browser kafka deploy fdb seeds nightly release
 .PHONY: $(RACE_PARTS) $(CROSS_PARTS) $(FAULT_PARTS)
 .NOTPARALLEL: # real-time tests must not share the cores with CPU-bound ones
 
@@ -34,12 +34,23 @@ test:
 test-simulated:
 	GOMAXPROCS=$(PROCESSES_PER_PACKAGE) go test -timeout 30m $(SIMULATED_PACKAGES)
 
-# This fills the build cache, so that the real-time stages compile little.
+# These fill the build cache and link nothing. Go commands that run at once would each compile the same packages.
+COMPILE_TESTS := go list -export -deps -test
+
+compile:
+	$(COMPILE_TESTS) -tags sdk,browser,deploy,kafka ./... >/dev/null
+
+compile-race:
+	$(COMPILE_TESTS) -race ./... >/dev/null
+
+compile-no-cgo:
+	CGO_ENABLED=0 $(COMPILE_TESTS) ./internal/store/... ./cmd/... >/dev/null
+
+# This fills the build cache, so that the real-time stages compile and vet little.
 build-real-time-tests:
 	go build -o /dev/null ./cmd/lamina
 	go test -exec true -tags sdk,browser $(REAL_TIME_PACKAGES) ./test/sdk ./test/browser >/dev/null
-	go test -exec true -race $(REAL_TIME_PACKAGES) >/dev/null
-	CGO_ENABLED=0 go test -exec true ./cmd/... >/dev/null
+	CGO_ENABLED=0 go build -o /dev/null ./cmd/lamina
 	$(FAULT_TEST) -run TestEarlierReleasesBuild
 
 $(GOLANGCI_LINT):
@@ -48,6 +59,7 @@ $(GOLANGCI_LINT):
 
 # The macOS pass covers the files that are built without Linux or cgo. What only
 # Linux uses is unused there.
+lint: export GOGC := 400
 lint: $(GOLANGCI_LINT)
 	go mod tidy -diff
 	go vet -tags sdk,browser,deploy,kafka ./...
@@ -59,24 +71,31 @@ lint: $(GOLANGCI_LINT)
 # crashes if two threads run them at once. So those packages get one thread. Races are found
 # from the order of synchronization, which needs no parallelism.
 SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
-RACE_TEST := go test -race -timeout 2h
+# The target lint runs go vet. The detector clears the shadow memory of an allocation above its threshold
+# with mmap, and the page faults that follow cost more than a memset of up to 8 MiB.
+RACE_TEST := GORACE=clear_shadow_mmap_threshold=8388608 go test -race -vet=off -timeout 2h
 RACE_TEST_ON_ONE_THREAD := $(RACE_TEST) -exec 'env GOMAXPROCS=1'
-RACE_TEST_IN_SHARDS := $(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE)
+RACE_TEST_IN_SHARDS = $(RACE_TEST_ON_ONE_THREAD) -parallel $(PROCESSES_PER_PACKAGE)
 
 race: $(RACE_PARTS)
 
 race-simulation:
 	$(RACE_TEST_IN_SHARDS) -skip 'TestRandomFaults/seed=1[0-3]|TestCommitsThatOnlySomeVotersKnow/seed=0|TestLossOfARegionWhoseBatchesAreLate/seed=0|TestLayoutsOfRegions/seed=1' ./test/simulation
 
-# Its tests of large transactions must meet a write's deadline in real time, so CI gives it the highest priority.
+# Many of its tests run outside a bubble, where the timeouts of calls use real time. So CI gives it the highest priority.
 race-table:
 	$(RACE_TEST_IN_SHARDS) ./internal/table
 
 race-store:
 	$(RACE_TEST_IN_SHARDS) ./internal/store
 
+race-backup:
+	$(RACE_TEST_IN_SHARDS) ./test/backup ./test/compatibility
+
+# About half of these packages start several processes each.
+race-synctest: PROCESSES_PER_PACKAGE := $(shell echo $$(( $(CORE_COUNT) / 6 + 2 )))
 race-synctest:
-	$(RACE_TEST_IN_SHARDS) $(filter-out %/test/simulation %/internal/table %/internal/store,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))
+	$(RACE_TEST_IN_SHARDS) $(filter-out %/test/simulation %/internal/table %/internal/store %/test/backup %/test/compatibility,$(filter $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES)))
 
 race-untimed:
 	$(RACE_TEST) $(filter-out $(SYNCTEST_PACKAGES),$(SIMULATED_PACKAGES))
@@ -92,10 +111,10 @@ cross: $(CROSS_PARTS)
 # Without cgo, Pebble and the storage cache use other allocators, so they are tested too.
 no-cgo-store:
 	CGO_ENABLED=0 go vet ./...
-	CGO_ENABLED=0 go test -timeout 30m -parallel $(PROCESSES_PER_PACKAGE) ./internal/store/...
+	CGO_ENABLED=0 go test -vet=off -timeout 30m -parallel $(PROCESSES_PER_PACKAGE) ./internal/store/...
 
 no-cgo-commands:
-	CGO_ENABLED=0 go test -timeout 30m ./cmd/...
+	CGO_ENABLED=0 go test -vet=off -timeout 30m ./cmd/...
 
 archives:
 	deploy/build-release development
@@ -155,4 +174,4 @@ nightly: lint test race cross faults sdk browser kafka deploy seeds
 	LAMINA_TEST_LONG_FAULT=95m go test -count 1 -timeout 0 -parallel 3 -run TestLong ./test/faults
 
 release:
-	deploy/build-release $(or $(VERSION),$(error set VERSION, as in: make release VERSION=v0.3.0))
+	deploy/build-release $(or $(VERSION),$(error set VERSION, as in: make release VERSION=v0.4.0))

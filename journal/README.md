@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are from the commit of its time; [Performance](../docs/performance.md) has the current ones, and [0.1.0/](0.1.0/) and [0.3.0/](0.3.0/) those releases' raw measurements.
+Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are from the commit of its time; [Performance](../docs/performance.md) has the current ones, and [0.1.0/](0.1.0/) and [0.3.0/](0.3.0/) those releases' raw measurements. Some older entries cite development commits that the history lacks.
 
 Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its cause, its fix and its test. The manual lists the [open ones](../docs/known-issues.md).
 
@@ -61,6 +61,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Fair queueing](fair-queueing.md) | Current |
 | [Scheduling the event loops](loop-scheduling.md) | Current |
 | [What ends the gates on 8 cores](latency-gates.md) | Current |
+| [The gates on 8 cores, and the comparison for 0.4.0](gates-0.4.0.md) | Current |
 | [Self-clocked messages](self-clocked-messages.md) | Current |
 | [The Go runtime's monitor thread](runtime-monitor.md) | Current |
 | [The CPU time of an API call](api-call-cost.md) | Current |
@@ -113,6 +114,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Pacing compactions](compaction-pacing.md) | Current |
 | [A storage node's read loops](read-loops.md) | Current |
 | [The store's CPU time for each payment](store-cpu.md) | Current |
+| [What limited a refill](refill-rate.md) | Current |
 | [Spreading a new table](spreading.md) | Current |
 | [Slow storage and log nodes](slow-nodes.md) | Current |
 
@@ -127,6 +129,7 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Continuous backup and restore](backup.md) | Current |
 | [What a backup can restore](backup-audit.md) | Current |
 | [Merging the backup's log](backup-log-merges.md) | Current |
+| [The time of a cluster restore](restore-time.md) | Current |
 
 ## Speed
 
@@ -152,10 +155,13 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Checking histories](history-checker.md) | Current |
 | [Simulating the whole system](simulation.md) | Current |
 | [The time of CI](ci-time.md) | Current |
+| [The direction of imports](package-layers.md) | Current |
 | [Invariants, their guards and their tests](invariant-guards.md) | Current |
 | [Audit of the finished code](audit.md) | Of 0.1.0 |
 | [Audit of 0.2.0](audit-0.2.0.md) | Of 0.2.0 |
-| [Audit of 0.3.0](audit-0.3.0.md) | Current |
-| [The last checks of 0.3.0](checks-of-0.3.0.md) | Current |
+| [Audit of 0.3.0](audit-0.3.0.md) | Of 0.3.0 |
+| [The last checks of 0.3.0](checks-of-0.3.0.md) | Of 0.3.0 |
+| [Audit of 0.4.0](audit-0.4.0.md) | Current |
+| [The last checks of 0.4.0](checks-of-0.4.0.md) | Current |
 | [100 minutes under faults](long-run.md) | Of commits 86b6c45 and 1cb7bf2 |
 | [100 nodes on one machine](hundred-nodes-on-one-machine.md) | Of commit 1cb7bf2 |

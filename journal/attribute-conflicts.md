@@ -70,5 +70,5 @@ Paths moved more schemas onto an older cliff. A write of a whole item makes only
 The last two were uncommitted prototypes. The retry gained no more than it lost elsewhere. The last row was only a timing model, with no correction of a removal. It is the best way to keep rare puts off one node, and needs trailers that map one item's attribute indexes to another's.
 
 ## What stands in the way
-- An update of an index key, a put, a removal and a new attribute need a queue on a hot item. At 1% of such writes and a 10 ms round trip, the rate is still 40 to 80% of the control from run to run, where one permanent queue had 90%.
+- An update of an index key, a put, a removal and a new attribute need a queue on a hot item. With a 10 ms round trip, [rare ones](bugs/item-alternates-between-adds-and-queue.md) still cost up to 30%.
 - A queue that makes all its items exclusive draws their traffic to one node. That has not run on separate machines.

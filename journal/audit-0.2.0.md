@@ -1,6 +1,6 @@
 # Audit of 0.2.0
 
-0.1.0 gave no wrong answer in millions of calls under short faults, and several under long faults and operators' actions, which no test drew. This round's checks were written apart from the product code, and ran on it as it changed.
+0.1.0 gave no wrong answer in millions of calls under short faults, and several under long faults and operators' actions, which no test drew. The checks of 0.2.0 were written apart from the product code, and ran on it as it changed.
 
 ## Long faults in the simulation
 
@@ -24,7 +24,7 @@ Store time starts just before the end of a token bucket. Otherwise the first rec
 | 2 | A range had no current replica |
 | 4 | After I/O errors: a panic (2), a busy loop, and a sequencer log that did not open |
 
-## What the checks found in this round's code
+## What the checks found in the new code
 
 | Check | Defect | Fix |
 |---|---|---|
@@ -75,7 +75,7 @@ Every test function of 0.1.0 was compared with its present form. None that check
 ## Not checked
 
 - No history has a clock that stops or runs at another rate, or a wrong clock on an API node.
-- CI does not compile the FoundationDB adapter: Debian and conda-forge have no package of it, and PyPI's has no header.
+- CI does not compile the FoundationDB adapter: no package registry has its C header.
 - The figures in the manual were not measured again for this audit.
 - A seed does not fix goroutine scheduling, so a rare failure need not repeat.
 

@@ -39,7 +39,34 @@ Sharding alone, on the busy machine: `test/simulation` took 81 s instead of 269,
 
 Commit `90e4e7a` passed in 1,182 s beside other work, at a load average of 70 to 150. Its CPU-bound stages ended after 745 s, the real-time stages 338 s later, and seed 3 under the race detector last.
 
-With `492f477`, on a nearly idle machine, the CPU-bound stages took 543 s and 11,600 CPU-seconds, besides the simulation under the race detector. The real-time stages need over 240 s more, so **the target of 12 minutes is missed**. Next: give the race stages less to do, by skipping idle ticks, and shard `internal/bench` and `cmd/lamina` under the detector, which take 250 to 270 s each.
+With `492f477`, on a nearly idle machine, the CPU-bound stages took 543 s and 11,600 CPU-seconds, besides the simulation under the race detector. The real-time stages need over 240 s more, so **the target of 12 minutes is missed**.
+
+## The second pass
+
+`b3752cbc` took 950 s on 32 idle cores. Its CPU-bound stages had 17,800 CPU-seconds and ended after 657 s, when only `internal/store/client` was left, in one process under the race detector. The real-time stages took 292 s more, the time of `internal/bench` under the detector.
+
+The profiles are flat. In 16 seeds on one thread, at 20 CPU-seconds each, the largest parts were the event loops' jobs (25%), allocation (11%), JSON (12%, over half of it the history's) and the estimates of range sizes (5%). The simulation has no TLS and generates no key.
+
+The pairs below ran side by side on a busy machine, where equal runs differ by about 5%. Seeds do not replay in these builds: seed 104 took 31 to 77 s.
+
+| Change | CPU-seconds, before and after | Decision |
+|---|---|---|
+| One reusable timer for each simulated connection, where each message started a goroutine; a faster JSON library for the history; no zeroing before an append to a simulated file (`f1ff6aa5`) | Seed 100 under the detector: 30.2, 31.8 and 31.9; 28.4, 29.3 and 30.3. Eight seeds without it: 133; 128 | Kept |
+| The leader's prefix table from `new`, since the detector recorded its composite literal as a write of 32 MiB; `clear_shadow_mmap_threshold` of 8 MiB (`9ddd9538`) | Every ninth short test of eight packages under the detector: 270; 245. The second build also had other changes of that hour | Kept |
+| `GOGC=400` and 8 threads for golangci-lint | 115; 74 | `GOGC` kept |
+| No `go vet` in the race and no-cgo tests, since `make lint` and `no-cgo-store` run it | Linking the store's tests: 32; 26 | Kept |
+| No instrumentation of the compression and hash packages, `time` and `strconv` | Seed 100: 29.3; 29.0, as means of three | Dropped |
+| Huge pages for the shadow memory; `gcshrinkstackoff`; `GOGC=40` | Seed 100: 32.1; 32.8, 33.2 and 33.7, as means of two | Dropped |
+| Profile-guided optimization of the simulation | Seven seeds: 81; 87 | Dropped |
+| `GOGC=400` for the compiler | 49; 45 | Dropped |
+
+`9ddd9538` and `07751d3f` also change the order:
+
+- The tests are compiled once, before the other stages. Five race stages had started at once, and each compiled the packages that it missed in the cache. All packages of this module take 190 CPU-seconds with the detector.
+- `internal/store/client`, `internal/bench` and `internal/status` run in shards. The last two use only simulated time, so they left the real-time phase.
+- `test/backup` and `test/compatibility` have their own priority, because they had the most work for each process.
+
+These changes of the order were not timed by themselves.
 
 ## What failed
 
@@ -49,7 +76,7 @@ With `492f477`, on a nearly idle machine, the CPU-bound stages took 543 s and 11
 
 ## What stands in the way
 
-The race detector on long simulated outages: most of that time is idle ticks. Fewer or shorter seeds under the detector would drop a check.
+The race detector on long simulated outages: most of that time is idle ticks, and the detector makes a seed ten times slower. Fewer or shorter seeds under it would drop a check. The real-time phase cannot go below 250 s, the sum of `faults-timed`, `no-cgo-commands`, the README's command and `race-real-time`, unless those tests run under more load.
 
 ## Expected failures
 

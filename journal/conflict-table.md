@@ -73,7 +73,7 @@ A prototype had one fixed table, with unsorted buckets (570 to 810 ns for a paym
 
 | Prototype | Now | Why |
 |---|---|---|
-| 512 MiB from the start | 1,024 shards that double when a live entry would be evicted, and shrink in a sweep | A small node stays small, verdicts are exact up to the limit, and no resize moves more than 512 KiB |
+| 512 MiB from the start | 1,024 shards that double when a live entry would be evicted, and shrink in a sweep | A small node stays small, verdicts are exact up to the limit, and no resize moves more than 512 KiB. There are [now 256](leader-threads.md#the-deciding-thread-again) |
 | Versions wrap after 71 minutes, and an entry then looks new | Offsets from a base that each shard moves | A wrapped add could revive counters that a range clear had since removed. That would be a wrong correction, not only an abort |
 | Every lookup scans eight entries | Buckets are sorted by version | Most reads end at the first entry |
 | A parallel array of references to add states | A second index of at most 8 MiB | Half the memory |

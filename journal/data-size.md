@@ -67,6 +67,33 @@ The build was 3aedd9e. 228 storage machines had 2 cores, a 1,400 MiB cgroup and 
 
 Two long runs were started, at 13,750 calls a second on one API and three store nodes, with a backup. The first, on 413dfde, ended after 31 minutes, when the stream consumers fell behind their 60 s retention; the node had made 94,000 TLS handshakes, a [fault that is fixed](overload.md). The second, on 3aedd9e, was still running after 27 minutes, when we needed its cluster for another run. Neither has a final check.
 
+## 4 TB with 0.4.0
+
+The build was 2aa9ef7. 168 storage machines had 2 cores and a 1,400 MiB cgroup, with 27 log nodes of 4 cores and 5 sequencers of 6. The history was 3.8 billion payments, as for 0.3.0. A storage node had 19 GiB of files, 14 times its memory. Each figure is one run.
+
+**The load** took 14 minutes. Loaders on the storage machines made about 27 MB/s each, so they were killed and resumed on the API and generator machines, in two steps. No storage node died.
+
+| API nodes; generators | Seconds | Of 550,000 calls a second | Write | Read | Failed | Final check |
+|---|---|---|---|---|---|---|
+| 18; 12 | 220 | 411,000 to 422,000 | 2.4 s / 3.7 s | 2.3 s / 3.6 s | 0 | No violation in 14.1 million payments and a sample of 121,169 |
+| 30; 24 | 60 | 533,397, with 72,460 payments | 188 / 2,949 | 100 / 2,753 | 0 | **Not finished:** the machines were returned after 150 s of it |
+
+**The peak is missed by 3%, and 0.3.0 did better,** on other machines with 228 storage nodes. With 18 API nodes, a read version, an append and a submission each took 50 to 55 ms on the node that we examined, although the sequencers and log nodes were mostly idle. So we suspected the API machines' tunnels, which sent up to 18,000 packets a second, and added nodes. In the second run the mean storage machine had 0.37 of its 2 cores idle, and one generator lost 4.4 cores to its host. The generators dropped 2% of the calls.
+
+That run cost 312 payments per CPU-second, against 415 for 0.3.0: 141 cores for the storage nodes, 73 for the API nodes and 19 for the rest. Each of 30 API nodes sends small messages to 168 storage nodes, so this layout measures the cost of messages as much as that of the data. The two releases have not run on the same machines at this size.
+
+**The refill finished.** One node was erased during the first run:
+
+| Seconds | Copied to that node |
+|---|---|
+| 0 to 75 | 0.5 GB. Balancing feeds it only when no range lacks a replica, and other nodes take most of those |
+| 75 to 155 | 7.5 GB, at about 100 MB/s, beside the overload. The rate of calls did not change |
+| 155 to 239 | 10.5 GB, at about 125 MB/s, after the load had ended |
+
+It ended with 17 GiB. That disk writes 559 MB/s, so the target of half its speed is missed. The node had 2 cores, of which its host withheld 0.8 before the erasure.
+
+In a rehearsal with 12 storage nodes of 14.5 GB (b548d7ec) at 33,000 calls a second, an erased node copied 14.9 GB in 181 s, all under load. Write p99 was 176 ms before and 139 to 160 during it, with no failed call and no violation. It showed that [the load had given each node only two partners](refill-rate.md), and more files than descriptors.
+
 ## Two hours
 
 1f17cbf took 13,750 calls a second over HTTPS, which is one API node's share of the peak, with a backup, 750,000 accounts and 15 minutes of stream retention. One API node, three store nodes with 2 GiB of cache each, and the generator shared four cores of a busy machine. A storage node thus had a third of its share of the peak's writes.

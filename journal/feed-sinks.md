@@ -52,6 +52,26 @@ Kafka's first seconds include a new broker's first transaction, probably its cre
 
 The webhook's drain became slower, perhaps because the larger window touches more memory. Both sinks are the limit of their drains, at 75 to 97% of the time. Neither one partition nor one request at a time reaches the peak of 75,000 payments a second. `--kafka-unordered` on several brokers was not timed.
 
-## Open
+## Tuning the webhook
 
-Found by reading, and not reproduced. A webhook repeats an interrupted request with the same transactions, so that its idempotency key stays the same. If the next run's `--until` falls inside that request, the sink waits for its rest, and the feed exits with status 0 without sending it. The cursor does not pass it, so a later run sends it. No fix has been tried.
+In a drain, the sink was busy 95% of the time, and half of the feed's CPU time was in the kernel, mostly for page faults. These are drains of 104,231 payments with the cluster and the receiver on the same four busy cores, two runs each. Each row includes the earlier ones.
+
+| Change | The feed's system time, s | Thousand payments a second |
+|---|---|---|
+| None | 1.41, 1.20 | 23.5, 25.4 |
+| A request's end is found by bisection, instead of parsing each cursor | 1.19, 1.22 | 25.7, 29.8 |
+| The body's buffer is reused once `httptrace` shows that it is written | 0.92, 0.94 | 33.3, 26.5 |
+| A request takes one write instead of 32 | 0.81, 0.97 | 29.4, 25.1 |
+
+The rates there are mostly noise, and the last change has no gain of its own that shows.
+
+The limit on the calls also rose to 128 while the sink was the bottleneck, because each batch empties the list of ready pages. The feed then held 550 pages. The limit now stops rising while 8 pages wait, and the feed reads at most 144 pages beyond it. With all changes its peak memory fell from 1.1 to 1.2 GB to 0.52 to 0.54, and its CPU time from 2.2 to 2.7 s to 1.8 to 1.9, in three alternating runs.
+
+A first version read only one batch ahead, 36 pages. In the model with a sink that is 75% busy and one stalled page in 100, that raised the lag from 1.3 s to between 2.7 and 4.6, and 72 pages to 1.8 s. With 144 it stays at 1.3 s.
+
+`test/measure/feed ./lamina 14000 25 webhook kafka`, with the cluster, the broker and the receiver on four shared cores, alternated `b3752cbc` and `65d23a32` twice, with two drains a run. Every drain had all payments.
+
+| Drain, thousand payments a second | Before | After |
+|---|---|---|
+| Webhook | 22.1 to 24.3 | 27.5 to 33.2 |
+| Kafka | 19.0 to 25.1 | 21.9 to 28.9 |

@@ -48,4 +48,4 @@ API nodes have no directory, and on FoundationDB no protocol either, so one row 
 
 ## The outage of a joint restart
 
-In `TestUpgradeUnderLoad` (from 0.2.0 to commit 09d5195, with six store and three API nodes on three cores of a shared machine, 24 clients and a small data set), calls failed for at most 0.24 s and no write committed for at most 1 s, in three runs.
+In `TestUpgradeUnderLoad` (from 0.2.0 to a development build of 0.3.0 whose commit the history lacks, with six store and three API nodes on three cores of a shared machine, 24 clients and a small data set), calls failed for at most 0.24 s and no write committed for at most 1 s, in three runs. [The checks of 0.4.0](checks-of-0.4.0.md#upgrades) have the later figures.

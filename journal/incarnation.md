@@ -49,3 +49,23 @@ They do not derive from an incarnation. `fdbrestore` copies only keys, so two re
 ## A wrong guess
 
 The design was expected to delete 250 lines. Outside tests it removed 191 and added 458, moved lines included, because the shard ids needed a record of their own and the search for used ids has to stay.
+
+The [cluster time](cluster-time.md), the incarnations and the commands for addresses and backup directories were together expected to delete over 1,000 lines. These are their main commits, in Go outside tests, moved lines included. With their later fixes they added about 330 lines net.
+
+| Commit | Added | Removed |
+|---|---|---|
+| The cluster time, `25dd6366` | 670 | 621 |
+| Incarnations, `e1f41549` | 270 | 173 |
+| `set-address`, `1b33b9b1` | 164 | 180 |
+| `backup init`, `437f64c8` | 126 | 185 |
+| `backup adopt`, `c1b0a409` | 127 | 11 |
+| Sum | 1,357 | 1,170 |
+
+The estimate counted the inference, but not the records, commands and status that replace it. A later search with `deadcode`, a count of each identifier's uses and a reading of the remaining code found no dead inference, and only three unrelated functions of 15 lines. What remains has a use:
+
+| Inference | Needed for |
+|---|---|
+| `listAmbiguousTimes`, `mayHaveJumpedPast` | Chains of 0.2.0 and 0.3.0, which must still restore |
+| `findOtherHistory`, `checkLaterChains`, `compareCheckpoint` | A start from older data directories, which no command records |
+| `checkMember`'s test of the seeds | A copy that keeps its advertised address |
+| The search for rows under the next ids | Counters that an earlier release has set back |

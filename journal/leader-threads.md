@@ -85,7 +85,7 @@ With the later changes, the driver ran again with 400 clients and 400 storage no
 | 05845af | 424, 663, 679 | 840, 765, 117 | 0, 2.1 and 0 s |
 | 95150d0 | 785, 780, 798 | 114, 111, 107 | **8.8 to 9.0 s** |
 
-A voter now bounds what it sends to subscribers between Raft steps, so at this rate some get almost nothing. The higher rate is therefore not one that storage could follow. That lag was not seen with 66 real storage nodes at 500,000 a second.
+A voter bounded what it sent to subscribers between Raft steps, so at this rate [some got almost nothing](#subscribers-that-lag). The higher rate is therefore not one that storage could follow. That lag was not seen with 66 real storage nodes at 500,000 a second.
 
 ## Wrong guesses
 
@@ -142,6 +142,58 @@ That fix has a unit test, and no valid measurement yet. On four cores of an over
 A second, small index for recent writes was not built. With the whole index cut to 8 MiB, which bounds its gain,
 `BenchmarkOrderPayments` took 426, 493 and 536 ns against 701, 657 and 562, on a busy machine. But another thread would
 have to fill the large index, and a backlog makes every read old, just when the gain is needed.
+
+## The deciding thread, again
+
+At 250,000 payments a second the thread was 71% busy. A plain loop took 9 to 13 ns for each random access to 64 to 512 MiB, so the five cold buckets of a transaction should have cost 55 ns, and they cost 120. The prefetch instructions overlap only when nothing lies between them.
+
+`BenchmarkOrderPayments`, median ns for each transaction, on four cores of a machine with a load average of 60 to 90. Only runs of one series alternated:
+
+| Series | Change, cumulative | Commit | |
+|---|---|---|---|
+| 1 | None | b3752cbc | 641, 696, 730 |
+| 1 | One call requests the buckets of 32 transactions | 165bbdad | 558, 579, 583 |
+| 2 | The same | | 585, 607, 575, 560, 630 |
+| 2 | A new key enters its bucket with no branch on the fill | 7bd7a7ad | 550, 582, 545, 531, 599 |
+| 2 | 256 shards instead of 1,024 | cd31bc81 | 493, 492, 513, 472, 555 |
+| 2 | 16 transactions in a call; 64 | Not kept | 567, 497, 533, 516, 562; 548, 533, 494, 531, 556 |
+
+Fewer shards cost two bits of the hash, and a resize moves up to 2 MiB. On 32 cores, beside two busy clusters, the benchmark did not resolve the gain: 618, 520 and 694 before all three changes, and 761, 502 and 529 after.
+
+Short runs had hidden the index of batch ids. These are single profiles after 40 s of warm-up, with 20 transactions in a batch, as a share of the time for verdicts:
+
+| Work | Change | Before | After |
+|---|---|---|---|
+| Applying a record | It decodes only the ids and offsets (bcf5669b) | 16% | 5% |
+| Searching five maps for a duplicate | A sorted list for each client (05d5576c) | 21% | 8% |
+| The same | The highest sequence is beside the list (7e17db23) | 8% | 6% |
+
+The driver then ran b3752cbc and 3793aafd alternately on 32 cores, with 2.7 read validations for each transaction. No call failed, and no duplicate committed.
+
+| Clients, storage nodes; offered | | Before | After |
+|---|---|---|---|
+| 400, 400 with `-leaves=false`; 1,000,000 | Thousand transactions/s | 855, 864, 944 | **997, 1,000, 1,006** |
+| | Submit p50, ms | 62, 66, 53 | 13, 9, 13 |
+| | Deciding thread busy | 1.0 | 0.92, 0.84, 0.90 |
+| | Greatest lag of a subscriber | 0 | 0 |
+| 400, 400; 1,000,000 | Thousand transactions/s | 805, 810, 672 | 938, 970, 936 |
+| | Greatest lag, s | 7.8, 7.2, 7.9 | **6.8, 5.8, 5.9** |
+| 400, 400; 500,000 | Thousand transactions/s | 463, 489, 487 | 494, 478, 495 |
+| | Greatest lag, s | 6.5, 8.0, 8.2 | **5.7, 2.8, 2.4** |
+| 78, 66; 1,000,000 | Deciding thread busy | 0.97, 0.88, 0.78 | 0.89, 0.68, 0.71 |
+| | Greatest lag, ms | 10, 0, 0 | 7, 0, 0 |
+
+**So the voters carry 1,000,000 transactions a second while only the relays subscribe to them.** The driver still cannot show that 400 storage nodes follow.
+
+### Subscribers that lag
+
+A voter served the most current subscribers first, and those could take the whole limit of every turn. Since 046a6b61 half of it goes to those that have waited longest. `TestSaturatedVoterServesEverySubscriber` fails without that. Plain rotation was not built: it would delay the relays, and so every node, behind any backlog.
+
+Every subscriber now advances, but the lag remains. The driver runs all 400 in one process, which used 13 to 17 of its 20 cores. Those that fall behind their relays ask the two followers, which saturated their four cores in all runs but one. Whether 400 separate machines would leave that state after a common stall is not known.
+
+### The queue
+
+It held 65,536 batches of any size. It now also ends at 512 MiB of payloads, or a sixteenth of the memory (6dec728c). That is 3 s of 500,000 transactions a second, long after admission control acts. The check precedes the decoding, which had made [refusals costly](bugs/refused-submissions-overload-leader.md). No measured run has reached that limit.
 
 ## Rejected
 

@@ -50,7 +50,7 @@ These are the medians of three alternating runs, with the worst p99 in brackets.
 An earlier run, with the machine busier, gave 19 / 44, 20 / 44 and 76 / 139. The destruction of the leader's region as another
 returned stalled commits for 0.93 s, in one run. No run had a violation.
 
-**The target of 4 kB a payment between regions was not shown.** With TCP and TLS, those processes sent 1.3 MB/s at 90 payments
+**The target of 4 kB a payment between regions was not shown,** and [later runs miss it](regions.md#where-the-bytes-go). With TCP and TLS, those processes sent 1.3 MB/s at 90 payments
 a second (1.4 before), 5.1 kB a payment at 1,000, and 3.3 and 3.6 kB at 2,000. There they were overloaded, which makes messages
 fewer and larger. From the rate at 1,000 and 2.95 kB of batches, a cluster with spare CPU should need at least 4.0 kB at 2,000. Offers replace the appends that
 only carried a commit index, so the model's bytes are unchanged: 1,310 to 1,390 at 2,000 payments a second, against 1,400.
@@ -83,6 +83,7 @@ Every bug was one of liveness. While a record is held, nothing commits, so nothi
 | No service after a power cut of all nodes, in about 1 of 20 seeds | A cold start must keep the longest log, and a log node served only once its registration had committed | It forwards and stores batches before that, and announces a new address to the voters (18878b7e) |
 | No service after a drain of two regions, in 1 of 5 | One record made every remote log node ineligible | A draining node counts if it will outlast the batch (4634b4fb) |
 | Stalls of 1.50 to 1.93 s, in 3 of 500 | A voter that returned from a partition held an append far ahead of its log, which Raft would have refused, so it did not catch up | Such an append is refused at once (d0f8ac3d) |
+| A review, and then the simulated store | A follower [judged a held record without its leader's commit index](bugs/held-record-without-commit-index.md) | That index is stepped first (8476f796) |
 | A stall of 1.505 s, in 1 of 220; not caused by the gate | With one log node at home, each batch counted on a node of the lost region | While a region may be lost, every other gets enough copies (96cb54f8) |
 
 For the cold start, two simpler fixes were rejected without being built. Dropping the held record is unsafe, since the one

@@ -87,7 +87,7 @@ Each node's next turn is now delayed by a random part of a cycle. In the placeme
 | A quarter | 32, 66 | 18%, 9% | 47 to 51 |
 | A third | 35, 70 | 15%, 8% | 47 to 51 |
 
-The refill was not measured again on separate machines. Below 24 nodes the delay is less than one turn, so the groups remain. Longer delays gave 12 nodes between 2 and 5 ranges of a small table, instead of 3 or 4.
+The refill was not measured again on separate machines. Below 24 nodes the delay was less than one turn, so the groups remained [until later](refill-rate.md#sources). Longer delays gave 12 nodes between 2 and 5 ranges of a small table, instead of 3 or 4.
 
 More groups have a price. Three nodes of different zones that fail together more often share a range, though fewer ranges and for a shorter time. Two slow nodes more often share one too, which throttles commits.
 

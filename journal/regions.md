@@ -55,6 +55,49 @@ A payment's batches take about 2.95 kB. The rest is Raft, conflict sets and vers
 
 So the target of 4 kB is missed by about 0.4 kB at that rate, by an estimate that adds the two parts.
 
+### Where the bytes go
+
+Six store nodes and three API nodes ran `peak`, with a network namespace for each region and round trips of 12, 50 and 65 ms. The bytes are those of IP packets. A build that counted each method gave this at 1,000 payments a second, on four cores of a busy machine:
+
+| Traffic | kB a payment | Why |
+|---|---|---|
+| Batches | 3.3 | Each crosses two links. With three payments in a batch, S2 leaves 30% |
+| TCP and TLS | 0.6 | 9,600 packets a second |
+| Raft | 0.6 | 2,750 messages a second. Of their 219 bytes, 140 are the envelope: the group, the process, its address, and 24 for each claim |
+| Submissions | 0.35 | Those under 2 KiB were not compressed |
+| Read versions and terms | 0.2 | Each version lists the voters |
+| Pushes to another region | 0.2 | Probably of batches whose log nodes there seemed slow |
+| Reports, probes, topology, reads | 0.1 | |
+
+Each remote voter gets its own copy of a record, and heartbeats, at 20 a second for each, are about 4% of those messages. Small submissions to another region are now compressed (c954acb5). Their bytes fell from 355 to 259 kB/s in one pair of runs, which is within the noise of the total.
+
+These are three runs each on 32 cores, where batches are smaller than on a busy machine. None had a violation or a failed call.
+
+| Build | Payments/s | kB a payment | Server cores | Write p50, ms | Resident MB |
+|---|---|---|---|---|---|
+| b3752cbc | 1,000 | 6.05, 6.11, 6.17 | 4.38, 4.29, 4.33 | 27, 25, 26 | 952 to 966 |
+| 3793aafd | 1,000 | **6.02, 6.10, 6.32** | 4.25, 4.02, 3.82 | 25, 22, 21 | 964 to 979 |
+| 3793aafd | 3,000 | **4.19, 4.18, 4.17** | 8.23, 7.92, 7.91 | 22, 21, 21 | 1,400 to 1,459 |
+| 3793aafd with f65b4961 | 1,000 | 3.76, 3.81, 3.81 | 4.38, 4.23, 4.06 | 26, 24, 23 | 1,041 to 1,075 |
+
+**The target of 4 kB is missed at both rates.** The two fit 3.2 kB a payment plus 2.9 MB/s, so it should hold from about 3,700 payments a second. That was not run.
+
+### The idea that is left
+
+Commit f65b4961 compresses each connection between regions as one Zstandard stream with a window of 64 KiB, and 7a97cd0b removes it. It is the last row above: 38% fewer bytes, for 3 to 6% more CPU time, 1.5 to 2 ms on a write, and about 10 MB for each node. It was not kept because it adds a frame kind and state to each connection, too late for this release. It has unit tests, and has run neither under faults nor at a high rate.
+
+Compression without history does not suffice. For captured batches of 11 kB:
+
+| Method | Bytes | µs |
+|---|---|---|
+| S2, as now | 3,337 | 10 |
+| S2's better mode | 3,195 | 47 |
+| S2, then Huffman | 2,907 | 20 |
+| Zstandard, fastest; that changes the log's format | 2,669 | 42 |
+| S2, then a Zstandard stream | 2,309 | 49 |
+
+Omitting the claims that a peer already has would save about 0.25 kB. It was not built, since a voter's exclusion depends on them. Longer ticks would save more, and use up the margin of a write's latency.
+
 ## Stalls
 
 The target is 1.5 s without a commit in a healthy region. Runs of 100 to 500 seeds found these:
@@ -78,7 +121,7 @@ A quarter of the full size ran on 52 machines of 4 cores (6b6b2c1), with one rep
 | B | 3,000; 15,000 | 74 / 160; 76 / 156 | 59 / 129; 61 / 131 |
 | Both | 137,500 | 74 / 193 | 60 / 168 |
 
-So a write takes its wide-area round trip plus 21 to 26 ms, of which three local round trips are about 10. The p99 is one to four wide-area round trips more. Lost packets are the probable cause, since one delays its whole connection; no run without loss tested that.
+So a write takes its wide-area round trip plus 21 to 26 ms, of which three local round trips are about 10. The p99 is one to four wide-area round trips more. We blamed lost packets, but the second run had the same p99 without loss.
 
 Then all 12 machines of C were destroyed at 137,500 calls a second:
 
@@ -93,7 +136,19 @@ Then all 12 machines of C were destroyed at 137,500 calls a second:
 
 `lamina verify --replicas-only` then found no mismatch in 41.7 million rows.
 
-**The backlog drained slowly because of the API nodes' slots.** All 2,048 were taken while a core was idle: at 120 ms a call, they allow 17,000 calls a second, against 13,750 offered. There are now 1,024 for each thread instead of 512. That run was not repeated.
+**The backlog drained slowly because of the API nodes' slots.** All 2,048 were taken while a core was idle: at 120 ms a call, they allow 17,000 calls a second, against 13,750 offered. There are now 1,024 for each thread instead of 512.
+
+**A second run** (a782e7b5) added a continuous backup to an S3 server and a drain, and its API nodes had 6 cores. Before the packet loss was set, 3,000 calls a second took 42 / 102 for a write and 23 / 84 for a read from A, and 78 / 152 and 61 / 129 from B. Then, with the loss and the bandwidth limit, at 137,500 calls a second:
+
+| Time | Event |
+|---|---|
+| 0 | C was destroyed. Commits stalled for 469 ms, and no attempt was refused in the next 30 s |
+| 34 s | New machines had started in D, and `lamina regions d a b --drain c` ran |
+| 46 s | The leader was in D, and any region could be lost |
+| 81 s | The status was healthy |
+| 91 to 111 s | A storage node in A was drained |
+
+No call failed, and the checks found no violation. The backup had no gap, and `lamina backup verify` found exactly the run's 2,814,069 payments. The median write took 92 to 193 ms. Its p99 was up to 2.4 s, before the fault too, and 0.08% of the calls were dropped: two of the six generators lost 1.5 of their 4 cores to their hosts, and had 0.2 idle.
 
 ## What stands in the way
 

@@ -107,3 +107,25 @@ The prototype failed four tests of package `storage`:
 - **A message waited for its coldest scan,** until such reads were [deferred](deferred-reads.md). Compactions were [paced later](compaction-pacing.md).
 - **Beyond the budget, reads fall back to Pebble with a small cache.** At 30 times the memory, 525 tables were not resident. Reads took 971 µs against 0.3.0's 1,426, in one run each, in which both were overloaded.
 - **Each flush and compaction lists all tables.** A background refresh pauses for four times its duration, up to 1 s.
+
+## Final comparison
+
+001c9dbe and 0.3.0 ran alternately on a quiet 32-core machine: 20 million payments (9.4 GB) in 500 MiB, `--cache-size 250MiB`, three cores, 1,000 payments a second, samples of 20 s from 8 s after a restart with an empty page cache. Each sample had a flush and 0.5 kB of compaction per payment. The runs end before the benchmark's final checks.
+
+| Per payment | 0.3.0 | 001c9dbe | Ratio | Target |
+|---|---|---|---|---|
+| Read CPU, µs | 795, 656, 784 | 325, 312, 274 | 0.41, 0.48, 0.35 | 0.4: met once |
+| Whole process, µs | 1,067, 1,111, 1,121 | 1,348, 1,315, 1,280 | 1.26, 1.18, 1.14 | 0.6: **missed** |
+| Of that, messages, log and sequencer | 127, 270, 158 | 722, 699, 730 | | |
+| Read messages | 0.39, 0.39, 0.38 | 6.4, 6.4, 6.5 | | |
+| Disk read, kB | 54, 54, 54 | 16.5, 16.6, 16.5 | | 20 |
+| Read p50 / p99, ms | 11 / 30, 12 / 58, 12 / 32 | 0.8 / 7.3, 0.8 / 6.3, 0.7 / 5.4 | 0.25, 0.11, 0.17 | A third |
+| Write p50 / p99, ms | 17 / 51, 18 / 90, 19 / 50 | 2.8 / 14, 2.8 / 13, 2.6 / 12 | 0.28, 0.14, 0.24 | A half |
+
+A second node ran beside it with small data in tmpfs, at 2,000 payments a second. It took 247, 250 and 240 µs against 257, 262 and 274. Its write p99 was 9 ms against 13 to 14, and its read p99 5 against 10 to 11.
+
+**The process takes more CPU time than in 0.3.0.** A client of a one-node store gathers nothing below 24 concurrent calls, which fast replies no longer reach. So it sends 16 times the read messages, and each small commit costs a lone voter its syncs. That buys the latency above with idle cores.
+
+On a busy machine, at 1,600 payments a second and 10.3 GB in 545 MiB, it sent 0.8 read messages. The process then took 753, 796 and 784 µs against 1,123, 890 and 1,026, or 0.67 to 0.89 times. Those samples had 10 to 12 kB of compaction per payment against 1 to 3: 0.3.0 finished the pending compaction in the warm-up, and pacing spreads it into the sample. They read 29 to 31 kB against 45, and had a read p99 of 78, 168 and 279 ms against 1,180, 70 and 205. **So neither 20 kB nor the latency is established during compactions.**
+
+**No setting changed,** because the profile is flat. With 8.6 kB of compaction, a payment took 858 µs: 65 for `preadv2`, 63 to decompress blocks, 15 for filters, 110 for compaction, and 70 for the lone voter's writes. The applier took 2.1 µs a key: 62% for the write buffer's inserts, 15% to decode, 12% to sample the load and 7% for the empty spans. Only the search for split keys, 3% of a young cluster's store nodes, is now skipped for ranges below the size limit. Its gain was not measured separately.

@@ -27,3 +27,5 @@ A ledger entry records its account's new balance and a sequence number. With Dyn
 | Adds, with no entry | 9,517 | 8,084 | 12,515 |
 | With an entry as a fourth action | 7,709 | 6,467 | 10,017 |
 | Share | 81% | 80% | 80% |
+
+`lamina bench --workload ledger` has the same checks, and [later runs](queue-pipeline.md#final-runs).

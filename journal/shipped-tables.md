@@ -71,9 +71,6 @@ On separate machines at 550,000 calls a second (fa806e5), an erased node receive
 
 **Half the budget costs 40% of the rate, and takes only 1 to 2 ms off p99,** which still nearly doubled in the quietest run. So the budget cannot reach 1.5 times. The latency signal changed neither figure, and was removed, as an earlier one was for [catch-up](catch-up.md). The rise remains without a disk.
 
-## What stands in the way
+## What stood in the way
 
-- **Nine nodes refill at a twentieth of the disk's speed,** not half. The others spent 1.2 cores together, of a budget of 4, and the receiver half a core. The cause is not isolated: the count of sources that share ranges with the node, or the receiver's one write at a time. The receiver spends under 6 ms of CPU per MB, so two cores limit it to about 350 MB/s.
-- **The entries above the bottom level** were a third of this young tree, and cost 17 ms per MB. At a level ratio of 5 they are a fifth.
-- **The cause of the doubled p99 is not isolated.** In the prototype read p99 rose as much at every rate, probably because two nodes serve all reads.
-- **Summaries are not shipped,** so the first Query of each table builds one.
+Nine nodes refilled at a twentieth of the disk's speed, and two sources missed 100 MB/s. [refill-rate.md](refill-rate.md) has the causes. The entries above the bottom level were a third of this young tree, and cost 17 ms per MB; at a level ratio of 5 they are a fifth. Summaries are not shipped, so the first Query of each table builds one.

@@ -135,6 +135,22 @@ So `0b3b642b` makes gzip the default. On one quiet 32-core machine, where it sav
 
 The target is 30,000. Two plain drains into the webhook missed it, and one with gzip, which spent 91% of its time on the webhook. Beside the three live feeds the write p99 was 17, 20 and 57 ms without gzip, and 24, 25 and 36 ms with it. The benchmark's gates passed in one plain run only.
 
+## Hedging earlier
+
+The feed waits for its slowest page, and no call was hedged before 1 s. The one page in 20 that may be hedged at three times the mean latency now is from 200 ms on (`64449059`). This was measured only in the model of `concurrency_test.go`, at 250 pages a second, where a hedge always avoids the stall. The figures are the median over 25 s of each second's highest lag, in ms, from one run each:
+
+| Median page | Pages that stall for 2 s | From 1 s | From 200 ms | The same, at twice the mean |
+|---|---|---|---|---|
+| 110 ms | None | 399 | 399 | 387 |
+| 110 ms | One in 500 | 1,052 | 454 | 395 |
+| 110 ms | One in 100 | 1,184 | 571 | 439 |
+| 200 ms | None | 709 | 719 | 655 |
+| 200 ms | One in 50 | 1,365 | 1,009 | 881 |
+
+Three times the mean costs under 1% more calls. Twice the mean costs 3 to 4%, and in the last row its worst second was 2.3 s against 1.6, so it was not kept. Without stalls the lag is the slowest of many pages, which no setting of the client shortens.
+
+On real pages of 1.8 MB, gzip's stateless level took 3.2 and 4.4 ms, and level 1 took 3.4 and 3.5 ms for 3% fewer bytes, so the level stays. Compression is half of an API node's time in a drain, and a third of a store node's time is the decompression of blocks.
+
 ## What stands in the way
 
 - Each page seeks in every log, which is most of the store's 70 µs a payment at 750 shards. An idle feed still makes 20 such reads a second, and two where a stream has no row: about one core of the store at 4,250 shards. The newest trimming checkpoint could replace the second read, at the price of a new invariant between the two.

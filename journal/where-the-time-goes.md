@@ -2,7 +2,7 @@
 
 [The table for 0.3.0](where-the-time-goes-0.3.0.md) has the method and the limits. The full size is 40 API, 40 storage, 15 log and 5 sequencer machines, with 40 generators. Sequencers have 8 cores and the others 4. Traffic passes through tunnels that use those cores. Clients use HTTPS, and the data fits in memory.
 
-**Each figure is one run, and no run had a violation.** Latency is p50 / p99 in ms. There were nine sets of machines, A to I. Their speeds differ by up to half, so only figures of one set are comparable.
+**Each figure is one run. Only [the last](#release-040) reported violations, and no run found wrong data.** Latency is p50 / p99 in ms. There were eleven sets of machines, A to K. Their speeds differ by up to half, so only figures of one set are comparable.
 
 ## Questions that needed separate machines
 
@@ -11,6 +11,9 @@
 3. Proxies, the order tree and relayed pushes start at 48 storage nodes. At twice the size, do they work, and what saturates first?
 4. On 1,200 cores, with API and storage nodes of 8 cores, what saturates first on the way to 1,830,000 calls a second, and does fixing it reach that rate?
 5. Does a quarter of the full size, in three sites with packet loss and a bandwidth limit, survive a region's destruction and replacement?
+6. With steal time in the leader's choice and throttling on its queue, do the hard cases hold at the full size?
+7. Does 4 TB hold the peak, and does an erased node's refill finish beside it? Do the contended workloads keep their rate on separate machines?
+8. Does the release commit 250,000 payments a second with no dropped call, and how does that compare with a smaller cluster on the same machines, at an equal load per core?
 
 ## The peak: 550,000 calls a second
 
@@ -73,6 +76,17 @@ The [calls' own phases](call-phases.md) give the mean waits, timers included. A 
 | A zone is cut off, API nodes included | Not the leader's. No failed call. p99 was under 300 ms after 18 s | The leader's. Commits stalled 157 ms. The other API nodes could serve only 470,000 calls a second |
 | A storage node with 1.35 GB is erased | It copied 780 MB in 6 s. No range lacked a replica after 23 s. Write p99 was 129, against 113 | |
 | One feed, on 8 cores | 97,000 to 169,000 transactions a second, against 149,000 written. Median lag 0.9 to 2.9 s | Into `/dev/null`: 113,000 to 183,000, after a slow first 6 s, whose lag it kept. Into `test/feed-check`: 60,000 to 73,000 |
+
+**b3752cb held them on J,** in two runs with no failed call:
+
+| Case | Result | Target |
+|---|---|---|
+| New tables, with `WarmThroughput` | 98.9% of the payments in the first 3 s, at 44 / 152. No refusal | 95% |
+| Overload | Of 950,000 calls a second, 939,000 at 119 / 999. Of 1,900,000, 1,082,000. The generators dropped the rest, at their limit of 328,000 calls in flight | 90% of the capacity |
+| The leader is stopped for 80 of every 100 ms | It left after 2.9 s, and p99 was back after 5 s. From 10 s on a write took 48 / 152, against 50 / 233 before | Normal within 10 s |
+| The leader's zone is cut off, API nodes included | Commits stalled 312 ms. From 10 s on a write took 59 / 197, against 48 / 246 before | Three times the p99 after 10 s |
+
+J's hosts were less busy than C's, so the gain is not all the code's.
 
 ## Twice the size
 
@@ -142,6 +156,48 @@ At 1,100,000 calls a second the same machines gave 47 / 147, 23 / 98 and 678. Th
 
 **The leader's kill** at 1,830,000 stopped writes for about 0.35 s, and failed no call. The backlog took 15 s to drain, with 487,000 refused attempts and 136,000 dropped calls. On G, at 1,250,000, writes stopped as long, and no call failed either.
 
+## Release 0.4.0
+
+eebcdd8 ran both sizes on K, with 30 million accounts. API nodes, sequencers and generators had 8 cores, storage nodes 6 and log nodes 5. The smaller cluster had the peak's load on a third of those nodes, so the load per core is nearly equal. It is not the full size's layout of 100 nodes.
+
+| | 403 cores: 24 API, 21 storage, 9 log | 1,195 cores: 78, 66, 27 |
+|---|---|---|
+| Calls a second offered | 572,000 for 45 s | 1,860,000 for 60 s |
+| Answered | 571,801, with 77,323 payments | 1,676,781, with 230,619 payments |
+| Failed, dropped | 0, 0 | 143,047, 6.5 million |
+| Write; its limit; the ratio | 35 / 213; 16.3; 2.1 | 156 / 3,801; 27.6; 5.6 |
+| Read; its limit; the ratio | 16 / 152; 8.0; 2.0 | 104 / 4,981; 13.6; 7.7 |
+| Bare round trip, API to storage | 4.0 / 27 | 6.8 / 60 |
+| Payments per CPU-second, of a limit of 2,650 | 876, on 88 cores | 814, on 283 |
+
+On 403 cores a write takes 8.7 bare round trips and a read 4.1, against targets of 10 and 5.
+
+| Phase: p50 / p99; machines' medians at half, 90% and last | 403 cores | 1,195 cores |
+|---|---|---|
+| A payment inside the API node | 31 / 100; 30, 37, 52 | 98 / 1,668; 96, 152, 226 |
+| A GetItem inside the API node | 9.5 / 50; 9.5, 14, 21 | 74 / 988; 73, 97, 216 |
+| Read version | 5.0 / 28; 5.3, 6.5, 11 | 20 / 392; 20, 25, 45 |
+| One read message | 5.0 / 27; 5.0, 6.7, 9.8 | 13 / 113; 12, 17, 32 |
+| Append | 7.1 / 28; 7.2, 8.9, 13 | 14 / 81; 14, 20, 37 |
+| Submit | 6.8 / 29; 7.0, 8.3, 12 | 28 / 586; 28, 34, 53 |
+| ... its Raft round | 2.6 / 7.0 | 6.6 / 89 |
+
+| Share of the median machine's cores, on 403 and 1,195 | Computing | Sending: system calls, tunnel and kernel | Withheld by the host | Idle | Disk busy |
+|---|---|---|---|---|---|
+| API | 19%, 24% | 23%, 25% | 9%, 9% | 49%, 42% | 0 |
+| Storage | 19%, 21% | 19%, 23% | 6%, 11% | 56%, 45% | 2%, 3% |
+| Log | 12%, 15% | 17%, 19% | 5%, 9% | 66%, 57% | 23%, 18% |
+
+The larger cluster's API figures are from the 55 nodes whose samples were collected. **Why the last were last:** their hosts. The last API node lost 2.6 cores in the smaller run, and 3.3 in the larger.
+
+**The larger run missed its target, and did worse than 584ddac on I.** It answered 1,853,960 calls a second for 30 s, with 13,421 refused or unknown attempts. A few seconds later the rate fell to 597,000 for 5 s, and it oscillated for the remaining 20 s. The trigger is not established:
+
+- The leader's deciding thread was 53 to 63% busy throughout, against 71% on I. Its host withheld 0.7 to 2.8 cores, and the role did not move, although one voter lost under 0.9.
+- The slow phases are those that pass the leader: read versions and submissions, with a Raft round of 89 ms at p99. The bare round trip to the leader was 10 / 93 ms.
+- Each generator allowed 16,384 calls in flight, twice as many as on I. The backlog then took the API nodes to their limit of connections, and each closed 76 a second. New handshakes may have prolonged the overload.
+
+The report had five violations of `valid-response`, which were [the generator's fault](bugs/benchmark-does-not-retry-request-timeout.md). Balances, payments, indexes and streams were right.
+
 ## One machine
 
 24ecdfb and 0.3.0 ran alternately on 32 cores, at 60,000 calls a second over HTTPS, for 15 s each. The host withheld 3 to 7 cores, and no run was inside the gates.
@@ -156,7 +212,8 @@ So at this load the CPU cuts have bought shorter waits, and no lower cost.
 ## What stands in the way
 
 - Machines whose hosts withhold a third of their cores make the tail, and generators among them drop calls.
-- The leader's deciding thread has about 30% to spare at 1,830,000 calls a second, which one busy host can take away.
+- At 1,860,000 calls a second, a disturbance of a few seconds left a backlog that had not drained 20 s later. The next step is to repeat that run with a profile of the leader's machine, and with the generators' connections below the API nodes' limit.
+- The leader's deciding thread has about 40% to spare at that rate, which one busy host can take away.
 - A storage node applies keys on one thread, at 2.4 µs each. So more storage nodes help, and more cores for each do not.
 - An API call takes about 100 µs of CPU time. [The cuts so far](api-call-cost.md) gained about 7%.
 - The client's tick of 8 ms adds about 4 ms to a read, and twice that to a write. [A shorter one gains nothing](latency-gates.md#the-tick-of-a-large-cluster).

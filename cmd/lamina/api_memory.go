@@ -2,7 +2,7 @@ package main
 
 import (
 	"github.com/beacon-ledger/lamina/internal/admission"
-	"github.com/beacon-ledger/lamina/internal/runtimetune"
+	"github.com/beacon-ledger/lamina/internal/platform/runtimetune"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/bench"
 	"github.com/beacon-ledger/lamina/internal/bench/bulk"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // bulkWorkload runs the load of --bulk with no payments.

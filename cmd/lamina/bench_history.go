@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/bench"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // historyWorkload writes --history straight to the store, for later runs with --reuse-history.

@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 )
 
 // devOriginFile holds the path of the data directory in which the backup started in the default location.

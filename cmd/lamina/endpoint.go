@@ -20,6 +20,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/spf13/cobra"
 
+	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
 
@@ -92,11 +93,13 @@ type responseError struct {
 
 func (e *responseError) Error() string { return e.code + ": " + e.message }
 
-// isRefusal reports whether err is a response that a retry would not change.
+// isRefusal reports whether err is a response that a retry would not change. A retry has a new date, and
+// may reach a node with another clock.
 func isRefusal(err error) bool {
 	failure, isResponse := errors.AsType[*responseError](err)
 	return isResponse && failure.status < http.StatusInternalServerError &&
-		failure.status != http.StatusRequestTimeout && failure.code != string(table.CodeThrottling)
+		failure.status != http.StatusRequestTimeout && failure.code != string(table.CodeThrottling) &&
+		!auth.IsClockSkewMessage(failure.message)
 }
 
 // sendCall writes the body of a successful response to output. It follows no redirect.

@@ -21,12 +21,15 @@ import (
 	"github.com/beacon-ledger/lamina/internal/follower"
 	"github.com/beacon-ledger/lamina/internal/follower/kafka"
 	"github.com/beacon-ledger/lamina/internal/follower/webhook"
-	"github.com/beacon-ledger/lamina/internal/loopback"
+	"github.com/beacon-ledger/lamina/internal/platform/loopback"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 // sinkSecretVariable has no flag, because other users can read a command line.
 const sinkSecretVariable string = "LAMINA_TO_SECRET"
+
+// webhookWriteBufferBytes holds a request of the default size. Any more is sent in writes of 32 KiB.
+const webhookWriteBufferBytes int = 1<<20 + 4<<10
 
 var errSinkURL error = errors.New("--to is not a URL such as kafka://HOST:PORT,.../TOPIC, " +
 	"kafka+tls://USER@HOST:PORT,.../TOPIC or https://HOST/PATH")
@@ -198,7 +201,9 @@ func (o *sinkOptions) openWebhookSink(config follower.Config, client *follower.C
 	}
 	return webhook.NewSink(webhook.Config{
 		URL: parsed, Authorization: authorization, MaxRequestBytes: int(min(o.maxRequestSize, 1<<30)),
-		Transport:     &http.Transport{TLSClientConfig: tlsConfig, Proxy: http.ProxyFromEnvironment},
+		Transport: &http.Transport{
+			TLSClientConfig: tlsConfig, Proxy: http.ProxyFromEnvironment, WriteBufferSize: webhookWriteBufferBytes,
+		},
 		CallOperation: client.CallOperation, TableName: o.cursorTableName, Name: o.name, Logger: config.Logger,
 	}), nil
 }

@@ -2,13 +2,18 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -78,5 +83,23 @@ func TestFeedWritesEachTransactionOnceAcrossAKill(t *testing.T) {
 		"--until=now":                         "--from is required",
 	} {
 		requireContains(t, runCommand(t, 1, append(arguments, strings.Fields(extra)...)...), expected)
+	}
+}
+
+func TestFeedAvoidsAnEndpointWithAWrongClock(t *testing.T) {
+	t.Parallel()
+	_, endpoint := startDev(t, t.TempDir())
+	createOrdersTable(t, endpoint)
+	callAPI(t, endpoint, "PutItem", "first", `{"TableName":"orders","Item":{"id":{"S":"first"}}}`)
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		wrongNode := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_, err := auth.ParseRequestTime(request.Header.Get("X-Amz-Date"), time.Now().Add(offset))
+			failure, _ := errors.AsType[*auth.Error](err)
+			writer.WriteHeader(http.StatusBadRequest)
+			fmt.Fprintf(writer, `{"__type":"service#%s","message":%q}`, failure.Code, failure.Message)
+		}))
+		defer wrongNode.Close()
+		arguments := []string{"feed", "--tables=orders", "--from=oldest", "--until=now", "--endpoint", wrongNode.URL}
+		requireContains(t, runCommand(t, 0, append(arguments, "--endpoint", endpoint, "--wait=1m")...), `"first"`)
 	}
 }

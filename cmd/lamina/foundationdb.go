@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/fdb"
+	"github.com/beacon-ledger/lamina/internal/restore"
 )
 
 var _ restore.ExternalStore = (*fdb.Store)(nil)

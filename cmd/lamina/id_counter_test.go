@@ -25,9 +25,9 @@ func waitUntilHistoryIsTrimmed(t *testing.T, cluster *storetest.Cluster) {
 	}
 	for deadline := time.Now().Add(time.Hour); !errors.Is(err, kv.ErrHistoryLost); time.Sleep(5 * time.Second) {
 		if time.Now().After(deadline) {
-			t.Fatalf("ListSteps after version %d returns the error %v, expected ErrHistoryLost", at.Version, err)
+			t.Fatalf("ListOrderRecordHeaders after version %d returns the error %v, expected ErrHistoryLost", at.Version, err)
 		}
-		_, err = cluster.Admin.Feed.ListSteps(t.Context(), at.Version)
+		_, err = cluster.Admin.Feed.ListOrderRecordHeaders(t.Context(), at.Version)
 	}
 }
 

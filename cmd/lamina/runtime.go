@@ -10,7 +10,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/localcluster"
-	"github.com/beacon-ledger/lamina/internal/runtimetune"
+	"github.com/beacon-ledger/lamina/internal/platform/runtimetune"
 )
 
 const (

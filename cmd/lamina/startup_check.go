@@ -10,11 +10,11 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
-	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/restore"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (

@@ -9,8 +9,23 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// sourceVersion is the newest release in CHANGELOG.md.
+const sourceVersion string = "v0.4.0"
+
 // releaseVersion is set by the linker in a release build.
 var releaseVersion string
+
+// formatModuleVersion returns the program's version for the one that Go gave its module. Go derives
+// that from a git tag, so without a tag or a repository it names no release.
+func formatModuleVersion(moduleVersion string) string {
+	if commit, isUntagged := strings.CutPrefix(moduleVersion, "v0.0.0-"); isUntagged {
+		return sourceVersion + "+" + strings.ReplaceAll(commit, "+", ".")
+	}
+	if !strings.HasPrefix(moduleVersion, "v") {
+		return sourceVersion + "+source"
+	}
+	return moduleVersion
+}
 
 // format is a disk or wire format. A test compares Version with the constant
 // in sourceFile, which is relative to internal/, and with CHANGELOG.md.
@@ -28,7 +43,7 @@ var formats = []format{
 	{"Handoff log", 1, "store/wire/handoff.go"},
 	{"FoundationDB adapter state", 1, "kv/fdb/state.go"},
 	{"Table data", 4, "table/catalog/format.go"},
-	{"Catalog and job values", 1, "table/catalog/codec.go"},
+	{"Catalog and job values", 1, "metadata/value.go"},
 	{"Item head and chunks", 1, "table/record/record.go"},
 	{"Trailer of an add", 2, "table/record/trailer.go"},
 	{"Index entry", 2, "table/index/entry.go"},
@@ -59,7 +74,7 @@ func describeBuild() buildDescription {
 	build := buildDescription{Version: releaseVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Formats: formats}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
 		if build.Version == "" {
-			build.Version = info.Main.Version
+			build.Version = formatModuleVersion(info.Main.Version)
 		}
 		for _, setting := range info.Settings {
 			if setting.Key == "CGO_ENABLED" || setting.Key == "-tags" || setting.Key == "vcs.revision" {

@@ -16,6 +16,27 @@ import (
 // versionDeclaration matches a format's version. An index entry's is the high nibble of a byte.
 var versionDeclaration = regexp.MustCompile(`(?:[fF]ormat|heartbeat|forward|Protocol)Version += (\d+)|formatTrailer += 0x(\d)0`)
 
+func TestEveryBuildNamesARelease(t *testing.T) {
+	for moduleVersion, expected := range map[string]string{
+		"(devel)":                            sourceVersion + "+source",
+		"":                                   sourceVersion + "+source",
+		"v0.0.0-20270110162742-0eeee8c3654f": sourceVersion + "+20270110162742-0eeee8c3654f",
+		"v0.0.0-20270110162742-0eeee8c3654f+dirty": sourceVersion + "+20270110162742-0eeee8c3654f.dirty",
+		"v0.4.0":                               "v0.4.0",
+		"v0.4.1-0.20270110162742-0eeee8c3654f": "v0.4.1-0.20270110162742-0eeee8c3654f",
+	} {
+		laminatest.RequireEqual(t, "version of the module version "+moduleVersion, formatModuleVersion(moduleVersion), expected)
+	}
+	requireContains(t, runCommand(t, 0, "version"), "lamina "+sourceVersion)
+}
+
+func TestSourceVersionMatchesChangelogAndChart(t *testing.T) {
+	number := strings.TrimPrefix(sourceVersion, "v")
+	newestHeading := regexp.MustCompile(`(?m)^## \d.*`).FindString(laminatest.ReadFile(t, "../../CHANGELOG.md"))
+	laminatest.RequireEqual(t, "the changelog's newest release", newestHeading, "## "+number)
+	requireContains(t, laminatest.ReadFile(t, "../../deploy/helm/lamina/Chart.yaml"), "\nversion: "+number+"\nappVersion: "+sourceVersion+"\n")
+}
+
 func TestFormatVersionsMatchSourceAndChangelog(t *testing.T) {
 	output := runCommand(t, 0, "version", "--json")
 	var expectedRows []string

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/beacon-ledger/lamina/internal/loopback"
+	"github.com/beacon-ledger/lamina/internal/platform/loopback"
 )
 
 const minTokenLength = 16

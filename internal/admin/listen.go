@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/beacon-ledger/lamina/internal/loopback"
+	"github.com/beacon-ledger/lamina/internal/platform/loopback"
 )
 
 // Access says where the endpoints listen and how they are protected.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 )
 
 // Batch work runs on goroutines and in the store, where nothing orders it behind interactive calls.
@@ -29,6 +29,10 @@ const (
 	rateWeight = 0.1
 	// After idleProbeCount probes without a call of some kind, such calls have stopped.
 	idleProbeCount = int(300 * time.Millisecond / probeInterval)
+	// If minFrequentCallCount interactive calls have finished in the control interval before batch work
+	// starts, silentProbeCount probes without one already show that they had stopped.
+	minFrequentCallCount = 100
+	silentProbeCount     = 4
 
 	// Rates are costs per second. One core spends about 400 MB in that time, so maxRatePerThread is no limit.
 	maxRatePerThread = 1 << 30
@@ -55,6 +59,10 @@ type batchShare struct {
 	rate, growth float64
 	// startsLimited means that an interactive call has finished in the last control interval, or on another node.
 	startsLimited atomic.Bool
+	// hadFrequentCalls means that at least minFrequentCallCount have finished on this node in that interval.
+	hadFrequentCalls atomic.Bool
+	// remainingSilentCount counts down from silentProbeCount. It is 0 once an interactive call has finished beside the batch work.
+	remainingSilentCount int
 	// startedCost is what batch work has been charged since the last probe.
 	startedCost float64
 	// These are moving averages.
@@ -72,6 +80,8 @@ type probe struct {
 	peerInteractiveRate  int64
 	// isCongested means that calls wait for a slot or long for the CPU, or that the store sheds load.
 	isCongested bool
+	// hasRunningCalls means that a call holds a slot, as interactive calls do that wait for a slow store.
+	hasRunningCalls bool
 }
 
 func (s *batchShare) initialize(requestTimeout time.Duration, threadCount int) {
@@ -87,6 +97,10 @@ func (q *bulkQueue) noteBatchUse() {
 	s := &q.batch
 	if s.batchIdleCount >= idleProbeCount && !s.isLimited() && s.startsLimited.Load() {
 		s.rate, s.growth, s.interactiveIdleCount = initialBatchRate, initialRateGrowth, 0
+		s.remainingSilentCount = 0
+		if s.hadFrequentCalls.Load() {
+			s.remainingSilentCount = silentProbeCount
+		}
 		q.divideRate(probeInterval)
 	}
 	s.batchIdleCount = 0
@@ -101,7 +115,12 @@ func (s *batchShare) updateRate(observed probe) {
 	s.interactiveRate += rateWeight * (float64(observed.interactiveCost)/observed.elapsed.Seconds() - s.interactiveRate)
 	s.startedCost, s.batchIdleCount, s.interactiveIdleCount = 0, s.batchIdleCount+1, s.interactiveIdleCount+1
 	if observed.interactiveCost > 0 {
-		s.interactiveIdleCount = 0
+		s.interactiveIdleCount, s.remainingSilentCount = 0, 0
+	} else if s.remainingSilentCount > 0 && !observed.hasRunningCalls {
+		s.remainingSilentCount--
+		if s.remainingSilentCount == 0 {
+			s.interactiveIdleCount = idleProbeCount
+		}
 	}
 	// The calls of other nodes share only the store with this node's batch work.
 	hasInteractiveCalls, delay := observed.peerInteractiveRate > 0, observed.storeDelay
@@ -148,6 +167,7 @@ func (g *Gate) probeResources(ctx context.Context) (observed probe) {
 	observed.elapsed = max(time.Since(start), probeInterval)
 	observed.interactiveCost = g.interactiveCost.Load() - earlierCost
 	observed.isCongested = g.isCongested.Load() || g.getStoreShare() < 1
+	observed.hasRunningCalls = g.slots.takenCount.Load() > 0
 	return observed
 }
 

@@ -237,6 +237,39 @@ func TestBatchWorkAloneIsNotLimited(t *testing.T) {
 	})
 }
 
+func TestBatchWorkSoonHasNoLimitOnlyIfFrequentCallsHaveEnded(t *testing.T) {
+	const frequentRate = 2 * minFrequentCallCount * int(time.Second/controlInterval)
+	for name, test := range map[string]struct {
+		callRate        int
+		hasStalledCall  bool
+		expectsTheLimit bool
+	}{
+		"frequent calls":              {frequentRate, false, false},
+		"frequent calls, one stalled": {frequentRate, true, true},
+		"rare calls":                  {20, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node := startSharedNode(t)
+				new(callSeries).startCalls(&node.running, test.callRate, time.Second+controlInterval/2, func() error {
+					return runOperation(node.gate, Caller{}, KindWrite, spendFor(slotCost, 0))
+				})
+				node.running.Wait()
+				if test.hasStalledCall {
+					node.running.Go(func() { _ = runOperation(node.gate, Caller{}, KindWrite, spendFor(slotCost, time.Second)) })
+				}
+				repeatUntil(&node.running, time.Now().Add(controlInterval), 8, func() { _ = node.scanPage(Caller{}) })
+				time.Sleep((silentProbeCount + 4) * probeInterval)
+				node.gate.mutex.Lock()
+				isLimited := node.gate.batch.isLimited()
+				node.gate.mutex.Unlock()
+				node.running.Wait()
+				laminatest.RequireEqual(t, "whether batch work is limited", isLimited, test.expectsTheLimit)
+			})
+		})
+	}
+}
+
 func TestRisingLatencyWithoutAQueueDelaysNoCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const duration = 3 * time.Second

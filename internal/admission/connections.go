@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
-	"github.com/beacon-ledger/lamina/internal/loopback"
+	"github.com/beacon-ledger/lamina/internal/platform/loopback"
 )
 
 const (

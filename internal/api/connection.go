@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// initialInputBytes holds the request of a payment.
-	initialInputBytes = 3 << 10
+	// initialInputBytes holds the request of a payment, whose head and body are about 3 kB.
+	initialInputBytes = 4 << 10
 	// A response's head shares one write with up to maxJoinedBodyBytes of its body.
 	maxJoinedBodyBytes = 15 << 10
 
@@ -47,7 +47,7 @@ type connection struct {
 
 	transport transport
 	call
-	plain        plainRequest
+	fastPath     fastPathRequest
 	initialInput [initialInputBytes]byte
 }
 
@@ -145,32 +145,32 @@ func (c *connection) moveToChosenLoop(input []byte) (hasMoved bool) {
 
 // serveRequest serves at least the request that starts in input, and returns the input after that.
 func (c *connection) serveRequest(input []byte) (rest []byte, isOpen bool) {
-	input, isPlain, err := c.receivePlainRequest(input)
-	if !isPlain {
-		isOpen = c.serveWithLibrary(input, err)
+	input, isFastPath, err := c.receiveFastPathRequest(input)
+	if !isFastPath {
+		isOpen = c.serveWithFallback(input, err)
 		c.endTime = time.Now()
 		return nil, isOpen
 	}
-	c.plain.input = input
-	c.answerCall(&c.plain)
-	err = c.writePlainResponse()
+	c.fastPath.input = input
+	c.answerCall(&c.fastPath)
+	err = c.writeFastPathResponse()
 	c.releaseCall()
 	if c.response.ErrorCode != "" || !c.request.IsInteractive() {
 		c.task.Yield() // It may not have waited for the store, and a pipeline of such calls must not hold the loop.
 	}
-	return input[c.plain.size:], err == nil && !c.closesConnection
+	return input[c.fastPath.size:], err == nil && !c.closesConnection
 }
 
-// receivePlainRequest extends input until it has a whole plain request, or cannot have one.
-func (c *connection) receivePlainRequest(input []byte) (_ []byte, isPlain bool, readError error) {
+// receiveFastPathRequest extends input until it has a whole fast-path request, or cannot have one.
+func (c *connection) receiveFastPathRequest(input []byte) (_ []byte, isFastPath bool, readError error) {
 	result := parsedIncomplete
 	for readCount := 0; ; readCount++ {
 		if result == parsedIncomplete {
-			result = c.plain.parseHead(input)
+			result = c.fastPath.parseHead(input)
 		}
 		missingCount := 1
-		if result == parsedPlain {
-			missingCount = c.plain.size - len(input)
+		if result == parsedFastPath {
+			missingCount = c.fastPath.size - len(input)
 		}
 		if missingCount <= 0 || result == parsedOther || readError != nil {
 			return input, missingCount <= 0, readError
@@ -185,7 +185,7 @@ func (c *connection) receivePlainRequest(input []byte) (_ []byte, isPlain bool, 
 	}
 }
 
-func (c *connection) writePlainResponse() error {
+func (c *connection) writeFastPathResponse() error {
 	body, message := c.response.Body, acquireBuffer()
 	joinedCount := min(len(body), maxJoinedBodyBytes)
 	message.data = append(c.appendResponseHead(message.data), body[:joinedCount]...)

@@ -19,7 +19,7 @@ import (
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
-const plainCall = requestLine + "Host: localhost\r\nAuthorization: " + unverifiedAuthorization + "\r\nContent-Length: 2\r\n\r\n{}"
+const fastPathCall = requestLine + "Host: localhost\r\nAuthorization: " + unverifiedAuthorization + "\r\nContent-Length: 2\r\n\r\n{}"
 
 // scriptedListener returns the next of errs from each Accept.
 type scriptedListener struct {
@@ -147,14 +147,14 @@ func TestDrainWaitsForARequestThatIsArriving(t *testing.T) {
 				server.newConnection(accepted).start(0)
 				time.Sleep(test.age)
 				if test.receivedCount > 0 { // Unlike TCP, a pipe delivers an empty write.
-					fmt.Fprint(client, plainCall[:test.receivedCount])
+					fmt.Fprint(client, fastPathCall[:test.receivedCount])
 				}
 				synctest.Wait()
 				server.isDraining.Store(true)
 				drainResult := make(chan error, 1)
 				go func() { drainResult <- server.drainConnections() }()
 				time.Sleep(5 * connectionPollInterval)
-				fmt.Fprint(client, plainCall[test.receivedCount:])
+				fmt.Fprint(client, fastPathCall[test.receivedCount:])
 				response, err := http.ReadResponse(bufio.NewReader(client), nil)
 				readResponse(t, response, err).requireContent(t, 200, "{}")
 				requireSuccess(t, <-drainResult)
@@ -171,7 +171,7 @@ func TestContextOfADetachedCallIsNotReused(t *testing.T) {
 	})})
 	connection, receiveResponse := server.startUpload(0, "")
 	receiveResponse().requireContent(t, 200, "")
-	fmt.Fprint(connection, plainCall)
+	fmt.Fprint(connection, fastPathCall)
 	receiveResponse().requireContent(t, 200, "")
 	first, second := <-contexts, <-contexts
 	if first == second {

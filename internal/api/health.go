@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/base/health"
 )
 
 // CheckReady returns an error unless the node should receive calls.

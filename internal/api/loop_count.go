@@ -18,6 +18,9 @@ const (
 	mergedElapsedShare = 0.72
 	// minSpareCoreCount has one core for a further loop, and one for the other threads.
 	minSpareCoreCount = 2
+	// Without a spare core, a further loop starts only after the others have needed it for crowdedStartDelay.
+	// The backlog of a garbage collection ends sooner, and the further loop would slow all others.
+	crowdedStartDelay time.Duration = 2 * time.Second
 	// starvationMemory is how long a loop stays that was added because the others got too little CPU time.
 	starvationMemory time.Duration = 30 * time.Second
 )
@@ -35,17 +38,29 @@ type loopDemand struct {
 type loopCountPolicy struct {
 	// starvationTime is when the loops last saturated below crowdedMaxBusyShare, as beside other programs.
 	starvationTime time.Time
+	// shortageStart is the time since which every interval has needed a further loop, or zero.
+	shortageStart time.Time
 }
 
 // chooseActiveCount returns the next count of active loops.
 func (p *loopCountPolicy) chooseActiveCount(activeCount int, demand loopDemand) int {
 	busyShare := demand.busyLoopCount / float64(activeCount)
 	isBusy := busyShare > maxBusyShare || demand.elapsedLoopCount/float64(activeCount) > maxElapsedShare
+	isStarved := busyShare > maxBusyShare && busyShare <= crowdedMaxBusyShare && demand.isSaturated
+	hasShortage := isStarved || busyShare > crowdedMaxBusyShare
+	if !hasShortage {
+		p.shortageStart = time.Time{}
+	} else if p.shortageStart.IsZero() {
+		p.shortageStart = demand.now
+	}
 	switch {
-	case busyShare > crowdedMaxBusyShare || (isBusy && demand.countSpareCores() >= minSpareCoreCount):
+	case isBusy && demand.countSpareCores() >= minSpareCoreCount:
 		return activeCount + 1
-	case busyShare > maxBusyShare && demand.isSaturated:
-		p.starvationTime = demand.now
+	case hasShortage && (demand.countSpareCores() > 0 || demand.now.Sub(p.shortageStart) >= crowdedStartDelay):
+		p.shortageStart = time.Time{}
+		if isStarved {
+			p.starvationTime = demand.now
+		}
 		return activeCount + 1
 	case activeCount > 1 && !demand.isSaturated && p.canServeDemand(activeCount-1, demand):
 		return activeCount - 1

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,11 +33,26 @@ func TestSaturatedLoopWithoutASpareCoreGetsAnotherForAWhile(t *testing.T) {
 	demand := loopDemand{now: time.Now(), busyLoopCount: 0.7, countSpareCores: func() int { return 0 }}
 	laminatest.RequireEqual(t, "the count without a queue", policy.chooseActiveCount(1, demand), 1)
 	demand.isSaturated = true
-	laminatest.RequireEqual(t, "the count with a queue", policy.chooseActiveCount(1, demand), 2)
+	laminatest.RequireEqual(t, "the count at the start of a queue", policy.chooseActiveCount(1, demand), 1)
+	demand.now = demand.now.Add(crowdedStartDelay)
+	laminatest.RequireEqual(t, "the count with a lasting queue", policy.chooseActiveCount(1, demand), 2)
 	demand.isSaturated, demand.now = false, demand.now.Add(starvationMemory/2)
 	laminatest.RequireEqual(t, "the count just after the queue", policy.chooseActiveCount(2, demand), 2)
 	demand.now = demand.now.Add(starvationMemory)
 	laminatest.RequireEqual(t, "the count long after the queue", policy.chooseActiveCount(2, demand), 1)
+}
+
+func TestShortBacklogsStartALoopOnlyOnASpareCore(t *testing.T) {
+	for spareCoreCount, expectedCount := range []int{2, 3} {
+		var policy loopCountPolicy
+		demand := loopDemand{now: time.Now(), busyLoopCount: 1.7, countSpareCores: func() int { return spareCoreCount }}
+		maxCount := 0
+		for interval := range 100 {
+			demand.isSaturated, demand.now = interval%5 > 0, demand.now.Add(crowdedStartDelay/5)
+			maxCount = max(maxCount, policy.chooseActiveCount(2, demand))
+		}
+		laminatest.RequireEqual(t, fmt.Sprintf("the count with %d spare cores", spareCoreCount), maxCount, expectedCount)
+	}
 }
 
 // The loops compute for half of their busy time, and 3 cores of CPU time would serve the load.

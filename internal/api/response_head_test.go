@@ -22,7 +22,7 @@ func TestResponseHeadIsSentInOneWrite(t *testing.T) {
 	}
 	tlsConfig := writeCertificate(t, config).Transport.(*http.Transport).TLSClientConfig
 	server := startServer(t, config)
-	for name, extraHeader := range map[string]string{"plain request": "", "library request": "Cookie: a=b\r\n"} {
+	for name, extraHeader := range map[string]string{"fast-path request": "", "fallback request": "Cookie: a=b\r\n"} {
 		connection, err := tls.Dial("tcp", server.address, tlsConfig)
 		requireSuccess(t, err)
 		defer connection.Close()

@@ -16,13 +16,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/load"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -104,7 +105,7 @@ func (l *historyLoader) findTable(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			plan, err := catalog.ReadValue[historyPlan](ctx, transaction, keys.HistoryLoad(table.ID))
+			plan, err := metadata.ReadValue[historyPlan](ctx, transaction, keys.HistoryLoad(table.ID))
 			if plan != nil && *plan == l.plan {
 				l.table = table
 			}
@@ -159,7 +160,7 @@ func (l *historyLoader) prepareTable(ctx context.Context) error {
 			return cmp.Or(err, catalog.ErrTableNotFound)
 		}
 		current.IsCreating = true
-		return errors.Join(catalog.Write(transaction, current), catalog.WriteValue(transaction, keys.HistoryLoad(table.ID), l.plan))
+		return errors.Join(catalog.Write(transaction, current), metadata.WriteValue(transaction, keys.HistoryLoad(table.ID), l.plan))
 	})
 }
 
@@ -236,6 +237,7 @@ func (l *historyLoader) writeShare(ctx context.Context, space, share int) error 
 func (l *historyLoader) writePart(ctx context.Context, space *keySpace, numbers iter.Seq[int64]) error {
 	encoder, writer := l.data.newHistoryEncoder(l.table), load.NewWriter(ctx, l.store, l.table)
 	defer writer.Close()
+	writer.UsesLargeFiles = true
 	for number := range numbers {
 		row := encoder.encodeRow(space, number)
 		if err := writer.AddRow(row.Key, row.Value); err != nil {

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // One iterator gives one page per round trip, which a hot item can exceed. A consumer with a

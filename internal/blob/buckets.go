@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 )
 
 // Buckets maps the S3Bucket of an export or import call to a Location. Callers

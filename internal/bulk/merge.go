@@ -9,12 +9,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const (
@@ -38,8 +38,8 @@ func NewMerger(store kv.Store, logger *slog.Logger) *Merger {
 	m := &Merger{store: store, limits: defaultLimits}
 	m.Pool = jobs.NewPool(jobs.Config[mergeJob]{
 		Store: store, Prefix: keys.MergeJobPrefix(), Concurrency: jobsPerNode, Logger: logger.With("job", "merge"), Work: m.runJob,
-		Fail: func(ctx context.Context, claim *jobs.Claim[mergeJob], cause error) error {
-			return finishJob(ctx, claim, mergeResult{Failure: cause.Error()})
+		Fail: func(ctx context.Context, lease *jobs.Lease[mergeJob], cause error) error {
+			return finishJob(ctx, lease, mergeResult{Failure: cause.Error()})
 		},
 	})
 	return m
@@ -98,7 +98,7 @@ func (s Sort) readResults(ctx context.Context) (current level, total mergeResult
 	err = jobs.RunTransaction(ctx, s.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
 		current, err = s.readLevel(ctx, transaction)
 		if err == nil {
-			results, err = catalog.ReadValues[mergeResult](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.MergeResultPrefix(s.TableID, current.Number))})
+			results, err = metadata.ReadValues[mergeResult](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.MergeResultPrefix(s.TableID, current.Number))})
 		}
 		return err
 	})
@@ -149,7 +149,7 @@ func (m *Merger) startLevel(ctx context.Context, sort Sort, next level) error {
 		if next.Number > 1 {
 			transaction.Write(kv.ClearRange(kv.PrefixRange(keys.RunBlockPrefix(sort.TableID, next.Number-2))))
 		}
-		return errors.Join(err, catalog.WriteValue(transaction, keys.SortLevel(sort.TableID), next))
+		return errors.Join(err, metadata.WriteValue(transaction, keys.SortLevel(sort.TableID), next))
 	})
 }
 
@@ -172,19 +172,19 @@ func (s Sort) readSample(ctx context.Context) (sampledKeys [][]byte, err error) 
 	return sampledKeys, err
 }
 
-func (m *Merger) runJob(ctx context.Context, claim *jobs.Claim[mergeJob]) error {
-	result, err := m.mergeRange(ctx, claim)
+func (m *Merger) runJob(ctx context.Context, lease *jobs.Lease[mergeJob]) error {
+	result, err := m.mergeRange(ctx, lease)
 	if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
 		result.DuplicateKey = duplicate.Key
 	} else if err != nil {
 		return err
 	}
-	return finishJob(ctx, claim, result)
+	return finishJob(ctx, lease, result)
 }
 
-func finishJob(ctx context.Context, claim *jobs.Claim[mergeJob], result mergeResult) error {
-	key := keys.AppendOrdinals(keys.MergeResultPrefix(claim.State.TableID, claim.State.Level), claim.State.Ordinal)
-	return claim.Finish(ctx, func(transaction *kv.Transaction) error { return catalog.WriteValue(transaction, key, result) })
+func finishJob(ctx context.Context, lease *jobs.Lease[mergeJob], result mergeResult) error {
+	key := keys.AppendOrdinals(keys.MergeResultPrefix(lease.State.TableID, lease.State.Level), lease.State.Ordinal)
+	return lease.Finish(ctx, func(transaction *kv.Transaction) error { return metadata.WriteValue(transaction, key, result) })
 }
 
 // rowWriter is a *Writer or a *runWriter.
@@ -196,8 +196,8 @@ type rowWriter interface {
 
 // mergeRange does the rest of a job. Its checkpoints depend only on the rows, so every
 // attempt ends its blocks at the same keys.
-func (m *Merger) mergeRange(ctx context.Context, claim *jobs.Claim[mergeJob]) (mergeResult, error) {
-	job, sort := claim.State, Sort{m.store, claim.State.TableID}
+func (m *Merger) mergeRange(ctx context.Context, lease *jobs.Lease[mergeJob]) (mergeResult, error) {
+	job, sort := lease.State, Sort{m.store, lease.State.TableID}
 	runs, err := jobs.ListResults[run](ctx, m.store, keys.RunListPrefix(job.TableID, job.Level-1))
 	if err != nil {
 		return job.Done, err
@@ -220,7 +220,7 @@ func (m *Merger) mergeRange(ctx context.Context, claim *jobs.Claim[mergeJob]) (m
 		if !isRepeated && unsavedByteCount >= m.limits.runBytes {
 			job.Remaining.Begin, unsavedByteCount, err = key, 0, writer.Flush()
 			if err == nil {
-				err = claim.Save(ctx, job, nil)
+				err = lease.Save(ctx, job, nil)
 			}
 		}
 		job.Done.InputRowCount++

@@ -10,7 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // limits holds the sizes of a sort, which tests make small.
@@ -56,7 +56,7 @@ type run struct {
 // StartSort begins the sort of a table's rows, in place of any earlier one.
 func StartSort(transaction *kv.Transaction, tableID uint32) error {
 	ClearSort(transaction, tableID)
-	return catalog.WriteValue(transaction, keys.SortLevel(tableID), level{})
+	return metadata.WriteValue(transaction, keys.SortLevel(tableID), level{})
 }
 
 // ClearSort deletes the runs and jobs of a table's sort, and aborts its writes.
@@ -68,13 +68,13 @@ func ClearSort(transaction *kv.Transaction, tableID uint32) {
 
 // HasSort reports whether a table's sort has started and was not cleared.
 func HasSort(ctx context.Context, transaction *kv.Transaction, tableID uint32) (bool, error) {
-	current, err := catalog.ReadValue[level](ctx, transaction, keys.SortLevel(tableID))
+	current, err := metadata.ReadValue[level](ctx, transaction, keys.SortLevel(tableID))
 	return current != nil, err
 }
 
 // readLevel returns jobs.ErrLeaseLost if s was cleared.
 func (s Sort) readLevel(ctx context.Context, transaction *kv.Transaction) (level, error) {
-	current, err := catalog.ReadValue[level](ctx, transaction, keys.SortLevel(s.TableID))
+	current, err := metadata.ReadValue[level](ctx, transaction, keys.SortLevel(s.TableID))
 	if current == nil {
 		return level{}, cmp.Or(err, jobs.ErrLeaseLost)
 	}
@@ -97,7 +97,7 @@ func (s Sort) getRunPrefix(levelNumber uint8, runID uint64) []byte {
 }
 
 func (s Sort) listRun(transaction *kv.Transaction, levelNumber uint8, listed run) error {
-	return catalog.WriteValue(transaction, binary.BigEndian.AppendUint64(keys.RunListPrefix(s.TableID, levelNumber), listed.ID), listed)
+	return metadata.WriteValue(transaction, binary.BigEndian.AppendUint64(keys.RunListPrefix(s.TableID, levelNumber), listed.ID), listed)
 }
 
 // Sorter adds one job's rows to a Sort. It is not safe for concurrent use.

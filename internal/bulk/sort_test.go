@@ -15,13 +15,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const testTableID = 7
@@ -177,7 +177,7 @@ func TestWriterIngestsFilesThatSpanOneOwner(t *testing.T) {
 		"chunks":  {keys.ChunkPrefix(128), keys.ChunkPrefix(256), keys.ChunkPrefix(384)},
 	} {
 		model := kvtest.NewCapableModel()
-		commit(t, model, func(transaction *kv.Transaction) error { return catalog.WriteValue(transaction, prefixes.between, 0) })
+		commit(t, model, func(transaction *kv.Transaction) error { return metadata.WriteValue(transaction, prefixes.between, 0) })
 		store := kvtest.NewFaultStore(model)
 		var fileCount atomic.Int32
 		store.SetCommitHook(func(_ context.Context, request *kv.CommitRequest) kvtest.Fault {

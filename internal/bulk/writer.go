@@ -25,6 +25,9 @@ type Fence func(context.Context, *kv.Transaction) error
 // Writer writes rows in concurrent transactions, at background priority, and yields to the
 // node's calls. It is not safe for concurrent use.
 type Writer struct {
+	// UsesLargeFiles suits a cluster with no other traffic (see kv.FileBuilder). It must be set before the first row.
+	UsesLargeFiles bool
+
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	store      kv.Store
@@ -94,6 +97,9 @@ func (w *Writer) addBatchRow(key, value []byte, isSorted bool) {
 	}
 	if w.builder == nil {
 		w.builder = ingester.NewFileBuilder()
+		if w.UsesLargeFiles {
+			w.builder.UseLargeFiles()
+		}
 	}
 	for _, batched := range w.batch {
 		w.addFileRow(batched.Key, batched.Value)

@@ -3,7 +3,7 @@ package eventloop
 import (
 	"unsafe"
 
-	"github.com/beacon-ledger/lamina/internal/cpucache"
+	"github.com/beacon-ledger/lamina/internal/platform/cpucache"
 )
 
 // A task's stack leaves the cache while it waits, and the processor cannot predict which

@@ -3,8 +3,8 @@ package expr
 import (
 	"strings"
 
+	"github.com/beacon-ledger/lamina/internal/base/parsecache"
 	"github.com/beacon-ledger/lamina/internal/item"
-	"github.com/beacon-ledger/lamina/internal/parsecache"
 )
 
 const maxExpressionBytes = 4096

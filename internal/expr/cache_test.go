@@ -5,8 +5,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/beacon-ledger/lamina/internal/base/parsecache"
 	"github.com/beacon-ledger/lamina/internal/item"
-	"github.com/beacon-ledger/lamina/internal/parsecache"
 )
 
 func TestCacheSeparatesNamesAndValuesAndStaysBounded(t *testing.T) {

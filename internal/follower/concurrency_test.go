@@ -15,10 +15,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // modelPageBytes stands for a page of the target size.
@@ -32,6 +32,8 @@ type liveFeed struct {
 	workerCount                int
 	// Every stallInterval-th page takes 2 s more, unless that is 0.
 	stallInterval int
+	// sinkDelay is the sink's time for each page.
+	sinkDelay time.Duration
 
 	epoch   time.Time
 	workers chan struct{}
@@ -39,6 +41,8 @@ type liveFeed struct {
 	random  *rand.Rand
 	// pageCount and timeoutCount count the calls that read an interval.
 	pageCount, timeoutCount int
+	// maxUndeliveredCount is the most pages that were requested, but not yet accepted by the sink.
+	maxUndeliveredCount int
 }
 
 func (f *liveFeed) getVersion() kv.Version { return kv.Version(time.Since(f.epoch).Microseconds()) }
@@ -104,9 +108,15 @@ func (f *liveFeed) measureLags(t *testing.T, backlog, duration time.Duration) []
 		second := min(int(time.Since(startTime)/time.Second), len(lags)-1)
 		lags[second] = max(lags[second], time.Duration(f.getVersion()-delivered)*time.Microsecond)
 	}
+	deliveredCount := 0
 	first, err := client.resolveStart(ctx, formatCursor(0))
 	if err == nil {
 		err = client.followFrom(ctx, first, nil, DefaultParallelism, func(batch Batch) error {
+			time.Sleep(time.Duration(len(batch.Transactions)) * f.sinkDelay)
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.maxUndeliveredCount = max(f.maxUndeliveredCount, f.pageCount-deliveredCount)
+			deliveredCount += len(batch.Transactions)
 			recordLag()
 			cursor, _ := stream.ParseFeedCursor(batch.Cursor)
 			delivered = cursor.Position.GetVersion()
@@ -154,6 +164,32 @@ func TestFeedOfAnOverloadedClusterSendsFewCalls(t *testing.T) {
 		if lag := slices.Max(lags[35:]); lag > 500*time.Millisecond || feed.timeoutCount > 0 {
 			t.Errorf("the simulated lag after 35 s reaches %v with %d timeouts, expected at most 500 ms and none",
 				lag, feed.timeoutCount)
+		}
+	})
+}
+
+func TestFeedReadsFewPagesAheadOfASlowSink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &liveFeed{
+			pagesPerSecond: 50, medianLatency: 40 * time.Millisecond, workerCount: 1000, sinkDelay: 8 * time.Millisecond,
+		}
+		lags := feed.measureLags(t, 15*time.Second, 14*time.Second)
+		// The sink has a batch, and the scheduler a window. The second batch allows for hedges and partial pages.
+		maxCount := 2*int(maxBatchPages) + DefaultParallelism + maxReadAheadCount
+		t.Logf("up to %d undelivered pages", feed.maxUndeliveredCount)
+		if lag := slices.Max(lags[12:]); lag > time.Second || feed.maxUndeliveredCount > maxCount {
+			t.Errorf("the simulated lag after 12 s is %v with up to %d undelivered pages, expected at most 1 s and %d",
+				lag, feed.maxUndeliveredCount, maxCount)
+		}
+	})
+}
+
+func TestRareStalledPageIsHedgedEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &liveFeed{pagesPerSecond: 100, medianLatency: 50 * time.Millisecond, workerCount: 1000, stallInterval: 200}
+		lags := feed.measureLags(t, 0, 10*time.Second)
+		if lag := slices.Max(lags[3:]); lag > 700*time.Millisecond {
+			t.Errorf("the simulated lag after 3 s reaches %v, expected at most 700 ms", lag)
 		}
 	})
 }

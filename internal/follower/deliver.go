@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -38,6 +38,9 @@ type Sink interface {
 	Acquire(ctx context.Context) (string, error)
 	// WriteBatch continues the feed. The first batch after Acquire is empty, and has the start's cursor.
 	WriteBatch(ctx context.Context, batch Batch) error
+	// GetPendingCursor returns the cursor that the batches must reach before the sink delivers the
+	// transactions that it holds back, or "" if it holds none.
+	GetPendingCursor() string
 	// Close is for the caller of Deliver. It saves the last batch's cursor, even if no transaction precedes it.
 	Close() error
 }
@@ -128,11 +131,22 @@ func (d *delivery) acquireAndFollow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	first, err := d.client.resolveStart(ctx, d.chooseCursor(saved, d.start))
+	if err := d.writeBatches(ctx, d.chooseCursor(saved, d.start), d.until); err != nil {
+		return err
+	}
+	if pending, isPending := stream.ParseFeedCursor(d.sink.GetPendingCursor()); isPending {
+		d.config.Logger.Info("continuing beyond --until to the end of an interrupted request", "cursor", pending)
+		return d.writeBatches(ctx, *d.cursor.Load(), &pending.Position)
+	}
+	return nil
+}
+
+func (d *delivery) writeBatches(ctx context.Context, from string, until *stream.Position) error {
+	first, err := d.client.resolveStart(ctx, from)
 	if err != nil {
 		return err
 	}
-	return d.client.followFrom(ctx, first, d.until, d.config.Parallelism, func(batch Batch) error {
+	return d.client.followFrom(ctx, first, until, d.config.Parallelism, func(batch Batch) error {
 		err := d.sink.WriteBatch(ctx, batch)
 		if err == nil && batch.Cursor != *d.cursor.Load() {
 			d.cursor.Store(&batch.Cursor)

@@ -51,6 +51,8 @@ func (s *memorySink) WriteBatch(ctx context.Context, batch follower.Batch) error
 	return nil
 }
 
+func (s *memorySink) GetPendingCursor() string { return "" }
+
 func (s *memorySink) Close() error { return nil }
 
 func TestSinkThatIsDownCostsOnlyLagWhichTheStatusAndTheMetricShow(t *testing.T) {

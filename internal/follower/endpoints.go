@@ -51,7 +51,9 @@ func (e *RefusalError) Unwrap() error { return e.Cause }
 
 const (
 	// After hedgeDelay without an answer, a call is also sent to another endpoint, unless other calls are as slow.
-	hedgeDelay         time.Duration = time.Second
+	hedgeDelay time.Duration = time.Second
+	// A few calls are hedged from minHedgeDelay on, since the feed waits for its slowest page.
+	minHedgeDelay      time.Duration = 200 * time.Millisecond
 	attemptTimeout     time.Duration = 30 * time.Second
 	maxPendingAttempts int           = 3
 	hedgesPerPage      float64       = 0.05
@@ -154,7 +156,7 @@ func (c *Client) sendCall(ctx context.Context, operation string, input any) atte
 			c.attempts.Go(func() { results <- c.sendAttempt(ctx, operation, body) })
 			pendingCount++
 			if pendingCount < maxPendingAttempts {
-				nextAttempt.Reset(hedgeDelay)
+				nextAttempt.Reset(minHedgeDelay)
 			}
 		case result := <-results:
 			if result.err == nil || IsRefusal(result.err) {
@@ -226,12 +228,12 @@ func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte)
 func (c *Client) reserveHedge(startTime time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	remaining := time.Until(startTime.Add(3 * c.recentLatency))
+	remaining := time.Until(startTime.Add(max(3*c.recentLatency, hedgeDelay)))
 	if remaining > 0 && c.hedgeCredit >= 1 && time.Since(startTime) > 3*c.meanLatency {
 		c.hedgeCredit--
 		return 0
 	}
-	return min(remaining, hedgeDelay/4)
+	return min(remaining, minHedgeDelay/4)
 }
 
 // acquireEndpoint takes turns among equal endpoints, so that a call tries all of them while all are avoided.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
@@ -180,6 +180,9 @@ func (s *LineSink) ReadCursor(context.Context) (string, error) { return s.cursor
 
 // Acquire is ReadCursor, since OpenLineSink has taken the lock.
 func (s *LineSink) Acquire(ctx context.Context) (string, error) { return s.ReadCursor(ctx) }
+
+// GetPendingCursor returns "", since WriteBatch holds nothing back.
+func (s *LineSink) GetPendingCursor() string { return "" }
 
 // WriteBatch writes the batch's lines, and saves its cursor if the last save is old enough. No error is retried.
 func (s *LineSink) WriteBatch(ctx context.Context, batch Batch) error {

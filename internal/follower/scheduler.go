@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -19,8 +19,13 @@ const (
 	// A call may start up to windowFactor times the concurrency limit ahead of the oldest unsent page.
 	// The slowest call in a hundred takes about three times the mean.
 	windowFactor int = 4
-	// A sink that pays for each batch gets all ready pages at once, up to maxBatchBytes.
-	maxBatchBytes int = 64 << 20
+	// A sink that pays for each batch gets all ready pages at once, up to the bytes of maxBatchPages full ones.
+	maxBatchPages float64 = 36
+	// The concurrency limit does not rise while maxReadyPageCount pages wait for the sink. Reading
+	// far ahead of a slow sink only takes memory, and delays the sink's own calls.
+	maxReadyPageCount int = 8
+	// Fewer pages than maxReadAheadCount would leave a busy sink idle while a later page stalls.
+	maxReadAheadCount int = 144
 	// minSpan versions take about half a millisecond. No interval is divided before the first full page.
 	minSpan float64 = 500
 	maxSpan float64 = 1 << 50
@@ -111,9 +116,9 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- []*page) error {
 	}
 }
 
-// listReadyPages returns the pages that continue the feed, up to maxBatchBytes, or the error that precedes them.
+// listReadyPages returns the pages that continue the feed, up to one batch, or the error that precedes them.
 func (s *scheduler) listReadyPages() (ready []*page, err error) {
-	cursor, byteCount := s.sent, 0
+	cursor, byteCount, maxBatchBytes := s.sent, 0, int(maxBatchPages*s.nodes.targetPageBytes)
 	for _, next := range s.intervals {
 		if next.result == nil || byteCount >= maxBatchBytes || (next.result.err != nil && len(ready) > 0) {
 			break
@@ -197,7 +202,7 @@ func (s *scheduler) getWindow() int {
 	if len(s.intervals) > 0 && s.intervals[0].result == nil {
 		return windowFactor * s.limit.maximum
 	}
-	return windowFactor * s.limit.current
+	return min(windowFactor*s.limit.current, s.limit.current+maxReadAheadCount)
 }
 
 func (s *scheduler) countRunningCalls() (count int) {
@@ -260,7 +265,7 @@ func (s *scheduler) completeInterval(done completion) {
 // isLimitedByConcurrency reports whether all allowed calls run, their pages are large, and the sink takes them.
 func (s *scheduler) isLimitedByConcurrency(received *page) bool {
 	readyCount := slices.IndexFunc(s.intervals, func(listed *interval) bool { return listed.result == nil })
-	return s.countRunningCalls() >= s.limit.current && readyCount < s.limit.current &&
+	return s.countRunningCalls() >= s.limit.current && readyCount < min(s.limit.current, maxReadyPageCount) &&
 		float64(received.body.Len()) > s.nodes.targetPageBytes/2
 }
 

@@ -16,10 +16,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const callLatency time.Duration = 20 * time.Millisecond

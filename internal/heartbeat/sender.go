@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 	writtenLoadCount int = int(loadLifetime/checkInterval) + 1
 )
 
-// Sender writes the heartbeats of one process. It is not safe for concurrent use.
+// Sender writes the heartbeats of one process. Only ListProblems is safe for concurrent use.
 type Sender struct {
 	store kv.Store
 	self  Node
@@ -38,6 +38,7 @@ type Sender struct {
 	writtenLoads []writtenLoad
 	// interval is the time until the next heartbeat, unless the node has new load.
 	interval time.Duration
+	gaps     auditGaps
 }
 
 type writtenLoad struct {
@@ -69,6 +70,7 @@ func (s *Sender) Run(ctx context.Context, source LoadSource, logger *slog.Logger
 		sendContext, cancel := context.WithTimeout(ctx, kv.TransactionLifetime)
 		peerLoad, err := s.SendHeartbeat(sendContext, own)
 		cancel()
+		s.gaps.logGaps(ctx, logger)
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("periodic task failed", "task", "send heartbeat", "error", err)
 		}
@@ -117,9 +119,11 @@ func (s *Sender) attemptHeartbeat(ctx context.Context, own Load) (peerLoad Load,
 			return peerLoad, err
 		}
 		s.setPeers(scan.peers)
+		s.gaps.recordPredecessor(scan.own)
 		s.nodesHash, peerLoad = scan.nodesHash, scan.peerLoad
 		if mustSummarize || stored.NodesHash != s.nodesHash {
 			commit.Mutations = s.buildSummaryMutations(at, &scan, own)
+			s.gaps.unlogged = append(s.gaps.unlogged, scan.expiredNodes...)
 		}
 	} else {
 		peerLoad = stored.Load

@@ -60,6 +60,10 @@ type scanResult struct {
 	nodesHash uint64
 	// expiredKeys are those of heartbeats that no one needs any more.
 	expiredKeys [][]byte
+	// expiredNodes are the nodes with an address among those.
+	expiredNodes []Heartbeat
+	// own is the heartbeat under this node's key, or nil.
+	own *Heartbeat
 }
 
 // scanHeartbeats reads every heartbeat, and counts self as live whatever is stored under ownKey.
@@ -76,14 +80,21 @@ func scanHeartbeats(
 	}
 	scan.nodesHash = hashNode(self, true)
 	for _, row := range append(results[0].Rows, results[1].Rows...) {
-		if bytes.Equal(row.Key, ownKey) || bytes.Equal(row.Key, keys.LoadSummary()) {
+		if bytes.Equal(row.Key, keys.LoadSummary()) {
 			continue
 		}
 		heartbeat, ok := decodeHeartbeat(row.Value, at.StoreTime)
+		if bytes.Equal(row.Key, ownKey) {
+			scan.own = new(heartbeat)
+			continue
+		}
 		address, hasAddress := bytes.CutPrefix(row.Key, prefix)
 		switch {
 		case (ok && heartbeat.Age > retention) || (!hasAddress && (!ok || !heartbeat.IsLive())):
 			scan.expiredKeys = append(scan.expiredKeys, row.Key)
+			if hasAddress {
+				scan.expiredNodes = append(scan.expiredNodes, heartbeat)
+			}
 		case ok && hasAddress:
 			node := Node{heartbeat.Identity, string(address)}
 			scan.nodesHash += hashNode(node, heartbeat.IsLive())

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 )
 
 // The bytes are stored, so a change here is a change of the disk format.

@@ -3,7 +3,7 @@ package item
 import (
 	"encoding/binary"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 )
 
 // A difference is a list of edits in name order, ended by a zero byte. An edit

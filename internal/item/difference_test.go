@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 )
 
 func TestDifferenceRoundTrip(t *testing.T) {

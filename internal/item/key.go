@@ -3,7 +3,7 @@ package item
 import (
 	"bytes"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 )
 
 // In a key, S and B write 0x00 as 0x01 0x01 and 0x01 as 0x01 0x02, and end with

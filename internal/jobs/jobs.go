@@ -17,9 +17,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const (
@@ -34,11 +34,11 @@ var ErrLeaseLost = errors.New("jobs: the lease is lost")
 // row is the stored form of a job.
 type row[State any] struct {
 	State State
-	// Owner is a random id of the claim, which lasts until the store time LeaseEnd.
+	// Owner is a random id of the lease, which lasts until the store time LeaseEnd.
 	Owner    uint64        `json:",omitempty"`
 	LeaseEnd time.Duration `json:",omitempty"`
 	// UnreleasedOwners has the former owners, since the last progress, that have not released
-	// their claims. A node that lives releases even a lease that it has lost, so theirs crashed.
+	// their leases. A node that lives releases even a lease that it has lost, so theirs crashed.
 	UnreleasedOwners []uint64 `json:",omitempty"`
 	// FailingSince is the store time of the first failure since the last progress, or 0.
 	FailingSince time.Duration `json:",omitempty"`
@@ -61,17 +61,17 @@ func (r *row[State]) UnmarshalJSON(encoded []byte) error {
 // Add queues a job under key, which must start with the prefix of a Pool[State].
 // Clearing the key cancels the job.
 func Add[State any](transaction *kv.Transaction, key []byte, state State) error {
-	return catalog.WriteValue(transaction, key, row[State]{State: state})
+	return metadata.WriteValue(transaction, key, row[State]{State: state})
 }
 
 // AddDelayed is Add for a job that no node claims before delay has passed in store time.
 func AddDelayed[State any](transaction *kv.Transaction, key []byte, state State, delay time.Duration) error {
-	return catalog.WriteValue(transaction, key, row[State]{State: state, LeaseEnd: transaction.At.StoreTime + delay})
+	return metadata.WriteValue(transaction, key, row[State]{State: state, LeaseEnd: transaction.At.StoreTime + delay})
 }
 
 // Read returns the state of the job under key, or nil, and the store time at which its last lease ends.
 func Read[State any](ctx context.Context, transaction *kv.Transaction, key []byte) (state *State, leaseEnd time.Duration, err error) {
-	stored, err := catalog.ReadValue[row[State]](ctx, transaction, key)
+	stored, err := metadata.ReadValue[row[State]](ctx, transaction, key)
 	if stored == nil {
 		return nil, 0, err
 	}
@@ -80,7 +80,7 @@ func Read[State any](ctx context.Context, transaction *kv.Transaction, key []byt
 
 // List returns the states of the jobs whose keys start with prefix, in key order.
 func List[State any](ctx context.Context, transaction *kv.Transaction, prefix []byte) ([]State, error) {
-	rows, err := catalog.ReadValues[row[State]](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(prefix)})
+	rows, err := metadata.ReadValues[row[State]](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(prefix)})
 	states := make([]State, len(rows))
 	for i, stored := range rows {
 		states[i] = stored.State
@@ -94,8 +94,8 @@ func IsAnyQueued(ctx context.Context, transaction *kv.Transaction, prefix []byte
 	return len(result.Rows) > 0, err
 }
 
-// Claim is a job whose lease this node took. One goroutine uses it.
-type Claim[State any] struct {
+// Lease is this node's ownership of a job. One goroutine uses it.
+type Lease[State any] struct {
 	Key []byte
 	// State is the last one saved.
 	State State
@@ -106,14 +106,14 @@ type Claim[State any] struct {
 	leaseDuration time.Duration
 }
 
-// update lets change modify the stored row, if c still owns it.
-func (c *Claim[State]) update(ctx context.Context, change func(*kv.Transaction, *row[State]) error) error {
-	return RunTransaction(ctx, c.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
-		stored, err := catalog.ReadValue[row[State]](ctx, transaction, c.Key)
+// update lets change modify the stored row, if l still owns it.
+func (l *Lease[State]) update(ctx context.Context, change func(*kv.Transaction, *row[State]) error) error {
+	return RunTransaction(ctx, l.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		stored, err := metadata.ReadValue[row[State]](ctx, transaction, l.Key)
 		if err != nil {
 			return err
 		}
-		if stored == nil || stored.Owner != c.owner {
+		if stored == nil || stored.Owner != l.owner {
 			return ErrLeaseLost
 		}
 		return change(transaction, stored)
@@ -122,8 +122,8 @@ func (c *Claim[State]) update(ctx context.Context, change func(*kv.Transaction, 
 
 // Save stores state, atomically with the writes of body, which may be nil or run
 // several times. After an error the job must return, since the outcome may be unknown.
-func (c *Claim[State]) Save(ctx context.Context, state State, body func(*kv.Transaction) error) error {
-	return c.Change(ctx, func(transaction *kv.Transaction, stored *State) error {
+func (l *Lease[State]) Save(ctx context.Context, state State, body func(*kv.Transaction) error) error {
+	return l.Change(ctx, func(transaction *kv.Transaction, stored *State) error {
 		*stored = state
 		if body == nil {
 			return nil
@@ -133,55 +133,55 @@ func (c *Claim[State]) Save(ctx context.Context, state State, body func(*kv.Tran
 }
 
 // Change is Save for a body that derives the new state from a private copy of the stored one.
-func (c *Claim[State]) Change(ctx context.Context, body func(*kv.Transaction, *State) error) error {
+func (l *Lease[State]) Change(ctx context.Context, body func(*kv.Transaction, *State) error) error {
 	var changed State
-	err := c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+	err := l.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
 		if err := body(transaction, &stored.State); err != nil {
 			return err
 		}
 		changed, stored.UnreleasedOwners, stored.FailingSince = stored.State, nil, 0
-		return catalog.WriteValue(transaction, c.Key, stored)
+		return metadata.WriteValue(transaction, l.Key, stored)
 	})
 	if err == nil {
-		c.State, c.IsFailing = changed, false
+		l.State, l.IsFailing = changed, false
 	}
 	return err
 }
 
 // CheckExists adds the job to transaction's read set, and fails if it is finished or
 // cancelled. It is safe for concurrent use.
-func (c *Claim[State]) CheckExists(ctx context.Context, transaction *kv.Transaction) error {
-	values, err := transaction.Get(ctx, c.Key)
+func (l *Lease[State]) CheckExists(ctx context.Context, transaction *kv.Transaction) error {
+	values, err := transaction.Get(ctx, l.Key)
 	if err == nil && values[0] == nil {
 		return ErrLeaseLost
 	}
 	return err
 }
 
-// Commit runs body, whose writes commit only if c still owns the job. It saves no progress.
-func (c *Claim[State]) Commit(ctx context.Context, body func(*kv.Transaction) error) error {
-	return c.update(ctx, func(transaction *kv.Transaction, _ *row[State]) error { return body(transaction) })
+// Commit runs body, whose writes commit only if l still owns the job. It saves no progress.
+func (l *Lease[State]) Commit(ctx context.Context, body func(*kv.Transaction) error) error {
+	return l.update(ctx, func(transaction *kv.Transaction, _ *row[State]) error { return body(transaction) })
 }
 
-// Confirm fails unless c still owns the job. The rows that only an owner deletes were then intact until now.
-func (c *Claim[State]) Confirm(ctx context.Context) error {
-	return c.Commit(ctx, func(*kv.Transaction) error { return nil })
+// Confirm fails unless l still owns the job. The rows that only an owner deletes were then intact until now.
+func (l *Lease[State]) Confirm(ctx context.Context) error {
+	return l.Commit(ctx, func(*kv.Transaction) error { return nil })
 }
 
 // Finish deletes the job, atomically with the writes of body, which may run several times.
-func (c *Claim[State]) Finish(ctx context.Context, body func(*kv.Transaction) error) error {
-	return c.update(ctx, func(transaction *kv.Transaction, _ *row[State]) error {
-		transaction.Write(kv.Clear(c.Key))
+func (l *Lease[State]) Finish(ctx context.Context, body func(*kv.Transaction) error) error {
+	return l.update(ctx, func(transaction *kv.Transaction, _ *row[State]) error {
+		transaction.Write(kv.Clear(l.Key))
 		return body(transaction)
 	})
 }
 
 // renewLease returns when ctx ends or the lease is lost. It retries other failures.
-func (c *Claim[State]) renewLease(ctx context.Context) {
-	for wait.Sleep(ctx, c.leaseDuration/renewalsPerLease) {
-		err := c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
-			stored.LeaseEnd = transaction.At.StoreTime + c.leaseDuration
-			return catalog.WriteValue(transaction, c.Key, stored)
+func (l *Lease[State]) renewLease(ctx context.Context) {
+	for wait.Sleep(ctx, l.leaseDuration/renewalsPerLease) {
+		err := l.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+			stored.LeaseEnd = transaction.At.StoreTime + l.leaseDuration
+			return metadata.WriteValue(transaction, l.Key, stored)
 		})
 		if errors.Is(err, ErrLeaseLost) {
 			return
@@ -193,8 +193,8 @@ func (c *Claim[State]) renewLease(ctx context.Context) {
 type ProgressReader[State any] func(context.Context, *kv.Transaction, State) (time.Duration, error)
 
 // recordFailure returns the store time for which the job has failed without progress.
-func (c *Claim[State]) recordFailure(ctx context.Context, readProgressTime ProgressReader[State]) (duration time.Duration, err error) {
-	err = c.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
+func (l *Lease[State]) recordFailure(ctx context.Context, readProgressTime ProgressReader[State]) (duration time.Duration, err error) {
+	err = l.update(ctx, func(transaction *kv.Transaction, stored *row[State]) error {
 		if readProgressTime != nil {
 			if progressTime, err := readProgressTime(ctx, transaction, stored.State); err != nil {
 				return err
@@ -204,27 +204,27 @@ func (c *Claim[State]) recordFailure(ctx context.Context, readProgressTime Progr
 		}
 		stored.FailingSince = cmp.Or(stored.FailingSince, transaction.At.StoreTime)
 		duration = transaction.At.StoreTime - stored.FailingSince
-		return catalog.WriteValue(transaction, c.Key, stored)
+		return metadata.WriteValue(transaction, l.Key, stored)
 	})
 	return duration, err
 }
 
-// release records that the node has outlived c. If c still owns the job, any node may claim it after delay.
-func (c *Claim[State]) release(ctx context.Context, delay time.Duration) error {
-	return RunTransaction(ctx, c.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
-		stored, err := catalog.ReadValue[row[State]](ctx, transaction, c.Key)
+// release records that the node has outlived l. If l still owns the job, any node may claim it after delay.
+func (l *Lease[State]) release(ctx context.Context, delay time.Duration) error {
+	return RunTransaction(ctx, l.store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
+		stored, err := metadata.ReadValue[row[State]](ctx, transaction, l.Key)
 		if stored == nil {
 			return err
 		}
-		switch index := slices.Index(stored.UnreleasedOwners, c.owner); {
-		case stored.Owner == c.owner:
+		switch index := slices.Index(stored.UnreleasedOwners, l.owner); {
+		case stored.Owner == l.owner:
 			stored.Owner, stored.LeaseEnd = 0, transaction.At.StoreTime+delay
 		case index >= 0:
 			stored.UnreleasedOwners = slices.Delete(stored.UnreleasedOwners, index, index+1)
 		default:
 			return nil
 		}
-		return catalog.WriteValue(transaction, c.Key, stored)
+		return metadata.WriteValue(transaction, l.Key, stored)
 	})
 }
 

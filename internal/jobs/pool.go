@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const (
@@ -46,18 +46,18 @@ type Config[State any] struct {
 	HasPhases bool
 	// Logger reports failures. It should name the kind of job.
 	Logger *slog.Logger
-	// Work runs a job. Unless it calls Claim.Finish, some node runs the job again.
+	// Work runs a job. Unless it calls Lease.Finish, some node runs the job again.
 	// Its context ends when the lease is lost.
-	Work func(context.Context, *Claim[State]) error
+	Work func(context.Context, *Lease[State]) error
 
 	// The remaining fields are optional.
 
 	// LeaseDuration is in store time, so it does not depend on the nodes' clocks.
 	LeaseDuration time.Duration
-	// Fail ends a job with Claim.Finish. It is called if, since the last progress, maxCrashCount
+	// Fail ends a job with Lease.Finish. It is called if, since the last progress, maxCrashCount
 	// owners have crashed, or Work has failed for maxFailureDuration with errors that are not
 	// the store's. Without it a job is retried for ever.
-	Fail func(ctx context.Context, claim *Claim[State], cause error) error
+	Fail func(ctx context.Context, lease *Lease[State], cause error) error
 	// ReadProgressTime lets the progress of related jobs count against maxFailureDuration, since a job may be queued behind them.
 	ReadProgressTime ProgressReader[State]
 	// GetClass divides the jobs into classes, each with its own Concurrency. A poll then reads all jobs.
@@ -164,7 +164,7 @@ func (p *Pool[State]) listAvailableJobs(ctx context.Context, transaction *kv.Tra
 		others = append(others, availableJob{p.config.PermanentKey, p.getClass(*new(State))})
 	}
 	for _, encoded := range slices.Backward(listed.Rows) {
-		switch stored, err := catalog.DecodeValue[row[State]](encoded.Value); {
+		switch stored, err := metadata.DecodeValue[row[State]](encoded.Value); {
 		case err != nil:
 			return nil, keys.LocateError(err, encoded.Key)
 		case stored.LeaseEnd > transaction.At.StoreTime:
@@ -194,15 +194,15 @@ func (p *Pool[State]) claimJobs(ctx context.Context, running *sync.WaitGroup) er
 		if _, isYielded := p.yieldedKeys.Load(string(next.key)); isYielded || !p.hasRoom(next.class) {
 			continue
 		}
-		switch claim, crashCount, err := p.claimJob(pollContext, next.key); {
+		switch lease, crashCount, err := p.claimJob(pollContext, next.key); {
 		case err == nil:
 			p.addRunningCount(next.class, 1)
 			running.Go(func() {
-				err := p.runJob(ctx, claim, crashCount)
+				err := p.runJob(ctx, lease, crashCount)
 				if isStoreTimeout(err) || (err != nil && p.config.YieldsAfterFailure != nil && p.config.YieldsAfterFailure()) {
-					p.yieldedKeys.Store(string(claim.Key), true)
+					p.yieldedKeys.Store(string(lease.Key), true)
 					wait.Sleep(ctx, retryDelay+2*pollInterval)
-					p.yieldedKeys.Delete(string(claim.Key))
+					p.yieldedKeys.Delete(string(lease.Key))
 				}
 				p.addRunningCount(next.class, -1)
 				if err == nil {
@@ -210,7 +210,7 @@ func (p *Pool[State]) claimJobs(ctx context.Context, running *sync.WaitGroup) er
 				}
 			})
 		case errors.Is(err, kv.ErrUnknownOutcome):
-			releaseClaim(ctx, claim, 0)
+			releaseLease(ctx, lease, 0)
 			return err
 		case !errors.Is(err, ErrLeaseLost):
 			return err
@@ -219,10 +219,10 @@ func (p *Pool[State]) claimJobs(ctx context.Context, running *sync.WaitGroup) er
 	return err
 }
 
-func (p *Pool[State]) claimJob(ctx context.Context, key []byte) (claim *Claim[State], crashCount int, err error) {
-	claim = &Claim[State]{Key: key, store: p.config.Store, owner: rand.Uint64(), leaseDuration: p.config.LeaseDuration}
+func (p *Pool[State]) claimJob(ctx context.Context, key []byte) (lease *Lease[State], crashCount int, err error) {
+	lease = &Lease[State]{Key: key, store: p.config.Store, owner: rand.Uint64(), leaseDuration: p.config.LeaseDuration}
 	err = RunTransaction(ctx, p.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
-		stored, err := catalog.ReadValue[row[State]](ctx, transaction, key)
+		stored, err := metadata.ReadValue[row[State]](ctx, transaction, key)
 		if err != nil {
 			return err
 		}
@@ -235,21 +235,21 @@ func (p *Pool[State]) claimJob(ctx context.Context, key []byte) (claim *Claim[St
 		if stored.Owner != 0 && p.config.Fail != nil {
 			stored.UnreleasedOwners = append(stored.UnreleasedOwners, stored.Owner)
 		}
-		claim.State, claim.IsFailing, crashCount = stored.State, stored.FailingSince != 0, len(stored.UnreleasedOwners)
-		stored.Owner, stored.LeaseEnd = claim.owner, transaction.At.StoreTime+p.config.LeaseDuration
-		return catalog.WriteValue(transaction, key, stored)
+		lease.State, lease.IsFailing, crashCount = stored.State, stored.FailingSince != 0, len(stored.UnreleasedOwners)
+		stored.Owner, stored.LeaseEnd = lease.owner, transaction.At.StoreTime+p.config.LeaseDuration
+		return metadata.WriteValue(transaction, key, stored)
 	})
-	return claim, crashCount, err
+	return lease, crashCount, err
 }
 
-func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State], crashCount int) error {
+func (p *Pool[State]) runJob(ctx context.Context, lease *Lease[State], crashCount int) error {
 	workContext, cancel := context.WithCancelCause(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		defer cancel(ErrLeaseLost) // This has no effect if workContext has ended.
-		claim.renewLease(workContext)
+		lease.renewLease(workContext)
 	})
-	err := p.workWithinLimits(workContext, claim, crashCount)
+	err := p.workWithinLimits(workContext, lease, crashCount)
 	p.reportFailure(workContext, err)
 	cancel(nil)
 	renewal.Wait()
@@ -258,24 +258,24 @@ func (p *Pool[State]) runJob(ctx context.Context, claim *Claim[State], crashCoun
 	if err == nil || ctx.Err() != nil {
 		delay = 0
 	}
-	releaseClaim(ctx, claim, delay)
+	releaseLease(ctx, lease, delay)
 	return err
 }
 
 // workWithinLimits calls Config.Work, or Config.Fail once the job has reached a limit.
-func (p *Pool[State]) workWithinLimits(ctx context.Context, claim *Claim[State], crashCount int) error {
+func (p *Pool[State]) workWithinLimits(ctx context.Context, lease *Lease[State], crashCount int) error {
 	if crashCount >= maxCrashCount {
-		return p.config.Fail(ctx, claim, ErrTooManyCrashes)
+		return p.config.Fail(ctx, lease, ErrTooManyCrashes)
 	}
-	cause := p.config.Work(ctx, claim)
+	cause := p.config.Work(ctx, lease)
 	if cause == nil || p.config.Fail == nil || ctx.Err() != nil || IsStoreFailure(cause) {
 		return cause
 	}
-	duration, err := claim.recordFailure(ctx, p.config.ReadProgressTime)
+	duration, err := lease.recordFailure(ctx, p.config.ReadProgressTime)
 	if err != nil || duration < maxFailureDuration {
 		return errors.Join(cause, err)
 	}
-	return p.config.Fail(ctx, claim, cause)
+	return p.config.Fail(ctx, lease, cause)
 }
 
 // IsStoreFailure reports whether err ends when the store has recovered.
@@ -283,15 +283,15 @@ func IsStoreFailure(err error) bool {
 	return kv.IsAborted(err) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrOverloaded) || errors.Is(err, kv.ErrUnknownOutcome)
 }
 
-// releaseClaim retries until ctx ends, since an unreleased claim counts as a crash. It tries once even then.
-func releaseClaim[State any](ctx context.Context, claim *Claim[State], delay time.Duration) {
+// releaseLease retries until ctx ends, since an unreleased lease counts as a crash. It tries once even then.
+func releaseLease[State any](ctx context.Context, lease *Lease[State], delay time.Duration) {
 	for ctx.Err() == nil {
-		if err := claim.release(ctx, delay); ctx.Err() == nil && !IsStoreFailure(err) {
+		if err := lease.release(ctx, delay); ctx.Err() == nil && !IsStoreFailure(err) {
 			return
 		}
 		wait.Sleep(ctx, overloadDelay)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	_ = claim.release(ctx, delay) // Otherwise the lease expires.
+	_ = lease.release(ctx, delay) // Otherwise the lease expires.
 }

@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // Each job counts to stepCount, and adds each step to a total in the same transaction.
@@ -25,25 +25,25 @@ func TestStepsCommitOnceWhileOwnersChange(t *testing.T) {
 			for i := range byte(jobCount) {
 				err = errors.Join(err, jobs.Add(transaction, []byte{'j', i}, 0))
 			}
-			return errors.Join(err, catalog.WriteValue(transaction, totalKey, 0))
+			return errors.Join(err, metadata.WriteValue(transaction, totalKey, 0))
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		work := func(ctx context.Context, claim *jobs.Claim[int]) error {
+		work := func(ctx context.Context, lease *jobs.Lease[int]) error {
 			addStep := func(transaction *kv.Transaction) error {
-				total, err := catalog.ReadValue[int](ctx, transaction, totalKey)
+				total, err := metadata.ReadValue[int](ctx, transaction, totalKey)
 				if err != nil {
 					return err
 				}
-				return catalog.WriteValue(transaction, totalKey, *total+1)
+				return metadata.WriteValue(transaction, totalKey, *total+1)
 			}
-			for wait.Sleep(ctx, time.Second) && claim.State+1 < stepCount {
-				if err := claim.Save(ctx, claim.State+1, addStep); err != nil || claim.State == stepCount/2 {
+			for wait.Sleep(ctx, time.Second) && lease.State+1 < stepCount {
+				if err := lease.Save(ctx, lease.State+1, addStep); err != nil || lease.State == stepCount/2 {
 					return errors.Join(err, errors.New("injected failure"))
 				}
 			}
-			return claim.Finish(ctx, addStep)
+			return lease.Finish(ctx, addStep)
 		}
 		var nodes sync.WaitGroup
 		for _, lifetime := range []time.Duration{2500 * time.Millisecond, 9 * time.Second, 2 * time.Minute} {
@@ -55,7 +55,7 @@ func TestStepsCommitOnceWhileOwnersChange(t *testing.T) {
 		}
 		nodes.Wait()
 		err = jobs.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-			values, err := catalog.ReadValues[int](t.Context(), transaction, kv.RangeRead{Range: kv.Range{End: kv.MaxKey}})
+			values, err := metadata.ReadValues[int](t.Context(), transaction, kv.RangeRead{Range: kv.Range{End: kv.MaxKey}})
 			if err == nil && (len(values) != 1 || *values[0] != jobCount*stepCount) {
 				t.Errorf("the store has %d rows and the total %d; expected only a total of %d", len(values), *values[0], jobCount*stepCount)
 			}
@@ -76,9 +76,9 @@ func TestFormerOwnerSavesNothing(t *testing.T) {
 			return jobs.RunTransaction(ctx, store, kv.PriorityDefault, func(transaction *kv.Transaction) error { return jobs.Add(transaction, []byte("j"), 0) })
 		}
 		err := replaceJob()
-		work := func(ctx context.Context, claim *jobs.Claim[int]) error {
+		work := func(ctx context.Context, lease *jobs.Lease[int]) error {
 			defer cancel()
-			err = errors.Join(err, replaceJob(), claim.Save(ctx, 1, nil))
+			err = errors.Join(err, replaceJob(), lease.Save(ctx, 1, nil))
 			return nil
 		}
 		jobs.NewPool(jobs.Config[int]{Store: store, Prefix: []byte("j"), Concurrency: 1, Logger: slog.New(slog.DiscardHandler), Work: work}).Run(ctx)
@@ -105,19 +105,19 @@ func newLimitFixture(t *testing.T) *limitFixture {
 }
 
 // runNode runs a node for duration. work may cut it off from the store.
-func (f *limitFixture) runNode(t *testing.T, duration time.Duration, work func(context.Context, *jobs.Claim[int], *kvtest.FaultStore) error) {
+func (f *limitFixture) runNode(t *testing.T, duration time.Duration, work func(context.Context, *jobs.Lease[int], *kvtest.FaultStore) error) {
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	store := kvtest.NewFaultStore(f.model)
 	jobs.NewPool(jobs.Config[int]{
 		Store: store, Prefix: []byte("j"), Concurrency: 1, Logger: slog.New(slog.DiscardHandler),
-		Work: func(ctx context.Context, claim *jobs.Claim[int]) error {
+		Work: func(ctx context.Context, lease *jobs.Lease[int]) error {
 			f.runCount++
-			return work(ctx, claim, store)
+			return work(ctx, lease, store)
 		},
-		Fail: func(ctx context.Context, claim *jobs.Claim[int], cause error) error {
+		Fail: func(ctx context.Context, lease *jobs.Lease[int], cause error) error {
 			f.cause = cause
-			return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
+			return lease.Finish(ctx, func(*kv.Transaction) error { return nil })
 		},
 	}).Run(ctx)
 }
@@ -127,10 +127,10 @@ func TestJobFailsAfterFiveCrashesWithoutProgress(t *testing.T) {
 		const progressCount = 7
 		f := newLimitFixture(t)
 		for range 20 {
-			f.runNode(t, 10*time.Second, func(ctx context.Context, claim *jobs.Claim[int], store *kvtest.FaultStore) error {
+			f.runNode(t, 10*time.Second, func(ctx context.Context, lease *jobs.Lease[int], store *kvtest.FaultStore) error {
 				defer store.SetError(kv.ErrUnavailable)
-				if claim.State < progressCount {
-					return claim.Save(ctx, claim.State+1, nil)
+				if lease.State < progressCount {
+					return lease.Save(ctx, lease.State+1, nil)
 				}
 				return nil
 			})
@@ -144,12 +144,12 @@ func TestJobFailsAfterFiveCrashesWithoutProgress(t *testing.T) {
 func TestOnlyLongFailuresOutsideTheStoreFailAJob(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, denied := newLimitFixture(t), errors.New("access denied")
-		f.runNode(t, 10*time.Minute, func(_ context.Context, _ *jobs.Claim[int], store *kvtest.FaultStore) error {
+		f.runNode(t, 10*time.Minute, func(_ context.Context, _ *jobs.Lease[int], store *kvtest.FaultStore) error {
 			store.SetError(kv.ErrUnavailable)
 			time.AfterFunc(10*time.Second, func() { store.SetError(nil) })
 			return kv.ErrUnavailable
 		})
-		deny := func(context.Context, *jobs.Claim[int], *kvtest.FaultStore) error { return denied }
+		deny := func(context.Context, *jobs.Lease[int], *kvtest.FaultStore) error { return denied }
 		f.runNode(t, 4*time.Minute, deny)
 		if f.cause != nil {
 			t.Fatalf("the job failed with %v after outages of the store and 4 minutes of other errors", f.cause)

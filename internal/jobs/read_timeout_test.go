@@ -35,13 +35,13 @@ func TestJobOutlastsAnUnreadableRangeAndPassesToANodeThatReadsIt(t *testing.T) {
 		startNode := func(store kv.Store) {
 			pool := jobs.NewPool(jobs.Config[int]{
 				Store: jobs.LimitReadDuration(store, nil), Prefix: []byte("j"), Concurrency: 2, Logger: slog.New(slog.DiscardHandler),
-				Work: func(ctx context.Context, claim *jobs.Claim[int]) error {
-					return claim.Finish(ctx, func(transaction *kv.Transaction) error {
+				Work: func(ctx context.Context, lease *jobs.Lease[int]) error {
+					return lease.Finish(ctx, func(transaction *kv.Transaction) error {
 						_, err := transaction.Get(ctx, []byte(dataKey))
 						return err
 					})
 				},
-				Fail: func(_ context.Context, _ *jobs.Claim[int], cause error) error {
+				Fail: func(_ context.Context, _ *jobs.Lease[int], cause error) error {
 					t.Errorf("the job failed with %v, expected retries", cause)
 					return cause
 				},

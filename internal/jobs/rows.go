@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const rowsPerPage = 2000
@@ -31,7 +31,7 @@ func VisitRows(ctx context.Context, store kv.Store, prefix []byte, visit func(kv
 // ListResults decodes the values that VisitRows finds.
 func ListResults[T any](ctx context.Context, store kv.Store, prefix []byte) (values []T, err error) {
 	err = VisitRows(ctx, store, prefix, func(stored kv.Row) error {
-		value, err := catalog.DecodeValue[T](stored.Value)
+		value, err := metadata.DecodeValue[T](stored.Value)
 		if err == nil {
 			values = append(values, *value)
 		}

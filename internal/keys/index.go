@@ -1,7 +1,7 @@
 package keys
 
 import (
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 	"github.com/beacon-ledger/lamina/internal/item"
 )
 

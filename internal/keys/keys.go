@@ -8,7 +8,7 @@ package keys
 import (
 	"encoding/binary"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 )
 
 // Stored format: these, and every other constant and hash function in this package.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 )
 
 // LocateError adds the row at key to an error of package corruption, and returns any other

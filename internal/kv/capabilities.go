@@ -12,6 +12,9 @@ type Capabilities struct {
 	// reservation is older, until a request with the same id commits or about 100 ms pass.
 	// It also accepts CommitRequest.IsReservation. reservation.go has the further rules.
 	Reservations bool
+	// OrderedSeries means that the Store calls CommitRequest.OnQueued, and usually decides the
+	// requests of one reservation series in the order of those calls.
+	OrderedSeries bool
 	// ExactConflictKeys means that a ConflictError names a key only if a committed
 	// transaction wrote it after the read version, or a request with a ReservationID
 	// read it. A caller may take that as proof of the write. The Store may compare keys

@@ -128,6 +128,9 @@ type CommitRequest struct {
 	// writes nothing. It reserves ReadKeys under ReservationID, and fails with a ConflictError
 	// for those that an older reservation holds. The other keys are reserved all the same.
 	IsReservation bool
+	// OnQueued, unless nil, needs a ReservationID and must not block. A Store with Capabilities.OrderedSeries
+	// calls it once during Commit, unless it refuses the request at once.
+	OnQueued func()
 }
 
 // Size returns MeasureSize for a Store with PointClears.

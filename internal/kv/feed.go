@@ -12,11 +12,11 @@ var ErrHistoryLost = errors.New("kv: the commits are no longer in the log")
 // ErrDisputed means that replicas differ without a majority, so that only an operator can say which are right.
 var ErrDisputed = errors.New("kv: no replica has a majority")
 
-// Step is a point of the commit order. Every read version is the Version of a Step.
-type Step struct {
+// OrderRecordHeader describes one record of the commit order. Every read version is the Version of a record.
+type OrderRecordHeader struct {
 	Version Version
-	// WallTime follows the start of each commit of the step, and precedes its
-	// acknowledgement. It increases from step to step, except at a ClockReset.
+	// WallTime follows the start of each commit of the record, and precedes its
+	// acknowledgement. It increases from record to record, except at a ClockReset.
 	WallTime time.Time
 	// CommitCount counts the committed transactions that have mutations.
 	CommitCount int
@@ -25,11 +25,11 @@ type Step struct {
 // ChangeFeed reads the recent commits of a store in order. Its methods do not
 // retry for long: after any error but ErrHistoryLost, the caller tries again.
 type ChangeFeed interface {
-	// ListSteps returns the next steps after a step's version, if there are any yet.
+	// ListOrderRecordHeaders returns the records after a record's version, if there are any yet.
 	// Their commits add up to the rows only within one Incarnation.
-	ListSteps(ctx context.Context, after Version) ([]Step, error)
+	ListOrderRecordHeaders(ctx context.Context, after Version) ([]OrderRecordHeader, error)
 
-	// ReadChanges calls visit, in order, for each step in (after, until] that has
+	// ReadChanges calls visit, in order, for each record in (after, until] that has
 	// commits. The mutations are as applied: none has a versionstamp or a
 	// correction left to fill in. visit may keep their keys and values.
 	ReadChanges(ctx context.Context, after, until Version, visit func(Version, []Mutation) error) error

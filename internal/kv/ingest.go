@@ -28,6 +28,8 @@ type FileBuilder interface {
 	// IsFull reports whether the file has the best size for one commit, a few megabytes of rows.
 	// The next call must then be Finish.
 	IsFull() bool
+	// UseLargeFiles trades the latency of other commits for fewer files. It must precede the first row.
+	UseLargeFiles()
 	// Finish returns the mutation that replaces all rows of span by those of the file,
 	// which span must contain, and starts the next file. A file may have no rows.
 	Finish(span Range) (Mutation, error)

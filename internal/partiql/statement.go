@@ -18,9 +18,9 @@ package partiql
 import (
 	"strings"
 
+	"github.com/beacon-ledger/lamina/internal/base/parsecache"
 	"github.com/beacon-ledger/lamina/internal/expr"
 	"github.com/beacon-ledger/lamina/internal/item"
-	"github.com/beacon-ledger/lamina/internal/parsecache"
 	"github.com/beacon-ledger/lamina/internal/table"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/base/health"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -36,7 +36,7 @@ const (
 	actionReachable   = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
 	actionReadFails   = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
 	actionUpgrade     = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
-	actionStartAPI    = "Restart or replace it; it has no state. A node that was removed leaves this list after some minutes."
+	actionStartAPI    = "Restart or replace it; it has no state. The audit entries of its last calls may be missing. A node that was removed leaves this list after some minutes."
 	actionOpenPort    = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
 	actionRefused     = "If the store has a problem or throttles, fix that first. Otherwise add API nodes, or limit the busiest client."
 	actionFailed      = "Fix the store's problems first, then read that API node's log. Clients must retry with the same token."

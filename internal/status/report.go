@@ -1,7 +1,7 @@
 package status
 
 import (
-	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/base/health"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 

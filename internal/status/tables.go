@@ -9,6 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
@@ -43,7 +44,7 @@ func readSchema(ctx context.Context, transaction *kv.Transaction) (*schema, erro
 	for index, descriptor := range descriptors {
 		statistics := new(catalog.Statistics)
 		if values[index] != nil {
-			statistics, err = catalog.DecodeValue[catalog.Statistics](values[index])
+			statistics, err = metadata.DecodeValue[catalog.Statistics](values[index])
 			if err != nil {
 				return nil, fmt.Errorf("statistics of table %s: %w", descriptor.Name, err)
 			}

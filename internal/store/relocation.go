@@ -15,12 +15,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // This file keeps a copy of a cluster away from the original.

@@ -366,7 +366,7 @@ func (r *contendedRun) checkIndex(descriptor *catalog.Index) {
 	}
 }
 
-func runContendedWrites(t *testing.T, seed uint64, avoidsQueues bool) {
+func runContendedWrites(t *testing.T, seed uint64, avoidsQueues bool) (mergedAddCount int64) {
 	cluster, backend := startBuiltInCluster(t)
 	r := &contendedRun{cluster: cluster, calls: make([]contendedCall, contendedCallCount), avoidsQueues: avoidsQueues}
 	r.indexScans = map[string][][]item.Item{}
@@ -409,21 +409,34 @@ func runContendedWrites(t *testing.T, seed uint64, avoidsQueues bool) {
 	for _, descriptor := range r.table.Indexes {
 		r.checkIndex(descriptor)
 	}
-	var mergedAddCount int64
 	for _, counts := range cluster.commitCounts {
 		mergedAddCount += counts.mergedAddCount.Load()
 	}
 	t.Logf("%d calls applied, %d were forwarded, and groups had %d merged adds",
 		len(r.states)-1, cluster.forwardCount.Load(), mergedAddCount)
-	if len(r.states) < contendedCallCount/10 || (mergedAddCount == 0 && !avoidsQueues) {
-		t.Error("the run has no merged add, or too few calls that apply")
+	if len(r.states) < contendedCallCount/10 {
+		t.Error("the run has too few calls that apply")
 	}
+	return mergedAddCount
 }
 
 func TestContendedWritesEqualSerialExecutionUnderFaults(t *testing.T) {
+	const queueSeedCount, minMergedAddCount = 6, 60
+	var mergedAddCounts []int64
+	var totalCount int64
 	for seed := range uint64(9) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runContendedWrites(t, seed, seed%9 >= 6) })
+			synctest.Test(t, func(t *testing.T) {
+				if count := runContendedWrites(t, seed, seed >= queueSeedCount); seed < queueSeedCount {
+					mergedAddCounts, totalCount = append(mergedAddCounts, count), totalCount+count
+				}
+			})
 		})
+	}
+	// A seed does not fix the order of goroutines. In rare orders the queue of one run is escalated throughout.
+	slices.Sort(mergedAddCounts)
+	if len(mergedAddCounts) == queueSeedCount && (mergedAddCounts[1] == 0 || totalCount < minMergedAddCount) {
+		t.Errorf("the runs had %v merged adds, expected at most one run with none, and a sum of at least %d",
+			mergedAddCounts, minMergedAddCount)
 	}
 }

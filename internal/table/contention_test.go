@@ -219,6 +219,26 @@ func TestPutsOfManyMerchantsDoNotKeepAbortingAQueue(t *testing.T) {
 	})
 }
 
+// The sequencer remembers about 40 of an item's fields, so these adds conflict whenever they leave their queue.
+func TestItemWithHundredsOfBusyCountersStaysInItsQueue(t *testing.T) {
+	const clientCount, counterCount, maxEvaluationsPerCall = 128, 200, 1.005
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startBuiltInClusterWithDelay(t, 4*time.Millisecond)
+		account, updates := makeItem("account_id", "hot"), make([]Action, counterCount)
+		for i := range updates {
+			name := fmt.Sprint("counter", i)
+			account, updates[i] = account.With(name, toValue(0)), makeCredit("hot", 1)
+			updates[i].Update = compileUpdate("ADD "+name+" :0", 1)
+		}
+		cluster.sendWrite(t, cluster.nodes[0], makeSingleWrite(Action{TableName: "accounts", Item: account}))
+		drawWrite := func(random *rand.Rand) *WriteRequest { return makeSingleWrite(updates[random.IntN(counterCount)]) }
+		cluster.runPhase(t, clientCount, time.Second, drawWrite)
+		if counts := cluster.runPhase(t, clientCount, 2*time.Second, drawWrite); counts.evaluationsPerCall > maxEvaluationsPerCall {
+			t.Errorf("a call took %v evaluations", counts.evaluationsPerCall)
+		}
+	})
+}
+
 func TestQueuesThatShareItemsBecomeOne(t *testing.T) {
 	const clientCount = 48
 	runOnBothStores(t, func(t *testing.T, cluster *simulatedCluster) {

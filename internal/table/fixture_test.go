@@ -14,6 +14,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -95,7 +96,7 @@ func storeDescriptor(t testing.TB, store kv.Store, name string, keySchema catalo
 		for _, index := range indexes {
 			index.ID = allocator.AllocateID()
 		}
-		if err := catalog.WriteValue(transaction, keys.TableTags(table.ID), map[string]string{catalog.RequireTokenTag: "false"}); err != nil {
+		if err := metadata.WriteValue(transaction, keys.TableTags(table.ID), map[string]string{catalog.RequireTokenTag: "false"}); err != nil {
 			return err
 		}
 		return catalog.Write(transaction, table)

@@ -114,3 +114,31 @@ func TestGroupWritesNoIndexEntryBetweenItsCalls(t *testing.T) {
 		requireEqual(t, "entries of the last kind", must(NewService(Config{Store: model}).Query(t.Context(), query)).Count, 1)
 	})
 }
+
+// Each group reads that the item is absent, and prepares its creation. All but the first then follow a write in flight.
+func TestPutReplacesAnItemThatAGroupInFlightCreates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const putCount = 3
+		model := kvtest.NewCapableModel()
+		index := makeKindIndex(catalog.ProjectAll)
+		index.Name = "by_kind"
+		storeDescriptor(t, model, "counters", makeKeySchema(1, "id:N"), index)
+		store := kvtest.NewFaultStore(model)
+		var commitCount atomic.Int32
+		store.SetCommitHook(func(_ context.Context, commit *kv.CommitRequest) kvtest.Fault {
+			commitCount.Add(int32(commit.CallCount))
+			time.Sleep(10 * time.Millisecond)
+			return kvtest.NoFault
+		})
+		service := NewService(Config{Store: store, router: groupingRouter})
+		var calls sync.WaitGroup
+		for i := range putCount {
+			put := Action{TableName: "counters", Item: makeItem("id", 0, "kind", formatID("kind", i))}
+			calls.Go(func() { must(service.Write(t.Context(), makeSingleWrite(put))) })
+			time.Sleep(time.Millisecond)
+		}
+		requireEqual(t, "commits in flight", int(commitCount.Load()), putCount)
+		calls.Wait()
+		requireEqual(t, "entry count", countRows(model, keys.IndexPrefix(index.ID)), 1)
+	})
+}

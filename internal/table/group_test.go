@@ -37,6 +37,7 @@ type simulatedCluster struct {
 	splitCount                                atomic.Int64
 	dropsReplies                              atomic.Bool
 	extraCommitDelay                          atomic.Int64
+	extraForwardDelay                         time.Duration
 	commitCounts                              []*commitCounts        // By node.
 	failedAddress                             atomic.Pointer[string] // That node's replies are lost.
 	isFirstNodeCutOff                         atomic.Bool            // Its reads of items then get no reply.
@@ -88,8 +89,8 @@ func (c *simulatedCluster) SplitAt(_ context.Context, keys [][]byte) error {
 
 func (c *simulatedCluster) forward(ctx context.Context, address string, message []byte) ([]byte, error) {
 	c.forwardCount.Add(1)
-	sleepAbout(simulatedOneWayDelay)
-	defer sleepAbout(simulatedOneWayDelay)
+	sleepAbout(simulatedOneWayDelay + c.extraForwardDelay)
+	defer sleepAbout(simulatedOneWayDelay + c.extraForwardDelay)
 	ownerContext := context.WithoutCancel(ctx)
 	if c.isFirstNodeCutOff.Load() { // A sender does not wait for a call that it has cancelled.
 		ownerContext = ctx

@@ -7,6 +7,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -25,7 +26,7 @@ func TestTokenOfALostTableNamesNoLaterTable(t *testing.T) {
 		for _, prefix := range slices.Concat(keys.ListOwnedPrefixes(lost.ID), keys.ListOwnedPrefixes(lost.Stream.ID)) {
 			transaction.Write(kv.ClearRange(kv.PrefixRange(prefix)))
 		}
-		return catalog.WriteValue(transaction, keys.LastID(), lost.ID-1)
+		return metadata.WriteValue(transaction, keys.LastID(), lost.ID-1)
 	}), nil)
 	storeDescriptor(t, store, "later", makeKeySchema(1, "id:S"))
 	result := must(NewService(Config{Store: store}).LookupToken(t.Context(), "put"))

@@ -13,10 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // makeOrdinaryUpdate returns a credit of 1 that can never be a commit-time add.

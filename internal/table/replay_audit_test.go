@@ -9,6 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -24,7 +25,7 @@ func checkReplayIsAudited(t *testing.T, refusal error) {
 		must(0, kv.RunTransaction(t.Context(), model, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 			catalog.Delete(transaction, must(catalog.Read(t.Context(), transaction, "payments")))
 			table := must(catalog.Read(t.Context(), transaction, "accounts"))
-			must(0, catalog.WriteValue(transaction, keys.TableTags(table.ID), map[string]string{catalog.AuditWritesTag: "true"}))
+			must(0, metadata.WriteValue(transaction, keys.TableTags(table.ID), map[string]string{catalog.AuditWritesTag: "true"}))
 			table.SettingsRevision++
 			return catalog.Write(transaction, table)
 		}))

@@ -24,6 +24,8 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/base/health"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/heartbeat"
@@ -42,7 +44,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/token"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
 	"github.com/beacon-ledger/lamina/internal/table/write"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Config holds a Service's dependencies. Only Store is required.
@@ -223,6 +224,9 @@ func (s *Service) Run(ctx context.Context) {
 		tasks.Go(func() { s.peers.ProbePeers(ctx, s.config.Logger, s.SendProbe) })
 	}
 }
+
+// ListProblems warns if the previous process at Config.PeerAddress may have lost audit entries.
+func (s *Service) ListProblems() []health.Problem { return s.heartbeats.ListProblems() }
 
 // GetIndexWriteRates returns the entries per second that this node has recently set or cleared, by index id.
 func (s *Service) GetIndexWriteRates() map[uint32]float64 { return s.indexMonitor.GetWriteRates() }

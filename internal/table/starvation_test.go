@@ -20,14 +20,26 @@ import (
 
 // startBuiltInCluster starts 3 API nodes on the built-in store, with network delays.
 func startBuiltInCluster(t *testing.T) (*simulatedCluster, *storetest.Cluster) {
-	const nodeCount, oneWayDelay = 3, 1200 * time.Microsecond
-	backend, cluster := storetest.Start(t, storetest.Options{NodeCount: nodeCount}), &simulatedCluster{}
+	return startBuiltInClusterWithDelay(t, 0)
+}
+
+// startBuiltInClusterWithDelay adds extraDelay to every message between two nodes.
+func startBuiltInClusterWithDelay(t *testing.T, extraDelay time.Duration) (*simulatedCluster, *storetest.Cluster) {
+	return startBuiltInClusterWithAPINodes(t, 3, extraDelay)
+}
+
+func startBuiltInClusterWithAPINodes(t *testing.T, apiNodeCount int, extraDelay time.Duration) (*simulatedCluster, *storetest.Cluster) {
+	const storeNodeCount = 3
+	oneWayDelay := 1200*time.Microsecond + extraDelay
+	backend, cluster := storetest.Start(t, storetest.Options{NodeCount: storeNodeCount}), &simulatedCluster{extraForwardDelay: extraDelay}
 	storePaymentDescriptors(t, backend.Admin)
 	var tasks sync.WaitGroup
-	for i := range nodeCount {
+	for i := range storeNodeCount {
+		backend.Network.SetDelay(fmt.Sprint("store-", i), oneWayDelay)
+	}
+	for i := range apiNodeCount {
 		host := fmt.Sprint("api-", i)
 		backend.Network.SetDelay(host, oneWayDelay)
-		backend.Network.SetDelay(fmt.Sprint("store-", i), oneWayDelay)
 		node := NewService(Config{Store: cluster.countCommits(backend.Connect(host, storetest.GetZone(i))), PeerAddress: strconv.Itoa(i), Forward: cluster.forward, DecodeWrite: cluster.decodeWrite})
 		cluster.nodes = append(cluster.nodes, node)
 		tasks.Go(func() { node.heartbeats.Run(t.Context(), nil, node.config.Logger) })
@@ -135,6 +147,92 @@ func TestGroupCommitsWholeDespiteMemberConflicts(t *testing.T) {
 		calls.Wait()
 		requireEqual(t, "attempt count", attemptCount.Load(), expectedAttemptCount)
 		checkBalance(t, otherNode, "hot", initialCallCount+expectedAttemptCount)
+	})
+}
+
+// sendBacklog sends several groups of exclusive calls at once. They share one item, and each has others of its own.
+func sendBacklog(t *testing.T, store kv.Store) {
+	const callCount, actionCount = 400, 16 // A group has 64 calls.
+	requests := make([]*WriteRequest, callCount)
+	for i := range requests {
+		requests[i] = &WriteRequest{Operation: TransactWriteItems, Actions: []Action{makeCredit("hot", 1)}}
+		for j := 1; j < actionCount; j++ {
+			requests[i].Actions = append(requests[i].Actions, makeCredit(formatID("payer", i*actionCount+j), 1))
+		}
+		makeExclusive(requests[i])
+	}
+	owner := NewService(Config{Store: store, router: groupingRouter})
+	var calls sync.WaitGroup
+	for _, request := range requests {
+		calls.Go(func() { must(owner.Write(t.Context(), request)) })
+	}
+	calls.Wait()
+	checkBalance(t, owner, "hot", callCount)
+}
+
+// Before each group's commit, another node writes the item that only its last call has. After the first
+// abort all calls are waiting, and each group must still hold the reservations of its own.
+func TestBacklogOfSeveralGroupsKeepsItsReservations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
+		storePaymentDescriptors(t, connection)
+		faults := kvtest.NewFaultStore(connection)
+		var reservedKeys sync.Map
+		var refusedCount atomic.Int64
+		faults.SetCommitHook(func(ctx context.Context, request *kv.CommitRequest) kvtest.Fault {
+			for i := 0; request.IsReservation && i < len(request.ReadKeys); i++ {
+				reservedKeys.Store(string(request.ReadKeys[i]), true)
+			}
+			if request.CallCount < 2 {
+				return kvtest.NoFault
+			}
+			time.Sleep(5 * time.Millisecond)
+			key := request.ReadKeys[len(request.ReadKeys)-1]
+			_, isReserved := reservedKeys.LoadAndDelete(string(key))
+			outside := &kv.CommitRequest{ReadVersion: must(connection.GetReadVersion(ctx)).Version, WriteKeys: [][]byte{key}}
+			if _, err := connection.Commit(ctx, outside); err != nil {
+				refusedCount.Add(1)
+			} else if isReserved {
+				t.Errorf("an outside write of key %x committed between its reservation and its group", key)
+			}
+			return kvtest.NoFault
+		})
+		sendBacklog(t, faults)
+		requireEqual(t, "whether a reservation refused a write", refusedCount.Load() > 0, true)
+	})
+}
+
+// abortingStore aborts each group on its last read key until endTime, and records the ids of the requests after startTime.
+type abortingStore struct {
+	kv.Store
+	startTime, endTime time.Time
+	mutex              sync.Mutex
+	reservationIDs     map[uint64]bool
+}
+
+func (s *abortingStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	time.Sleep(5 * time.Millisecond)
+	now := time.Now()
+	if now.After(s.startTime) && now.Before(s.endTime) {
+		s.mutex.Lock()
+		s.reservationIDs[request.ReservationID] = true
+		s.mutex.Unlock()
+	}
+	if request.CallCount > 0 && now.Before(s.endTime) {
+		return kv.Versionstamp{}, &kv.ConflictError{Keys: request.ReadKeys[len(request.ReadKeys)-1:]}
+	}
+	return s.Store.Commit(ctx, request)
+}
+
+// A new id would be the youngest, so two queues with backlogs could block each other indefinitely.
+func TestBacklogBehindAStarvingGroupKeepsOneReservationID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := storetest.Start(t, storetest.Options{NodeCount: 1}).Admin
+		storePaymentDescriptors(t, connection)
+		store := &abortingStore{Store: connection, reservationIDs: map[uint64]bool{}}
+		store.startTime, store.endTime = time.Now().Add(150*time.Millisecond), time.Now().Add(250*time.Millisecond)
+		sendBacklog(t, store)
+		requireEqual(t, "count of reservation ids while the first call starves", len(store.reservationIDs), 1)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -71,7 +72,7 @@ func TestItemCountOfUnflushedItemsIsRefreshedWithinMinutes(t *testing.T) {
 		stop := node.start()
 		time.Sleep(time.Millisecond)
 		stop()
-		statistics := must(catalog.DecodeValue[catalog.Statistics](model.ListRows(kv.PrefixRange(keys.TableStatistics(1)))[0].Value))
+		statistics := must(metadata.DecodeValue[catalog.Statistics](model.ListRows(kv.PrefixRange(keys.TableStatistics(1)))[0].Value))
 		requireEqual(t, "ItemCount", statistics.UsageByID[1].ItemCount, itemCount)
 		if delay := statistics.RefreshAt - statistics.MeasuredAt; delay > 7*time.Minute {
 			t.Errorf("the next measurement is due after %v, expected at most 7 minutes", delay)

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
 	"github.com/beacon-ledger/lamina/internal/table/bind"
 	"github.com/beacon-ledger/lamina/internal/table/hotkey"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // An item with wideAttributeCount attributes has about 300 kB, and takes 2 MB once it is decoded.

@@ -11,7 +11,7 @@
 
 **Fix.** A leader's first record, and a forward step of over 0.1 s, abort the earlier reads. A commit is then at most `kv.MaxCommitDelay`, 6 s, after its read, and the iterator starts that much earlier. A change of the leader already aborted every read before the last record.
 
-**What remains.** Releases up to 0.3.0 had no such rule and stored no boundary. Their records can be missed until they are trimmed.
+**What remains.** Releases up to 0.3.0 had no such rule and stored no boundary. Their records can be missed until they are trimmed. Such a record has no commit time, and nothing bounds its delay, so only an iterator that starts at the oldest record would be complete. That would repeat up to the whole retention for every caller.
 
 **Tests.** `TestNoTransactionCommitsAcrossAnOutage` and `TestNoTransactionCommitsAcrossASmallForwardStep` in `internal/store/sequencer`. `TestIteratorMissesNoWriteThatAnEarlierReleaseCommittedAcrossAJump` in `test/backup` is expected to fail.
 

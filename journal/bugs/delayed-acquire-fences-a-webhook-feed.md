@@ -7,3 +7,5 @@
 **Fix.** The update requires the owner that the instance last read. If that fails, a live instance reads again and repeats it.
 
 **Test.** `TestDelayedAcquireOfAKilledInstanceDoesNotFenceItsSuccessor`.
+
+**A later review** found that the acquisition removed the item's revision. After a lost reply an instance acquires from itself, so a delayed attempt of that succeeded at any later time. A delayed save could then move the cursor back, and a restart would repeat transactions under new keys. An acquisition now has a revision like a save (`TestDelayedAcquireAndSaveDoNotUndoALaterSave`). No run met this.

@@ -39,7 +39,7 @@ Through `lamina dev`, with 280,000 items in each table:
 
 That run also showed a fault of the first version. A table that was being loaded had no flushed bytes, so all its 168,000 items were read, which postponed the next measurement by about 18 minutes. At most 16 MB of a sample's rows now count toward that delay (`TestItemCountOfUnflushedItemsIsRefreshedWithinMinutes`).
 
-**Still open.** A span stands for a 48th of the stored bytes. So adjacent rows with less than about that share are missed, or count several times, however many they are. The built-in store gave these ratios for 300,000 rows, with four seeds each:
+**A partition with few bytes for each row.** A span stands for a 48th of the stored bytes. So adjacent rows with less than about that share were missed, or counted several times, however many they were. The built-in store gave these ratios for 300,000 rows, with four seeds each:
 
 | Rows | Estimate over true count |
 |---|---|
@@ -48,8 +48,20 @@ That run also showed a fault of the first version. A table that was being loaded
 | 80% of 10 bytes in one partition, the others of 3,000 | 0.959 to 1.070 |
 | 600 bytes; half are zeros in one partition, and the others random | 0.520 to 1.178 |
 
-No store reports row counts, and only the marker rows above would sample by rows. They cost every write, so they were not built. `TestSampleCountsAPartitionOfMuchSmallerRows` is expected to fail.
+**Second fix.** Partitions are spread by a hash, so a large one shows in the size estimates alone. The measurement bisects the hash space to a 16,384th, following each half with over a 700th of the bytes and 128 kB. Each of the 64 largest results gets its own whole count of spans, at least 1 to 4. In these tables half of the rows are in one partition:
 
-**Cost.** A uniform table's figure is less exact than before. The sample is bounded in stored bytes, so items that compress well take longer to read. The call to FoundationDB has not been run.
+| Its values | The others | Rows | Runs | Before | After |
+|---|---|---|---|---|---|
+| 1 byte, or 200 zeros | 100 to 300 random bytes | 80,000 | 12 | 0.861 to 1.346 | 0.989 to 1.019 |
+| The same | The same | 400,000 | 8 | 0.847 to 1.208 | 1.010 to 1.065 |
+| 1 byte | 1,000 to 2,000 random bytes | 100,000 | 5 | 0.493 to 3.081 | 0.987 to 1.018 |
+| 1,500 zeros | The same | 100,000 | 5 | 1.440 to 1.491 | 0.987 to 1.029 |
+| 1 byte | The same, in Zipf-distributed partitions | 100,000 | 5 | 0.456 to 2.665 | 0.987 to 1.082 |
 
-**Tests.** That one, `TestItemCountIncludesAPartitionWithMuchOfTheTable` and `TestSizeEstimateSumsRangesWhileAReplicaIsDown`.
+The three distributions of the first table gave 0.984 to 1.039 in 18 runs, against 0.965 to 1.038. Through `lamina dev`, two tables of 240,000 items, half with 800 random bytes and half in one partition with 800 zeros or one digit, had an `ItemCount` of 120,976 and 119,798 before, and of 239,164 and 240,886 after.
+
+**Still open.** The search misses a partition below its limits. That is a tenth of the items only if they take about 70 times fewer stored bytes than the others, or the table has under about 100,000. Inside a large partition, adjacent small rows are still sampled by their bytes, since sort keys have no expected distribution to compare with. No store reports row counts, and only the marker rows above would sample by rows. They cost every write, so they were not built. `TestSampleCountsAdjacentSmallRowsInsideALargePartition` is expected to fail.
+
+**Cost.** A measurement of a table above 90 MB asks for about 2,000 size estimates. A uniform table's figure is less exact than before. The sample is bounded in stored bytes, so items that compress well take longer to read. The call to FoundationDB has not been run.
+
+**Tests.** `TestSampleCountsAPartitionWithFewStoredBytesForEachRow`, `TestItemCountIncludesAPartitionWithMuchOfTheTable` and `TestSizeEstimateSumsRangesWhileAReplicaIsDown`.

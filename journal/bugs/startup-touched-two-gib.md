@@ -8,6 +8,6 @@ Found by a model testing the store.
 
 **Fix.** The range is allocated in pieces of 32 MiB, so only the first can be cleared. In 1,948 starts, the highest peak was 74 MiB.
 
-**Test.** `TestBallastIsNotResident` in `internal/runtimetune`, which starts from a heap that ends in used memory.
+**Test.** `TestBallastIsNotResident` in `internal/platform/runtimetune`, which starts from a heap that ends in used memory.
 
 **Cost.** None.

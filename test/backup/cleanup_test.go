@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // hookedLocation fails a write if beforeWrite does, and otherwise completes it even after its context has ended.

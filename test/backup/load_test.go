@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/bulk"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
@@ -30,7 +31,7 @@ func TestRestoreShowsProgressAndRestartsWithoutItsSort(t *testing.T) {
 				if err != nil || !target.IsCreating {
 					return cmp.Or(err, errors.New("the restore ended without showing its 20 items"))
 				}
-				statistics, err := catalog.ReadValue[catalog.Statistics](t.Context(), transaction, keys.TableStatistics(target.ID))
+				statistics, err := metadata.ReadValue[catalog.Statistics](t.Context(), transaction, keys.TableStatistics(target.ID))
 				isCleared = statistics.GetUsage(target.ID).ItemCount == 20
 				if isCleared {
 					bulk.ClearSort(transaction, target.ID)
@@ -53,7 +54,7 @@ func TestRestoreKeepsAnIndexThatLiesBetweenItsOwn(t *testing.T) {
 		connection := s.Connect("operator", "")
 		setNextID := func(id uint32) {
 			requireNoError(t, kv.RunTransaction(t.Context(), connection, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-				return catalog.WriteValue(transaction, keys.LastID(), id-1)
+				return metadata.WriteValue(transaction, keys.LastID(), id-1)
 			}))
 		}
 		s.createTable("accounts")

@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // slowFiles takes a minute to open a file.

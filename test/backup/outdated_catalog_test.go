@@ -9,6 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
@@ -35,7 +36,7 @@ func TestTableThatReturnsAfterItsDeletionStaysRestorable(t *testing.T) {
 
 		runTransaction(func(transaction *kv.Transaction) error {
 			transaction.Request.ChangesMetadata = true
-			return catalog.WriteValue(transaction, keys.TableDescriptor("accounts"), outdated)
+			return metadata.WriteValue(transaction, keys.TableDescriptor("accounts"), outdated)
 		})
 		s.requestSnapshot() // The command starts a new chain, whose snapshot lacks the cleared items.
 		time.Sleep(30 * time.Second)

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/backup/restore"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/restore"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"

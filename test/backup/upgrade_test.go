@@ -6,14 +6,14 @@ import (
 	"testing/synctest"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // emptyRecordedResponses rewrites the token records of UpdateContinuousBackups as release 0.2.0 wrote them.
 func (s *system) emptyRecordedResponses() (recordCount int) {
 	requireNoError(s.t, kv.RunTransaction(s.t.Context(), s.Admin, kv.PriorityDefault, func(transaction *kv.Transaction) error {
-		rows, err := catalog.ReadRows(s.t.Context(), transaction, kv.RangeRead{Range: kv.Range{Begin: []byte{}, End: kv.MaxKey}})
+		rows, err := metadata.ReadRows(s.t.Context(), transaction, kv.RangeRead{Range: kv.Range{Begin: []byte{}, End: kv.MaxKey}})
 		recordCount = 0
 		for _, row := range rows {
 			header, response, isRecord := bytes.Cut(row.Value, []byte(`{"Response":{"ContinuousBackupsDescription"`))

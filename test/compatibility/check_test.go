@@ -70,7 +70,7 @@ func checkResponse(api client, description string, expected call) {
 }
 
 // variableMembers are wording, opaque handles, and values that are measured in the background.
-var variableMembers = []string{"message", "Message", "NextShardIterator", "ItemCount", "TableSizeBytes", "IndexSizeBytes"}
+var variableMembers = []string{"message", "Message", "NextShardIterator", "ItemCount", "TableSizeBytes", "IndexSizeBytes", "LatestSequenceNumber", "LagMillis"}
 
 // compareJSON reports the first difference. An object may have gained members, unless it is an item.
 func compareJSON(path string, actual, expected any) error {

@@ -7,6 +7,7 @@
 //	cluster.tar.gz, cluster.json  three store nodes' directories after SIGKILL
 //	backup.tar.gz, backup.json    a continuous backup, from 0.2.0 on
 //	statements.*                  rows that PartiQL statements wrote, from 0.2.0 on
+//	ledger.tar.gz, ledger.json    a killed cluster in three regions, with contended writes and feed cursors, from 0.4.0 on
 //
 // The JSON files are transcripts: the calls that produced the data, with the
 // release's responses. A test loads the data, repeats the reads, retries the writes,

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -123,6 +124,10 @@ func TestRowsMatchPinnedEncodings(t *testing.T) {
 		s.writeSession("later", sessionLifetime)
 		s.startBackfill()
 		s.writeStatements()
+		s.createLedgerTables()
+		for _, request := range listLedgerWrites(0) {
+			s.recordWrite(http.StatusOK, request)
+		}
 		pinned.Compare(t, "testdata/current/rows.txt", strings.Join(backend.lines, "\n")+"\n")
 	})
 }

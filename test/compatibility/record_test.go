@@ -162,8 +162,25 @@ var storeAddresses = []string{"127.0.0.11:7000", "127.0.0.12:7000", "127.0.0.13:
 
 func getStoreName(index int) string { return fmt.Sprint("store-", index) }
 
-func TestRecordCluster(t *testing.T) {
+// Both clusters use storeAddresses, so one test records them in turn.
+func TestRecordClusters(t *testing.T) {
 	skipUnlessRecording(t)
+	recordKilledCluster(t, "cluster", noRegions, func(s *scenario) {
+		s.createTables()
+		s.writeHotIndexValue(4 * time.Second)
+		s.addEarlyRecords() // Storage flushes meanwhile.
+		s.writeLastPart()
+		s.startBackfill()
+	})
+	recordKilledCluster(t, "ledger", ledgerRegions, (*scenario).writeLedger)
+}
+
+// nodeRegions has the region of each node in storeAddresses.
+type nodeRegions [3]string
+
+var noRegions nodeRegions
+
+func recordKilledCluster(t *testing.T, dataSet string, regions nodeRegions, writeData func(s *scenario)) {
 	const endpoint = "127.0.0.10:8000"
 	executable, directory := laminatest.BuildLamina(t), t.TempDir()
 	certificates := "--certs-dir=" + filepath.Join(t.TempDir(), "certs")
@@ -176,26 +193,22 @@ func TestRecordCluster(t *testing.T) {
 	laminatest.RequireNoError(t, laminatest.NewCommand(t, executable, "certs", "create", certificates).Run())
 	for index, address := range storeAddresses {
 		name := getStoreName(index)
-		startNode("store", "--name="+name, "--zone="+storetest.GetZone(index), "--listen="+address, "--cache-size=64MiB", "--data-dir="+filepath.Join(directory, name))
+		startNode("store", "--name="+name, "--region="+regions[index], "--zone="+storetest.GetZone(index), "--listen="+address, "--cache-size=64MiB", "--data-dir="+filepath.Join(directory, name))
 	}
 	laminatest.RequireNoError(t, laminatest.NewCommand(t, executable, "init", certificates, join).Run())
-	startNode("api", "--listen="+endpoint, "--peer-listen=127.0.0.10:7100")
+	startNode("api", "--region="+regions[0], "--listen="+endpoint, "--peer-listen=127.0.0.10:7100")
 	time.Sleep(5 * time.Second)
 
 	s := &scenario{client: newHTTPClient(t, endpoint)}
-	s.createTables()
-	s.writeHotIndexValue(4 * time.Second)
-	s.addEarlyRecords() // Storage flushes meanwhile.
-	s.writeLastPart()
-	s.startBackfill()
+	writeData(s)
 	for _, process := range processes {
 		laminatest.RequireNoError(t, process.Process.Kill())
 	}
 	s.WallTime = time.Now().UTC()
 	time.Sleep(time.Second)
 
-	saveDirectory(t, "cluster.tar.gz", directory)
-	saveTranscript(t, "cluster.json", s.transcript)
+	saveDirectory(t, dataSet+".tar.gz", directory)
+	saveTranscript(t, dataSet+".json", s.transcript)
 }
 
 func saveDirectory(t *testing.T, name, directory string) {

@@ -20,9 +20,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -31,7 +31,7 @@ import (
 )
 
 // releases have a directory under testdata.
-var releases = []string{"0.1.0", "0.2.0", "0.3.0"}
+var releases = []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"}
 
 // upgradeDuration is the time between a recording and the start of this build.
 const upgradeDuration = time.Minute
@@ -110,14 +110,18 @@ func TestOpensKilledClusterOfEarlierReleases(t *testing.T) {
 var dataDirectory = path.Dir(storetest.GetRoleDirectory(wire.RoleLog))
 
 // extractCluster returns the disk of each recorded node.
-func extractCluster(t *testing.T, directory string) (disks []*storetest.Disk) {
+func extractCluster(t *testing.T, directory string) []*storetest.Disk {
+	return extractDisks(t, filepath.Join(directory, "cluster.tar.gz"))
+}
+
+func extractDisks(t *testing.T, archivePath string) (disks []*storetest.Disk) {
 	disksByName := map[string]*storetest.Disk{}
 	for index := range storeAddresses {
 		disks = append(disks, storetest.NewDisk())
 		disks[index].SetFreeBytes(storetest.DefaultFreeBytes)
 		disksByName[getStoreName(index)] = disks[index]
 	}
-	archive := tar.NewReader(bytes.NewReader(readCompressedFile(t, filepath.Join(directory, "cluster.tar.gz"))))
+	archive := tar.NewReader(bytes.NewReader(readCompressedFile(t, archivePath)))
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
@@ -149,7 +153,7 @@ func readIdentity(t *testing.T, disk vfs.FS) store.Identity {
 	return identity
 }
 
-func openNode(disk vfs.FS, network *simnet.Network, clusterID string, index int) (*store.Node, error) {
+func openNode(disk vfs.FS, network *simnet.Network, clusterID string, regions nodeRegions, index int) (*store.Node, error) {
 	name, address := getStoreName(index), storeAddresses[index]
 	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("LAMINA_TEST_LOG") != "" {
@@ -158,7 +162,7 @@ func openNode(disk vfs.FS, network *simnet.Network, clusterID string, index int)
 	host := network.NewHost(name)
 	return store.Open(store.Config{
 		Self: wire.Node{
-			Name: name, Zone: storetest.GetZone(index), Address: address,
+			Name: name, Region: regions[index], Zone: storetest.GetZone(index), Address: address,
 			Roles: []wire.Role{wire.RoleSequencer, wire.RoleLog, wire.RoleStorage},
 		},
 		ClusterID: clusterID, Seeds: storeAddresses, Listener: host.Listen(address), Dial: host.Dial,
@@ -167,6 +171,10 @@ func openNode(disk vfs.FS, network *simnet.Network, clusterID string, index int)
 }
 
 func startCluster(t *testing.T, disks []*storetest.Disk, network *simnet.Network) (stop func()) {
+	return startClusterInRegions(t, disks, network, noRegions)
+}
+
+func startClusterInRegions(t *testing.T, disks []*storetest.Disk, network *simnet.Network, regions nodeRegions) (stop func()) {
 	var nodes []*store.Node
 	stop = func() {
 		for _, node := range nodes {
@@ -178,7 +186,7 @@ func startCluster(t *testing.T, disks []*storetest.Disk, network *simnet.Network
 	}
 	t.Cleanup(stop)
 	for index, disk := range disks {
-		node, err := openNode(disk, network, readIdentity(t, disk).ClusterID, index)
+		node, err := openNode(disk, network, readIdentity(t, disk).ClusterID, regions, index)
 		laminatest.RequireNoError(t, err)
 		nodes = append(nodes, node)
 	}

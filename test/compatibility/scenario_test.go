@@ -22,6 +22,8 @@ type transcript struct {
 	OpenIterators []string `json:"open_iterators"`
 	// LastSequenceNumber is the highest in that stream.
 	LastSequenceNumber string `json:"last_sequence_number"`
+	// FeedCursor is after the last transaction of the data set "ledger".
+	FeedCursor string `json:"feed_cursor,omitempty"`
 }
 
 const (

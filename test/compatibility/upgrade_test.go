@@ -19,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
@@ -141,7 +141,7 @@ func TestNodeRefusesNewerFormatsAndChangesNothing(t *testing.T) {
 			clusterID := readIdentity(t, disk).ClusterID
 			raiseVersion(t, disk)
 			before := digestFiles(t, disk, dataDirectory)
-			node, err := openNode(disk, simnet.New(1), clusterID, 0)
+			node, err := openNode(disk, simnet.New(1), clusterID, noRegions, 0)
 			if err == nil {
 				err = node.Close()
 			}

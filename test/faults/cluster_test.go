@@ -112,6 +112,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		c.waitUntilHealthy()
 	} else { // c.connection may not speak its protocol
 		c.runAdminCommand("status", "--wait", laminatest.WaitTimeout.String())
+		c.waitForAPINodes() // A healthy status does not imply that they listen.
 	}
 	if !options.hasNoWorkload {
 		c.startWorkload()
@@ -256,10 +257,14 @@ func (c *cluster) waitUntilHealthy() {
 		}
 		return nil
 	})
+	c.waitForAPINodes()
+	c.logEvent("healthy")
+}
+
+func (c *cluster) waitForAPINodes() {
 	for _, n := range c.apiNodes {
 		laminatest.WaitUntil(c.t, "a ready API node", n.checkReady)
 	}
-	c.logEvent("healthy")
 }
 
 // waitUntilReplaced waits until other nodes have all replicas and votes of nodes.

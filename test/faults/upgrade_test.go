@@ -31,10 +31,11 @@ type release struct {
 	name, commit string
 	protocol     int
 	lacksPartiQL bool
+	lacksBackups bool
 }
 
 var (
-	firstRelease    = release{name: "0.1.0", commit: "345d2ec", protocol: 4, lacksPartiQL: true}
+	firstRelease    = release{name: "0.1.0", commit: "345d2ec", protocol: 4, lacksPartiQL: true, lacksBackups: true}
 	handoffRelease  = release{name: "0.2.0", commit: "1574be4", protocol: 5}
 	previousRelease = release{name: "0.3.0", commit: "e059c36", protocol: 6}
 	releases        = []release{firstRelease, handoffRelease, previousRelease}

@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,9 +11,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/follower"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
-	"github.com/beacon-ledger/lamina/internal/wait"
+
+	json "github.com/go-json-experiment/json/v1"
 )
 
 // feedCrashInterval is the number of batches after which the feed's sink fails, as if its process was killed.

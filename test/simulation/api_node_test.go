@@ -9,8 +9,8 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/base/invariants"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
-	"github.com/beacon-ledger/lamina/internal/invariants"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"

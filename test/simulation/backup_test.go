@@ -14,12 +14,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
-	"github.com/beacon-ledger/lamina/internal/backup/restore"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/restore"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -144,8 +144,8 @@ func takeSample(ctx context.Context, s *system) (taken sample, err error) {
 		return taken, err
 	}
 	taken.second = archive.GetSecond(at.WallTime.Add(sampleInterval)) + 1
-	for last := (kv.Step{Version: at.Version}); wait.Sleep(ctx, pollInterval); {
-		steps, err := s.Admin.Feed.ListSteps(ctx, last.Version)
+	for last := (kv.OrderRecordHeader{Version: at.Version}); wait.Sleep(ctx, pollInterval); {
+		steps, err := s.Admin.Feed.ListOrderRecordHeaders(ctx, last.Version)
 		if err != nil {
 			return taken, err
 		}

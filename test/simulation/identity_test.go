@@ -3,8 +3,8 @@ package simulation
 import (
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // unmountDisk restarts a node on an empty directory. The repair restarts it on its real disk.

@@ -18,11 +18,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table"
-	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/history"
 )
 

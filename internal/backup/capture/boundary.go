@@ -6,7 +6,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // This file keeps the version of each saved second in the store, for callers that must not depend on the location.
@@ -29,19 +29,19 @@ func getBoundariesFrom(second archive.Second) kv.Range {
 	return kv.Range{Begin: buildBoundaryKey(second), End: kv.PrefixRange(keys.BackupBoundaryPrefix()).End}
 }
 
-// writeBoundaries covers the seconds after those of saved, up to endTime. steps follow its cursor and precede endTime.
-func writeBoundaries(transaction *kv.Transaction, saved *State, steps []kv.Step, endTime archive.Second) error {
+// writeBoundaries covers the seconds after those of saved, up to endTime. records follow its cursor and precede endTime.
+func writeBoundaries(transaction *kv.Transaction, saved *State, records []kv.OrderRecordHeader, endTime archive.Second) error {
 	next := boundary{FirstSecond: saved.Chain.LatestTime + 1, Version: saved.Cursor}
-	for _, step := range steps {
-		if second := archive.GetSecond(step.WallTime); second >= next.FirstSecond {
-			if err := catalog.WriteValue(transaction, buildBoundaryKey(second), next); err != nil {
+	for _, record := range records {
+		if second := archive.GetSecond(record.WallTime); second >= next.FirstSecond {
+			if err := metadata.WriteValue(transaction, buildBoundaryKey(second), next); err != nil {
 				return err
 			}
 			next.FirstSecond = second + 1
 		}
-		next.Version = step.Version
+		next.Version = record.Version
 	}
-	return catalog.WriteValue(transaction, buildBoundaryKey(endTime), next)
+	return metadata.WriteValue(transaction, buildBoundaryKey(endTime), next)
 }
 
 // clearFutureBoundaries deletes the seconds after now, which exist only if an earlier chain's clock was ahead.
@@ -60,7 +60,7 @@ func expireBoundaries(transaction *kv.Transaction, previous, horizon archive.Sec
 // second is not saved, has expired, or was saved by a release before 0.4.0.
 func ReadBoundary(ctx context.Context, transaction *kv.Transaction, second archive.Second) (kv.Version, error) {
 	read := kv.RangeRead{Range: getBoundariesFrom(second), RowLimit: 1}
-	found, err := catalog.ReadValues[boundary](ctx, transaction, read)
+	found, err := metadata.ReadValues[boundary](ctx, transaction, read)
 	if len(found) == 0 || found[0].FirstSecond > second {
 		return 0, err
 	}

@@ -25,12 +25,12 @@ func TestBoundariesCoverExactlyTheSavedSeconds(t *testing.T) {
 		}
 	}
 	// The store is paused from second 101 to second 5000.
-	var steps []kv.Step
+	var records []kv.OrderRecordHeader
 	for index, second := range []archive.Second{100, 101, 101, 5000, 5001} {
-		steps = append(steps, kv.Step{Version: kv.Version(11 + index), WallTime: second.Time()})
+		records = append(records, kv.OrderRecordHeader{Version: kv.Version(11 + index), WallTime: second.Time()})
 	}
 	requireAfter(func(transaction *kv.Transaction) error {
-		return writeBoundaries(transaction, &State{Chain: &archive.Chain{LatestTime: 100}, Cursor: 10}, steps, 5003)
+		return writeBoundaries(transaction, &State{Chain: &archive.Chain{LatestTime: 100}, Cursor: 10}, records, 5003)
 	}, map[archive.Second]kv.Version{100: 0, 101: 11, 102: 13, 5000: 13, 5001: 14, 5002: 15, 5003: 15, 5004: 0})
 	requireAfter(func(transaction *kv.Transaction) error {
 		expireBoundaries(transaction, 0, boundaryExpirySeconds)

@@ -41,12 +41,12 @@ func (c *coordinator) compareCheckpoint(ctx context.Context, state *State, check
 	case err != nil || checkpoint.Version <= state.Cursor:
 		return err
 	}
-	// A round that ended before it saved its state leaves a checkpoint at a step of this cluster's order.
+	// A round that ended before it saved its state leaves a checkpoint at a record of this cluster's order.
 	at, err := c.config.Store.GetReadVersion(ctx)
 	if err != nil {
 		return err
 	}
-	_, err = c.config.Feed.ListSteps(ctx, checkpoint.Version)
+	_, err = c.config.Feed.ListOrderRecordHeaders(ctx, checkpoint.Version)
 	if checkpoint.Version > at.Version || errors.Is(err, kv.ErrHistoryLost) {
 		return errChainDiverged
 	}
@@ -54,7 +54,7 @@ func (c *coordinator) compareCheckpoint(ctx context.Context, state *State, check
 }
 
 func (c *coordinator) buildCheckpoint(chain archive.Chain) archive.Checkpoint {
-	return archive.Checkpoint{Chain: chain, Horizon: c.claim.State.Horizon, DamagedFiles: c.damagedFiles}
+	return archive.Checkpoint{Chain: chain, Horizon: c.lease.State.Horizon, DamagedFiles: c.damagedFiles}
 }
 
 func (c *coordinator) writeCheckpoint(ctx context.Context, chain archive.Chain) error {

@@ -12,13 +12,13 @@ import (
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // The store's time decreases only at a kv.ClockReset. That ends the chain and its source, and the
 // seconds after the new time belong to the next source: the earlier chains exclude them.
 
-// clockResetError ends a chain at a step whose time is below the saved ones.
+// clockResetError ends a chain at an order record whose time is below the saved ones.
 type clockResetError struct{ previousTime, newTime time.Time }
 
 func (e *clockResetError) Error() string {
@@ -89,7 +89,7 @@ func excludeAfterReset(ctx context.Context, transaction *kv.Transaction, state *
 	chains, err := readClosedChains(ctx, transaction)
 	for _, chain := range chains {
 		if chain.ExcludeAfter(resetTime) {
-			err = errors.Join(err, catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), *chain))
+			err = errors.Join(err, metadata.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), *chain))
 		}
 	}
 	return err
@@ -101,7 +101,7 @@ func copyClockResets(ctx context.Context, transaction *kv.Transaction) error {
 	if err != nil {
 		return err
 	}
-	return catalog.WriteClockResets(transaction, resets...)
+	return metadata.WriteClockResets(transaction, resets...)
 }
 
 // listAllChains includes the chains that have expired or have no snapshot.

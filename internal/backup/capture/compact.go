@@ -22,7 +22,7 @@ const (
 // compactor queues the merges of log files as jobs, and later deletes their inputs.
 type compactor struct {
 	*Runner
-	claim *jobs.Claim[State]
+	lease *jobs.Lease[State]
 	// pending has the jobs that existed at the start of the audit, and those queued since.
 	pending []archive.Merge
 	// replacementTimes has the time at which each input, by name, was first seen beside its output.
@@ -57,7 +57,7 @@ func (c *compactor) queueMerges(ctx context.Context, merges []archive.Merge) err
 		return nil
 	}
 	c.pending = append(c.pending, merges...)
-	return c.claim.Commit(ctx, func(transaction *kv.Transaction) (err error) {
+	return c.lease.Commit(ctx, func(transaction *kv.Transaction) (err error) {
 		for _, merge := range merges {
 			err = errors.Join(err, jobs.Add(transaction, append(keys.LogMergeJobPrefix(), merge.GetOutput().FormatName()...), merge))
 		}
@@ -65,15 +65,15 @@ func (c *compactor) queueMerges(ctx context.Context, merges []archive.Merge) err
 	})
 }
 
-func (r *Runner) mergeFiles(ctx context.Context, claim *jobs.Claim[archive.Merge]) error {
-	chainID := claim.State.GetOutput().ChainID
+func (r *Runner) mergeFiles(ctx context.Context, lease *jobs.Lease[archive.Merge]) error {
+	chainID := lease.State.GetOutput().ChainID
 	if err := r.CheckSharedLocation(ctx, chainID); err != nil {
 		return err
 	}
-	size, err := claim.State.Write(ctx, archive.RequireChain(r.config.Location, chainID), admission.Pace)
+	size, err := lease.State.Write(ctx, archive.RequireChain(r.config.Location, chainID), admission.Pace)
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}
 	r.metrics.writtenBytes.WithLabelValues("merge").Add(float64(size))
-	return claim.Finish(ctx, func(transaction *kv.Transaction) error { return ReportDamage(ctx, transaction, err) })
+	return lease.Finish(ctx, func(transaction *kv.Transaction) error { return ReportDamage(ctx, transaction, err) })
 }

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const (
@@ -35,10 +35,10 @@ var (
 	errChainDiverged = errors.New("the backup has commits that this cluster lacks")
 )
 
-// coordinator is the state of one claim of the coordinator's job.
+// coordinator is the state of one lease of the coordinator's job.
 type coordinator struct {
 	*Runner
-	claim      *jobs.Claim[State]
+	lease      *jobs.Lease[State]
 	timeline   timeline
 	dispatcher *dispatcher
 	auditor    *auditor
@@ -50,19 +50,19 @@ type coordinator struct {
 	outvoteCheckTime time.Time
 	// checkedChainID is the last chain that checkLaterChains has accepted.
 	checkedChainID string
-	// hasStartedExpiry limits a claim to one expireWhileFull, so that another node gets its turn.
+	// hasStartedExpiry limits a lease to one expireWhileFull, so that another node gets its turn.
 	hasStartedExpiry bool
 }
 
 // runCoordinator returns when its rounds have failed for handoverDelay, since the cause
 // may be this node's, or when its own state cannot be saved.
-func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) error {
+func (r *Runner) runCoordinator(ctx context.Context, lease *jobs.Lease[State]) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var auditing sync.WaitGroup
 	defer auditing.Wait()
 	defer cancel()
-	c := &coordinator{Runner: r, claim: claim, dispatcher: newDispatcher(r), auditor: newAuditor(r, claim)}
-	if claim.State.Location == "" {
+	c := &coordinator{Runner: r, lease: lease, dispatcher: newDispatcher(r), auditor: newAuditor(r, lease)}
+	if lease.State.Location == "" {
 		c.auditor.requestFullAudit() // A restored cluster may lack the files of the backups that it has inherited.
 	}
 	auditing.Go(func() { c.auditor.runAudits(ctx) })
@@ -72,12 +72,12 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 			successTime = time.Now()
 			continue
 		}
-		// A commit with an unknown outcome may still land, after which claim.State would be stale.
+		// A commit with an unknown outcome may still land, after which lease.State would be stale.
 		if errors.Is(roundError, kv.ErrUnknownOutcome) || ctx.Err() != nil {
 			return roundError
 		}
 		c.timeline = timeline{}
-		err := claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+		err := lease.Change(ctx, func(transaction *kv.Transaction, state *State) error {
 			if state.Chain == nil && state.Failure == "" {
 				state.UnprotectedSince = archive.GetSecond(transaction.At.WallTime)
 			}
@@ -99,16 +99,16 @@ func (r *Runner) runCoordinator(ctx context.Context, claim *jobs.Claim[State]) e
 }
 
 func (c *coordinator) runRound(ctx context.Context) error {
-	if c.claim.State.Chain == nil {
+	if c.lease.State.Chain == nil {
 		return c.startIfRequired(ctx)
 	}
-	c.config.Feed.HoldChanges(c.claim.State.Cursor)
+	c.config.Feed.HoldChanges(c.lease.State.Cursor)
 	err := c.extendChain(ctx)
 	_, isClockReset := errors.AsType[*clockResetError](err)
 	switch {
 	case errors.Is(err, errChainMissing):
 		at, versionError := c.config.Store.GetReadVersion(ctx)
-		if versionError != nil || convertVersions(at.Version-c.claim.State.getMissingSince(at.Version)) < missingChainDelay {
+		if versionError != nil || convertVersions(at.Version-c.lease.State.getMissingSince(at.Version)) < missingChainDelay {
 			return err
 		}
 	case !errors.Is(err, kv.ErrHistoryLost) && !isClockReset && !errors.Is(err, errChainDiverged):
@@ -133,11 +133,11 @@ func (c *coordinator) startIfRequired(ctx context.Context) error {
 		return err
 	}
 	wait.Sleep(ctx, time.Second/2)
-	if state := c.claim.State; state.Failure == "" && (state.Horizon == 0 || time.Since(c.horizonUpdateTime) < horizonInterval) {
+	if state := c.lease.State; state.Failure == "" && (state.Horizon == 0 || time.Since(c.horizonUpdateTime) < horizonInterval) {
 		return nil
 	}
 	c.horizonUpdateTime = time.Now()
-	return c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+	return c.lease.Change(ctx, func(transaction *kv.Transaction, state *State) error {
 		_, err := c.applyPolicy(ctx, transaction, state)
 		return err
 	})
@@ -157,7 +157,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	if err != nil {
 		return err
 	}
-	resetTime, err := c.claim.State.findResetTime(ctx, c.config.Store, at, gapCause)
+	resetTime, err := c.lease.State.findResetTime(ctx, c.config.Store, at, gapCause)
 	if err == nil && resetTime != 0 {
 		err = c.writeClockRecords(ctx, resetTime)
 	}
@@ -166,7 +166,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 	}
 	c.config.Feed.HoldChanges(at.Version)
 	now := archive.GetSecond(at.WallTime)
-	source := c.claim.State.Source
+	source := c.lease.State.Source
 	if hasOtherHistory || resetTime != 0 || errors.Is(gapCause, errChainDiverged) {
 		source = archive.GetOwnerID(source) + "-" + generateID() // the other history may go on, so `lamina restore` must not choose between them
 	}
@@ -175,7 +175,7 @@ func (c *coordinator) startChain(ctx context.Context, gapCause error) error {
 		return err
 	}
 	c.timeline = timeline{}
-	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+	err = c.lease.Change(ctx, func(transaction *kv.Transaction, state *State) error {
 		if state.Chain == nil {
 			state.UnprotectedSince, state.GapCause = now, ""
 		} else if state.Chain.FirstTime != 0 {
@@ -224,16 +224,16 @@ func closeChain(transaction *kv.Transaction, state *State) error {
 	closed.CloseVersion = state.Cursor
 	state.Chain, state.Copying = nil, nil
 	cancelChainJobs(transaction)
-	return catalog.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), closed)
+	return metadata.WriteValue(transaction, keys.ClosedBackupChain(chain.ID), closed)
 }
 
 // extendChain saves the next whole seconds of the log. Files are written before the
 // checkpoint that covers them, and the checkpoint before the state.
 func (c *coordinator) extendChain(ctx context.Context) error {
-	next := c.claim.State
+	next := c.lease.State
 	next.Chain, next.MissingSince = new(*next.Chain), 0
 	next.Chain.StartTime = cmp.Or(next.Chain.StartTime, next.Chain.FirstTime, next.Chain.LatestTime) // Release 0.2.0 left it 0.
-	steps, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
+	records, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
 	if err != nil {
 		return err
 	}
@@ -245,15 +245,15 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	// This follows checkCheckpoint, whose errChainDiverged also changes the source.
-	if err := checkIncarnation(ctx, c.config.Store, next.Cursor, c.timeline.steps[0].Version); err != nil {
+	if err := checkIncarnation(ctx, c.config.Store, next.Cursor, c.timeline.records[0].Version); err != nil {
 		return err
 	}
-	saved, err := c.dispatcher.saveSteps(ctx, &next, steps)
+	saved, err := c.dispatcher.saveRecords(ctx, &next, records)
 	if err != nil {
 		return err
 	}
-	if len(steps) > 0 {
-		next.Cursor, next.CursorTime = steps[len(steps)-1].Version, steps[len(steps)-1].WallTime
+	if len(records) > 0 {
+		next.Cursor, next.CursorTime = records[len(records)-1].Version, records[len(records)-1].WallTime
 	}
 	next.Chain.Version, next.Chain.LatestTime, next.LogBytes = saved.Version, endTime, next.LogBytes+saved.FileBytes
 	next.Location, next.PeerFailure = c.config.Location.String(), c.dispatcher.describeFailingPeer()
@@ -267,11 +267,11 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 		return err
 	}
 	isOutvoted := c.updateOutvotedSpanCount(ctx, &next)
-	err = c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+	err = c.lease.Change(ctx, func(transaction *kv.Transaction, state *State) error {
 		if isOutvoted {
 			RequestSnapshot(transaction) // The newest one may have that replica's rows.
 		}
-		if err := writeBoundaries(transaction, state, steps, endTime); err != nil {
+		if err := writeBoundaries(transaction, state, records, endTime); err != nil {
 			return err
 		}
 		*state = next
@@ -295,7 +295,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err == nil && isSnapshotComplete {
 		c.auditor.requestFullAudit()
 	}
-	if err == nil && c.claim.State.Chain == nil {
+	if err == nil && c.lease.State.Chain == nil {
 		c.config.Feed.HoldChanges(0)
 		c.config.Logger.Info("stopped the continuous backup, which nothing requires")
 	}

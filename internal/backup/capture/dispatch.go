@@ -52,22 +52,22 @@ func newDispatcher(runner *Runner) *dispatcher {
 	return &dispatcher{runner: runner, commitBytes: initialCommitBytes, failures: map[string]peerFailure{}}
 }
 
-// planTasks covers the steps that have commits, so that no task has commits of two seconds.
-func planTasks(chain archive.Chain, cursor kv.Version, steps []kv.Step, commitsPerTask int) (tasks []logTask, totalCommitCount int) {
+// planTasks covers the records that have commits, so that no task has commits of two seconds.
+func planTasks(chain archive.Chain, cursor kv.Version, records []kv.OrderRecordHeader, commitsPerTask int) (tasks []logTask, totalCommitCount int) {
 	commitCount := 0
-	for _, step := range steps {
-		if step.CommitCount == 0 {
+	for _, record := range records {
+		if record.CommitCount == 0 {
 			continue
 		}
-		second := archive.GetSecond(step.WallTime)
+		second := archive.GetSecond(record.WallTime)
 		if len(tasks) == 0 {
 			tasks = []logTask{{File: archive.LogFile{ChainID: chain.ID, After: chain.Version, Second: second}, Cursor: cursor}}
 		} else if previous := tasks[len(tasks)-1].File; previous.Second != second || commitCount >= commitsPerTask {
 			tasks = append(tasks, logTask{File: archive.LogFile{ChainID: chain.ID, After: previous.Until, Second: second}, Cursor: previous.Until})
 			commitCount = 0
 		}
-		tasks[len(tasks)-1].File.Until = step.Version
-		commitCount, totalCommitCount = commitCount+step.CommitCount, totalCommitCount+step.CommitCount
+		tasks[len(tasks)-1].File.Until = record.Version
+		commitCount, totalCommitCount = commitCount+record.CommitCount, totalCommitCount+record.CommitCount
 	}
 	for i := range tasks {
 		file, isLast := &tasks[i].File, i == len(tasks)-1
@@ -80,9 +80,9 @@ func planTasks(chain archive.Chain, cursor kv.Version, steps []kv.Step, commitsP
 	return tasks, totalCommitCount
 }
 
-// saveSteps returns once the changes of steps, which follow cursor, are in log files.
-func (d *dispatcher) saveSteps(ctx context.Context, state *State, steps []kv.Step) (logResult, error) {
-	tasks, commitCount := planTasks(*state.Chain, state.Cursor, steps, targetTaskBytes/d.commitBytes)
+// saveRecords returns once the changes of records, which follow cursor, are in log files.
+func (d *dispatcher) saveRecords(ctx context.Context, state *State, records []kv.OrderRecordHeader) (logResult, error) {
+	tasks, commitCount := planTasks(*state.Chain, state.Cursor, records, targetTaskBytes/d.commitBytes)
 	results := make([]logResult, len(tasks))
 	running, ctx := errgroup.WithContext(ctx)
 	running.SetLimit(tasksPerNode * (1 + len(d.listUsablePeers())))

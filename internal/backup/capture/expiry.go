@@ -55,7 +55,7 @@ func (a *auditor) deleteChain(ctx context.Context, chain archive.Chain, horizon 
 	if err := a.saveExpiredVersion(ctx, chain.ID, 0); err != nil {
 		return err
 	}
-	return a.claim.Commit(ctx, func(transaction *kv.Transaction) error {
+	return a.lease.Commit(ctx, func(transaction *kv.Transaction) error {
 		transaction.Write(kv.Clear(keys.ClosedBackupChain(chain.ID)))
 		return nil
 	})
@@ -112,7 +112,7 @@ func (a *auditor) deleteSnapshots(ctx context.Context, status *Status, chainID s
 
 // saveExpiredVersion updates Findings.ExpiredVersions. Version 0 removes the chain from it.
 func (a *auditor) saveExpiredVersion(ctx context.Context, chainID string, version kv.Version) error {
-	return a.claim.Commit(ctx, func(transaction *kv.Transaction) error {
+	return a.lease.Commit(ctx, func(transaction *kv.Transaction) error {
 		findings, err := readFindings(ctx, transaction)
 		if err != nil {
 			return err
@@ -137,7 +137,7 @@ func (c *coordinator) expireWhileFull(ctx context.Context) error {
 		return nil
 	}
 	c.hasStartedExpiry, c.fullExpiryTime = true, time.Now()
-	err := c.claim.Change(ctx, func(transaction *kv.Transaction, state *State) error {
+	err := c.lease.Change(ctx, func(transaction *kv.Transaction, state *State) error {
 		policy, err := c.updatePolicy(ctx, transaction)
 		if state.Chain != nil {
 			// The last state that was saved stays restorable.

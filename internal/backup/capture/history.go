@@ -8,7 +8,7 @@ import (
 )
 
 // checkLaterChains returns errChainDiverged if the cluster was rolled back to before an event that ended chain without
-// extending it. A restore would take the abandoned successor for the latest state. A rollback ends the claim, so one check suffices.
+// extending it. A restore would take the abandoned successor for the latest state. A rollback ends the lease, so one check suffices.
 func (c *coordinator) checkLaterChains(ctx context.Context, chain archive.Chain) error {
 	if c.checkedChainID == chain.ID {
 		return nil

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 )
 
 const metricsInterval = 2 * time.Second

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // Policy is what the users of the backup need from it.
@@ -40,7 +40,7 @@ type nodeOptions struct {
 
 // readNodeOptions returns the stored options that have not lapsed, and this node's.
 func (r *Runner) readNodeOptions(ctx context.Context, transaction *kv.Transaction) (*nodeOptions, error) {
-	options, err := catalog.ReadValue[nodeOptions](ctx, transaction, keys.BackupNodeOptions())
+	options, err := metadata.ReadValue[nodeOptions](ctx, transaction, keys.BackupNodeOptions())
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (r *Runner) publishOptions(ctx context.Context) {
 			if err != nil {
 				return err
 			}
-			return catalog.WriteValue(transaction, keys.BackupNodeOptions(), options)
+			return metadata.WriteValue(transaction, keys.BackupNodeOptions(), options)
 		})
 		delay = optionsInterval
 		if err != nil {

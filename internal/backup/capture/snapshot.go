@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const (
@@ -119,7 +119,7 @@ func (c *coordinator) publishSnapshot(ctx context.Context, state *State) error {
 	if err != nil {
 		return err
 	}
-	if err := c.claim.Confirm(ctx); err != nil {
+	if err := c.lease.Confirm(ctx); err != nil {
 		return err
 	}
 	snapshot := archive.Snapshot{Time: state.Chain.LatestTime, Begin: state.Copying.Begin, Version: state.Chain.Version}
@@ -134,8 +134,8 @@ func (c *coordinator) publishSnapshot(ctx context.Context, state *State) error {
 }
 
 // copyPart copies the next file of a part.
-func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) error {
-	part := claim.State
+func (r *Runner) copyPart(ctx context.Context, lease *jobs.Lease[snapshotPart]) error {
+	part := lease.State
 	if err := r.CheckSharedLocation(ctx, part.ChainID); err != nil {
 		return err
 	}
@@ -160,13 +160,13 @@ func (r *Runner) copyPart(ctx context.Context, claim *jobs.Claim[snapshotPart]) 
 	if len(files) > 0 {
 		r.metrics.writtenBytes.WithLabelValues("snapshot").Add(float64(files[0].Size))
 		key := keys.AppendOrdinals(keys.SnapshotFilePrefix(), part.Index, part.FileCount)
-		recordFile = func(transaction *kv.Transaction) error { return catalog.WriteValue(transaction, key, files[0]) }
+		recordFile = func(transaction *kv.Transaction) error { return metadata.WriteValue(transaction, key, files[0]) }
 		part.FileCount++
 	}
 	if part.Remaining.IsEmpty() {
-		return claim.Finish(ctx, recordFile)
+		return lease.Finish(ctx, recordFile)
 	}
-	if err := claim.Save(ctx, part, recordFile); err != nil || part.Failure == "" {
+	if err := lease.Save(ctx, part, recordFile); err != nil || part.Failure == "" {
 		return err
 	}
 	return errors.New(part.Failure) // Another node may reach more replicas.

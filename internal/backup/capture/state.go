@@ -12,7 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // State is the coordinator's stored progress.
@@ -22,9 +22,9 @@ type State struct {
 	Location string `json:",omitempty"`
 	// Chain is nil while nothing requires a backup.
 	Chain *archive.Chain `json:",omitempty"`
-	// Cursor is the last step of the log that is saved. No backed-up key changed from Chain.Version to it.
+	// Cursor is the last record of the log that is saved. No backed-up key changed from Chain.Version to it.
 	Cursor kv.Version `json:",omitempty"`
-	// CursorTime is the time of that step.
+	// CursorTime is the time of that record.
 	CursorTime time.Time `json:",omitzero"`
 
 	// Horizon is the earliest time that has not expired.
@@ -121,7 +121,7 @@ func ReadStatus(ctx context.Context, transaction *kv.Transaction) (*Status, erro
 			status.Chains = append(status.Chains, *chain)
 		}
 	}
-	losses, lossError := catalog.ReadValues[archive.Loss](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.BackupLossPrefix())})
+	losses, lossError := metadata.ReadValues[archive.Loss](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.BackupLossPrefix())})
 	for _, loss := range losses {
 		if loss.LatestTime >= state.Horizon && status.HasChain(loss.ChainID) {
 			loss.EarliestTime = max(loss.EarliestTime, state.Horizon)
@@ -134,7 +134,7 @@ func ReadStatus(ctx context.Context, transaction *kv.Transaction) (*Status, erro
 }
 
 func readClosedChains(ctx context.Context, transaction *kv.Transaction) ([]*archive.Chain, error) {
-	return catalog.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
+	return metadata.ReadValues[archive.Chain](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.ClosedBackupChain(""))})
 }
 
 // GetStatus is ReadStatus in its own transaction.

@@ -7,67 +7,67 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
 	// maxRoundSpan of versions bounds a round, so that one that catches up still advances the hold.
 	maxRoundSpan = archive.MaxRoundSeconds * time.Second
-	// stepDelay is the time after which an idle store has ordered another step.
-	stepDelay = 60 * time.Millisecond
+	// recordDelay is the time after which an idle store has ordered another record.
+	recordDelay = 60 * time.Millisecond
 	// minSkip is above the pause of a change of the leader.
 	minSkip = 5 * time.Second
 )
 
-// timeline assigns the steps of the commit order to seconds. Its zero value is empty.
+// timeline assigns the records of the commit order to seconds. Its zero value is empty.
 // Their times never decrease, so each second is one span of versions.
 type timeline struct {
-	// steps follow the cursor.
-	steps []kv.Step
+	// records follow the cursor.
+	records []kv.OrderRecordHeader
 }
 
 // convertVersions uses that a version of the built-in store is a microsecond of its leader's monotonic clock.
 func convertVersions(count kv.Version) time.Duration { return time.Duration(count) * time.Microsecond }
 
 // takeWholeSeconds waits until a second after the chain's latest time has ended. It returns
-// the steps after the cursor that precede endTime, and adds the skipped seconds to state.Chain.
-func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (steps []kv.Step, endTime archive.Second, err error) {
-	last := kv.Step{Version: state.Cursor, WallTime: state.CursorTime}
+// the records after the cursor that precede endTime, and adds the skipped seconds to state.Chain.
+func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (records []kv.OrderRecordHeader, endTime archive.Second, err error) {
+	last := kv.OrderRecordHeader{Version: state.Cursor, WallTime: state.CursorTime}
 	for {
-		if len(t.steps) > 0 {
-			last = t.steps[len(t.steps)-1]
+		if len(t.records) > 0 {
+			last = t.records[len(t.records)-1]
 		}
-		listed, err := feed.ListSteps(ctx, last.Version)
+		listed, err := feed.ListOrderRecordHeaders(ctx, last.Version)
 		if err != nil {
 			return nil, 0, err
 		}
 		previousVersion := last.Version
-		for _, step := range listed {
-			if last.WallTime.Sub(step.WallTime) > kv.MaxClockJitter {
-				return nil, 0, &clockResetError{last.WallTime, step.WallTime}
+		for _, record := range listed {
+			if last.WallTime.Sub(record.WallTime) > kv.MaxClockJitter {
+				return nil, 0, &clockResetError{last.WallTime, record.WallTime}
 			}
-			// This changes only the steps of a release up to 0.3.0.
-			step.WallTime = slices.MaxFunc([]time.Time{step.WallTime, last.WallTime, state.Chain.LatestTime.Time()}, time.Time.Compare)
-			if step.WallTime.Sub(last.WallTime) > minSkip {
-				state.Chain.AddSkip(archive.GetSecond(last.WallTime)+1, archive.GetSecond(step.WallTime))
+			// This changes only the records of a release up to 0.3.0.
+			record.WallTime = slices.MaxFunc([]time.Time{record.WallTime, last.WallTime, state.Chain.LatestTime.Time()}, time.Time.Compare)
+			if record.WallTime.Sub(last.WallTime) > minSkip {
+				state.Chain.AddSkip(archive.GetSecond(last.WallTime)+1, archive.GetSecond(record.WallTime))
 			}
-			t.steps, last = append(t.steps, step), step
+			t.records, last = append(t.records, record), record
 		}
-		isCaughtUp := convertVersions(last.Version-previousVersion) < stepDelay
+		isCaughtUp := convertVersions(last.Version-previousVersion) < recordDelay
 		endTime = archive.GetSecond(last.WallTime)
 		if endTime > state.Chain.LatestTime && (isCaughtUp || convertVersions(last.Version-state.Cursor) >= maxRoundSpan) {
 			break
 		}
-		if isCaughtUp && !wait.Sleep(ctx, (endTime+1).Time().Sub(last.WallTime)+stepDelay) {
+		if isCaughtUp && !wait.Sleep(ctx, (endTime+1).Time().Sub(last.WallTime)+recordDelay) {
 			return nil, 0, ctx.Err()
 		}
 	}
-	// A round without steps may skip any time, as after a pause of the store.
-	endTime = min(endTime, max(state.Chain.LatestTime+archive.MaxRoundSeconds, archive.GetSecond(t.steps[0].WallTime)))
-	count := slices.IndexFunc(t.steps, func(step kv.Step) bool { return archive.GetSecond(step.WallTime) >= endTime })
-	steps, t.steps = t.steps[:count], slices.Clone(t.steps[count:])
-	return steps, endTime, nil
+	// A round without records may skip any time, as after a pause of the store.
+	endTime = min(endTime, max(state.Chain.LatestTime+archive.MaxRoundSeconds, archive.GetSecond(t.records[0].WallTime)))
+	count := slices.IndexFunc(t.records, func(record kv.OrderRecordHeader) bool { return archive.GetSecond(record.WallTime) >= endTime })
+	records, t.records = t.records[:count], slices.Clone(t.records[count:])
+	return records, endTime, nil
 }
 
 // checkIncarnation returns kv.ErrHistoryLost if an incarnation starts in (after, until].

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/bench/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // load is one kind of costly traffic.

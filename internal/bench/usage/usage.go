@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 )
 
 const sampleInterval = 500 * time.Millisecond

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 )
 
 const (
@@ -22,7 +23,9 @@ const (
 	healthCheckTimeout  = time.Second
 	// An older idle connection is used or closed before the server can close it.
 	maxConnectionIdleTime = 20 * time.Second
-	dialConcurrency       = 8
+	// Connections that were opened together expire together, and are refreshed over refreshDuration.
+	refreshDuration = 10 * time.Second
+	dialConcurrency = 8
 	// maxDemandDials bounds the concurrent dials for waiting calls, so that a stall does not fill the generator with handshakes.
 	maxDemandDials = 16
 )
@@ -36,7 +39,7 @@ type Endpoint struct {
 	unhealthy     atomic.Bool  // set by a transport error, cleared by a health check
 
 	mutex sync.Mutex
-	idle  []*connection // most recently used last
+	idle  []*connection // the one that the next call takes is last
 	// waiters holds a chan dialResult for each call that needs a connection, so it is empty unless idle is.
 	waiters   list.List
 	dialCount int
@@ -57,13 +60,12 @@ func (e *Endpoint) runHealthChecks(ctx context.Context) {
 			status, err := e.getStatus(nil, "/ready")
 			e.unhealthy.Store(err != nil || status != fasthttp.StatusOK)
 		}
-		for conn := e.takeExpiredConnection(); conn != nil; conn = e.takeExpiredConnection() {
+		for _, conn := range e.takeExpiredConnections() {
 			if e.needsConnection() {
 				_, _ = e.getStatus(conn, "/") // An error sets e.unhealthy.
 			} else {
 				conn.Close()
 			}
-			wait.Sleep(ctx, time.Millisecond) // Connections expire in bursts.
 		}
 		e.addReservedConnection()
 	}
@@ -81,13 +83,26 @@ func (e *Endpoint) addReservedConnection() {
 	}
 }
 
-// getStatus uses conn, or a new connection if it is nil, and leaves it idle.
+// getStatus uses conn, or a new connection if it is nil, and leaves it as the last choice of the calls.
 func (e *Endpoint) getStatus(conn *connection, path string) (int, error) {
 	var response fasthttp.Response
 	message := []byte("GET " + path + " HTTP/1.1\r\nHost: " + e.address + "\r\n\r\n")
 	conn, _, err := e.roundTrip(conn, message, &response, time.Now(), healthCheckTimeout)
-	conn.release()
+	if conn != nil {
+		e.addSpareConnection(conn)
+	}
 	return response.StatusCode(), err
+}
+
+// addSpareConnection keeps conn from displacing the active connections, whose state is in the caches of both sides.
+func (e *Endpoint) addSpareConnection(conn *connection) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.idle) == 0 {
+		e.deliverLocked(dialResult{conn: conn})
+	} else {
+		e.idle = slices.Insert(e.idle, 0, conn)
+	}
 }
 
 // roundTrip sends one HTTP message on conn, or on a new connection if it is nil, and returns
@@ -214,16 +229,19 @@ func (e *Endpoint) deliverLocked(result dialResult) {
 	}
 }
 
-// takeExpiredConnection returns a connection that has been idle for maxConnectionIdleTime, or nil.
-func (e *Endpoint) takeExpiredConnection() *connection {
+// takeExpiredConnections returns one healthCheckInterval's share of those that have been idle for maxConnectionIdleTime.
+func (e *Endpoint) takeExpiredConnections() (expired []*connection) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if len(e.idle) == 0 || time.Since(e.idle[0].lastUsed) < maxConnectionIdleTime {
-		return nil
-	}
-	conn := e.idle[0]
-	e.idle = e.idle[1:]
-	return conn
+	now, maxCount := time.Now(), 1+len(e.idle)/int(refreshDuration/healthCheckInterval)
+	e.idle = slices.DeleteFunc(e.idle, func(conn *connection) bool {
+		isTaken := len(expired) < maxCount && now.Sub(conn.lastUsed) >= maxConnectionIdleTime
+		if isTaken {
+			expired = append(expired, conn)
+		}
+		return isTaken
+	})
+	return expired
 }
 
 // release adds c, which may be nil, to the idle connections of its endpoint.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 )
 
 const pollInterval = 50 * time.Millisecond

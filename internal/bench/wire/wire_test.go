@@ -110,6 +110,7 @@ func TestThrottlingEndsCallOnlyIfNothingCanHaveCommitted(t *testing.T) {
 	}{
 		{http.StatusBadRequest, "ThrottlingException", ErrRefused, 2},
 		{http.StatusServiceUnavailable, "ServiceUnavailable", ErrRefused, 3},
+		{http.StatusRequestTimeout, "RequestTimeoutException", ErrRefused, 3},
 		{http.StatusInternalServerError, "OutcomeUnknown", nil, 5},
 	} {
 		var attemptCount atomic.Int32

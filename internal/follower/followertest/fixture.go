@@ -17,11 +17,11 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/api/auth"
 	"github.com/beacon-ledger/lamina/internal/api/protocol"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/follower"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
 	"github.com/beacon-ledger/lamina/internal/table"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const callLatency time.Duration = 20 * time.Millisecond

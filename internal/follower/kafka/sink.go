@@ -140,6 +140,9 @@ func (s *Sink) WriteBatch(ctx context.Context, batch follower.Batch) error {
 	return s.commitBatch(ctx, batch)
 }
 
+// GetPendingCursor returns "", since WriteBatch holds nothing back.
+func (s *Sink) GetPendingCursor() string { return "" }
+
 // commitBatch closes the producer after an error, whose outcome only the next Acquire can tell.
 func (s *Sink) commitBatch(ctx context.Context, batch follower.Batch) error {
 	// A commit that outlasts ctx leaves no open transaction, which would block the consumers.

@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/follower"
@@ -27,13 +30,13 @@ const (
 
 var errTooLarge error = follower.RefusalErrorf("the sink answered 413: raise its limit on the size of a request")
 
-// encodeBody allocates, because a transport may still read a body after its response has arrived.
-func encodeBody(transactions [][]byte) []byte {
+// encodeBody overwrites buffer if that is large enough.
+func encodeBody(buffer []byte, transactions [][]byte) []byte {
 	size := envelopeBytes
 	for _, transaction := range transactions {
 		size += len(transaction) + 1
 	}
-	dst := append(make([]byte, 0, size), bodyPrefix...)
+	dst := append(slices.Grow(buffer[:0], size), bodyPrefix...)
 	for _, transaction := range transactions {
 		dst = append(append(dst, transaction...), ',')
 	}
@@ -45,6 +48,17 @@ func encodeBody(transactions [][]byte) []byte {
 func (s *Sink) postBody(ctx context.Context, key string, body []byte) (retryDelay time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	// A transport may read body after RoundTrip has returned, and may use several connections.
+	var pendingWriteCount atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(httptrace.GotConnInfo) { pendingWriteCount.Add(1) },
+		WroteRequest: func(httptrace.WroteRequestInfo) { pendingWriteCount.Add(-1) },
+	})
+	defer func() {
+		if err != nil || pendingWriteCount.Load() != 0 {
+			s.bodyBuffer = nil
+		}
+	}()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.config.URL.String(), bytes.NewReader(body))
 	if err != nil {
 		return 0, follower.RefusalErrorf("the URL of the sink is invalid")

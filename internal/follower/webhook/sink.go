@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/follower"
@@ -51,6 +52,8 @@ type Sink struct {
 	hasUnsavedRequest bool
 	// savedCursor is progress.Cursor as of the last Acquire or save.
 	savedCursor string
+	// bodyBuffer is the previous request's body, or nil if the transport may still read that.
+	bodyBuffer []byte
 }
 
 // NewSink returns a sink, which has made no call yet.
@@ -81,14 +84,14 @@ func (s *Sink) WriteBatch(ctx context.Context, batch follower.Batch) error {
 			}
 		}
 		end := s.progress.RequestEnds[0]
-		count := 1 + slices.IndexFunc(s.unsent, func(transaction []byte) bool { return getCursor(transaction) >= end })
-		if count == 0 { // An earlier instance has planned this request, and its rest is in a later batch.
+		lastIndex := sort.Search(len(s.unsent), func(index int) bool { return getCursor(s.unsent[index]) >= end })
+		if lastIndex == len(s.unsent) { // An earlier instance has planned this request, and its rest is in a later batch.
 			for index := max(len(s.unsent)-len(batch.Transactions), 0); index < len(s.unsent); index++ {
 				s.unsent[index] = slices.Clone(s.unsent[index])
 			}
 			return nil
 		}
-		if err := s.deliverRequest(ctx, count); err != nil {
+		if err := s.deliverRequest(ctx, lastIndex+1); err != nil {
 			return err
 		}
 	}
@@ -97,6 +100,15 @@ func (s *Sink) WriteBatch(ctx context.Context, batch follower.Batch) error {
 		return s.saveProgress(ctx)
 	}
 	return nil
+}
+
+// GetPendingCursor returns the end of the repeated request of which the sink has only a part.
+// That part alone would have another Idempotency-Key, so the receiver might apply it twice.
+func (s *Sink) GetPendingCursor() string {
+	if len(s.unsent) == 0 {
+		return ""
+	}
+	return s.progress.RequestEnds[0]
 }
 
 func getCursor(transaction []byte) string {
@@ -118,7 +130,8 @@ func planRequests(transactions [][]byte, maxBytes int) (ends []string) {
 
 // deliverRequest sends the first count unsent transactions, or divides their request if it is too large.
 func (s *Sink) deliverRequest(ctx context.Context, count int) error {
-	body := encodeBody(s.unsent[:count])
+	body := encodeBody(s.bodyBuffer, s.unsent[:count])
+	s.bodyBuffer = body
 	key := getCursor(s.unsent[0]) + "." + getCursor(s.unsent[count-1])
 	for retries := follower.NewSinkRetries(s.config.Logger); ; {
 		retryDelay, err := s.postBody(ctx, key, body)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"sync"
@@ -17,9 +18,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/follower"
 	"github.com/beacon-ledger/lamina/internal/follower/followertest"
-	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -272,6 +273,35 @@ func TestDelayedSaveDoesNotUndoALaterOne(t *testing.T) {
 	})
 }
 
+func TestDelayedAcquireAndSaveDoNotUndoALaterSave(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var updates []any
+		config := f.newSinkConfig(1 << 20)
+		config.CallOperation = func(ctx context.Context, operation string, input, output any) error {
+			if operation == "UpdateItem" {
+				updates = append(updates, input)
+				if len(updates) == 1 { // The reply to its first attempt is lost.
+					laminatest.RequireNoError(t, f.client.CallOperation(ctx, operation, input, &struct{}{}))
+				}
+			}
+			return f.client.CallOperation(ctx, operation, input, output)
+		}
+		f.WriteCall(1, "small")
+		laminatest.RequireNoError(t, f.startFeed("now", config).Wait())
+		expected, err := NewSink(config).ReadCursor(t.Context())
+		laminatest.RequireNoError(t, err)
+
+		// These are both acquisitions and the first save.
+		for _, delayed := range updates[:3] {
+			followertest.RequireError(t, f.client.CallOperation(t.Context(), "UpdateItem", delayed, &struct{}{}),
+				"ConditionalCheckFailed")
+		}
+		actual, err := NewSink(config).ReadCursor(t.Context())
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireEqual(t, "saved cursor", actual, expected)
+	})
+}
+
 func TestDelayedAcquireOfAKilledInstanceDoesNotFenceItsSuccessor(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		// In the first round the item does not exist, and in the second it has an owner.
@@ -355,4 +385,55 @@ func TestRequestsThatAreDividedAroundKillsArriveOnce(t *testing.T) {
 			f.requireEachCallOnceInOrder()
 		})
 	}
+}
+
+func TestFeedWhoseEndIsInsideAnInterruptedRequestSendsThatRequest(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.WriteCall(1, "small")
+		f.WriteCall(1, "small")
+		var until string
+		laminatest.RequireNoError(t, follower.Follow(t.Context(), f.NewConfig("now"), func(batch follower.Batch) error {
+			until, _, _ = strings.Cut(batch.Cursor, "-")
+			return nil
+		}))
+		f.WriteCall(1, "small")
+		f.setStatus(http.StatusServiceUnavailable)
+		interrupted := f.startFeed("", f.newSinkConfig(1<<20))
+		time.Sleep(time.Second)
+		laminatest.RequireNoError(t, interrupted.Stop())
+		f.setStatus(http.StatusOK)
+		f.WriteCall(1, "small")
+
+		laminatest.RequireNoError(t, f.startFeed(until, f.newSinkConfig(1<<20)).Wait())
+		laminatest.RequireEqual(t, "calls of the interrupted request", f.ids, f.WrittenIDs[:3])
+		laminatest.RequireNoError(t, f.runFeed())
+		f.requireEachCallOnceInOrder()
+		laminatest.RequireEqual(t, "repeated requests", f.repeatedCount, 0)
+	})
+}
+
+// earlyTransport answers 200 before it has read the request's body, as net/http does if its receiver does.
+type earlyTransport struct{ requests []*http.Request }
+
+func (e *earlyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	httptrace.ContextClientTrace(request.Context()).GotConn(httptrace.GotConnInfo{})
+	e.requests = append(e.requests, request)
+	return httptest.NewRecorder().Result(), nil
+}
+
+func TestBodyIsNotOverwrittenWhileTheTransportReadsIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			f.WriteCall(1, "small")
+		}
+		transport, config := new(earlyTransport), f.newSinkConfig(1)
+		config.Transport = transport
+		laminatest.RequireNoError(t, f.startFeed("now", config).Wait())
+		for _, request := range transport.requests {
+			body, err := io.ReadAll(request.Body)
+			laminatest.RequireNoError(t, err)
+			f.applyRequest(request.Header.Get("Idempotency-Key"), body)
+		}
+		f.requireEachCallOnceInOrder()
+	})
 }

@@ -38,7 +38,7 @@ type cursorTable struct {
 	// observedOwner is the item's owner at the latest read, or empty.
 	observedOwner string
 	hasAcquired   bool
-	// revision counts this instance's saves, so that a delayed attempt cannot undo a later one.
+	// revision counts this instance's updates, so that a delayed attempt cannot undo a later one.
 	revision int64
 }
 
@@ -47,6 +47,8 @@ func newCursorTable(config Config) cursorTable {
 }
 
 func encodeString(text string) object { return object{"S": text} }
+
+func (t *cursorTable) encodeRevision() object { return object{"N": strconv.FormatInt(t.revision, 10)} }
 
 func hasCode(err error, code apierror.Code) bool {
 	refusal, isRefusal := errors.AsType[*follower.RefusalError](err)
@@ -103,13 +105,16 @@ func (t *cursorTable) decodeProgress(item cursorItem) (progress, error) {
 // acquireItem replaces only observedOwner, so that a delayed attempt of a killed instance cannot fence its successor.
 func (t *cursorTable) acquireItem(ctx context.Context) (progress, error) {
 	for {
+		t.revision++
 		var output struct{ Attributes cursorItem }
 		err := t.callOperation(ctx, "UpdateItem", object{
-			"UpdateExpression":         "SET #owner = :owner REMOVE revision",
-			"ConditionExpression":      "attribute_not_exists(#owner) OR #owner = :observed",
+			"UpdateExpression": "SET #owner = :owner, revision = :revision",
+			"ConditionExpression": "attribute_not_exists(#owner) OR " +
+				"#owner = :observed AND (#owner <> :owner OR revision < :revision)",
 			"ExpressionAttributeNames": object{"#owner": "owner"},
 			"ExpressionAttributeValues": object{
 				":owner": encodeString(t.owner), ":observed": encodeString(t.observedOwner),
+				":revision": t.encodeRevision(),
 			},
 			"ReturnValues": "ALL_NEW",
 		}, &output)
@@ -133,7 +138,7 @@ func (t *cursorTable) saveProgress(ctx context.Context, current progress) error 
 		"ConditionExpression":      "#owner = :owner AND NOT revision > :revision",
 		"ExpressionAttributeNames": object{"#owner": "owner", "#cursor": "cursor"},
 		"ExpressionAttributeValues": object{
-			":owner": encodeString(t.owner), ":revision": object{"N": strconv.FormatInt(t.revision, 10)},
+			":owner": encodeString(t.owner), ":revision": t.encodeRevision(),
 			":cursor": encodeString(current.Cursor), ":ends": encodeString(strings.Join(current.RequestEnds, " ")),
 		},
 	}, &struct{}{})

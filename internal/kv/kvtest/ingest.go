@@ -26,6 +26,8 @@ func (b *modelFileBuilder) AddRow(key, value []byte) error {
 	return b.checker.CheckRow(key, value)
 }
 
+func (*modelFileBuilder) UseLargeFiles() {}
+
 func (b *modelFileBuilder) IsFull() bool { return len(b.file) >= modelFileBytes }
 
 func (b *modelFileBuilder) Finish(span kv.Range) (kv.Mutation, error) {

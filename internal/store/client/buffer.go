@@ -2,7 +2,8 @@ package client
 
 import "sync"
 
-const maxPooledBufferBytes = 2 * maxBatchBytes
+// maxPooledBufferBytes covers the commit of a full group of payments.
+const maxPooledBufferBytes int = 2 << 20
 
 // buffer is memory for a request, which is free again once the transport has copied it.
 type buffer struct{ data []byte }

@@ -148,3 +148,21 @@ func TestRepeatedReadEndsWithItsCall(t *testing.T) {
 		}
 	})
 }
+
+// The client's newest version has left the storage nodes' history.
+func TestFreshReadOfAnIdleClientSucceeds(t *testing.T) {
+	runFixture(t, storetest.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		partition := kv.PrefixRange([]byte(partitionPrefix))
+		f.requireCommit(f.client, partitionPrefix+"a")
+		for _, idleDuration := range []time.Duration{time.Second, kv.TransactionLifetime, 3 * kv.TransactionLifetime} {
+			for range idleDuration / time.Second {
+				f.requireCommit(f.Admin, "other key")
+				time.Sleep(time.Second)
+			}
+			results, _, err := f.client.GetCapabilities().FreshReader.GetFreshRanges(f.newContext(time.Second), []kv.RangeRead{{Range: partition}})
+			if err != nil || len(results[0].Rows) != 1 {
+				t.Errorf("after %v: results %v and error %v, expected one row", idleDuration, results, err)
+			}
+		}
+	})
+}

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 

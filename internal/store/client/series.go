@@ -34,6 +34,9 @@ func (c *Client) appendToSeriesLocked(b *batch, request *kv.CommitRequest) {
 		q.lastBySeries = map[uint64]*batch{}
 	}
 	q.lastBySeries[series] = b
+	if request.OnQueued != nil {
+		request.OnQueued()
+	}
 }
 
 // leaveSeries follows the Commit of request in b.

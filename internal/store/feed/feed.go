@@ -16,12 +16,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/locator"
 	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // callTimeout is the time after which another node is asked.
@@ -83,17 +83,17 @@ func (f *Feed) ListBoundaries() [][]byte {
 	return boundaries
 }
 
-// ListSteps implements kv.ChangeFeed.
-func (f *Feed) ListSteps(ctx context.Context, after kv.Version) ([]kv.Step, error) {
+// ListOrderRecordHeaders implements kv.ChangeFeed.
+func (f *Feed) ListOrderRecordHeaders(ctx context.Context, after kv.Version) ([]kv.OrderRecordHeader, error) {
 	records, response, err := f.readOrder(ctx, after, math.MaxUint64)
-	steps := make([]kv.Step, len(records))
+	headers := make([]kv.OrderRecordHeader, len(records))
 	for i, record := range records {
-		steps[i] = kv.Step{Version: record.Version, WallTime: time.UnixMicro(response.WallTimesMicros[i])}
+		headers[i] = kv.OrderRecordHeader{Version: record.Version, WallTime: time.UnixMicro(response.WallTimesMicros[i])}
 		for j := range record.Batches {
-			steps[i].CommitCount += countCommits(&record.Batches[j])
+			headers[i].CommitCount += countCommits(&record.Batches[j])
 		}
 	}
-	return steps, err
+	return headers, err
 }
 
 func countCommits(batch *wire.OrderedBatch) (commitCount int) {

@@ -27,12 +27,12 @@ func TestIncarnationStartsWhereAnOperatorHasGivenUpWrites(t *testing.T) {
 				// storage[0] can replay the write while a voter has its order record, which outlasts the trim version.
 				missedVersion, deadline := getVersion(t, connection), time.Now().Add(orderRecordTimeout)
 				for ; ; time.Sleep(5 * time.Second) {
-					_, err := connection.Feed.ListSteps(t.Context(), missedVersion)
+					_, err := connection.Feed.ListOrderRecordHeaders(t.Context(), missedVersion)
 					if errors.Is(err, kv.ErrHistoryLost) {
 						break
 					}
 					if time.Now().After(deadline) {
-						t.Fatalf("ListSteps after version %d returns the error %v after %v, expected ErrHistoryLost", missedVersion, err, orderRecordTimeout)
+						t.Fatalf("ListOrderRecordHeaders after version %d returns the error %v after %v, expected ErrHistoryLost", missedVersion, err, orderRecordTimeout)
 					}
 				}
 				time.Sleep(10 * time.Second)

@@ -10,13 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store/peerhealth"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // holder is a scripted log node.

@@ -77,3 +77,17 @@ func TestBalancingCopiesFewLargeRangesAndYieldsToARebuild(t *testing.T) {
 		t.Errorf("%d balancing moves have started during a rebuild", actual-expected)
 	}
 }
+
+// The replicas of the hot key lack bytes and exceed the mean writes, so noise decides the sign of a move's gain.
+func TestNodesOfAHotKeyStopExchangingLargeRanges(t *testing.T) {
+	m := newFilledModel(t, 12)
+	m.setUniformWrites(2)
+	m.slowCopies(5 * time.Second)
+	m.cells[100].WriteKeys = 60_000
+	m.runFor(4 * time.Minute)
+	moveCount := m.moveCount
+	m.runFor(time.Minute)
+	if m.moveCount > moveCount {
+		t.Errorf("%d moves in one minute of a steady load, expected none", m.moveCount-moveCount)
+	}
+}

@@ -65,7 +65,7 @@ func TestRangeSizeGrowsWithTheData(t *testing.T) {
 // A rebuild copies from the nodes that share ranges with the lost one, so the busiest of them sets its duration.
 func TestScatteredRangesOfANodeHaveManySources(t *testing.T) {
 	const replicasPerNode = 30
-	for _, nodeCount := range []int{60, 120} {
+	for nodeCount, maxShare := range map[int]float64{12: 1.0 / 2, 60: 1.0 / 3, 120: 1.0 / 3} {
 		m := newModel(t, nodeCount)
 		m.editReport = func(report *wire.Report) { report.Storage.Load = nil } // balancing would hide the result
 		m.splitEvenly(replicasPerNode * nodeCount / 3)
@@ -85,10 +85,10 @@ func TestScatteredRangesOfANodeHaveManySources(t *testing.T) {
 			}
 			largestShareSum += float64(maxSharedCount) / float64(len(node.memberOf))
 		}
-		if meanShare := largestShareSum / float64(nodeCount); meanShare > 1.0/3 {
-			t.Errorf("%d nodes: one source has %.2f of a node's ranges on average, expected at most a third", nodeCount, meanShare)
+		if meanShare := largestShareSum / float64(nodeCount); meanShare > maxShare {
+			t.Errorf("%d nodes: one source has %.2f of a node's ranges on average, expected at most %.2f", nodeCount, meanShare, maxShare)
 		}
-		if m.getMaxRatio(getReplicaCount) > 1.1 {
+		if m.getMaxRatio(getReplicaCount) > 1.04 {
 			t.Errorf("%d nodes: a node has %.2f times the mean replica count", nodeCount, m.getMaxRatio(getReplicaCount))
 		}
 	}

@@ -3,7 +3,7 @@ package placement
 import (
 	"fmt"
 
-	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/base/health"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 

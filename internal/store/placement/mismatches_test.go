@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/base/health"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 

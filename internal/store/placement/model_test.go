@@ -90,7 +90,9 @@ func (m *model) measureRange(r *rangeState) wire.RangeReport {
 			report.LoadSplitKeys = append(report.LoadSplitKeys, getCellKey(cell+1))
 		}
 	}
-	report.SizeSplitKey = getCellKey((begin + end) / 2)
+	if report.Bytes > m.responses[r.Replicas[0]].MaxUnsplitBytes {
+		report.SizeSplitKey = getCellKey((begin + end) / 2)
+	}
 	report.WriteKeys = int64(float64(report.WriteKeys) * (1 + 0.05*m.random.NormFloat64()))
 	return report
 }

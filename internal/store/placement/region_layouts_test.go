@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/health"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
@@ -330,5 +331,43 @@ func TestRegionHoldsBatchesUntilItsReplacementHasJoined(t *testing.T) {
 	}
 	if slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.Region == "2" && !node.IsDraining }) {
 		t.Errorf("region 2 does not drain; the nodes are %+v", m.Topology.Nodes)
+	}
+}
+
+func TestDrainOfAnUnknownRegionIsRefused(t *testing.T) {
+	m := newLayoutModel(t, "0 1 2")
+	_ = m.registerInRegion("new", "3")
+	for _, text := range []string{"0 1 2 -two", "0 1 3 -2 -two"} {
+		_, err := m.planRegions(parseRequest(text))
+		if err == nil || !strings.Contains(err.Error(), `--drain names region "two"`) {
+			t.Errorf("%s: error %v, expected a refusal that names the region", text, err)
+		}
+	}
+	m.setRegions("0 1 3 -2")
+	m.setRegions("0 1 3 -2") // A repetition during the drain is accepted.
+}
+
+func TestStatusIsNotHealthyUntilDrainedRegionsHaveLeft(t *testing.T) {
+	m := newLayoutModel(t, "0=2 1=2 2=2")
+	m.state.TargetVoterCount = 3
+	m.runFor(planInterval)
+	m.setRegions("1 -0 -2")
+	m.runFor(planInterval)
+	for _, expected := range []string{"region 0 is draining; store nodes left: 3", "region 2 is draining; store nodes left: 3"} {
+		if status := m.getStatus(); status.IsHealthy || !slices.Contains(status.Problems, expected) {
+			t.Errorf("the problems are %q, expected %q", status.Problems, expected)
+		}
+	}
+	m.runFor(time.Minute)
+	m.expectSettled()
+}
+
+func TestStatusWarnsOfADrainingNode(t *testing.T) {
+	m := newLayoutModel(t, "0 1 2")
+	m.drainNodes(3)
+	m.runFor(planInterval)
+	expected := health.Problem{Message: "node node-3 is draining", Action: actionDraining, IsWarning: true}
+	if status := m.getStatus(); !status.IsHealthy || !slices.Contains(status.Details, expected) {
+		t.Errorf("the details are %+v, expected a healthy status with %+v", status.Details, expected)
 	}
 }

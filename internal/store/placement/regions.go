@@ -218,6 +218,12 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 	if index := slices.IndexFunc(request.DrainedRegions, isListed); index >= 0 {
 		return nil, fmt.Errorf("region %s is both listed and drained", request.DrainedRegions[index])
 	}
+	for _, region := range request.DrainedRegions {
+		if !slices.ContainsFunc(c.Topology.Nodes, func(node wire.Node) bool { return node.Region == region }) {
+			return nil, fmt.Errorf("--drain names region %q, which has no store node in the cluster; "+
+				"correct the name, or omit it if the region has left", region)
+		}
+	}
 	for _, drain := range drains {
 		if region := drain.PutNode.Region; !slices.Contains(request.DrainedRegions, region) {
 			return nil, fmt.Errorf("region %s has store nodes, but is not listed; to remove them for good, add --drain %[1]s", region)
@@ -249,6 +255,21 @@ func (p *planner) planDeferredDrains() {
 	if p.checkWritesAfter(drains, nil) == nil {
 		p.changes = drains
 	}
+}
+
+// countNodesOfDrainingRegions returns the node count of each region whose nodes all drain, or wait for planDeferredDrains.
+func (c *cluster) countNodesOfDrainingRegions() map[string]int {
+	nodeCounts := map[string]int{}
+	for _, node := range c.nodes {
+		nodeCounts[node.Region]++
+	}
+	for _, node := range c.nodes {
+		isListed := c.Topology.FindRegion(node.Region) != nil
+		if isListed || node.Region == "" || (!c.Topology.SpansRegions && !node.IsDraining) {
+			delete(nodeCounts, node.Region)
+		}
+	}
+	return nodeCounts
 }
 
 // checkWritesAfter returns an error if changes drain a writable log node, and the others cannot hold new batches together with waiting.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/health"
-	"github.com/beacon-ledger/lamina/internal/scheduling"
+	"github.com/beacon-ledger/lamina/internal/base/health"
+	"github.com/beacon-ledger/lamina/internal/platform/scheduling"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/scheduling"
+	"github.com/beacon-ledger/lamina/internal/platform/scheduling"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 

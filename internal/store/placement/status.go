@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 
-	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/base/health"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -108,6 +109,7 @@ const (
 	actionWait          = "Wait, and restart no other node meanwhile. If this lasts, read that node's log."
 	actionDisk          = "Enlarge its disk, add store nodes, or shorten --stream-retention. Delete no file in its data directory."
 	actionLogDisk       = "Read that node's log, and repair or replace its disk. Restart no other node meanwhile."
+	actionDraining      = "Stop no draining node until the status no longer lists it."
 	actionZones         = "Run equal numbers of store nodes in three zones, and give each its own zone with --zone."
 	actionWaitingNode   = "Restart it with the right --region and --zone, or add its region with `lamina regions`."
 	actionRegions       = "Run enough store nodes in three regions, each with its --region, and list the regions with `lamina regions`."
@@ -127,6 +129,16 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	}
 	for _, node := range c.listWaitingNodes() {
 		addProblem(true, actionWaitingNode, "%v", c.waitingNodes[node.Name].refusal)
+	}
+	drainingCounts := c.countNodesOfDrainingRegions()
+	for _, region := range slices.Sorted(maps.Keys(drainingCounts)) {
+		addProblem(true, actionDraining, "region %s is draining; store nodes left: %d", region, drainingCounts[region])
+	}
+	for _, node := range c.nodes {
+		if node.IsDraining && !node.IsDown && drainingCounts[node.Region] == 0 {
+			warning := health.Problem{Message: "node " + node.Name + " is draining", Action: actionDraining, IsWarning: true}
+			status.Details = append(status.Details, warning)
+		}
 	}
 	if node := c.findIrreplaceableVoter(); node != nil {
 		addProblem(true, actionRegions, "draining node %s keeps its vote until a third region has a store node", node.Name)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/beacon-ledger/lamina/internal/health"
+	"github.com/beacon-ledger/lamina/internal/base/health"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )

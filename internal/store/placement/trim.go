@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/invariants"
+	"github.com/beacon-ledger/lamina/internal/base/invariants"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )

@@ -90,13 +90,6 @@ func (r *OrderRelay) Stop() {
 	r.serveLocked()
 }
 
-// CountSubscriptions returns the number of open subscriptions.
-func (r *OrderRelay) CountSubscriptions() int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.subscriptions.Count()
-}
-
 func (r *OrderRelay) serveLocked() {
 	for len(r.parts) > 0 && (r.retainedBytes > maxRetainedBytes || time.Since(r.parts[0].receiveTime) > orderRetention) {
 		r.retainedBytes -= r.parts[0].Records.GetSize()

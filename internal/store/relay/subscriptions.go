@@ -27,7 +27,11 @@ type FindPartFunc func(after kv.Version) (Part, error)
 
 // Subscriptions holds the order streams that a voter or a relay serves. Its zero value is empty.
 // It is not safe for concurrent use.
-type Subscriptions struct{ open []*subscription }
+type Subscriptions struct {
+	open []*subscription
+	// sendCount increases whenever a subscription is added or is sent records.
+	sendCount uint64
+}
 
 type subscription struct {
 	reply rpc.Reply
@@ -35,6 +39,8 @@ type subscription struct {
 	after         kv.Version
 	sentByteCount int
 	endTime       time.Time
+	// lastSendNumber is Subscriptions.sendCount when it was last sent records, or else at its start.
+	lastSendNumber uint64
 }
 
 // Add opens a subscription. Serve must follow.
@@ -43,7 +49,8 @@ func (s *Subscriptions) Add(request wire.SubscribeRequest, reply rpc.Reply) {
 	if request.IsHedge {
 		duration = wire.HedgeSubscriptionDuration
 	}
-	s.open = append(s.open, &subscription{reply: reply, after: request.After, endTime: time.Now().Add(duration)})
+	s.sendCount++
+	s.open = append(s.open, &subscription{reply: reply, after: request.After, endTime: time.Now().Add(duration), lastSendNumber: s.sendCount})
 }
 
 // Count returns the number of open subscriptions.
@@ -52,12 +59,19 @@ func (s *Subscriptions) Count() int { return len(s.open) }
 // Serve sends each subscriber the records that it lacks, and ends the subscriptions that are over.
 // Subscribers at the same version share one Part, which is compressed once.
 //
-// It serves the most current subscribers first, and stops after about maxBytes. It then returns true, and must be called again.
+// It stops after about maxBytes. It then returns true, and must be called again. Half of maxBytes goes to the most current
+// subscribers, so that a backlog of others hardly delays them. The rest goes to those that have waited longest, so that none starves.
 func (s *Subscriptions) Serve(findPart FindPartFunc, maxBytes int) (hasBacklog bool) {
-	if len(s.open) == 0 {
+	slices.SortFunc(s.open, func(x, y *subscription) int { return cmp.Compare(y.after, x.after) })
+	if len(s.open) == 0 || !s.serveInOrder(findPart, maxBytes/2) {
 		return false
 	}
-	slices.SortFunc(s.open, func(x, y *subscription) int { return cmp.Compare(y.after, x.after) })
+	slices.SortFunc(s.open, func(x, y *subscription) int { return cmp.Compare(x.lastSendNumber, y.lastSendNumber) })
+	return s.serveInOrder(findPart, maxBytes/2)
+}
+
+// serveInOrder follows the order of s.open, and reports whether it has stopped at maxBytes.
+func (s *Subscriptions) serveInOrder(findPart FindPartFunc, maxBytes int) (hasBacklog bool) {
 	var last Part
 	var lastAfter kv.Version
 	findSharedPart := func(after kv.Version) (Part, error) {
@@ -71,7 +85,15 @@ func (s *Subscriptions) Serve(findPart FindPartFunc, maxBytes int) (hasBacklog b
 		return part, err
 	}
 	now := time.Now()
-	s.open = slices.DeleteFunc(s.open, func(open *subscription) bool { return open.sendParts(findSharedPart, now, &maxBytes) })
+	s.open = slices.DeleteFunc(s.open, func(open *subscription) bool {
+		previousVersion := open.after
+		hasEnded := open.sendParts(findSharedPart, now, &maxBytes)
+		if open.after != previousVersion {
+			s.sendCount++
+			open.lastSendNumber = s.sendCount
+		}
+		return hasEnded
+	})
 	return maxBytes <= 0
 }
 

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"context"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 func (s *Sequencer) handleGetClock(context.Context, struct{}) (wire.ClockStatus, error) {

@@ -54,7 +54,7 @@ func listGatedBatches(entries []*raftpb.Entry, commitIndex uint64) (batches []ga
 		if entry.GetIndex() <= commitIndex || entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) < clockReadingSize {
 			continue
 		}
-		record, err := decodeRecord(entry.GetData()[clockReadingSize:])
+		record, err := wire.DecodeOrderRecord(entry.GetData()[clockReadingSize:])
 		for i := 0; err == nil && i < len(record.Batches); i++ { // applyEntry reports err
 			if batch := &record.Batches[i]; batch.HasUnlistedHolder() && batch.HasCommits() {
 				batches = append(batches, gatedBatch{batch, entry.GetIndex()})
@@ -94,9 +94,16 @@ func (r *raftMember) receiveMessage(received envelope) error {
 	if len(batches)+len(g.held) == 0 {
 		return r.stepMessage(received)
 	}
-	if len(g.held) < queueCapacity { // otherwise Raft retransmits
-		g.held = append(g.held, heldAppend{received, r.tickCount, batches})
+	if len(g.held) >= queueCapacity { // Raft retransmits
+		return nil
 	}
+	// mayAppend needs the state at the leader's commit index, which only a message that is stepped can bring.
+	if len(batches) > 0 && r.isLeaderNew() {
+		preceding := received
+		preceding.message, received.message = splitAppend(message, batches[0].entryIndex)
+		g.held = append(g.held, heldAppend{preceding, r.tickCount, nil})
+	}
+	g.held = append(g.held, heldAppend{received, r.tickCount, batches})
 	return nil
 }
 
@@ -136,13 +143,15 @@ func (r *raftMember) releaseAppends() error {
 	return nil
 }
 
-// splitAppend returns the two messages in which a leader could have sent the entries before index, and the others.
+// splitAppend returns the two messages in which a leader could have sent the entries before index, if any, and the others.
 func splitAppend(message *raftpb.Message, index uint64) (first, second *raftpb.Message) {
 	entries, count := message.Entries, index-message.GetIndex()-1
 	message.Entries = nil
 	first, second = message, proto.CloneOf(message)
 	first.Entries, second.Entries = entries[:count:count], entries[count:]
-	second.Index, second.LogTerm = new(index-1), new(entries[count-1].GetTerm())
+	if count > 0 {
+		second.Index, second.LogTerm = new(index-1), new(entries[count-1].GetTerm())
+	}
 	return first, second
 }
 
@@ -170,7 +179,8 @@ func (r *raftMember) mayHoldCopy(node *wire.Node, batch gatedBatch) bool {
 	return node.HasRole(wire.RoleLog) && (!node.IsDraining || r.isLeaderNew() || slices.Contains(batch.Holders, node.ID))
 }
 
-// isLeaderNew reports whether this follower has applied no entry of its leader. That leader's placement has not started.
+// isLeaderNew reports whether this follower has applied no entry of its leader. If it has applied
+// all that the leader has committed, as for the first held batch, that leader's placement has not started.
 func (r *raftMember) isLeaderNew() bool { return r.state.Term < r.gate.commit.Term }
 
 // getGatedRegion returns the leader's region if every majority that can commit the next record has a voter outside it, or else "".

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,47 @@ func TestLongQueueIsReportedAndNotRefused(t *testing.T) {
 			t.Errorf("the delay of an empty queue is %v", delay)
 		}
 	})
+}
+
+// The leader decides no batch until its transfer to an unreachable voter times out.
+func TestQueueOfTheLeaderIsBoundedByBytes(t *testing.T) {
+	for name, endsTerm := range map[string]bool{"decided": false, "term ends": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+				const acceptedCount, refusedCount = 4, 3
+				node := c.waitUntilHealthy()
+				successor, readVersion := c.getOthers(node)[0], c.commitUpdate("other").response.State.Version
+				successorID, key := successor.view.Load().voterID, strings.Repeat("k", 1000)
+				c.partitionNodes(successor)
+				c.inspectRaftMember(node, func(r *raftMember) {
+					r.maxQueuedBytes = acceptedCount * 2 * int64(len(key)) // A request has key twice.
+					r.node.TransferLeadership(successorID)
+				})
+				errs := make(chan error, acceptedCount+refusedCount)
+				for range cap(errs) {
+					request := buildUpdate(readVersion, key)
+					c.client.Start(node.Address, wire.MethodSubmit, request.Append(nil), func(_ []byte, err error) { errs <- err })
+				}
+				for range refusedCount {
+					if err := <-errs; err == nil || !strings.Contains(err.Error(), errOverloaded.Error()) {
+						t.Fatalf("error %v for a batch beyond the limit, expected %q", err, errOverloaded)
+					}
+				}
+				if endsTerm {
+					c.inspectRaftMember(node, func(r *raftMember) { r.setLeader(0) })
+				}
+				for range acceptedCount {
+					if err := <-errs; (err != nil) != endsTerm {
+						t.Errorf("error %v for a queued batch, expected one only at the end of the term", err)
+					}
+				}
+				if byteCount := node.queuedBytes.Load(); byteCount != 0 {
+					t.Errorf("the empty queue counts %d bytes, expected 0", byteCount)
+				}
+			})
+		})
+	}
 }
 
 // A delay that outlasted its term would throttle the node's next term until its first decision.

@@ -157,9 +157,9 @@ func (r *raftMember) stop() {
 func (r *raftMember) queueSubmission(submitted *ordering.Submission) {
 	switch {
 	case r.leader == nil:
-		submitted.Reply.Fail(errNotLeader)
+		r.failQueuedSubmission(submitted, errNotLeader)
 	case len(r.leader.queue) >= maxQueuedBatchCount:
-		submitted.Reply.Fail(errOverloaded)
+		r.failQueuedSubmission(submitted, errOverloaded)
 	default:
 		submitted.ArrivalTime = time.Now()
 		r.leader.queue = append(r.leader.queue, submitted)

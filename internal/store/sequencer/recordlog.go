@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -15,7 +16,7 @@ const (
 	checkpointInterval = 10 * time.Second
 	// These estimate the memory of a record's Raft entry, and of a batch's index entry.
 	recordOverheadBytes = 200
-	batchOverheadBytes  = 60
+	batchOverheadBytes  = 40
 )
 
 // orderRecordLog indexes the applied order records that are still in the log.
@@ -37,16 +38,38 @@ type storedRecord struct {
 
 // batchLocation lets a duplicate be answered without decoding the other batches of its record.
 type batchLocation struct {
+	sequence      uint64
 	recordVersion kv.Version
 	offset        uint32
 }
 
+// clientBatches holds those of one client. A new batch usually follows them all,
+// so its search reads no location, which would have left the CPU cache.
+type clientBatches struct {
+	// locations is sorted by sequence, and has none above maxSequence.
+	locations   []batchLocation
+	maxSequence uint64
+}
+
+// searchSequence returns the index in b.locations at which sequence is, or belongs.
+func (b clientBatches) searchSequence(sequence uint64) (index int, isFound bool) {
+	if sequence > b.maxSequence {
+		return len(b.locations), false
+	}
+	return slices.BinarySearchFunc(b.locations, sequence, func(at batchLocation, sequence uint64) int { return cmp.Compare(at.sequence, sequence) })
+}
+
+func (b clientBatches) addLocation(at batchLocation) clientBatches {
+	index, _ := b.searchSequence(at.sequence)
+	return clientBatches{slices.Insert(b.locations, index, at), max(b.maxSequence, at.sequence)}
+}
+
 // period is the unit of compaction.
 type period struct {
-	batches      map[wire.BatchID]batchLocation
-	startVersion kv.Version
-	checkpoint   state // at the end of the period
-	byteCount    int64
+	batchesByClient map[uint64]clientBatches
+	startVersion    kv.Version
+	checkpoint      state // at the end of the period
+	byteCount       int64
 }
 
 func newOrderRecordLog(baseVersion kv.Version) orderRecordLog {
@@ -56,18 +79,19 @@ func newOrderRecordLog(baseVersion kv.Version) orderRecordLog {
 }
 
 func (l *orderRecordLog) startPeriod(version kv.Version) {
-	l.periods = append(l.periods, period{batches: map[wire.BatchID]batchLocation{}, startVersion: version})
+	l.periods = append(l.periods, period{batchesByClient: map[uint64]clientBatches{}, startVersion: version})
 }
 
 // addRecord adds the record of applied, which resulted in current.
 func (l *orderRecordLog) addRecord(applied command, current *state) {
 	record, open := applied.record, &l.periods[len(l.periods)-1]
 	l.records = append(l.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord})
-	byteCount := int64(len(applied.encodedRecord) + recordOverheadBytes + len(record.Batches)*batchOverheadBytes)
+	byteCount := int64(len(applied.encodedRecord) + recordOverheadBytes + len(applied.batchOffsets)*batchOverheadBytes)
 	open.byteCount += byteCount
 	l.retainedBytes += byteCount
-	for i := range record.Batches {
-		open.batches[record.Batches[i].ID] = batchLocation{record.Version, applied.batchOffsets[i]}
+	for _, batch := range applied.batchOffsets {
+		at := batchLocation{batch.ID.Sequence, record.Version, batch.Offset}
+		open.batchesByClient[batch.ID.Client] = open.batchesByClient[batch.ID.Client].addLocation(at)
 	}
 	if record.Version-open.startVersion >= wire.VersionsIn(checkpointInterval) {
 		open.checkpoint = *current
@@ -83,7 +107,9 @@ func (l *orderRecordLog) getRecordsAfter(version kv.Version) []storedRecord {
 // findBatch returns the verdict on the batch with id, or nil.
 func (l *orderRecordLog) findBatch(id wire.BatchID) *wire.OrderedBatch {
 	for i := range l.periods {
-		if at, isFound := l.periods[i].batches[id]; isFound {
+		batches := l.periods[i].batchesByClient[id.Client]
+		if index, isFound := batches.searchSequence(id.Sequence); isFound {
+			at := batches.locations[index]
 			encoded := l.getRecordsAfter(at.recordVersion - 1)[0].encoded
 			batch, _ := wire.DecodeOrderedBatch(encoded[at.offset:], at.recordVersion) // it was decoded when applied
 			return &batch

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // This file keeps concurrent bootstraps from creating two groups that wait for each other's voters.

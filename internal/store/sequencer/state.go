@@ -59,20 +59,15 @@ func decodeState(snapshot *raftpb.Snapshot) (state, error) {
 // A configuration change has the resulting
 // membership.Configuration as JSON in its context.
 type command struct {
+	// record has no Batches. batchOffsets locates them in encodedRecord.
 	record        *wire.OrderRecord
 	encodedRecord []byte
-	// batchOffsets has the offset in encodedRecord of each batch.
-	batchOffsets []uint32
-	confChange   *raftpb.ConfChangeV2
+	batchOffsets  []wire.BatchOffset
+	confChange    *raftpb.ConfChangeV2
 }
 
 func appendRecordEntry(buffer []byte, reading clockReading, record *wire.OrderRecord) []byte {
 	return record.Append(reading.append(buffer))
-}
-
-func decodeRecord(encoded []byte) (*wire.OrderRecord, error) {
-	record, _, err := wire.DecodeIndexedRecord(encoded)
-	return &record, err
 }
 
 func decodeConfChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, result membership.Configuration, err error) {

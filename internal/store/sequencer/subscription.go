@@ -1,7 +1,7 @@
 package sequencer
 
 import (
-	"slices"
+	"bytes"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
@@ -57,19 +57,18 @@ func (r *raftMember) findPart(after kv.Version) (relay.Part, error) {
 	case after >= r.state.Version:
 		return relay.Part{}, nil
 	}
-	var part []byte
+	var pieces [][]byte
 	records := r.recordLog.getRecordsAfter(after)
-	for i := 0; i < len(records) && len(part) < maxPartBytes; i++ {
+	for i, byteCount := 0, 0; i < len(records) && byteCount < maxPartBytes; i++ {
 		encoded, err := r.encodeSuccessor(after, &records[i])
 		if err != nil {
 			return relay.Part{}, err
 		}
-		if i == 0 {
-			part = slices.Clip(encoded) // a subscriber that is current needs no copy
-		} else {
-			part = append(part, encoded...)
-		}
-		after = records[i].version
+		pieces, byteCount, after = append(pieces, encoded), byteCount+len(encoded), records[i].version
+	}
+	part := pieces[0] // a subscriber that is current needs no copy
+	if len(pieces) > 1 {
+		part = bytes.Join(pieces, nil)
 	}
 	return relay.Part{Records: rpc.NewSharedPayload(part), Version: after}, nil
 }
@@ -87,7 +86,7 @@ func (r *raftMember) encodeSuccessor(after kv.Version, record *storedRecord) ([]
 	if err != nil {
 		return nil, err
 	}
-	decoded, _ := decodeRecord(record.encoded) // it was decoded when applied
+	decoded, _ := wire.DecodeOrderRecord(record.encoded) // it was decoded when applied
 	decoded.PreviousVersion, decoded.Changes = after, []wire.Change{{Replace: topology}}
 	return decoded.Append(nil), nil
 }
@@ -97,7 +96,7 @@ func (r *raftMember) computeTopologyAt(version kv.Version) (*wire.Topology, erro
 	snapshot, _ := r.memory.Snapshot() // it cannot fail
 	base, err := decodeState(snapshot)
 	for i := 0; err == nil && i < len(r.recordLog.records) && r.recordLog.records[i].version <= version; i++ {
-		record, _ := decodeRecord(r.recordLog.records[i].encoded) // it was decoded when applied
+		record, _ := wire.DecodeOrderRecord(r.recordLog.records[i].encoded) // it was decoded when applied
 		base.Topology = base.Topology.Apply(record.Changes)
 	}
 	return base.Topology, err

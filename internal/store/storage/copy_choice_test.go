@@ -27,7 +27,7 @@ func TestSourceIsNearAndStaysWithItsRange(t *testing.T) {
 		"a remote source after failures":         {0, 0, first, remote, []string{"first", "second"}},
 		"a failed source while the best is busy": {maxPagesPerSource, 0, 0, second, []string{"second"}},
 	} {
-		a := &applier{role: &Storage{config: Config{ID: 4, Region: "near", Zone: "d"}}, copier: newCopier()}
+		a := &applier{role: &Storage{config: Config{ID: 4, Region: "near", Zone: "d"}}, copier: newCopier(false)}
 		a.copier.previousPages["key"] = previousPage{sourceID: test.previous}
 		for id, pageCount := range map[wire.NodeID]int{first: test.firstPageCount, second: test.secondPageCount} {
 			for range pageCount {

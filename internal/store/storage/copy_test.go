@@ -218,7 +218,7 @@ func TestPageIngestedBeforeALossIsDiscarded(t *testing.T) {
 
 // newTransfer returns a transfer that can only store.
 func (n *localNode) newTransfer() *transfer {
-	return &transfer{ctx: n.t.Context(), page: &page{}, copier: &n.copier}
+	return &transfer{ctx: n.t.Context(), page: &page{}, role: n.role, copier: &n.copier}
 }
 
 func (n *localNode) ingestCopy(span kv.Range, payload []byte) error {

@@ -5,20 +5,22 @@ import (
 	"errors"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
 	pageRetryInterval = 25 * time.Millisecond
 	// maxFilePartBytes bounds the time for which a part of a shipped file occupies an event loop.
 	maxFilePartBytes = 2 << 20
-	// A node makes one write of a copy at a time, at most maxCopyBytesPerSecond. After each it leaves the disk
-	// idle for 1 / diskPauseDivisor of the time that the write took, since commit logs may share that disk.
-	maxCopyBytesPerSecond = 512 << 20
-	diskPauseDivisor      = 3
+	// A node writes copies at up to maxCopyBytesPerSecond. Bulk loads leave files of 1 MiB, each of which needs a
+	// sync, so maxConcurrentCopyWrites overlap unless a commit log shares the disk. After a write its slot stays
+	// occupied for 1 / diskPauseDivisor of the time that the write took.
+	maxCopyBytesPerSecond   = 512 << 20
+	maxConcurrentCopyWrites = 4
+	diskPauseDivisor        = 3
 )
 
 // transfer fetches and stores one page, on its own goroutine. It implements engine.Transfer.
@@ -27,7 +29,7 @@ type transfer struct {
 	*page
 	role     *Storage
 	database *engine.DB
-	// Only the writeSlot and the copiedPageCount of copier may be used.
+	// Only the slots and the copiedPageCount of copier may be used.
 	copier  *copier
 	request copyRequest
 }
@@ -47,6 +49,7 @@ func (t *transfer) copyPage() {
 		t.fetchAndStore()
 	}
 	if t.fetchError != nil {
+		t.role.metrics.failedPages.Inc()
 		wait.Sleep(t.ctx, pageRetryInterval)
 	}
 }
@@ -112,18 +115,39 @@ func (t *transfer) fetchPart(request copyRequest) (part []byte, err error) {
 
 // RunWrite implements engine.Transfer.
 func (t *transfer) RunWrite(byteCount int, write func() error) error {
+	slots, metrics := t.copier.writeSlots, t.role.metrics
+	waitStartTime := time.Now()
+	if err := t.acquireSlot(slots); err != nil {
+		return err
+	}
+	metrics.observeCopyStage(stageWriteWait, waitStartTime)
+	startTime := time.Now()
+	err := write()
+	metrics.observeCopyStage(stageWrite, startTime)
+	duration := time.Since(startTime)
+	pause := max(duration/diskPauseDivisor, getTransferTime(byteCount, maxCopyBytesPerSecond/cap(slots))-duration)
+	time.AfterFunc(pause, func() { <-slots })
+	return err
+}
+
+// RunIngestion implements engine.Transfer.
+func (t *transfer) RunIngestion(ingest func() error) error {
+	defer t.role.metrics.observeCopyStage(stageIngest, time.Now())
+	if err := t.acquireSlot(t.copier.ingestionSlot); err != nil {
+		return err
+	}
+	defer func() { <-t.copier.ingestionSlot }()
+	return ingest()
+}
+
+func (t *transfer) acquireSlot(slots chan<- struct{}) error {
 	select {
-	case t.copier.writeSlot <- struct{}{}:
+	case slots <- struct{}{}:
+		return nil
 	case <-t.ctx.Done():
 		t.fetchError = t.ctx.Err()
 		return t.fetchError
 	}
-	startTime := time.Now()
-	err := write()
-	duration := time.Since(startTime)
-	wait.Sleep(t.ctx, max(duration/diskPauseDivisor, getTransferTime(byteCount, maxCopyBytesPerSecond)-duration))
-	<-t.copier.writeSlot
-	return err
 }
 
 func getTransferTime(byteCount, bytesPerSecond int) time.Duration {

@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/processors"
+	"github.com/beacon-ledger/lamina/internal/platform/processors"
 	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/storage/replica"

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/storage/engine"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -140,7 +140,7 @@ func (t *loadTracker) addSample(key []byte, load wire.Load) {
 func (t *loadTracker) runMeasurements(ctx context.Context, s *Storage, database *engine.DB) {
 	var previous engine.Stats
 	for t.waitForPeriodEnd(ctx) {
-		s.unsentLoad.Store(t.measureRanges(ctx, database))
+		s.unsentLoad.Store(t.measureRanges(ctx, database, s.getDirectives().MaxUnsplitBytes))
 		if s.getDirectives().DropsHistory {
 			database.DropHistory()
 		}
@@ -184,7 +184,7 @@ func (t *loadTracker) detectSurges() (hasSurge bool) {
 	return hasSurge
 }
 
-func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *wire.LoadReport {
+func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB, maxUnsplitBytes int64) *wire.LoadReport {
 	t.mu.Lock()
 	report, ranges := &wire.LoadReport{Epoch: t.epoch}, t.ranges
 	t.mu.Unlock()
@@ -199,7 +199,7 @@ func (t *loadTracker) measureRanges(ctx context.Context, database *engine.DB) *w
 		t.mu.Unlock()
 		r.updateRates(counts.Load)
 		r.updateLoadSplitKeys(counts)
-		r.updateSize(database)
+		r.updateSize(database, maxUnsplitBytes)
 		if len(counts.samples) > 0 {
 			r.samples = counts.samples
 		}

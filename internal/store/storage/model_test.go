@@ -171,7 +171,11 @@ func TestMedianKeyHalvesTheBytes(t *testing.T) {
 	n.advanceFlush()
 	n.advanceFlush()
 	r := rangeLoad{bounds: allKeys, periodCount: 1}
-	r.updateSize(n.database)
+	r.updateSize(n.database, 4<<20)
+	if r.report.SizeSplitKey != nil {
+		t.Errorf("split key %q of %d bytes, expected none below 4 MiB", r.report.SizeSplitKey, r.report.Bytes)
+	}
+	r.updateSize(n.database, 1<<20)
 	if !(kv.Range{Begin: getRowKey(800), End: getRowKey(1200)}).Contains(r.report.SizeSplitKey) {
 		t.Errorf("split key %q of %d bytes, expected one near row 1000", r.report.SizeSplitKey, r.report.Bytes)
 	}
@@ -190,7 +194,7 @@ func TestRangeBelowTheResolutionOfTheSizeEstimateHasNoSplitKey(t *testing.T) {
 		n.advanceFlush()
 	}
 	r := rangeLoad{bounds: kv.Range{Begin: getRowKey(10), End: getRowKey(14)}, periodCount: 1}
-	r.updateSize(n.database)
+	r.updateSize(n.database, 0)
 	if r.report.Bytes < minSplitBytes || r.report.SizeSplitKey != nil {
 		t.Errorf("split key %q at an estimate of %d bytes, expected none for 4 rows", r.report.SizeSplitKey, r.report.Bytes)
 	}
@@ -225,7 +229,7 @@ func TestOnlyBoundariesInsideARangeClearAreReportedAsCleared(t *testing.T) {
 		n, tracked := newLocalNode(t, vfs.NewMem(), "/storage", 1<<20), &rangeLoad{bounds: kv.Range{Begin: []byte("b"), End: []byte("d")}}
 		n.load.ranges, n.pipeline.assignment.received.keys = []*rangeLoad{tracked}, spanset.Set{tracked.bounds}
 		n.commitStep(encodeMutations(kv.ClearRange(kv.Range{Begin: []byte(cleared[:1]), End: []byte(cleared[2:])})))
-		if actual := n.load.measureRanges(t.Context(), n.database).Ranges[0].WasCleared; actual != expected {
+		if actual := n.load.measureRanges(t.Context(), n.database, 0).Ranges[0].WasCleared; actual != expected {
 			t.Errorf("range b-d after a clear of %s: WasCleared is %t, expected %t", cleared, actual, expected)
 		}
 	}

@@ -16,9 +16,9 @@ const (
 	periodsPerSizeEstimate = 2
 )
 
-// updateSize estimates the flushed size of the range. It searches for a new
-// split key whenever that has changed by a quarter.
-func (r *rangeLoad) updateSize(database *engine.DB) {
+// updateSize estimates the flushed size of the range. Above maxUnsplitBytes it searches
+// for a new split key, with dozens of cold reads, whenever that size has changed by a quarter.
+func (r *rangeLoad) updateSize(database *engine.DB, maxUnsplitBytes int64) {
 	if r.periodCount%periodsPerSizeEstimate != 1 {
 		return
 	}
@@ -27,7 +27,7 @@ func (r *rangeLoad) updateSize(database *engine.DB) {
 		return // the engine reports damage itself
 	}
 	r.report.Bytes = size
-	if size < minSplitBytes {
+	if size < minSplitBytes || size <= maxUnsplitBytes {
 		r.report.SizeSplitKey, r.bytesAtSplitSearch = nil, 0
 	} else if change := size - r.bytesAtSplitSearch; max(change, -change) > r.bytesAtSplitSearch/4 {
 		r.report.SizeSplitKey, r.bytesAtSplitSearch = database.FindSplitKey(r.bounds, size), size

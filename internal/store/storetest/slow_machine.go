@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 )
 
 // StartStopCycle pauses the machine's input and output for stopDuration of each period, until end is called

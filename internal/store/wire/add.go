@@ -47,9 +47,13 @@ func (d *decoder) readCorrections() []Correction {
 	}
 	corrections := make([]Correction, count)
 	for i := range corrections {
-		corrections[i] = Correction{int(d.readUint()), uint16(d.readUint()), d.readBytes()}
+		corrections[i] = d.readCorrection()
 	}
 	return corrections
+}
+
+func (d *decoder) readCorrection() Correction {
+	return Correction{int(d.readUint()), uint16(d.readUint()), d.readBytes()}
 }
 
 func appendAdds(buffer []byte, adds []kv.Add) []byte {

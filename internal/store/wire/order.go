@@ -75,7 +75,7 @@ func DecodeOrderRecords(input []byte) ([]OrderRecord, error) {
 	d := decoder{input: input}
 	var records []OrderRecord
 	for d.hasMore() {
-		record, err := d.readOrderRecord(nil)
+		record, err := d.readOrderRecord()
 		if err != nil {
 			return nil, err
 		}
@@ -84,11 +84,30 @@ func DecodeOrderRecords(input []byte) ([]OrderRecord, error) {
 	return records, d.finish()
 }
 
-// DecodeIndexedRecord decodes exactly one record, and returns the offset in input of each of its batches.
-func DecodeIndexedRecord(input []byte) (record OrderRecord, batchOffsets []uint32, err error) {
+// DecodeOrderRecord decodes exactly one record.
+func DecodeOrderRecord(input []byte) (OrderRecord, error) {
 	d := decoder{input: input}
-	record, err = d.readOrderRecord(&batchOffsets)
-	return record, batchOffsets, cmp.Or(err, d.finish())
+	record, err := d.readOrderRecord()
+	return record, cmp.Or(err, d.finish())
+}
+
+// BatchOffset locates a batch in its encoded record.
+type BatchOffset struct {
+	ID     BatchID
+	Offset uint32
+}
+
+// DecodeIndexedRecord is DecodeOrderRecord, but returns the offsets in input instead of record.Batches. It allocates nothing for a batch.
+func DecodeIndexedRecord(input []byte) (record OrderRecord, offsets []BatchOffset, err error) {
+	d := decoder{input: input}
+	record = d.readRecordVersions()
+	offsets = make([]BatchOffset, d.readCount())
+	for i := range offsets {
+		offsets[i].Offset = uint32(len(input) - len(d.input))
+		offsets[i].ID = d.skipOrderedBatch()
+	}
+	record.Changes, err = d.readChanges()
+	return record, offsets, cmp.Or(err, d.finish())
 }
 
 // DecodeOrderedBatch decodes the batch at the start of input, which belongs to the record of recordVersion.
@@ -101,25 +120,39 @@ func DecodeOrderedBatch(input []byte, recordVersion kv.Version) (OrderedBatch, e
 	return batch, nil
 }
 
-// readOrderRecord appends to batchOffsets, unless that is nil.
-func (d *decoder) readOrderRecord(batchOffsets *[]uint32) (OrderRecord, error) {
-	inputSize := len(d.input)
-	record := d.readRecordVersions()
+func (d *decoder) readOrderRecord() (record OrderRecord, err error) {
+	record = d.readRecordVersions()
 	record.Batches = make([]OrderedBatch, d.readCount())
 	for i := range record.Batches {
-		if batchOffsets != nil {
-			*batchOffsets = append(*batchOffsets, uint32(inputSize-len(d.input)))
-		}
 		record.Batches[i] = d.readOrderedBatch(record.Version)
 	}
-	if encoded := d.readBytes(); len(encoded) > 0 {
-		var changes []Change
-		if err := json.Unmarshal(encoded, &changes); err != nil {
-			return OrderRecord{}, err
-		}
-		record.Changes = changes
+	record.Changes, err = d.readChanges()
+	return record, err
+}
+
+func (d *decoder) readChanges() ([]Change, error) {
+	encoded := d.readBytes()
+	if len(encoded) == 0 {
+		return nil, nil
 	}
-	return record, nil
+	var changes []Change
+	err := json.Unmarshal(encoded, &changes)
+	return changes, err
+}
+
+// skipOrderedBatch passes the same input as readOrderedBatch.
+func (d *decoder) skipOrderedBatch() BatchID {
+	id := d.readBatchID()
+	d.readVersion()
+	for range d.readCount() { // Holders
+		d.readUint()
+	}
+	d.readRouting()
+	d.readBytes()
+	for range d.readCount() {
+		d.readCorrection()
+	}
+	return id
 }
 
 func (d *decoder) readOrderedBatch(recordVersion kv.Version) OrderedBatch {

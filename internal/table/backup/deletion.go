@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -101,7 +102,7 @@ func updateSettings(ctx context.Context, transaction *kv.Transaction, isSelected
 	for i, setting := range settings {
 		var table *catalog.Table
 		if descriptors[i] != nil {
-			table, err = catalog.DecodeValue[catalog.Table](descriptors[i])
+			table, err = metadata.DecodeValue[catalog.Table](descriptors[i])
 		}
 		if err == nil && update(setting, table, status) {
 			err = setting.Write(transaction)

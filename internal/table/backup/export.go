@@ -74,7 +74,7 @@ type exportWriter struct {
 
 func (j *job) newExportWriter(ctx context.Context) (*exportWriter, error) {
 	location, err := j.openStartedExport(ctx)
-	w := &exportWriter{location: location, namePrefix: fmt.Sprintf("%sdata/%04d-", j.operation.getExportPrefix(), j.claim.State.Segment)}
+	w := &exportWriter{location: location, namePrefix: fmt.Sprintf("%sdata/%04d-", j.operation.getExportPrefix(), j.lease.State.Segment)}
 	w.compressor = gzip.NewWriter(&w.content)
 	return w, markBucketError(err)
 }
@@ -129,7 +129,7 @@ func (j *job) finishExport(ctx context.Context, isKept bool) error {
 	}
 	files, err := jobs.ListResults[exportedFile](ctx, j.config.Store, j.getFileListPrefix(phaseItems))
 	if err == nil {
-		err = j.claim.Confirm(ctx)
+		err = j.lease.Confirm(ctx)
 	}
 	if err != nil {
 		return err

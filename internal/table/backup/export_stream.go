@@ -9,6 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
@@ -66,7 +67,7 @@ func AlignIteratorStart(
 		return start, err
 	}
 	// After a reset the boundary is that of the second's last pass, but the caller may mean an earlier one.
-	resets, err := catalog.ListClockResets(ctx, transaction)
+	resets, err := metadata.ListClockResets(ctx, transaction)
 	resets = slices.DeleteFunc(resets, func(reset kv.ClockReset) bool {
 		return int64(second) < reset.TimeMicros/1e6 || reset.PreviousTimeMicros/1e6 < int64(second)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/load"
 	"github.com/beacon-ledger/lamina/internal/table/maintenance"
@@ -83,14 +84,14 @@ func (j *job) repeatCleanup(ctx context.Context) error {
 }
 
 // deleteLateFiles repeats the removal of the output of an operation that was cancelled or has failed.
-func (r *Runner) deleteLateFiles(ctx context.Context, claim *jobs.Claim[task]) error {
-	operation := Operation{Kind: claim.State.Kind, ID: claim.State.ID}
+func (r *Runner) deleteLateFiles(ctx context.Context, lease *jobs.Lease[task]) error {
+	operation := Operation{Kind: lease.State.Kind, ID: lease.State.ID}
 	for _, prefix := range []string{manifestPrefix + operation.ID, getBackupPrefix(operation.ID), operation.getScratchPrefix()} {
 		if err := blob.DeleteAll(ctx, r.config.Location, prefix); err != nil {
 			return err
 		}
 	}
-	return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
+	return lease.Finish(ctx, func(*kv.Transaction) error { return nil })
 }
 
 func endOperation(ctx context.Context, transaction *kv.Transaction, operation *Operation) error {
@@ -113,7 +114,7 @@ func (j *job) writeManifest(ctx context.Context) error {
 	if err := errors.Join(itemError, chunkError); err != nil {
 		return err
 	}
-	if err := j.claim.Confirm(ctx); err != nil {
+	if err := j.lease.Confirm(ctx); err != nil {
 		return err
 	}
 	operation := j.operation
@@ -136,7 +137,7 @@ func finishRestore(ctx context.Context, transaction *kv.Transaction, operation *
 		return err
 	case operation.Failure != "":
 		maintenance.DropTable(transaction, target)
-		return catalog.WriteValue(transaction, failureKey, operation)
+		return metadata.WriteValue(transaction, failureKey, operation)
 	default:
 		transaction.Write(kv.Clear(failureKey))
 		return load.Activate(transaction, target)

@@ -22,7 +22,7 @@ func (j *job) loadTarget(ctx context.Context, finish func() error) error {
 		if j.operation.Phase == phaseItems {
 			return j.loadSegment(ctx, target)
 		}
-		return j.config.Merger.Merge(ctx, target.ID, func(int64) error { return j.claim.Save(ctx, j.claim.State, nil) })
+		return j.config.Merger.Merge(ctx, target.ID, func(int64) error { return j.lease.Save(ctx, j.lease.State, nil) })
 	})
 	switch {
 	case errors.Is(err, load.ErrNotStarted):

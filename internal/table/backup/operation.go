@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -141,13 +142,13 @@ func (o *Operation) writePin(transaction *kv.Transaction) error {
 	if o.Kind == KindBackup && o.Phase == phasePrepare {
 		pinned.AwaitedTableID = o.Source.ID // findCompleteBefore needs the log after Point.
 	}
-	return catalog.WriteValue(transaction, keys.BackupPin(o.ID), pinned)
+	return metadata.WriteValue(transaction, keys.BackupPin(o.ID), pinned)
 }
 
 func (o *Operation) buildKey() []byte { return keys.BackupOperation(byte(o.Kind), o.ID) }
 
 func (o *Operation) write(transaction *kv.Transaction) error {
-	return catalog.WriteValue(transaction, o.buildKey(), o)
+	return metadata.WriteValue(transaction, o.buildKey(), o)
 }
 
 // countSegments returns the number of jobs of the current phase.
@@ -178,13 +179,13 @@ func (o *Operation) startPhase(transaction *kv.Transaction, phase Phase) error {
 
 // ReadOperation returns an operation, or nil.
 func ReadOperation(ctx context.Context, transaction *kv.Transaction, kind Kind, id string) (*Operation, error) {
-	return catalog.ReadValue[Operation](ctx, transaction, keys.BackupOperation(byte(kind), id))
+	return metadata.ReadValue[Operation](ctx, transaction, keys.BackupOperation(byte(kind), id))
 }
 
 // ListOperations returns up to limit operations after exclusiveStartID, oldest first.
 func ListOperations(ctx context.Context, transaction *kv.Transaction, kind Kind, exclusiveStartID string, limit int) ([]*Operation, error) {
 	read := kv.RangeRead{Range: kv.PrefixRange(keys.BackupOperation(byte(kind), "")), RowLimit: limit}
-	return catalog.ReadValues[Operation](ctx, transaction, read.ResumeAfter(keys.BackupOperation(byte(kind), exclusiveStartID)))
+	return metadata.ReadValues[Operation](ctx, transaction, read.ResumeAfter(keys.BackupOperation(byte(kind), exclusiveStartID)))
 }
 
 // failureVisibility is how long DescribeTable explains why a restored table does not exist.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/token"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (

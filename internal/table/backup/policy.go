@@ -24,6 +24,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -59,7 +60,7 @@ func (s *Setting) buildKey() []byte { return keys.RecoverySetting(s.TableName, s
 
 // Write stores s.
 func (s *Setting) Write(transaction *kv.Transaction) error {
-	return catalog.WriteValue(transaction, s.buildKey(), s)
+	return metadata.WriteValue(transaction, s.buildKey(), s)
 }
 
 // Delete removes s.
@@ -67,12 +68,12 @@ func (s *Setting) Delete(transaction *kv.Transaction) { transaction.Write(kv.Cle
 
 // ReadSetting returns the setting of table, or nil.
 func ReadSetting(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) (*Setting, error) {
-	return catalog.ReadValue[Setting](ctx, transaction, keys.RecoverySetting(table.Name, table.ID))
+	return metadata.ReadValue[Setting](ctx, transaction, keys.RecoverySetting(table.Name, table.ID))
 }
 
 // ListSettings returns the settings of the tables that had tableName, oldest first, or of all tables if it is empty.
 func ListSettings(ctx context.Context, transaction *kv.Transaction, tableName string) ([]*Setting, error) {
-	return catalog.ReadValues[Setting](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(tableName))})
+	return metadata.ReadValues[Setting](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(tableName))})
 }
 
 // limitWindow returns the part of the backup's window that the table may use, which may be empty.
@@ -130,12 +131,12 @@ func buildCaptureRequestKey(tableID uint32) []byte {
 // RequestCapture has the continuous backup run for an on-demand backup of the table, until ClearCaptureRequest.
 func RequestCapture(transaction *kv.Transaction, tableID uint32) error {
 	request := pin{AwaitedTableID: tableID, Version: transaction.At.Version}
-	return catalog.WriteValue(transaction, buildCaptureRequestKey(tableID), request)
+	return metadata.WriteValue(transaction, buildCaptureRequestKey(tableID), request)
 }
 
 // ClearCaptureRequest reverses RequestCapture, unless a call after version has repeated it.
 func ClearCaptureRequest(ctx context.Context, transaction *kv.Transaction, tableID uint32, version kv.Version) error {
-	request, err := catalog.ReadValue[pin](ctx, transaction, buildCaptureRequestKey(tableID))
+	request, err := metadata.ReadValue[pin](ctx, transaction, buildCaptureRequestKey(tableID))
 	if request != nil && request.Version <= version {
 		transaction.Write(kv.Clear(buildCaptureRequestKey(tableID)))
 	}
@@ -143,7 +144,7 @@ func ClearCaptureRequest(ctx context.Context, transaction *kv.Transaction, table
 }
 
 func listPins(ctx context.Context, transaction *kv.Transaction) ([]*pin, error) {
-	return catalog.ReadValues[pin](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.BackupPin(""))})
+	return metadata.ReadValues[pin](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.BackupPin(""))})
 }
 
 // IsBeingRestored reports whether a restore reads the on-demand backup.

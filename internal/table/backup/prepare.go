@@ -9,6 +9,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/load"
 )
@@ -107,10 +108,10 @@ func (j *job) prepareOperation(ctx context.Context) error {
 	})
 }
 
-// ReadSavedValue is catalog.ReadValue for a state of the backup.
+// ReadSavedValue is metadata.ReadValue for a state of the backup.
 func ReadSavedValue[Value any](ctx context.Context, view *archive.View, key []byte) (value *Value, err error) {
 	err = view.Scan(ctx, kv.Range{Begin: key, End: kv.KeyAfter(key)}, func(_, encoded []byte) (err error) {
-		value, err = catalog.DecodeValue[Value](encoded)
+		value, err = metadata.DecodeValue[Value](encoded)
 		return err
 	})
 	return value, err

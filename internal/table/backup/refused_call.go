@@ -7,7 +7,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // maxRefusedCallCount bounds the calls that a table's pin records. The retry of a dropped one waits for its own version.
@@ -25,7 +25,7 @@ func buildRefusedCallsKey(tableID uint32) []byte {
 }
 
 func listRefusedCalls(ctx context.Context, transaction *kv.Transaction, tableID uint32) ([]RefusedCall, error) {
-	stored, err := catalog.ReadValue[pin](ctx, transaction, buildRefusedCallsKey(tableID))
+	stored, err := metadata.ReadValue[pin](ctx, transaction, buildRefusedCallsKey(tableID))
 	if stored == nil {
 		return nil, err
 	}
@@ -48,5 +48,5 @@ func (c RefusedCall) Write(ctx context.Context, transaction *kv.Transaction, tab
 		return err
 	}
 	calls = append(calls[max(0, len(calls)+1-maxRefusedCallCount):], c)
-	return catalog.WriteValue(transaction, buildRefusedCallsKey(tableID), pin{Version: transaction.At.Version, RefusedTableID: tableID, RefusedCalls: calls})
+	return metadata.WriteValue(transaction, buildRefusedCallsKey(tableID), pin{Version: transaction.At.Version, RefusedTableID: tableID, RefusedCalls: calls})
 }

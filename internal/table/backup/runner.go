@@ -14,9 +14,9 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/backup/capture"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/bulk"
-	"github.com/beacon-ledger/lamina/internal/corruption"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -133,18 +133,18 @@ func isPermanent(err error) bool {
 	return false
 }
 
-// job is one claim of a task, with its operation as it was at the claim.
+// job is one lease of a task, with its operation as it was at the start of the lease.
 type job struct {
 	*Runner
-	claim     *jobs.Claim[task]
+	lease     *jobs.Lease[task]
 	operation *Operation
 }
 
-func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
-	if claim.State.IsCleanup {
-		return r.deleteLateFiles(ctx, claim)
+func (r *Runner) runTask(ctx context.Context, lease *jobs.Lease[task]) error {
+	if lease.State.IsCleanup {
+		return r.deleteLateFiles(ctx, lease)
 	}
-	j := &job{Runner: r, claim: claim}
+	j := &job{Runner: r, lease: lease}
 	var status *capture.Status
 	err := jobs.RunTransaction(ctx, r.config.Store, kv.PriorityCleanup, func(transaction *kv.Transaction) (err error) {
 		j.operation, err = j.readOperation(ctx, transaction)
@@ -167,25 +167,25 @@ func (r *Runner) runTask(ctx context.Context, claim *jobs.Claim[task]) error {
 	if !isPermanent(err) {
 		return err
 	}
-	return r.failOperation(ctx, claim, err)
+	return r.failOperation(ctx, lease, err)
 }
 
-// failOperation replaces the jobs of claim's operation by one that removes its output. If it
+// failOperation replaces the jobs of lease's operation by one that removes its output. If it
 // is that removal which has failed, the operation ends and its files remain.
-func (r *Runner) failOperation(ctx context.Context, claim *jobs.Claim[task], cause error) error {
-	if claim.State.IsCleanup {
-		return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
+func (r *Runner) failOperation(ctx context.Context, lease *jobs.Lease[task], cause error) error {
+	if lease.State.IsCleanup {
+		return lease.Finish(ctx, func(*kv.Transaction) error { return nil })
 	}
 	needsLogLine := true
 	if errors.Is(cause, catalog.ErrTableNotFound) {
 		cause, needsLogLine = errTargetDeleted, false
 	}
-	j := &job{Runner: r, claim: claim}
+	j := &job{Runner: r, lease: lease}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
 		// Only the lease's owner gets here. Without the lease, cause can be a file that the owner has removed.
 		if needsLogLine {
 			needsLogLine = false
-			r.config.Logger.Error("a backup, restore or export failed", "id", claim.State.ID, "error", cause)
+			r.config.Logger.Error("a backup, restore or export failed", "id", lease.State.ID, "error", cause)
 		}
 		if operation.Failure != "" && !operation.IsDeleted {
 			return endOperation(ctx, transaction, operation)
@@ -237,15 +237,15 @@ func (j *job) getOutputLocation() blob.Location {
 
 // readOperation checks that the job still exists, which implies that the operation is in the job's phase.
 func (j *job) readOperation(ctx context.Context, transaction *kv.Transaction) (*Operation, error) {
-	if err := j.claim.CheckExists(ctx, transaction); err != nil {
+	if err := j.lease.CheckExists(ctx, transaction); err != nil {
 		return nil, err
 	}
-	return ReadOperation(ctx, transaction, j.claim.State.Kind, j.claim.State.ID)
+	return ReadOperation(ctx, transaction, j.lease.State.Kind, j.lease.State.ID)
 }
 
 // finishTask deletes the job, in one transaction with a change of the stored operation.
 func (j *job) finishTask(ctx context.Context, change func(*kv.Transaction, *Operation) error) error {
-	return j.claim.Finish(ctx, func(transaction *kv.Transaction) error {
+	return j.lease.Finish(ctx, func(transaction *kv.Transaction) error {
 		operation, err := j.readOperation(ctx, transaction)
 		if err != nil {
 			return err
@@ -257,7 +257,7 @@ func (j *job) finishTask(ctx context.Context, change func(*kv.Transaction, *Oper
 
 // saveProgress stores the job's state, in one transaction with the writes of body.
 func (j *job) saveProgress(ctx context.Context, progress task, body func(*kv.Transaction) error) error {
-	return j.claim.Save(ctx, progress, func(transaction *kv.Transaction) error {
+	return j.lease.Save(ctx, progress, func(transaction *kv.Transaction) error {
 		operation, err := j.readOperation(ctx, transaction)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -34,7 +35,7 @@ func (j *job) copySegment(ctx context.Context, prefix []byte, destination sink) 
 	if err != nil {
 		return err
 	}
-	progress, unflushedBytes, unpacedBytes := j.claim.State, 0, 0
+	progress, unflushedBytes, unpacedBytes := j.lease.State, 0, 0
 	// flush returns the write that lists the flushed file.
 	flush := func() (func(*kv.Transaction) error, error) {
 		if destination.flushRows != nil {
@@ -48,7 +49,7 @@ func (j *job) copySegment(ctx context.Context, prefix []byte, destination sink) 
 		}
 		key := keys.AppendOrdinals(j.getFileListPrefix(j.operation.Phase), progress.Segment, progress.FileCount)
 		progress.FileCount++
-		return func(transaction *kv.Transaction) error { return catalog.WriteValue(transaction, key, file) }, err
+		return func(transaction *kv.Transaction) error { return metadata.WriteValue(transaction, key, file) }, err
 	}
 	remaining := keys.SegmentRange(prefix, progress.Segment, j.operation.countSegments()).Intersect(kv.Range{Begin: progress.Cursor, End: kv.MaxKey})
 	err = decoder.ScanRows(ctx, view, remaining, func(row *Row) error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -25,6 +26,6 @@ func SelectReservedTags(tags *map[string]string) ReservedTags {
 
 // ReadReservedTags returns those of the table with tableID. A deleted table has none.
 func ReadReservedTags(ctx context.Context, transaction *kv.Transaction, tableID uint32) (ReservedTags, error) {
-	tags, err := catalog.ReadValue[map[string]string](ctx, transaction, keys.TableTags(tableID))
+	tags, err := metadata.ReadValue[map[string]string](ctx, transaction, keys.TableTags(tableID))
 	return SelectReservedTags(tags), err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // Cache holds descriptors under the metadata version at which they were read.
@@ -140,7 +141,7 @@ func (c *Cache) resolveTable(ctx context.Context, at kv.ReadVersion, tableName s
 	if table.IsCreating {
 		return nil, ErrTableNotFound
 	}
-	tags, err := ReadValue[map[string]string](ctx, kv.NewTransaction(c.store, at), keys.TableTags(table.ID))
+	tags, err := metadata.ReadValue[map[string]string](ctx, kv.NewTransaction(c.store, at), keys.TableTags(table.ID))
 	if err != nil {
 		return nil, err
 	}

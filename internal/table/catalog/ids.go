@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const (
@@ -32,8 +33,8 @@ type IDAllocator struct {
 // The first allocation of an incarnation skips the ids that the previous one may have issued,
 // since tokens can still name them. The margin is random, as an earlier skip may be lost too.
 func NewIDAllocator(ctx context.Context, transaction *kv.Transaction) (*IDAllocator, error) {
-	lastID, counterError := ReadValue[uint32](ctx, transaction, keys.LastID())
-	counterIncarnation, numberError := ReadValue[kv.Version](ctx, transaction, keys.IDIncarnation())
+	lastID, counterError := metadata.ReadValue[uint32](ctx, transaction, keys.LastID())
+	counterIncarnation, numberError := metadata.ReadValue[kv.Version](ctx, transaction, keys.IDIncarnation())
 	incarnations, listError := transaction.Store.ListIncarnations(ctx, transaction.At.Version)
 	allocator := &IDAllocator{transaction: transaction}
 	err := cmp.Or(counterError, numberError, listError)
@@ -54,9 +55,9 @@ func NewIDAllocator(ctx context.Context, transaction *kv.Transaction) (*IDAlloca
 // AllocateID returns an id that no committed transaction has been given.
 func (a *IDAllocator) AllocateID() uint32 {
 	a.lastID++
-	_ = WriteValue(a.transaction, keys.LastID(), a.lastID) // An integer always encodes.
+	_ = metadata.WriteValue(a.transaction, keys.LastID(), a.lastID) // An integer always encodes.
 	if a.newIncarnation != 0 {
-		_ = WriteValue(a.transaction, keys.IDIncarnation(), a.newIncarnation)
+		_ = metadata.WriteValue(a.transaction, keys.IDIncarnation(), a.newIncarnation)
 	}
 	return a.lastID
 }
@@ -65,7 +66,7 @@ func (a *IDAllocator) AllocateID() uint32 {
 // if the counter went back under a release that recorded no incarnation, or if two random margins nearly agree.
 func skipUsedIDs(ctx context.Context, transaction *kv.Transaction, lastID uint32) (uint32, error) {
 	// The reads need no conflict check, since every allocation writes the counter.
-	settings, err := ReadRows(ctx, kv.NewTransaction(transaction.Store, transaction.At), kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(""))})
+	settings, err := metadata.ReadRows(ctx, kv.NewTransaction(transaction.Store, transaction.At), kv.RangeRead{Range: kv.PrefixRange(keys.RecoverySettingPrefix(""))})
 	if err != nil {
 		return lastID, err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -63,7 +64,7 @@ func TestIDOfRecoverySettingIsNotAllocatedAfterTheCounterWentBack(t *testing.T) 
 		store := kvtest.NewModel()
 		err := kv.RunTransaction(t.Context(), store, kv.PriorityDefault, func(transaction *kv.Transaction) error {
 			transaction.Write(kv.Set(keys.RecoverySetting("accounts", usedID), nil))
-			return catalog.WriteValue(transaction, keys.LastID(), lastID)
+			return metadata.WriteValue(transaction, keys.LastID(), lastID)
 		})
 		if err != nil {
 			t.Fatal(err)

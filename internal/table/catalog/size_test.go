@@ -9,6 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 func TestBucketCountsLeaveRoomForOtherDescriptorChanges(t *testing.T) {
@@ -33,7 +34,7 @@ func TestBucketCountsLeaveRoomForOtherDescriptorChanges(t *testing.T) {
 			}
 			return true
 		})
-		if err != nil && !errors.Is(err, ErrValueTooLarge) {
+		if err != nil && !errors.Is(err, metadata.ErrValueTooLarge) {
 			t.Fatal(err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // ErrTableNotFound means that no table has the name at the version read.
@@ -15,7 +16,7 @@ func decodeTable(tableName string, encoded []byte) (*Table, error) {
 	if encoded == nil {
 		return nil, ErrTableNotFound
 	}
-	table, err := DecodeValue[Table](encoded)
+	table, err := metadata.DecodeValue[Table](encoded)
 	if err != nil {
 		return nil, keys.LocateError(err, keys.TableDescriptor(tableName))
 	}
@@ -29,7 +30,7 @@ func Read(ctx context.Context, transaction *kv.Transaction, tableName string) (*
 	if err != nil {
 		return nil, err
 	}
-	detachIfLarge(ctx, len(values[0]))
+	metadata.DetachIfLarge(ctx, len(values[0]))
 	return decodeTable(tableName, values[0])
 }
 
@@ -37,7 +38,7 @@ func Read(ctx context.Context, transaction *kv.Transaction, tableName string) (*
 // starting after exclusiveStartName.
 func List(ctx context.Context, transaction *kv.Transaction, exclusiveStartName string, limit int) ([]*Table, error) {
 	read := kv.RangeRead{Range: kv.PrefixRange(keys.TableDescriptor("")), RowLimit: limit}
-	tables, err := ReadValues[Table](ctx, transaction, read.ResumeAfter(keys.TableDescriptor(exclusiveStartName)))
+	tables, err := metadata.ReadValues[Table](ctx, transaction, read.ResumeAfter(keys.TableDescriptor(exclusiveStartName)))
 	for _, table := range tables {
 		table.ConflictKey = keys.SchemaConflict(table.ID)
 	}
@@ -53,7 +54,7 @@ func invalidateDescriptor(transaction *kv.Transaction, table *Table) {
 // Write stores a descriptor.
 func Write(transaction *kv.Transaction, table *Table) error {
 	invalidateDescriptor(transaction, table)
-	return WriteValue(transaction, keys.TableDescriptor(table.Name), table)
+	return metadata.WriteValue(transaction, keys.TableDescriptor(table.Name), table)
 }
 
 // Delete removes a descriptor, its tags and its statistics.
@@ -78,10 +79,10 @@ func RaiseBucketCounts(ctx context.Context, store kv.Store, tableName string, ra
 		if err != nil || !raise(table) {
 			return err
 		}
-		if encoded, err := EncodeValue(table); err != nil || len(encoded) > kv.MaxValueSize-reservedDescriptorBytes {
+		if encoded, err := metadata.EncodeValue(table); err != nil || len(encoded) > kv.MaxValueSize-reservedDescriptorBytes {
 			return err
 		}
 		transaction.Request.ChangesMetadata = true
-		return WriteValue(transaction, keys.TableDescriptor(tableName), table)
+		return metadata.WriteValue(transaction, keys.TableDescriptor(tableName), table)
 	})
 }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (

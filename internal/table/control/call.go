@@ -5,14 +5,15 @@ import (
 	"errors"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/outcome"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 	"github.com/beacon-ledger/lamina/internal/table/token"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Caller identifies who makes a schema or stream call.
@@ -23,7 +24,7 @@ type Caller struct {
 
 // convertSchemaError is ConvertError for the schema and stream calls.
 func convertSchemaError(err error) error {
-	if errors.Is(err, catalog.ErrValueTooLarge) {
+	if errors.Is(err, metadata.ErrValueTooLarge) {
 		return apierror.Errorf(apierror.CodeValidation, "The table's definition or tags exceed %d bytes when stored. Use shorter names", kv.MaxValueSize)
 	}
 	return apierror.Convert(err)
@@ -137,7 +138,7 @@ func applySchemaChange[Response any](ctx context.Context, c *Controller, transac
 		if found.Copy.Key != nil {
 			writeRecord(found.Copy)
 		}
-		return catalog.DecodeValue[schemaOutcome[Response]](found.Result)
+		return metadata.DecodeValue[schemaOutcome[Response]](found.Result)
 	}
 
 	response, err := body(transaction)
@@ -150,10 +151,10 @@ func applySchemaChange[Response any](ctx context.Context, c *Controller, transac
 		recorded = &schemaOutcome[Response]{Refusal: refusal}
 		commit.Mutations, commit.ChangesMetadata = nil, false
 	}
-	encoded, err := catalog.EncodeValue(recorded)
+	encoded, err := metadata.EncodeValue(recorded)
 	value := append(callToken.AppendHeader(nil, token.Origin{Time: transaction.At.WallTime.Add(transaction.At.WallTimeLag), ReadVersion: transaction.At.Version}), encoded...)
 	if len(value) > kv.MaxValueSize {
-		err = catalog.ErrValueTooLarge
+		err = metadata.ErrValueTooLarge
 	}
 	for _, key := range tokenKeys.GetRecordKeys() {
 		writeRecord(kv.Set(key, value).WithoutConflict())

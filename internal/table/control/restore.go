@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -144,5 +145,5 @@ func copyReservedTags(ctx context.Context, transaction *kv.Transaction, source r
 	if err != nil || len(tags) == 0 {
 		return err
 	}
-	return catalog.WriteValue(transaction, keys.TableTags(targetID), tags)
+	return metadata.WriteValue(transaction, keys.TableTags(targetID), tags)
 }

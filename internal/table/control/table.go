@@ -7,6 +7,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -172,7 +173,7 @@ func readTableWithStatistics(ctx context.Context, transaction *kv.Transaction, t
 	if err != nil {
 		return nil, nil, err
 	}
-	statistics, err := catalog.ReadValue[catalog.Statistics](ctx, transaction, keys.TableStatistics(table.ID))
+	statistics, err := metadata.ReadValue[catalog.Statistics](ctx, transaction, keys.TableStatistics(table.ID))
 	return table, statistics, err
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/schema"
 )
@@ -65,7 +66,7 @@ func readTaggedTable(ctx context.Context, transaction *kv.Transaction, account s
 }
 
 func readTags(ctx context.Context, transaction *kv.Transaction, table *catalog.Table) (schema.TagSet, error) {
-	tags, err := catalog.ReadValue[schema.TagSet](ctx, transaction, keys.TableTags(table.ID))
+	tags, err := metadata.ReadValue[schema.TagSet](ctx, transaction, keys.TableTags(table.ID))
 	if tags == nil {
 		return schema.TagSet{}, err
 	}
@@ -81,7 +82,7 @@ func changeTags(ctx context.Context, transaction *kv.Transaction, table *catalog
 		err = change(tags)
 	}
 	if err == nil {
-		err = catalog.WriteValue(transaction, keys.TableTags(table.ID), tags)
+		err = metadata.WriteValue(transaction, keys.TableTags(table.ID), tags)
 	}
 	if err != nil || catalog.ParseSettings(tags) == oldSettings {
 		return err

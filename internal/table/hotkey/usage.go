@@ -11,7 +11,9 @@ import (
 // This file is the owner's decision of which items belong to its queue.
 //
 // An item is *exclusive* while its recent uses in the queue would conflict as commit-time adds, and
-// *busy* while its writes follow each other closely. Only an item that is both is assigned to the queue.
+// *busy* while its writes follow each other closely. An item that is both is assigned to the queue.
+// While the queue expects conflicts, and so reserves its other exclusive items, it assigns those *weakly*: a call that
+// meets the reservation then joins the queue, unless another has one of its items. So they merge no busy queues.
 // Checks do not conflict with each other, so an item that calls only check connects no queues.
 //
 // Invariant: only a use of the *root*, the item whose hash is the queue's id, yields a new expiry.
@@ -33,7 +35,7 @@ const (
 	// escalationRoundCount groups' durations of the previous one: all its items are then exclusive. Its groups
 	// would otherwise abort at every outside write of one of them. That lasts for the hold duration, and for twice
 	// as long, up to maxConflictPeriod, whenever such a conflict follows its end within two hold durations.
-	// It pauses once the queue has had only adds for the hold duration.
+	// It is renewed while it prevents as many conflicts, and pauses once the queue has had only adds for the hold duration.
 	escalationConflictCount int           = 3
 	escalationRoundCount    time.Duration = 12
 	// After a conflict, a queue expects another for holdRoundCount groups' durations. That time doubles, up
@@ -51,7 +53,8 @@ type Use struct {
 }
 
 type itemUsage struct {
-	lastUse time.Time
+	// lastOrdinaryUse is the time of the last use that was not an add.
+	lastUse, lastOrdinaryUse time.Time
 	// writeCount counts the queue's writes, and the outside writes that aborted its checks, until lastWrite.
 	writeCount int
 	lastWrite  time.Time
@@ -120,7 +123,7 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 			item.writeCount = 0
 		}
 		if !use.IsAdd {
-			u.lastEscalationCause = now
+			u.recordOrdinaryUse(item, now)
 		}
 		if !use.IsAdd || u.isEscalated(now) {
 			u.markExclusive(item, now)
@@ -133,6 +136,17 @@ func (u *Usage) RecordUses(uses []Use, isRepeated bool, now time.Time) {
 		}
 		item.lastUse = now
 	}
+}
+
+// recordOrdinaryUse records a use that is not an add. If only the escalation made the item exclusive, that
+// use would otherwise have aborted a group. So it counts as such a conflict, and the escalation lasts while it is needed.
+func (u *Usage) recordOrdinaryUse(item *itemUsage, now time.Time) {
+	wasAdditive := item.writeCount >= busyWriteCount && now.Sub(item.lastOrdinaryUse) > u.holdDuration/2
+	if wasAdditive && u.isEscalated(now) &&
+		u.addConflicts.recordConflict(now, now, escalationRoundCount*u.groupDuration) >= escalationConflictCount {
+		u.escalationEnd = now.Add(max(u.escalationPeriod, u.escalationEnd.Sub(now)))
+	}
+	item.lastOrdinaryUse, u.lastEscalationCause = now, now
 }
 
 func (u *Usage) isEscalated(now time.Time) bool {
@@ -256,21 +270,27 @@ func (u *Usage) AssignItems(
 ) []ItemAssignment {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	findAssignable := func(keyHash uint64) *itemUsage {
-		item := u.items[keyHash]
+	// findAssignable returns nil for an item that is not assigned at all.
+	findAssignable := func(keyHash uint64) (item *itemUsage, isWeak bool) {
+		item = u.items[keyHash]
 		if item == nil || !item.assignableUntil.After(now) {
-			return nil
+			return nil, false
 		}
-		if item.writeCount >= busyWriteCount || (isStarving && now.Sub(item.lastWrite) < u.holdDuration) {
-			return item
+		isWritten := now.Sub(item.lastWrite) < u.holdDuration
+		switch {
+		case item.writeCount >= busyWriteCount || (isStarving && isWritten):
+			return item, false
+		case isWritten && u.conflictPeriodEnd.After(now):
+			return item, true
 		}
-		return nil
+		return nil, false
 	}
 	source := Assignment{QueueID: u.queueID, StartVersion: version}
 	if len(known) > 0 {
 		source = known[0].Assignment
+		source.StartVersion &^= weakVersionBit
 	}
-	if root := findAssignable(u.queueID); root != nil && slices.ContainsFunc(uses, u.isRoot) {
+	if root, isWeak := findAssignable(u.queueID); root != nil && !isWeak && slices.ContainsFunc(uses, u.isRoot) {
 		source.Expiry = root.assignableUntil
 	}
 	if source.QueueID != u.queueID || !source.Expiry.After(now) {
@@ -278,15 +298,20 @@ func (u *Usage) AssignItems(
 	}
 	assigned := make([]ItemAssignment, 0, 8)
 	for _, use := range uses {
-		item := findAssignable(use.KeyHash)
+		item, isWeak := findAssignable(use.KeyHash)
 		if item == nil {
 			continue
 		}
 		assignment := ItemAssignment{use.KeyHash, source}
+		if isWeak {
+			assignment.StartVersion |= weakVersionBit
+		}
 		if item.assignableUntil.Before(source.Expiry) {
 			assignment.Expiry = item.assignableUntil
 		}
-		assigned = append(assigned, assignment)
+		if !slices.Contains(known, assignment) { // Most calls of a group then need no write lock of directory.
+			assigned = append(assigned, assignment)
+		}
 		if !u.isRoot(use) && assignment.Expiry.Sub(item.publishedExpiry) > u.holdDuration/4 {
 			unpublished, item.publishedExpiry = append(unpublished, assignment), assignment.Expiry
 		}

@@ -44,7 +44,7 @@ func (j *job) queueFiles(ctx context.Context) error {
 		}
 		load.SplitTable(ctx, j.config.Store, j.table, j.estimateSize(listing.Files))
 	}
-	state := j.claim.State
+	state := j.lease.State
 	files := slices.DeleteFunc(listing.Files, func(file source.File) bool { return file.Name <= state.LastName })
 	for {
 		queued, firstNumber := files[:min(len(files), filesPerTransaction)], int(state.DoneCount)+1
@@ -71,7 +71,7 @@ func (j *job) queueFiles(ctx context.Context) error {
 // A job that is resumed or restarted lists them again, perhaps while a volume is unmounted.
 func (j *job) requireSameListing(ctx context.Context, listing source.Listing) error {
 	hash := listing.HashNames()
-	return j.claim.Commit(ctx, j.changeRecord(ctx, func(_ *kv.Transaction, stored *Record) error {
+	return j.lease.Commit(ctx, j.changeRecord(ctx, func(_ *kv.Transaction, stored *Record) error {
 		if stored.ListingHash != nil && !bytes.Equal(stored.ListingHash, hash) {
 			return source.Errorf("Files were added or deleted, or a volume was mounted or unmounted, during the import")
 		}
@@ -135,7 +135,7 @@ func (j *job) processFile(ctx context.Context) error {
 	defer workers.Wait()
 	defer cancel()
 	pending := make(chan *pendingBatch, maxPendingBatches)
-	state := j.claim.State
+	state := j.lease.State
 	workers.Go(func() {
 		defer close(pending)
 		if err := j.startBatches(ctx, state, &workers, pending); err != nil {
@@ -156,7 +156,7 @@ func (j *job) sortBatches(ctx context.Context, pending <-chan *pendingBatch) err
 		if err != nil {
 			return err
 		}
-		added, saved := unsaved, j.claim.State
+		added, saved := unsaved, j.lease.State
 		saved.DoneCount += added.RecordCount
 		unsaved = Progress{}
 		return j.saveProgress(ctx, saved, isLast, func(transaction *kv.Transaction, stored *Record) error {

@@ -8,7 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
-// A cancellation ends the batches as the end of the file does. The job has no claim, so a checkpoint would panic.
+// A cancellation ends the batches as the end of the file does. The job has no lease, so a checkpoint would panic.
 func TestCancelledFileSavesNoLastCheckpoint(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -23,6 +23,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/importer/source"
 	"github.com/beacon-ledger/lamina/internal/table/load"
@@ -105,8 +106,8 @@ func (r *Record) Start(transaction *kv.Transaction, table *catalog.Table) error 
 	r.StartTime = transaction.At.WallTime.UTC()
 	r.ID = fmt.Sprintf("%s%08x", formatIDPrefix(r.StartTime), rand.Uint32())
 	r.TableName, r.TableID, r.TableUUID, r.Status = table.Name, table.ID, table.UUID, StatusInProgress
-	if encoded, err := catalog.EncodeValue(r); err != nil || len(encoded) > maxNewRecordSize {
-		return catalog.ErrValueTooLarge
+	if encoded, err := metadata.EncodeValue(r); err != nil || len(encoded) > maxNewRecordSize {
+		return metadata.ErrValueTooLarge
 	}
 	expired := kv.Range{Begin: keys.ImportRecord(""), End: keys.ImportRecord(formatIDPrefix(r.StartTime.Add(-recordRetention)))}
 	transaction.Write(kv.ClearRange(expired).WithoutConflict())
@@ -142,7 +143,7 @@ func (r *Record) restartLoad(ctx context.Context, transaction *kv.Transaction) e
 
 // ReadRecord returns the import with the given id, or nil.
 func ReadRecord(ctx context.Context, transaction *kv.Transaction, id string) (*Record, error) {
-	return catalog.ReadValue[Record](ctx, transaction, keys.ImportRecord(id))
+	return metadata.ReadValue[Record](ctx, transaction, keys.ImportRecord(id))
 }
 
 // ListRecords returns up to limit imports, newest first, that are older than exclusiveStartID unless it is empty.
@@ -151,11 +152,11 @@ func ListRecords(ctx context.Context, transaction *kv.Transaction, exclusiveStar
 	if exclusiveStartID != "" {
 		read = read.ResumeAfter(keys.ImportRecord(exclusiveStartID))
 	}
-	return catalog.ReadValues[Record](ctx, transaction, read)
+	return metadata.ReadValues[Record](ctx, transaction, read)
 }
 
 func (r *Record) write(transaction *kv.Transaction) error {
-	return catalog.WriteValue(transaction, keys.ImportRecord(r.ID), r)
+	return metadata.WriteValue(transaction, keys.ImportRecord(r.ID), r)
 }
 
 // addJob queues a job of the current phase. number is unique in the phase.

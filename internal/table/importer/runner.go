@@ -66,7 +66,7 @@ type jobState struct {
 // job is one run of a claimed job.
 type job struct {
 	*Runner
-	claim *jobs.Claim[jobState]
+	lease *jobs.Lease[jobState]
 	// record is as it was when the run began.
 	record *Record
 	table  *catalog.Table
@@ -83,8 +83,8 @@ func markOutage(err error) error {
 	return sourceOutage{err}
 }
 
-func (r *Runner) runJob(ctx context.Context, claim *jobs.Claim[jobState]) error {
-	j := &job{Runner: r, claim: claim}
+func (r *Runner) runJob(ctx context.Context, lease *jobs.Lease[jobState]) error {
+	j := &job{Runner: r, lease: lease}
 	err := j.work(ctx)
 	_, isFinal := errors.AsType[*source.Error](err)
 	_, isOutage := errors.AsType[sourceOutage](err)
@@ -92,7 +92,7 @@ func (r *Runner) runJob(ctx context.Context, claim *jobs.Claim[jobState]) error 
 	case ctx.Err() != nil:
 		return err
 	case isFinal || errors.Is(err, catalog.ErrTableNotFound):
-		return r.failImport(ctx, claim, err)
+		return r.failImport(ctx, lease, err)
 	case isOutage:
 		return errors.Join(err, j.reportOutage(ctx, err))
 	}
@@ -109,7 +109,7 @@ func (j *job) work(ctx context.Context) error {
 	}
 	err = load.RunWhileCreating(ctx, j.config.Store, j.record.TableName, j.record.TableID, j.runPhase)
 	if duplicate, isDuplicate := errors.AsType[*bulk.DuplicateKeyError](err); isDuplicate {
-		return j.claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
+		return j.lease.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
 			stored.DuplicateKey = duplicate.Key
 			return stored.startPhase(transaction, phaseLocate)
 		}))
@@ -117,7 +117,7 @@ func (j *job) work(ctx context.Context) error {
 	if !errors.Is(err, load.ErrNotStarted) {
 		return err
 	}
-	return j.claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
+	return j.lease.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
 		return stored.restartLoad(ctx, transaction)
 	}))
 }
@@ -127,7 +127,7 @@ func (j *job) runPhase(ctx context.Context, table *catalog.Table) error {
 	switch {
 	case j.record.Phase == phaseMerge:
 		return j.mergeRuns(ctx)
-	case j.claim.State.File != nil:
+	case j.lease.State.File != nil:
 		return j.processFile(ctx)
 	}
 	return j.queueFiles(ctx)
@@ -135,7 +135,7 @@ func (j *job) runPhase(ctx context.Context, table *catalog.Table) error {
 
 func (j *job) mergeRuns(ctx context.Context) error {
 	err := j.config.Merger.Merge(ctx, j.table.ID, func(itemCount int64) error {
-		return j.saveProgress(ctx, j.claim.State, false, func(_ *kv.Transaction, stored *Record) error {
+		return j.saveProgress(ctx, j.lease.State, false, func(_ *kv.Transaction, stored *Record) error {
 			stored.StoredItemCount = itemCount
 			return nil
 		})
@@ -143,11 +143,11 @@ func (j *job) mergeRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return j.saveProgress(ctx, j.claim.State, true, func(*kv.Transaction, *Record) error { return nil })
+	return j.saveProgress(ctx, j.lease.State, true, func(*kv.Transaction, *Record) error { return nil })
 }
 
 func (j *job) readRecord(ctx context.Context, transaction *kv.Transaction) (*Record, error) {
-	stored, err := ReadRecord(ctx, transaction, j.claim.State.ImportID)
+	stored, err := ReadRecord(ctx, transaction, j.lease.State.ImportID)
 	if err == nil && stored == nil {
 		err = jobs.ErrLeaseLost
 	}
@@ -173,7 +173,7 @@ func (j *job) changeRecord(ctx context.Context, change func(*kv.Transaction, *Re
 func (j *job) saveProgress(ctx context.Context, state jobState, isLast bool, change func(*kv.Transaction, *Record) error) error {
 	body := j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
 		stored.ProgressTime = transaction.At.StoreTime
-		if j.claim.IsFailing {
+		if j.lease.IsFailing {
 			stored.Failure = nil
 		}
 		if err := change(transaction, stored); err != nil || !isLast {
@@ -182,9 +182,9 @@ func (j *job) saveProgress(ctx context.Context, state jobState, isLast bool, cha
 		return stored.finishJob(ctx, transaction)
 	})
 	if isLast {
-		return j.claim.Finish(ctx, body)
+		return j.lease.Finish(ctx, body)
 	}
-	return j.claim.Save(ctx, state, body)
+	return j.lease.Save(ctx, state, body)
 }
 
 func readProgressTime(ctx context.Context, transaction *kv.Transaction, state jobState) (time.Duration, error) {
@@ -206,20 +206,20 @@ func describeFailure(cause error) *source.Error {
 	return &source.Error{Code: codeInternal, Message: cause.Error()}
 }
 
-// failImport ends the import of claim's job. It is a cancellation if the table is gone.
-func (r *Runner) failImport(ctx context.Context, claim *jobs.Claim[jobState], cause error) error {
-	if errors.Is(cause, jobs.ErrTooManyCrashes) && claim.State.File != nil {
-		cause = fmt.Errorf("%s, after record %d: %w", claim.State.File.Name, claim.State.DoneCount, cause)
+// failImport ends the import of lease's job. It is a cancellation if the table is gone.
+func (r *Runner) failImport(ctx context.Context, lease *jobs.Lease[jobState], cause error) error {
+	if errors.Is(cause, jobs.ErrTooManyCrashes) && lease.State.File != nil {
+		cause = fmt.Errorf("%s, after record %d: %w", lease.State.File.Name, lease.State.DoneCount, cause)
 	}
-	j := &job{Runner: r, claim: claim}
-	return claim.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
+	j := &job{Runner: r, lease: lease}
+	return lease.Finish(ctx, j.changeRecord(ctx, func(transaction *kv.Transaction, stored *Record) error {
 		return stored.abort(ctx, transaction, describeFailure(cause))
 	}))
 }
 
 // reportOutage shows cause in the record while the job is retried.
 func (j *job) reportOutage(ctx context.Context, cause error) error {
-	return j.claim.Commit(ctx, j.changeRecord(ctx, func(_ *kv.Transaction, stored *Record) error {
+	return j.lease.Commit(ctx, j.changeRecord(ctx, func(_ *kv.Transaction, stored *Record) error {
 		stored.setFailure(describeFailure(cause))
 		return nil
 	}))

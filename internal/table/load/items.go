@@ -8,6 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/record"
@@ -77,11 +78,11 @@ func (l *SortedLoader) Flush() (save func(*kv.Transaction) error, err error) {
 	l.unflushed = catalog.Usage{}
 	return func(transaction *kv.Transaction) error {
 		_, tableError := ReadCreatingTable(l.ctx, transaction, table.Name, table.ID)
-		statistics, err := catalog.ReadValue[catalog.Statistics](l.ctx, transaction, keys.TableStatistics(table.ID))
+		statistics, err := metadata.ReadValue[catalog.Statistics](l.ctx, transaction, keys.TableStatistics(table.ID))
 		usage := statistics.GetUsage(table.ID)
 		usage.ItemCount, usage.SizeBytes = usage.ItemCount+added.ItemCount, usage.SizeBytes+added.SizeBytes
 		return cmp.Or(tableError, err, listRuns(transaction),
-			catalog.WriteValue(transaction, keys.TableStatistics(table.ID), catalog.Statistics{UsageByID: map[uint32]catalog.Usage{table.ID: usage}}))
+			metadata.WriteValue(transaction, keys.TableStatistics(table.ID), catalog.Statistics{UsageByID: map[uint32]catalog.Usage{table.ID: usage}}))
 	}, cmp.Or(l.items.Flush(), err)
 }
 

@@ -7,20 +7,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // maxUndividedRows is the size of the largest table whose backfill is one job.
 const maxUndividedRows = 100
 
 // runBackfill writes the entries of one segment of a table, or of all of a small one.
-func (r *Runner) runBackfill(ctx context.Context, claim *jobs.Claim[job]) error {
-	claimed := claim.State
+func (r *Runner) runBackfill(ctx context.Context, lease *jobs.Lease[job]) error {
+	claimed := lease.State
 	table, at, err := r.readJobTable(ctx, claimed)
 	if err != nil {
 		return err
@@ -33,10 +33,10 @@ func (r *Runner) runBackfill(ctx context.Context, claim *jobs.Claim[job]) error 
 			return err
 		}
 		if results[0].More {
-			return claim.Finish(ctx, func(transaction *kv.Transaction) error { return divideBackfill(transaction, claimed) })
+			return lease.Finish(ctx, func(transaction *kv.Transaction) error { return divideBackfill(transaction, claimed) })
 		}
 	}
-	isComplete, err := processRange(ctx, claim, segment, func(remaining kv.Range) (kv.Range, error) {
+	isComplete, err := processRange(ctx, lease, segment, func(remaining kv.Range) (kv.Range, error) {
 		step := backfillStep{runner: r, indexID: claimed.IndexID, firstHeads: map[string][]byte{}}
 		startTime := time.Now()
 		remaining, err := r.VisitBatch(ctx, table, remaining, step.writeEntries)
@@ -51,7 +51,7 @@ func (r *Runner) runBackfill(ctx context.Context, claim *jobs.Claim[job]) error 
 	if !isComplete {
 		return err
 	}
-	return claim.Finish(ctx, func(transaction *kv.Transaction) error { return finishSegment(ctx, transaction, claimed) })
+	return lease.Finish(ctx, func(transaction *kv.Transaction) error { return finishSegment(ctx, transaction, claimed) })
 }
 
 // divideBackfill queues one job for each segment of a kindNewBackfill job.

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/jobs"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/token"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // periodicTask is work that the coordinator repeats, with a fresh version and

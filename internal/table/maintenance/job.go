@@ -31,9 +31,9 @@ const backfillSegmentCount = 16
 
 const (
 	checkpointInterval = time.Second
-	// maxClaimDuration makes a node release a long job and choose again, so that
+	// maxJobRunDuration makes a node release a long job and choose again, so that
 	// one large table cannot starve the others.
-	maxClaimDuration = 30 * time.Second
+	maxJobRunDuration = 30 * time.Second
 )
 
 // job is the stored state of a unit of work that one node at a time should run.
@@ -62,15 +62,15 @@ func ScheduleBackfill(transaction *kv.Transaction, tableName string, indexID uin
 }
 
 // processRange calls processBatch, which returns the rest of its range, on the
-// part of keyRange after the job's cursor, for up to maxClaimDuration.
-func processRange(ctx context.Context, claim *jobs.Claim[job], keyRange kv.Range, processBatch func(kv.Range) (kv.Range, error)) (isComplete bool, err error) {
-	state, startTime := claim.State, time.Now()
+// part of keyRange after the job's cursor, for up to maxJobRunDuration.
+func processRange(ctx context.Context, lease *jobs.Lease[job], keyRange kv.Range, processBatch func(kv.Range) (kv.Range, error)) (isComplete bool, err error) {
+	state, startTime := lease.State, time.Now()
 	remaining := keyRange.Intersect(kv.Range{Begin: state.Cursor, End: kv.MaxKey})
-	for saveTime := startTime; !remaining.IsEmpty() && saveTime.Sub(startTime) < maxClaimDuration; {
+	for saveTime := startTime; !remaining.IsEmpty() && saveTime.Sub(startTime) < maxJobRunDuration; {
 		remaining, err = processBatch(remaining)
 		if err == nil && !remaining.IsEmpty() && time.Since(saveTime) >= checkpointInterval {
 			state.Cursor, saveTime = remaining.Begin, time.Now()
-			err = claim.Save(ctx, state, nil)
+			err = lease.Save(ctx, state, nil)
 		}
 		if err != nil {
 			return false, err

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 	"github.com/beacon-ledger/lamina/internal/table/stream"
 	"github.com/beacon-ledger/lamina/internal/table/token"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -107,7 +108,7 @@ func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transac
 		transaction.Write(kv.ClearRange(kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(oldestNeeded)}))
 	}
 	current := stream.Checkpoint{StoreTime: now, Version: transaction.At.Version, ExpiredVersion: forStreams.Version}
-	err = catalog.WriteValue(transaction, keys.Checkpoint(now), current)
+	err = metadata.WriteValue(transaction, keys.Checkpoint(now), current)
 	return min(forStreams.Version, previous.ExpiredVersion), forReferences.Version, err
 }
 

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
-	"github.com/beacon-ledger/lamina/internal/wait"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 const (
@@ -33,7 +33,7 @@ type announcement struct {
 
 // readAnnouncements also returns the retention that applies.
 func (r *Runner) readAnnouncements(ctx context.Context, transaction *kv.Transaction) ([]*announcement, time.Duration, error) {
-	announcements, err := catalog.ReadValues[announcement](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.StreamRetentionPrefix())})
+	announcements, err := metadata.ReadValues[announcement](ctx, transaction, kv.RangeRead{Range: kv.PrefixRange(keys.StreamRetentionPrefix())})
 	longest := r.StreamRetention
 	for _, stored := range announcements {
 		longest = max(longest, stored.StreamRetention)
@@ -84,7 +84,7 @@ func (r *Runner) refreshAnnouncement(ctx context.Context) (applied time.Duration
 				transaction.Write(kv.Clear(keys.StreamRetention(stored.StreamRetention)))
 			}
 		}
-		return catalog.WriteValue(transaction, keys.StreamRetention(own.StreamRetention), own)
+		return metadata.WriteValue(transaction, keys.StreamRetention(own.StreamRetention), own)
 	})
 	return applied, err
 }

@@ -109,15 +109,15 @@ func (r *Runner) runCleanup(ctx context.Context, body func(*kv.Transaction) erro
 	return kv.RunTransaction(ctx, r.Store, kv.PriorityCleanup, body)
 }
 
-func (r *Runner) runJob(ctx context.Context, claim *jobs.Claim[job]) error {
+func (r *Runner) runJob(ctx context.Context, lease *jobs.Lease[job]) error {
 	task, run := "backfill", r.runBackfill
-	switch claim.State.Kind {
+	switch lease.State.Kind {
 	case kindCoordinator:
 		return r.runCoordinator(ctx)
 	case kindSweep:
 		task, run = "sweep", r.runSweep
 	}
-	err := ignoreDropped(run(ctx, claim))
+	err := ignoreDropped(run(ctx, lease))
 	if err == nil || ctx.Err() != nil {
 		return nil
 	}

@@ -74,11 +74,11 @@ func bisectRange(ctx context.Context, store kv.Store, keyRange kv.Range) (halves
 	middle := kv.FindMidpoint(first, last)
 	halves = [2]kv.Range{{Begin: first, End: middle}, {Begin: middle, End: kv.KeyAfter(last)}}
 	for index, half := range halves {
-		size, err := store.EstimateSize(ctx, half)
+		sized, err := estimateRange(ctx, store, half)
 		if err != nil {
 			return halves, sizes, err
 		}
-		sizes[index] = max(float64(size), minEstimatedBytes)
+		sizes[index] = sized.size
 	}
 	return halves, sizes, nil
 }

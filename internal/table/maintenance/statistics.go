@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/walk"
@@ -38,7 +39,7 @@ func (r *Runner) refreshStatistics(ctx context.Context, at kv.ReadVersion, table
 	}
 	values, err := r.Store.Get(ctx, at.Version, statisticsKeys)
 	for i, value := range values {
-		previous, decodeErr := catalog.DecodeValue[catalog.Statistics](value)
+		previous, decodeErr := metadata.DecodeValue[catalog.Statistics](value)
 		if decodeErr != nil {
 			previous = &catalog.Statistics{}
 		}
@@ -65,7 +66,7 @@ func (r *Runner) measureTable(ctx context.Context, table *catalog.Table) (usageT
 		}
 		refreshAt := transaction.At.StoreTime + minRefreshInterval + time.Duration(counter.readBytes/sampleBytesPerSecond)*time.Second
 		statistics := catalog.Statistics{UsageByID: total, MeasuredAt: transaction.At.StoreTime, RefreshAt: refreshAt}
-		return catalog.WriteValue(transaction, keys.TableStatistics(table.ID), statistics)
+		return metadata.WriteValue(transaction, keys.TableStatistics(table.ID), statistics)
 	})
 }
 
@@ -97,7 +98,7 @@ func (c *itemCounter) estimateUsage(ctx context.Context) (usageTotals, error) {
 	if err != nil || rest.IsEmpty() {
 		return first, err
 	}
-	spans, err := chooseSpans(ctx, c.runner.Store, rest, interval{sampleOffset, sampleOffset + sampleSpanCount}, nil)
+	spans, err := chooseSample(ctx, c.runner.Store, rest)
 	if err != nil {
 		return nil, err
 	}

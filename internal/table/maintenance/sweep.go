@@ -67,18 +67,18 @@ func (r *Runner) scheduleSweeps(ctx context.Context, at kv.ReadVersion, tables [
 }
 
 // runSweep deletes the items of one bucket that had expired when it started.
-func (r *Runner) runSweep(ctx context.Context, claim *jobs.Claim[job]) error {
-	table, at, err := r.readJobTable(ctx, claim.State)
-	if err != nil || table.TimeToLive == nil || table.TimeToLive.IndexID != claim.State.IndexID {
+func (r *Runner) runSweep(ctx context.Context, lease *jobs.Lease[job]) error {
+	table, at, err := r.readJobTable(ctx, lease.State)
+	if err != nil || table.TimeToLive == nil || table.TimeToLive.IndexID != lease.State.IndexID {
 		return err
 	}
-	isComplete, err := processRange(ctx, claim, expiry.GetDueRange(table.TimeToLive, claim.State.Segment, at.WallTime), func(remaining kv.Range) (kv.Range, error) {
+	isComplete, err := processRange(ctx, lease, expiry.GetDueRange(table.TimeToLive, lease.State.Segment, at.WallTime), func(remaining kv.Range) (kv.Range, error) {
 		return r.VisitBatch(ctx, table, remaining, r.deleteBatchItems)
 	})
 	if !isComplete {
 		return err
 	}
-	return claim.Finish(ctx, func(*kv.Transaction) error { return nil })
+	return lease.Finish(ctx, func(*kv.Transaction) error { return nil })
 }
 
 func (r *Runner) deleteBatchItems(ctx context.Context, batch *walk.Batch) error {

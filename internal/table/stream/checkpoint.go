@@ -7,7 +7,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // Checkpoint is the version at a store time. Trimming stores one in each run, and its horizon is an older one.
@@ -32,7 +32,7 @@ func FindCheckpoint(ctx context.Context, transaction *kv.Transaction, storeTime 
 	}
 	earlier := kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(storeTime)}
 	read := kv.RangeRead{Range: earlier, RowLimit: 1, Reverse: true}
-	found, err := catalog.ReadValues[Checkpoint](ctx, transaction, read)
+	found, err := metadata.ReadValues[Checkpoint](ctx, transaction, read)
 	if len(found) == 0 {
 		return Checkpoint{}, err
 	}

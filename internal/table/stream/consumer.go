@@ -11,7 +11,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // This file records in the store which access key has read which shard, for the status.
@@ -100,7 +100,7 @@ func (c *Consumer) addReads(reads *unsavedReads, now time.Duration) {
 // ListConsumers returns the consumers of all streams, by stream id and then by access key.
 func ListConsumers(ctx context.Context, transaction *kv.Transaction) ([]*Consumer, error) {
 	read := kv.RangeRead{Range: kv.PrefixRange(keys.StreamConsumerPrefix())}
-	return catalog.ReadValues[Consumer](ctx, transaction, read)
+	return metadata.ReadValues[Consumer](ctx, transaction, read)
 }
 
 // ForgetConsumers deletes the consumers that stopped a day ago, and the stopped ones whose access key was removed.
@@ -203,11 +203,11 @@ func saveConsumers(
 	for index := 0; err == nil && index < len(ids); index++ {
 		consumer := &Consumer{StreamID: ids[index].streamID, AccessKeyID: ids[index].accessKeyID}
 		if values[index] != nil {
-			consumer, err = catalog.DecodeValue[Consumer](values[index])
+			consumer, err = metadata.DecodeValue[Consumer](values[index])
 		}
 		if err == nil {
 			consumer.addReads(unsaved[ids[index]], transaction.At.StoreTime)
-			err = catalog.WriteValue(transaction, consumerKeys[index], consumer)
+			err = metadata.WriteValue(transaction, consumerKeys[index], consumer)
 		}
 	}
 	return err

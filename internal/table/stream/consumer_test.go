@@ -9,7 +9,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/teststore"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
@@ -26,7 +26,7 @@ func TestLargestConsumerFitsInAValueAndKeepsItsLatestShards(t *testing.T) {
 		}
 		consumer.addReads(&reads, now+time.Second/2)
 	}
-	encoded, err := catalog.EncodeValue(consumer)
+	encoded, err := metadata.EncodeValue(consumer)
 	if err != nil || len(encoded) > kv.MaxValueSize {
 		t.Errorf("the value has %d bytes and the error %v, expected at most %d", len(encoded), err, kv.MaxValueSize)
 	}

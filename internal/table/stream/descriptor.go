@@ -8,6 +8,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
@@ -63,7 +64,7 @@ func (d *Descriptor) buildKey() []byte {
 
 // ReadDescriptor returns a private copy of a stream's descriptor, or ErrStreamNotFound.
 func ReadDescriptor(ctx context.Context, transaction *kv.Transaction, tableName, label string) (*Descriptor, error) {
-	descriptor, err := catalog.ReadValue[Descriptor](ctx, transaction, keys.StreamDescriptor(tableName, label))
+	descriptor, err := metadata.ReadValue[Descriptor](ctx, transaction, keys.StreamDescriptor(tableName, label))
 	if err == nil && descriptor == nil {
 		err = ErrStreamNotFound
 	}
@@ -79,7 +80,7 @@ func ListDescriptors(ctx context.Context, transaction *kv.Transaction, tableName
 	if listed.IsEmpty() {
 		return nil, nil
 	}
-	return catalog.ReadValues[Descriptor](ctx, transaction, kv.RangeRead{Range: listed, RowLimit: limit})
+	return metadata.ReadValues[Descriptor](ctx, transaction, kv.RangeRead{Range: listed, RowLimit: limit})
 }
 
 // RecordExport raises the LatestExportTime of each stream of table to unixSeconds.
@@ -88,7 +89,7 @@ func RecordExport(ctx context.Context, transaction *kv.Transaction, table *catal
 	for _, descriptor := range descriptors {
 		if err == nil && descriptor.TableID == table.ID && descriptor.LatestExportTime < unixSeconds {
 			descriptor.LatestExportTime = unixSeconds
-			err = catalog.WriteValue(transaction, descriptor.buildKey(), descriptor)
+			err = metadata.WriteValue(transaction, descriptor.buildKey(), descriptor)
 		}
 	}
 	return err
@@ -120,7 +121,7 @@ func Enable(ctx context.Context, transaction *kv.Transaction, table *catalog.Tab
 	}
 	table.Stream = &catalog.Stream{ID: streamID, View: view, ShardStarts: shardStarts}
 	table.LatestStreamLabel = descriptor.FormatLabel()
-	return catalog.WriteValue(transaction, descriptor.buildKey(), descriptor)
+	return metadata.WriteValue(transaction, descriptor.buildKey(), descriptor)
 }
 
 // Disable closes every shard of the stream of table, and removes the stream from
@@ -222,5 +223,5 @@ func (d *Descriptor) replaceShards(transaction *kv.Transaction, planChildren fun
 	if !isChanged {
 		return nil
 	}
-	return catalog.WriteValue(transaction, d.buildKey(), d)
+	return metadata.WriteValue(transaction, d.buildKey(), d)
 }

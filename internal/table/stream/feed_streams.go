@@ -12,8 +12,8 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
 // feedStream is one table's part of a feed.
@@ -91,7 +91,7 @@ func listStreams(
 	var descriptors []*Descriptor
 	for _, result := range results {
 		for _, row := range result.Rows {
-			descriptor, err := catalog.DecodeValue[Descriptor](row.Value)
+			descriptor, err := metadata.DecodeValue[Descriptor](row.Value)
 			if err != nil {
 				return nil, keys.LocateError(err, row.Key)
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
@@ -48,7 +49,7 @@ func TestLargestDescriptorFitsInOneValue(t *testing.T) {
 	for range MaxOpenShards {
 		descriptor.OpenShards = append(descriptor.OpenShards, ShardIdentity{math.MaxUint32, math.MaxInt64, math.MaxUint16, math.MaxInt64})
 	}
-	if _, err := catalog.EncodeValue(descriptor); err != nil {
+	if _, err := metadata.EncodeValue(descriptor); err != nil {
 		t.Error(err)
 	}
 }

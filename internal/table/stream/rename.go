@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // A restore closes the open shards, and consumers then finish them. If a second restore has more of their
@@ -41,7 +41,7 @@ func RenameShards(
 	d.NewestShard.CreatedAtMillis = max(d.NewestShard.CreatedAtMillis+1, getCurrentTime(transaction.At).UnixMilli())
 	numbers := ShardNumberRange{Begin: shards[index].Number, End: d.NewestShard.Number + 1}
 	d.Renamings = append(d.Renamings, Renaming{numbers, d.NewestShard.CreatedAtMillis, restoredAt})
-	return true, catalog.WriteValue(transaction, d.buildKey(), d)
+	return true, metadata.WriteValue(transaction, d.buildKey(), d)
 }
 
 func (s *Shard) wasOpenIn(versions VersionRange) bool {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // seekableLog is one log, or several that are merged. Both methods read the positions [begin, end).
@@ -27,7 +27,7 @@ type timeSeek struct {
 // findPosition returns the position of that record, or s.end. With an error it returns a position that
 // is no later. The times start anew at each kv.ClockReset, so it searches the spans between them in order.
 func (s timeSeek) findPosition(ctx context.Context, transaction *kv.Transaction) (Position, error) {
-	resets, err := catalog.ListClockResets(ctx, transaction)
+	resets, err := metadata.ListClockResets(ctx, transaction)
 	if err != nil {
 		return s.first, err
 	}

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/internal/metadata"
 )
 
 // ErrShardNotFound means that a shard never existed or was trimmed entirely.
@@ -106,7 +106,7 @@ func (d *Descriptor) closeShard(transaction *kv.Transaction, shard ShardIdentity
 }
 
 func (d *Descriptor) writeShardEvent(transaction *kv.Transaction, ordinal uint16, event Shard) error {
-	value, err := catalog.EncodeValue(event)
+	value, err := metadata.EncodeValue(event)
 	if err == nil {
 		transaction.Write(setStampedKey(keys.ShardEvent(d.ID, event.Number, newUnstampedPosition(ordinal)), value))
 	}
@@ -122,13 +122,13 @@ func (d *Descriptor) ListShards(ctx context.Context, transaction *kv.Transaction
 	if numbers.Begin >= numbers.End {
 		return nil, nil
 	}
-	rows, err := catalog.ReadRows(ctx, transaction, kv.RangeRead{Range: d.getShardEventRange(numbers), RowLimit: 2 * limit})
+	rows, err := metadata.ReadRows(ctx, transaction, kv.RangeRead{Range: d.getShardEventRange(numbers), RowLimit: 2 * limit})
 	if err != nil {
 		return nil, err
 	}
 	var shards []*Shard
 	for _, row := range rows {
-		event, err := catalog.DecodeValue[Shard](row.Value)
+		event, err := metadata.DecodeValue[Shard](row.Value)
 		switch {
 		case err != nil:
 			return nil, err

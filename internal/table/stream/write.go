@@ -92,6 +92,15 @@ func AppendMutations(mutations []kv.Mutation, arena *keys.Arena, table *catalog.
 	return mutations
 }
 
+// BoundSize returns at least the kv.Mutation.Size of what AppendMutations appends for change, whose images have no chunks.
+func BoundSize(change *Change) int {
+	// An edit of the difference has a uvarint beside the old attribute. overheadSize covers the headers and a load sample.
+	const maxEditSize, overheadSize int = 3, 256
+	oldItem, newItem := change.Old.Inline, change.New.Inline
+	imageSize := oldItem.EncodedSize() + newItem.EncodedSize() + maxEditSize*(len(oldItem)+len(newItem))
+	return imageSize + len(change.Add.SetFields) + overheadSize
+}
+
 // findShardIndex returns the index of the last of shardStarts that is at most partitionHash.
 func findShardIndex(shardStarts []uint16, partitionHash uint16) int {
 	index, isStart := slices.BinarySearch(shardStarts, partitionHash)

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
-	"github.com/beacon-ledger/lamina/internal/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/corruption"
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/index"
 	"github.com/beacon-ledger/lamina/internal/table/record"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // Limits of one batch.

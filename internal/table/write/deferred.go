@@ -1,7 +1,7 @@
 package write
 
 import (
-	"github.com/beacon-ledger/lamina/internal/invariants"
+	"github.com/beacon-ledger/lamina/internal/base/invariants"
 	"github.com/beacon-ledger/lamina/internal/table/record"
 )
 
@@ -60,7 +60,7 @@ func (a *attempt) writeDeferredItems() {
 	for i := range a.states {
 		if state := &a.states[i]; state.written != nil {
 			state.next, state.add = record.Record{Image: state.current.Image}, record.Add{}
-			a.appendHeadAndEntries(state, state.written)
+			a.writeHeadAndEntries(state, state.written)
 			a.acceptChange(state)
 		}
 	}

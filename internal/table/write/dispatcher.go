@@ -76,7 +76,9 @@ func (d *dispatcher) run() {
 		d.collectGroups()
 		d.collectReservations()
 		d.unreserved = mergeMembers(d.unreserved, d.writer.queues.takeArrivals(d.queue))
-		d.reserveKeys()
+		for len(d.unreserved) > 0 && d.canReserve() {
+			d.reserveKeys()
+		}
 		isEvaluated := len(d.inFlight) == 0 || isClosed(d.inFlight[len(d.inFlight)-1].evaluated)
 		if len(d.waiting) > 0 && d.canStartGroup(isEvaluated) {
 			d.startGroup()
@@ -121,12 +123,17 @@ func (d *dispatcher) collectGroups() {
 	for len(d.inFlight) > 0 && isClosed(d.inFlight[0].done) {
 		returned := d.inFlight[0].members
 		d.mayHoldKeys = d.mayHoldKeys || d.inFlight[0].mayHoldKeys
-		if slices.ContainsFunc(returned, (*member).hasFailed) {
+		hasFailed := slices.ContainsFunc(returned, (*member).hasFailed)
+		if hasFailed {
 			d.isDraining, d.mayHoldKeys = true, true
-			d.unreserved = mergeMembers(d.unreserved, returned)
-		} else {
-			d.waiting = mergeMembers(d.waiting, returned)
 		}
+		if hasFailed || d.inFlight[0].isStarving { // The waiting members may have no reservation, or one that ends too early.
+			returned, d.waiting = mergeMembers(returned, d.waiting), nil
+		}
+		for _, m := range returned {
+			m.reservationID = 0
+		}
+		d.unreserved = mergeMembers(d.unreserved, returned)
 		d.inFlight = slices.Delete(d.inFlight, 0, 1)
 	}
 	d.isDraining = d.isDraining && len(d.inFlight) > 0
@@ -135,7 +142,7 @@ func (d *dispatcher) collectGroups() {
 // canStartGroup is given whether all groups in flight have been evaluated.
 func (d *dispatcher) canStartGroup(isEvaluated bool) bool {
 	// The commit of other members would end the reservation that a starving one is adding its keys to.
-	if slices.ContainsFunc(d.requests, func(r *reservationRequest) bool { return r.members[0].isStarving() }) {
+	if d.hasStarvingRequest() {
 		return false
 	}
 	if len(d.inFlight) == 0 {
@@ -214,24 +221,30 @@ func (d *dispatcher) beginGroup(ctx context.Context, g *group) (a *attempt) {
 			begun.calls = append(begun.calls, attemptCall{call: &m.call, member: m})
 		}
 	}
-	begun.commit.ReservationID, begun.endsReservation = d.getGroupReservationID(g.isStarving), d.mayHoldKeys
-	if len(d.requests) == 0 {
-		d.lastID, d.mayHoldKeys, g.mayHoldKeys = begun.commit.ReservationID, false, d.mayHoldKeys
+	id, endsAll := d.getGroupReservationID(g.isStarving)
+	begun.commit.ReservationID, begun.endsReservation = id, d.mayHoldKeys
+	if endsAll {
+		d.lastID, d.mayHoldKeys, g.mayHoldKeys = id, false, d.mayHoldKeys
 	}
 	return begun
 }
 
-// takeCandidates removes the members that the next group may have from d.waiting.
-func (d *dispatcher) takeCandidates() []*member {
-	count, maxWeight := 0, maxGroupWeight
+// countGroupMembers returns how many of the first members have the weight of one group.
+func (d *dispatcher) countGroupMembers(members []*member) (count int) {
+	maxWeight := maxGroupWeight
 	if d.writer.capabilities.Adds {
 		maxWeight = maxOverlappingWeight
 	}
-	for weight := 0; count < len(d.waiting) && weight < maxWeight; count++ {
-		weight += len(d.waiting[count].request.Actions)
+	for weight := 0; count < len(members) && weight < maxWeight; count++ {
+		weight += len(members[count].request.Actions)
 	}
+	return count
+}
+
+// takeCandidates removes the members that the next group may have from d.waiting.
+func (d *dispatcher) takeCandidates() []*member {
 	// The chance that some member's unreserved item conflicts grows with the group, so it is halved.
-	count = max(1, min(count, d.waiting[0].maxGroupSize))
+	count := max(1, min(d.countGroupMembers(d.waiting), d.waiting[0].maxGroupSize))
 	candidates := slices.Clone(d.waiting[:count])
 	d.waiting = slices.Delete(d.waiting, 0, count)
 	return candidates

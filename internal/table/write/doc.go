@@ -11,7 +11,8 @@
 //   - A queue (queue.go) runs the calls of one contended item as groups (dispatcher.go, group.go). A
 //     group is an attempt with several calls, and may follow others that are still in
 //     flight (dependencies.go). It merges their adds (group_add.go), and may reserve their
-//     other keys before it reads (reserve.go). Queues that share items become one (assign.go).
+//     other keys before it reads (reserve.go). Only part of its work is serial (parallel.go).
+//     Queues that share items become one (assign.go).
 //
 // Invariants:
 //

@@ -101,11 +101,21 @@ type fieldUse struct{ isRead, isSet, isTested, isAdded bool }
 // fieldUses holds those of a group's calls, by a hash of the item and the path.
 type fieldUses map[uint64]fieldUse
 
+// fieldMask has one bit, chosen by a hash, for each of some fields of one item.
+type fieldMask uint64
+
+// maxCarriedBitCount is the number of bits that 42 fields set on average. kv.MaxCarriedSize holds about as many counters.
+const maxCarriedBitCount int = 31
+
 // recordFields reports whether the adds of an item so far, with that of fields, would conflict if they were concurrent.
-func (u fieldUses) recordFields(keyHash uint64, fields fieldSet) (hasConflict bool) {
+func (u fieldUses) recordFields(state *itemState, fields fieldSet) (hasConflict bool) {
+	var written fieldMask
 	for i := range fields {
 		field := &fields[i]
-		hash := xxh3.HashSeed(field.Path, keyHash)
+		hash := xxh3.HashSeed(field.Path, state.KeyHash)
+		if field.IsWrite() {
+			written |= 1 << (hash % 64)
+		}
 		use := u[hash]
 		use.isRead = use.isRead || field.Has(kv.FieldIsRead)
 		use.isSet = use.isSet || field.Has(kv.FieldIsSet)
@@ -113,6 +123,9 @@ func (u fieldUses) recordFields(keyHash uint64, fields fieldSet) (hasConflict bo
 		use.isAdded = use.isAdded || field.Counter.Delta != 0
 		u[hash] = use
 		hasConflict = hasConflict || (use.isRead && (use.isSet || use.isAdded)) || (use.isTested && use.isSet)
+	}
+	if written != 0 {
+		state.writtenFields, state.skippedFields = state.writtenFields|written, state.skippedFields|^written
 	}
 	return hasConflict
 }

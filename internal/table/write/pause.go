@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 // This file keeps a queue from starving on a store without reservations. There, of two queues that

@@ -24,6 +24,8 @@ const (
 	maxOverlappingWeight = maxQueueWeight / maxGroupsInFlight
 	// maxQueueWeight bounds a call's wait to a few groups.
 	maxQueueWeight = 3 * maxGroupWeight
+	// maxInDoubtQueueWeight applies instead to a call in doubt. It has room for the full queue of an owner that has failed.
+	maxInDoubtQueueWeight int = 2*maxQueueWeight + maxGroupWeight
 )
 
 var errQueueFull = fmt.Errorf("%w: the write queue of a contended item is full", kv.ErrOverloaded)
@@ -74,6 +76,8 @@ type member struct {
 	maxGroupSize int
 	// blockedCount is the number of reservations that another writer's kept from one of the call's keys.
 	blockedCount int
+	// reservationID, unless 0, is that of the request that has reserved the keys of a waiting call.
+	reservationID uint64
 	// isRecorded is true once the queue's Usage has counted the call.
 	isRecorded bool
 	// redirectQueueID, unless 0, is an older queue that has one of the call's items.
@@ -154,7 +158,7 @@ func (s *queueSet) addMember(queueID uint64, m *member, gate *admission.Gate) *q
 		s.queues[queueID] = q
 		go s.writer.newDispatcher(q).run()
 	}
-	if q.weight >= maxQueueWeight {
+	if q.weight >= maxInDoubtQueueWeight || (q.weight >= maxQueueWeight && !m.call.isInDoubt()) {
 		return nil
 	}
 	m.call.wasQueued = q.memberCount > 0

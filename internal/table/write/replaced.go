@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -22,18 +23,22 @@ func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin tok
 		return nil
 	}
 	// No commit validates a replay, and a.at may precede a schema call that has returned.
-	if a.freshAt.Version == 0 {
-		at, err := a.writer.store.GetReadVersion(ctx)
-		if err != nil {
-			return err
-		}
-		a.freshAt = at
+	if a.freshVersion == nil {
+		a.freshVersion = new(versionRequest)
+		a.freshVersion.run(ctx, a.writer.store)
 	}
-	if a.freshAt.MetadataVersion == c.metadataVersion && slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
+	if !a.freshVersion.done.Wait(ctx) {
+		return checkContext(ctx)
+	}
+	freshAt := a.freshVersion.at
+	if err := a.freshVersion.err; err != nil {
+		return err
+	}
+	if freshAt.MetadataVersion == c.metadataVersion && slices.Equal(origin.TableIDs, c.appendTableIDs(nil)) {
 		return nil
 	}
 	// The cache hides a table that a restore is still filling.
-	transaction := kv.NewTransaction(a.writer.store, a.freshAt)
+	transaction := kv.NewTransaction(a.writer.store, freshAt)
 	isChecked := map[string]bool{}
 	for i := range c.request.Actions {
 		tableName := c.request.Actions[i].TableName
@@ -52,6 +57,18 @@ func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin tok
 		}
 	}
 	return nil
+}
+
+// versionRequest is one GetReadVersion, whose results are valid once done is set.
+type versionRequest struct {
+	done eventloop.Event
+	at   kv.ReadVersion
+	err  error
+}
+
+func (r *versionRequest) run(ctx context.Context, store kv.Store) {
+	r.at, r.err = store.GetReadVersion(ctx)
+	r.done.Set()
 }
 
 func newTableReplacedError(table *catalog.Table, writeTime time.Time) *apierror.Error {

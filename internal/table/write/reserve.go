@@ -17,12 +17,15 @@ import (
 // All requests of a queue use consecutive ids of one reservation series, so a group's commit ends the
 // reservations of all its members. Each new id is the youngest, and takes no key from another writer.
 // A starving member keeps the id from changing, which then becomes the oldest.
+//
+// A reservation expires, so a queue with a backlog reserves only for its next few groups. A group's commit
+// ends no reservation of a waiting member, unless it is starving: the waiting members then reserve again.
 
-// A member is starving after this many aborted groups, or blocked reservations. One
-// reservation of another queue lasts for up to three requests.
+// A member is starving after this many aborted groups, or blocked reservations. One reservation of another
+// queue lasts for several requests, and a starving member that is still blocked aborts its whole group.
 const (
 	starvingConflictCount int = 2
-	starvingBlockedCount  int = 4
+	starvingBlockedCount  int = 16
 )
 
 // reserver is the state of a dispatcher's reservations.
@@ -54,40 +57,55 @@ func (m *member) isStarving() bool {
 	return m.conflictCount >= starvingConflictCount || m.blockedCount >= starvingBlockedCount
 }
 
+func (d *dispatcher) hasStarvingRequest() bool {
+	return slices.ContainsFunc(d.requests, func(r *reservationRequest) bool { return r.members[0].isStarving() })
+}
+
 func (d *dispatcher) hasStarvingMember() bool {
-	return (len(d.waiting) > 0 && d.waiting[0].isStarving()) ||
+	return d.hasStarvingRequest() || (len(d.waiting) > 0 && d.waiting[0].isStarving()) ||
 		slices.ContainsFunc(d.inFlight, func(g *group) bool { return g.isStarving })
 }
 
-// getGroupReservationID returns the id for the commit of a group that starts now.
-func (d *dispatcher) getGroupReservationID(isStarving bool) uint64 {
-	switch {
-	case isStarving:
-		return d.lastID
-	case len(d.requests) > 0:
-		return kv.GetPreviousReservationID(d.requests[0].id)
-	default:
-		return kv.GetNextReservationID(d.lastID)
+// getGroupReservationID returns the id for the commit of a group that starts now, and whether
+// that commit ends every reservation of the queue.
+func (d *dispatcher) getGroupReservationID(isStarving bool) (id uint64, endsAll bool) {
+	if isStarving {
+		return d.lastID, len(d.requests) == 0
 	}
+	var oldestID uint64
+	if len(d.requests) > 0 {
+		oldestID = d.requests[0].id
+	}
+	for _, m := range d.waiting {
+		if m.reservationID != 0 && (oldestID == 0 || d.lastID-m.reservationID > d.lastID-oldestID) { // Ids wrap around.
+			oldestID = m.reservationID
+		}
+	}
+	if oldestID != 0 {
+		return kv.GetPreviousReservationID(oldestID), false
+	}
+	return kv.GetNextReservationID(d.lastID), true
 }
 
-func (d *dispatcher) canReserve() bool { return len(d.requests) < maxCommitsInFlight }
+// canReserve is false while the answers to a few requests are missing, or more members wait than the next group takes.
+func (d *dispatcher) canReserve() bool {
+	hasBacklog := len(d.waiting) >= max(overlappingGroupSize, d.getMinGroupSize(true)) &&
+		d.countGroupMembers(d.waiting) < len(d.waiting)
+	return len(d.requests) < maxCommitsInFlight && !hasBacklog
+}
 
 // reserveKeys takes members from d.unreserved. Those that need no reservation can run at once.
 func (d *dispatcher) reserveKeys() {
-	if len(d.unreserved) == 0 || !d.canReserve() {
-		return
-	}
 	w := d.writer
-	members := d.unreserved
-	d.unreserved = nil
 	// The abort of a lone call reserves its keys in the same time.
-	isStarving := d.hasStarvingMember() || members[0].isStarving()
+	isStarving := d.hasStarvingMember() || d.unreserved[0].isStarving()
 	expectsConflict := isStarving || d.usage.HasRecentConflict()
 	if !w.capabilities.Reservations || !expectsConflict || w.queues.countMembers(d.queue) == 1 {
-		d.waiting = mergeMembers(d.waiting, members)
+		d.waiting, d.unreserved = mergeMembers(d.waiting, d.unreserved), nil
 		return
 	}
+	members := slices.Clone(d.unreserved[:d.countGroupMembers(d.unreserved)])
+	d.unreserved = slices.Delete(d.unreserved, 0, len(members))
 	ctx, cancel := context.WithTimeout(d.queue.ctx, kv.TransactionLifetime)
 	commit := d.buildReservation(ctx, members)
 	if len(commit.ReadKeys) == 0 {
@@ -162,7 +180,7 @@ func (d *dispatcher) collectReservations() {
 		var ready, blocked []*member
 		for _, m := range request.members {
 			if m.isStarving() || !slices.ContainsFunc(m.call.targets, isBlocked) {
-				ready = append(ready, m)
+				ready, m.reservationID = append(ready, m), request.id
 			} else {
 				m.blockedCount++
 				blocked = append(blocked, m)

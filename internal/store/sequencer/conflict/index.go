@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	shardBits   = 10
+	// With more shards, their headers would leave the first-level cache. A resize of one of these moves at most 2 MiB.
+	shardBits   = 8
 	shardCount  = 1 << shardBits
 	wayCount    = 8
 	bucketBytes = 8 * wayCount
@@ -63,6 +64,11 @@ func (s *shard) getBucket(fingerprint uint64) *bucket {
 
 func (s *shard) getPosition(entry uint64) uint64 { return s.base + entry>>32 }
 
+func (b *bucket) hasFingerprint(fingerprint uint64) bool {
+	f := uint32(fingerprint)
+	return min(uint32(b[0])^f, uint32(b[1])^f, uint32(b[2])^f, uint32(b[3])^f, uint32(b[4])^f, uint32(b[5])^f, uint32(b[6])^f, uint32(b[7])^f) <= flagBit
+}
+
 // findLast returns the position and the flag of the last record of hash, or after if that is higher.
 // If the record may have been evicted, position is an upper bound and hasFlag is false.
 func (x *hashIndex) findLast(hash, after uint64) (position uint64, hasFlag bool) {
@@ -89,8 +95,13 @@ func (x *hashIndex) add(hash, position uint64, hasFlag bool) {
 	if hasFlag {
 		entry |= flagBit
 	}
-	// Each entry moves back by one, up to the first that is obsolete.
 	b := s.getBucket(fingerprint)
+	// Most keys are new. Moving all entries then avoids a branch on the bucket's fill, which cannot be predicted.
+	if last := b[wayCount-1]; !b.hasFingerprint(fingerprint) && (last == 0 || s.getPosition(last) <= x.floor) {
+		b[0], b[1], b[2], b[3], b[4], b[5], b[6], b[7] = entry, b[0], b[1], b[2], b[3], b[4], b[5], b[6]
+		return
+	}
+	// Each entry moves back by one, up to the first that is obsolete.
 	for way := range b {
 		entry, b[way] = b[way], entry
 		if entry&fingerprintMask == fingerprint || entry>>32 == 0 || s.getPosition(entry) <= x.floor {

@@ -86,3 +86,15 @@ func TestHashIndexBoundsARecordWhoseOffsetHasOverflowed(t *testing.T) {
 		t.Errorf("position %d and flag %t, expected an upper bound of 1 without the flag", position, hasFlag)
 	}
 }
+
+// Repeated entries of a hot key would fill its bucket, and double its shard.
+func TestRewrittenHashKeepsOneEntry(t *testing.T) {
+	const hash = 0xabcdef << 40
+	index := newHashIndex(0, 1<<20)
+	for position := range uint64(2 * wayCount) {
+		index.add(hash, 1+position, position%2 == 0)
+		if entries := index.shards[hash%shardCount].getBucket(getFingerprint(hash)); entries[1] != 0 {
+			t.Fatalf("bucket %x after %d writes of one hash, expected one entry", entries, 1+position)
+		}
+	}
+}

@@ -3,80 +3,68 @@ package conflict
 import (
 	"unsafe"
 
-	"github.com/beacon-ledger/lamina/internal/cpucache"
+	"github.com/beacon-ledger/lamina/internal/platform/cpucache"
 )
 
-// bucketLeadCount is about the count of cache misses that a processor can overlap.
-const bucketLeadCount = 24
+// prefetcher gathers addresses, and requests them in one call. The processor overlaps
+// the TLB misses of consecutive requests, but hardly those that have other work between them.
+type prefetcher struct{ addresses []uintptr }
 
-// prefetcher hides the cache misses of verdicts. Buckets also miss the TLB, so they are
-// requested a few at a time, while earlier transactions are decided.
-type prefetcher struct {
-	// addresses has those of the buckets, in the order of use. The first requestedCount have been requested.
-	addresses      []uintptr
-	requestedCount int
-	// adds has the adds, in the order of use. The states of the first requestedAddCount have been requested.
-	adds              []upcomingAdd
-	requestedAddCount int
-}
-
-type upcomingAdd struct {
-	hash uint64
-	// addressIndex is that of its bucket in addLog.index.
-	addressIndex int
-}
-
+// addBucket tolerates a resize of index before the use, since a stale address is harmless.
 func (p *prefetcher) addBucket(index *hashIndex, hash uint64) {
 	found := index.shards[hash%shardCount].getBucket(getFingerprint(hash))
 	p.addresses = append(p.addresses, uintptr(unsafe.Pointer(found)))
 }
 
-// requestBuckets requests the next count buckets. An address that a resize has made stale is harmless.
-func (p *prefetcher) requestBuckets(count int) {
-	for end := min(p.requestedCount+count, len(p.addresses)); p.requestedCount < end; p.requestedCount++ {
-		cpucache.PrefetchRange(p.addresses[p.requestedCount], p.addresses[p.requestedCount]+1)
+// addSliceStart adds the first cache lines of elements. The processor itself continues a longer sequential read.
+func addSliceStart[T any](p *prefetcher, elements []T) {
+	const maxBytes, cacheLineBytes = 256, 64
+	if len(elements) == 0 {
+		return
+	}
+	start := uintptr(unsafe.Pointer(&elements[0]))
+	end := start + min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxBytes)
+	for address := start &^ (cacheLineBytes - 1); address < end; address += cacheLineBytes {
+		p.addresses = append(p.addresses, address)
 	}
 }
 
-// requestStates requests the states of the adds whose buckets have had the time to arrive.
-func (p *prefetcher) requestStates(log *addLog) {
-	for ; p.requestedAddCount < len(p.adds); p.requestedAddCount++ {
-		add := &p.adds[p.requestedAddCount]
-		if add.addressIndex+bucketLeadCount/2 > p.requestedCount && p.requestedCount < len(p.addresses) {
-			return
-		}
-		if state := log.locateState(add.hash); state != nil {
-			prefetchSlice(state[:min(len(state), typicalStateSize)])
-		}
-	}
+func (p *prefetcher) requestAddresses() {
+	cpucache.PrefetchAddresses(p.addresses)
+	p.addresses = p.addresses[:0]
 }
 
-// PrefetchKeys brings what Decide needs for transactions into the CPU cache. They must be
-// decided next, and be a part of one result of PrepareTransactions. It changes speed, never a verdict.
+// PrefetchKeys brings what Decide needs for transactions into the CPU cache.
+// They should be decided next. It changes speed, never a verdict.
 //
 // Another core has usually written the transactions. Each loop follows one level of their
 // pointers and depends little on the loaded values, so the processor overlaps the misses.
 func (t *Table) PrefetchKeys(transactions []Transaction) {
 	p := &t.prefetcher
-	p.addresses, p.requestedCount = p.addresses[:0], 0
-	p.adds, p.requestedAddCount = p.adds[:0], 0
 	for i := range transactions {
-		prefetchSlice(transactions[i].readHashes)
-		prefetchSlice(transactions[i].adds)
+		addSliceStart(p, transactions[i].readHashes)
+		addSliceStart(p, transactions[i].adds)
 	}
+	p.requestAddresses()
 	for i := range transactions {
 		transaction := &transactions[i]
 		for _, hash := range transaction.readHashes { // Most written keys are also read.
 			p.addBucket(t.points, hash)
 		}
 		for j := range transaction.adds {
-			p.adds = append(p.adds, upcomingAdd{transaction.adds[j].hash, len(p.addresses)})
 			p.addBucket(t.adds.index, transaction.adds[j].hash)
-			prefetchSlice(transaction.adds[j].data)
+			addSliceStart(p, transaction.adds[j].data)
 		}
-		prefetchSlice(transaction.writes)
+		addSliceStart(p, transaction.writes)
 	}
-	p.requestBuckets(bucketLeadCount)
+	p.requestAddresses()
+	for i := range transactions {
+		for j := range transactions[i].adds {
+			state := t.adds.locateState(transactions[i].adds[j].hash)
+			addSliceStart(p, state[:min(len(state), typicalStateSize)])
+		}
+	}
+	p.requestAddresses()
 }
 
 // prefetchSpareCapacity requests the memory that later appends to buffer will write.
@@ -84,13 +72,4 @@ func prefetchSpareCapacity[T any](buffer []T) {
 	const leadBytes = 512
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) + uintptr(len(buffer))*unsafe.Sizeof(buffer[0]) + leadBytes
 	cpucache.PrefetchRange(start, start+128)
-}
-
-// prefetchSlice requests the start of elements. The processor itself continues a longer sequential read.
-func prefetchSlice[T any](elements []T) {
-	const maxBytes, cacheLineBytes = 256, 64
-	if len(elements) > 0 {
-		start, byteCount := uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0])
-		cpucache.PrefetchRange(start&^(cacheLineBytes-1), start+min(byteCount, maxBytes))
-	}
 }

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/beacon-ledger/lamina/internal/scheduling"
+	"github.com/beacon-ledger/lamina/internal/platform/scheduling"
 )
 
 const (

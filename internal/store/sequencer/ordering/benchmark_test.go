@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/runtimetune"
+	"github.com/beacon-ledger/lamina/internal/platform/runtimetune"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 

@@ -38,7 +38,7 @@ func (o *Orderer) IsRecordFull() bool { return o.open.correctionBytes >= maxCorr
 func (o *Orderer) DecideBatches(queue []*Submission, now kv.Version) (takenCount int) {
 	count := 0
 	for byteCount := 0; count < min(len(queue), int(now-o.lastVersion)) && byteCount < maxCallBytes; count++ {
-		byteCount += queue[count].byteCount
+		byteCount += queue[count].ByteCount
 	}
 	o.conflicts.Expire(now)
 	for ; takenCount < count && !o.IsRecordFull(); takenCount++ {

@@ -18,7 +18,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/beacon-ledger/lamina/internal/invariants"
+	"github.com/beacon-ledger/lamina/internal/base/invariants"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/conflict"
 	"github.com/beacon-ledger/lamina/internal/store/wire"

@@ -40,7 +40,10 @@ type writtenPrefixes struct {
 }
 
 func newPrefixTable(startVersion kv.Version) *PrefixTable {
-	return &PrefixTable{startVersion: startVersion, queue: make(chan writtenPrefixes, maxQueuedBatches)}
+	table := new(PrefixTable) // The race detector would record a composite literal as a write of all 32 MiB.
+	table.startVersion = startVersion
+	table.queue = make(chan writtenPrefixes, maxQueuedBatches)
+	return table
 }
 
 // recordWrites must be called by one goroutine, with increasing versions.

@@ -21,9 +21,10 @@ type Submission struct {
 	IsEarly bool
 	// ArrivalTime is set by the leader, which measures its queue with it.
 	ArrivalTime time.Time
+	// ByteCount is the size of the encoded request.
+	ByteCount int
 
 	transactions []conflict.Transaction
-	byteCount    int
 	// acceptsProvisional outlives Request, which is released at the decision.
 	acceptsProvisional bool
 	// response is valid once the record that holds this Submission has committed.
@@ -39,7 +40,7 @@ func DecodeSubmission(payload []byte, seed conflict.Seed, reply Reply) (*Submiss
 	}
 	transactions := seed.PrepareTransactions(request.Transactions)
 	return &Submission{
-		Request: request, Reply: reply, transactions: transactions, byteCount: len(payload),
+		Request: request, Reply: reply, transactions: transactions, ByteCount: len(payload),
 		acceptsProvisional: request.AcceptsProvisional,
 	}, nil
 }

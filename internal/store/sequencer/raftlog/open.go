@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 )
 
 // Open returns the Log in directory and its content, whose Snapshot is nil if

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	_ "github.com/beacon-ledger/lamina/internal/runtimetune" // gives the monitor thread the timer slack that it has in a node
+	_ "github.com/beacon-ledger/lamina/internal/platform/runtimetune" // gives the monitor thread the timer slack that it has in a node
 )
 
 // openColdFile returns a file of size random bytes, none of which the operating system has cached.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 )
 
 func TestErasedDatabaseReusesNoFileName(t *testing.T) {

@@ -39,16 +39,21 @@ func TestFlushedFileHidesTheOlderRowsOfItsSpan(t *testing.T) {
 }
 
 func TestFullFileFitsInACommit(t *testing.T) {
-	for _, valueSize := range []int{0, kv.MaxValueSize} {
-		builder, random, value := NewFileBuilder(), rand.NewChaCha8([32]byte{}), make([]byte, valueSize)
-		for _, maxBytes := range []int{kv.MaxTransactionSize * 9 / 10, ingestedFileBytes * 11 / 10} {
+	for _, test := range []struct{ valueSize, fileBytes int }{
+		{0, ingestedFileBytes}, {kv.MaxValueSize, ingestedFileBytes}, {0, largeFileBytes}, {kv.MaxValueSize, largeFileBytes},
+	} {
+		builder, random, value := NewFileBuilder(), rand.NewChaCha8([32]byte{}), make([]byte, test.valueSize)
+		if test.fileBytes == largeFileBytes {
+			builder.UseLargeFiles()
+		}
+		for _, maxBytes := range []int{kv.MaxTransactionSize * 9 / 10, test.fileBytes * 11 / 10} {
 			for index := uint32(0); !builder.IsFull(); index++ {
 				_, _ = random.Read(value)
 				requireNoError(t, builder.AddRow(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, index), random.Uint64()), value))
 			}
 			ingestion, err := builder.Finish(allKeys)
-			if err != nil || ingestion.Size() > maxBytes {
-				t.Errorf("values of %d bytes: error %v and size %d, expected at most %d", valueSize, err, ingestion.Size(), maxBytes)
+			if err != nil || ingestion.Size() > maxBytes || ingestion.Size() < test.fileBytes*9/10 {
+				t.Errorf("%+v: error %v and size %d, expected at most %d", test, err, ingestion.Size(), maxBytes)
 			}
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 )
 
 const (

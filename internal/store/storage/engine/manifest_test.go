@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/beacon-ledger/lamina/internal/durable"
+	"github.com/beacon-ledger/lamina/internal/platform/durable"
 )
 
 const testWatermarkPath = testDirectory + "/" + manifestWatermarkFile

@@ -23,6 +23,8 @@ type Transfer interface {
 	FetchFilePart(file ShippedFile, offset int64) ([]byte, error)
 	// RunWrite calls write, which stores byteCount, unless it returns its own error.
 	RunWrite(byteCount int, write func() error) error
+	// RunIngestion calls ingest, which may wait for a flush, unless it returns its own error.
+	RunIngestion(ingest func() error) error
 }
 
 // receivedPage holds the verified files of a page, which are not part of the database yet.
@@ -50,7 +52,7 @@ func (db *DB) IngestCopy(span kv.Range, payload []byte, transfer Transfer) error
 	p, isStarted := &receivedPage{db: db, transfer: transfer, span: span}, false
 	err := p.receiveFiles(payload)
 	if err == nil {
-		err = transfer.RunWrite(0, func() error {
+		err = transfer.RunIngestion(func() error {
 			isStarted = true
 			return db.runChange(p.ingestFiles)
 		})

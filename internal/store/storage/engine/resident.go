@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
-	"github.com/beacon-ledger/lamina/internal/wait"
 )
 
 const (
@@ -190,11 +190,12 @@ func (r *residentTables) getCacheCapacity() int64 {
 
 // hasRoom reports whether the budgets allow more metadata of level. The last load may exceed them. Every
 // read passes through the upper levels, so the bottom level leaves them a quarter, the next a 16th, and so on.
+// They have few files, so their shares of the descriptors are a quarter of those.
 func (r *residentTables) hasRoom(level int) bool {
 	sizes := &r.db.config.Sizes
-	isWithin := func(used, limit int64) bool { return used < limit-limit>>(2*(levelCount-level)) }
-	return isWithin(r.metadataBytes.Load(), sizes.ResidentBytes-sizes.ResidentBytes/minCacheDivisor) &&
-		isWithin(r.openFileCount.Load(), sizes.ResidentFileCount)
+	isWithin := func(used, limit int64, depth int) bool { return used < limit-limit>>(2*depth) }
+	return isWithin(r.metadataBytes.Load(), sizes.ResidentBytes-sizes.ResidentBytes/minCacheDivisor, levelCount-level) &&
+		isWithin(r.openFileCount.Load(), sizes.ResidentFileCount, levelCount-level+1)
 }
 
 // loadFile requires a reference to the file of table, which has no metadata. After an error

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
@@ -95,4 +96,30 @@ func BenchmarkRefreshView(b *testing.B) {
 		db.resident.refreshView()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/tableCount, "ns/table")
+}
+
+// BenchmarkIngestCopy measures a page of one row, whose time must not grow with the count of tables.
+func BenchmarkIngestCopy(b *testing.B) {
+	for _, tableCount := range []int{1000, 10_000, 50_000} {
+		b.Run(strconv.Itoa(tableCount), func(b *testing.B) {
+			source, db := openBenchmarkDB(b, vfs.NewMem(), NewSizes(1<<30, 0)), openBenchmarkDB(b, vfs.NewMem(), NewSizes(1<<30, 0))
+			for first := 0; first < tableCount; first += 1000 {
+				var ingestions []kv.Mutation
+				for index := first; index < first+1000; index++ {
+					ingestions = append(ingestions, newIngestion(getSpan(index, index+1), newSets('i', 0, index, index+1)))
+				}
+				requireNoError(b, db.Flush(newLayer(ingestions...), []byte("state")))
+			}
+			requireNoError(b, source.Flush(newLayer(newSets('i', 0, 0, 1000)...), []byte("state")))
+			rows, pageCount := Rows{Base: source.AcquireSnapshot()}, 0
+			defer rows.Base.Release()
+			for b.Loop() {
+				span := getSpan(pageCount%1000, pageCount%1000+1)
+				payload, _, err := rows.EncodeCopy(span, 1<<20)
+				requireNoError(b, err)
+				requireNoError(b, db.IngestCopy(span, payload, &localTransfer{}))
+				pageCount++
+			}
+		})
+	}
 }

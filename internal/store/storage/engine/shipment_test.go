@@ -63,6 +63,8 @@ func (t *localTransfer) RunWrite(_ int, write func() error) error {
 	return write()
 }
 
+func (t *localTransfer) RunIngestion(ingest func() error) error { return t.RunWrite(0, ingest) }
+
 // copyPage returns the first keys of span, which it has tried to copy from base.
 func (t *localTransfer) copyPage(receiver *testDB, base *Snapshot, span kv.Range) (kv.Range, error) {
 	payload, end, err := (&Rows{Layers: t.layers, Base: base}).EncodeShipment(span, t.byteLimit)

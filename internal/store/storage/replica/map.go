@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/beacon-ledger/lamina/internal/invariants"
+	"github.com/beacon-ledger/lamina/internal/base/invariants"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/storage/spanset"
 )

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"github.com/beacon-ledger/lamina/internal/cpucache"
+	"github.com/beacon-ledger/lamina/internal/platform/cpucache"
 )
 
 // typicalKeyBytes of an entry are prefetched for a comparison.
