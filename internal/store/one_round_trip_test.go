@@ -157,6 +157,34 @@ func TestRecordWithoutASecondCopyIsLostWithItsRegion(t *testing.T) {
 	})
 }
 
+// A cold start keeps the Raft configuration from the time at which the nodes had other regions.
+func TestRecordWithoutASecondCopyIsLostAfterRegionsWereSetInAFullRestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		roles := []wire.Role{wire.RoleSequencer, wire.RoleSequencer, wire.RoleLog, wire.RoleLog, wire.RoleLog, wire.RoleStorage}
+		c := &separateRoles{t: t, Cluster: storetest.Start(t, storetest.Options{
+			NodeCount: 3 * len(roles), GetRoles: func(index int) []wire.Role { return roles[index/3:][:1] },
+		})}
+		writeKey(t, c.Admin, "before")
+		crashMachines(c.Machines)
+		for index, machine := range c.Machines {
+			machine.Region = storetest.GetRegion(index % 3)
+			machine.Zone = machine.Region + "/zone"
+			c.PlaceHost(machine.Host, machine.Zone)
+		}
+		startMachines(c.Machines)
+		c.SetRoundTrips(storetest.RoundTrips{wideAreaRoundTrip, wideAreaRoundTrip, wideAreaRoundTrip})
+		waitForStatus(t, c.Cluster, "region 0 leads and can be lost", func(status wire.ClusterStatus) bool {
+			return status.IsHealthy && len(status.Regions) > 0 && status.Regions[0].CanBeLost && c.FindLeader().Region == storetest.GetRegion(0)
+		})
+		c.client = c.Connect(homeClientHost, c.Machines[0].Zone)
+		writeKey(t, c.client, "first")
+		c.commitWithoutRemoteAppends(false)
+		c.destroyMachines(c.listMachines("", 0))
+		c.expectService(false)
+	})
+}
+
 func TestForwardedBatchOutlivesItsRegion(t *testing.T) {
 	runSeparateRoles(t, func(_ *testing.T, c *separateRoles) {
 		c.commitWithoutRemoteAppends(true)

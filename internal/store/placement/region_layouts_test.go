@@ -371,3 +371,19 @@ func TestStatusWarnsOfADrainingNode(t *testing.T) {
 		t.Errorf("the details are %+v, expected a healthy status with %+v", status.Details, expected)
 	}
 }
+
+func TestRegionsAreRefusedWhileADrainingNodeHasNone(t *testing.T) {
+	m := newModel(t, 9)
+	m.drainNodes(9)
+	for _, node := range m.Topology.Nodes[:8] {
+		node.Region = node.Zone
+		m.commitChanges([]wire.Change{{PutNode: &node}})
+	}
+	if _, err := m.buildRegionChanges(parseRequest("0 1 2")); err == nil || !strings.Contains(err.Error(), "node-9 has no region") {
+		t.Errorf("listing the regions returned %v", err)
+	}
+	m.runFor(time.Minute)
+	if !m.Topology.SpansRegions {
+		t.Errorf("the regions are not recorded; the nodes are %+v", m.Topology.Nodes)
+	}
+}

@@ -193,9 +193,11 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 	var drains []wire.Change
 	for _, node := range c.Topology.Nodes {
 		switch {
-		case node.IsDraining || slices.ContainsFunc(remaining, func(other wire.Node) bool { return other.Name == node.Name }):
+		case node.Region == "" && node.IsDraining: // its replicas and its vote would count as a region of their own
+			return nil, fmt.Errorf("draining node %s has no region; wait until it has left", node.Name)
 		case node.Region == "":
 			return nil, fmt.Errorf("node %s has no region; restart each store node with --region first", node.Name)
+		case node.IsDraining || slices.ContainsFunc(remaining, func(other wire.Node) bool { return other.Name == node.Name }):
 		case isListed(node.Region):
 			remaining = append(remaining, node)
 		default:

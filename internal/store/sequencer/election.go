@@ -95,7 +95,7 @@ func (r *raftMember) scheduleCampaign(delayTicks int) {
 	isLast := spansRegions && r.election.previousLeaderID == r.self.RaftID
 	rank := r.state.Configuration.Voters.CountMembers(func(voter membership.Member) bool {
 		return (voter.Name < r.self.Name || isLast) && voter.RaftID != r.election.previousLeaderID &&
-			(!spansRegions || voter.Region == r.self.Region)
+			(!spansRegions || r.state.getRegion(voter.Name) == r.state.getRegion(r.self.Name))
 	})
 	r.election.remainingTicks = delayTicks + rank*rankTicks
 	if spansRegions {
@@ -105,12 +105,11 @@ func (r *raftMember) scheduleCampaign(delayTicks int) {
 
 // getRegionRank follows the order of leader regions, but puts that of the previous leader last, since it may be lost.
 func (r *raftMember) getRegionRank() int {
-	regions, voters := r.state.Topology.ListLeaderRegions(), r.state.Configuration.Voters
-	if index := voters.FindID(r.election.previousLeaderID); index >= 0 {
-		previous := voters[index].Region
+	regions := r.state.Topology.ListLeaderRegions()
+	if previous := r.state.getVoterRegion(r.election.previousLeaderID); previous != "" {
 		regions = append(slices.DeleteFunc(regions, func(region string) bool { return region == previous }), previous)
 	}
-	return max(0, slices.Index(regions, r.self.Region))
+	return max(0, slices.Index(regions, r.state.getRegion(r.self.Name)))
 }
 
 // waitForElection lets the election that this node voted in finish. The delay

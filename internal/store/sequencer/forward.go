@@ -62,9 +62,10 @@ func (r *raftMember) requestBatch(batch gatedBatch, attemptCount int) {
 	if home == nil {
 		return
 	}
-	targets := r.listForwardTargets(batch, func(region string) bool { return region == r.self.Region })
+	ownRegion := r.state.getRegion(r.self.Name)
+	targets := r.listForwardTargets(batch, func(region string) bool { return region == ownRegion })
 	remoteTargets := r.listForwardTargets(batch, func(region string) bool {
-		return region != r.self.Region && region != home.Region
+		return region != ownRegion && region != home.Region
 	})
 	if attemptCount == 0 && len(targets) > 0 {
 		sources, remoteTargets = sources[batch.ID.Sequence%uint64(len(sources)):][:1], nil

@@ -64,15 +64,6 @@ func listGatedBatches(entries []*raftpb.Entry, commitIndex uint64) (batches []ga
 	return batches
 }
 
-// findVoterRegion returns the region of the voter with raftID, and whether the applied configuration has that voter.
-func (r *raftMember) findVoterRegion(raftID uint64) (region string, isFound bool) {
-	voters := r.state.Configuration.Voters
-	if index := voters.FindID(raftID); index >= 0 {
-		return voters[index].Region, true
-	}
-	return "", false
-}
-
 // receiveMessage steps received, unless it is an append that has to wait.
 func (r *raftMember) receiveMessage(received envelope) error {
 	g, message := &r.gate, received.message
@@ -88,7 +79,7 @@ func (r *raftMember) receiveMessage(received envelope) error {
 	g.commit.Index = max(g.commit.Index, message.GetCommit())
 	var batches []gatedBatch
 	// Either this region is a batch's home, or the invariant already holds for the sender.
-	if region, isFound := r.findVoterRegion(message.GetFrom()); !isFound || region != r.self.Region {
+	if !areSameRegion(r.state.getVoterRegion(message.GetFrom()), r.getConfirmedRegion()) {
 		batches = listGatedBatches(message.GetEntries(), g.commit.Index)
 	}
 	if len(batches)+len(g.held) == 0 {
@@ -166,10 +157,10 @@ func (r *raftMember) mayAppend(held *heldAppend, batch gatedBatch) bool {
 	if home == nil || isTopologyStale {
 		return false
 	}
-	senderRegion, isSenderFound := r.findVoterRegion(held.message.GetFrom())
-	return home.Region == r.self.Region || (isSenderFound && senderRegion != home.Region) ||
+	return areSameRegion(r.getConfirmedRegion(), home.Region) ||
+		areDifferentRegions(r.state.getVoterRegion(held.message.GetFrom()), home.Region) ||
 		r.earlyBatches.hasCopy(batch.ID, r.state.Topology, func(node *wire.Node) bool {
-			return node.Region != home.Region && r.mayHoldCopy(node, batch)
+			return areDifferentRegions(node.Region, home.Region) && r.mayHoldCopy(node, batch)
 		})
 }
 
@@ -188,11 +179,12 @@ func (l *leader) getGatedRegion() string {
 	if !l.state.Topology.SpansRegions || !l.hasStableVoters() {
 		return ""
 	}
-	voters := l.state.Configuration.Voters
-	if voters.CountMembers(func(voter membership.Member) bool { return voter.Region == l.self.Region }) > len(voters)/2 {
+	voters, region := l.state.Configuration.Voters, l.getConfirmedRegion()
+	mayBeInside := func(voter membership.Member) bool { return !areDifferentRegions(l.state.getRegion(voter.Name), region) }
+	if voters.CountMembers(mayBeInside) > len(voters)/2 {
 		return ""
 	}
-	return l.self.Region
+	return region
 }
 
 // hasStableVoters reports whether the applied voters alone decide on every entry that has been proposed, and on the next.
@@ -210,8 +202,9 @@ func (l *leader) isBlockedByGate() bool {
 	}
 	// A voter that is catching up is not blocked.
 	var matchIndexSum uint64
+	region := l.state.getRegion(l.self.Name)
 	for _, voter := range l.state.Configuration.Voters {
-		if voter.Region != l.self.Region {
+		if l.state.getRegion(voter.Name) != region {
 			matchIndexSum += l.node.GetMatchIndex(voter.RaftID)
 		}
 	}
@@ -225,6 +218,6 @@ func (l *leader) isBlockedByGate() bool {
 	entries, _ := l.memory.Entries(l.state.Index+1, lastIndex+1, math.MaxUint64) // only applied entries are compacted
 	return slices.ContainsFunc(listGatedBatches(entries, l.state.Index), func(batch gatedBatch) bool {
 		home := l.state.Topology.FindNode(batch.Holders[0])
-		return home != nil && home.Region == l.self.Region
+		return home != nil && home.Region == region
 	})
 }

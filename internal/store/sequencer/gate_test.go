@@ -108,3 +108,17 @@ func TestFollowerLearnsTheCommitOfABatchsHolderFromTheHeldAppend(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerWaitsForABatchWhoseHomeRegionIsUnknown(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		home := homeLogNode
+		home.Region = ""
+		c.proposeChanges(wire.Change{PutNode: &home}, wire.Change{PutNode: &drainingLogNode})
+		f := isolateFollower(c)
+		commitIndex := f.last.Index
+		if lastIndex := f.sendAppend(commitIndex, f.buildGatedEntry(), f.buildEntry(nil)); lastIndex != commitIndex {
+			t.Errorf("the log ends at %d, expected %d", lastIndex, commitIndex)
+		}
+	})
+}

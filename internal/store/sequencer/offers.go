@@ -49,7 +49,7 @@ func (l *leader) offerCommits() (hasOffer bool) {
 	}
 	for i, voter := range voters {
 		index := findOfferIndex(matchIndexes, i)
-		if voter.Region == l.self.Region || index <= max(l.offers.indexes[voter.RaftID], l.state.Index) {
+		if index <= max(l.offers.indexes[voter.RaftID], l.state.Index) || l.state.getRegion(voter.Name) == l.state.getRegion(l.self.Name) {
 			continue
 		}
 		l.recordOffer(voter.RaftID, index)

@@ -85,7 +85,7 @@ func openRaftMember(s *Sequencer) (*raftMember, error) {
 		Sequencer: s, memory: raft.NewMemoryStorage(), state: newState(), recordLog: newOrderRecordLog(0), probeSources: map[string]string{},
 		ended: make(chan error, 1), announcedAddresses: map[string]string{},
 		self: membership.Member{
-			Name: self.Name, Region: self.Region, Zone: self.Zone, Address: self.Address,
+			Name: self.Name, Zone: self.Zone, Address: self.Address,
 			IsPreferred: self.HasRole(wire.RoleSequencer),
 		},
 	}

@@ -17,7 +17,6 @@ import (
 type Member struct {
 	RaftID  uint64 `json:"raft_id"`
 	Name    string `json:"name"`
-	Region  string `json:"region,omitempty"`
 	Zone    string `json:"zone"`
 	Address string `json:"address"`
 	// IsPreferred means that the node has the sequencer role.
