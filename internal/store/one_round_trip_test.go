@@ -157,7 +157,7 @@ func TestRecordWithoutASecondCopyIsLostWithItsRegion(t *testing.T) {
 	})
 }
 
-// A cold start keeps the Raft configuration from the time at which the nodes had other regions.
+// A cold start keeps the Raft configuration from the time at which the nodes had no regions.
 func TestRecordWithoutASecondCopyIsLostAfterRegionsWereSetInAFullRestart(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -169,15 +169,14 @@ func TestRecordWithoutASecondCopyIsLostAfterRegionsWereSetInAFullRestart(t *test
 		crashMachines(c.Machines)
 		for index, machine := range c.Machines {
 			machine.Region = storetest.GetRegion(index % 3)
-			machine.Zone = machine.Region + "/zone"
-			c.PlaceHost(machine.Host, machine.Zone)
+			c.PlaceHost(machine.Host, machine.Region+"/")
 		}
 		startMachines(c.Machines)
 		c.SetRoundTrips(storetest.RoundTrips{wideAreaRoundTrip, wideAreaRoundTrip, wideAreaRoundTrip})
 		waitForStatus(t, c.Cluster, "region 0 leads and can be lost", func(status wire.ClusterStatus) bool {
 			return status.IsHealthy && len(status.Regions) > 0 && status.Regions[0].CanBeLost && c.FindLeader().Region == storetest.GetRegion(0)
 		})
-		c.client = c.Connect(homeClientHost, c.Machines[0].Zone)
+		c.client = c.Connect(homeClientHost, storetest.GetRegion(0)+"/zone")
 		writeKey(t, c.client, "first")
 		c.commitWithoutRemoteAppends(false)
 		c.destroyMachines(c.listMachines("", 0))
