@@ -1,7 +1,7 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, unconvert, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, gocritic, misspell, nolintlint, unconvert, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
     rules:
@@ -39,6 +39,10 @@ linters:
             - pkg: github.com/beacon-ledger/lamina/internal/expr
             - pkg: github.com/beacon-ledger/lamina/internal/item
             - pkg: github.com/beacon-ledger/lamina/internal/keys
+    forbidigo:
+      forbid:
+        - pattern: \.EstimateDiskUsage(ByBackingType)?$
+          msg: in Pebble 2.1.7 it has a data race with compactions
     gocritic:
       disable-all: true
       enabled-checks: [initClause, ruleguard]
