@@ -246,10 +246,10 @@ func (c *connection) releaseCall() {
 	}
 	c.output.release()
 	c.hasTicket, c.output, c.response.Body, c.isTransferring = false, nil, nil, false
-	if c.task.IsDetached() {
+	if c.ticket != nil && !c.ticket.IsReusable() {
 		c.ticket = nil
-		c.task.Reattach()
 	}
+	c.task.Reattach()
 }
 
 func classifyOutcome(response *protocol.Response) admission.Outcome {
