@@ -8,7 +8,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// maxAssignmentCount bounds a Directory. A further item is routed by its score. Weak assignments may fill half of it.
+// maxAssignmentCount bounds a Directory. A further item is routed by its score.
 const maxAssignmentCount int = 1 << 16
 
 // Assignment says in which queue the writes of an item run. Only that queue's owner creates it.
@@ -22,9 +22,6 @@ type Assignment struct {
 	// Expiry is on this node's clock.
 	Expiry time.Time
 }
-
-// weakVersionBit in StartVersion marks a weak assignment, which therefore loses to every other.
-const weakVersionBit kv.Version = 1 << 62
 
 // compareAssignments is negative if x wins over y.
 func compareAssignments(x, y Assignment) int {
@@ -78,16 +75,12 @@ func (d *Directory) MergeAssignments(list ...ItemAssignment) (winners []ItemAssi
 	}
 	for _, offered := range list {
 		current, isFound := d.assignments[offered.KeyHash]
-		maxCount := maxAssignmentCount
-		if offered.StartVersion&weakVersionBit != 0 {
-			maxCount /= 2
-		}
 		switch isValid := current.Expiry.After(now); {
 		case isValid && (!offered.Expiry.After(now) || compareAssignments(current, offered.Assignment) <= 0):
 			if current.QueueID != offered.QueueID {
 				winners = append(winners, ItemAssignment{offered.KeyHash, current})
 			}
-		case offered.Expiry.After(now) && (isFound || len(d.assignments) < maxCount):
+		case offered.Expiry.After(now) && (isFound || len(d.assignments) < maxAssignmentCount):
 			d.assignments[offered.KeyHash] = offered.Assignment
 		}
 	}

@@ -11,14 +11,12 @@ import (
 // This file is the owner's decision of which items belong to its queue.
 //
 // An item is *exclusive* while its recent uses in the queue would conflict as commit-time adds, and
-// *busy* while its writes follow each other closely. An item that is both is assigned to the queue.
-// While the queue expects conflicts, and so reserves its other exclusive items, it assigns those *weakly*: a call that
-// meets the reservation then joins the queue, unless another has one of its items. So they merge no busy queues.
+// *busy* while its writes follow each other closely. Only an item that is both is assigned to the queue.
 // Checks do not conflict with each other, so an item that calls only check connects no queues.
 //
-// Invariant: only a use of the *root*, the item whose hash is the queue's id, yields a new expiry.
-// Every other item inherits the expiry of an item in the same call. So an assignment lasts only while
-// calls connect its item to the root, and merged queues separate again with no further decision.
+// Invariant: only a use of the *root*, the item whose hash is the queue's id, or a loss on a rare item (table.go)
+// yields a new expiry. Every other item inherits the expiry of an item in the same call. So an assignment lasts only
+// while calls connect its item to one of those, and merged queues separate again with no further decision.
 
 const (
 	// The hold duration is how long one use counts. It is holdRoundCount groups' durations, within these bounds.
@@ -102,6 +100,8 @@ type Usage struct {
 	// lastEscalationCause is the time of its conflict, or of a later use that was not an add.
 	lastEscalationCause time.Time
 	pauseEnd            time.Time
+	// publishedTableExpiry is that of the last assignment of a table that was sent to another node.
+	publishedTableExpiry time.Time
 }
 
 // RecordUses records the actions of one call. isRepeated is true if it has recorded them before.
@@ -263,34 +263,28 @@ func (u *Usage) GetPauseEnd() time.Time {
 // the result of directory.ListAssignments for them. It appends to unpublished the assignments that
 // the owners of those items' own queues need, since a node with no assignment sends its calls there.
 //
-// The items of a starving call need not be busy: queues that abort each other commit too little for that.
+// The items of a losing call need not be busy: queues that abort each other commit too little for that.
 func (u *Usage) AssignItems(
 	unpublished []ItemAssignment, directory *Directory, uses []Use, known []ItemAssignment,
-	isStarving bool, version kv.Version, now time.Time,
+	isLosing bool, version kv.Version, now time.Time,
 ) []ItemAssignment {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	// findAssignable returns nil for an item that is not assigned at all.
-	findAssignable := func(keyHash uint64) (item *itemUsage, isWeak bool) {
-		item = u.items[keyHash]
+	findAssignable := func(keyHash uint64) *itemUsage {
+		item := u.items[keyHash]
 		if item == nil || !item.assignableUntil.After(now) {
-			return nil, false
+			return nil
 		}
-		isWritten := now.Sub(item.lastWrite) < u.holdDuration
-		switch {
-		case item.writeCount >= busyWriteCount || (isStarving && isWritten):
-			return item, false
-		case isWritten && u.conflictPeriodEnd.After(now):
-			return item, true
+		if item.writeCount >= busyWriteCount || (isLosing && now.Sub(item.lastWrite) < u.holdDuration) {
+			return item
 		}
-		return nil, false
+		return nil
 	}
 	source := Assignment{QueueID: u.queueID, StartVersion: version}
 	if len(known) > 0 {
 		source = known[0].Assignment
-		source.StartVersion &^= weakVersionBit
 	}
-	if root, isWeak := findAssignable(u.queueID); root != nil && !isWeak && slices.ContainsFunc(uses, u.isRoot) {
+	if root := findAssignable(u.queueID); root != nil && slices.ContainsFunc(uses, u.isRoot) {
 		source.Expiry = root.assignableUntil
 	}
 	if source.QueueID != u.queueID || !source.Expiry.After(now) {
@@ -298,14 +292,11 @@ func (u *Usage) AssignItems(
 	}
 	assigned := make([]ItemAssignment, 0, 8)
 	for _, use := range uses {
-		item, isWeak := findAssignable(use.KeyHash)
+		item := findAssignable(use.KeyHash)
 		if item == nil {
 			continue
 		}
 		assignment := ItemAssignment{use.KeyHash, source}
-		if isWeak {
-			assignment.StartVersion |= weakVersionBit
-		}
 		if item.assignableUntil.Before(source.Expiry) {
 			assignment.Expiry = item.assignableUntil
 		}

@@ -71,24 +71,42 @@ func (d *dispatcher) assignItems(members []*member, version kv.Version, now time
 		if c.state.Phase != outcome.Queued {
 			continue
 		}
-		known := w.directory.ListAssignments(c.listKeyHashes()...)
+		known := d.listAssignments(m)
 		// A call in doubt stays, so that a redirect always means that the queue wrote nothing.
 		canMove := c.redirectCount < maxRedirectCount && c.state.Doubt != outcome.OwnAttempt
 		if canMove && len(known) > 0 && known[0].QueueID != d.queue.id {
 			m.redirectQueueID = known[0].QueueID
 			continue
 		}
+		if d.shouldReturnToOwner(m) {
+			m.redirectQueueID = d.queue.id
+			continue
+		}
 		uses = c.appendUses(uses[:0], w.capabilities.Adds)
 		d.usage.RecordUses(uses, m.isRecorded, now)
 		m.isRecorded = true
+		if c.lostTableHash != 0 && d.hasRareItem(c, now) {
+			unpublished = d.usage.AssignTable(unpublished, &w.directory, c.lostTableHash, known, version, now)
+		} else if c.lostTableHash != 0 { // Its busy items must not inherit the table's expiry, or they would never leave.
+			c.lostTableHash, known = 0, w.directory.ListAssignments(c.listKeyHashes()...)
+		}
 		for _, assignment := range known {
 			if assignment.QueueID != d.queue.id { // That queue's writes would abort an add.
 				d.usage.MarkExclusive(assignment.KeyHash)
 			}
 		}
-		unpublished = d.usage.AssignItems(unpublished, &w.directory, uses, known, m.isStarving(), version, now)
+		unpublished = d.usage.AssignItems(unpublished, &w.directory, uses, known, m.isLosing() || c.lostTableHash != 0, version, now)
 	}
 	w.publishAssignments(d.queue.ctx, unpublished)
+}
+
+// shouldReturnToOwner reports whether m keeps losing on a node that does not own its queue, as after the owner's
+// suspension has ended. A sender that cannot reach the owner sends it back, so redirectCount bounds this.
+func (d *dispatcher) shouldReturnToOwner(m *member) bool {
+	c := &m.call
+	// A reply cannot both redirect a call and report its doubt. A call of this node keeps that in its state.
+	canMove := c.redirectCount < maxRedirectCount-1 && (!c.isForwarded || c.state.Doubt != outcome.OwnAttempt)
+	return canMove && m.isLosing() && d.writer.config.Peers.FindOwner(d.queue.id) != nil
 }
 
 // redirect takes c out of its queue, for the queue queueID.

@@ -12,7 +12,7 @@
 //     group is an attempt with several calls, and may follow others that are still in
 //     flight (dependencies.go). It merges their adds (group_add.go), and may reserve their
 //     other keys before it reads (reserve.go). Only part of its work is serial (parallel.go).
-//     Queues that share items become one (assign.go).
+//     Queues that share items become one (assign.go, assign_table.go).
 //
 // Invariants:
 //

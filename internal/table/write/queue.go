@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
 	"github.com/beacon-ledger/lamina/internal/eventloop"
@@ -78,9 +79,11 @@ type member struct {
 	blockedCount int
 	// reservationID, unless 0, is that of the request that has reserved the keys of a waiting call.
 	reservationID uint64
+	// firstLossTime is when the call was first blocked, or its group first conflicted.
+	firstLossTime time.Time
 	// isRecorded is true once the queue's Usage has counted the call.
 	isRecorded bool
-	// redirectQueueID, unless 0, is an older queue that has one of the call's items.
+	// redirectQueueID, unless 0, is the queue to whose owner the call must move.
 	redirectQueueID uint64
 	// initialFailureCount is call.failureCount on arrival.
 	initialFailureCount int
@@ -123,13 +126,17 @@ func (m *member) expose() bool {
 	return m.status.Load() == memberExposed
 }
 
+func (c *call) refuseForFullQueue() {
+	c.wasQueued = true
+	c.applyEvent(outcome.Stop, errQueueFull)
+}
+
 // executeCall keeps c in the queue of its route until it leaves the phase Queued.
 func (s *queueSet) executeCall(ctx context.Context, c *call) {
 	m := newMember(c)
 	q := s.addMember(c.route.QueueID, m, admission.FindGate(ctx))
 	if q == nil {
-		c.wasQueued = true
-		c.applyEvent(outcome.Stop, errQueueFull)
+		c.refuseForFullQueue()
 		return
 	}
 	defer s.removeMember(q, m)
@@ -158,7 +165,7 @@ func (s *queueSet) addMember(queueID uint64, m *member, gate *admission.Gate) *q
 		s.queues[queueID] = q
 		go s.writer.newDispatcher(q).run()
 	}
-	if q.weight >= maxInDoubtQueueWeight || (q.weight >= maxQueueWeight && !m.call.isInDoubt()) {
+	if q.isFull(m.call.isInDoubt()) {
 		return nil
 	}
 	m.call.wasQueued = q.memberCount > 0
@@ -169,6 +176,18 @@ func (s *queueSet) addMember(queueID uint64, m *member, gate *admission.Gate) *q
 	q.memberCount++
 	q.wakeIfArrived()
 	return q
+}
+
+func (q *queue) isFull(isInDoubt bool) bool {
+	return q.weight >= maxInDoubtQueueWeight || (q.weight >= maxQueueWeight && !isInDoubt)
+}
+
+// isFull reports whether addMember would refuse a call for the queue queueID.
+func (s *queueSet) isFull(queueID uint64, isInDoubt bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q := s.queues[queueID]
+	return q != nil && q.isFull(isInDoubt)
 }
 
 func (s *queueSet) removeMember(q *queue, m *member) {

@@ -16,16 +16,20 @@ import (
 //
 // All requests of a queue use consecutive ids of one reservation series, so a group's commit ends the
 // reservations of all its members. Each new id is the youngest, and takes no key from another writer.
-// A starving member keeps the id from changing, which then becomes the oldest.
+// A starving or overdue member keeps the id from changing, which then becomes the oldest.
 //
 // A reservation expires, so a queue with a backlog reserves only for its next few groups. A group's commit
 // ends no reservation of a waiting member, unless it is starving: the waiting members then reserve again.
 
-// A member is starving after this many aborted groups, or blocked reservations. One reservation of another
-// queue lasts for several requests, and a starving member that is still blocked aborts its whole group.
 const (
+	// A member is starving after this many aborted groups.
 	starvingConflictCount int = 2
-	starvingBlockedCount  int = 16
+	// A member is losing if it is starving, or after this many blocked reservations.
+	// One reservation of another queue lasts for several requests.
+	losingBlockedCount int = 4
+	// A losing member is overdue if it is still blocked this long after its first loss. Until then it only
+	// waits, or moves to the holder's queue: to take a key aborts the holder's group and all its successors.
+	maxBlockedDuration time.Duration = 100 * time.Millisecond
 )
 
 // reserver is the state of a dispatcher's reservations.
@@ -38,6 +42,8 @@ type reserver struct {
 	lastID uint64
 	// mayHoldKeys is true unless a commit has followed every request and every abort.
 	mayHoldKeys bool
+	// overdue, unless nil, is the member for which requests repeat lastID, and commits do not end it.
+	overdue *member
 }
 
 type reservationRequest struct {
@@ -53,8 +59,10 @@ func (w *Writer) newReservationID(queueID uint64) uint64 {
 	return kv.GetReservationID((w.reservationSalt^queueID)|1, rand.Uint32())
 }
 
-func (m *member) isStarving() bool {
-	return m.conflictCount >= starvingConflictCount || m.blockedCount >= starvingBlockedCount
+func (m *member) isStarving() bool { return m.conflictCount >= starvingConflictCount }
+
+func (m *member) isLosing() bool {
+	return m.conflictCount >= starvingConflictCount || m.blockedCount >= losingBlockedCount
 }
 
 func (d *dispatcher) hasStarvingRequest() bool {
@@ -75,6 +83,8 @@ func (d *dispatcher) getGroupReservationID(isStarving bool) (id uint64, endsAll 
 	var oldestID uint64
 	if len(d.requests) > 0 {
 		oldestID = d.requests[0].id
+	} else if d.overdue != nil {
+		oldestID = d.lastID
 	}
 	for _, m := range d.waiting {
 		if m.reservationID != 0 && (oldestID == 0 || d.lastID-m.reservationID > d.lastID-oldestID) { // Ids wrap around.
@@ -101,7 +111,8 @@ func (d *dispatcher) reserveKeys() {
 	isStarving := d.hasStarvingMember() || d.unreserved[0].isStarving()
 	expectsConflict := isStarving || d.usage.HasRecentConflict()
 	if !w.capabilities.Reservations || !expectsConflict || w.queues.countMembers(d.queue) == 1 {
-		d.waiting, d.unreserved = mergeMembers(d.waiting, d.unreserved), nil
+		d.addWaitingMembers(d.unreserved)
+		d.unreserved = nil
 		return
 	}
 	members := slices.Clone(d.unreserved[:d.countGroupMembers(d.unreserved)])
@@ -110,10 +121,10 @@ func (d *dispatcher) reserveKeys() {
 	commit := d.buildReservation(ctx, members)
 	if len(commit.ReadKeys) == 0 {
 		cancel()
-		d.waiting = mergeMembers(d.waiting, members)
+		d.addWaitingMembers(members)
 		return
 	}
-	if !isStarving {
+	if !isStarving && d.overdue == nil {
 		d.lastID = kv.GetNextReservationID(d.lastID)
 	}
 	commit.ReservationID, d.mayHoldKeys = d.lastID, true
@@ -168,7 +179,7 @@ func (d *dispatcher) buildReservation(ctx context.Context, members []*member) *k
 }
 
 // collectReservations lets the members of the answered requests run, except those with a blocked key.
-// A starving member runs all the same, so that no commit ends the reservation before it has its keys.
+// Each of those would abort its group, so it is requested again.
 func (d *dispatcher) collectReservations() {
 	for len(d.requests) > 0 && isClosed(d.requests[0].done) {
 		request := d.requests[0]
@@ -179,15 +190,27 @@ func (d *dispatcher) collectReservations() {
 		isBlocked := func(target bind.Target) bool { return slices.Contains(request.blockedHashes, target.KeyHash) }
 		var ready, blocked []*member
 		for _, m := range request.members {
-			if m.isStarving() || !slices.ContainsFunc(m.call.targets, isBlocked) {
+			if m.redirectQueueID != 0 || !slices.ContainsFunc(m.call.targets, isBlocked) {
 				ready, m.reservationID = append(ready, m), request.id
 			} else {
 				m.blockedCount++
+				d.recordLoss(m, request.blockedHashes, time.Now())
 				blocked = append(blocked, m)
 			}
 		}
-		d.waiting, d.unreserved = mergeMembers(d.waiting, ready), mergeMembers(d.unreserved, blocked)
+		d.addWaitingMembers(ready)
+		d.unreserved = mergeMembers(d.unreserved, blocked)
+		if d.overdue == nil && len(blocked) > 0 && time.Since(blocked[0].firstLossTime) >= maxBlockedDuration && blocked[0].isLosing() {
+			d.overdue = blocked[0]
+		}
 	}
+}
+
+func (d *dispatcher) addWaitingMembers(members []*member) {
+	if d.overdue != nil && slices.Contains(members, d.overdue) {
+		d.overdue = nil
+	}
+	d.waiting = mergeMembers(d.waiting, members)
 }
 
 func hashConflictKeys(conflict *kv.ConflictError) []uint64 {

@@ -45,6 +45,7 @@ type Writer struct {
 	capabilities     kv.Capabilities
 	directory        hotkey.Directory
 	usages           hotkey.UsageSet
+	refusals         refusalCache
 	// reservationSalt makes the reservation ids of this node's queues its own.
 	reservationSalt uint64
 }

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"maps"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -13,6 +14,8 @@ const (
 	reservationDuration = 100 * time.Millisecond
 	// advanceReservationDuration covers a transaction's read, evaluation and commit under load.
 	advanceReservationDuration = 300 * time.Millisecond
+	// On a slow network that takes longer: up to advanceDelayFactor times the age of the request's read version.
+	advanceDelayFactor kv.Version = 4
 	// priorityRetention is how long a reservation keeps its age, and at most its keys, without an attempt.
 	priorityRetention   = time.Second
 	maxReservationCount = 16384
@@ -39,10 +42,13 @@ type reservationSet struct {
 	keyCount     int // the total length of all keyHashes
 	lastSequence uint64
 	nextExpiry   kv.Version
+	// seriesExpiries has a lease on the keys of each series that has reserved in advance. Each new id of the series
+	// renews it. So a slow writer keeps its keys for up to priorityRetention, and a stopped or blocked one does not.
+	seriesExpiries map[uint64]kv.Version
 }
 
 func newReservationSet() reservationSet {
-	return reservationSet{byID: map[uint64]*reservation{}, byKey: map[uint64]*reservation{}}
+	return reservationSet{byID: map[uint64]*reservation{}, byKey: map[uint64]*reservation{}, seriesExpiries: map[uint64]kv.Version{}}
 }
 
 func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation {
@@ -66,7 +72,7 @@ func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation
 
 func (s *reservationSet) isBlocked(owner *reservation, hash uint64, version kv.Version) bool {
 	holder := s.byKey[hash]
-	if holder == nil || version >= holder.keyExpiry {
+	if holder == nil || (version >= holder.keyExpiry && version >= s.seriesExpiries[kv.GetReservationSeries(holder.id)]) {
 		return false
 	}
 	return owner == nil || (holder.sequence < owner.sequence && !kv.IsSameReservationSeries(holder.id, owner.id))
@@ -83,12 +89,16 @@ func (s *reservationSet) reserveKey(owner *reservation, hash uint64, version kv.
 }
 
 // reserveInAdvance decides a transaction with IsReservation. It conflicts on the reads that are blocked.
-func (t *Table) reserveInAdvance(owner *reservation, readHashes []uint64, version kv.Version) (Verdict, []int) {
+func (t *Table) reserveInAdvance(owner *reservation, transaction *Transaction, version kv.Version) (Verdict, []int) {
 	if owner != nil {
-		owner.keyExpiry = max(owner.keyExpiry, version+wire.VersionsIn(advanceReservationDuration))
+		slowDuration := min(advanceDelayFactor*(version-transaction.readVersion), wire.VersionsIn(priorityRetention))
+		owner.keyExpiry = max(owner.keyExpiry, version+max(wire.VersionsIn(advanceReservationDuration), slowDuration))
+		if owner.attemptCount == 1 {
+			t.reservations.seriesExpiries[kv.GetReservationSeries(owner.id)] = owner.keyExpiry
+		}
 	}
 	var blockedIndexes []int
-	for index, hash := range readHashes {
+	for index, hash := range transaction.readHashes {
 		if t.reservations.isBlocked(owner, hash, version) {
 			blockedIndexes = append(blockedIndexes, index)
 		}
@@ -122,6 +132,7 @@ func (s *reservationSet) expire(version kv.Version) {
 		return
 	}
 	s.nextExpiry = version + wire.VersionsIn(reservationDuration)
+	maps.DeleteFunc(s.seriesExpiries, func(_ uint64, expiry kv.Version) bool { return version >= expiry })
 	for _, owner := range s.byID {
 		if version >= owner.lastAttempt+wire.VersionsIn(priorityRetention) {
 			s.remove(owner)
