@@ -61,7 +61,7 @@ func (o *sinkOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&o.outputPath, "output", "",
 		"append to this file, and continue after its last line on a restart, so that it has each transaction once")
 	flags.StringVar(&o.cursorPath, "cursor-file", "",
-		"save the cursor here each second, and continue from it (default with --output: its name + .cursor)")
+		"save the cursor here each second, and continue from it; refused for a pipe (default with --output: its name + .cursor)")
 	flags.StringVar(&o.url, "to", "",
 		"send to kafka://HOST:PORT,.../TOPIC, kafka+tls://..., https://HOST/PATH or http://...; "+
 			"USER@ before HOST selects SASL or basic authentication")
@@ -145,9 +145,11 @@ func (o *sinkOptions) openKafkaSink(config follower.Config, usesTLS bool) (follo
 		options = append(options, kgo.SASL(mechanism))
 	}
 	sequenceNumber, _, _ := strings.Cut(config.From, "-")
-	_, isPosition := stream.ParseSequenceNumber(sequenceNumber)
+	if _, isPosition := stream.ParseSequenceNumber(sequenceNumber); !isPosition {
+		sequenceNumber = ""
+	}
 	return kafka.NewSink(
-		kafka.Config{Topic: topic, ClientOptions: options, IsUnordered: o.isUnordered, MayAppend: isPosition}), nil
+		kafka.Config{Topic: topic, ClientOptions: options, IsUnordered: o.isUnordered, AppendAfter: sequenceNumber}), nil
 }
 
 func (o *sinkOptions) chooseSASLMechanism(user, password string, usesTLS bool) (sasl.Mechanism, error) {
@@ -201,11 +203,17 @@ func (o *sinkOptions) openWebhookSink(config follower.Config, client *follower.C
 	}
 	return webhook.NewSink(webhook.Config{
 		URL: parsed, Authorization: authorization, MaxRequestBytes: int(min(o.maxRequestSize, 1<<30)),
-		Transport: &http.Transport{
-			TLSClientConfig: tlsConfig, Proxy: http.ProxyFromEnvironment, WriteBufferSize: webhookWriteBufferBytes,
-		},
+		Transport:     newWebhookTransport(parsed.Host, tlsConfig),
 		CallOperation: client.CallOperation, TableName: o.cursorTableName, Name: o.name, Logger: config.Logger,
 	}), nil
+}
+
+func newWebhookTransport(host string, tlsConfig *tls.Config) *http.Transport {
+	transport := &http.Transport{TLSClientConfig: tlsConfig, WriteBufferSize: webhookWriteBufferBytes}
+	if !loopback.IsHost(host) { // ProxyFromEnvironment exempts fewer spellings of loopback.
+		transport.Proxy = http.ProxyFromEnvironment
+	}
+	return transport
 }
 
 // readSecret returns "" if there is none. user is the URL's, or nil.
@@ -243,11 +251,18 @@ func (o *sinkOptions) loadTLS(usesTLS bool) (config *tls.Config, err error) {
 		}
 	}
 	if o.certificatePath+o.keyPath != "" {
-		certificate, err := tls.LoadX509KeyPair(o.certificatePath, o.keyPath)
-		if err != nil {
-			return nil, fmt.Errorf("load --to-tls-cert and --to-tls-key: %w", err)
+		// Each handshake reads the files, which a renewal replaces. A resumed session would keep the old certificate.
+		config.ClientSessionCache = nil
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			certificate, err := tls.LoadX509KeyPair(o.certificatePath, o.keyPath)
+			if err != nil {
+				return nil, fmt.Errorf("load --to-tls-cert and --to-tls-key: %w", err)
+			}
+			return &certificate, nil
 		}
-		config.Certificates = []tls.Certificate{certificate}
+		if _, err := config.GetClientCertificate(nil); err != nil {
+			return nil, err
+		}
 	}
 	return config, nil
 }

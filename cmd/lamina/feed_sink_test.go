@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
@@ -123,4 +125,47 @@ func TestFeedToAWebhookUsesTLSAndAuthorization(t *testing.T) {
 		"--to=https://" + host:                   "--webhook-name is required",
 	})
 	laminatest.RequireEqual(t, "further requests", len(requests), 0)
+}
+
+func TestSinkHandshakeUsesARenewedClientCertificate(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	options := sinkOptions{certificatePath: filepath.Join(directory, "certificate"), keyPath: filepath.Join(directory, "key")}
+	options.caPath = options.certificatePath
+	writeCertificate := func(seed byte) crypto.PublicKey {
+		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
+		laminatest.WriteCertificate(t, key, options.certificatePath, options.keyPath)
+		return key.Public()
+	}
+	expectedKey := writeCertificate(1)
+	serverCertificate, err := tls.LoadX509KeyPair(options.certificatePath, options.keyPath)
+	laminatest.RequireNoError(t, err)
+	clientKeys := make(chan crypto.PublicKey, 1)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		clientKeys <- request.TLS.PeerCertificates[0].PublicKey
+	}))
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{serverCertificate}, ClientAuth: tls.RequireAnyClientCert}
+	server.StartTLS()
+	defer server.Close()
+	config, err := options.loadTLS(true)
+	laminatest.RequireNoError(t, err)
+	transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}
+	for range 2 {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
+		laminatest.RequireNoError(t, err)
+		response, err := transport.RoundTrip(request)
+		laminatest.RequireNoError(t, err)
+		laminatest.RequireNoError(t, response.Body.Close())
+		laminatest.RequireEqual(t, "client's key", <-clientKeys, expectedKey)
+		expectedKey = writeCertificate(2)
+	}
+}
+
+func TestWebhookOnLoopbackUsesNoProxy(t *testing.T) {
+	t.Parallel()
+	for host, usesProxy := range map[string]bool{
+		"LOCALHOST:80": false, "Localhost": false, "[::1%lo]:80": false, "127.0.0.1": false, "receiver.invalid": true,
+	} {
+		laminatest.RequireEqual(t, "proxy for "+host, newWebhookTransport(host, nil).Proxy != nil, usesProxy)
+	}
 }

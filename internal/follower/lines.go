@@ -1,7 +1,6 @@
 package follower
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +19,6 @@ import (
 const (
 	cursorSaveInterval time.Duration = time.Second
 	lineBufferBytes    int           = 1 << 20
-	// tailBlockBytes is the unit in which a file is searched from its end.
-	tailBlockBytes int64 = 64 << 10
-	// maxCursorMemberBytes bounds the end of a line that FindCursor needs.
-	maxCursorMemberBytes int64 = 128
 )
 
 // LineSink is a Sink that writes one line for each transaction.
@@ -32,9 +27,11 @@ type LineSink struct {
 	buffer []byte
 	// file is nil unless the sink has opened its output.
 	file *os.File
+	// syncOutput is nil unless writer is a regular file.
+	syncOutput func() error
 	// outputEnd is the sequence number of the last line that file had when it was opened, or empty.
 	outputEnd string
-	// cursorPath is empty, or holds a cursor up to which all lines are written, and synced if they are in file.
+	// cursorPath is empty, or holds a cursor up to which all lines are written, and synced by any syncOutput.
 	cursorPath          string
 	cursor, savedCursor string
 	saveTime            time.Time
@@ -48,11 +45,11 @@ func OpenLineSink(standardOutput io.Writer, outputPath, cursorPath string) (*Lin
 		cursorPath = outputPath + ".cursor"
 	}
 	sink := &LineSink{writer: standardOutput, cursorPath: cursorPath}
-	if file, isFile := standardOutput.(*os.File); isFile {
-		enlargePipe(file)
-	}
 	var err error
-	if cursorPath != "" {
+	if file, isFile := standardOutput.(*os.File); isFile && outputPath == "" {
+		err = sink.useStandardOutput(file)
+	}
+	if err == nil && cursorPath != "" {
 		err = sink.loadCursor()
 	}
 	if err == nil && outputPath != "" {
@@ -83,13 +80,31 @@ func (s *LineSink) loadCursor() (err error) {
 	return nil
 }
 
-// openOutput changes the file only if its last complete line is a transaction, and any rest starts like one.
+// useStandardOutput refuses a pipe or a socket, since nothing tells which of its lines the reader has processed.
+func (s *LineSink) useStandardOutput(file *os.File) error {
+	enlargePipe(file)
+	if s.cursorPath == "" {
+		return nil
+	}
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return err
+	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
+		return errors.New("--cursor-file would skip the lines that the reader of this pipe or socket has not " +
+			"processed when it exits; let the reader store each line's Cursor and pass it to --from, or use --output")
+	case info.Mode().IsRegular():
+		s.syncOutput = file.Sync
+	}
+	return nil
+}
+
 func (s *LineSink) openOutput(path string) (err error) {
-	s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	s.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	s.writer = s.file
+	s.writer, s.syncOutput = s.file, s.file.Sync
 	info, err := s.file.Stat()
 	if err != nil {
 		return err
@@ -97,82 +112,17 @@ func (s *LineSink) openOutput(path string) (err error) {
 	if cursorInfo, err := os.Stat(s.cursorPath); err == nil && os.SameFile(info, cursorInfo) {
 		return fmt.Errorf("%s cannot be both the output and the cursor file", path)
 	}
-	size, err := s.file.Seek(0, io.SeekEnd)
-	if err == nil && s.cursor != "" {
-		size, err = findLostBlock(s.file, size, s.cursor)
-	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0) // O_APPEND excludes WriteAt.
 	if err != nil {
 		return err
 	}
-	wholeSize, err := findLastLineEnd(s.file, size)
-	if err != nil {
-		return err
+	lastCursor, err := recoverOutput(file, info.Size(), s.cursor)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("continue the output %s: %w", path, err)
 	}
-	tailStart := max(wholeSize-maxCursorMemberBytes, 0)
-	tail := make([]byte, min(wholeSize+int64(len(transactionPrefix)), size)-tailStart)
-	if _, err := s.file.ReadAt(tail, tailStart); err != nil {
-		return err
-	}
-	lineEnd, rest := tail[:wholeSize-tailStart], tail[wholeSize-tailStart:]
-	cursor, isValid := FindCursor(bytes.TrimSuffix(lineEnd, []byte("\n")))
-	if (wholeSize > 0 && !isValid) || !strings.HasPrefix(transactionPrefix, string(rest)) {
-		return fmt.Errorf("%s does not end with a line of a feed", path)
-	}
-	s.cursor = max(s.cursor, cursor)
-	s.outputEnd, _, _ = strings.Cut(cursor, "-")
-	if err := s.file.Truncate(wholeSize); err != nil {
-		return err
-	}
+	s.cursor = max(s.cursor, lastCursor)
+	s.outputEnd, _, _ = strings.Cut(lastCursor, "-")
 	return durable.SyncParent(vfs.Default, path)
-}
-
-// findLostBlock returns the offset of the first zero byte after the lines up to syncedCursor, or size.
-// A power loss can leave zeros in place of any block that was not synced, and no line has a zero byte.
-// The result is size for a file without any cursor, which may be another program's.
-func findLostBlock(file io.ReaderAt, size int64, syncedCursor string) (int64, error) {
-	lostOffset, hasCursor, buffer := size, false, make([]byte, tailBlockBytes+maxCursorMemberBytes)
-	for end := size; end > 0; end -= tailBlockBytes {
-		// The block is preceded by enough bytes for the cursor of its first line end.
-		start := max(end-int64(len(buffer)), 0)
-		text := buffer[:end-start]
-		if _, err := file.ReadAt(text, start); err != nil {
-			return 0, err
-		}
-		for len(text) > 0 {
-			lineStart := bytes.LastIndexByte(text, '\n') + 1
-			if index := bytes.IndexByte(text[lineStart:], 0); index >= 0 {
-				lostOffset = start + int64(lineStart+index)
-			}
-			if start+int64(lineStart) <= max(end-tailBlockBytes, 0) {
-				break
-			}
-			text = text[:lineStart-1]
-			cursor, isValid := FindCursor(text[max(len(text)-int(maxCursorMemberBytes), 0):])
-			if isValid && cursor <= syncedCursor {
-				return lostOffset, nil
-			}
-			hasCursor = hasCursor || isValid
-		}
-	}
-	if !hasCursor {
-		return size, nil
-	}
-	return lostOffset, nil
-}
-
-// findLastLineEnd returns the offset after the last line break in the first size bytes of file, or 0.
-func findLastLineEnd(file io.ReaderAt, size int64) (int64, error) {
-	buffer := make([]byte, tailBlockBytes)
-	for end := size; end > 0; end -= tailBlockBytes {
-		start := max(end-tailBlockBytes, 0)
-		if _, err := file.ReadAt(buffer[:end-start], start); err != nil {
-			return 0, err
-		}
-		if index := bytes.LastIndexByte(buffer[:end-start], '\n'); index >= 0 {
-			return start + int64(index) + 1, nil
-		}
-	}
-	return 0, nil
 }
 
 // ReadCursor returns the cursor after the written lines, those of earlier runs included.
@@ -247,8 +197,8 @@ func (s *LineSink) saveCursor() error {
 	if s.cursorPath == "" || s.cursor == s.savedCursor {
 		return nil
 	}
-	if s.file != nil {
-		if err := s.file.Sync(); err != nil {
+	if s.syncOutput != nil {
+		if err := s.syncOutput(); err != nil {
 			s.cursor = s.savedCursor // A later sync may succeed without the lost lines.
 			return err
 		}

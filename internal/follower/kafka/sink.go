@@ -9,25 +9,22 @@ package kafka
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
-	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/follower"
 )
 
 const (
-	// transactionTimeout also bounds how long a killed feed blocks the read_committed consumers of a partition.
-	transactionTimeout time.Duration = 30 * time.Second
 	// idleCommitInterval is the time between the commits of a cursor that advances without transactions.
 	idleCommitInterval time.Duration = 5 * time.Second
-	// messageOverheadBytes covers a message's key and header, and the header of its record batch.
-	messageOverheadBytes int = 512
-	// partHeader has "INDEX/COUNT", from 1, on each part of a transaction that exceeds the topic's message size.
-	partHeader string = "lamina-part"
+	// A fenced instance waits before it initializes again, so that a successor can commit its generation.
+	// The delay doubles from minTakeoverDelay to maxTakeoverDelay, and is reset after takeoverResetInterval.
+	minTakeoverDelay      time.Duration = time.Second
+	maxTakeoverDelay      time.Duration = 32 * time.Second
+	takeoverResetInterval time.Duration = 5 * time.Minute
 )
 
 // Config describes the destination.
@@ -37,8 +34,9 @@ type Config struct {
 	ClientOptions []kgo.Opt
 	// IsUnordered spreads the transactions over all partitions. Otherwise all go to partition 0.
 	IsUnordered bool
-	// MayAppend allows a start without a saved cursor in a topic that has messages.
-	MayAppend bool
+	// AppendAfter is the sequence number at which a feed without a saved cursor starts, or empty for any other start.
+	// It allows a topic that has messages, unless they follow that number.
+	AppendAfter string
 }
 
 // Sink implements follower.Sink.
@@ -52,6 +50,16 @@ type Sink struct {
 	topic topicDescription
 	// producer is nil before Acquire, and after an error.
 	producer *kgo.Client
+	// endRequests counts the EndTxn requests of producer's current transaction.
+	endRequests *endRequestCounter
+	limits      commitLimits
+	// producerTimeout is producer's transaction timeout.
+	producerTimeout time.Duration
+	// committedCursor is that of the last commit that WriteBatch has seen succeed.
+	committedCursor string
+	// fenceTime is when a broker last reported producer as fenced.
+	fenceTime     time.Time
+	takeoverDelay time.Duration
 	// commitTime is zero until the first batch after Acquire.
 	commitTime time.Time
 	// idleCursor is empty, or follows the last commit of producer without a transaction between them.
@@ -60,25 +68,29 @@ type Sink struct {
 
 // NewSink returns a sink, which has not connected yet.
 func NewSink(config Config) *Sink {
-	return &Sink{config: config, cursorTopic: config.Topic + cursorTopicSuffix}
+	return &Sink{config: config, cursorTopic: config.Topic + cursorTopicSuffix, limits: newCommitLimits()}
 }
 
 // ReadCursor also checks the topic, and creates the cursor's topic.
 func (s *Sink) ReadCursor(ctx context.Context) (cursor string, err error) {
+	if delay := time.Until(s.fenceTime.Add(s.takeoverDelay)); delay > 0 && !wait.Sleep(ctx, delay) {
+		return "", ctx.Err()
+	}
 	err = s.runWithReader(ctx, func(ctx context.Context, reader *topicReader) error {
 		s.topic, err = reader.describeTopic(ctx, s.config.Topic)
 		if err != nil {
 			return err
 		}
-		if err := reader.prepareCursorTopic(ctx, s.cursorTopic); err != nil {
+		if err := reader.prepareCursorTopic(ctx, s.cursorTopic, s.topic, !s.hasAcquired); err != nil {
 			return err
 		}
-		// An instance commits a state before its first message, so the state is read last.
-		var emptinessError error
-		if !s.hasAcquired && !s.config.MayAppend {
-			emptinessError = reader.checkEmpty(ctx, s.config.Topic)
-		}
 		saved, err := reader.readState(ctx, s.cursorTopic, false)
+		var appendError error
+		if err == nil && saved.Cursor == "" && !s.hasAcquired {
+			appendError = reader.checkAppend(ctx, s.config.Topic, s.config.AppendAfter)
+			// Another instance commits a cursor before its first message, so the state is read last.
+			saved, err = reader.readState(ctx, s.cursorTopic, false)
+		}
 		switch cursor = saved.Cursor; {
 		case err != nil:
 			return err
@@ -87,8 +99,8 @@ func (s *Sink) ReadCursor(ctx context.Context) (cursor string, err error) {
 		case saved.Cursor != "" && saved.TopicID != s.topic.id:
 			return follower.RefusalErrorf("the cursor %s in topic %s belongs to a deleted topic of this name; "+
 				"delete %[2]s to start again", saved.Cursor, s.cursorTopic)
-		case saved.Generation == 0:
-			return emptinessError
+		case saved.Cursor == "":
+			return appendError
 		}
 		return nil
 	})
@@ -98,27 +110,25 @@ func (s *Sink) ReadCursor(ctx context.Context) (cursor string, err error) {
 // Acquire aborts the open transaction of any earlier producer, this instance's included.
 func (s *Sink) Acquire(ctx context.Context) (cursor string, err error) {
 	s.closeProducer()
-	s.producer, err = kgo.NewClient(append([]kgo.Opt{
-		kgo.TransactionalID(s.cursorTopic), kgo.TransactionTimeout(transactionTimeout),
-		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.SnappyCompression()),
-		kgo.ProducerBatchMaxBytes(int32(s.topic.maxMessageBytes)), kgo.MaxBufferedRecords(1 << 20),
-		kgo.ConcurrentTransactionsBackoff(2 * time.Millisecond), kgo.MetadataMinAge(250 * time.Millisecond),
-	}, s.config.ClientOptions...)...)
-	if err != nil {
-		return "", &follower.RefusalError{Cause: err}
-	}
 	err = s.runWithReader(ctx, func(ctx context.Context, reader *topicReader) error {
-		if _, _, err := s.producer.ProducerID(ctx); err != nil {
-			return fmt.Errorf("initialize the transactional id %s: %w", s.cursorTopic, err)
+		if err := s.openProducer(ctx, reader.options); err != nil {
+			return err
 		}
 		saved, err := reader.readState(ctx, s.cursorTopic, true)
 		switch cursor = saved.Cursor; {
 		case err != nil:
 			return err
-		case s.hasAcquired && saved.Generation < s.generation:
-			return follower.RefusalErrorf("topic %s has lost the cursor", s.cursorTopic)
 		case s.hasAcquired && saved.Generation > s.generation:
 			return follower.ErrFenced // The later instance finds its own generation, and initializes again.
+		case saved.Cursor < s.committedCursor:
+			// A restart would continue from the older cursor. Without any, it checks the topic's messages.
+			if err := s.commitBatch(ctx, follower.Batch{}); err != nil {
+				return err
+			}
+			fallthrough
+		case s.hasAcquired && saved.Generation < s.generation:
+			return follower.RefusalErrorf("topic %s has lost the cursor; pass the Cursor of the last message "+
+				"in topic %s to --from", s.cursorTopic, s.config.Topic)
 		case !s.hasAcquired:
 			s.generation = saved.Generation + 1
 		}
@@ -131,85 +141,62 @@ func (s *Sink) Acquire(ctx context.Context) (cursor string, err error) {
 	return cursor, err
 }
 
-// WriteBatch returns after the commit.
+func (s *Sink) openProducer(ctx context.Context, clientOptions []kgo.Opt) (err error) {
+	s.endRequests, s.producerTimeout = new(endRequestCounter), s.limits.timeout
+	s.producer, err = kgo.NewClient(append([]kgo.Opt{
+		kgo.TransactionalID(s.cursorTopic), kgo.TransactionTimeout(s.producerTimeout), kgo.WithHooks(s.endRequests),
+		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.SnappyCompression()),
+		kgo.ProducerBatchMaxBytes(int32(s.topic.maxMessageBytes)), kgo.MaxBufferedRecords(1 << 20),
+		kgo.ConcurrentTransactionsBackoff(2 * time.Millisecond), kgo.MetadataMinAge(250 * time.Millisecond),
+	}, clientOptions...)...)
+	if err != nil {
+		return &follower.RefusalError{Cause: err}
+	}
+	if _, _, err := s.producer.ProducerID(ctx); err != nil {
+		return fmt.Errorf("initialize the transactional id %s with a transaction timeout of %v: %w",
+			s.cursorTopic, s.producerTimeout, err)
+	}
+	return nil
+}
+
+// WriteBatch returns after the commit. It divides a batch that the brokers would not accept within their timeout.
 func (s *Sink) WriteBatch(ctx context.Context, batch follower.Batch) error {
 	if len(batch.Transactions) == 0 && time.Since(s.commitTime) < idleCommitInterval {
 		s.idleCursor = batch.Cursor
 		return nil
 	}
-	return s.commitBatch(ctx, batch)
+	for {
+		part := batch
+		part.Transactions = batch.Transactions[:s.limits.countTransactions(batch.Transactions)]
+		batch.Transactions = batch.Transactions[len(part.Transactions):]
+		if len(batch.Transactions) > 0 {
+			part.Cursor, _ = follower.FindCursor(part.Transactions[len(part.Transactions)-1])
+		}
+		if err := s.commitBatch(ctx, part); err != nil {
+			return err
+		}
+		s.committedCursor = part.Cursor
+		if len(batch.Transactions) == 0 {
+			return nil
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// recordFence delays the next ReadCursor. An instance that has never acquired the sink is itself the successor.
+func (s *Sink) recordFence() {
+	if !s.hasAcquired {
+		return
+	}
+	if time.Since(s.fenceTime) > takeoverResetInterval {
+		s.takeoverDelay = 0
+	}
+	s.fenceTime, s.takeoverDelay = time.Now(), min(max(2*s.takeoverDelay, minTakeoverDelay), maxTakeoverDelay)
 }
 
 // GetPendingCursor returns "", since WriteBatch holds nothing back.
 func (s *Sink) GetPendingCursor() string { return "" }
-
-// commitBatch closes the producer after an error, whose outcome only the next Acquire can tell.
-func (s *Sink) commitBatch(ctx context.Context, batch follower.Batch) error {
-	// A commit that outlasts ctx leaves no open transaction, which would block the consumers.
-	commitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), transactionTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(follower.StopTimeout, cancel) })()
-	if err := s.produceAndCommit(commitContext, batch); err != nil {
-		s.closeProducer()
-		return convertError(err)
-	}
-	s.commitTime, s.idleCursor = time.Now(), ""
-	return nil
-}
-
-func (s *Sink) produceAndCommit(ctx context.Context, batch follower.Batch) error {
-	if err := s.producer.BeginTransaction(); err != nil {
-		return err
-	}
-	var firstError atomic.Pointer[error]
-	recordError := func(_ *kgo.Record, err error) {
-		if err != nil {
-			firstError.CompareAndSwap(nil, &err)
-		}
-	}
-	saved := state{Cursor: batch.Cursor, Generation: s.generation, TopicID: s.topic.id}
-	s.producer.Produce(ctx, saved.encodeMessage(s.cursorTopic), recordError)
-	for _, transaction := range batch.Transactions {
-		for _, message := range s.encodeMessages(transaction) {
-			s.producer.Produce(ctx, message, recordError)
-		}
-	}
-	if err := s.producer.Flush(ctx); err != nil {
-		return fmt.Errorf("the brokers have not acknowledged the messages: %w", err)
-	}
-	if err := firstError.Load(); err != nil {
-		return *err
-	}
-	return s.producer.EndTransaction(ctx, kgo.TryCommit)
-}
-
-// encodeMessages returns one message, or parts that end between UTF-8 characters. Each key is unique,
-// so that compaction removes nothing.
-func (s *Sink) encodeMessages(transaction []byte) (messages []*kgo.Record) {
-	cursor, _ := follower.FindCursor(transaction)
-	key, partition := []byte(cursor), int32(0)
-	if s.config.IsUnordered {
-		partition = int32(crc32.ChecksumIEEE(key) % uint32(s.topic.partitionCount))
-	}
-	for rest := transaction; len(rest) > 0; {
-		size := min(len(rest), s.topic.maxMessageBytes-messageOverheadBytes)
-		for size < len(rest) && !utf8.RuneStart(rest[size]) {
-			size--
-		}
-		messages = append(messages,
-			&kgo.Record{Topic: s.config.Topic, Partition: partition, Key: key, Value: rest[:size]})
-		rest = rest[size:]
-	}
-	if len(messages) > 1 {
-		for index, message := range messages {
-			message.Key = fmt.Appendf(nil, "%s/%d", cursor, index+1)
-			message.Headers = []kgo.RecordHeader{
-				{Key: partHeader, Value: fmt.Appendf(nil, "%d/%d", index+1, len(messages))},
-			}
-		}
-	}
-	return messages
-}
 
 func (s *Sink) closeProducer() {
 	if s.producer != nil {
@@ -223,7 +210,7 @@ func (s *Sink) Close() error {
 	if s.idleCursor != "" {
 		ctx, cancel := context.WithTimeout(context.Background(), follower.StopTimeout)
 		defer cancel()
-		_ = s.produceAndCommit(ctx, follower.Batch{Cursor: s.idleCursor}) // The saved cursor follows the same transactions.
+		_, _ = s.produceAndCommit(ctx, follower.Batch{Cursor: s.idleCursor}) // The saved cursor follows the same transactions.
 	}
 	s.closeProducer()
 	return nil

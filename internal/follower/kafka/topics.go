@@ -3,217 +3,132 @@ package kafka
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
-	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/beacon-ledger/lamina/internal/follower"
-	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 const (
 	cursorTopicSuffix string = ".cursor"
-	stateKey          string = "cursor"
 	// Compaction skips the newest segment, whose default size is 1 GiB.
 	cursorSegmentBytes string = "67108864"
 	// A topic's max.message.bytes is used within these bounds.
 	minMessageBytes int = 2 * messageOverheadBytes
 	maxMessageBytes int = 16 << 20
-	// firstSearchCount is the number of offsets at the end of the cursor's topic that are searched first.
-	firstSearchCount int64         = 16
-	readTimeout      time.Duration = 30 * time.Second
+	// sufficientReplicaCount bounds the replicas that an existing cursor's topic must have.
+	sufficientReplicaCount int = 3
+
+	policySetting          string = "cleanup.policy"
+	compactPolicy          string = "compact"
+	minInSyncSetting       string = "min.insync.replicas"
+	uncleanElectionSetting string = "unclean.leader.election.enable"
 )
-
-// state is the value of a message in the cursor's topic.
-// Stored format: JSON.
-type state struct {
-	// Cursor is empty before the first batch.
-	Cursor string
-	// Generation counts the instances that have acquired the sink.
-	Generation int64
-	// TopicID identifies the topic that has the transactions up to Cursor.
-	TopicID string
-}
-
-func (s state) encodeMessage(topic string) *kgo.Record {
-	value, _ := json.Marshal(s) // Strings and integers cannot fail.
-	return &kgo.Record{Topic: topic, Key: []byte(stateKey), Value: value}
-}
-
-func decodeState(message *kgo.Record) (saved state, err error) {
-	err = json.Unmarshal(message.Value, &saved)
-	if _, isCursor := stream.ParseFeedCursor(saved.Cursor); err != nil || saved.Generation < 1 ||
-		(!isCursor && saved.Cursor != "") {
-		return saved, follower.RefusalErrorf("the message at offset %d of topic %s is not a feed's cursor",
-			message.Offset, message.Topic)
-	}
-	return saved, nil
-}
 
 type topicDescription struct {
 	id                              string
 	partitionCount, maxMessageBytes int
+	// replicaCount is that of the partition with the fewest.
+	replicaCount int
+	settings     map[string]string
 }
 
-// topicReader is a short-lived client, so that no cached metadata outlives a failure.
-type topicReader struct {
-	admin   *kadm.Client
-	options []kgo.Opt
+// getMinInSyncCount returns 0 for brokers without that setting.
+func (d topicDescription) getMinInSyncCount() int {
+	count, _ := strconv.Atoi(d.settings[minInSyncSetting])
+	return min(count, d.replicaCount)
 }
 
-func (s *Sink) runWithReader(ctx context.Context, read func(context.Context, *topicReader) error) error {
-	client, err := kgo.NewClient(s.config.ClientOptions...)
-	if err != nil {
-		return &follower.RefusalError{Cause: err}
+// readDescription leaves maxMessageBytes unset.
+func (r *topicReader) readDescription(ctx context.Context, topic string) (topicDescription, error) {
+	details, err := r.admin.ListTopics(ctx, topic)
+	detail := details[topic]
+	if err := cmp.Or(err, detail.Err); err != nil {
+		return topicDescription{}, fmt.Errorf("describe topic %s: %w", topic, err)
 	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	// Other requests retry until ctx ends, and then hide the cause.
-	if err := client.Ping(ctx); err != nil {
-		return convertError(fmt.Errorf("connect to the brokers: %w", err))
+	description := topicDescription{
+		id: detail.ID.String(), partitionCount: max(len(detail.Partitions), 1), settings: map[string]string{},
 	}
-	return convertError(read(ctx, &topicReader{kadm.NewClient(client), s.config.ClientOptions}))
-}
-
-// convertError marks the errors that only a change of the configuration removes.
-func convertError(err error) error {
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	isPermanent := slices.ContainsFunc([]error{
-		kerr.SaslAuthenticationFailed, kerr.UnsupportedSaslMechanism, kerr.IllegalSaslState,
-		kerr.TopicAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed, kerr.ClusterAuthorizationFailed,
-		kerr.InvalidTopicException, kerr.PolicyViolation, kerr.InvalidRecord, kerr.InvalidTransactionTimeout,
-	}, func(permanent error) bool { return errors.Is(err, permanent) })
-	if isUntrusted || isPermanent {
-		return &follower.RefusalError{Cause: err}
+	for _, partition := range detail.Partitions {
+		count := len(partition.Replicas)
+		description.replicaCount = min(cmp.Or(description.replicaCount, count), count)
 	}
-	return err
+	resources, err := r.admin.DescribeTopicConfigs(ctx, topic)
+	for _, resource := range resources {
+		err = cmp.Or(err, resource.Err)
+		for _, setting := range resource.Configs {
+			description.settings[setting.Key] = setting.MaybeValue()
+		}
+	}
+	if err != nil || len(description.settings) == 0 || description.replicaCount == 0 {
+		return topicDescription{}, fmt.Errorf("read the settings of topic %s: %w",
+			topic, cmp.Or(err, errors.New("the brokers report no settings or no replicas")))
+	}
+	return description, nil
 }
 
 func (r *topicReader) describeTopic(ctx context.Context, topic string) (topicDescription, error) {
-	details, err := r.admin.ListTopics(ctx, topic)
-	if err := cmp.Or(err, details[topic].Err); errors.Is(err, kerr.UnknownTopicOrPartition) {
+	description, err := r.readDescription(ctx, topic)
+	if errors.Is(err, kerr.UnknownTopicOrPartition) {
 		return topicDescription{}, fmt.Errorf("topic %s does not exist; create it with the replication and "+
 			"the retention that its consumers need", topic) // A broker that has just started may not know it yet.
 	} else if err != nil {
-		return topicDescription{}, fmt.Errorf("describe topic %s: %w", topic, err)
-	}
-	text, err := r.readSetting(ctx, topic, "max.message.bytes")
-	if err != nil {
 		return topicDescription{}, err
 	}
+	text := description.settings["max.message.bytes"]
 	limit, err := strconv.Atoi(text)
 	if err != nil || limit < minMessageBytes {
 		return topicDescription{}, follower.RefusalErrorf("max.message.bytes of topic %s is %q, expected at least %d",
 			topic, text, minMessageBytes)
 	}
-	detail := details[topic]
-	return topicDescription{detail.ID.String(), max(len(detail.Partitions), 1), min(limit, maxMessageBytes)}, nil
+	description.maxMessageBytes = min(limit, maxMessageBytes)
+	return description, nil
 }
 
-func (r *topicReader) readSetting(ctx context.Context, topic, name string) (string, error) {
-	resources, err := r.admin.DescribeTopicConfigs(ctx, topic)
-	for _, resource := range resources {
-		err = cmp.Or(err, resource.Err)
-		for _, setting := range resource.Configs {
-			if setting.Key == name {
-				return setting.MaybeValue(), nil
-			}
-		}
-	}
-	return "", fmt.Errorf("read %s of topic %s: %w", name, topic, cmp.Or(err, errors.New("it has no such setting")))
-}
-
-// prepareCursorTopic creates topic if it is missing, and checks that its retention keeps the last message.
-func (r *topicReader) prepareCursorTopic(ctx context.Context, topic string) error {
-	const policySetting, compactPolicy = "cleanup.policy", "compact"
-	policy, err := r.readSetting(ctx, topic, policySetting)
-	if errors.Is(err, kerr.UnknownTopicOrPartition) {
-		const brokerDefault = -1
+// prepareCursorTopic creates topic with the replication of data if it is missing, and otherwise checks that it keeps
+// its last message. Only a starting feed checks the replication, since an operator changes one topic at a time.
+func (r *topicReader) prepareCursorTopic(ctx context.Context, topic string, data topicDescription, isStarting bool) error {
+	description, err := r.readDescription(ctx, topic)
+	switch policy := description.settings[policySetting]; {
+	case errors.Is(err, kerr.UnknownTopicOrPartition):
 		settings := map[string]*string{policySetting: new(compactPolicy), "segment.bytes": new(cursorSegmentBytes)}
-		if _, err := r.admin.CreateTopic(ctx, 1, brokerDefault, settings, topic); err != nil {
-			return fmt.Errorf("create topic %s with cleanup.policy=compact: %w", topic, err)
+		if count := data.getMinInSyncCount(); count > 0 {
+			settings[minInSyncSetting] = new(strconv.Itoa(count))
+		}
+		if _, err := r.admin.CreateTopic(ctx, 1, int16(data.replicaCount), settings, topic); err != nil {
+			return fmt.Errorf("create topic %s with cleanup.policy=compact and %d replicas: %w",
+				topic, data.replicaCount, err)
 		}
 		return nil
-	}
-	if err == nil && policy != compactPolicy {
+	case err != nil:
+		return err
+	case policy != compactPolicy:
 		return follower.RefusalErrorf("cleanup.policy of topic %s is %q, which would delete the cursor; set it to %q",
 			topic, policy, compactPolicy)
-	}
-	return err
-}
-
-func (r *topicReader) checkEmpty(ctx context.Context, topic string) error {
-	ends, err := r.admin.ListEndOffsets(ctx, topic)
-	if err := cmp.Or(err, ends.Error()); err != nil {
-		return fmt.Errorf("list the offsets of topic %s: %w", topic, err)
-	}
-	for _, end := range ends[topic] {
-		if end.Offset > 0 {
-			return follower.RefusalErrorf("topic %s has had messages, but %[1]s%s has no cursor; to append to it, "+
-				"pass a sequence number or the Cursor of its last message to --from", topic, cursorTopicSuffix)
-		}
+	case isStarting:
+		return checkReplication(topic, description, data)
 	}
 	return nil
 }
 
-// readState returns the last committed state, or the zero state. With isFinal it waits for the open transactions.
-func (r *topicReader) readState(ctx context.Context, topic string, isFinal bool) (state, error) {
-	listEnds := r.admin.ListCommittedOffsets
-	if isFinal {
-		listEnds = r.admin.ListEndOffsets
+// checkReplication refuses a cursor's topic that can lose a commit which data keeps.
+func checkReplication(topic string, cursor, data topicDescription) error {
+	const consequence = "so a broker's failure could repeat transactions"
+	replicaCount := min(data.replicaCount, sufficientReplicaCount)
+	inSyncCount := min(data.getMinInSyncCount(), sufficientReplicaCount-1)
+	switch {
+	case cursor.replicaCount < replicaCount:
+		return follower.RefusalErrorf("the replication factor of topic %s is %d, %s; raise it to %d with "+
+			"kafka-reassign-partitions.sh", topic, cursor.replicaCount, consequence, replicaCount)
+	case cursor.getMinInSyncCount() < inSyncCount:
+		return follower.RefusalErrorf("%s of topic %s is %d, %s; set it to %d",
+			minInSyncSetting, topic, cursor.getMinInSyncCount(), consequence, inSyncCount)
+	case cursor.settings[uncleanElectionSetting] == "true" && data.settings[uncleanElectionSetting] != "true":
+		return follower.RefusalErrorf("%s of topic %s is true, %s; set it to false",
+			uncleanElectionSetting, topic, consequence)
 	}
-	starts, startError := r.admin.ListStartOffsets(ctx, topic)
-	ends, endError := listEnds(ctx, topic)
-	start, hasStart := starts.Lookup(topic, 0)
-	end, hasEnd := ends.Lookup(topic, 0)
-	if err := cmp.Or(startError, endError, start.Err, end.Err); err != nil || !hasStart || !hasEnd {
-		return state{}, fmt.Errorf("list the offsets of topic %s: %w",
-			topic, cmp.Or[error](err, kerr.UnknownTopicOrPartition))
-	}
-	for count, begin := firstSearchCount, end.Offset; begin > start.Offset; count *= 16 {
-		begin = max(end.Offset-count, start.Offset)
-		last, err := r.findLastMessage(ctx, topic, begin, end.Offset)
-		if err != nil {
-			return state{}, fmt.Errorf("read topic %s: %w", topic, err)
-		} else if last != nil {
-			return decodeState(last)
-		}
-	}
-	return state{}, nil
-}
-
-// findLastMessage reads at least the offsets [begin, end). The last of them is a transaction's marker, or a message.
-func (r *topicReader) findLastMessage(
-	ctx context.Context, topic string, begin, end int64,
-) (last *kgo.Record, err error) {
-	consumer, err := kgo.NewClient(append([]kgo.Opt{
-		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{topic: {0: kgo.NewOffset().At(begin)}}),
-		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.DisableFetchSessions(),
-	}, r.options...)...)
-	if err != nil {
-		return nil, err
-	}
-	defer consumer.Close()
-	for next := begin; next < end; {
-		fetches := consumer.PollFetches(ctx)
-		if err := fetches.Err(); err != nil {
-			return nil, err
-		}
-		for message := range fetches.RecordsAll() {
-			next = message.Offset + 1
-			if !message.Attrs.IsControl() {
-				last = message
-			}
-		}
-	}
-	return last, nil
+	return nil
 }
