@@ -13,6 +13,7 @@ import (
 
 func newSetAddressCommand() *cobra.Command {
 	var dataDirectory, address string
+	var allowsOutdated bool
 	command := &cobra.Command{
 		Use:   "set-address",
 		Short: "Let a stopped store node start at a new address, in the same cluster",
@@ -31,7 +32,7 @@ func newSetAddressCommand() *cobra.Command {
 			if owner, err := store.ReadIdentity(vfs.Default, dataDirectory); err == nil && owner.ClusterID == devNodeName {
 				return fmt.Errorf("%s belongs to `lamina dev`, which can start at any address", dataDirectory)
 			}
-			if err := store.SetAddress(vfs.Default, dataDirectory, address); err != nil {
+			if err := store.SetAddress(vfs.Default, dataDirectory, address, allowsOutdated); err != nil {
 				return err
 			}
 			command.Printf("The node of %s can now start at %s.\n", dataDirectory, address)
@@ -40,6 +41,7 @@ func newSetAddressCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "data directory of a stopped store node (required)")
 	command.Flags().StringVar(&address, "advertise", "", "HOST:PORT that the node will advertise (required)")
+	command.Flags().BoolVar(&allowsOutdated, "allow-outdated", false, "replace the node even if it has run on another directory since this one, as with an old snapshot")
 	requireFlags(command, "data-dir", "advertise")
 	return command
 }

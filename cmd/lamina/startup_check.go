@@ -13,6 +13,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/base/wait"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/restore"
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/table"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
@@ -28,7 +29,9 @@ const (
 type startupCheck struct {
 	handler api.Handler
 	store   kv.Store
-	opened  chan struct{}
+	// group gets the id of an external store before opened is closed. The built-in store's connection learns its own.
+	group  *rpc.Group
+	opened chan struct{}
 	// isRestoring means that the check will not pass for long, so calls do not wait for it.
 	isRestoring atomic.Bool
 	// checked is closed once the check has passed, or a restore is known to delay it.
@@ -36,7 +39,7 @@ type startupCheck struct {
 }
 
 func newStartupCheck(handler api.Handler, store kv.Store) *startupCheck {
-	return &startupCheck{handler: handler, store: store, opened: make(chan struct{}), checked: make(chan struct{})}
+	return &startupCheck{handler: handler, store: store, group: &rpc.Group{}, opened: make(chan struct{}), checked: make(chan struct{})}
 }
 
 // run closes opened once the check passes, and keeps checking. It returns catalog.ErrNewerFormat, or nil when ctx ends.
@@ -52,8 +55,8 @@ func (c *startupCheck) run(ctx context.Context) error {
 			err = catalog.ClaimFormat(attemptContext, c.store)
 		}
 		cancel()
-		if store, isExternal := c.store.(restore.ExternalStore); isExternal && !isOpen && err == nil {
-			err = restore.CompleteExternalRestore(ctx, store) // Its duration grows with the table count, so it has no timeout.
+		if store, isExternal := c.store.(restore.ExternalStore); isExternal && err == nil {
+			err = c.checkExternalStore(ctx, store, isOpen)
 		}
 		switch {
 		case errors.Is(err, catalog.ErrNewerFormat):
@@ -73,6 +76,21 @@ func (c *startupCheck) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *startupCheck) checkExternalStore(ctx context.Context, store restore.ExternalStore, isOpen bool) error {
+	if !isOpen {
+		// Its duration grows with the table count, so it has no timeout.
+		if err := restore.CompleteExternalRestore(ctx, store); err != nil {
+			return err
+		}
+	}
+	// A later node may take a change of the store for a restore, and replace the id.
+	groupID, err := restore.ClaimGroupID(ctx, store)
+	if err == nil {
+		c.group.SetID(groupID)
+	}
+	return err
 }
 
 // waitUntilOpen returns false if ctx ends first.

@@ -16,7 +16,7 @@ type ExternalStore interface {
 	GetPendingRestore(ctx context.Context) (restoreVersion kv.Version, err error)
 }
 
-// CompleteExternalRestore closes the shards of restored data, and changes no other data. An API node must
+// CompleteExternalRestore closes the shards of restored data, and replaces the group id. An API node must
 // not serve until it has succeeded. It may be repeated, and several nodes may call it at once.
 func CompleteExternalRestore(ctx context.Context, store ExternalStore) error {
 	restoreVersion, err := store.GetPendingRestore(ctx)
@@ -30,6 +30,7 @@ func CompleteExternalRestore(ctx context.Context, store ExternalStore) error {
 		return err
 	}
 	return change(func(transaction *kv.Transaction) error {
+		writeGroupID(transaction, uint64(restoreVersion)) // Concurrent calls write the same id.
 		transaction.Request.ChangesMetadata = true
 		return nil
 	})

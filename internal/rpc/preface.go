@@ -12,7 +12,7 @@ import (
 
 // ProtocolVersion covers the framing and every message between nodes. Nodes with
 // different versions refuse each other. The preface itself must never change.
-const ProtocolVersion = 7
+const ProtocolVersion = 8
 
 const (
 	prefaceMagic = "LMNR"
@@ -46,7 +46,7 @@ func readPreface(reader io.Reader) error {
 	return nil
 }
 
-// mismatchLog logs each peer with another protocol version once per mismatchLogInterval.
+// mismatchLog logs each peer with another protocol version or group id once per mismatchLogInterval.
 type mismatchLog struct {
 	mu       sync.Mutex
 	logger   *slog.Logger
@@ -54,6 +54,7 @@ type mismatchLog struct {
 }
 
 // LogMismatches makes a Client or a Server log the peers that speak another protocol version.
+// A Client also logs those of another cluster.
 func (l *mismatchLog) LogMismatches(logger *slog.Logger) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -62,6 +63,11 @@ func (l *mismatchLog) LogMismatches(logger *slog.Logger) {
 
 // recordConnectionEnd takes the error that ended a connection with peer.
 func (l *mismatchLog) recordConnectionEnd(peer string, err error) {
+	if mismatch, isMismatch := errors.AsType[*GroupError](err); isMismatch {
+		if logger := l.takeLogger(peer); logger != nil {
+			logger.Error("an address leads to a node of another cluster with the same certificates", "peer", peer, "peer_group_id", mismatch.PeerID, "group_id", mismatch.OwnID)
+		}
+	}
 	mismatch, isMismatch := errors.AsType[*ProtocolError](err)
 	if !isMismatch {
 		return

@@ -87,6 +87,8 @@ func (r *Reporter) SetMonitor(monitor *Monitor) {
 
 // Serve answers Collectors on server.
 func (r *Reporter) Serve(server *rpc.Server) {
+	server.AllowAnyAddress(rpc.Method(getNodeReport)) // During an outage, a collector may know only the seeds.
+	server.AllowAnyAddress(rpc.Method(getDirectory))
 	getNodeReport.Handle(server, func(context.Context, struct{}) (nodeReport, error) { return r.buildReport(), nil })
 	getDirectory.Handle(server, func(context.Context, struct{}) (directory, error) { return r.getDirectory(), nil })
 }

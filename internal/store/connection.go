@@ -24,17 +24,17 @@ type Connection struct {
 
 // Connect returns a connection that prefers the replicas near location. It does not wait for the store.
 func Connect(dial rpc.Dialer, seeds []string, location wire.Location) *Connection {
-	return newConnection(rpc.NewClient(dial), dial, seeds, location)
+	return newConnection(rpc.NewClient(dial), seeds, location)
 }
 
 // ConnectOnLoop is Connect for callers that are tasks of loop, which must outlive the connection.
 func ConnectOnLoop(loop *eventloop.Loop, dial rpc.Dialer, seeds []string, location wire.Location) *Connection {
-	return newConnection(rpc.NewClientOnLoop(loop, dial), dial, seeds, location)
+	return newConnection(rpc.NewClientOnLoop(loop, dial), seeds, location)
 }
 
-func newConnection(transport *rpc.Client, dial rpc.Dialer, seeds []string, location wire.Location) *Connection {
+func newConnection(transport *rpc.Client, seeds []string, location wire.Location) *Connection {
 	cluster := locator.New(transport, seeds)
-	return &Connection{client.New(transport, cluster, location), transport, cluster, feed.New(dial, cluster, location), seeds}
+	return &Connection{client.New(transport, cluster, location), transport, cluster, feed.New(transport, cluster, location), seeds}
 }
 
 // InitializeAndWait is InitializeAbove, unless the cluster exists. It waits until the cluster serves.

@@ -284,7 +284,7 @@ func TestCopyWithANewAddressRefusesToStartBesideItsOriginal(t *testing.T) {
 		for i := range copied.configs {
 			config := &copied.configs[i]
 			config.Seeds = original.Seeds
-			laminatest.RequireNoError(t, store.SetAddress(config.FS, dataDirectory, config.Self.Address))
+			laminatest.RequireNoError(t, store.SetAddress(config.FS, dataDirectory, config.Self.Address, false))
 		}
 		for range 2 {
 			if err := copied.startNodes(t); err == nil || strings.Count(err.Error(), "still runs") != len(copied.configs) {

@@ -137,7 +137,7 @@ func (n *Node) describeNode(context.Context, struct{}) (wire.NodeDescription, er
 		sequencers = []string{address}
 	}
 	return wire.NodeDescription{
-		Node: n.config.Self, IsInitialized: n.isInitialized(), Sequencers: sequencers, GroupID: n.locator.GetGroupID(),
+		Node: n.config.Self, IsInitialized: n.isInitialized(), HasJoined: n.hasJoined.Load(), Sequencers: sequencers, GroupID: n.locator.GetGroupID(),
 		MissingFormerVoters: n.sequencer.GetMissingFormerVoters(), MissingVoters: n.sequencer.GetMissingVoters(),
 	}, nil
 }

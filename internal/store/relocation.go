@@ -37,6 +37,7 @@ const (
 	addressesFile       = "addresses.json"
 	confirmationTimeout = 5 * time.Second
 	originalTimeout     = time.Second
+	topologyTimeout     = 2 * time.Second
 )
 
 // addressRecord is the content of addressesFile.
@@ -48,6 +49,8 @@ type addressRecord struct {
 	PreviousAddress string `json:"previous_address,omitempty"`
 	// RelocatedClusterID is the cluster id under which the next start may have any address.
 	RelocatedClusterID string `json:"relocated_cluster_id,omitempty"`
+	// RegisteredEpoch is that of the last process that joined the cluster on this directory, or 0 if it is unknown.
+	RegisteredEpoch wire.Epoch `json:"registered_epoch,omitempty"`
 }
 
 func writeJSON(fs vfs.FS, path string, value any) error {
@@ -92,13 +95,19 @@ func claimAddress(config *Config) error {
 			return err
 		}
 	}
-	err = writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
+	err = writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds, RegisteredEpoch: previous.RegisteredEpoch})
 	if err != nil && !isRelocated {
 		// Only a running node frees space on a full disk, and the next start repeats the check.
 		config.Logger.Warn("recording the node's address and seeds failed", "path", path, "error", err)
 		return nil
 	}
 	return err
+}
+
+// recordRegistration lets a start after SetAddress tell whether the node has run on another directory since.
+func (n *Node) recordRegistration(epoch wire.Epoch) error {
+	record := addressRecord{Address: n.config.Self.Address, Seeds: n.config.Seeds, RegisteredEpoch: epoch}
+	return writeJSON(n.fs, n.fs.PathJoin(n.config.Directory, addressesFile), record)
 }
 
 // checkMember returns an error if the directory has joined a cluster, and may be a copy.
@@ -126,6 +135,12 @@ func checkMember(config *Config, previous addressRecord) error {
 			"To move that node, stop it first. To run a copy of a cluster, see `lamina relocate --help`", config.Directory, config.Self.Name, previous.PreviousAddress)
 	}
 	memberAddresses := slices.Sorted(maps.Values(addresses))
+	if previous.PreviousAddress != "" && previous.RegisteredEpoch != 0 &&
+		fetchRegisteredEpoch(config, groupID, slices.Concat(config.Seeds, memberAddresses)) > previous.RegisteredEpoch {
+		return fmt.Errorf("data directory %s is an outdated copy: node %q has run on another directory since. "+
+			"To run a copy of a cluster, see `lamina relocate --help`. To replace that node, repeat `lamina set-address` with --allow-outdated",
+			config.Directory, config.Self.Name)
+	}
 	hasKnownSeed := slices.ContainsFunc(config.Seeds, func(seed string) bool {
 		return slices.Contains(previous.Seeds, seed) || slices.Contains(memberAddresses, seed)
 	})
@@ -156,6 +171,26 @@ func isOriginalRunning(config *Config, address string) bool {
 	return err == nil && description.Node.Name == config.Self.Name
 }
 
+// fetchRegisteredEpoch returns the epoch of the last registration under this node's name,
+// or 0 if addresses lead to no leader of the group within topologyTimeout.
+func fetchRegisteredEpoch(config *Config, groupID uint64, addresses []string) wire.Epoch {
+	client := rpc.NewClient(config.Dial)
+	defer client.Close()
+	client.GetGroup().AdoptID(groupID)
+	cluster := locator.New(client, addresses)
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), topologyTimeout)
+	defer cancel()
+	position, err := cluster.FetchLeaderPosition(ctx)
+	if err != nil {
+		return 0
+	}
+	if node := position.Topology.FindNodeByName(config.Self.Name); node != nil {
+		return node.RegisteredEpoch
+	}
+	return 0
+}
+
 // waitForKnownCluster reports whether one of the seeds names sequencers within confirmationTimeout.
 // A seed with this node's name does not count: it is the original of a copy.
 func waitForKnownCluster(config *Config) bool {
@@ -179,7 +214,8 @@ func waitForKnownCluster(config *Config) bool {
 }
 
 // SetAddress lets the stopped node that owns directory start at address, and at no other.
-func SetAddress(fs vfs.FS, directory, address string) (err error) {
+// Unless allowsOutdated is set, the start fails if the node has run on another directory since it last used this one.
+func SetAddress(fs vfs.FS, directory, address string, allowsOutdated bool) (err error) {
 	if _, err := ReadIdentity(fs, directory); err != nil {
 		return err
 	}
@@ -196,6 +232,9 @@ func SetAddress(fs vfs.FS, directory, address string) (err error) {
 	record.Address, record.PreviousAddress = address, cmp.Or(record.PreviousAddress, record.Address)
 	if record.PreviousAddress == address {
 		record.PreviousAddress = ""
+	}
+	if allowsOutdated {
+		record.RegisteredEpoch = 0
 	}
 	return writeJSON(fs, path, record)
 }

@@ -43,9 +43,9 @@ type Feed struct {
 
 var _ kv.ChangeFeed = (*Feed)(nil)
 
-// New returns a Feed that prefers the nodes near location. It connects on first use.
-func New(dial rpc.Dialer, cluster *locator.Locator, location wire.Location) *Feed {
-	return &Feed{transport: rpc.NewClient(dial), locator: cluster, location: location, holdsInFlight: map[string]bool{}}
+// New returns a Feed that prefers the nodes near location. It connects on first use, through a sibling of client.
+func New(client *rpc.Client, cluster *locator.Locator, location wire.Location) *Feed {
+	return &Feed{transport: client.NewSiblingOnPrivateLoop(), locator: cluster, location: location, holdsInFlight: map[string]bool{}}
 }
 
 // Close fails the calls in progress.

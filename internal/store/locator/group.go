@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/beacon-ledger/lamina/internal/rpc"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
 // GetGroupID returns the id of the sequencer group that l follows, or 0 before first contact.
-func (l *Locator) GetGroupID() uint64 { return l.groupID.Load() }
+func (l *Locator) GetGroupID() uint64 { return l.client.GetGroup().GetID() }
 
 // FetchPosition returns the position of the sequencer at address, if it is of the group that l follows.
 func (l *Locator) FetchPosition(ctx context.Context, address string) (wire.OrderPosition, error) {
@@ -31,10 +32,8 @@ func (l *Locator) FetchLeaderPosition(ctx context.Context) (position wire.OrderP
 // CheckGroup returns an error unless the sequencer at address, which has answered with groupID, is of
 // the group that l follows. Two clusters can share certificates and addresses, but not this id.
 func (l *Locator) CheckGroup(address string, groupID uint64) error {
-	l.groupID.CompareAndSwap(0, groupID)
-	if l.groupID.Load() == groupID {
+	if l.client.GetGroup().AdoptID(groupID) {
 		return nil
 	}
-	return fmt.Errorf("the node at %s belongs to a cluster that was initialized separately, with group id %d instead of %d; "+
-		"to join that cluster, an API node needs a restart and a store node an empty data directory", address, groupID, l.groupID.Load())
+	return fmt.Errorf("node at %s: %w", address, &rpc.GroupError{PeerID: groupID, OwnID: l.GetGroupID()})
 }

@@ -2,6 +2,7 @@ package locator
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -94,6 +95,11 @@ func (l *Locator) fetchHint(ctx, roundContext context.Context, address string) b
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	description, err := wire.DescribeNode.Call(ctx, l.client, address, struct{}{})
+	if len(description.Sequencers) > 0 && description.Node.Address != address && !description.HasJoined {
+		// A copy of a machine advertises the address of its original, and names the original's voters.
+		err = fmt.Errorf("the node at %s advertises %s, and no leader has accepted it; to run a copy of a cluster, see `lamina relocate --help`", address, description.Node.Address)
+		description.Sequencers = nil
+	}
 	if err != nil && ctx.Err() == nil && roundContext.Err() == nil {
 		l.recordError(err)
 	}
