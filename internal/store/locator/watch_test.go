@@ -18,7 +18,7 @@ func startSequencer(t *testing.T, host *simnet.Host, address string, epoch wire.
 	server := rpc.NewServer(host.Listen(address))
 	t.Cleanup(server.Close)
 	wire.DescribeNode.Handle(server, func(context.Context, struct{}) (wire.NodeDescription, error) {
-		return wire.NodeDescription{Sequencers: []string{followerAddress}}, nil
+		return wire.NodeDescription{HasJoined: true, Sequencers: []string{followerAddress}}, nil
 	})
 	wire.WatchTopology.Handle(server, func(ctx context.Context, request wire.WatchRequest) (wire.WatchResponse, error) {
 		if request.Epoch >= epoch {

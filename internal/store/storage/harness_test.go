@@ -88,7 +88,7 @@ func (h *harness) startSequencer(id wire.NodeID) {
 	server := rpc.NewServer(h.network.NewHost(getHostName(id)).Listen(getAddress(id)))
 	h.t.Cleanup(server.Close)
 	wire.DescribeNode.Handle(server, func(context.Context, struct{}) (wire.NodeDescription, error) {
-		return wire.NodeDescription{Sequencers: []string{getAddress(id)}}, nil
+		return wire.NodeDescription{HasJoined: true, Sequencers: []string{getAddress(id)}}, nil
 	})
 	wire.GetOrderPosition.Handle(server, func(context.Context, struct{}) (wire.OrderPosition, error) { return h.getPosition(), nil })
 	wire.WatchTopology.Handle(server, func(ctx context.Context, request wire.WatchRequest) (wire.WatchResponse, error) {
