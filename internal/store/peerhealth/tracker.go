@@ -3,6 +3,7 @@
 package peerhealth
 
 import (
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ const (
 
 	// failureMemory is how long a failure lowers the result of RankPeer.
 	failureMemory = 30 * time.Second
+	// peerRetention is how long a peer with no call is kept, at least. Its address may have gone for good.
+	peerRetention = time.Hour
 
 	latencySampleWeight = 32
 	// firstRemoteHedgeDelay applies to a remote group until one of its peers has answered.
@@ -86,7 +89,7 @@ func (t *Tracker) getGroup(name string) *group {
 type peer struct {
 	group        *group // of the last timed call
 	pendingCount int
-	// lastProgress is the time of the last reply, or of the first call since.
+	// lastProgress is the time of the last reply, or of the first call since, or else of the peer's first use.
 	lastProgress time.Time
 	slowUntil    time.Time
 	failureTime  time.Time
@@ -132,7 +135,11 @@ func (t *Tracker) getPeerLocked(address string) *peer {
 	}
 	p := t.peers[address]
 	if p == nil {
-		p = &peer{group: &t.local}
+		now := time.Now()
+		maps.DeleteFunc(t.peers, func(_ string, other *peer) bool {
+			return other.pendingCount == 0 && min(now.Sub(other.lastProgress), now.Sub(other.failureTime)) > peerRetention
+		})
+		p = &peer{group: &t.local, lastProgress: now}
 		t.peers[address] = p
 	}
 	return p

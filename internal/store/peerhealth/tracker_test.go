@@ -87,3 +87,17 @@ func TestRemoteGroupHasItsOwnLatency(t *testing.T) {
 		}
 	})
 }
+
+func TestNewAddressRemovesOnlyUnusedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var peers Tracker
+		peers.StartTimer("former").Stop(nil)
+		peers.StartTimer("silent")
+		time.Sleep(2 * peerRetention)
+		peers.RecordFailure("failed")
+		peers.StartTimer("new")
+		if peers.peers["former"] != nil || !peers.IsSuspect("silent", time.Now()) || !peers.IsSuspect("failed", time.Now()) {
+			t.Errorf("the peers are %v; expected that only the former one is removed", peers.peers)
+		}
+	})
+}

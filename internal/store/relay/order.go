@@ -43,13 +43,10 @@ type retainedPart struct {
 	receiveTime     time.Time
 }
 
-// Serve handles wire.MethodSubscribeRelay on server, for the callers in the sequencer group that getGroupID returns.
-func (r *OrderRelay) Serve(server *rpc.Server, getGroupID func() uint64) {
+// Serve handles wire.MethodSubscribeRelay on server.
+func (r *OrderRelay) Serve(server *rpc.Server) {
 	server.Handle(wire.MethodSubscribeRelay, func(payload []byte, reply rpc.Reply) {
 		request, err := wire.DecodeSubscribeRequest(payload)
-		if err == nil {
-			err = wire.CheckCallerGroup(request.GroupID, getGroupID())
-		}
 		if err != nil {
 			reply.Fail(err)
 			return

@@ -14,8 +14,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-const testGroupID = 7
-
 // publishRecords publishes one part, with a record for each of versions but the first.
 func publishRecords(relay *OrderRelay, changes []wire.Change, versions ...kv.Version) {
 	var records []wire.OrderRecord
@@ -52,10 +50,6 @@ func TestOrderRelaySendsOnlyASectionOfTheOrder(t *testing.T) {
 		},
 		"subscriber ahead":      {request: wire.SubscribeRequest{After: 40}, after: publishOneMore},
 		"subscriber far behind": {request: wire.SubscribeRequest{After: 5}, expected: []string{"error"}},
-		"other group": {
-			request:  wire.SubscribeRequest{After: 10, GroupID: testGroupID + 1},
-			expected: []string{"error"},
-		},
 		"expired records": {
 			request: wire.SubscribeRequest{
 				After: 10,
@@ -94,7 +88,7 @@ func TestOrderRelaySendsOnlyASectionOfTheOrder(t *testing.T) {
 				)
 				defer server.Close()
 				defer client.Close()
-				relay.Serve(server, func() uint64 { return testGroupID })
+				relay.Serve(server)
 				publishRecords(relay, nil, 10, 20, 30)
 				if c.before != nil {
 					c.before(relay)

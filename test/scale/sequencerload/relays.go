@@ -52,7 +52,7 @@ func startStoreNodes(identity *pki.Identity, layout *relay.Layout) ([]*subscribe
 		}
 		if relays[node.Address] && *hasLeaves {
 			s.relay = new(relay.OrderRelay)
-			s.relay.Serve(server, func() uint64 { return 0 })
+			s.relay.Serve(server)
 		}
 		subscribers = append(subscribers, s)
 	}
