@@ -76,9 +76,10 @@ func checkEndpointURL(text string) error {
 	return nil
 }
 
-// newTransport returns a transport that uses no proxy.
+// newTransport returns a transport that uses no proxy. With HTTP/2, every retry would use the same dead connection.
 func (o *endpointOptions) newTransport() (transport *http.Transport, err error) {
-	transport = new(http.Transport)
+	transport = &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(true)
 	if o.caFile != "" {
 		transport.TLSClientConfig, err = loadClientTLS("--tls-ca", o.caFile)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -14,9 +15,15 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/bench/histogram"
 	"github.com/beacon-ledger/lamina/internal/follower"
+	"github.com/beacon-ledger/lamina/internal/table"
 )
 
 const maxFeedParallelism int = 256
+
+// nodeErrorCodes depend on one API node's credentials file or release.
+var nodeErrorCodes []string = []string{
+	"UnrecognizedClientException", "InvalidSignatureException", string(table.CodeAccessDenied), "UnknownOperationException",
+}
 
 type feedOptions struct {
 	endpoint       endpointOptions
@@ -69,9 +76,9 @@ func (o *feedOptions) runFeed(command *cobra.Command) error {
 	}
 	defer transport.CloseIdleConnections()
 	transport.MaxIdleConnsPerHost, transport.DisableCompression = o.config.Parallelism+1, true
-	var sender http.RoundTripper = transport
+	var sender http.RoundTripper = follower.ProgressTransport{Base: transport}
 	if o.acceptsGzip {
-		sender = gzhttp.Transport(transport)
+		sender = gzhttp.Transport(sender)
 	}
 	for _, url := range o.urls {
 		if err := checkEndpointURL(url); err != nil {
@@ -80,7 +87,7 @@ func (o *feedOptions) runFeed(command *cobra.Command) error {
 		call := func(ctx context.Context, operation string, request []byte, response *bytes.Buffer) error {
 			err := o.endpoint.sendCall(ctx, sender, url, operation, request, response)
 			if failure, isResponse := errors.AsType[*responseError](err); isResponse && isRefusal(err) {
-				return &follower.RefusalError{Cause: err, Code: failure.code}
+				return &follower.RefusalError{Cause: err, Code: failure.code, IsLocal: slices.Contains(nodeErrorCodes, failure.code)}
 			}
 			return err
 		}

@@ -205,6 +205,7 @@ func (o *sinkOptions) openWebhookSink(config follower.Config, client *follower.C
 		URL: parsed, Authorization: authorization, MaxRequestBytes: int(min(o.maxRequestSize, 1<<30)),
 		Transport:     newWebhookTransport(parsed.Host, tlsConfig),
 		CallOperation: client.CallOperation, TableName: o.cursorTableName, Name: o.name, Logger: config.Logger,
+		ReplacedCursor: config.ReplacedCursor,
 	}), nil
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -102,4 +104,36 @@ func TestFeedAvoidsAnEndpointWithAWrongClock(t *testing.T) {
 		arguments := []string{"feed", "--tables=orders", "--from=oldest", "--until=now", "--endpoint", wrongNode.URL}
 		requireContains(t, runCommand(t, 0, append(arguments, "--endpoint", endpoint, "--wait=1m")...), `"first"`)
 	}
+}
+
+func TestFeedAvoidsAnEndpointThatLacksItsAccessKey(t *testing.T) {
+	t.Parallel()
+	_, endpoint := startDev(t, t.TempDir())
+	createOrdersTable(t, endpoint)
+	callAPI(t, endpoint, "PutItem", "first", `{"TableName":"orders","Item":{"id":{"S":"first"}}}`)
+	staleNode := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(writer, `{"__type":"service#UnrecognizedClientException","message":"unknown key"}`)
+	}))
+	defer staleNode.Close()
+	arguments := []string{"feed", "--tables=orders", "--from=oldest", "--until=now", "--wait=1m", "--endpoint", staleNode.URL}
+	requireContains(t, runCommand(t, 0, append(arguments, "--endpoint", endpoint)...), `"first"`)
+	requireContains(t, runCommand(t, 1, arguments...), "unknown key")
+}
+
+func TestEndpointTransportDoesNotOfferHTTP2(t *testing.T) {
+	t.Parallel()
+	offers := make(chan []string, 1)
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		offers <- hello.SupportedProtos
+		return nil, errors.New("the test needs only the offer")
+	}}
+	server.StartTLS()
+	defer server.Close()
+	options := endpointOptions{url: server.URL}
+	if err := options.callOperation(t.Context(), "ListTables", struct{}{}, new(struct{})); err == nil {
+		t.Fatal("the call succeeded, expected a failed handshake")
+	}
+	laminatest.RequireEqual(t, "h2 is offered", slices.Contains(<-offers, "h2"), false)
 }

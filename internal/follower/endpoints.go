@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type RefusalError struct {
 	Cause error
 	// Code is the error code of an API node's response, or empty.
 	Code string
+	// IsLocal is set if another endpoint may accept the call. Such a refusal is final once every endpoint has given one.
+	IsLocal bool
 }
 
 // RefusalErrorf is fmt.Errorf for a *RefusalError.
@@ -53,7 +56,8 @@ const (
 	// After hedgeDelay without an answer, a call is also sent to another endpoint, unless other calls are as slow.
 	hedgeDelay time.Duration = time.Second
 	// A few calls are hedged from minHedgeDelay on, since the feed waits for its slowest page.
-	minHedgeDelay      time.Duration = 200 * time.Millisecond
+	minHedgeDelay time.Duration = 200 * time.Millisecond
+	// attemptTimeout bounds the time without a byte of the response.
 	attemptTimeout     time.Duration = 30 * time.Second
 	maxPendingAttempts int           = 3
 	hedgesPerPage      float64       = 0.05
@@ -145,21 +149,27 @@ func (c *Client) sendCall(ctx context.Context, operation string, input any) atte
 	results, nextAttempt := make(chan attemptResult, maxPendingAttempts), time.NewTimer(0)
 	defer nextAttempt.Stop()
 	var lastStartTime time.Time // It is zero after a failure.
+	var readTime atomic.Pointer[time.Time]
+	var refusingEndpoints []*endpointState
 	for pendingCount, delay, lastError := 0, minRetryDelay, errNoAnswer; ; {
 		select {
 		case <-nextAttempt.C:
-			if remaining := c.reserveHedge(lastStartTime); remaining > 0 {
+			if remaining := c.reserveHedge(lastStartTime, readTime.Load()); remaining > 0 {
 				nextAttempt.Reset(remaining)
 				continue
 			}
 			lastStartTime = time.Now()
-			c.attempts.Go(func() { results <- c.sendAttempt(ctx, operation, body) })
+			c.attempts.Go(func() { results <- c.sendAttempt(ctx, operation, body, &readTime) })
 			pendingCount++
 			if pendingCount < maxPendingAttempts {
 				nextAttempt.Reset(minHedgeDelay)
 			}
 		case result := <-results:
-			if result.err == nil || IsRefusal(result.err) {
+			refusal, isRefusal := errors.AsType[*RefusalError](result.err)
+			if isRefusal && !slices.Contains(refusingEndpoints, result.endpoint) {
+				refusingEndpoints = append(refusingEndpoints, result.endpoint)
+			}
+			if result.err == nil || (isRefusal && (!refusal.IsLocal || len(refusingEndpoints) == len(c.endpoints))) {
 				return result
 			}
 			if ctx.Err() == nil {
@@ -177,14 +187,18 @@ func (c *Client) sendCall(ctx context.Context, operation string, input any) atte
 type attemptResult struct {
 	body *bytes.Buffer
 	// page is nil unless the operation is getTransactions.
-	page *page
-	err  error
+	page     *page
+	endpoint *endpointState
+	err      error
 }
 
-func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte) (result attemptResult) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
+func (c *Client) sendAttempt(
+	ctx context.Context, operation string, body []byte, readTime *atomic.Pointer[time.Time],
+) (result attemptResult) {
+	ctx, stop := watchProgress(ctx, readTime)
+	defer stop()
 	endpoint := c.acquireEndpoint()
+	result.endpoint = endpoint
 	slowTimer := time.AfterFunc(hedgeDelay, func() { c.penalizeEndpoint(endpoint) })
 	response, sendTime := c.buffers.Get().(*bytes.Buffer), time.Now()
 	response.Reset()
@@ -202,7 +216,7 @@ func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte)
 	if result.err != nil {
 		c.buffers.Put(response)
 		result.err = fmt.Errorf("%s: %w", endpoint.Name, result.err)
-		if !errors.Is(ctx.Err(), context.Canceled) {
+		if !errors.Is(context.Cause(ctx), context.Canceled) {
 			c.penalizeEndpoint(endpoint)
 		}
 	}
@@ -224,11 +238,14 @@ func (c *Client) sendAttempt(ctx context.Context, operation string, body []byte)
 }
 
 // reserveHedge returns the time to wait before asking again, or at most 0 if the attempt from startTime may be hedged.
-// Unlimited hedges would add to an overload.
-func (c *Client) reserveHedge(startTime time.Time) time.Duration {
+// Unlimited hedges would add to an overload. readTime is nil, or when the call last received a part of a response.
+func (c *Client) reserveHedge(startTime time.Time, readTime *time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	remaining := time.Until(startTime.Add(max(3*c.recentLatency, hedgeDelay)))
+	if readTime != nil { // Over a slow link, a copy would only delay the response that is arriving.
+		remaining = max(remaining, min(time.Until(readTime.Add(hedgeDelay)), time.Until(startTime.Add(attemptTimeout))))
+	}
 	if remaining > 0 && c.hedgeCredit >= 1 && time.Since(startTime) > 3*c.meanLatency {
 		c.hedgeCredit--
 		return 0

@@ -22,8 +22,10 @@ const (
 	bodySuffix    string = `]}`
 	envelopeBytes int    = len(bodyPrefix) + len(bodySuffix)
 
-	requestTimeout time.Duration = 30 * time.Second
-	maxRetryAfter  time.Duration = time.Minute
+	// A request's timeout doubles from requestTimeout to maxRequestTimeout while a connected receiver exceeds it.
+	requestTimeout    time.Duration = 30 * time.Second
+	maxRequestTimeout time.Duration = 16 * time.Minute
+	maxRetryAfter     time.Duration = time.Minute
 	// A connection is reused if its response has at most maxResponseBytes.
 	maxResponseBytes int64 = 64 << 10
 )
@@ -46,12 +48,16 @@ func encodeBody(buffer []byte, transactions [][]byte) []byte {
 // postBody makes one attempt, and follows no redirect. retryDelay is the response's Retry-After.
 // No error has the URL's path or the response's body, either of which may hold a secret.
 func (s *Sink) postBody(ctx context.Context, key string, body []byte) (retryDelay time.Duration, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	// A transport may read body after RoundTrip has returned, and may use several connections.
 	var pendingWriteCount atomic.Int32
+	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:      func(httptrace.GotConnInfo) { pendingWriteCount.Add(1) },
+		GotConn: func(httptrace.GotConnInfo) {
+			pendingWriteCount.Add(1)
+			isConnected.Store(true)
+		},
 		WroteRequest: func(httptrace.WroteRequestInfo) { pendingWriteCount.Add(-1) },
 	})
 	defer func() {
@@ -68,7 +74,12 @@ func (s *Sink) postBody(ctx context.Context, key string, body []byte) (retryDela
 	if s.config.Authorization != "" {
 		request.Header.Set("Authorization", s.config.Authorization)
 	}
+	sendTime := time.Now()
 	response, err := s.config.Transport.RoundTrip(request)
+	if err == nil || (isConnected.Load() && errors.Is(ctx.Err(), context.DeadlineExceeded)) {
+		// The receiver may have applied a request that timed out, so it must get that again, not its parts.
+		s.timeout = min(max(2*time.Since(sendTime), requestTimeout), maxRequestTimeout)
+	}
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return 0, &follower.RefusalError{Cause: err}
 	} else if err != nil {

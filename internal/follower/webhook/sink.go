@@ -32,6 +32,9 @@ type Config struct {
 	Transport     http.RoundTripper
 	// MaxRequestBytes bounds the body of a request that has several transactions.
 	MaxRequestBytes int
+	// ReplacedCursor is as in follower.Config. If it is the saved cursor, MaxRequestBytes also divides the
+	// saved requests, whose transactions then arrive under new keys.
+	ReplacedCursor string
 
 	// CallOperation is follower.Client.CallOperation.
 	CallOperation   func(ctx context.Context, operation string, input, output any) error
@@ -54,10 +57,16 @@ type Sink struct {
 	savedCursor string
 	// bodyBuffer is the previous request's body, or nil if the transport may still read that.
 	bodyBuffer []byte
+	// timeout is that of the next request.
+	timeout time.Duration
+	// mayDivideSaved is set if Acquire has found config.ReplacedCursor.
+	mayDivideSaved bool
 }
 
 // NewSink returns a sink, which has made no call yet.
-func NewSink(config Config) *Sink { return &Sink{config: config, table: newCursorTable(config)} }
+func NewSink(config Config) *Sink {
+	return &Sink{config: config, table: newCursorTable(config), timeout: requestTimeout}
+}
 
 // ReadCursor also creates the table.
 func (s *Sink) ReadCursor(ctx context.Context) (string, error) { return s.table.readCursor(ctx) }
@@ -67,6 +76,7 @@ func (s *Sink) Acquire(ctx context.Context) (cursor string, err error) {
 	s.unsent, s.saveTime = nil, time.Time{}
 	s.progress, err = s.table.acquireItem(ctx)
 	s.savedCursor, s.hasUnsavedRequest = s.progress.Cursor, false
+	s.mayDivideSaved = s.progress.Cursor != "" && s.progress.Cursor == s.config.ReplacedCursor
 	return s.progress.Cursor, err
 }
 
@@ -132,6 +142,9 @@ func planRequests(transactions [][]byte, maxBytes int) (ends []string) {
 func (s *Sink) deliverRequest(ctx context.Context, count int) error {
 	body := encodeBody(s.bodyBuffer, s.unsent[:count])
 	s.bodyBuffer = body
+	if s.mayDivideSaved && count > 1 && len(body) > s.config.MaxRequestBytes {
+		return s.divideRequest(ctx, count)
+	}
 	key := getCursor(s.unsent[0]) + "." + getCursor(s.unsent[count-1])
 	for retries := follower.NewSinkRetries(s.config.Logger); ; {
 		retryDelay, err := s.postBody(ctx, key, body)
@@ -144,9 +157,7 @@ func (s *Sink) deliverRequest(ctx context.Context, count int) error {
 			s.config.MaxRequestBytes = min(s.config.MaxRequestBytes, len(body)/2)
 			s.config.Logger.Warn("the sink refused a request as too large", "bytes", len(body),
 				"new_limit", s.config.MaxRequestBytes)
-			ends := planRequests(s.unsent[:count-1], s.config.MaxRequestBytes)
-			s.progress.RequestEnds = append(ends, s.progress.RequestEnds...)
-			return s.saveProgress(ctx)
+			return s.divideRequest(ctx, count)
 		}
 		if err := retries.WaitAfter(ctx, err, retryDelay); err != nil {
 			return err
@@ -155,6 +166,13 @@ func (s *Sink) deliverRequest(ctx context.Context, count int) error {
 			return err
 		}
 	}
+}
+
+// divideRequest plans several requests in place of that of the first count unsent transactions.
+func (s *Sink) divideRequest(ctx context.Context, count int) error {
+	ends := planRequests(s.unsent[:count-1], s.config.MaxRequestBytes)
+	s.progress.RequestEnds = append(ends, s.progress.RequestEnds...)
+	return s.saveProgress(ctx)
 }
 
 func (s *Sink) saveProgress(ctx context.Context) error {

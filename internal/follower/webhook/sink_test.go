@@ -437,3 +437,58 @@ func TestBodyIsNotOverwrittenWhileTheTransportReadsIt(t *testing.T) {
 		f.requireEachCallOnceInOrder()
 	})
 }
+
+// slowTransport delays each response of receiver.
+type slowTransport struct {
+	receiver http.RoundTripper
+	delay    time.Duration
+}
+
+func (s slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	httptrace.ContextClientTrace(request.Context()).GotConn(httptrace.GotConnInfo{})
+	response, err := s.receiver.RoundTrip(request)
+	if err == nil && !wait.Sleep(request.Context(), s.delay) {
+		return nil, errors.Join(request.Context().Err(), response.Body.Close())
+	}
+	return response, err
+}
+
+func TestReceiverThatExceedsTheFirstTimeoutGetsEachTransactionOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			f.WriteCall(1, "small")
+		}
+		config := f.newSinkConfig(1)
+		config.Transport = slowTransport{f, requestTimeout + 10*time.Second}
+		laminatest.RequireNoError(t, f.startFeed("now", config).Wait())
+		f.requireEachCallOnceInOrder()
+		laminatest.RequireEqual(t, "repeated requests", f.repeatedCount, 1)
+	})
+}
+
+func TestReplacingTheCursorByItselfAppliesALowerLimitToSavedRequests(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const limitBytes = 2000
+		f.chooseStatus = func(bodyBytes int) int {
+			if bodyBytes > limitBytes {
+				return http.StatusGatewayTimeout
+			}
+			return http.StatusOK
+		}
+		for range 20 {
+			f.WriteCall(1, "small")
+		}
+		for _, maxRequestBytes := range []int{1 << 20, limitBytes} {
+			feed := f.startFeed("", f.newSinkConfig(maxRequestBytes))
+			time.Sleep(2 * time.Second)
+			laminatest.RequireNoError(t, feed.Stop())
+			laminatest.RequireEqual(t, "delivered calls", len(f.ids), 0)
+		}
+		config, sinkConfig := f.NewConfig("now"), f.newSinkConfig(limitBytes)
+		saved, err := NewSink(sinkConfig).ReadCursor(t.Context())
+		laminatest.RequireNoError(t, err)
+		config.From, config.ReplacedCursor, sinkConfig.ReplacedCursor = saved, saved, saved
+		laminatest.RequireNoError(t, followertest.StartInstance(t, config, NewSink(sinkConfig)).Wait())
+		f.requireEachCallOnceInOrder()
+	})
+}
