@@ -15,14 +15,14 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/bench/histogram"
 	"github.com/beacon-ledger/lamina/internal/follower"
-	"github.com/beacon-ledger/lamina/internal/table"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
 )
 
 const maxFeedParallelism int = 256
 
 // nodeErrorCodes depend on one API node's credentials file or release.
 var nodeErrorCodes []string = []string{
-	"UnrecognizedClientException", "InvalidSignatureException", string(table.CodeAccessDenied), "UnknownOperationException",
+	"UnrecognizedClientException", "InvalidSignatureException", string(apierror.CodeAccessDenied), "UnknownOperationException",
 }
 
 type feedOptions struct {
