@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "One more node failure can stop the cluster."
+      - alert: LaminaWritesInOneDomain
+        expr: max(lamina_cluster_single_domain_ranges) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges lose acknowledged writes if one zone or region is lost; lamina status names it."
       - alert: LaminaUnhealthy
         expr: max(lamina_cluster_problems) > 0
         for: 15m

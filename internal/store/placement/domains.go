@@ -213,7 +213,7 @@ func (c *cluster) describeRegionLoss(region string) string {
 	if !c.Topology.SpansRegions {
 		return "the cluster does not span three regions"
 	}
-	if count := countMatches(c.ranges, func(r *rangeState) bool { return c.hasOnlyCopyIn(r, region) }); count > 0 {
+	if count := c.countOnlyCopies()[region]; count > 0 {
 		return fmt.Sprintf("it has the only copy of recent writes to %d ranges", count)
 	}
 	outside := selectMatches(c.nodes, func(node *nodeState) bool { return node.Region != region })
@@ -243,10 +243,18 @@ func (c *cluster) describeRegionLoss(region string) string {
 	return ""
 }
 
-// hasOnlyCopyIn reports whether r has a replica in region, and each other one is lost or has been down since before the trim version.
-func (c *cluster) hasOnlyCopyIn(r *rangeState, region string) bool {
-	return c.countInDomain(r.Replicas, region) > 0 && !slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool {
-		node := c.findNode(id)
-		return node.Region != region && !c.isLost(node) && (!node.IsDown || node.DownVersion >= c.TrimVersion)
-	})
+// countOnlyCopies returns, for each failure domain, the count of ranges that no replica outside it could restore.
+// The result is empty if the cluster has storage nodes in only one domain, which DescribeLayoutRisk reports.
+func (c *cluster) countOnlyCopies() map[string]int {
+	rangeCounts := map[string]int{}
+	if c.Topology.ReplicationFactor == 1 || c.countStorageDomains() < 2 {
+		return rangeCounts
+	}
+	for _, r := range c.ranges {
+		intact := selectMatches(r.Replicas, func(id wire.NodeID) bool { return !c.lacksTrimmedWrites(r, c.findNode(id)) })
+		if len(intact) > 0 && c.isInOneDomain(intact) {
+			rangeCounts[c.getDomain(intact[0])]++
+		}
+	}
+	return rangeCounts
 }

@@ -55,6 +55,7 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 		if len(signals) == 0 {
 			continue
 		}
+		signals = c.removeStalledReplicas(signals)
 		slices.SortFunc(signals, compareSignals)
 		index := max(0, len(signals)-1-countIgnoredReplicas(len(signals)))
 		if math.IsInf(signals[index].pressure, 1) {
@@ -82,16 +83,31 @@ func (c *cluster) getStoragePressure() (result storagePressure) {
 // skipFullReplicas returns the index of the worst of the sorted signals with disk space, if those replicas suffice
 // to trim the log, and otherwise fullIndex. The full ones then cost no more than if they had failed.
 func (c *cluster) skipFullReplicas(signals []signal, fullIndex int) int {
-	var ids []wire.NodeID
-	for _, s := range signals {
-		if !math.IsInf(s.pressure, 1) {
-			ids = append(ids, s.node.ID)
-		}
-	}
-	if c.hasExtraReplicas() && len(ids) >= minDurableCopies && (c.Topology.HasWitness() || !c.isInOneDomain(ids)) {
-		return len(ids) - 1
+	if others := selectMatches(signals, func(s signal) bool { return !math.IsInf(s.pressure, 1) }); c.sufficeForTrimming(others) {
+		return len(others) - 1
 	}
 	return fullIndex
+}
+
+// removeStalledReplicas treats a replica that applies nothing, and has no backlog, as failed if the others suffice
+// to trim the log. It waits for a batch that it cannot reach, so throttling would not shorten its lag.
+func (c *cluster) removeStalledReplicas(signals []signal) []signal {
+	isStalled := func(s signal) bool {
+		return s.node.contactTime.Sub(s.node.applyTime) >= downTimeout && s.node.getStorage().BacklogPercent < usualBacklogPercent
+	}
+	if !slices.ContainsFunc(signals, isStalled) {
+		return signals
+	}
+	if others := slices.DeleteFunc(slices.Clone(signals), isStalled); c.sufficeForTrimming(others) {
+		return others
+	}
+	return signals
+}
+
+// sufficeForTrimming reports whether a layout with extra replicas keeps its log within the budget with only the replicas of signals.
+func (c *cluster) sufficeForTrimming(signals []signal) bool {
+	isInOtherRegion := func(s signal) bool { return s.node.Region != signals[0].node.Region }
+	return c.hasExtraReplicas() && len(signals) >= minDurableCopies && (c.Topology.HasWitness() || slices.ContainsFunc(signals, isInOtherRegion))
 }
 
 // countFollowingNodes omits the nodes of a witness, which may have the storage role.

@@ -44,6 +44,7 @@ func newStatusGauges(status *wire.ClusterStatus) []prometheus.Metric {
 		newGauge("moving_ranges", "Ranges that are being copied.", status.MovingRangeCount),
 		newGauge("under_replicated_ranges", "Ranges with too few current replicas.", status.UnderReplicatedRangeCount),
 		newGauge("unavailable_ranges", "Ranges with no current replica.", status.UnavailableRangeCount),
+		newGauge("single_domain_ranges", "Ranges whose recent writes exist in only one zone or region.", status.SingleDomainRangeCount),
 		newGauge("shed_percent", "Share of commits that admission control refuses.", int(status.Admission.ShedPercent)),
 		newGauge("range_shed_percent", "The same for lagging ranges only.", int(status.Admission.RangeShedPercent)),
 		newGauge("avoided_nodes", "Slow nodes that clients avoid.", status.Admission.SlowNodes.Count()),

@@ -387,3 +387,110 @@ func TestRegionsAreRefusedWhileADrainingNodeHasNone(t *testing.T) {
 		t.Errorf("the regions are not recorded; the nodes are %+v", m.Topology.Nodes)
 	}
 }
+
+// stallNodes makes ids report without applying further versions, as if they could not reach the log nodes.
+func (m *model) stallNodes(ids ...wire.NodeID) {
+	stallVersion := m.Version
+	m.editReportsOf(func(report *wire.Report) { report.Storage.AppliedVersion = stallVersion }, ids...)
+}
+
+func TestStalledRegionKeepsItsReplicasAndTheLogBesideAWitness(t *testing.T) {
+	m := newLayoutModel(t, "0=2 1=2 2=0")
+	m.drainNodes(7, 8) // No node is spare.
+	m.runFor(time.Minute)
+	stallVersion := m.Version
+	m.stallNodes(1, 4)
+	m.runFor(defaultMaxRebuildDelay + time.Minute)
+	m.expectCounts(2, 2, 0)
+	if m.TrimVersion > stallVersion {
+		t.Errorf("the log is trimmed to version %d, which only one region has flushed", m.TrimVersion)
+	}
+}
+
+// Node 1 is down for so long that the log is trimmed past it. Only node 4 can then restore its region from the log.
+func TestSurplusReplicaIsNotTheLastIntactOneOfItsRegion(t *testing.T) {
+	for _, ids := range [][]wire.NodeID{{1, 4}, {4, 1}} {
+		m := newLayoutModel(t, "0=2 1=2 2=0")
+		m.drainNodes(7)
+		m.runFor(time.Minute)
+		m.setSilent(true, ids[0])
+		m.runFor(defaultMinRebuildDelay - 10*time.Second)
+		m.setSilent(true, ids[1])
+		m.runFor(defaultMaxRebuildDelay + time.Minute)
+		m.expectCounts(1, 3, 0)
+		if slices.ContainsFunc(m.ranges, func(r *rangeState) bool { return !r.HasMember(ids[1]) }) {
+			t.Errorf("node %d has lost replicas; the ranges are %v", ids[1], m.Topology.Ranges)
+		}
+	}
+}
+
+func TestStalledReplicasThrottleCommitsOnlyIfTheOthersCannotTrim(t *testing.T) {
+	for _, test := range []struct {
+		layout      string
+		stalled     []wire.NodeID
+		isThrottled bool
+	}{
+		{"0=2 1=2 2=0", []wire.NodeID{1, 4, 7}, false},
+		{"0=2 1=2 2=0", []wire.NodeID{1, 4, 7, 2, 5, 8}, true},
+		{"0=2 1=2 2=2", []wire.NodeID{1, 4, 7, 2}, false},
+		{"0=2 1=2 2=2", []wire.NodeID{1, 4, 7, 2, 5, 8}, true},
+	} {
+		m := newLayoutModel(t, test.layout)
+		m.stallNodes(test.stalled...)
+		m.runFor(3 * downTimeout)
+		if admission := m.admission.Admission; (admission.ShedPercent+admission.RangeShedPercent > 0) != test.isThrottled {
+			t.Errorf("%+v: the admission is %+v", test, admission)
+		}
+	}
+}
+
+func TestOnlyCopyInOneDomainIsAProblemUntilAnotherHasCaughtUp(t *testing.T) {
+	for _, isStalled := range []bool{false, true} {
+		zones := newModel(t, 4)
+		zones.assignReplicas(1, 4, 2)
+		zones.setSilent(true, 3)
+		for domain, m := range map[string]*model{"region 0": newLayoutModel(t, "0=2 1=2 2=0"), "zone 0": zones} {
+			expectProblem := func(isExpected bool) {
+				t.Helper()
+				status := m.getStatus()
+				if strings.Contains(fmt.Sprint(status.Problems), "if "+domain+" is lost") != isExpected {
+					t.Errorf("%s, isStalled=%t: the problems are %q, isExpected=%t", domain, isStalled, status.Problems, isExpected)
+				}
+			}
+			m.setSilent(!isStalled, 2, 5, 8)
+			m.stallNodes(2, 5, 8)
+			m.runFor(time.Minute)
+			expectProblem(false)
+			stall := m.editReport
+			m.editReport = func(report *wire.Report) { stall(report); report.Log.RetainedBytes = 1 << 40 }
+			m.runFor(time.Second)
+			expectProblem(true)
+			m.editReportsOf(nil)
+			m.setSilent(false, 2, 5, 8)
+			m.runFor(time.Minute)
+			expectProblem(false)
+		}
+	}
+}
+
+// The nodes repeat their registrations only after several plans, and under another leader.
+func TestRenamedRegionKeepsItsNodes(t *testing.T) {
+	m, names := newLayoutModel(t, "0 1 2"), []string{"node-1", "node-4", "node-7"}
+	m.setSilent(true, 1, 4, 7)
+	m.runFor(2 * downTimeout)
+	for _, name := range names {
+		_ = m.registerInRegion(name, "3")
+	}
+	m.setRegions("3 1 2")
+	m.changeLeader()
+	m.runFor(2 * downTimeout)
+	for _, name := range names {
+		if err := m.registerInRegion(name, "3"); err != nil || m.Topology.FindNodeByName(name).IsDraining {
+			t.Errorf("%s: error %v; the nodes are %+v", name, err, m.Topology.Nodes)
+		}
+	}
+	m.setSilent(false, 1, 4, 7)
+	m.runFor(time.Minute)
+	m.expectCounts(0, 1, 1, 1)
+	m.expectSettled()
+}

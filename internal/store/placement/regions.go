@@ -190,14 +190,17 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 	waiting := selectMatches(c.listWaitingNodes(), func(node wire.Node) bool { return isListed(node.Region) })
 	// remaining holds the nodes that the cluster has once the drains have ended and the waiting nodes have joined.
 	remaining := slices.Clone(waiting)
-	var drains []wire.Change
+	var drains, relocations []wire.Change
 	for _, node := range c.Topology.Nodes {
-		switch {
+		switch index := slices.IndexFunc(waiting, func(other wire.Node) bool { return other.Name == node.Name }); {
 		case node.Region == "" && node.IsDraining: // its replicas and its vote would count as a region of their own
 			return nil, fmt.Errorf("draining node %s has no region; wait until it has left", node.Name)
 		case node.Region == "":
 			return nil, fmt.Errorf("node %s has no region; restart each store node with --region first", node.Name)
-		case node.IsDraining || slices.ContainsFunc(remaining, func(other wire.Node) bool { return other.Name == node.Name }):
+		case node.IsDraining:
+		case index >= 0: // planDeferredDrains must not find it in its former region before it registers again
+			node.Region, node.Zone = waiting[index].Region, waiting[index].Zone
+			relocations = append(relocations, wire.Change{PutNode: &node})
 		case isListed(node.Region):
 			remaining = append(remaining, node)
 		default:
@@ -231,7 +234,7 @@ func (c *cluster) buildRegionChanges(request wire.RegionsRequest) ([]wire.Change
 			return nil, fmt.Errorf("region %s has store nodes, but is not listed; to remove them for good, add --drain %[1]s", region)
 		}
 	}
-	changes := slices.Concat(drains, []wire.Change{{Regions: regions}})
+	changes := slices.Concat(drains, relocations, []wire.Change{{Regions: regions}})
 	if err := c.checkWritesAfter(changes, waiting); err != nil {
 		return nil, err
 	}

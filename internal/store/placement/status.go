@@ -101,6 +101,7 @@ const (
 	actionLostStorage   = "Erase no node. If this follows `lamina recover` and ranges stay unavailable, the node needs a lost batch or has a lost commit, as its log says. Then repeat the recovery with --accept-diverged-storage, which loses data, so read docs/operate/operations.md first. Otherwise follow the action for those ranges."
 	actionNewLeader     = "Look again in a few seconds. Restart no node meanwhile."
 	actionRebuild       = "Start the store nodes that are down, or wait for the rebuild. Restart no other node meanwhile."
+	actionOnlyCopy      = "Start or add storage nodes outside it, and keep them connected until they have caught up. Restart or erase no node in it meanwhile."
 	actionSpread        = "Wait while the ranges move. If they do not, add store nodes or disk space in the smaller zones."
 	actionVoters        = "Start the sequencer nodes that are down. Restart no other node meanwhile."
 	actionVoterSpread   = "Start any store nodes that are down, and a voter moves in seconds. Restart no other node."
@@ -166,6 +167,12 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 	c.addSlowMachines(status)
 	c.addReplicaMismatches(status)
 	addProblem(status.UnavailableRangeCount > 0, c.chooseUnavailableAction(), "ranges with no current replica: %d", status.UnavailableRangeCount)
+	onlyCopyCounts := c.countOnlyCopies()
+	for _, domain := range slices.Sorted(maps.Keys(onlyCopyCounts)) {
+		status.SingleDomainRangeCount += onlyCopyCounts[domain]
+		addProblem(true, actionOnlyCopy, "ranges that lose acknowledged writes if %s %s is lost: %d",
+			c.Topology.GetDomainKind(), domain, onlyCopyCounts[domain])
+	}
 	knownCount := status.UnderReplicatedRangeCount - status.UnknownRangeCount
 	addProblem(knownCount > status.UnavailableRangeCount, actionRebuild, "ranges with fewer than %d current replicas: %d", status.ReplicationFactor, knownCount)
 	addProblem(c.ActiveVoterCount < c.TargetVoterCount, actionVoters, "%d of %d sequencer voters are active", c.ActiveVoterCount, c.TargetVoterCount)

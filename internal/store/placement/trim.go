@@ -74,8 +74,7 @@ func (c *cluster) getReplicatedVersion(node *nodeState) kv.Version {
 }
 
 // getPairVersion returns the highest version that two replicas of r which satisfy isCounted have
-// flushed, or 0. The two are in different failure domains, unless all replicas are in one
-// or c.acceptsPairInOneDomain.
+// flushed, or 0. The two satisfy mayTrimAfter.
 func (c *cluster) getPairVersion(r *rangeState, isCounted func(wire.NodeID) bool) (version kv.Version) {
 	counted := make([]wire.NodeID, 0, 8)
 	for _, id := range r.Replicas {
@@ -83,13 +82,32 @@ func (c *cluster) getPairVersion(r *rangeState, isCounted func(wire.NodeID) bool
 			continue
 		}
 		for _, other := range counted {
-			if c.getDomain(id) != c.getDomain(other) || c.acceptsPairInOneDomain || c.isInOneDomain(r.Replicas) {
+			if c.mayTrimAfter(r, []wire.NodeID{id, other}) {
 				version = max(version, min(c.findNode(id).getDurableVersion(), c.findNode(other).getDurableVersion()))
 			}
 		}
 		counted = append(counted, id)
 	}
 	return version
+}
+
+// mayTrimAfter reports whether ids, which are some replicas of r, are in enough failure domains for their flushes to release the log.
+func (c *cluster) mayTrimAfter(r *rangeState, ids []wire.NodeID) bool {
+	return !c.isInOneDomain(ids) || c.acceptsPairInOneDomain || c.isInOneDomain(r.Replicas)
+}
+
+// lacksTrimmedWrites reports whether the disk of node and the commit log together are known to lack writes to r.
+func (c *cluster) lacksTrimmedWrites(r *rangeState, node *nodeState) bool {
+	switch storage := node.getStorage(); {
+	case c.isLost(node):
+		return true
+	case storage == nil:
+		return node.IsDown && node.DownVersion < c.TrimVersion
+	case node.IsDown:
+		return storage.DurableVersion < c.TrimVersion || r.isIncompleteOn(storage)
+	default:
+		return storage.AppliedVersion < c.TrimVersion || r.isIncompleteOn(storage)
+	}
 }
 
 // assertSafeTrim checks that a higher trim version is flushed by all replicas of each range, or by an independent pair.

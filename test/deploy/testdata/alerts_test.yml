@@ -21,6 +21,18 @@ tests:
           - exp_labels: {severity: critical, table: restarted}
             exp_annotations: {summary: "No consumer reads the stream of restarted; its records are trimmed after the retention."}
 
+  - name: the log is trimmed while a region is absent, which later catches up
+    interval: 1m
+    input_series:
+      - {series: 'lamina_cluster_single_domain_ranges{instance="a"}', values: "0x4 12x10 0x5"}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: LaminaWritesInOneDomain
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "12 ranges lose acknowledged writes if one zone or region is lost; lamina status names it."}
+      - {eval_time: 18m, alertname: LaminaWritesInOneDomain, exp_alerts: []}
+
   - name: the backup stalls
     interval: 1m
     input_series:
