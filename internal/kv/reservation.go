@@ -8,8 +8,8 @@ import (
 
 // Reservation ids form series, so that one writer can have several transactions in flight on the
 // same keys. The low bits of an id name its series, and the high bits count within it.
-// Reservations of one series never block each other. The end of one also ends the consecutive
-// ones before it. A store should decide one client's transactions of a series in the order of their Commit calls.
+// Reservations of one series never block each other. The end of one also ends all
+// before it. A store should decide one client's transactions of a series in the order of their Commit calls.
 
 const reservationStep uint64 = 1 << 40
 
@@ -29,6 +29,11 @@ func GetReservationSeries(id uint64) uint64 { return id % reservationStep }
 
 // IsSameReservationSeries reports whether two reservation ids belong to one series.
 func IsSameReservationSeries(id, otherID uint64) bool { return (id^otherID)%reservationStep == 0 }
+
+// IsReservationEndedBy reports whether id is endedID, or an earlier id of its series. Ids wrap around.
+func IsReservationEndedBy(id, endedID uint64) bool {
+	return IsSameReservationSeries(id, endedID) && int64(endedID-id) >= 0
+}
 
 // IsReservableRead reports whether an abort may reserve the read at readIndex of a transaction with adds.
 // The key of an Add for part of a value is not reserved, since that would abort all its other adds.

@@ -121,8 +121,5 @@ func (l *reservationList) reserveKeys(id uint64, keys [][]byte, storeTime time.D
 }
 
 func (l *reservationList) release(id uint64) {
-	if i := slices.IndexFunc(*l, func(holder *reservation) bool { return holder.id == id }); i >= 0 {
-		*l = slices.Delete(*l, i, i+1)
-		l.release(kv.GetPreviousReservationID(id))
-	}
+	*l = slices.DeleteFunc(*l, func(holder *reservation) bool { return kv.IsReservationEndedBy(holder.id, id) })
 }

@@ -14,7 +14,7 @@ import (
 // This file reserves the keys of a queue's calls before a group reads them, so that no outside write
 // aborts the group. That takes a round trip, so a queue does it only after a recent conflict.
 //
-// All requests of a queue use consecutive ids of one reservation series, so a group's commit ends the
+// All requests of a queue use ascending ids of one reservation series, so a group's commit ends the
 // reservations of all its members. Each new id is the youngest, and takes no key from another writer.
 // A starving or overdue member keeps the id from changing, which then becomes the oldest.
 //
@@ -61,12 +61,19 @@ func (w *Writer) newReservationID(queueID uint64) uint64 {
 
 func (m *member) isStarving() bool { return m.conflictCount >= starvingConflictCount }
 
+// isOverdue applies to a member that has just been blocked.
+func (m *member) isOverdue() bool {
+	return m.isStarving() || (m.isLosing() && time.Since(m.firstLossTime) >= maxBlockedDuration)
+}
+
 func (m *member) isLosing() bool {
 	return m.conflictCount >= starvingConflictCount || m.blockedCount >= losingBlockedCount
 }
 
+// hasStarvingRequest is false while a member is overdue. Two queues that started no group
+// then would keep their older reservations, and could block each other until those expire.
 func (d *dispatcher) hasStarvingRequest() bool {
-	return slices.ContainsFunc(d.requests, func(r *reservationRequest) bool { return r.members[0].isStarving() })
+	return d.overdue == nil && slices.ContainsFunc(d.requests, func(r *reservationRequest) bool { return r.members[0].isStarving() })
 }
 
 func (d *dispatcher) hasStarvingMember() bool {
@@ -200,7 +207,7 @@ func (d *dispatcher) collectReservations() {
 		}
 		d.addWaitingMembers(ready)
 		d.unreserved = mergeMembers(d.unreserved, blocked)
-		if d.overdue == nil && len(blocked) > 0 && time.Since(blocked[0].firstLossTime) >= maxBlockedDuration && blocked[0].isLosing() {
+		if d.overdue == nil && len(blocked) > 0 && blocked[0].isOverdue() {
 			d.overdue = blocked[0]
 		}
 	}

@@ -1,7 +1,7 @@
 package conflict
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -33,6 +33,15 @@ type reservation struct {
 	lastAttempt, keyExpiry kv.Version
 	attemptCount           int
 	keyHashes              []uint64
+	series                 *reservationSeries
+}
+
+// reservationSeries holds the reservations of one writer. It has at least one.
+type reservationSeries struct {
+	reservations []*reservation
+	// keyExpiry is a lease on all their keys, which each request in advance with a new id renews. So a
+	// slow writer keeps its keys for up to priorityRetention, and a stopped or blocked one does not.
+	keyExpiry kv.Version
 }
 
 // reservationSet methods accept a nil owner: a transaction with no reservation.
@@ -42,13 +51,11 @@ type reservationSet struct {
 	keyCount     int // the total length of all keyHashes
 	lastSequence uint64
 	nextExpiry   kv.Version
-	// seriesExpiries has a lease on the keys of each series that has reserved in advance. Each new id of the series
-	// renews it. So a slow writer keeps its keys for up to priorityRetention, and a stopped or blocked one does not.
-	seriesExpiries map[uint64]kv.Version
+	bySeries     map[uint64]*reservationSeries
 }
 
 func newReservationSet() reservationSet {
-	return reservationSet{byID: map[uint64]*reservation{}, byKey: map[uint64]*reservation{}, seriesExpiries: map[uint64]kv.Version{}}
+	return reservationSet{byID: map[uint64]*reservation{}, byKey: map[uint64]*reservation{}, bySeries: map[uint64]*reservationSeries{}}
 }
 
 func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation {
@@ -60,9 +67,14 @@ func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation
 		if len(s.byID) >= maxReservationCount {
 			return nil
 		}
+		series := s.bySeries[kv.GetReservationSeries(id)]
+		if series == nil {
+			series = new(reservationSeries)
+			s.bySeries[kv.GetReservationSeries(id)] = series
+		}
 		s.lastSequence++
-		owner = &reservation{id: id, sequence: s.lastSequence, lastAttempt: version}
-		s.byID[id] = owner
+		owner = &reservation{id: id, sequence: s.lastSequence, lastAttempt: version, series: series}
+		s.byID[id], series.reservations = owner, append(series.reservations, owner)
 	}
 	owner.keyExpiry = version + max(wire.VersionsIn(reservationDuration), 2*(version-owner.lastAttempt))
 	owner.lastAttempt = version
@@ -72,7 +84,7 @@ func (s *reservationSet) getOrCreate(id uint64, version kv.Version) *reservation
 
 func (s *reservationSet) isBlocked(owner *reservation, hash uint64, version kv.Version) bool {
 	holder := s.byKey[hash]
-	if holder == nil || (version >= holder.keyExpiry && version >= s.seriesExpiries[kv.GetReservationSeries(holder.id)]) {
+	if holder == nil || version >= max(holder.keyExpiry, holder.series.keyExpiry) {
 		return false
 	}
 	return owner == nil || (holder.sequence < owner.sequence && !kv.IsSameReservationSeries(holder.id, owner.id))
@@ -94,7 +106,7 @@ func (t *Table) reserveInAdvance(owner *reservation, transaction *Transaction, v
 		slowDuration := min(advanceDelayFactor*(version-transaction.readVersion), wire.VersionsIn(priorityRetention))
 		owner.keyExpiry = max(owner.keyExpiry, version+max(wire.VersionsIn(advanceReservationDuration), slowDuration))
 		if owner.attemptCount == 1 {
-			t.reservations.seriesExpiries[kv.GetReservationSeries(owner.id)] = owner.keyExpiry
+			owner.series.keyExpiry = owner.keyExpiry
 		}
 	}
 	var blockedIndexes []int
@@ -110,10 +122,24 @@ func (t *Table) reserveInAdvance(owner *reservation, transaction *Transaction, v
 	return Committed, nil
 }
 
-// release ends owner and its consecutive predecessors.
+// release ends owner and the earlier reservations of its series. A writer may have skipped ids between them.
 func (s *reservationSet) release(owner *reservation) {
-	for ; owner != nil; owner = s.byID[kv.GetPreviousReservationID(owner.id)] {
-		s.remove(owner)
+	if owner != nil {
+		s.removeFromSeries(owner.series, func(r *reservation) bool { return kv.IsReservationEndedBy(r.id, owner.id) })
+	}
+}
+
+func (s *reservationSet) removeFromSeries(series *reservationSeries, isEnded func(*reservation) bool) {
+	seriesID := kv.GetReservationSeries(series.reservations[0].id)
+	series.reservations = slices.DeleteFunc(series.reservations, func(r *reservation) bool {
+		if !isEnded(r) {
+			return false
+		}
+		s.remove(r)
+		return true
+	})
+	if len(series.reservations) == 0 {
+		delete(s.bySeries, seriesID)
 	}
 }
 
@@ -132,10 +158,7 @@ func (s *reservationSet) expire(version kv.Version) {
 		return
 	}
 	s.nextExpiry = version + wire.VersionsIn(reservationDuration)
-	maps.DeleteFunc(s.seriesExpiries, func(_ uint64, expiry kv.Version) bool { return version >= expiry })
-	for _, owner := range s.byID {
-		if version >= owner.lastAttempt+wire.VersionsIn(priorityRetention) {
-			s.remove(owner)
-		}
+	for _, series := range s.bySeries {
+		s.removeFromSeries(series, func(r *reservation) bool { return version >= r.lastAttempt+wire.VersionsIn(priorityRetention) })
 	}
 }

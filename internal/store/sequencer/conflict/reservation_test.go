@@ -49,3 +49,24 @@ func TestDurationOfAReservationInAdvance(t *testing.T) {
 		})
 	}
 }
+
+// A queue skips the id of a group that it does not commit.
+func TestCommitEndsEarlierReservationsAcrossASkippedID(t *testing.T) {
+	const firstNumber uint32 = 1<<24 - 2 // The ids wrap around.
+	table := NewTable(1, ampleBytes)
+	getID := func(index int) uint64 { return kv.GetReservationID(7, firstNumber+uint32(index)) }
+	getKey := func(index int) wire.Conflicts { return wire.Conflicts{}.Append(encodeKey(index), nil) }
+	for _, index := range []int{0, 3} {
+		decideTransaction(table, &wire.Transaction{ReadVersion: 1, ReservationID: getID(index), IsReservation: true, Reads: getKey(index)}, 2)
+	}
+	decideTransaction(table, &wire.Transaction{ReadVersion: 1, ReservationID: getID(2)}, 2)
+	for index, expected := range map[int]Verdict{0: Committed, 3: Conflicted} {
+		if actual, _ := decideTransaction(table, &wire.Transaction{ReadVersion: 1, Writes: getKey(index)}, 2); actual != expected {
+			t.Errorf("a write of the key of reservation %d has verdict %d, expected %d", index, actual, expected)
+		}
+	}
+	table.Expire(2 + wire.VersionsIn(priorityRetention))
+	if set := &table.reservations; len(set.byID)+len(set.bySeries)+len(set.byKey) > 0 {
+		t.Errorf("the reservations are %+v after priorityRetention, expected none", set)
+	}
+}
