@@ -92,7 +92,7 @@ func checkClock(ctx context.Context, backend kv.Store) (health.Findings, error) 
 
 // listClockProblems compares the cluster time with the voters' clocks, and those with now, which is this machine's.
 func listClockProblems(status wire.ClockStatus, now time.Time) []health.Problem {
-	const effect = ", so the times of stream records, Time to Live and restores are off by that much"
+	const effect = ", so the times of stream records are off by that much, and no restore can name the present seconds"
 	// Beyond that limit, the cluster refuses the writes of a client with this machine's clock.
 	problem := health.Problem{IsWarning: status.WallTime.Sub(now).Abs() <= token.MaxClockSkew}
 	switch skew := status.ClockTime.Sub(now); {

@@ -54,6 +54,7 @@ func newRecoverCommand() *cobra.Command {
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "only show where this node's log ends")
 	flags.BoolVar(&acceptsDataLoss, "accept-data-loss", false, "recover, and lose the commits after this node's last version")
 	flags.BoolVar(&options.AcceptsDivergedStorage, "accept-diverged-storage", false, "last resort: keep replicas that applied lost commits, which may leave transactions partly visible")
+	flags.DurationVar(&options.MaxDowntime, "max-downtime", 0, "upper bound of the time since this node's last version; needed only if the clocks were ahead then")
 	requireFlags(command, "data-dir")
 	return command
 }

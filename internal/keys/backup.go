@@ -48,7 +48,8 @@ func IsBackedUp(key []byte) bool {
 	case classBackupProgress, classHeartbeat, classLoad, classRunBlock:
 		return false
 	case classMaintenance:
-		return bytes.HasPrefix(key, DeferredClearPrefix()) || (bytes.HasPrefix(key, JobPrefix()) && !bytes.HasPrefix(key, IndexJobPrefix(0)))
+		return bytes.Equal(key, TokenRetention()) || bytes.HasPrefix(key, DeferredClearPrefix()) ||
+			(bytes.HasPrefix(key, JobPrefix()) && !bytes.HasPrefix(key, IndexJobPrefix(0)))
 	default:
 		return true
 	}

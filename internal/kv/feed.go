@@ -18,6 +18,8 @@ type OrderRecordHeader struct {
 	// WallTime follows the start of each commit of the record, and precedes its
 	// acknowledgement. It increases from record to record, except at a ClockReset.
 	WallTime time.Time
+	// ClockOffset is WallTimeLead.OverClock.
+	ClockOffset time.Duration
 	// CommitCount counts the committed transactions that have mutations.
 	CommitCount int
 }

@@ -41,6 +41,8 @@ type ReadVersion struct {
 	// WallTimeLag is 0 unless the Store cannot rule out that its clock is fast. WallTime is then
 	// only a lower bound, which clients may disagree on, and WallTime plus WallTimeLag is the clock.
 	WallTimeLag time.Duration
+	// Lead says how far WallTime may be ahead of real time. Nothing irreversible may rest on WallTime alone.
+	Lead WallTimeLead
 	// StoreTime is a persistent elapsed time. It never decreases as Version
 	// increases, and may stall. Between any two versions it gains at most one
 	// second on real time.

@@ -66,7 +66,7 @@ func chooseState(chains []archive.FoundChain, selection Selection) (choice, erro
 		return selection.Time != 0 && selection.ChainID == "" && len(archive.ExcludeAmbiguousTimes(selected, archive.GetChains(chains))) == 0
 	})
 	if len(candidates) == 0 {
-		return choice{}, fmt.Errorf("the store's clock skipped or repeated %v, so the backup has no single state of that time", selection.Time)
+		return choice{}, fmt.Errorf("the store's clock skipped or repeated %v, or differed from the cluster time, so the backup has no single state of that time", selection.Time)
 	}
 	newest := candidates[len(candidates)-1]
 	// One owner has several sources after it has lost commits. Their histories differ.

@@ -24,6 +24,7 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -208,12 +209,26 @@ func (p *Plan) restorePart(ctx context.Context, store kv.Store, lease *jobs.Leas
 	writer := bulk.NewWriter(ctx, store, checkPartsUnfinished)
 	defer writer.Close()
 	writer.UsesLargeFiles = true
-	state, sourceTime, tokenKeys := lease.State, time.Duration(p.view.GetVersion())*time.Microsecond, keys.TokenRange()
+	state, tokenKeys, retentionKey := lease.State, keys.TokenRange(), keys.TokenRetention()
+	source := kv.ReadVersion{StoreTime: time.Duration(p.view.GetVersion()) * time.Microsecond, WallTime: p.Point.Time.Time()}
+	var retention token.Retention
+	if progress.TokenTime != 0 {
+		err := p.view.Scan(ctx, kv.Range{Begin: retentionKey, End: kv.KeyAfter(retentionKey)}, func(_, value []byte) (err error) {
+			retention, err = token.DecodeRetention(value)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
 	err = p.view.Scan(ctx, state.Remaining, func(key, value []byte) error {
+		if bytes.Equal(key, retentionKey) { // It names the source's buckets.
+			return nil
+		}
 		targetKey, addRow := key, writer.AddRow
 		if tokenKeys.Contains(key) {
 			addRow = writer.AddUnsortedRow // Several buckets become one.
-			targetKey = token.MoveKey(key, sourceTime, progress.TokenTime)
+			targetKey = retention.MoveKey(key, source, progress.TokenTime)
 			if targetKey == nil {
 				return nil
 			}

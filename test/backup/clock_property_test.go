@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/restore"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
@@ -19,6 +20,10 @@ type clockRun struct {
 	// The cluster time of the commit of item i is after startTimes[i], and at most endTimes[i].
 	startTimes, endTimes []time.Time
 	lastTime             time.Time
+	// disputed has the seconds between the store's clock and a cluster time that was ahead of it.
+	disputed []archive.Window
+	// repeated has the seconds that the clock was about to reach meanwhile.
+	repeated []archive.Second
 }
 
 func (r *clockRun) readTime() time.Time {
@@ -29,6 +34,12 @@ func (r *clockRun) readTime() time.Time {
 		r.t.Fatalf("the cluster time has decreased from %v to %v", r.lastTime, at.WallTime)
 	}
 	r.lastTime = at.WallTime
+	if offset := at.Lead.OverClock; offset > kv.MaxClockOffset {
+		clockSecond := archive.GetSecond(at.WallTime.Add(-offset))
+		// The offset may have begun just after the previous call, and last until just before the next.
+		r.disputed = append(r.disputed, archive.Window{EarliestTime: clockSecond - 1, LatestTime: archive.GetSecond(at.WallTime) + archive.MaxRoundSeconds + 1})
+		r.repeated = append(r.repeated, clockSecond+1)
+	}
 	return at.WallTime
 }
 
@@ -44,27 +55,34 @@ func (r *clockRun) writeItems(duration time.Duration) {
 	}
 }
 
-// checkSeconds requires that the cluster and the location report the same windows, one
-// for each of chainCount chains, and that the seconds around each write have their exact state.
+// checkSeconds requires one saved window for each of chainCount chains. Of the seconds around each write, the cluster
+// and the location must both refuse the repeated ones, may refuse the disputed ones, and restore the exact state of the others.
 func (r *clockRun) checkSeconds(chainCount int) {
 	r.t.Helper()
-	time.Sleep(15 * time.Second)
+	for range 15 {
+		time.Sleep(time.Second)
+		r.readTime()
+	}
 	r.killAPINode()
-	reported, listed := r.getStatus().ListWindows(), r.listWindows()
-	if len(reported) != chainCount || len(listed) != chainCount {
-		r.t.Fatalf("the status has the windows %v and the list %v, expected %d without exclusions", reported, listed, chainCount)
+	saved, reported, listed := r.getStatus().ListSavedWindows(), r.getStatus().ListWindows(), r.listWindows()
+	if len(saved) != chainCount {
+		r.t.Fatalf("the status has the saved windows %v, expected %d", saved, chainCount)
 	}
 	var seconds []archive.Second
 	for _, writeTime := range r.startTimes {
 		seconds = append(seconds, archive.GetSecond(writeTime), archive.GetSecond(writeTime)+1)
 	}
 	slices.Sort(seconds)
-	checkedCount := 0
 	for _, second := range slices.Compact(seconds) {
 		plan, err := r.tryPlan(restore.Selection{Time: second})
-		if hasTime(reported, second) != (err == nil) {
-			r.t.Fatalf("the plan for %v has the error %v, but the status has %v", second, err, reported)
-		} else if err != nil {
+		switch {
+		case hasTime(reported, second) != (err == nil) || hasTime(listed, second) != (err == nil):
+			r.t.Fatalf("the plan for %v has the error %v, but the status has %v and the list %v", second, err, reported, listed)
+		case err == nil && slices.Contains(r.repeated, second):
+			r.t.Fatalf("%v is restorable, although the clock and the cluster time passed it at different moments", second)
+		case err != nil && hasTime(saved, second) && !hasTime(r.disputed, second):
+			r.t.Fatalf("the plan for %v has the error %v, expected none outside %v", second, err, r.disputed)
+		case err != nil:
 			continue
 		}
 		minCount, _ := slices.BinarySearchFunc(r.endTimes, second.Time(), time.Time.Compare)
@@ -72,10 +90,9 @@ func (r *clockRun) checkSeconds(chainCount int) {
 		if actual := r.countPlannedItems(plan); actual < minCount || actual > maxCount {
 			r.t.Fatalf("the backup of %v has %d items, expected %d to %d", second, actual, minCount, maxCount)
 		}
-		checkedCount++
 	}
-	if checkedCount == 0 {
-		r.t.Fatalf("the windows %v have no second of a write", reported)
+	if actual := r.countPlannedItems(r.planRestore(restore.Selection{Source: saved[chainCount-1].Chain.Source})); actual != len(r.startTimes) {
+		r.t.Fatalf("the latest state has %d items, expected %d", actual, len(r.startTimes))
 	}
 }
 
@@ -101,7 +118,7 @@ func runClockTest(t *testing.T, name string, chainCount int, injectFaults func(*
 	})
 }
 
-func TestRandomClockStepsAndDowntimesCostNoSecond(t *testing.T) {
+func TestRandomClockStepsAndDowntimesCostOnlyDisputedSeconds(t *testing.T) {
 	for seed := range uint64(4) {
 		runClockTest(t, fmt.Sprint(seed), 1, func(r *clockRun) {
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -82,7 +82,7 @@ func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
 		usesBackup  bool
 	}{
 		{30 * time.Second, 0, true},
-		{30 * time.Second, 90 * time.Second, false}, {30 * time.Second, 90 * time.Second, true},
+		{10 * time.Minute, 90 * time.Second, false}, {30 * time.Second, 90 * time.Second, true},
 		{2 * time.Minute, 3 * time.Minute, true},
 	} {
 		t.Run(fmt.Sprint(testCase.step, testCase.delay, testCase.usesBackup), func(t *testing.T) {
@@ -95,7 +95,7 @@ func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
 				if testCase.usesBackup {
 					s.stepClockBack(testCase.step)
 				} else {
-					s.setClockOffset(-testCase.step) // A reset would exclude second.
+					s.setClockOffset(-testCase.step) // A reset would exclude second, and so would a clock that reached it again.
 				}
 				s.putItems("entries", 1, "a") // The API node gets a later read version.
 				s.call("TransactWriteItems", ledgerPayment, "undone")

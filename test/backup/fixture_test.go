@@ -93,6 +93,7 @@ type system struct {
 	idempotencyKey string
 	// clientClockOffset is added to the date of every call.
 	clientClockOffset time.Duration
+	streamRetention   time.Duration
 
 	service     *table.Service
 	handler     *protocol.Handler
@@ -123,7 +124,7 @@ func (s *system) startAPINode() {
 		store = s.wrapStore(store)
 	}
 	s.service = table.NewService(table.Config{
-		ShardMaxAge: s.shardMaxAge,
+		ShardMaxAge: s.shardMaxAge, StreamRetention: s.streamRetention,
 
 		Store: store, Logger: s.Logger, ChunkSize: 1024, DecodeWrite: protocol.NewWriteDecoder(), Backup: options, Buckets: blob.Buckets{"exports": s.exports},
 		PeerAddress: s.peerAddress, Forward: func(context.Context, string, []byte) ([]byte, error) { return nil, errors.ErrUnsupported },

@@ -70,10 +70,11 @@ func TestIteratorMissesNoWriteThatAnEarlierReleaseCommittedAcrossAJump(t *testin
 func TestLocationRefusesASecondAfterAResetThatItHasNotReceived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)
-		s.runFastClock(time.Minute)
+		s.setClockOffset(time.Minute)
 		s.putItems("accounts", 3, "a")
 		time.Sleep(3 * time.Second)
 		s.location.isDown.Store(true)
+		s.setClockOffset(0)
 		s.resetClock()
 		second := sleepToNextSecond()
 		s.killAPINode()

@@ -97,7 +97,7 @@ type backupCheck struct {
 // isChangedByRestore is true for the tokens, which move, and for the rows that close the streams' shards at or after firstVersion.
 func isChangedByRestore(key []byte, firstVersion kv.Version) bool {
 	isStamped := key[0] == keys.StreamPrefix(0)[0] || bytes.HasPrefix(key, keys.ShardEvent(0, 0, [keys.StreamPositionSize]byte{})[:2])
-	return keys.TokenRange().Contains(key) || bytes.HasPrefix(key, keys.StreamDescriptorPrefix("")) ||
+	return keys.TokenRange().Contains(key) || bytes.Equal(key, keys.TokenRetention()) || bytes.HasPrefix(key, keys.StreamDescriptorPrefix("")) ||
 		(isStamped && kv.Version(binary.BigEndian.Uint64(key[len(key)-keys.StreamPositionSize:])) >= firstVersion)
 }
 

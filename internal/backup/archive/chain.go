@@ -45,8 +45,8 @@ type Chain struct {
 	StartTime Second `json:",omitempty"`
 	// Skips has the seconds that the store's clock has passed between two steps. Either the store was down, or the clock jumped.
 	Skips []Interval `json:",omitempty"`
-	// Repeats has the seconds that no chain of Source may restore: those after a reset
-	// of the cluster time, and those that the clock passed twice under release 0.3.0.
+	// Repeats has the seconds that no chain of Source may restore: those after a reset of the cluster time,
+	// those of ExcludeClockOffset, and those that the clock passed twice under release 0.3.0.
 	Repeats IntervalList `json:",omitempty"`
 	// CloseVersion is set only in the cluster's record of a closed chain. No backed-up key changed from Version to it.
 	CloseVersion kv.Version `json:",omitempty"`
@@ -247,7 +247,7 @@ func readChain(ctx context.Context, location blob.Location, chainID string, snap
 		}
 		chain.Version = max(chain.Version, snapshot.Begin, snapshot.Version)
 	}
-	// Only a chain that precedes a reset of the time, or has skips or repeats of release 0.3.0, has such a record.
+	// Only a chain that has repeats, or skips of release 0.3.0, has such a record.
 	record, err := ReadDocument[Chain](ctx, location, getClockRecordName(chainID))
 	if err != nil && !isTolerated(err) {
 		return chain, err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -12,6 +13,10 @@ import (
 const (
 	// maxSkipCount bounds Chain.Skips.
 	maxSkipCount = 32
+	// maxRepeatCount bounds what ExcludeClockOffset adds to Chain.Repeats.
+	maxRepeatCount = 256
+	// clockLookahead covers the seconds that the store's clock reaches after the last round of a cluster that is then lost.
+	clockLookahead = 5 * time.Minute
 	// maxSecond is above any time of the store, and exact as a JSON number.
 	maxSecond Second = 1 << 40
 )
@@ -24,6 +29,10 @@ func GetIntervalAfter(second Second) Interval { return Interval{second + 1, maxS
 
 func (i Interval) overlaps(other Interval) bool {
 	return max(i.EarliestTime, other.EarliestTime) <= min(i.LatestTime, other.LatestTime)
+}
+
+func (i Interval) isWithin(other Interval) bool {
+	return other.EarliestTime <= i.EarliestTime && i.LatestTime <= other.LatestTime
 }
 
 // IntervalList is sorted. Stored format: a JSON array of the ends of its intervals, each as the difference from the previous end.
@@ -99,6 +108,32 @@ func (c *Chain) ExcludeAfter(resetTime Second) bool {
 	}
 	c.Repeats = addInterval(c.Repeats, GetIntervalAfter(resetTime))
 	return true
+}
+
+// ExcludeClockOffset extends c.Repeats if the cluster time, wallTime, is ahead of the store's clock by more than
+// kv.MaxClockOffset. Either may be the real time, so the seconds of both name no single state. The offset
+// may have lasted for unsavedDuration. Above maxRepeatCount, the two nearest intervals become one.
+func (c *Chain) ExcludeClockOffset(wallTime time.Time, offset, unsavedDuration time.Duration) {
+	if offset <= kv.MaxClockOffset {
+		return
+	}
+	clockTime := wallTime.Add(-offset)
+	passed := Interval{GetSecond(clockTime.Add(-unsavedDuration)) + 1, GetSecond(clockTime.Add(min(offset, clockLookahead)))}
+	for _, skip := range c.Skips { // A skip that explains the offset was a jump, so every later second is wrong too.
+		if skip.overlaps(passed) && offset <= time.Duration(skip.LatestTime-skip.EarliestTime+MaxRoundSeconds)*time.Second {
+			passed = Interval{min(passed.EarliestTime, skip.EarliestTime), GetSecond(wallTime)}
+		}
+	}
+	// A reader of the location may find one more round than the checkpoint has.
+	for _, added := range [...]Interval{passed, {GetSecond(wallTime) + 1, GetSecond(wallTime) + MaxRoundSeconds}} {
+		if !slices.ContainsFunc(c.Repeats, added.isWithin) {
+			c.Repeats = addInterval(c.Repeats, added)
+		}
+	}
+	for len(c.Repeats) > maxRepeatCount {
+		gaps := subtractIntervals(Interval{c.Repeats[0].EarliestTime, c.Repeats[len(c.Repeats)-1].LatestTime}, c.Repeats)
+		c.Repeats = addInterval(c.Repeats, slices.MinFunc(gaps, compareLengths))
+	}
 }
 
 // GetExpiryTime returns the second with which c expires: its LatestTime, unless the cluster time was reset to an earlier one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
@@ -85,6 +86,22 @@ func TestChainOfAnEarlierReleaseYieldsItsSecondsOnlyIfItsClockMayHaveJumped(t *t
 		windows := ExcludeAmbiguousTimes([]Window{{second, second.FirstTime, second.LatestTime}}, []Chain{first, second})
 		if len(windows) != 1 || windows[0].EarliestTime != testCase.earliestRestorable {
 			t.Errorf("%s: the windows are %v, expected one from %v", name, windows, testCase.earliestRestorable)
+		}
+	}
+}
+
+func TestClockOffsetsAddBoundedRepeats(t *testing.T) {
+	var chain Chain
+	const episodeCount = 2 * maxRepeatCount
+	for episode := range Second(episodeCount) {
+		chain.ExcludeClockOffset((100 * episode).Time(), 3*time.Second, 0)
+	}
+	if len(chain.Repeats) != maxRepeatCount {
+		t.Errorf("the chain has %d repeats, expected %d", len(chain.Repeats), maxRepeatCount)
+	}
+	for episode := range Second(episodeCount) {
+		if parts := subtractIntervals(Interval{100*episode - 2, 100*episode + 1}, chain.Repeats); len(parts) != 0 {
+			t.Fatalf("the seconds %v are restorable", parts)
 		}
 	}
 }

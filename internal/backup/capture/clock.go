@@ -80,6 +80,23 @@ func (c *coordinator) writeClockRecords(ctx context.Context, resetTime archive.S
 	return nil
 }
 
+// clockRecordInterval bounds the versions of a clock record, since an offset extends the repeats in each round.
+const clockRecordInterval = time.Minute
+
+// updateClockRecord keeps the running chain's repeats for the case that its checkpoint is lost.
+func (c *coordinator) updateClockRecord(ctx context.Context, chain archive.Chain) error {
+	if len(chain.Repeats) == 0 || slices.Equal(chain.Repeats, c.recordedRepeats) || time.Since(c.clockRecordTime) < clockRecordInterval {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	if err := archive.WriteClockRecord(ctx, c.config.Location, chain); err != nil {
+		return err
+	}
+	c.recordedRepeats, c.clockRecordTime = chain.Repeats, time.Now()
+	return nil
+}
+
 // excludeAfterReset stores the exclusion of the seconds after resetTime in state.Chain and the closed chains.
 func excludeAfterReset(ctx context.Context, transaction *kv.Transaction, state *State, resetTime archive.Second) error {
 	if state.Chain != nil {

@@ -48,6 +48,9 @@ type coordinator struct {
 	horizonUpdateTime time.Time
 	// outvoteCheckTime is when updateOutvotedSpanCount last asked the store.
 	outvoteCheckTime time.Time
+	// recordedRepeats is what updateClockRecord last wrote, at clockRecordTime.
+	recordedRepeats archive.IntervalList
+	clockRecordTime time.Time
 	// checkedChainID is the last chain that checkLaterChains has accepted.
 	checkedChainID string
 	// hasStartedExpiry limits a lease to one expireWhileFull, so that another node gets its turn.
@@ -266,6 +269,9 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	if err := c.advanceCheckpoint(ctx, storedCheckpoint, *next.Chain); err != nil {
 		return err
 	}
+	if err := c.updateClockRecord(ctx, *next.Chain); err != nil {
+		return err
+	}
 	isOutvoted := c.updateOutvotedSpanCount(ctx, &next)
 	err = c.lease.Change(ctx, func(transaction *kv.Transaction, state *State) error {
 		if isOutvoted {
@@ -306,7 +312,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 func (c *coordinator) applyPolicy(ctx context.Context, transaction *kv.Transaction, state *State) (Policy, error) {
 	policy, err := c.updatePolicy(ctx, transaction)
 	previousHorizon := state.Horizon
-	state.updateHorizon(transaction.At.WallTime, policy)
+	state.updateHorizon(transaction.At, policy)
 	expireBoundaries(transaction, previousHorizon, state.Horizon)
 	state.Failure = ""
 	return policy, err

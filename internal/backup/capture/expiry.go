@@ -143,7 +143,7 @@ func (c *coordinator) expireWhileFull(ctx context.Context) error {
 			// The last state that was saved stays restorable.
 			policy.PinnedTime = min(state.Chain.LatestTime, cmp.Or(policy.PinnedTime, archive.OpenEnd))
 		}
-		state.updateHorizon(transaction.At.WallTime, policy)
+		state.updateHorizon(transaction.At, policy)
 		return err
 	})
 	if err == nil {

@@ -121,6 +121,11 @@ func (s *Status) findProblem() health.Problem {
 		}
 	case loss != nil:
 		return health.Problem{Message: fmt.Sprintf("the backup cannot restore the times since %v: %s", loss.EarliestTime, loss.Cause), Action: awaitRepair}
+	case s.ClockOffset > kv.MaxClockOffset:
+		return health.Problem{
+			Message: fmt.Sprintf("no restore can name the present seconds, because the cluster time is %v ahead of the store nodes' clocks", s.ClockOffset.Round(time.Second)),
+			Action:  "Correct those clocks if they are wrong, or else run `lamina clock reset`. The latest state remains restorable.",
+		}
 	case s.NewestDamage != "":
 		return health.Problem{Message: s.NewestDamage, Action: awaitRepair}
 	case s.GetLag() > staleLag:

@@ -63,8 +63,8 @@ func (s *State) getMissingSince(version kv.Version) kv.Version {
 }
 
 // updateHorizon lowers the horizon only after a reset of the time. The files are then still there; see hasExpired.
-func (s *State) updateHorizon(now time.Time, policy Policy) {
-	horizon := archive.GetSecond(now.Add(-policy.Retention))
+func (s *State) updateHorizon(at kv.ReadVersion, policy Policy) {
+	now, horizon := at.WallTime, archive.GetSecond(at.GetConfirmedTime().Add(-policy.Retention))
 	if policy.PinnedTime != 0 {
 		horizon = min(horizon, policy.PinnedTime)
 	}
@@ -97,6 +97,8 @@ type Status struct {
 	// Losses holds the unexpired times that those chains cannot restore, oldest first.
 	Losses []archive.Loss
 	Now    time.Time
+	// ClockOffset is how far Now is ahead of the store's clock.
+	ClockOffset time.Duration
 
 	version      kv.Version
 	closedChains []*archive.Chain
@@ -106,11 +108,14 @@ type Status struct {
 // fails if that time has expired meanwhile.
 func ReadStatus(ctx context.Context, transaction *kv.Transaction) (*Status, error) {
 	state, leaseEnd, err := jobs.Read[State](ctx, transaction, keys.BackupCoordinator())
-	status := &Status{Now: transaction.At.WallTime, version: transaction.At.Version}
+	status := &Status{Now: transaction.At.WallTime, ClockOffset: transaction.At.Lead.OverClock, version: transaction.At.Version}
 	if state == nil {
 		return status, err
 	}
 	status.State, status.IsCoordinated = *state, transaction.At.StoreTime < leaseEnd+abandonmentDelay
+	if state.Chain != nil { // The next rounds store this.
+		state.Chain.ExcludeClockOffset(status.Now, status.ClockOffset, convertVersions(status.version-state.Cursor))
+	}
 	chains, chainError := readClosedChains(ctx, transaction)
 	resetTime, resetError := state.findUnsavedReset(ctx, transaction.Store, transaction.At)
 	for _, chain := range append(chains, state.Chain) {

@@ -31,7 +31,7 @@ type timeline struct {
 func convertVersions(count kv.Version) time.Duration { return time.Duration(count) * time.Microsecond }
 
 // takeWholeSeconds waits until a second after the chain's latest time has ended. It returns
-// the records after the cursor that precede endTime, and adds the skipped seconds to state.Chain.
+// the records after the cursor that precede endTime, and adds the skipped and the ambiguous seconds to state.Chain.
 func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (records []kv.OrderRecordHeader, endTime archive.Second, err error) {
 	last := kv.OrderRecordHeader{Version: state.Cursor, WallTime: state.CursorTime}
 	for {
@@ -66,6 +66,9 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 	// A round without records may skip any time, as after a pause of the store.
 	endTime = min(endTime, max(state.Chain.LatestTime+archive.MaxRoundSeconds, archive.GetSecond(t.records[0].WallTime)))
 	count := slices.IndexFunc(t.records, func(record kv.OrderRecordHeader) bool { return archive.GetSecond(record.WallTime) >= endTime })
+	for _, record := range t.records[:count+1] {
+		state.Chain.ExcludeClockOffset(record.WallTime, record.ClockOffset, 0)
+	}
 	records, t.records = t.records[:count], slices.Clone(t.records[count:])
 	return records, endTime, nil
 }

@@ -27,6 +27,7 @@ type Model struct {
 	elapsedOffset  time.Duration
 	wallTimeOffset time.Duration
 	clockResets    []kv.ClockReset
+	clockHistory   kv.ClockHistory
 	incarnations   []kv.Incarnation
 	// history holds one snapshot per version, in version order. It is never empty.
 	history      []*snapshot
@@ -66,6 +67,7 @@ func (m *Model) ResetWallTime() {
 	at := &m.appendSnapshot().at
 	reset := kv.ClockReset{Version: at.Version, PreviousTimeMicros: at.WallTime.UnixMicro()}
 	at.WallTime = m.getClockTime(at.StoreTime)
+	at.Lead = m.clockHistory.GetLead(at.WallTime, at.StoreTime, at.WallTime)
 	reset.TimeMicros = at.WallTime.UnixMicro()
 	if reset.IsSignificant() {
 		m.clockResets = append(m.clockResets, reset)
@@ -228,7 +230,10 @@ func (m *Model) appendSnapshot() *snapshot {
 	next.at.Version++
 	next.at.StoreTime = m.getStoreTime()
 	elapsed := next.at.StoreTime - last.at.StoreTime
-	next.at.WallTime = kv.AdvanceWallTime(last.at.WallTime, elapsed, m.getClockTime(next.at.StoreTime))
+	clockTime := m.getClockTime(next.at.StoreTime)
+	next.at.WallTime = kv.AdvanceWallTime(last.at.WallTime, elapsed, clockTime)
+	m.clockHistory.AddReading(next.at.StoreTime, clockTime)
+	next.at.Lead = m.clockHistory.GetLead(next.at.WallTime, next.at.StoreTime, clockTime)
 	m.history = append(m.history, next)
 	for next.at.StoreTime-m.history[0].at.StoreTime > kv.TransactionLifetime {
 		m.history[0] = nil

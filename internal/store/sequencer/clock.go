@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -45,14 +46,14 @@ func (r *clockRound) addSample(name string, wallTime time.Time, expected clockSa
 	r.samplesByName[name] = clockSample{wallTime.Add(min(max(delay, 0), now.Sub(r.startTime))), now}
 }
 
-// getMedian takes, of two middle clocks, the one nearer to reference.
-func (r *clockRound) getMedian(reference time.Time) clockSample {
+// getMedian returns, of the samples that can be the median of all voterCount clocks, the one nearest to
+// reference. So a step needs a majority of all voters, not of those that answered. r must have such a majority.
+func (r *clockRound) getMedian(voterCount int, reference time.Time) clockSample {
 	samples := slices.SortedFunc(maps.Values(r.samplesByName), func(a, b clockSample) int { return a.getTime().Compare(b.getTime()) })
-	lower, upper := samples[(len(samples)-1)/2], samples[len(samples)/2]
-	if upper.getDistance(reference) < lower.getDistance(reference) {
-		return upper
-	}
-	return lower
+	majority := max(voterCount, len(samples))/2 + 1
+	return slices.MinFunc(samples[len(samples)-majority:majority], func(a, b clockSample) int {
+		return cmp.Compare(a.getDistance(reference), b.getDistance(reference))
+	})
 }
 
 // medianClock is one leader's estimate of the median of the voters' clocks, which clusterTime follows.
@@ -99,7 +100,7 @@ func (c *medianClock) evaluateRounds(voterCount int, lastRecordTime time.Time) {
 		if len(round.samplesByName) <= voterCount/2 {
 			continue
 		}
-		median := round.getMedian(reference)
+		median := round.getMedian(voterCount, reference)
 		isConfirmed := voterCount == 1 || median.getDistance(reference) <= maxClockStep ||
 			(c.unconfirmed.isSet() && median.getDistance(c.unconfirmed.getTime()) <= maxClockStep)
 		hasEnded := len(round.samplesByName) >= voterCount || time.Since(round.startTime) >= timeout

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -98,6 +99,39 @@ func TestConcurrentAndInterruptedResetsLowerTheTimeOnce(t *testing.T) {
 			if err != nil || status.IsAhead() || len(status.Resets) != round+1 {
 				t.Fatalf("round %d ended with %+v and the error %v, expected %d resets", round, status, err, round+1)
 			}
+		}
+	})
+}
+
+func TestForcedRecoveryAfterFastClocks(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 1, 0, func(t *testing.T, c *testCluster) {
+		node := c.nodes[0]
+		node.clockOffset.Store(int64(24 * time.Hour))
+		time.Sleep(5 * time.Second)
+		lastVersion := c.commitUpdate("key").response.State.Version
+		c.crashNodes(node)
+		node.clockOffset.Store(0)
+		time.Sleep(time.Minute)
+		recoverNode := func(options RecoveryOptions) (RecoverySummary, error) {
+			options.NodeName = node.Name
+			return ForceRecovery(node.disk, testDirectory, options)
+		}
+		slowTime := time.Now().Add(-time.Hour) // as if the clocks had always been ahead
+		if _, err := recoverNode(RecoveryOptions{Now: slowTime}); err == nil || !strings.Contains(err.Error(), "--max-downtime") {
+			t.Fatalf("the recovery with an earlier clock returned the error %v, expected one that names --max-downtime", err)
+		}
+		for _, step := range []struct {
+			options RecoveryOptions
+			minJump time.Duration
+		}{{RecoveryOptions{Now: time.Now()}, time.Minute}, {RecoveryOptions{Now: slowTime, MaxDowntime: time.Hour}, time.Hour}} {
+			_, err := recoverNode(step.options)
+			summary, dryRunError := recoverNode(RecoveryOptions{Now: slowTime, IsDryRun: true})
+			jump := time.Duration(summary.LastVersion-lastVersion) * time.Microsecond
+			if err != nil || dryRunError != nil || jump < step.minJump || jump > step.minJump+2*recoveryClockMargin {
+				t.Fatalf("%+v advanced the version by %v with the errors %v and %v, expected about %v", step.options, jump, err, dryRunError, step.minJump)
+			}
+			lastVersion = summary.LastVersion
 		}
 	})
 }

@@ -18,7 +18,7 @@ func (s *Sequencer) handleGetClock(context.Context, struct{}) (wire.ClockStatus,
 	}, nil
 }
 
-// handleResetClock returns once the cluster time is at most wire.MaxClockOffset ahead, so a repeated call changes nothing.
+// handleResetClock returns once the cluster time is at most kv.MaxClockOffset ahead, so a repeated call changes nothing.
 func (s *Sequencer) handleResetClock(ctx context.Context, _ struct{}) (wire.ClockStatus, error) {
 	status, err := s.handleGetClock(ctx, struct{}{})
 	if err != nil || !status.IsAhead() {

@@ -61,12 +61,19 @@ type clusterTime struct {
 	// Resets is oldest first, and copies of the state share it. In a snapshot
 	// of release 0.3.0 it also has forward steps, which listResets omits.
 	Resets []kv.ClockReset `json:"clock_jumps,omitempty"`
+	// ClockHistory is zero in a snapshot of an earlier release.
+	ClockHistory kv.ClockHistory `json:"clock_history,omitzero"`
 }
 
 func (c *clusterTime) getWallTime() time.Time { return time.UnixMicro(c.WallTimeMicros) }
 
 func (c *clusterTime) getClockTime() time.Time {
 	return time.UnixMicro(cmp.Or(c.ClockMicros, c.WallTimeMicros))
+}
+
+// getLead takes the version of the last order record.
+func (c *clusterTime) getLead(version kv.Version) kv.WallTimeLead {
+	return c.ClockHistory.GetLead(c.getWallTime(), time.Duration(version)*time.Microsecond, c.getClockTime())
 }
 
 func (c *clusterTime) listResets() []kv.ClockReset {
@@ -76,6 +83,7 @@ func (c *clusterTime) listResets() []kv.ClockReset {
 // applyReading advances c to the order record at version. previousVersion is 0 for a cluster's first record.
 func (c *clusterTime) applyReading(reading clockReading, previousVersion, version kv.Version) {
 	wallTime := time.UnixMicro(reading.timeMicros)
+	c.ClockHistory.AddReading(time.Duration(version)*time.Microsecond, wallTime)
 	switch {
 	case previousVersion == 0:
 	case reading.kind == readingMonotonic:

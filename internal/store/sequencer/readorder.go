@@ -39,6 +39,7 @@ func (s *Sequencer) readOrder(ctx context.Context, request wire.ReadOrderRequest
 		}
 		response.Records = append(response.Records, record.encoded...)
 		response.WallTimesMicros = append(response.WallTimesMicros, record.wallTimeMicros)
+		response.ClockOffsets = append(response.ClockOffsets, record.clockOffset)
 	}
 	return response, nil
 }

@@ -33,6 +33,7 @@ type orderRecordLog struct {
 type storedRecord struct {
 	previousVersion, version kv.Version
 	wallTimeMicros           int64
+	clockOffset              time.Duration
 	encoded                  []byte
 }
 
@@ -85,7 +86,9 @@ func (l *orderRecordLog) startPeriod(version kv.Version) {
 // addRecord adds the record of applied, which resulted in current.
 func (l *orderRecordLog) addRecord(applied command, current *state) {
 	record, open := applied.record, &l.periods[len(l.periods)-1]
-	l.records = append(l.records, storedRecord{record.PreviousVersion, record.Version, current.WallTimeMicros, applied.encodedRecord})
+	l.records = append(l.records, storedRecord{
+		record.PreviousVersion, record.Version, current.WallTimeMicros, current.getWallTime().Sub(current.getClockTime()), applied.encodedRecord,
+	})
 	byteCount := int64(len(applied.encodedRecord) + recordOverheadBytes + len(applied.batchOffsets)*batchOverheadBytes)
 	open.byteCount += byteCount
 	l.retainedBytes += byteCount

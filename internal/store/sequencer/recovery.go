@@ -45,6 +45,8 @@ type RecoveryOptions struct {
 	NodeName string
 	// Now is the current wall time.
 	Now time.Time
+	// MaxDowntime is 0, or an upper bound of the real time since the last order record, for when its clocks were ahead.
+	MaxDowntime time.Duration
 	// IsDryRun only returns the summary, to compare the surviving nodes.
 	IsDryRun bool
 	// AcceptsDivergedStorage lets storage nodes that have applied lost commits, or that need a
@@ -124,13 +126,19 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 		return summary, fmt.Errorf("%s holds no order record; choose another node", directory)
 	case ownIndex < 0:
 		return summary, fmt.Errorf("node %q is not a member in the state in %s; choose a node that was a voter", options.NodeName, directory)
-	case options.Now.Before(summary.LastWallTime):
-		return summary, fmt.Errorf("the clock, at %v, is behind the last order record, at %v; correct it first", options.Now, summary.LastWallTime)
 	case options.IsDryRun:
 		return summary, nil
 	}
+	downtime := options.Now.Sub(summary.LastWallTime)
+	if downtime < 0 { // The voters' clocks may have stepped forward just before.
+		downtime = options.Now.Sub(last.getWallTime()) + last.getLead(last.Version).OverConfirmed
+	}
+	if downtime < 0 && options.MaxDowntime <= 0 {
+		return summary, fmt.Errorf("the clock, at %v, is behind the last order record, at %v; correct it, "+
+			"or if it is right, pass --max-downtime with an upper bound of the time since that record", options.Now, summary.LastWallTime)
+	}
 	record := wire.OrderRecord{PreviousVersion: last.Version, MetadataVersion: last.MetadataVersion, TrimVersion: last.TrimVersion}
-	record.Version = last.Version + wire.VersionsIn(options.Now.Sub(summary.LastWallTime)+recoveryClockMargin)
+	record.Version = last.Version + wire.VersionsIn(max(downtime, options.MaxDowntime)+recoveryClockMargin)
 	addEntry(appendRecordEntry(nil, clockReading{options.Now.UnixMicro(), readingRecovery}, &record))
 	base.Configuration = membership.Configuration{Voters: membership.Set{members[ownIndex]}}
 	base.Configuration.Voters[0].RaftID = generateID()

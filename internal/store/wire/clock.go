@@ -15,9 +15,6 @@ const (
 	ResetClock rpc.JSONMethod[struct{}, ClockStatus] = 27
 )
 
-// MaxClockOffset is how far the cluster time may be ahead of the voters' clocks without a report.
-const MaxClockOffset = time.Second
-
 // ClockStatus describes the time of the order record at Version.
 type ClockStatus struct {
 	Version kv.Version `json:"version"`
@@ -31,5 +28,5 @@ type ClockStatus struct {
 // GetOffset returns how far the cluster time is ahead of the voters' clocks.
 func (s ClockStatus) GetOffset() time.Duration { return s.WallTime.Sub(s.ClockTime) }
 
-// IsAhead reports whether the offset exceeds MaxClockOffset.
-func (s ClockStatus) IsAhead() bool { return s.GetOffset() > MaxClockOffset }
+// IsAhead reports whether the offset exceeds kv.MaxClockOffset.
+func (s ClockStatus) IsAhead() bool { return s.GetOffset() > kv.MaxClockOffset }

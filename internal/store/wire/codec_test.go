@@ -88,7 +88,7 @@ func decodeFirstMutation(input []byte) (entry mutationEntry, err error) {
 func listCodecCases() map[string]codecCase {
 	id, routing := BatchID{math.MaxUint64, 2}, Routing{3, Bitmap{4}}
 	low, high := []byte("a\x00"), []byte("b\xff")
-	state := LeaderState{Version: 1 << 50, MetadataVersion: 5, WallTime: time.UnixMicro(-6),
+	state := LeaderState{Version: 1 << 50, MetadataVersion: 5, WallTime: time.UnixMicro(-6), Lead: kv.WallTimeLead{OverClock: 7, OverConfirmed: 8},
 		Admission: Admission{100, true, NodeSet("").With(9), 2, 40, NodeSet("").With(30)}}
 	stamped := mutationEntry{300, kv.Mutation{Kind: kv.KindSetVersionstampedKey, StampOffset: 200, Key: make([]byte, 210), Value: high}}
 	slices := []Slice{{ID: id, Recipient: 9, Epoch: 7, Mutations: encodeMutation(&stamped)}, {Mutations: Mutations{}}}

@@ -30,6 +30,8 @@ type ReadOrderResponse struct {
 	Records []byte `json:"records,omitempty"`
 	// WallTimesMicros has the cluster time of each record.
 	WallTimesMicros []int64 `json:"wall_times,omitempty"`
+	// ClockOffsets has the kv.OrderRecordHeader.ClockOffset of each record.
+	ClockOffsets []time.Duration `json:"clock_offsets,omitempty"`
 }
 
 // MaxHoldAge bounds how far behind the trim version HoldLog keeps the log. Sequencers

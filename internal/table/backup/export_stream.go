@@ -79,5 +79,7 @@ func AlignIteratorStart(
 		start.Timestamp = second.Time().Add(-kv.MaxCommitDelay) // No earlier write can commit in that second.
 		return start, err
 	}
-	return stream.IteratorStart{Type: stream.AfterCommits, Position: stream.GetLastPosition(version)}, nil
+	// The search by time remains, for the earlier commits of an API node with a fast clock.
+	start.IncludedVersion, start.IsExportBoundary = version+1, true
+	return start, nil
 }

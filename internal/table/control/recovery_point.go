@@ -139,7 +139,7 @@ func (f *recoveryFinder) findRequestedPoint(settings []*backup.Setting, status *
 
 func (f *recoveryFinder) explainMissingTime(description string, windows []archive.Window) error {
 	if len(windows) == 0 {
-		return apierror.Errorf(codeRecoveryUnavailable, "Table '%s' has no restorable time: the backup has no complete snapshot of it yet, or its saved times are later than a reset of the cluster time. See `lamina status`", f.tableName)
+		return apierror.Errorf(codeRecoveryUnavailable, "Table '%s' has no restorable time: the backup has no complete snapshot of it yet, or the cluster time was wrong at its saved times. See `lamina status`", f.tableName)
 	}
 	var intervals []string
 	for _, window := range windows {

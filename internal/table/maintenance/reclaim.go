@@ -107,8 +107,7 @@ func (r *Runner) advanceCheckpoints(ctx context.Context, transaction *kv.Transac
 	if oldestNeeded := min(forStreams.StoreTime, forReferences.StoreTime); oldestNeeded > 0 {
 		transaction.Write(kv.ClearRange(kv.Range{Begin: keys.Checkpoint(0), End: keys.Checkpoint(oldestNeeded)}))
 	}
-	current := stream.Checkpoint{StoreTime: now, Version: transaction.At.Version, ExpiredVersion: forStreams.Version}
-	err = metadata.WriteValue(transaction, keys.Checkpoint(now), current)
+	err = metadata.WriteValue(transaction, keys.Checkpoint(now), stream.NewCheckpoint(transaction.At, forStreams))
 	return min(forStreams.Version, previous.ExpiredVersion), forReferences.Version, err
 }
 

@@ -18,6 +18,14 @@ type Checkpoint struct {
 	// ExpiredVersion was older than the stream retention at StoreTime. The next run trims no further,
 	// so a feed that starts after it has at least one interval between runs to move on.
 	ExpiredVersion kv.Version `json:",omitempty"`
+	// WallTime is the time of Version, and ExpiredWallTime that of ExpiredVersion. Earlier releases left them zero.
+	WallTime        time.Time `json:",omitzero"`
+	ExpiredWallTime time.Time `json:",omitzero"`
+}
+
+// NewCheckpoint returns the checkpoint of a run at the given version. expired is older than the stream retention.
+func NewCheckpoint(at kv.ReadVersion, expired Checkpoint) Checkpoint {
+	return Checkpoint{at.StoreTime, at.Version, expired.Version, getCurrentTime(at).UTC(), expired.WallTime}
 }
 
 // FindNewestCheckpoint returns the checkpoint of the last run, or the zero one.

@@ -142,16 +142,16 @@ func (m mergedLogs) visitFirstRows(
 	return nil
 }
 
-// findTrimPoint returns the highest trim marker of logs from begin on, or the zero Position.
+// findTrimPoint returns the highest trim marker of logs from begin on and its row, or zero values.
 func (m mergedLogs) findTrimPoint(
 	ctx context.Context, logs []feedLog, begin Position,
-) (trimPoint Position, err error) {
+) (trimPoint Position, marker kv.Row, err error) {
 	err = m.visitFirstRows(ctx, logs, begin, getPositionAfter(m.transaction.At.Version), func(row kv.Row) {
 		if position := getKeyPosition(row.Key); getRowKind(row) == rowTrimMarker && trimPoint.isBefore(position) {
-			trimPoint = position
+			trimPoint, marker = position, row
 		}
 	})
-	return trimPoint, err
+	return trimPoint, marker, err
 }
 
 // hasTrimmedRows reports whether a row at or after the begin of a readRows was trimmed, given its results.
@@ -172,7 +172,7 @@ func (m mergedLogs) hasTrimmedRows(ctx context.Context, rows []mergedRow, readEn
 			uncheckedLogs = append(uncheckedLogs, log)
 		}
 	}
-	trimPoint, err := m.findTrimPoint(ctx, uncheckedLogs, readEnd)
+	trimPoint, _, err := m.findTrimPoint(ctx, uncheckedLogs, readEnd)
 	return trimPoint != Position{}, err
 }
 

@@ -65,16 +65,6 @@ func newUncoveredError(tableName string) error {
 		tableName)
 }
 
-// checkCoverage returns an error unless every stream had been enabled at position.
-func (s *streamSet) checkCoverage(position Position) error {
-	for _, stream := range s.streams {
-		if position.isBefore(stream.first.getCommitStart()) {
-			return newUncoveredError(stream.TableName)
-		}
-	}
-	return nil
-}
-
 // isCoveredBy reports whether stream had been enabled at the start.
 func (s FeedStart) isCoveredBy(stream feedStream) bool {
 	switch s.Type {
@@ -103,7 +93,7 @@ func (m mergedLogs) findOldestPosition(ctx context.Context) (Position, error) {
 		return oldest, err
 	}
 	oldest = getLater(oldest, GetLastPosition(checkpoint.ExpiredVersion))
-	trimPoint, err := m.findTrimPoint(ctx, m.logs, Position{})
+	trimPoint, _, err := m.findTrimPoint(ctx, m.logs, Position{})
 	return getLater(oldest, trimPoint).getCommitEnd(), err
 }
 
@@ -111,14 +101,14 @@ func (m mergedLogs) findOldestPosition(ctx context.Context) (Position, error) {
 func (m mergedLogs) findTimePosition(ctx context.Context, start FeedStart) (Position, error) {
 	at := m.transaction.At
 	seek := timeSeek{log: m, end: getPositionAfter(at.Version), timestamp: start.Timestamp}
-	included := seek.end
+	included, exportBoundary := seek.end, at.Version+1
 	for _, stream := range m.streams {
 		aligned, err := start.AlignTime(ctx, m.transaction, stream.Descriptor, start.IteratorStart)
 		if err != nil {
 			return Position{}, err
 		}
-		if aligned.Type == AfterCommits {
-			return aligned.Position, m.checkCoverage(aligned.Position)
+		if aligned.IsExportBoundary {
+			exportBoundary = aligned.IncludedVersion
 		}
 		if aligned.Timestamp.Before(seek.timestamp) {
 			seek.timestamp = aligned.Timestamp
@@ -128,17 +118,15 @@ func (m mergedLogs) findTimePosition(ctx context.Context, start FeedStart) (Posi
 		}
 		seek.first = getLater(seek.first, stream.first)
 	}
-	// A trim marker has no time, but a checkpoint bounds it. The store time gains at most a second on real time.
-	trimPoint, err := m.findTrimPoint(ctx, m.logs, Position{})
+	trimPoint, marker, err := m.findTrimPoint(ctx, m.logs, Position{})
+	isTrimmed := trimPoint.GetVersion() >= exportBoundary
+	if err == nil && !isTrimmed && marker.Key != nil {
+		isTrimmed, err = mayHaveTrimmed(ctx, m.transaction, marker, seek.timestamp)
+	}
 	if err != nil {
 		return trimPoint, err
 	}
-	age := getCurrentTime(at).Sub(seek.timestamp)
-	earlier, err := FindCheckpoint(ctx, m.transaction, at.StoreTime-min(age, at.StoreTime)-time.Second)
-	if err != nil {
-		return trimPoint, err
-	}
-	if earlier.Version < trimPoint.GetVersion() {
+	if isTrimmed {
 		return trimPoint, apierror.Errorf(apierror.CodeTrimmedData,
 			"Records from the time in From on may have been trimmed")
 	}
@@ -146,6 +134,6 @@ func (m mergedLogs) findTimePosition(ctx context.Context, start FeedStart) (Posi
 	if errors.Is(err, errSeekLimit) {
 		err = nil
 	}
-	position := getEarlier(found, included).getCommitStart().getPredecessor()
+	position := getLater(getEarlier(found, included), seek.first).getCommitStart().getPredecessor()
 	return getLater(position, trimPoint), err
 }

@@ -40,10 +40,6 @@ const (
 	AtTimestamp         IteratorType = "AT_TIMESTAMP"
 )
 
-// AfterCommits is not in the protocol. It starts at the first retained record after a position,
-// which may be outside the shard.
-const AfterCommits IteratorType = "after commits"
-
 // IteratorStart is an IteratorType with the argument that it takes, if any.
 type IteratorStart struct {
 	Type      IteratorType
@@ -51,6 +47,8 @@ type IteratorStart struct {
 	Timestamp time.Time
 	// IncludedVersion is 0, or the version from which AtTimestamp includes every record, whatever its time.
 	IncludedVersion kv.Version
+	// IsExportBoundary means that an export at Timestamp ends before IncludedVersion.
+	IsExportBoundary bool
 }
 
 // iteratorFormatVersion is also that of a FeedCursor.
@@ -134,8 +132,6 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 			log.end = result.Next
 			result.Next, err = log.seekRetainedRecord(ctx, getPositionAfter(start.IncludedVersion-1))
 		}
-	case AfterCommits:
-		result.Next, err = log.seekRetainedRecord(ctx, start.Position.getSuccessor())
 	case AtSequenceNumber, AfterSequenceNumber:
 		result.Next, err = log.seekPosition(ctx, start)
 	}

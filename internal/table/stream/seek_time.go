@@ -47,9 +47,9 @@ func (s timeSeek) findPosition(ctx context.Context, transaction *kv.Transaction)
 }
 
 // findPositionInSpan is findPosition for a log without a reset.
-// A record is timed up to kv.MaxCommitDelay before it commits,
+// A record is timed from kv.MaxCommitDelay before its commit to maxChangeTimeLead after it,
 // so times are only nearly sorted: a binary search over versions finds a point
-// that much earlier, and a scan continues from there.
+// that is earlier by their sum, and a scan continues from there.
 func (s timeSeek) findPositionInSpan(ctx context.Context) (Position, error) {
 	low, highVersion := s.first, s.end.GetVersion()
 	for low.GetVersion()+1 < highVersion {
@@ -58,7 +58,7 @@ func (s timeSeek) findPositionInSpan(ctx context.Context) (Position, error) {
 		if err != nil {
 			return low, err
 		}
-		if len(rows) > 0 && isRowBefore(rows[0], s.timestamp.Add(-kv.MaxCommitDelay)) {
+		if len(rows) > 0 && isRowBefore(rows[0], s.timestamp.Add(-kv.MaxCommitDelay-maxChangeTimeLead)) {
 			low = getKeyPosition(rows[0].Key).getSuccessor()
 		} else {
 			highVersion = middleVersion

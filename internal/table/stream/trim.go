@@ -40,13 +40,17 @@ func (d *Descriptor) Trim(ctx context.Context, transaction *kv.Transaction, hori
 	if err != nil {
 		return err
 	}
+	marker, err := buildTrimMarker(ctx, transaction, horizon)
+	if err != nil {
+		return err
+	}
 	// A clear starts at the oldest row, so successive range tombstones do not overlap.
 	for i := 0; i < len(results); i += 2 {
 		if oldest, newest := results[i].Rows, results[i+1].Rows; len(newest) > 0 && getRowKind(newest[0]) != rowTrimMarker {
 			newestKey := newest[0].Key
 			transaction.Write(
 				kv.ClearRange(kv.Range{Begin: oldest[0].Key, End: newestKey}).WithoutConflict(),
-				kv.Set(newestKey, []byte{byte(rowTrimMarker)}).WithoutConflict())
+				kv.Set(newestKey, marker).WithoutConflict())
 		}
 	}
 	if retainedCount == 0 {

@@ -57,13 +57,15 @@ type Change struct {
 // can be the backup's time after each restore of that backup.
 func getCurrentTime(at kv.ReadVersion) time.Time { return at.WallTime.Add(at.WallTimeLag) }
 
+// maxChangeTimeLead is how far a record's time can follow the wall time of its commit.
+const maxChangeTimeLead = kv.TransactionLifetime
+
 // GetChangeTime returns the time for a change that is evaluated now, at a
-// possibly stale version. It is the node's clock, limited to the interval in
-// which the store's clock allows the commit, so that a skewed node cannot
-// disorder the log by more than kv.TransactionLifetime.
+// possibly stale version. It is the node's clock, so that it follows the request, limited to the interval
+// in which the store's clock allows the commit. So it is from kv.MaxCommitDelay before the commit to maxChangeTimeLead after.
 func GetChangeTime(at kv.ReadVersion) time.Time {
 	storeClock := getCurrentTime(at)
-	return storeClock.Add(min(max(time.Since(storeClock), 0), kv.TransactionLifetime))
+	return storeClock.Add(min(max(time.Since(storeClock), 0), maxChangeTimeLead))
 }
 
 // AppendMutations appends the writes that record change in the table's stream,

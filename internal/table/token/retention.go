@@ -49,6 +49,9 @@ func (s bucketSample) getExpiry() time.Duration { return getBucketStart(s.number
 // false if the latter would take more than maxRetention, unless a forced recovery has made store time jump.
 func (s bucketSample) isRetained(at kv.ReadVersion) bool {
 	remaining := s.endTime.Add(wallLifetime).Sub(getLatestWallTime(at))
+	if remaining <= 0 {
+		remaining += at.Lead.OverConfirmed // A wall time that is ahead expires nothing.
+	}
 	maxRemaining := max(s.getExpiry()+maxRetention-at.StoreTime, MaxLifetime)
 	return at.StoreTime >= s.getExpiry() && remaining > 0 && remaining < maxRemaining
 }
@@ -59,7 +62,11 @@ func ReadRetention(ctx context.Context, store kv.Store, version kv.Version) (ret
 	if err != nil || values[0] == nil {
 		return nil, err
 	}
-	value := values[0]
+	return DecodeRetention(values[0])
+}
+
+// DecodeRetention decodes the value of keys.TokenRetention.
+func DecodeRetention(value []byte) (retention Retention, err error) {
 	if len(value)%bucketSampleSize != 1 || value[0] > formatVersion {
 		return nil, keys.LocateError(corruption.ErrCorrupt, keys.TokenRetention())
 	}
