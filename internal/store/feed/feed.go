@@ -88,7 +88,9 @@ func (f *Feed) ListOrderRecordHeaders(ctx context.Context, after kv.Version) ([]
 	records, response, err := f.readOrder(ctx, after, math.MaxUint64)
 	headers := make([]kv.OrderRecordHeader, len(records))
 	for i, record := range records {
-		headers[i] = kv.OrderRecordHeader{Version: record.Version, WallTime: time.UnixMicro(response.WallTimesMicros[i])}
+		headers[i] = kv.OrderRecordHeader{
+			Version: record.Version, WallTime: time.UnixMicro(response.WallTimesMicros[i]), ClockOffset: response.ClockOffsets[i],
+		}
 		for j := range record.Batches {
 			headers[i].CommitCount += countCommits(&record.Batches[j])
 		}
@@ -149,7 +151,7 @@ func (f *Feed) readOrder(ctx context.Context, after, until kv.Version) ([]wire.O
 			lostCount++
 		default:
 			records, err := wire.DecodeOrderRecords(response.Records)
-			if err != nil || len(records) != len(response.WallTimesMicros) {
+			if err != nil || len(records) != len(response.WallTimesMicros) || len(records) != len(response.ClockOffsets) {
 				return nil, nil, fmt.Errorf("order records from %s: %w", address, wire.ErrMalformed)
 			}
 			return records, &response, nil

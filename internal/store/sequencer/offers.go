@@ -33,7 +33,7 @@ type commitOffers struct {
 }
 
 func (o *commitOffers) getLastState() wire.LeaderState {
-	return wire.LeaderState{Version: o.version, MetadataVersion: o.metadataVersion, WallTime: o.getWallTime()}
+	return wire.LeaderState{Version: o.version, MetadataVersion: o.metadataVersion, WallTime: o.getWallTime(), Lead: o.getLead(o.version)}
 }
 
 // offerCommits queues the offers that have advanced, and reports whether there are any.
