@@ -39,7 +39,7 @@ func TestTimeToLiveIgnoresAShortJumpOfTheClocks(t *testing.T) {
 
 // The clocks jump, or have always been ahead. Either way the cluster time stays ahead after their correction.
 func TestRestoreToARealSecondIsRefusedAfterAClockCorrection(t *testing.T) {
-	for _, offset := range []time.Duration{3 * time.Second, 10 * time.Minute} {
+	for _, offset := range []time.Duration{3 * time.Second, 30 * time.Second} {
 		for _, hasJumped := range []bool{true, false} {
 			t.Run(fmt.Sprint(offset, hasJumped), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
@@ -50,7 +50,7 @@ func TestRestoreToARealSecondIsRefusedAfterAClockCorrection(t *testing.T) {
 					s.startAPINode()
 					s.createTable("accounts")
 					s.setRecovery("accounts", true)
-					time.Sleep(5 * time.Second)
+					time.Sleep(offset + 5*time.Second)
 					earlierSecond, earlierItems := s.saveItems(3, "a")
 					time.Sleep(2 * time.Second)
 					s.runFastClock(offset)

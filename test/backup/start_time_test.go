@@ -43,12 +43,13 @@ func TestStartByTimeSkipsNoRecordOfAFastAPINode(t *testing.T) {
 				const skew, paymentCount = 10 * time.Second, 16 // Some payments share a shard with a backdated one.
 				s, lag := startStore(t, 1, 0, backup.Options{}), new(atomic.Int64)
 				s.stepClockBack(skew)
+				time.Sleep(2 * skew) // The reset repeats none of the later seconds.
 				s.wrapStore = func(store kv.Store) kv.Store { return backdatingStore{store, lag} }
 				s.startAPINode()
 				s.createTable("payments")
 				s.setRecovery("payments", hasRecovery)
 				streamARN := s.call("DescribeTable", `{"TableName":"payments"}`).get("Table.LatestStreamArn")
-				time.Sleep(2 * skew)
+				time.Sleep(3 * time.Second)
 				startTime := time.Now().Add(kv.TransactionLifetime - skew - 200*time.Millisecond)
 				for _, label := range []string{"fast", "backdated"} {
 					for i := range paymentCount {
@@ -75,10 +76,12 @@ func TestStartByTimeSkipsNoRecordOfAFastAPINode(t *testing.T) {
 func TestFeedStartsInTheSecondInWhichItsStreamWasEnabled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startRecoverableSystem(t)
-		sleepToNextSecond()
-		time.Sleep(200 * time.Millisecond)
 		s.createTable("payments")
 		s.setRecovery("payments", true)
+		s.call("UpdateTable", `{"TableName":"payments","StreamSpecification":{"StreamEnabled":false}}`)
+		sleepToNextSecond()
+		time.Sleep(200 * time.Millisecond)
+		s.call("UpdateTable", `{"TableName":"payments","StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"}}`)
 		startTime := time.Now()
 		s.call("PutItem", putPayment, "first", 0)
 		time.Sleep(3 * time.Second)
