@@ -86,6 +86,8 @@ func TestFeedStartsInTheSecondInWhichItsStreamWasEnabled(t *testing.T) {
 		s.call("PutItem", putPayment, "first", 0)
 		time.Sleep(3 * time.Second)
 		s.requireFeedLength(startTime, 1)
+		s.exportIDs("payments", fmt.Sprint(startTime.Unix()))
+		s.requireTrimmedStart(startTime) // The export may lack writes from before the stream.
 	})
 }
 

@@ -109,6 +109,11 @@ func (m mergedLogs) findTimePosition(ctx context.Context, start FeedStart) (Posi
 		}
 		if aligned.IsExportBoundary {
 			exportBoundary = aligned.IncludedVersion
+			// A stream that was enabled later in the second covers the time, but continues no export.
+			mayContinueExport := start.Timestamp.Nanosecond() == 0 || start.Timestamp.Unix() <= stream.LatestExportTime
+			if mayContinueExport && stream.first.GetVersion() >= exportBoundary {
+				return Position{}, newUncoveredError(stream.TableName)
+			}
 		}
 		if aligned.Timestamp.Before(seek.timestamp) {
 			seek.timestamp = aligned.Timestamp
