@@ -11,6 +11,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/restore"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/internal/table/token"
 )
 
 func TestTimeToLiveIgnoresAShortJumpOfTheClocks(t *testing.T) {
@@ -130,5 +131,19 @@ func TestLocationRefusesTheSecondsAfterASavedClockCorrection(t *testing.T) {
 			}
 			s.removeFiles("checkpoints/")
 		}
+	})
+}
+
+func TestShortJumpOfTheClocksExpiresNoRetainedToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startLedger(t)
+		s.recoverFromSlowClock(func() { s.call("TransactWriteItems", ledgerPayment, "first") })
+		time.Sleep(5 * time.Second)
+		s.setClockOffset(3 * time.Hour)
+		time.Sleep(token.RetentionUpdateInterval + 5*time.Second)
+		s.setClockOffset(0)
+		s.resetClock()
+		s.call("TransactWriteItems", ledgerPayment, "first")
+		s.requireBalance(99)
 	})
 }
