@@ -28,6 +28,12 @@ func TokenPart(recordKey []byte, partIndex uint8) []byte {
 	return append(slices.Clip(recordKey), partIndex)
 }
 
+// TokenMark returns the key whose presence means that the copy of a table with
+// markID has the write of the record at recordKey. It expires with the record.
+func TokenMark(recordKey []byte, markID string) []byte {
+	return append(slices.Clip(recordKey), markID...)
+}
+
 // ReplaceTokenBucket returns recordKey with the time bucket of otherKey, which is a record's key too.
 func ReplaceTokenBucket(recordKey, otherKey []byte) []byte {
 	const bucketStart, bucketEnd = 2, 6

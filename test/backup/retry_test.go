@@ -70,16 +70,15 @@ func TestRetryAfterATableRestoreSucceedsOnlyIfThePaymentExists(t *testing.T) {
 		for _, name := range ledgerTables {
 			s.call("DeleteTable", `{"TableName":%q}`, name)
 			s.call("RestoreTableToPointInTime", restoreToTime, name, name, second)
-			s.requireRefusal("TableReplacedException", "TransactWriteItems", ledgerPayment, last)
+			s.requireRefusal("has since been deleted and restored", "TransactWriteItems", ledgerPayment, last)
 		}
 		s.waitUntilActive(ledgerTables...)
 
 		entries := s.scanItems("entries", "")
 		for i, token := range tokens {
 			response, _ := s.send("TransactWriteItems", ledgerPayment, token)
-			// The last kept payments may share their read version with the first undone one.
-			isSuccess, isKept, isAmbiguous := response.Status == http.StatusOK, i < len(entries), i < len(entries) && i >= len(entries)-3
-			if (isSuccess != isKept && !isAmbiguous) || (!isSuccess && !strings.Contains(string(response.Body), "TableReplacedException")) {
+			isSuccess, isKept := response.Status == http.StatusOK, i < len(entries)
+			if isSuccess != isKept || (!isSuccess && !strings.Contains(string(response.Body), "TableReplacedException")) {
 				t.Errorf("the retry of %s returned %s, and the restore has kept %d payments", token, response.Body, len(entries))
 			}
 		}

@@ -39,8 +39,8 @@ type plan struct {
 	// base holds rows in key order, and logs the changes to them, oldest first.
 	base []File
 	logs []LogFile
-	// version is that of the state, or an earlier one.
-	version kv.Version
+	// version is that of the state, or an earlier one. logs has the changes after baseVersion.
+	version, baseVersion kv.Version
 	// damage has the files that the plan avoids.
 	damage Damage
 }
@@ -109,7 +109,7 @@ func findFiles(ctx context.Context, location blob.Location, point Point, damage 
 		if log.end < end && log.getLatestTime(chain, snapshots) < point.Time {
 			return nil, cmp.Or(firstDamage, log.explainBreak(location, chain.ID, damage))
 		}
-		found := &plan{base: base, version: snapshot.Begin, damage: damage}
+		found := &plan{base: base, version: snapshot.Begin, baseVersion: snapshot.Begin, damage: damage}
 		for _, file := range log.path {
 			if file.Second >= point.Time {
 				break
@@ -149,6 +149,14 @@ func (v *View) readFiles(ctx context.Context, read func(*plan) error) error {
 			v.plan.CompareAndSwap(used, replacement)
 		}
 	}
+}
+
+// selectChanges returns the files of p that can have a change at minVersion or later.
+func (p *plan) selectChanges(minVersion kv.Version) *plan {
+	if minVersion <= p.baseVersion {
+		return p
+	}
+	return &plan{logs: slices.DeleteFunc(slices.Clone(p.logs), func(file LogFile) bool { return file.Until < minVersion })}
 }
 
 func (p *plan) hasFile(name string) bool {

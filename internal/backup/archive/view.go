@@ -39,12 +39,17 @@ type View struct {
 // Scan calls visit with each row of keyRange in key order. visit may keep the row.
 // Scan verifies each block before it passes on any of its rows.
 func (v *View) Scan(ctx context.Context, keyRange kv.Range, visit func(key, value []byte) error) error {
+	return v.ScanSince(ctx, keyRange, 0, visit)
+}
+
+// ScanSince is Scan, but may omit the rows that were last set before minVersion.
+func (v *View) ScanSince(ctx context.Context, keyRange kv.Range, minVersion kv.Version, visit func(key, value []byte) error) error {
 	var lastKey []byte
 	return v.readFiles(ctx, func(files *plan) error {
 		if lastKey != nil {
 			keyRange.Begin = kv.KeyAfter(lastKey)
 		}
-		return v.scanPlan(ctx, files, keyRange, func(newest entry) error {
+		return v.scanPlan(ctx, files.selectChanges(minVersion), keyRange, func(newest entry) error {
 			if newest.kind == kindClear {
 				return nil
 			}

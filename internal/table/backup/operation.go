@@ -52,8 +52,8 @@ type Operation struct {
 	IsTimeRequested bool `json:",omitempty"`
 	// StartVersion is the read version of the transaction of Start.
 	StartVersion kv.Version `json:",omitempty"`
-	// CompleteBefore is catalog.Ancestor.CompleteBefore for the Point of a KindBackup.
-	CompleteBefore kv.Version `json:",omitempty"`
+	// KeptWrites is that of the Point of a KindBackup.
+	catalog.KeptWrites
 	// IsForeign means that Source.ID is from another cluster, and may be that of an unrelated table here.
 	IsForeign bool `json:",omitempty"`
 	// AdopterID is the archive.GetOwnerID of the cluster that has taken over the files of a KindBackup, if any.

@@ -85,19 +85,15 @@ func (j *job) prepareOperation(ctx context.Context) error {
 			return markBucketError(err)
 		}
 	}
-	var completeBefore kv.Version
+	var kept catalog.KeptWrites
 	if j.operation.Kind != KindExport && j.operation.Point != nil {
-		fence, err := j.config.Store.GetReadVersion(ctx)
-		if err != nil {
-			return err
-		}
-		completeBefore, err = j.findCompleteBefore(ctx, view, j.operation.Point.Chain.ID, fence.Version)
+		kept, err = j.recordKeptWrites(ctx, view)
 		if err != nil {
 			return err
 		}
 	}
 	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
-		if err := operation.saveCompleteBefore(ctx, transaction, completeBefore); err != nil {
+		if err := operation.saveKeptWrites(ctx, transaction, kept); err != nil {
 			return err
 		}
 		if operation.Kind == KindExport {
@@ -147,19 +143,19 @@ func (j *job) checkSettingIsComplete(ctx context.Context, view *archive.View, da
 	return err
 }
 
-func (o *Operation) saveCompleteBefore(ctx context.Context, transaction *kv.Transaction, completeBefore kv.Version) error {
+func (o *Operation) saveKeptWrites(ctx context.Context, transaction *kv.Transaction, kept catalog.KeptWrites) error {
 	if o.Kind == KindBackup {
-		o.CompleteBefore = completeBefore
+		o.KeptWrites = kept
 		return nil
 	}
-	if completeBefore == 0 {
+	if kept.CompleteBefore == 0 {
 		return nil
 	}
 	target, err := load.ReadCreatingTable(ctx, transaction, o.TargetName, o.TargetID)
 	if err != nil {
 		return err
 	}
-	target.RestoredFrom.Ancestors = o.Source.ListAncestorsOfCopy(completeBefore)
+	target.RestoredFrom.Ancestors = o.Source.ListAncestorsOfCopy(kept)
 	return catalog.Write(transaction, target)
 }
 

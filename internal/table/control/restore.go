@@ -62,8 +62,8 @@ type restoreSource struct {
 	// point is nil if the state is in the files of the backup with backupID.
 	point    *archive.Point
 	backupID string
-	// completeBefore is that backup's Operation.CompleteBefore. With a point it is 0, and the restore's first job finds it.
-	completeBefore kv.Version
+	// keptWrites is that backup's Operation.KeptWrites. With a point it is zero, and the restore's first job finds it.
+	keptWrites catalog.KeptWrites
 	// isForeign is that backup's Operation.IsForeign.
 	isForeign bool
 	// isTimeRequested is Operation.IsTimeRequested.
@@ -71,7 +71,7 @@ type restoreSource struct {
 }
 
 func getBackupSource(saved *backup.Operation) restoreSource {
-	source := restoreSource{table: saved.Source, tags: saved.Tags, time: saved.GetBackupTime(), backupID: saved.ID, completeBefore: saved.CompleteBefore, isForeign: saved.IsForeign}
+	source := restoreSource{table: saved.Source, tags: saved.Tags, time: saved.GetBackupTime(), backupID: saved.ID, keptWrites: saved.KeptWrites, isForeign: saved.IsForeign}
 	if saved.IsSystemBackup() {
 		source.point = saved.Point
 	}
@@ -132,7 +132,7 @@ func createRestoreTarget(ctx context.Context, transaction *kv.Transaction, targe
 	}
 	table.RestoredFrom = &catalog.RestoreSource{TableName: source.table.Name, BackupID: source.backupID, Time: source.time}
 	if !source.isForeign {
-		table.RestoredFrom.Ancestors = source.table.ListAncestorsOfCopy(source.completeBefore)
+		table.RestoredFrom.Ancestors = source.table.ListAncestorsOfCopy(source.keptWrites)
 	}
 	return table, catalog.Write(transaction, table)
 }

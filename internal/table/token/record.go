@@ -57,6 +57,8 @@ type Record struct {
 	// Key is where the record was found.
 	Key    []byte
 	Result []byte
+	// Keys has, for an explicit token, the key of each of its digests in the time bucket of Key.
+	Keys [][]byte
 	// PrecedesVersion3 is true for an explicit token's record of format version 1 or 2.
 	PrecedesVersion3 bool
 	// Copy, unless its Key is nil, stores the record under the token's other digest,
@@ -78,6 +80,7 @@ func (t *Token) FindRecord(tokenKeys *Keys, values [][]byte) (*Record, error) {
 		record, err := t.decodeRecord(value)
 		if record != nil {
 			record.Key = tokenKeys.Lookup[i]
+			record.Keys = tokenKeys.Lookup[i-i%t.digestCount:][:t.digestCount]
 		}
 		if err != nil {
 			return record, keys.LocateError(err, tokenKeys.Lookup[i])

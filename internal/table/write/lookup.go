@@ -73,7 +73,7 @@ func (w *Writer) LookupToken(ctx context.Context, clientToken string) (TokenResu
 		}
 		report = describeResult(&result)
 		report.Time = record.Time
-		return report.describeTables(ctx, transaction, record.Origin)
+		return report.describeTables(ctx, transaction, record)
 	})
 	if err != nil {
 		return TokenResult{}, apierror.Convert(err)
@@ -130,7 +130,8 @@ func describeResult(result *writeResult) TokenResult {
 }
 
 // describeTables sets r.TableNames, and the status TokenTableReplaced.
-func (r *TokenResult) describeTables(ctx context.Context, transaction *kv.Transaction, origin token.Origin) error {
+func (r *TokenResult) describeTables(ctx context.Context, transaction *kv.Transaction, record *token.Record) error {
+	origin := record.Origin
 	tables, err := catalog.List(ctx, transaction, "", 0)
 	for _, table := range tables {
 		isReplacement := slices.ContainsFunc(table.ListAncestors(), func(ancestor catalog.Ancestor) bool {
@@ -139,8 +140,13 @@ func (r *TokenResult) describeTables(ctx context.Context, transaction *kv.Transa
 		if isReplacement || slices.Contains(origin.TableIDs, table.ID) {
 			r.TableNames = append(r.TableNames, table.Name)
 		}
-		if isReplacement && r.Status == TokenCommitted && !table.HasWrite(origin.TableIDs, origin.ReadVersion) {
-			r.Status = TokenTableReplaced
+		if isReplacement && r.Status == TokenCommitted {
+			switch hasWrite, err := table.HasWrite(ctx, transaction, origin.TableIDs, origin.ReadVersion, record.Keys); {
+			case err != nil:
+				return err
+			case !hasWrite:
+				r.Status = TokenTableReplaced
+			}
 		}
 	}
 	if len(r.TableNames) < len(origin.TableIDs) {

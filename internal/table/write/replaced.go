@@ -17,7 +17,8 @@ import (
 // refuseIfTableReplaced turns the replay of a success into a refusal if a table of the call
 // has been deleted, and its name now belongs to a table that may lack the write. The call is
 // never evaluated again, since its other tables may still have their part of the write.
-func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin token.Origin) error {
+func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, record *token.Record) error {
+	origin := record.Origin
 	isSuccess := c.result.refusal == nil && len(c.result.failures) == 0
 	if !isSuccess || origin.TableIDs == nil {
 		return nil
@@ -47,12 +48,16 @@ func (a *attempt) refuseIfTableReplaced(ctx context.Context, c *call, origin tok
 		}
 		isChecked[tableName] = true
 		table, err := catalog.Read(ctx, transaction, tableName)
-		switch {
-		case errors.Is(err, catalog.ErrTableNotFound):
+		if errors.Is(err, catalog.ErrTableNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		switch hasWrite, err := table.HasWrite(ctx, transaction, origin.TableIDs, origin.ReadVersion, record.Keys); {
 		case err != nil:
 			return err
-		case !table.HasWrite(origin.TableIDs, origin.ReadVersion):
-			c.result = writeResult{refusal: newTableReplacedError(table, origin.Time)}
+		case !hasWrite:
+			c.result = writeResult{refusal: newTableReplacedError(table, origin)}
 			return nil
 		}
 	}
@@ -71,13 +76,21 @@ func (r *versionRequest) run(ctx context.Context, store kv.Store) {
 	r.done.Set()
 }
 
-func newTableReplacedError(table *catalog.Table, writeTime time.Time) *apierror.Error {
+func newTableReplacedError(table *catalog.Table, origin token.Origin) *apierror.Error {
 	replacement := "created again"
 	if table.RestoredFrom != nil {
 		replacement = "restored to " + table.RestoredFrom.Time.UTC().Format(time.RFC3339)
 	}
-	return &apierror.Error{Code: apierror.CodeTableReplaced, Message: fmt.Sprintf(
-		"The write with this token was applied at %s, but table %s has since been deleted and %s, and may lack it. "+
-			"This attempt wrote nothing. Read the items, and send the write with a new token if it is missing",
-		writeTime.UTC().Format(time.RFC3339Nano), table.Name, replacement)}
+	history := fmt.Sprintf("The write with this token was applied at %s, but table %s has since been deleted and %s",
+		origin.Time.UTC().Format(time.RFC3339Nano), table.Name, replacement)
+	switch {
+	case table.AwaitsKeptWrites(origin.TableIDs):
+		return &apierror.Error{Code: apierror.CodeOutcomeUnknown, Message: history +
+			". The restore has yet to find whether it keeps the write. Retry with the same token"}
+	case table.HasMarks(origin.TableIDs) && origin.ReadVersion != 0:
+		return &apierror.Error{Code: apierror.CodeTableReplaced, Message: history +
+			", which has undone it there. This attempt wrote nothing. Send the write with a new token to apply it again"}
+	}
+	return &apierror.Error{Code: apierror.CodeTableReplaced, Message: history +
+		", and may lack it. This attempt wrote nothing. Read the items, and send the write with a new token if it is missing"}
 }

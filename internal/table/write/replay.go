@@ -116,7 +116,7 @@ func (a *attempt) replayCalls(ctx context.Context, tokenValues [][]byte) error {
 		default:
 			c.result, err = a.writer.loadResult(ctx, a.at.Version, found)
 			if err == nil {
-				err = a.refuseIfTableReplaced(ctx, c.call, found.Origin)
+				err = a.refuseIfTableReplaced(ctx, c.call, found)
 			}
 			if corruption.IsUndecodable(err) { // It must not fail the other calls of a group.
 				c.applyEvent(outcome.Stop, err)
