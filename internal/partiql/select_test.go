@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/expr"
@@ -114,39 +115,41 @@ func generateCondition(random *rand.Rand, depth int) string {
 
 // The planner is compared with evaluating the WHERE clause on every item.
 func TestSelectReturnsExactlyTheMatchingItems(t *testing.T) {
-	f, random, answeredCount := newFixture(t), rand.New(rand.NewPCG(2027, 1)), 0
-	const statementCount = 3000
-	for range statementCount {
-		partitions := []string{"", "p = 'b' AND ", "p IN ('c', 'a') AND ", "p = 'c' AND s > 'b' OR p = 'a' AND "}[random.IntN(4)]
-		source, order := []string{"rows", `rows."by-x"`}[random.IntN(2)], ""
-		if source == "rows" && partitions != "" && random.IntN(2) == 0 {
-			order = " ORDER BY p DESC, s DESC"
-		}
-		statement := mustParse(t, "SELECT p, s FROM "+source+" WHERE "+partitions+generateCondition(random, 3)+order)
-		actual, err := f.readPages(statement, random.IntN(4))
-		if err != nil && (strings.Contains(err.Error(), "Overlapping conditions") || strings.Contains(err.Error(), "non-primary key")) {
-			continue
-		}
-		answeredCount++
-		condition, _ := expr.NewCache().CompileCondition(statement.where...)
-		var expected []string
-		for _, it := range f.items {
-			if condition.Matches(it) {
-				expected = append(expected, formatKey(it))
+	synctest.Test(t, func(t *testing.T) {
+		f, random, answeredCount := newFixture(t), rand.New(rand.NewPCG(2027, 1)), 0
+		const statementCount = 3000
+		for range statementCount {
+			partitions := []string{"", "p = 'b' AND ", "p IN ('c', 'a') AND ", "p = 'c' AND s > 'b' OR p = 'a' AND "}[random.IntN(4)]
+			source, order := []string{"rows", `rows."by-x"`}[random.IntN(2)], ""
+			if source == "rows" && partitions != "" && random.IntN(2) == 0 {
+				order = " ORDER BY p DESC, s DESC"
+			}
+			statement := mustParse(t, "SELECT p, s FROM "+source+" WHERE "+partitions+generateCondition(random, 3)+order)
+			actual, err := f.readPages(statement, random.IntN(4))
+			if err != nil && (strings.Contains(err.Error(), "Overlapping conditions") || strings.Contains(err.Error(), "non-primary key")) {
+				continue
+			}
+			answeredCount++
+			condition, _ := expr.NewCache().CompileCondition(statement.where...)
+			var expected []string
+			for _, it := range f.items {
+				if condition.Matches(it) {
+					expected = append(expected, formatKey(it))
+				}
+			}
+			if order == "" {
+				slices.Sort(actual)
+			} else {
+				slices.Reverse(expected)
+			}
+			if err != nil || !slices.Equal(actual, expected) {
+				t.Fatalf("%s\n  actual %v, error %v\nexpected %v", statement.text, actual, err, expected)
 			}
 		}
-		if order == "" {
-			slices.Sort(actual)
-		} else {
-			slices.Reverse(expected)
+		if answeredCount < statementCount/2 {
+			t.Errorf("only %d of %d statements were answered", answeredCount, statementCount)
 		}
-		if err != nil || !slices.Equal(actual, expected) {
-			t.Fatalf("%s\n  actual %v, error %v\nexpected %v", statement.text, actual, err, expected)
-		}
-	}
-	if answeredCount < statementCount/2 {
-		t.Errorf("only %d of %d statements were answered", answeredCount, statementCount)
-	}
+	})
 }
 
 func TestSelectPagesThroughManyRanges(t *testing.T) {

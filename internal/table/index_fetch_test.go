@@ -43,24 +43,24 @@ func newSummaryService(t *testing.T, itemCount int, otherAttributes item.Item) (
 const maxItemsReadPerPage = 25
 
 func TestIndexPageReadsBoundedChunks(t *testing.T) {
-	const itemCount = 60
-	service, store := newSummaryService(t, itemCount, makeItem("body", generateBytes(rand.New(rand.NewPCG(1, 1)), 400_000)))
-	store.chunkCount = 0
-	must(service.Scan(t.Context(), &PageRequest{TableName: "documents", Limit: 1}))
-	maxChunkCount := maxItemsReadPerPage * store.chunkCount
-	requireEqual(t, "chunk reads are counted", maxChunkCount > 0, true)
-	byKind, byPayer := compileKeyCondition("kind = :0", "a"), compileKeyCondition("payer = :0", "a")
-	for name, request := range map[string]PageRequest{
-		"Query":          {IndexName: "global-include", KeyCondition: byKind},
-		"descending":     {IndexName: "global-include", KeyCondition: byKind, Descending: true},
-		"Scan":           {IndexName: "global-include"},
-		"filter":         {IndexName: "global-include", Filter: compileCondition("begins_with(summary, :0)", "s")},
-		"projection":     {IndexName: "global-include", Projection: compileProjection("id")},
-		"ALL":            {IndexName: "global-all", KeyCondition: byKind},
-		"local":          {IndexName: "local-include", KeyCondition: byPayer},
-		"local fetching": {IndexName: "local-keys", KeyCondition: byPayer, Projection: compileProjection("id, summary")},
-	} {
-		t.Run(name, func(t *testing.T) {
+	teststore.RunOnStoreClock(t, func(t *testing.T) {
+		const itemCount = 60
+		service, store := newSummaryService(t, itemCount, makeItem("body", generateBytes(rand.New(rand.NewPCG(1, 1)), 400_000)))
+		store.chunkCount = 0
+		must(service.Scan(t.Context(), &PageRequest{TableName: "documents", Limit: 1}))
+		maxChunkCount := maxItemsReadPerPage * store.chunkCount
+		requireEqual(t, "chunk reads are counted", maxChunkCount > 0, true)
+		byKind, byPayer := compileKeyCondition("kind = :0", "a"), compileKeyCondition("payer = :0", "a")
+		for name, request := range map[string]PageRequest{
+			"Query":          {IndexName: "global-include", KeyCondition: byKind},
+			"descending":     {IndexName: "global-include", KeyCondition: byKind, Descending: true},
+			"Scan":           {IndexName: "global-include"},
+			"filter":         {IndexName: "global-include", Filter: compileCondition("begins_with(summary, :0)", "s")},
+			"projection":     {IndexName: "global-include", Projection: compileProjection("id")},
+			"ALL":            {IndexName: "global-all", KeyCondition: byKind},
+			"local":          {IndexName: "local-include", KeyCondition: byPayer},
+			"local fetching": {IndexName: "local-keys", KeyCondition: byPayer, Projection: compileProjection("id, summary")},
+		} {
 			request.TableName = "documents"
 			readPage, ids := service.Query, map[item.Value]int{}
 			if request.KeyCondition == nil {
@@ -70,7 +70,7 @@ func TestIndexPageReadsBoundedChunks(t *testing.T) {
 				store.chunkCount = 0
 				page := must(readPage(t.Context(), &request))
 				if store.chunkCount > maxChunkCount || (page.Count == 0 && page.LastEvaluatedKey != nil) {
-					t.Fatalf("a page of %d items read %d chunks, expected at most %d", page.Count, store.chunkCount, maxChunkCount)
+					t.Fatalf("%s: a page of %d items read %d chunks, expected at most %d", name, page.Count, store.chunkCount, maxChunkCount)
 				}
 				for _, returned := range page.Items {
 					id, _ := returned.Get("id")
@@ -79,11 +79,11 @@ func TestIndexPageReadsBoundedChunks(t *testing.T) {
 				request.ExclusiveStartKey = page.LastEvaluatedKey
 			}
 			for id := range itemCount {
-				requireEqual(t, fmt.Sprint("occurrences of item ", id), ids[toValue(id)], 1)
+				requireEqual(t, fmt.Sprint(name, ": occurrences of item ", id), ids[toValue(id)], 1)
 			}
-		})
-	}
-	t.Run("PartiQL ranges", func(t *testing.T) {
+		}
+
+		// PartiQL reads several ranges in one page.
 		var requests []PageRequest
 		for ordinal := range itemCount {
 			requests = append(requests, PageRequest{TableName: "documents", IndexName: "global-include", KeyCondition: compileKeyCondition("kind = :0 AND ordinal = :1", "a", ordinal)})

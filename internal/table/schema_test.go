@@ -33,16 +33,18 @@ func TestCreateTableRetriedOnAnotherNodeSucceeds(t *testing.T) {
 
 func TestSchemaChangeSettlesUnknownCommit(t *testing.T) {
 	teststore.RunWithAndWithoutCapabilities(t, func(t *testing.T) {
-		for _, fault := range []kvtest.Fault{kvtest.UnknownCommitted, kvtest.UnknownNotCommitted, kvtest.UnknownDelayed} {
-			store := kvtest.NewFaultStore(teststore.Open(t))
-			node := newOrdersNode(t, Config{Store: store})
-			store.QueueFaults(fault)
-			created := node.createTable()
-			for _, err := range store.CommitDelayed(t.Context()) {
-				requireEqual(t, "the delayed commit conflicts", errors.Is(err, kv.ErrConflict), true)
+		teststore.RunOnStoreClock(t, func(t *testing.T) {
+			for _, fault := range []kvtest.Fault{kvtest.UnknownCommitted, kvtest.UnknownNotCommitted, kvtest.UnknownDelayed} {
+				store := kvtest.NewFaultStore(teststore.Open(t))
+				node := newOrdersNode(t, Config{Store: store})
+				store.QueueFaults(fault)
+				created := node.createTable()
+				for _, err := range store.CommitDelayed(t.Context()) {
+					requireEqual(t, "the delayed commit conflicts", errors.Is(err, kv.ErrConflict), true)
+				}
+				requireEqual(t, "TableId", node.describeTable().TableID, created.TableID)
 			}
-			requireEqual(t, "TableId", node.describeTable().TableID, created.TableID)
-		}
+		})
 	})
 }
 
