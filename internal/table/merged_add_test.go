@@ -183,3 +183,24 @@ func TestAddsThatCannotBeMergedEqualSerialExecution(t *testing.T) {
 		requireEqual(t, name+": attempt count", c.compareWithSerialExecution(t, name), 2)
 	}
 }
+
+// Each call replaces the long constant of the previous one, which stays in the merged add as an exclusion.
+func TestMergedAddWithManyExclusionsEqualsSerialExecution(t *testing.T) {
+	const slotCount = 110
+	attributes := []any{"id", 0, "kind", "a"}
+	var c mergedAddCase
+	for index := range slotCount {
+		attributes = append(attributes, fmt.Sprintf("slot%03d", index), "")
+		if index > 0 {
+			update := compileUpdate(fmt.Sprintf("SET slot%03d = :0, slot%03d = :1", index-1, index), item.Null(), strings.Repeat("x", 490-2*index))
+			request := makeSingleWrite(Action{Kind: ActionUpdate, TableName: "counters", Item: makeItem("id", 0), Update: update})
+			request.Identity.ClientToken = formatID("token", index)
+			c.requests = append(c.requests, request)
+		}
+	}
+	c.items = []item.Item{makeItem(attributes...)}
+	actual := c.describeExecution(t, func(model *kvtest.Model) []writeOutcome {
+		return writeAsGroup(t, Config{Store: model.NewClient()}, absentAccountDeletion, c.requests)
+	})
+	requireEqualLines(t, "the group", actual, c.describeSerialExecution(t))
+}

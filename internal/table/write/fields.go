@@ -17,6 +17,10 @@ import (
 // maxFieldBytes bounds the paths and constants of one add, and so what it puts in an order record.
 const maxFieldBytes int = 512
 
+// maxExclusionBytes keeps an add within kv.MaxFieldsSize. In a merged add, an exclusion is the
+// constant of the first call that set the field, so maxFieldBytes does not bound it.
+const maxExclusionBytes int = 8 * maxFieldBytes
+
 // noAttributePath is that of no attribute. A field with it only requires that every write was an update's add.
 var noAttributePath []byte = record.AppendPath(nil, record.MaxAddAttributes, nil)
 
@@ -41,14 +45,15 @@ func (s *fieldSet) findOrInsert(path []byte) *kv.Field {
 }
 
 func (s fieldSet) isWithinLimits() bool {
-	byteCount := 0
+	byteCount, exclusionBytes := 0, 0
 	for i := range s {
 		if len(s[i].Path) > kv.MaxPathSize {
 			return false
 		}
 		byteCount += len(s[i].Path) + len(s[i].Constant) // An exclusion is not stored.
+		exclusionBytes += len(s[i].Excluded)
 	}
-	return byteCount <= maxFieldBytes
+	return byteCount <= maxFieldBytes && exclusionBytes <= maxExclusionBytes
 }
 
 func (s fieldSet) isWrite() bool {
