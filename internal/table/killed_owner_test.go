@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 )
@@ -60,10 +62,28 @@ func startClusterWithKillableOwner(t *testing.T) (cluster *simulatedCluster, kil
 
 // The calls that the killed owner had accepted compete with new ones for the next owner's queue.
 func TestKillOfAnOverloadedOwnerFailsNoAcceptedCall(t *testing.T) {
-	const callCount, actionCount, killIndex, interval = 480, 100, 320, 3 * time.Millisecond
+	var credits []Action
+	for account := range 100 {
+		credits = append(credits, makeCredit(formatID("hot", account), 1))
+	}
+	checkKillOfAnOverloadedOwner(t, credits) // The queue commits about 190 calls a second.
+}
+
+func TestKillOfTheOwnerOfALargeItemFailsNoAcceptedCall(t *testing.T) {
+	credit := makeCredit(formatID("hot", 0), 1)
+	credit.Condition = compileCondition("attribute_exists(history)")
+	checkKillOfAnOverloadedOwner(t, []Action{credit}, makeItem("account_id", formatID("hot", 0), "balance", 0, "history", make([]byte, largeHistorySize)))
+}
+
+// checkKillOfAnOverloadedOwner stores accounts, and then repeats a call with actions, which credits the first hot account.
+func checkKillOfAnOverloadedOwner(t *testing.T, actions []Action, accounts ...item.Item) {
+	const callCount, killIndex, interval = 480, 320, 3 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		cluster, killOwner := startClusterWithKillableOwner(t)
-		cluster.extraCommitDelay.Store(int64(200 * time.Millisecond)) // The queue then commits about 190 calls a second.
+		for _, account := range accounts {
+			mustWrite(t, cluster.nodes[0], makeSingleWrite(Action{TableName: "accounts", Item: account}))
+		}
+		cluster.extraCommitDelay.Store(int64(200 * time.Millisecond))
 		var committedCount atomic.Int64
 		var throttledCounts [2]atomic.Int64 // Before and after the kill.
 		var calls sync.WaitGroup
@@ -71,11 +91,8 @@ func TestKillOfAnOverloadedOwnerFailsNoAcceptedCall(t *testing.T) {
 			if i == killIndex {
 				killOwner()
 			}
-			request := &WriteRequest{Operation: TransactWriteItems}
+			request := &WriteRequest{Operation: TransactWriteItems, Actions: slices.Clone(actions)}
 			request.Identity.ClientToken = formatID("token", i)
-			for account := range actionCount {
-				request.Actions = append(request.Actions, makeCredit(formatID("hot", account), 1))
-			}
 			calls.Go(func() {
 				err := cluster.tryWrite(t, cluster.nodes[1+i%2], request)
 				switch refusal, _ := errors.AsType[*apierror.Error](err); {

@@ -33,7 +33,7 @@ func (a *attempt) loadItems(ctx context.Context) error {
 			continue
 		}
 		size := c.measureEvaluatedChunks()
-		if size > 0 && evaluatedSize >= maxQueueChunkSize && c.state.Doubt != outcome.OwnAttempt {
+		if size > 0 && evaluatedSize >= maxQueueChunkSize && !c.isInDoubt() {
 			c.applyEvent(outcome.Stop, errQueueFull)
 			continue
 		}

@@ -63,7 +63,7 @@ func (a *attempt) admitAttributes(ctx context.Context, loadedSize int) error {
 	var callCount, groupAttributeCount, queueAttributeCount int
 	for i := range a.calls {
 		c := &a.calls[i]
-		if attributeCount := c.countEvaluatedAttributes(); attributeCount > 0 && queueAttributeCount >= maxQueueAttributeCount && c.state.Doubt != outcome.OwnAttempt {
+		if attributeCount := c.countEvaluatedAttributes(); attributeCount > 0 && queueAttributeCount >= maxQueueAttributeCount && !c.isInDoubt() {
 			c.applyEvent(outcome.Stop, errQueueFull)
 		} else {
 			queueAttributeCount += attributeCount
