@@ -55,6 +55,22 @@ func isIllegalInName(r rune) bool {
 // IsARN reports whether a TableName parameter is meant as an ARN.
 func IsARN(reference string) bool { return strings.HasPrefix(reference, "arn:") }
 
+// partitionPrefixes has the regions of the other partitions than "aws". Lamina's ARNs never
+// name those, but a client such as the Kinesis adapter builds an ARN from its region.
+var partitionPrefixes = map[string]string{
+	"aws-cn": "cn-", "aws-us-gov": "us-gov-", "aws-eusc": "eusc-",
+	"aws-iso": "us-iso-", "aws-iso-b": "us-isob-", "aws-iso-e": "eu-isoe-", "aws-iso-f": "us-isof-",
+}
+
+func getPartition(region string) string {
+	for partition, prefix := range partitionPrefixes {
+		if strings.HasPrefix(region, prefix) {
+			return partition
+		}
+	}
+	return "aws"
+}
+
 // Table is what a table ARN names.
 type Table struct{ Name, AccountID string }
 
@@ -67,7 +83,7 @@ func ParseTableARN(arn, region string) (table Table, violation string) {
 	}
 	resourceType, name, _ := strings.Cut(segments[5], "/")
 	switch accountID, nameViolations := segments[4], CheckName(name); {
-	case segments[1] != "aws":
+	case segments[1] != "aws" && segments[1] != getPartition(segments[3]):
 		return Table{}, "Invalid AWS partition"
 	case segments[2] != "dynamodb":
 		return Table{}, "Invalid vendor code"

@@ -28,6 +28,7 @@ func TestParseTableARN(t *testing.T) {
 	}
 	for _, testCase := range []struct{ old, replacement, expected string }{
 		{":aws:", ":other:", "Invalid AWS partition"},
+		{":aws:", ":aws-cn:", "Invalid AWS partition"},
 		{"dynamodb", "sqs", "Invalid vendor code"},
 		{"eu-west-1", "eu-west-2", "Invalid AWS region"},
 		{"56", "5x", "Invalid subscriber ID"},
@@ -39,6 +40,15 @@ func TestParseTableARN(t *testing.T) {
 		arn := strings.Replace(valid, testCase.old, testCase.replacement, 1)
 		if _, violation := ParseTableARN(arn, "eu-west-1"); !strings.HasPrefix(violation, testCase.expected) {
 			t.Errorf("%s: violation %q, expected %q", arn, violation, testCase.expected)
+		}
+	}
+}
+
+func TestTableARNMayNameThePartitionOfItsRegion(t *testing.T) {
+	for region, partition := range map[string]string{"us-gov-west-1": "aws-us-gov", "cn-north-1": "aws-cn", "cn-northwest-1": "aws"} {
+		arn := "arn:" + partition + ":dynamodb:" + region + ":123456789012:table/payments"
+		if table, violation := ParseTableARN(arn, region); violation != "" || table.Name != "payments" {
+			t.Errorf("%s gave %+v and the violation %q, expected the table payments", arn, table, violation)
 		}
 	}
 }
