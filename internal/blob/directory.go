@@ -121,30 +121,48 @@ func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
 }
 
 func (d *directory) ListRange(ctx context.Context, prefix, after, before string) ([]File, error) {
-	return d.listFiles(ctx, prefix, after, before, false)
+	return d.listFiles(ctx, prefix, after, before, completeFiles)
+}
+
+// ListWithEmptyDirectories is List, but for a directory it also returns each
+// subdirectory that has no entry, as a File whose name ends with a slash.
+func ListWithEmptyDirectories(ctx context.Context, location Location, prefix string) ([]File, error) {
+	if d, isDirectory := location.(*directory); isDirectory {
+		return d.listFiles(ctx, prefix, "", "", completeFilesAndEmptyDirectories)
+	}
+	return location.List(ctx, prefix)
 }
 
 func (d *directory) DeletePartial(ctx context.Context, prefix, before string) error {
-	files, err := d.listFiles(ctx, prefix, "", before, true)
+	files, err := d.listFiles(ctx, prefix, "", before, temporaryFiles)
 	for i := 0; i < len(files) && err == nil; i++ {
 		err = d.Delete(ctx, files[i].Name)
 	}
 	return err
 }
 
-// listFiles is ListRange for either the temporary files or the others.
-func (d *directory) listFiles(ctx context.Context, prefix, after, before string, isTemporary bool) ([]File, error) {
+// entryFilter selects what a listing returns.
+type entryFilter uint8
+
+const (
+	completeFiles entryFilter = iota
+	completeFilesAndEmptyDirectories
+	temporaryFiles
+)
+
+// listFiles is ListRange for the entries that filter selects.
+func (d *directory) listFiles(ctx context.Context, prefix, after, before string, filter entryFilter) ([]File, error) {
 	if err := CheckPrefix(prefix); err != nil {
 		return nil, err
 	}
 	parent, _ := path.Split(prefix)
-	files, err := d.appendFiles(ctx, nil, parent, prefix, after, before, isTemporary)
+	files, err := d.appendFiles(ctx, nil, parent, prefix, after, before, filter)
 	sortFiles(files)
 	return files, describeError(d, prefix+"*", err)
 }
 
 // appendFiles appends ListRange's files under parent, which is empty or ends with a slash.
-func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix, after, before string, isTemporary bool) ([]File, error) {
+func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefix, after, before string, filter entryFilter) ([]File, error) {
 	baseNames, err := callFileSystem(ctx, d, 0, func() ([]string, error) { return d.fs.List(d.fs.PathJoin(d.root, parent)) })
 	if isAbsent(err) {
 		return files, nil
@@ -152,6 +170,10 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 	if err != nil {
 		return nil, err
 	}
+	if len(baseNames) == 0 && filter == completeFilesAndEmptyDirectories && len(parent) > len(prefix) {
+		return append(files, File{Name: parent}), nil
+	}
+	isTemporary := filter == temporaryFiles
 	for _, baseName := range baseNames {
 		name := parent + baseName
 		// As a directory, name has the files from name+"/" to name+"0".
@@ -168,7 +190,7 @@ func (d *directory) appendFiles(ctx context.Context, files []File, parent, prefi
 			continue
 		case err != nil:
 		case information.IsDir():
-			files, err = d.appendFiles(ctx, files, name+"/", prefix, after, before, isTemporary)
+			files, err = d.appendFiles(ctx, files, name+"/", prefix, after, before, filter)
 		case name > after && strings.HasSuffix(name, temporarySuffix) == isTemporary:
 			files = append(files, File{name, information.Size()})
 		}

@@ -16,4 +16,4 @@ Two other paths listed again and forgot the earlier listing. A model testing imp
 
 **Cost.** A second listing of a directory bucket, and one more transaction. Even a short unmount or read error during the listing fails the import, and leaves no table. So does a file that is added before the listing's job resumes, in an S3 bucket too.
 
-**Limit.** A volume inside the bucket that is unmounted during both listings is an empty directory. A node that stops, or loses the store, before it has stored the outcome of its listing leaves no record of it.
+**Limit.** A volume that is unmounted during both listings needed [another fix](import-omits-unmounted-volume.md). A node that stops, or loses the store, before it has stored the outcome of its listing leaves no record of it.

@@ -55,12 +55,12 @@ func (l Listing) HashNames() []byte {
 // ListFiles returns the files whose names start with prefix. If they belong to an
 // export, its manifests decide, so that a missing file is noticed.
 func ListFiles(ctx context.Context, location blob.Location, prefix string) (Listing, error) {
-	files, err := listDataFiles(ctx, location, prefix)
+	files, emptyDirectory, err := listDataFiles(ctx, location, prefix)
 	if _, hasFoundEntry := errors.AsType[*blob.EntryError](err); err != nil && !hasFoundEntry {
 		return Listing{}, err
 	}
 	if err == nil && !blob.IsS3(location) {
-		files, err = repeatListing(ctx, location, prefix, files)
+		files, emptyDirectory, err = repeatListing(ctx, location, prefix, files)
 	}
 	if err != nil {
 		return Listing{}, preventRetry(location, err)
@@ -77,6 +77,9 @@ func ListFiles(ctx context.Context, location blob.Location, prefix string) (List
 	}
 	if root != "" {
 		return listExport(ctx, location, root, prefix, files)
+	}
+	if emptyDirectory != "" {
+		return Listing{}, Errorf("The directory %s is empty, as the mount point of an unmounted volume is. Mount the volume, or delete the directory", emptyDirectory)
 	}
 	if !slices.ContainsFunc(files, func(file blob.File) bool { return file.Size > 0 }) {
 		return Listing{}, Errorf("Under S3KeyPrefix %q every file is empty, so they were probably truncated", prefix)
@@ -97,25 +100,35 @@ func preventRetry(location blob.Location, err error) error {
 	return &Error{CodeUnavailable, fmt.Sprintf("Not all files could be listed. Import them again when they are readable: %v", err)}
 }
 
-func listDataFiles(ctx context.Context, location blob.Location, prefix string) ([]blob.File, error) {
-	files, err := location.List(ctx, prefix)
-	return slices.DeleteFunc(files, func(file blob.File) bool { return isMetadata(file) || isInHiddenDirectory(file.Name, prefix) }), err
+// listDataFiles also returns the name of an empty directory that could hide data files, or "". S3 has no mount points.
+func listDataFiles(ctx context.Context, location blob.Location, prefix string) (files []blob.File, emptyDirectory string, err error) {
+	entries, err := blob.ListWithEmptyDirectories(ctx, location, prefix)
+	for _, entry := range entries {
+		switch {
+		case isInHiddenDirectory(entry.Name, prefix):
+		case !isMetadata(entry):
+			files = append(files, entry)
+		case strings.HasSuffix(entry.Name, "/") && !blob.IsS3(location) && path.Base(entry.Name) != "lost+found":
+			emptyDirectory = entry.Name
+		}
+	}
+	return files, emptyDirectory, err
 }
 
 // repeatListing returns a second listing, if it has every file of first. A directory's listing omits
 // the files that it reaches while their volume is unmounted, as it omits deleted ones, without an error.
 // The error is final, because a retry during the unmount would list the remaining files twice.
-func repeatListing(ctx context.Context, location blob.Location, prefix string, first []blob.File) ([]blob.File, error) {
-	second, err := listDataFiles(ctx, location, prefix)
+func repeatListing(ctx context.Context, location blob.Location, prefix string, first []blob.File) (second []blob.File, emptyDirectory string, err error) {
+	second, emptyDirectory, err = listDataFiles(ctx, location, prefix)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	for _, file := range first {
 		if _, isPresent := slices.BinarySearchFunc(second, file.Name, compareFileName); !isPresent {
-			return nil, Errorf("%s was deleted, or its volume was unmounted, while the files were listed", file.Name)
+			return nil, "", Errorf("%s was deleted, or its volume was unmounted, while the files were listed", file.Name)
 		}
 	}
-	return second, nil
+	return second, emptyDirectory, nil
 }
 
 func compareFileName(file blob.File, name string) int { return strings.Compare(file.Name, name) }

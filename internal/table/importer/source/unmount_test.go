@@ -3,6 +3,7 @@ package source
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,26 @@ func TestInterruptedListingIsCompleteOrFails(t *testing.T) {
 					t.Fatalf("with %q from call %d to %d, ListFiles returned the error %q, and isFinal is %v", cause, firstCall, endCall, err, isFinal)
 				}
 			}
+		}
+	}
+}
+
+func TestEmptyDirectoryFailsTheListing(t *testing.T) {
+	for directory, expectsFailure := range map[string]bool{
+		"in/west/": true, "in/east/2026/": true,
+		"in/east/lost+found/": false, "in/_temporary/0/": false, "in/.snapshots/": false, "other/": false,
+	} {
+		fs := vfs.NewMem()
+		location := blob.NewDirectory(fs, "/bucket")
+		if err := errors.Join(location.Write(t.Context(), "in/east/a.csv", []byte("x")), fs.MkdirAll("/bucket/"+directory, 0o755)); err != nil {
+			t.Fatal(err)
+		}
+		listing, err := ListFiles(t.Context(), location, "in/")
+		refusal, isFinal := errors.AsType[*Error](err)
+		if expectsFailure && (!isFinal || !strings.Contains(refusal.Message, directory)) {
+			t.Errorf("with the empty directory %s, ListFiles returned the error %v, expected a final one that names it", directory, err)
+		} else if !expectsFailure && (err != nil || len(listing.Files) != 1) {
+			t.Errorf("with the empty directory %s, ListFiles returned %v and the error %v, expected one file", directory, listing.Files, err)
 		}
 	}
 }
