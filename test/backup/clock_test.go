@@ -106,7 +106,7 @@ func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
 				} else {
 					s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "accounts", second)
 				}
-				s.requireRefusal("TableReplacedException", "TransactWriteItems", ledgerPayment, "undone")
+				s.requireRefusal("has since been deleted and restored", "TransactWriteItems", ledgerPayment, "undone")
 				s.waitUntilActive("accounts")
 				s.requireBalance(100)
 				s.requireRefusal("TableReplacedException", "TransactWriteItems", ledgerPayment, "undone")
