@@ -81,6 +81,10 @@ func (c *connection) startCall(source requestSource) {
 	request.IdempotencyKey = string(c.getField(fieldIdempotencyKey))
 	if request.MayWrite() {
 		request.InvocationID, request.IsRetry = string(c.getField(fieldInvocationID)), isRetryAttempt(c.getField(fieldAttempt))
+		if request.InvocationID == "" {
+			request.InvocationID = string(c.getField(fieldLegacyInvocationID))
+		}
+		request.IsRetry = request.IsRetry || isLegacyRetryAttempt(c.getField(fieldLegacyAttempt))
 	}
 	c.output = acquireBuffer()
 }
@@ -90,6 +94,12 @@ func isRetryAttempt(header []byte) bool {
 	_, rest, found := bytes.Cut(header, []byte("attempt="))
 	attempt, _, _ := bytes.Cut(rest, []byte(";"))
 	return found && string(bytes.TrimSpace(attempt)) != "1"
+}
+
+// isLegacyRetryAttempt reads an aws-sdk-retry header, which is "RETRY_COUNT/DELAY".
+func isLegacyRetryAttempt(header []byte) bool {
+	retryCount, _, found := bytes.Cut(header, []byte("/"))
+	return found && string(retryCount) != "0"
 }
 
 // executeCall receives, admits and authenticates the call, and sets c.response unless it returns an error.

@@ -167,7 +167,7 @@ type discardedRequest struct {
 }
 
 func (r discardedRequest) getField(f field) []byte {
-	if f != fieldTarget && f != fieldAttempt {
+	if f != fieldTarget && f != fieldAttempt && f != fieldLegacyAttempt {
 		return r.fallbackRequest.getField(f)
 	}
 	for line := range bytes.Lines(r.input) {

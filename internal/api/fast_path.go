@@ -39,6 +39,9 @@ const (
 	fieldIdempotencyKey
 	fieldInvocationID
 	fieldAttempt
+	// The SDK for PHP sent these in place of the two above, up to version 3.391.
+	fieldLegacyInvocationID
+	fieldLegacyAttempt
 	fieldAcceptEncoding
 	fieldPriority
 	fieldForwardedFor
@@ -52,7 +55,7 @@ var fieldNames = [fieldCount]string{
 	fieldUserAgent: "user-agent", fieldAuthorization: "authorization", fieldDate: "x-amz-date", fieldTarget: "x-amz-target",
 	fieldIdempotencyKey: "idempotency-key", fieldInvocationID: "amz-sdk-invocation-id", fieldAttempt: "amz-sdk-request",
 	fieldAcceptEncoding: "accept-encoding", fieldPriority: "lamina-priority", fieldForwardedFor: "x-forwarded-for", fieldConnection: "connection",
-	fieldTiming: "lamina-timing",
+	fieldTiming: "lamina-timing", fieldLegacyInvocationID: "aws-sdk-invocation-id", fieldLegacyAttempt: "aws-sdk-retry",
 }
 
 // fieldsByLength lists the fields by the length of their names.

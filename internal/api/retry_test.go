@@ -62,3 +62,13 @@ func TestStalledRetryIsAnUnknownOutcome(t *testing.T) {
 		receiveResponse().requireContent(t, 500, "#OutcomeUnknown")
 	}
 }
+
+func TestHeadersOfTheSDKForPHPNameTheCall(t *testing.T) {
+	server := startServer(t, Config{Handler: handlerFunc(func(_ context.Context, request *protocol.Request) []byte {
+		return fmt.Appendf(nil, `"%s %v"`, request.InvocationID, request.IsRetry)
+	})})
+	server.sendCall("{}", "aws-sdk-invocation-id", "call-1", "aws-sdk-retry", "0/0").requireContent(t, 200, `"call-1 false"`)
+	server.sendCall("{}", "aws-sdk-invocation-id", "call-1", "aws-sdk-retry", "1/50").requireContent(t, 200, `"call-1 true"`)
+	// An unsigned header must not replace a signed one.
+	server.sendCall("{}", "aws-sdk-invocation-id", "other", "amz-sdk-invocation-id", "call-2").requireContent(t, 200, `"call-2 false"`)
+}
