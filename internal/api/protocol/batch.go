@@ -81,7 +81,7 @@ func (c *call) validateBatch(v *validator) error {
 	v.checkRange(jsonNames[memberRequestItems], "length", len(c.batchTables), 1, maxRequests)
 	entries := c.entries
 	for _, batch := range c.batchTables {
-		resolved, violation := resolveTable(batch.reference, c.request.Region)
+		resolved, violation := c.resolveTable(batch.reference)
 		if violation != "" {
 			v.Add(c.findRequestItemsText(), "requestItems", describeBatchKeyConstraint(batch.reference))
 			break

@@ -26,6 +26,8 @@ type call struct {
 	entries []parameters // The actions of a batch or transaction, or the tables of BatchGetItem.
 
 	batchTables []batchTable
+	// With allowsOtherRegion, an ARN may name another region than the request's. That sets hasOtherRegion.
+	allowsOtherRegion, hasOtherRegion bool
 }
 
 var calls = sync.Pool{New: func() any { return new(call) }}

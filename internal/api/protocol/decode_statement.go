@@ -141,7 +141,7 @@ func (c *call) decodeStatementMember(input *statementInput, name []byte) (err er
 }
 
 func (c *call) validateStatementRequest(request *statementRequest, listName string, maxCount int) error {
-	v := validator{request: c.request}
+	v := validator{call: c}
 	v.checkMembers(&c.root)
 	if request.hasLimit && request.options.Limit < 1 {
 		v.Add(strconv.Itoa(request.options.Limit), "limit", describeRangeViolation("value", request.options.Limit, 1, math.MaxInt))

@@ -20,6 +20,9 @@ const (
 const ARNFormat = "format is 'arn:<awsPartition>:<vendor>:<region>:<subscriber>:resourceType/resourceName', " +
 	"where Resource name must " + NameTooLong + ", Resource name must " + NameTooShort + ", Resource name must " + NamePattern
 
+// InvalidRegion is the violation of an ARN that names another region.
+const InvalidRegion = "Invalid AWS region"
+
 // CheckName returns the constraints that a table or index name violates, length first.
 func CheckName(name string) []string { return checkMeasuredName(name, utf8.RuneCountInString(name)) }
 
@@ -88,7 +91,7 @@ func ParseTableARN(arn, region string) (table Table, violation string) {
 	case segments[2] != "dynamodb":
 		return Table{}, "Invalid vendor code"
 	case region != "" && segments[3] != region:
-		return Table{}, "Invalid AWS region"
+		return Table{}, InvalidRegion
 	case len(accountID) != 12 || strings.Trim(accountID, "0123456789") != "":
 		return Table{}, "Invalid subscriber ID"
 	case resourceType != "table":
