@@ -55,7 +55,7 @@ var formats = []format{
 	{"API node load report", 1, "heartbeat/summary.go"},
 	{"Backup files", 2, "backup/archive/doc.go"},
 	{"Backup documents", 1, "backup/archive/document.go"},
-	{"Protocol between nodes", 7, "rpc/preface.go"},
+	{"Protocol between nodes", 8, "rpc/preface.go"},
 	{"Forwarded write", 4, "table/write/forward.go"},
 	{"Credentials file", 1, "api/auth/credentials.go"},
 }

@@ -16,3 +16,6 @@ func (c *Client) NewSiblingOnLoop(loop *eventloop.Loop) *Client {
 func (c *Client) NewSiblingOnPrivateLoop() *Client {
 	return newClient(newPrivateLoop(), c.dial, c.group)
 }
+
+// NewSiblingWithoutGroup is NewSibling for calls that the nodes of any cluster may answer.
+func (c *Client) NewSiblingWithoutGroup() *Client { return NewClientOnLoop(c.loop, c.dial) }

@@ -29,6 +29,8 @@ func Initialize(ctx context.Context, client *rpc.Client, addresses []string) err
 
 // InitializeAbove is Initialize for a cluster whose versions are all above firstVersion.
 func InitializeAbove(ctx context.Context, client *rpc.Client, addresses []string, firstVersion kv.Version) error {
+	client = client.NewSiblingWithoutGroup() // The new cluster is none that client follows.
+	defer client.Close()
 	nodes, err := describeEmptyNodes(ctx, client, addresses)
 	if err != nil {
 		return err

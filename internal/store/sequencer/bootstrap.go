@@ -38,7 +38,13 @@ func (s *Sequencer) Bootstrap(ctx context.Context, request wire.BootstrapRequest
 		r.startNode(r.self.RaftID)
 		r.publishView()
 		r.writer.addSnapshot(content.Snapshot, r.claims, true)
-		r.writer.runAfterSync(finish)
+		r.writer.runAfterSync(func(err error) {
+			if err == nil {
+				// With the id 0, the process would serve the clients of any cluster until its locator has found this one.
+				s.config.Client.GetGroup().AdoptID(first.GroupID)
+			}
+			finish(err)
+		})
 	})
 	for v := s.view.Load(); err == nil && !v.isServing; v = s.view.Load() {
 		err = s.waitForChange(ctx, v)
