@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"math"
 	"sync"
@@ -25,6 +26,10 @@ const (
 	compactionStepBytes = 256 << 10
 	// The limit ends while level 0 is maxPacedSublevelExcess flushes deeper than Sizes.SublevelCount.
 	maxPacedSublevelExcess = 2
+
+	resumptionPollInterval = 50 * time.Millisecond
+	// After a failure, resumeCompactions idles for resumptionBackoffFactor times as long as it has worked.
+	resumptionBackoffFactor = 4
 )
 
 // compactionScheduler implements pebble.CompactionScheduler. It starts as many compactions as Pebble
@@ -34,7 +39,9 @@ type compactionScheduler struct {
 	tree pebble.DBForCompaction
 	// needsGrant wakes grantCompactions.
 	needsGrant chan struct{}
-	limiter    *rate.Limiter
+	// needsResumption wakes resumeCompactions.
+	needsResumption chan struct{}
+	limiter         *rate.Limiter
 	// failedGoroutines has as keys the goroutines of the compactions whose failure Pebble is about to report.
 	failedGoroutines sync.Map
 
@@ -50,7 +57,7 @@ type compactionScheduler struct {
 
 func newCompactionScheduler(db *DB) *compactionScheduler {
 	return &compactionScheduler{
-		db: db, needsGrant: make(chan struct{}, 1),
+		db: db, needsGrant: make(chan struct{}, 1), needsResumption: make(chan struct{}, 1),
 		limiter: rate.NewLimiter(minCompactionBytesPerSecond, 4*compactionStepBytes),
 	}
 }
@@ -145,8 +152,35 @@ func (s *compactionScheduler) observeIngestion(byteCount uint64) {
 // isBehind reports whether compactions must run at full speed. Pebble allows a second one only after a long backlog.
 func (s *compactionScheduler) isBehind() bool {
 	stats := s.db.stats.Load()
-	return stats == nil || stats.overlapDepth >= s.db.config.Sizes.SublevelCount+maxPacedSublevelExcess ||
-		s.tree.GetAllowedWithoutPermission() > 1
+	return stats == nil || s.isLevel0Deep(stats) || s.tree.GetAllowedWithoutPermission() > 1
+}
+
+func (s *compactionScheduler) isLevel0Deep(stats *Stats) bool {
+	return stats.overlapDepth >= s.db.config.Sizes.SublevelCount+maxPacedSublevelExcess
+}
+
+// resumeCompactions compacts level 0 if it is deep and Pebble picks no compaction. Pebble excludes the keys
+// of a failed one for up to 5 minutes, except from manual compactions, and has no timer that picks again.
+func (s *compactionScheduler) resumeCompactions() {
+	if stats := s.db.RefreshStats(); stats.IsCompacting || !s.isLevel0Deep(&stats) {
+		return
+	}
+	ctx, cancel := context.WithCancel(s.db.background)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { // Compact would go on to rewrite every lower level.
+		for wait.Sleep(ctx, resumptionPollInterval) {
+			if stats := s.db.RefreshStats(); !s.isLevel0Deep(&stats) {
+				cancel()
+			}
+		}
+	})
+	startTime := time.Now()
+	err := s.db.tree.Compact(ctx, nil, ownKeys.End, true) // Pebble reports the error to the event listener too.
+	cancel()
+	watcher.Wait()
+	if err != nil && !errors.Is(err, context.Canceled) {
+		wait.Sleep(s.db.background, max(compactionRetryDelay, resumptionBackoffFactor*time.Since(startTime)))
+	}
 }
 
 // compactionGrant implements pebble.CompactionGrantHandle for one compaction.
