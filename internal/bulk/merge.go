@@ -84,7 +84,9 @@ func (m *Merger) Merge(ctx context.Context, tableID uint32, report func(itemCoun
 		case current.IsLast:
 			return nil
 		default:
-			err = m.startLevel(ctx, sort, level{Number: current.Number + 1, InputRowCount: total.OutputRowCount, ByteCount: current.ByteCount})
+			err = m.startLevel(ctx, sort, level{
+				Number: current.Number + 1, InputRowCount: total.OutputRowCount, ByteCount: current.ByteCount, StartVersion: current.StartVersion,
+			})
 		}
 		if err != nil {
 			return err
@@ -176,6 +178,8 @@ func (m *Merger) runJob(ctx context.Context, lease *jobs.Lease[mergeJob]) error 
 	result, err := m.mergeRange(ctx, lease)
 	if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
 		result.DuplicateKey = duplicate.Key
+	} else if errors.Is(err, kv.ErrRangesReverted) {
+		result.Failure = err.Error()
 	} else if err != nil {
 		return err
 	}

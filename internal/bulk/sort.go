@@ -45,6 +45,8 @@ type level struct {
 	// ByteCount is the size of the rows of level 0.
 	ByteCount int64 `json:",omitempty"`
 	IsLast    bool  `json:",omitempty"`
+	// StartVersion is the read version of StartSort.
+	StartVersion kv.Version `json:",omitempty"`
 }
 
 // run is the stored description of a sorted run. The counts are set only in level 0.
@@ -56,7 +58,7 @@ type run struct {
 // StartSort begins the sort of a table's rows, in place of any earlier one.
 func StartSort(transaction *kv.Transaction, tableID uint32) error {
 	ClearSort(transaction, tableID)
-	return metadata.WriteValue(transaction, keys.SortLevel(tableID), level{})
+	return metadata.WriteValue(transaction, keys.SortLevel(tableID), level{StartVersion: transaction.At.Version})
 }
 
 // ClearSort deletes the runs and jobs of a table's sort, and aborts its writes.
@@ -82,13 +84,14 @@ func (s Sort) readLevel(ctx context.Context, transaction *kv.Transaction) (level
 }
 
 // newFence returns the Fence of a level's writes. The next level deletes the runs that they derive from.
+// A sort that `lamina accept-outdated` may have brought back writes nothing, since its table may be in use.
 func (s Sort) newFence(levelNumber uint8) Fence {
 	return func(ctx context.Context, transaction *kv.Transaction) error {
 		current, err := s.readLevel(ctx, transaction)
-		if err == nil && current.Number != levelNumber {
-			return jobs.ErrLeaseLost
+		if err != nil || current.Number != levelNumber {
+			return cmp.Or(err, jobs.ErrLeaseLost)
 		}
-		return err
+		return kv.CheckNoReversion(ctx, transaction, current.StartVersion)
 	}
 }
 

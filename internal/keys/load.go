@@ -8,6 +8,9 @@ const (
 	classRunBlock = 0x19
 )
 
+// classLoadMarker holds one of ListLoadMarkers.
+const classLoadMarker = 0x1a
+
 // The second byte of a classLoad key.
 const (
 	loadMergeJob = 'j'
@@ -58,3 +61,10 @@ func MergeResultPrefix(tableID uint32, level uint8) []byte {
 
 // HistoryLoad returns the key of the benchmark's plan for a table, which is the prefix of its finished shares.
 func HistoryLoad(tableID uint32) []byte { return buildLoadStateKey(tableID, loadHistory) }
+
+// ListLoadMarkers returns the keys whose presence means that a table's load has completed. They lie
+// far from the catalog and from each other, so that one outlasts a loss of the catalog's range.
+func ListLoadMarkers(tableID uint32) [][]byte {
+	// No table has id 0, and the first key precedes all tokens, whose ranges precede the second.
+	return [][]byte{binary.AppendUvarint(DroppedChunksPrefix(0), uint64(tableID)), appendPrefix(nil, classLoadMarker, tableID)}
+}

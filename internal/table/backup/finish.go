@@ -15,7 +15,6 @@ import (
 	"github.com/beacon-ledger/lamina/internal/metadata"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 	"github.com/beacon-ledger/lamina/internal/table/load"
-	"github.com/beacon-ledger/lamina/internal/table/maintenance"
 )
 
 // finishOperation publishes the result of an operation, or removes it if the operation has failed or was deleted.
@@ -133,13 +132,38 @@ func finishRestore(ctx context.Context, transaction *kv.Transaction, operation *
 	switch {
 	case errors.Is(err, catalog.ErrTableNotFound):
 		return nil
-	case err != nil:
-		return err
-	case operation.Failure != "":
-		maintenance.DropTable(transaction, target)
-		return metadata.WriteValue(transaction, failureKey, operation)
-	default:
-		transaction.Write(kv.Clear(failureKey))
-		return load.Activate(transaction, target)
+	case err == nil && operation.Failure == "":
+		err = load.Activate(transaction, target)
+	case err == nil || errors.Is(err, kv.ErrRangesReverted):
+		operation.Failure, err = load.Abort(ctx, transaction, operation.TargetName, operation.TargetID, operation.Failure)
 	}
+	if err != nil || operation.Failure == "" {
+		transaction.Write(kv.Clear(failureKey))
+		return err
+	}
+	return metadata.WriteValue(transaction, failureKey, operation)
+}
+
+// endRevertedOperation ends a backup or an export that began before ranges were reverted. It may have
+// completed since, so its files stay, and its list of files may have gaps, so it cannot continue.
+func (j *job) endRevertedOperation(ctx context.Context, status *capture.Status) error {
+	var manifest Manifest
+	failure := kv.ErrRangesReverted.Error() + ". The export's files remain, and are complete if they include manifest-summary.json"
+	if j.operation.Kind == KindBackup {
+		err := j.checkLocation(ctx, status)
+		if err == nil {
+			manifest, err = ReadManifest(ctx, j.config.Location, j.operation.ID)
+		}
+		if errors.Is(err, archive.ErrDamaged) {
+			return kv.ErrRangesReverted
+		} else if err != nil {
+			return err
+		}
+		failure = ""
+	}
+	return j.finishTask(ctx, func(transaction *kv.Transaction, operation *Operation) error {
+		transaction.Write(kv.ClearRange(kv.PrefixRange(keys.BackupOperationJobPrefix(operation.ID))))
+		operation.Usage, operation.Failure = manifest.Usage, failure
+		return endOperation(ctx, transaction, operation)
+	})
 }

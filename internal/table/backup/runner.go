@@ -125,7 +125,10 @@ var (
 // isPermanent reports whether err fails an operation. Any other error is retried, on any node,
 // within the limits of jobs.Config.Fail.
 func isPermanent(err error) bool {
-	for _, permanent := range []error{archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errChainGone, errTimeNotSaved, errSourceAbsent} {
+	for _, permanent := range []error{
+		archive.ErrDamaged, corruption.ErrCorrupt, corruption.ErrUnknownVersion, catalog.ErrTableNotFound, errChainGone, errTimeNotSaved, errSourceAbsent,
+		kv.ErrRangesReverted,
+	} {
 		if errors.Is(err, permanent) {
 			return true
 		}
@@ -151,12 +154,19 @@ func (r *Runner) runTask(ctx context.Context, lease *jobs.Lease[task]) error {
 		if err == nil {
 			status, err = capture.ReadStatus(ctx, transaction)
 		}
+		if err == nil && j.operation.Kind != KindRestore && j.operation.Failure == "" && !j.operation.IsDeleted {
+			err = kv.CheckNoReversion(ctx, transaction, j.operation.StartVersion)
+		}
 		return err
 	})
-	if err != nil {
+	switch {
+	case errors.Is(err, kv.ErrRangesReverted):
+		err = j.endRevertedOperation(ctx, status)
+	case err != nil:
 		return err
+	default:
+		err = j.runPhase(ctx, status)
 	}
-	err = j.runPhase(ctx, status)
 	isLeaseLost := errors.Is(err, jobs.ErrLeaseLost) || (err != nil && errors.Is(context.Cause(ctx), jobs.ErrLeaseLost))
 	if isLeaseLost && j.operation.isOwnedBy(status) {
 		return errors.Join(err, j.repeatCleanup(ctx))

@@ -192,20 +192,22 @@ func (r *Record) finishJob(ctx context.Context, transaction *kv.Transaction) err
 	return load.Activate(transaction, table)
 }
 
-// abort ends the import without a table. If DeleteTable has removed that, it is a cancellation.
+// abort ends the import with load.Abort. If DeleteTable has removed the table, it is a cancellation.
 func (r *Record) abort(ctx context.Context, transaction *kv.Transaction, failure *source.Error) error {
 	r.EndTime = transaction.At.WallTime.UTC()
 	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.ImportJobPrefix(r.ID))))
-	table, err := load.ReadCreatingTable(ctx, transaction, r.TableName, r.TableID)
-	if errors.Is(err, catalog.ErrTableNotFound) {
+	message, err := load.Abort(ctx, transaction, r.TableName, r.TableID, failure.Message)
+	switch {
+	case errors.Is(err, catalog.ErrTableNotFound):
 		r.Status, r.Failure = StatusCancelled, nil
-		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
+	case message == "":
+		r.Status, r.Failure = StatusCompleted, nil
+	default:
+		r.Status = StatusFailed
+		r.setFailure(&source.Error{Code: failure.Code, Message: message})
 	}
-	r.Status = StatusFailed
-	r.setFailure(failure)
-	maintenance.DropTable(transaction, table)
 	return nil
 }
 

@@ -91,7 +91,7 @@ func (r *Runner) runJob(ctx context.Context, lease *jobs.Lease[jobState]) error 
 	switch {
 	case ctx.Err() != nil:
 		return err
-	case isFinal || errors.Is(err, catalog.ErrTableNotFound):
+	case isFinal || errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, kv.ErrRangesReverted):
 		return r.failImport(ctx, lease, err)
 	case isOutage:
 		return errors.Join(err, j.reportOutage(ctx, err))

@@ -4,6 +4,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/beacon-ledger/lamina/internal/bulk"
@@ -12,8 +13,9 @@ import (
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
 )
 
-// Start begins the load of table, which it empties.
+// Start begins the load of table, which it empties. The caller then writes the descriptor.
 func Start(transaction *kv.Transaction, table *catalog.Table) error {
+	table.LoadVersion = transaction.At.Version
 	transaction.Write(kv.ClearRange(kv.PrefixRange(keys.ItemPrefix(table.ID))), kv.ClearRange(kv.PrefixRange(keys.ChunkPrefix(table.ID))))
 	for _, index := range table.Indexes {
 		transaction.Write(kv.ClearRange(kv.PrefixRange(keys.IndexPrefix(index.ID))))
@@ -32,12 +34,13 @@ func SplitTable(ctx context.Context, store kv.Store, table *catalog.Table, byteC
 }
 
 // ReadCreatingTable is catalog.Read for the table with tableID, while it is CREATING.
+// It returns the descriptor with kv.ErrRangesReverted if the load must not continue; see Abort.
 func ReadCreatingTable(ctx context.Context, transaction *kv.Transaction, tableName string, tableID uint32) (*catalog.Table, error) {
 	table, err := catalog.Read(ctx, transaction, tableName)
-	if err == nil && (table.ID != tableID || !table.IsCreating) {
-		return nil, catalog.ErrTableNotFound
+	if err != nil || table.ID != tableID || !table.IsCreating {
+		return nil, cmp.Or(err, catalog.ErrTableNotFound)
 	}
-	return table, err
+	return table, kv.CheckNoReversion(ctx, transaction, table.LoadVersion)
 }
 
 // NewWriter returns a writer of table's rows. Its errors match catalog.ErrTableNotFound once the table is deleted or active.
@@ -50,7 +53,10 @@ func NewWriter(ctx context.Context, store kv.Store, table *catalog.Table) *bulk.
 
 // Activate ends the CREATING state of table, which aborts all writes of its load.
 func Activate(transaction *kv.Transaction, table *catalog.Table) error {
-	table.IsCreating = false
+	table.IsCreating, table.LoadVersion = false, 0
+	for _, key := range keys.ListLoadMarkers(table.ID) {
+		transaction.Write(kv.Set(key, []byte{}))
+	}
 	transaction.Write(kv.Clear(keys.TableStatistics(table.ID)))
 	bulk.ClearSort(transaction, table.ID)
 	return catalog.Write(transaction, table)

@@ -46,7 +46,7 @@ func RunWhileCreating(ctx context.Context, store kv.Store, tableName string, tab
 	}
 	watcher.Go(func() {
 		for wait.Sleep(ctx, watchInterval) {
-			if _, err := readTable(); errors.Is(err, catalog.ErrTableNotFound) {
+			if _, err := readTable(); errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, kv.ErrRangesReverted) {
 				cancel(err)
 			}
 		}

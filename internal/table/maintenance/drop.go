@@ -29,6 +29,9 @@ func DropTable(transaction *kv.Transaction, table *catalog.Table) {
 	for _, index := range table.Indexes {
 		DropIndex(transaction, index.ID)
 	}
+	for _, key := range keys.ListLoadMarkers(table.ID) {
+		transaction.Write(kv.Clear(key))
+	}
 	if table.IsCreating {
 		bulk.ClearSort(transaction, table.ID)
 	}
