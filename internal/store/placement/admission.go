@@ -22,7 +22,7 @@ const (
 )
 
 // All commits are refused once the voters retain maxRetainedBytes of order records
-// for an absent node, and a rebuild has had until maxTrimAge to release them.
+// for an absent node, the log is over its budget, and a rebuild has had until maxTrimAge to release them.
 const (
 	maxRetainedBytes = 2 << 30
 	maxTrimAge       = 10 * time.Minute
@@ -197,9 +197,9 @@ func (c *cluster) getSequencerSignal() signal {
 	return signal{float64(c.QueueDelay) / float64(targetQueueDelay), c.findNode(leader.ID), "is behind with ordering commits"}
 }
 
-// getRetentionSignal protects the voters' memory while a range has too few current replicas for trimming.
+// getRetentionSignal protects the voters' disks while a range has too few current replicas for trimming.
 func (c *cluster) getRetentionSignal() signal {
-	if c.RetainedBytes < maxRetainedBytes || c.getAge(c.TrimVersion) < maxTrimAge {
+	if !c.isOverBudget || c.RetainedBytes < maxRetainedBytes || c.getAge(c.TrimVersion) < maxTrimAge {
 		return signal{}
 	}
 	for _, node := range c.nodes {

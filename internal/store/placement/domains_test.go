@@ -69,8 +69,8 @@ func TestLogIsKeptUntilTwoDomainsHaveFlushed(t *testing.T) {
 
 func TestFullLogIsTrimmedAfterFlushesInOneZoneButNotInOneRegion(t *testing.T) {
 	for name, exceedLimit := range map[string]func(*model){
-		"disk":   func(m *model) { m.editReport = func(report *wire.Report) { report.Log.RetainedBytes = 1 << 40 } },
-		"memory": func(m *model) { m.state.RetainedBytes = maxRetainedBytes },
+		"disk":  func(m *model) { m.editReport = func(report *wire.Report) { report.Log.RetainedBytes = 1 << 40 } },
+		"order": func(m *model) { m.state.VoterNames, m.state.RetainedBytes = []string{"node-1"}, 1<<40 },
 	} {
 		for _, m := range []*model{newModel(t, 9), newRegionalModel(t)} {
 			m.setSilent(true, 2, 3, 5, 6, 7, 8, 9)

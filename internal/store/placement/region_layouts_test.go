@@ -233,10 +233,18 @@ func TestLogIsKeptBesideAWitnessUntilItIsFull(t *testing.T) {
 	if risk := m.describeRegionLoss("1"); risk == "" || strings.Contains(risk, lossRisk) {
 		t.Errorf("the risk of region 1 is %q before the trim", risk)
 	}
-	m.state.RetainedBytes = maxRetainedBytes / 2
+	m.state.VoterNames, m.state.RetainedBytes = []string{"node-3"}, 100<<30 // of 256 GiB that are free
+	m.runFor(2 * maxTrimAge)
+	if m.TrimVersion > silenceVersion || m.admission.ShedPercent > 0 {
+		t.Errorf("the trim version is %d and the admission %+v, although the order records are within the budget", m.TrimVersion, m.admission.Admission)
+	}
+	m.state.RetainedBytes = 1 << 40
 	m.runFor(time.Second)
 	if age := m.getAge(m.TrimVersion); age > maxFlushAge {
 		t.Errorf("the full log has %v", age)
+	}
+	if m.admission.ShedPercent > 0 {
+		t.Errorf("the admission is %+v after the trim", m.admission.Admission)
 	}
 	for _, region := range m.describeRegions() {
 		if strings.Contains(region.Risk, lossRisk) != (region.Name == "1") {

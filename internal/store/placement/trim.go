@@ -121,15 +121,18 @@ func (p *planner) assertSafeTrim() {
 	}
 }
 
-// isLogOverBudget reports whether trimming would relieve a log node that runs out of space.
+// isLogOverBudget reports whether trimming would relieve a log node or a voter that runs out of space.
 // A disk that is full of other data is no reason to hurry the storage nodes.
 func (c *cluster) isLogOverBudget() bool {
 	return slices.ContainsFunc(c.nodes, func(node *nodeState) bool {
-		log := node.report.Log
-		if log == nil || !c.isLive(node) {
-			return false
+		var retainedBytes int64
+		if log := node.report.Log; log != nil {
+			retainedBytes = log.RetainedBytes
 		}
-		availableBytes := max(log.RetainedBytes+c.getSpareBytes(node, 1), c.getReserveBytes(node))
-		return float64(log.RetainedBytes) > logBudgetShare*float64(availableBytes)
+		if c.isVoter(node) {
+			retainedBytes += c.RetainedBytes
+		}
+		availableBytes := max(retainedBytes+c.getSpareBytes(node, 1), c.getReserveBytes(node))
+		return c.isLive(node) && float64(retainedBytes) > logBudgetShare*float64(availableBytes)
 	})
 }

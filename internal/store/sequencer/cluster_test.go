@@ -37,6 +37,7 @@ type testNode struct {
 	disk                   *vfs.MemFS
 	syncDelay, clockOffset atomic.Int64 // time.Duration
 	isDiskFull             atomic.Bool
+	memoryBytes            uint64
 
 	*Sequencer  // nil while the node is stopped
 	host        *simnet.Host
@@ -128,7 +129,7 @@ func (c *testCluster) openNode(node *testNode) (err error) {
 	node.stopProcess = func() { server.Close(); client.Close() }
 	node.Sequencer, err = Open(Config{
 		Self: node.Node, FS: errorfs.Wrap(node.disk, errorfs.InjectorFunc(node.injectDiskFault)), Directory: testDirectory,
-		Server: server, Client: client, Locator: hints,
+		Server: server, Client: client, Locator: hints, MemoryBytes: node.memoryBytes,
 		WallClock: func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) },
 		Logger:    slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.hostName),
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
 )
@@ -17,12 +18,21 @@ func readLastState(fs vfs.FS, directory string) (state, error) {
 	if err != nil {
 		return state{}, err
 	}
-	if err := log.Close(); err != nil || content.Snapshot == nil {
-		return newState(), err
+	last := newState()
+	if content.Snapshot != nil {
+		last, err = replayLog(log, &content)
 	}
+	return last, errors.Join(err, log.Close())
+}
+
+// replayLog returns the state after the last entry of log, whether it is committed or not.
+func replayLog(log *raftlog.Log, content *raftlog.Content) (state, error) {
 	last, err := decodeState(content.Snapshot)
-	for i := 0; err == nil && i < len(content.Entries); i++ {
-		_, err = last.applyEntry(content.Entries[i])
+	if err == nil {
+		err = log.ReadEntries(last.Index+1, content.LastIndex, func(entry *raftpb.Entry) error {
+			_, err := last.applyEntry(entry)
+			return err
+		})
 	}
 	return last, err
 }

@@ -29,7 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		diskErrors:      factory.NewCounter(prometheus.CounterOpts{Name: prefix + "disk_errors_total", Help: "Failed attempts to read or write the Raft log."}),
 		term:            factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "term", Help: "Raft term."}),
 		activeVoters:    factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "active_voters", Help: "Voters in contact with this node if it is the leader, otherwise 0."}),
-		retainedRecords: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "retained_records", Help: "Order records held in memory and on disk."}),
+		retainedRecords: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "retained_records", Help: "Applied entries that the log retains, nearly all order records."}),
 		syncSeconds:     factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + "sync_seconds", Help: "Duration of a synced Raft log write.", Buckets: buckets}),
 		commitSeconds:   factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + "commit_seconds", Help: "Time from proposing an order record to sending its verdicts.", Buckets: buckets}),
 	}

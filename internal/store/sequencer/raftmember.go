@@ -24,8 +24,10 @@ type raftMember struct {
 	self membership.Member
 	node *raftnode.Node
 	// memory, hardState and claims run ahead of the disk. Messages that promise
-	// durability wait in writer.
+	// durability wait in writer. memory has the entries after recordLog.memoryStart.
 	memory    *raft.MemoryStorage
+	snapshot  *raftpb.Snapshot // nil without state
+	blocks    blockCache
 	hardState raftlog.HardState
 	claims    claimSet
 	writer    *logWriter
@@ -82,8 +84,9 @@ func generateID() uint64 { return 1 + rand.Uint64N(1<<53-1) }
 func openRaftMember(s *Sequencer) (*raftMember, error) {
 	self := &s.config.Self
 	r := &raftMember{
-		Sequencer: s, memory: raft.NewMemoryStorage(), state: newState(), recordLog: newOrderRecordLog(0), probeSources: map[string]string{},
-		ended: make(chan error, 1), announcedAddresses: map[string]string{},
+		Sequencer: s, memory: raft.NewMemoryStorage(), state: newState(), recordLog: newOrderRecordLog(newState()), probeSources: map[string]string{},
+		ended: make(chan error, 1), blocks: blockCache{results: make(chan blockResult, maxCachedBlockCount)},
+		announcedAddresses: map[string]string{},
 		self: membership.Member{
 			Name: self.Name, Zone: self.Zone, Address: self.Address,
 			IsPreferred: self.HasRole(wire.RoleSequencer),
@@ -93,14 +96,14 @@ func openRaftMember(s *Sequencer) (*raftMember, error) {
 	r.isCorrupt = errors.Is(err, raftlog.ErrCorrupt) && !isOnlyCopy(content.Snapshot)
 	if r.isCorrupt {
 		s.config.Logger.Error("sequencer state is unreadable; waiting for a leader to replace it", "error", err)
-		log, content = raftlog.New(s.config.FS, s.config.Directory), raftlog.Update{}
+		log, content = raftlog.New(s.config.FS, s.config.Directory), raftlog.Content{}
 	} else if err != nil {
 		return nil, err
 	}
+	r.writer = &logWriter{log: log, disk: s.disk, turnJob: s.turnJob, metrics: s.metrics, results: make(chan error, 1)}
 	if err := r.loadContent(&content); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	r.writer = &logWriter{log: log, disk: s.disk, turnJob: s.turnJob, metrics: s.metrics, results: make(chan error, 1)}
 	r.startNode(generateID())
 	r.publishView()
 	return r, nil
@@ -111,7 +114,7 @@ func isOnlyCopy(snapshot *raftpb.Snapshot) bool {
 	return err == nil && decoded.TargetVoterCount == 1
 }
 
-func (r *raftMember) loadContent(content *raftlog.Update) error {
+func (r *raftMember) loadContent(content *raftlog.Content) error {
 	if content.Snapshot == nil {
 		return nil
 	}
@@ -119,12 +122,16 @@ func (r *raftMember) loadContent(content *raftlog.Update) error {
 	if err := r.installSnapshot(content.Snapshot); err != nil {
 		return err
 	}
-	for _, entry := range content.Entries[:content.Commit-r.state.Index] {
+	return r.writer.log.ReadEntries(r.state.Index+1, content.LastIndex, func(entry *raftpb.Entry) error {
+		if err := r.memory.Append([]*raftpb.Entry{entry}); err != nil || entry.GetIndex() > content.Commit {
+			return err
+		}
 		if _, err := r.applyEntry(entry); err != nil {
 			return err
 		}
-	}
-	return r.memory.Append(content.Entries)
+		r.evictEntries(r.state.Index)
+		return nil
+	})
 }
 
 // startNode replaces the Raft node, which must have no unprocessed output, by
@@ -132,7 +139,7 @@ func (r *raftMember) loadContent(content *raftlog.Update) error {
 func (r *raftMember) startNode(raftID uint64) {
 	r.self.RaftID, r.synced, r.offer = raftID, membership.LogPosition{}, membership.LogPosition{}
 	r.node = raftnode.New(raftnode.Config{
-		ID: raftID, Log: r.memory, HardState: r.hardState,
+		ID: raftID, Log: raftStorage{r.memory, r}, HardState: r.hardState,
 		ConfState: r.state.Configuration.BuildConfState(), AppliedIndex: r.state.Index,
 		HeartbeatTicks: heartbeatTicks, QuorumTimeoutTicks: quorumTimeoutTicks, Logger: r.config.Logger,
 	})

@@ -11,7 +11,7 @@ import (
 
 func TestRecordLogFindsExactlyItsBatchesWhateverTheirOrder(t *testing.T) {
 	const clientCount, sequenceCount, recordCount = 3, 200, 100
-	random, log := rand.New(rand.NewPCG(1, 2)), newOrderRecordLog(0)
+	random, log := rand.New(rand.NewPCG(1, 2)), newOrderRecordLog(newState())
 	versions, interval := map[wire.BatchID]kv.Version{}, wire.VersionsIn(checkpointInterval/20)
 	for index := range kv.Version(recordCount) {
 		record := wire.OrderRecord{PreviousVersion: index * interval, Version: (index + 1) * interval}

@@ -99,24 +99,9 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 	if content.Snapshot == nil {
 		return summary, fmt.Errorf("%s holds no sequencer state; choose a node that was a voter", directory)
 	}
-	base, err := decodeState(content.Snapshot)
+	last, err := replayLog(log, &content)
 	if err != nil {
 		return summary, err
-	}
-	last := base
-	base.Index, base.Term = base.Index+recoveryIndexJump, content.Term+recoveryTermJump
-	var entries []*raftpb.Entry
-	addEntry := func(data []byte) {
-		entries = append(entries, &raftpb.Entry{Term: &base.Term, Index: new(base.Index + uint64(len(entries)) + 1), Data: data})
-	}
-	for _, entry := range content.Entries {
-		applied, err := last.applyEntry(entry)
-		if err != nil {
-			return summary, err
-		}
-		if applied.record != nil {
-			addEntry(entry.GetData())
-		}
 	}
 	summary = RecoverySummary{last.Term, last.Version, last.getClockTime(), listFormerVoters(&last, options.NodeName)}
 	members := membership.Set(last.Configuration.GetMembers())
@@ -137,6 +122,28 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 		return summary, fmt.Errorf("the clock, at %v, is behind the last order record, at %v; correct it, "+
 			"or if it is right, pass --max-downtime with an upper bound of the time since that record", options.Now, summary.LastWallTime)
 	}
+	base, _ := decodeState(content.Snapshot) // replayLog has decoded it
+	firstIndex := base.Index + 1
+	base.Index, base.Term = base.Index+recoveryIndexJump, content.Term+recoveryTermJump
+	var entries []*raftpb.Entry
+	lastIndex, byteCount := base.Index, 0
+	addEntry := func(data []byte) {
+		lastIndex, byteCount = lastIndex+1, byteCount+len(data)
+		entries = append(entries, &raftpb.Entry{Term: &base.Term, Index: new(lastIndex), Data: data})
+	}
+	err = log.ReadEntries(firstIndex, content.LastIndex, func(entry *raftpb.Entry) (err error) {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			addEntry(entry.GetData())
+		}
+		if byteCount >= blockBytes {
+			err = log.Write(&raftlog.Update{IsStaged: true, Entries: entries})
+			entries, byteCount = nil, 0
+		}
+		return err
+	})
+	if err != nil {
+		return summary, err
+	}
 	record := wire.OrderRecord{PreviousVersion: last.Version, MetadataVersion: last.MetadataVersion, TrimVersion: last.TrimVersion}
 	record.Version = last.Version + wire.VersionsIn(max(downtime, options.MaxDowntime)+recoveryClockMargin)
 	addEntry(appendRecordEntry(nil, clockReading{options.Now.UnixMicro(), readingRecovery}, &record))
@@ -144,6 +151,6 @@ func ForceRecovery(fs vfs.FS, directory string, options RecoveryOptions) (summar
 	base.Configuration.Voters[0].RaftID = generateID()
 	base.IsReceived = false
 	base.Recovery = recoveryPoint{record.Version, options.AcceptsDivergedStorage, summary.FormerVoters}
-	hardState := raftlog.HardState{Term: base.Term, Commit: base.Index + uint64(len(entries))}
+	hardState := raftlog.HardState{Term: base.Term, Commit: lastIndex}
 	return summary, log.Write(&raftlog.Update{HardState: hardState, Snapshot: base.buildSnapshot(), IsReset: true, Entries: entries})
 }

@@ -52,13 +52,17 @@ func (r *raftMember) findPart(after kv.Version) (relay.Part, error) {
 	switch {
 	case !r.view.Load().isServing:
 		return relay.Part{}, errNoLeader
-	case after < r.recordLog.baseVersion:
+	case after < r.recordLog.getBlockStart(0).Version:
 		return relay.Part{}, relay.ErrTrimmed
 	case after >= r.state.Version:
 		return relay.Part{}, nil
 	}
+	start, records := r.findRecords(after)
+	if start == nil { // collectBlocks serves the subscribers again
+		return relay.Part{}, nil
+	}
 	var pieces [][]byte
-	records := r.recordLog.getRecordsAfter(after)
+	records = selectRecordsAfter(records, after)
 	for i, byteCount := 0, 0; i < len(records) && byteCount < maxPartBytes; i++ {
 		encoded, err := r.encodeSuccessor(after, &records[i])
 		if err != nil {
@@ -82,22 +86,18 @@ func (r *raftMember) encodeSuccessor(after kv.Version, record *storedRecord) ([]
 	if record.version > r.state.Recovery.getAcceptedLossVersion() {
 		return nil, rpc.Refusef("version %d is not in the commit order, which goes from %d to %d: this storage node has applied commits that the sequencer has lost; see docs/design/sequencer.md", after, record.previousVersion, record.version)
 	}
-	topology, err := r.computeTopologyAt(record.version)
-	if err != nil {
-		return nil, err
-	}
 	decoded, _ := wire.DecodeOrderRecord(record.encoded) // it was decoded when applied
-	decoded.PreviousVersion, decoded.Changes = after, []wire.Change{{Replace: topology}}
+	decoded.PreviousVersion, decoded.Changes = after, []wire.Change{{Replace: r.computeTopologyAt(record.version)}}
 	return decoded.Append(nil), nil
 }
 
-// computeTopologyAt replays r.recordLog up to version.
-func (r *raftMember) computeTopologyAt(version kv.Version) (*wire.Topology, error) {
-	snapshot, _ := r.memory.Snapshot() // it cannot fail
-	base, err := decodeState(snapshot)
-	for i := 0; err == nil && i < len(r.recordLog.records) && r.recordLog.records[i].version <= version; i++ {
-		record, _ := wire.DecodeOrderRecord(r.recordLog.records[i].encoded) // it was decoded when applied
-		base.Topology = base.Topology.Apply(record.Changes)
+// computeTopologyAt requires that findRecords has just returned the record at version.
+func (r *raftMember) computeTopologyAt(version kv.Version) *wire.Topology {
+	start, records := r.findRecords(version - 1)
+	topology := start.Topology
+	for i := 0; i < len(records) && records[i].version <= version; i++ {
+		record, _ := wire.DecodeOrderRecord(records[i].encoded) // it was decoded when applied
+		topology = topology.Apply(record.Changes)
 	}
-	return base.Topology, err
+	return topology
 }

@@ -65,9 +65,13 @@ func buildEmptySegment(salt uint64) []byte {
 
 // encodeFrame overwrites buffer with the frame of update.
 func encodeFrame(buffer []byte, salt, number, firstNumber uint64, update *Update) ([]byte, error) {
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(append(buffer[:0], make([]byte, headerSize)...), &raftpb.Message{
+	message := &raftpb.Message{
 		Term: &update.Term, Vote: &update.Vote, Commit: &update.Commit, Snapshot: update.Snapshot, Entries: update.Entries, Context: update.Claims,
-	})
+	}
+	if update.IsStaged {
+		message.Reject = &update.IsStaged // Stored format: the field has no other meaning in a frame.
+	}
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(append(buffer[:0], make([]byte, headerSize)...), message)
 	if err != nil {
 		return nil, err
 	}
@@ -133,5 +137,5 @@ func (f frame) decodeUpdate() (Update, error) {
 	var message raftpb.Message
 	err := proto.Unmarshal(f.encoded[headerSize:], &message)
 	hardState := HardState{message.GetTerm(), message.GetVote(), message.GetCommit()}
-	return Update{HardState: hardState, Snapshot: message.Snapshot, Entries: message.Entries, Claims: message.Context}, err
+	return Update{HardState: hardState, Snapshot: message.Snapshot, Entries: message.Entries, Claims: message.Context, IsStaged: message.GetReject()}, err
 }

@@ -32,14 +32,14 @@ func TestOpenNeedsNoFreeSpaceAfterAShortWrite(t *testing.T) {
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Write returned %v, expected ENOSPC", err)
 	}
-	reopened, content, err := raftlog.Open(disk, directory)
+	reopened, content, err := raftlog.OpenWithEntries(disk, directory)
 	if err != nil || len(content.Entries) != 1 {
 		t.Fatalf("Open returned %d entries, error %v; expected 1 entry", len(content.Entries), err)
 	}
 	if err := errors.Join(log.Close(), reopened.Close()); err != nil {
 		t.Fatal(err)
 	}
-	_, content, err = raftlog.Open(disk.CloneAfterPowerLoss(nil), directory)
+	_, content, err = raftlog.OpenWithEntries(disk.CloneAfterPowerLoss(nil), directory)
 	if err != nil || len(content.Entries) != 1 {
 		t.Errorf("%d entries after a power loss, error %v; expected 1 entry", len(content.Entries), err)
 	}
@@ -58,7 +58,7 @@ func TestWriteSucceedsOnceTheDiskHasFreeSpaceAgain(t *testing.T) {
 			}
 			synctest.Wait()
 		}
-		_, content, err := raftlog.Open(disk.CloneAfterPowerLoss(nil), directory)
+		_, content, err := raftlog.OpenWithEntries(disk.CloneAfterPowerLoss(nil), directory)
 		if err != nil || len(content.Entries) != len(freeBytesByWrite) {
 			t.Errorf("%d entries after a power loss, error %v; expected %d", len(content.Entries), err, len(freeBytesByWrite))
 		}

@@ -59,7 +59,7 @@ func TestWritesAreAtomicAndDurable(t *testing.T) {
 		var remainingOperations atomic.Int64
 		var failedOperation atomic.Pointer[errorfs.Op]
 		isErrorPersistent := round%2 == 0
-		log, content, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		log, content, err := OpenWithEntries(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if remainingOperations.Add(-1) == 0 {
 				failedOperation.Store(&operation)
 				return errorfs.ErrInjected

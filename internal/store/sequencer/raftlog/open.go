@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,22 +9,33 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/beacon-ledger/lamina/internal/eventloop"
 	"github.com/beacon-ledger/lamina/internal/platform/durable"
 )
 
+// Content describes a Log, whose entries may exceed the memory. Log.ReadEntries returns those after Snapshot.
+type Content struct {
+	HardState
+	Snapshot *raftpb.Snapshot
+	Claims   []byte
+	// LastIndex is that of the last entry, or else of Snapshot.
+	LastIndex uint64
+}
+
 // Open returns the Log in directory and its content, whose Snapshot is nil if
 // the Log is empty. With ErrCorrupt, the content is only the newest intact Snapshot.
-func Open(fs vfs.FS, directory string) (*Log, Update, error) {
+func Open(fs vfs.FS, directory string) (*Log, Content, error) {
 	l := New(fs, directory)
 	numbers, err := l.listSegments()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, Update{}, err
+		return nil, Content{}, err
 	}
-	var updates []Update // of consecutive frames, up to l.lastFrame
 	var segments []segment
-	var intact Update
+	var content Content
+	// The frames from consecutiveFrame to last are intact. The other two are the last with a snapshot and with an entry.
+	var consecutiveFrame, snapshotFrame, entryFrame uint64
 	var last frame
 	var damage error
 	for _, number := range numbers {
@@ -33,47 +43,60 @@ func Open(fs vfs.FS, directory string) (*Log, Update, error) {
 		if errors.Is(err, ErrCorrupt) {
 			damage = fmt.Errorf("%s: %w", l.getPath(number), err)
 		} else if err != nil {
-			return nil, Update{}, fmt.Errorf("read %s: %w", l.getPath(number), err)
+			return nil, Content{}, fmt.Errorf("read %s: %w", l.getPath(number), err)
 		}
-		segments = append(segments, segment{number: number, salt: salt})
+		segments = append(segments, newSegment(number, salt))
 		for _, frame := range frames {
 			update, err := frame.decodeUpdate()
 			if err != nil {
-				return nil, Update{}, fmt.Errorf("%w: frame %d in %s: %w", ErrCorrupt, frame.number, l.getPath(number), err)
+				return nil, Content{}, fmt.Errorf("%w: frame %d in %s: %w", ErrCorrupt, frame.number, l.getPath(number), err)
 			}
-			if frame.number != last.number+1 {
-				updates = nil
+			if frame.number != last.number+1 || last.number == 0 {
+				consecutiveFrame = frame.number
 			}
-			updates = append(updates, update)
-			intact.Snapshot = cmp.Or(update.Snapshot, intact.Snapshot)
-			segments[len(segments)-1].recordFrame(frame.number, update.Entries)
+			recordFrame(segments, frame.number, update.Entries)
 			last, l.segments = frame, segments
+			if update.IsStaged {
+				continue
+			}
+			content.HardState = update.HardState
+			if update.Snapshot != nil {
+				content.Snapshot, snapshotFrame = update.Snapshot, frame.number
+			}
+			if update.Snapshot != nil || update.Claims != nil {
+				content.Claims = update.Claims
+			}
+			if len(update.Entries) > 0 {
+				content.LastIndex, entryFrame = update.Entries[len(update.Entries)-1].GetIndex(), frame.number
+			}
 		}
 	}
+	intact := Content{Snapshot: content.Snapshot}
 	if damage != nil {
 		return nil, intact, damage
 	}
 	syncedFrame, err := durable.ReadWatermark[uint64](fs, l.getWatermarkPath())
 	if err != nil {
-		return nil, Update{}, err
+		return nil, Content{}, err
 	}
 	if last.number < syncedFrame {
 		return nil, intact, fmt.Errorf("%w: it ends at frame %d, but %s shows that frame %d was synced", ErrCorrupt, last.number, l.getWatermarkPath(), syncedFrame)
 	}
-	if len(updates) == 0 {
-		return l, Update{}, nil
+	if last.number == 0 {
+		return l, Content{}, nil
 	}
 	l.firstFrame, l.lastFrame = last.firstNumber, last.number
-	neededCount := int(l.lastFrame - l.firstFrame + 1)
-	if neededCount > len(updates) {
-		return nil, intact, fmt.Errorf("%w: frame %d in %s is damaged or missing", ErrCorrupt, l.lastFrame-uint64(len(updates)), directory)
+	if l.firstFrame < consecutiveFrame {
+		return nil, intact, fmt.Errorf("%w: frame %d in %s is damaged or missing", ErrCorrupt, consecutiveFrame-1, directory)
 	}
-	content, err := mergeUpdates(updates[len(updates)-neededCount:])
-	if err != nil {
-		return nil, Update{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, directory, err)
+	if content.Snapshot == nil || snapshotFrame < l.firstFrame {
+		return nil, Content{}, fmt.Errorf("%w: %s: no frame has a snapshot", ErrCorrupt, directory)
+	}
+	if index := content.Snapshot.GetMetadata().GetIndex(); entryFrame < l.firstFrame || content.LastIndex < index {
+		content.LastIndex = index
 	}
 	if err := l.resumeAfter(last); err != nil {
-		return nil, Update{}, errors.Join(err, l.Close())
+		return nil, Content{}, errors.Join(err, l.Close())
 	}
 	return l, content, nil
 }
@@ -94,35 +117,6 @@ func (l *Log) resumeAfter(last frame) error {
 	err = errors.Join(err, file.SyncData())
 	l.file = eventloop.NewLogFile(file, content, segmentSize)
 	return err
-}
-
-func mergeUpdates(updates []Update) (Update, error) {
-	content := Update{HardState: updates[len(updates)-1].HardState, IsReset: true}
-	for _, update := range updates {
-		if update.Snapshot != nil {
-			content.Snapshot = update.Snapshot
-		}
-		if update.Snapshot != nil || update.Claims != nil {
-			content.Claims = update.Claims
-		}
-	}
-	if content.Snapshot == nil {
-		return Update{}, errors.New("no frame has a snapshot")
-	}
-	firstIndex := content.Snapshot.GetMetadata().GetIndex() + 1
-	for _, update := range updates {
-		for _, entry := range update.Entries {
-			switch index := entry.GetIndex(); {
-			case index < firstIndex:
-				content.Entries = nil
-			case index-firstIndex > uint64(len(content.Entries)):
-				return Update{}, fmt.Errorf("entry %d has no predecessor", index)
-			default:
-				content.Entries = append(content.Entries[:index-firstIndex], entry)
-			}
-		}
-	}
-	return content, nil
 }
 
 func (l *Log) listSegments() ([]uint64, error) {

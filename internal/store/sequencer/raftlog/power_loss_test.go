@@ -26,7 +26,7 @@ func TestTornWriteLosesNoAcknowledgedFrame(t *testing.T) {
 		acknowledgedCount := 0
 		var outcomeCounts [2]int // of interrupted writes that were lost, and that were kept
 		for round := range 150 {
-			log, content, err := raftlog.Open(disk, "/sequencer")
+			log, content, err := raftlog.OpenWithEntries(disk, "/sequencer")
 			keptCount := len(content.Entries) - acknowledgedCount
 			if err != nil || keptCount < 0 || keptCount > 1 {
 				t.Fatalf("round %d: %d entries with error %v, expected %d or one more", round, len(content.Entries), err, acknowledgedCount)

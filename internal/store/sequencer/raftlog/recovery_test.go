@@ -49,7 +49,7 @@ func TestItemDataInATornWriteIsNoFrame(t *testing.T) {
 			if err := errors.Join(tearError, file.Close(), log.Close()); err != nil {
 				t.Fatal(err)
 			}
-			_, content, err := Open(log.fs, testDirectory)
+			_, content, err := OpenWithEntries(log.fs, testDirectory)
 			if err != nil || describeContent(content) != describeContent(synced) {
 				t.Errorf("content %s, error %v; expected %s", describeContent(content), err, describeContent(synced))
 			}
@@ -73,7 +73,7 @@ func TestUnsaltedSegmentOpensAndIsNotExtended(t *testing.T) {
 		t.Fatal(err)
 	}
 	for expectedCount := 1; expectedCount <= 3; expectedCount++ {
-		log, content, err := Open(disk, testDirectory)
+		log, content, err := OpenWithEntries(disk, testDirectory)
 		if err != nil || content.Term != 4 || len(content.Entries) != expectedCount {
 			t.Fatalf("content %s, error %v; expected term 4 and %d entries", describeContent(content), err, expectedCount)
 		}

@@ -193,3 +193,34 @@ func TestFollowerCommitsAheadOfItsLeaderWithoutAResponse(t *testing.T) {
 		t.Errorf("the leader's applied index is %d, expected 4", g[1].appliedIndex)
 	}
 }
+
+// unreadLog returns no entry before endIndex.
+type unreadLog struct {
+	Log
+	endIndex uint64
+}
+
+func (l unreadLog) Entries(firstIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if firstIndex < l.endIndex {
+		return nil, nil
+	}
+	return l.Log.Entries(firstIndex, endIndex, maxBytes)
+}
+
+func TestLeaderAsksAgainForEntriesThatAreBeingRead(t *testing.T) {
+	g := newGroup(t)
+	lagging, storage := g[3], g[1].log.(*appliedStorage)
+	delete(g, 3)
+	g.proposeEntry(t)
+	g[3], storage.Log = lagging, unreadLog{storage.Log, 4}
+	g.proposeEntry(t)
+	if g[1].appliedIndex != 4 || lagging.appliedIndex != 2 {
+		t.Fatalf("applied indexes %d and %d during the read, expected 4 and 2", g[1].appliedIndex, lagging.appliedIndex)
+	}
+	storage.Log = storage.Log.(unreadLog).Log
+	g[1].TickLeader()
+	g.deliverAll(t)
+	if lagging.appliedIndex != 4 {
+		t.Errorf("applied index %d after a heartbeat, expected 4", lagging.appliedIndex)
+	}
+}

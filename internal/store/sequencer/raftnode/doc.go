@@ -37,6 +37,10 @@
 //  8. A forged heartbeat advances a follower's commit index (Node.AdvanceCommit), which may then
 //     exceed the leader's. The caller has evaluated the leader's commit rule. The response is dropped.
 //
+//  9. Log.Entries returns no entry and no error while it reads applied entries from the disk. The library
+//     expects at least one, and would otherwise send a snapshot. It sends an empty append instead, and asks
+//     again after the next heartbeat.
+//
 // The sequencer also drops two kinds of redundant message (transport.go), which Raft
 // must tolerate like any lost message.
 //

@@ -12,11 +12,18 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/raftlog"
 )
 
+// Log is the library's storage with the Append of raft.MemoryStorage. Its Entries may
+// return none for applied entries, and a later call then asks again (departure 9).
+type Log interface {
+	raft.Storage
+	Append(entries []*raftpb.Entry) error
+}
+
 // Config describes a follower that starts at an applied state.
 type Config struct {
 	ID uint64
 	// Log holds the entries. Only the Node may append to it.
-	Log       *raft.MemoryStorage
+	Log       Log
 	HardState raftlog.HardState
 	// ConfState is the configuration at AppliedIndex.
 	ConfState    *raftpb.ConfState
@@ -30,14 +37,14 @@ type Config struct {
 type Node struct {
 	id  uint64
 	raw *raft.RawNode
-	log *raft.MemoryStorage
+	log Log
 	// hasForgedHeartbeat means that the output has a response to AdvanceCommit. No other has a context.
 	hasForgedHeartbeat bool
 }
 
 // appliedStorage starts a RawNode at the applied state instead of the snapshot.
 type appliedStorage struct {
-	*raft.MemoryStorage
+	Log
 	hardState raftlog.HardState
 	confState *raftpb.ConfState
 }
@@ -48,11 +55,12 @@ func (s *appliedStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, e
 
 // New returns a follower.
 func New(config Config) *Node {
+	storage := &appliedStorage{config.Log, config.HardState, config.ConfState}
 	raw, _ := raft.NewRawNode(&raft.Config{ // it panics instead of returning an error
 		ID:                        config.ID,
 		ElectionTick:              config.QuorumTimeoutTicks,
 		HeartbeatTick:             config.HeartbeatTicks,
-		Storage:                   &appliedStorage{config.Log, config.HardState, config.ConfState},
+		Storage:                   storage,
 		Applied:                   config.AppliedIndex,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             128 << 10,
@@ -65,7 +73,7 @@ func New(config Config) *Node {
 		StepDownOnRemoval:         true,
 		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)},
 	})
-	return &Node{id: config.ID, raw: raw, log: config.Log}
+	return &Node{id: config.ID, raw: raw, log: storage}
 }
 
 // GetStatus returns the term, the role and the leader.
