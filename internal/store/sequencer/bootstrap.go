@@ -30,7 +30,7 @@ func (s *Sequencer) Bootstrap(ctx context.Context, request wire.BootstrapRequest
 		first.Index, first.Term, first.GroupID = 1, 1, generateID()
 		first.TargetVoterCount, first.Bootstrap = len(request.Voters), &request
 		first.Configuration.Voters = membership.Set{r.self}
-		content := raftlog.Update{HardState: raftlog.HardState{Term: first.Term, Commit: first.Index}, Snapshot: first.buildSnapshot()}
+		content := raftlog.Content{HardState: raftlog.HardState{Term: first.Term, Commit: first.Index}, Snapshot: first.buildSnapshot()}
 		if err := r.loadContent(&content); err != nil {
 			finish(err)
 			return
