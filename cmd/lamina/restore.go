@@ -54,7 +54,7 @@ func (o *restoreOptions) run(command *cobra.Command) error {
 	}
 	// The files are found first, so that a wrong URL or time leaves the nodes empty.
 	return o.usePlan(command.Context(), selection, func(plan *restore.Plan) error {
-		return o.useCluster(command, restore.ChooseFirstVersion(plan.Point, time.Now()), func(ctx context.Context, cluster restore.Cluster) error {
+		return o.useCluster(command, plan.ChooseFirstVersion(time.Now()), func(ctx context.Context, cluster restore.Cluster) error {
 			switch started, err := restore.ReadProgress(ctx, cluster); {
 			case err != nil:
 				return err

@@ -65,6 +65,8 @@ type scheduler struct {
 	polled    stream.Position
 	pollTime  time.Time
 	isPolling bool
+	// pollFrom is the cursor of the last poll's request.
+	pollFrom stream.FeedCursor
 
 	// byteSum and versionSum are decaying sums over the recent pages.
 	byteSum, versionSum float64
@@ -104,11 +106,8 @@ func (s *scheduler) sendPages(ctx context.Context, pages chan<- []*page) error {
 		case done := <-s.completions:
 			if done.interval != nil {
 				s.completeInterval(done)
-			} else if done.err != nil {
-				return done.err
-			} else {
-				s.polled, s.isPolling = done.page.latest, false
-				s.nodes.releasePage(done.page)
+			} else if err := s.completePoll(done); err != nil {
+				return err
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -226,13 +225,26 @@ func (s *scheduler) startCall(ctx context.Context, target *interval) {
 
 func (s *scheduler) startPoll(ctx context.Context) {
 	from, delay := s.sent.String(), max(time.Until(s.pollTime.Add(pollInterval)), 0)
-	s.isPolling, s.pollTime = true, time.Now().Add(delay)
+	s.isPolling, s.pollTime, s.pollFrom = true, time.Now().Add(delay), s.sent
 	s.tasks.Go(func() {
 		if wait.Sleep(ctx, delay) {
 			result, err := s.nodes.fetchPage(ctx, from, "", 0)
 			s.reportCompletion(ctx, completion{nil, attemptResult{page: result, err: err}})
 		}
 	})
+}
+
+// completePoll returns a poll's error only if the feed ends at its cursor, because the message names that position.
+// Otherwise a later call repeats the error.
+func (s *scheduler) completePoll(done completion) error {
+	s.isPolling = false
+	if done.err == nil {
+		s.polled = done.page.latest
+		s.nodes.releasePage(done.page)
+	} else if s.pollFrom == s.sent {
+		return done.err
+	}
+	return nil
 }
 
 func (s *scheduler) reportCompletion(ctx context.Context, done completion) {

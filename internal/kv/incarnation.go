@@ -15,6 +15,9 @@ type Incarnation struct {
 	StoreTime time.Duration `json:"store_time"`
 	// SkippedTime is the part of StoreTime that a forced recovery has added without running.
 	SkippedTime time.Duration `json:"skipped_time,omitempty"`
+	// ExpiresPositions means that the streams' cursors, iterators and open shards end at Version. It is false for
+	// a restore, which marks the streams itself, and in earlier releases, whose later cursors must stay valid.
+	ExpiresPositions bool `json:"expires_positions,omitempty"`
 }
 
 // GetIncarnationNumber returns the Version of the last of incarnations, or 0 if there is none.

@@ -35,7 +35,8 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		return err
 	}
 	restoredAt := time.Duration(firstVersion) * time.Microsecond
-	tables, err := closeRestoredShards(ctx, cluster, restoredAt, change)
+	undone := &stream.VersionRange{Min: p.view.GetVersion() + 1, Max: firstVersion - 1}
+	tables, err := closeRestoredShards(ctx, cluster, restoredAt, undone, change)
 	if err == nil {
 		err = p.renameCutShards(ctx, cluster, restoredAt, change)
 	}

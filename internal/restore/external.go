@@ -26,7 +26,7 @@ func CompleteExternalRestore(ctx context.Context, store ExternalStore) error {
 	change := func(body func(*kv.Transaction) error) error {
 		return jobs.RunTransaction(ctx, store, kv.PriorityCleanup, body)
 	}
-	if _, err := closeRestoredShards(ctx, store, time.Duration(restoreVersion), change); err != nil {
+	if _, err := closeRestoredShards(ctx, store, time.Duration(restoreVersion), nil, change); err != nil {
 		return err
 	}
 	return change(func(transaction *kv.Transaction) error {

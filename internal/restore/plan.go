@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"strings"
 
@@ -33,6 +34,8 @@ type Plan struct {
 	// isLocationShared means that another cluster has a chain in the location.
 	isLocationShared bool
 	sourceProgress   sourceProgress
+	// versionOffsets has the archive.RestoreRecord.VersionOffset of each earlier restore of the source.
+	versionOffsets []int64
 }
 
 // NewPlan finds the files of the selected state. It fails if one is missing, with the times that remain.
@@ -47,6 +50,10 @@ func NewPlan(ctx context.Context, config Config, selection Selection) (*Plan, er
 	}
 	plan := &Plan{Point: archive.Point{Chain: chosen.chain.Chain, Time: chosen.time}, config: config, chosen: chosen, isLocationShared: countOwners(chains) > 1}
 	plan.sourceProgress = findSourceProgress(chains, chosen.chain.Source)
+	plan.versionOffsets, err = archive.ListVersionOffsets(ctx, config.Location, getSource(plan.Point.Chain))
+	if err != nil && !errors.Is(err, fs.ErrPermission) { // recordRestore warns of that.
+		return nil, err
+	}
 	err = plan.findFiles(ctx)
 	if errors.Is(err, archive.ErrDamaged) && chosen.time < chosen.chain.Horizon {
 		err = appendWindows(ctx, config.Location, fmt.Errorf("%v cannot be restored: it is beyond the retention, and has expired", chosen.time))

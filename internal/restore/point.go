@@ -111,12 +111,20 @@ func chooseLatestTime(chains []archive.FoundChain, newest archive.FoundChain) (c
 // versionMargin covers the difference between this machine's clock and that of the source.
 const versionMargin = 24 * time.Hour
 
-// ChooseFirstVersion returns a version above any that the source of point can have reached
-// by now, also after the restored time. A stream's sequence numbers then keep rising past
+// ChooseFirstVersion returns a version above any that the source, or an earlier restore of it, can have
+// reached by now, also after the restored time. A stream's sequence numbers then keep rising past
 // every one that a consumer has seen, and every old shard iterator has expired.
 //
 // A version is a microsecond, and versions never run ahead of real time.
-func ChooseFirstVersion(point archive.Point, now time.Time) kv.Version {
-	elapsed := now.Sub(point.Chain.LatestTime.Time()).Abs() // Two restores must differ also if now is behind the source.
-	return point.Chain.Version + kv.Version((elapsed + versionMargin).Microseconds())
+func (p *Plan) ChooseFirstVersion(now time.Time) kv.Version {
+	// The result rises with now also if the source's time was ahead, so that a restore exceeds an unrecorded one.
+	elapsed := now.Sub(p.Point.Chain.LatestTime.Time())
+	if elapsed < -versionMargin/2 {
+		elapsed = -elapsed
+	}
+	version := int64(p.Point.Chain.Version) + elapsed.Microseconds()
+	for _, offset := range p.versionOffsets {
+		version = max(version, offset+now.UnixMicro())
+	}
+	return kv.Version(version + versionMargin.Microseconds())
 }

@@ -27,12 +27,14 @@ const (
 type changeFunction = func(body func(*kv.Transaction) error) error
 
 // closeRestoredShards calls stream.CloseRestoredShards for each table with a stream, and returns all tables.
-func closeRestoredShards(ctx context.Context, store kv.Store, restoredAt time.Duration, change changeFunction) ([]catalog.Table, error) {
+func closeRestoredShards(
+	ctx context.Context, store kv.Store, restoredAt time.Duration, undone *stream.VersionRange, change changeFunction,
+) ([]catalog.Table, error) {
 	tables, err := jobs.ListResults[catalog.Table](ctx, store, keys.TableDescriptor(""))
 	for i := 0; i < len(tables) && err == nil; i++ {
 		if tables[i].Stream != nil {
 			err = change(func(transaction *kv.Transaction) error {
-				return stream.CloseRestoredShards(ctx, transaction, &tables[i], restoredAt)
+				return stream.CloseRestoredShards(ctx, transaction, &tables[i], restoredAt, undone)
 			})
 		}
 	}
@@ -78,12 +80,17 @@ func (p *Plan) isSourceRunning(ctx context.Context) bool {
 // recordRestore stores this restore in the location, unless it is a rehearsal: the consumers of a
 // running source stay there. It returns the versions at which other restores have closed
 // shards that have more records in this one.
-func (p *Plan) recordRestore(ctx context.Context) (cuts []stream.VersionRange, err error) {
+func (p *Plan) recordRestore(ctx context.Context, store kv.Store) (cuts []stream.VersionRange, err error) {
 	const consequence = "; after a second restore to a later time, reopen the shards that consumers finished on the first"
 	source := getSource(p.Point.Chain)
 	own := archive.RestoreRecord{
 		ChainID: p.Point.Chain.ID, Time: p.Point.Time, MinVersion: p.view.GetVersion(), MaxVersion: p.view.GetMaxVersion(),
 	}
+	at, err := store.GetReadVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	own.VersionOffset = int64(at.Version) - time.Now().UnixMicro()
 	if p.isSourceRunning(ctx) {
 		p.config.Logger.Warn("the source is still running, so this restore counts as a rehearsal, and is not recorded" + consequence)
 	} else if err := archive.WriteRestoreRecord(ctx, p.config.Location, source, own); err != nil {
@@ -104,7 +111,7 @@ func (p *Plan) recordRestore(ctx context.Context) (cuts []stream.VersionRange, e
 
 // renameCutShards calls recordRestore, and then stream.RenameShards for each stream, enabled or not.
 func (p *Plan) renameCutShards(ctx context.Context, store kv.Store, restoredAt time.Duration, change changeFunction) error {
-	cuts, err := p.recordRestore(ctx)
+	cuts, err := p.recordRestore(ctx, store)
 	if err != nil || len(cuts) == 0 {
 		return err
 	}

@@ -84,7 +84,7 @@ func TestRestoredClusterHasItemsStreamsAndTokens(t *testing.T) {
 			t.Fatalf("a restore into the running source returned %v, expected a refusal", err)
 		}
 		source.killAPINode()
-		target := startStore(t, 3, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+		target := startStore(t, 3, plan.ChooseFirstVersion(time.Now()), backup.Options{})
 		// The first process is interrupted.
 		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 		defer cancel()
@@ -127,7 +127,7 @@ func TestDamagedBackupNeverCompletesARestore(t *testing.T) {
 		requireNoError(t, errors.Join(err, source.location.Write(t.Context(), damaged.Name, content)))
 		plan := source.planRestore(restore.Selection{})
 
-		target := startStore(t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+		target := startStore(t, 1, plan.ChooseFirstVersion(time.Now()), backup.Options{})
 		_, verifyError := plan.Verify(t.Context())
 		_, restoreError := plan.Restore(t.Context(), target.Admin, ignoreProgress)
 		for _, err := range []error{verifyError, restoreError} {
@@ -201,7 +201,7 @@ func TestPausedRestoreCannotChangeAClusterInUse(t *testing.T) {
 		source.waitForHealth(noProblems)
 		source.killAPINode()
 		plan := source.planRestore(restore.Selection{})
-		target := startStore(t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+		target := startStore(t, 1, plan.ChooseFirstVersion(time.Now()), backup.Options{})
 
 		paused := &pausedCluster{Cluster: target.Admin, resumeRows: make(chan struct{}), resumeOthers: make(chan struct{})}
 		var running sync.WaitGroup

@@ -19,7 +19,7 @@ func TestRestoreStaysCompleteWithoutItsProgressRow(t *testing.T) {
 		source.waitForHealth(noProblems)
 		source.killAPINode()
 		plan := source.planRestore(restore.Selection{})
-		target := startStore(t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+		target := startStore(t, 1, plan.ChooseFirstVersion(time.Now()), backup.Options{})
 		_, err := plan.Restore(t.Context(), target.Admin, ignoreProgress)
 		requireNoError(t, err)
 

@@ -157,7 +157,11 @@ func TestFeedCursorFromBeforeARestoreIsRefused(t *testing.T) {
 		target.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":"later"}}}`)
 		target.requireRefusal("ExpiredIteratorException", "GetTransactions",
 			`{"TableNames":["accounts"],"From":%q}`, cursor)
-		sequenceNumber, _, _ := strings.Cut(cursor, "-")
+		undoneNumber, _, _ := strings.Cut(cursor, "-")
+		sequenceNumber := target.getContinuation(cursor)
+		if other := target.getContinuation(undoneNumber); other != sequenceNumber {
+			t.Errorf("the errors for a cursor and its sequence number name %s and %s", sequenceNumber, other)
+		}
 		lines, _, err := target.followFeed(sequenceNumber, "accounts")
 		requireNoError(t, err)
 		if len(lines) != 1 || lines[0].get("Records.0.dynamodb.Keys.id.S").String() != "later" {

@@ -44,7 +44,7 @@ func (s *system) startRestoredSystem(selection restore.Selection) *system {
 // startSystemFromPlan is startRestoredSystem for a plan that may have been made while s was running.
 func (s *system) startSystemFromPlan(plan *restore.Plan) *system {
 	s.killAPINode()
-	target := startStore(s.t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+	target := startStore(s.t, 1, plan.ChooseFirstVersion(time.Now()), backup.Options{})
 	_, err := plan.Restore(s.t.Context(), target.Admin, ignoreProgress)
 	requireNoError(s.t, err)
 	target.location, target.exports = s.location, s.exports
@@ -155,7 +155,7 @@ func TestRestoredClusterListsOnlyTheBackupsInItsLocationAsAvailable(t *testing.T
 				time.Sleep(3 * time.Second)
 				source.killAPINode()
 				plan := source.planRestore(restore.Selection{})
-				target := startStore(t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+				target := startStore(t, 1, plan.ChooseFirstVersion(time.Now()), backup.Options{})
 				_, err := plan.Restore(t.Context(), target.Admin, ignoreProgress)
 				requireNoError(t, err)
 				if isShared {

@@ -169,7 +169,7 @@ func (r *twoRestores) requireNoDuplicateAfterRestore() {
 // rehearseRestore restores into a cluster that no consumer reads, while the source runs.
 func (r *twoRestores) rehearseRestore() {
 	plan := r.source.planRestore(restore.Selection{Source: r.sourceID, Time: r.firstTime})
-	target := startStore(r.source.t, 1, restore.ChooseFirstVersion(plan.Point, time.Now()), backup.Options{})
+	target := startStore(r.source.t, 1, plan.ChooseFirstVersion(time.Now()), backup.Options{})
 	_, err := plan.Restore(r.source.t.Context(), target.Admin, ignoreProgress)
 	requireNoError(r.source.t, err)
 }

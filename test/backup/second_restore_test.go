@@ -13,9 +13,9 @@ func TestRestoresWithAClockBehindTheSourceStartAtDifferentVersions(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		source := startSystem(t, backup.Options{})
 		source.waitForHealth(noProblems)
-		point, now := source.planRestore(restore.Selection{}).Point, time.Now().Add(-time.Hour)
-		if first, second := restore.ChooseFirstVersion(point, now), restore.ChooseFirstVersion(point, now.Add(time.Minute)); first == second {
-			t.Errorf("both restores start at version %d, so each would accept the other's iterators", first)
+		plan, now := source.planRestore(restore.Selection{}), time.Now().Add(-time.Hour)
+		if first, second := plan.ChooseFirstVersion(now), plan.ChooseFirstVersion(now.Add(time.Minute)); first >= second {
+			t.Errorf("the restores start at versions %d and %d, expected rising ones", first, second)
 		}
 	})
 }

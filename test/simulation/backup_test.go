@@ -232,7 +232,7 @@ func (b *backupCheck) checkRestore(r *randomRun, windows []archive.Window, taken
 	if err != nil {
 		r.t.Fatalf("verifying the backup at %v: %v", taken.second, err)
 	}
-	firstVersion := restore.ChooseFirstVersion(point, time.Now())
+	firstVersion := plan.ChooseFirstVersion(time.Now())
 	target := storetest.Start(r.t, storetest.Options{NodeCount: 3, Seed: r.options.Seed, FirstVersion: firstVersion})
 	leader, restored := target.FindLeader(), make(chan error)
 	go func() {

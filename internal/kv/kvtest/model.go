@@ -87,7 +87,9 @@ func (m *Model) StartIncarnation() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	at := m.appendSnapshot().at
-	m.incarnations = append(m.incarnations, kv.Incarnation{Version: at.Version, StoreTime: at.StoreTime})
+	m.incarnations = append(m.incarnations, kv.Incarnation{
+		Version: at.Version, StoreTime: at.StoreTime, ExpiresPositions: true,
+	})
 }
 
 // ListIncarnations implements kv.Store.

@@ -20,6 +20,7 @@ func (s *state) recordIncarnation(record *wire.OrderRecord, kind readingKind) {
 		return
 	}
 	started := newIncarnation(record.Version)
+	started.ExpiresPositions = true
 	if kind == readingRecovery {
 		started.SkippedTime = time.Duration(record.Version-record.PreviousVersion) * time.Microsecond
 	}

@@ -56,6 +56,7 @@ func (r *Runner) runPeriodicTasks(ctx context.Context) {
 	for _, task := range []periodicTask{
 		{"split_shards", shortLoadWindow, (&loadMonitor{runner: r}).splitShards},
 		{"roll_over_shards", getCheckInterval(r.ShardMaxAge), r.rollOverShards},
+		{"close_shards_at_incarnation", time.Second, r.newIncarnationTask()},
 		{"reclaim_space", getCheckInterval(r.StreamRetention), r.reclaimSpace},
 		{"update_token_retention", token.RetentionUpdateInterval, r.updateTokenRetention},
 		{"expire_tokens", 30 * time.Second, r.expireTokens},

@@ -102,3 +102,18 @@ func (r *Runner) rollOverShards(ctx context.Context, _ kv.ReadVersion, tables []
 	}
 	return err
 }
+
+// newIncarnationTask returns a task that calls rollOverShards once in each new
+// incarnation. Until then, a consumer that finished an undone shard gets no records.
+func (r *Runner) newIncarnationTask() func(context.Context, kv.ReadVersion, []*catalog.Table) error {
+	var handledNumber kv.Version
+	return func(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
+		incarnations, err := r.Store.ListIncarnations(ctx, at.Version)
+		if number := kv.GetIncarnationNumber(incarnations); err == nil && number != handledNumber {
+			if err = r.rollOverShards(ctx, at, tables); err == nil {
+				handledNumber = number
+			}
+		}
+		return err
+	}
+}

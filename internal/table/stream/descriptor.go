@@ -35,6 +35,10 @@ type Descriptor struct {
 	// RestoredAt identifies the last restore in which the stream was enabled, or is 0. It is set before the restored cluster
 	// serves, to its first store time or, on FoundationDB, to the restore's version.
 	RestoredAt time.Duration `json:",omitempty"`
+	// UndoneVersions has, for each restore, the versions between the last that it is known to have kept and its first.
+	UndoneVersions []VersionRange `json:",omitempty"`
+	// Incarnation is the number of the last incarnation at which closeAtIncarnation closed the shards, or 0.
+	Incarnation kv.Version `json:",omitempty"`
 
 	// Renamings is oldest first. ListShards applies it, so take shard ids only from there.
 	Renamings []Renaming `json:",omitempty"`
@@ -116,7 +120,7 @@ func Enable(ctx context.Context, transaction *kv.Transaction, table *catalog.Tab
 		NewestShard: ShardIdentity{CreatedAtMillis: createdAtMillis}, IsFromTableCreation: storedTable[0] == nil,
 	}
 	shardStarts := divideHashRange(0, hashSpaceSize, min(shardCount, MaxOpenShards))
-	if err := descriptor.openShards(transaction, shardStarts, ""); err != nil {
+	if err := descriptor.openShards(shardChange{Transaction: transaction}, shardStarts, ""); err != nil {
 		return err
 	}
 	table.Stream = &catalog.Stream{ID: streamID, View: view, ShardStarts: shardStarts}
@@ -177,36 +181,20 @@ func RollOver(ctx context.Context, transaction *kv.Transaction, table *catalog.T
 	})
 }
 
-// restoredShardNumberGap exceeds the shards that a stream with MaxOpenShards opens in a year.
-const restoredShardNumberGap = 1 << 22
-
-// CloseRestoredShards replaces each shard that was open in a backup by one child. A repeated
-// call with the same restoredAt changes nothing.
-//
-// The source cluster may have closed those shards later, so that a consumer has them as finished
-// and would skip their new records. The children's numbers are above any that the source
-// can have used, since a consumer lists only the shards after the last one that it knows.
-func CloseRestoredShards(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, restoredAt time.Duration) error {
-	descriptor, err := ReadDescriptor(ctx, transaction, table.Name, table.LatestStreamLabel)
-	if err != nil || descriptor.RestoredAt == restoredAt {
-		return err
-	}
-	descriptor.RestoredAt = restoredAt
-	descriptor.NewestShard.Number += restoredShardNumberGap
-	return descriptor.replaceShards(transaction, func(shard ShardIdentity) ([]uint16, bool) { return []uint16{shard.Start}, true })
-}
-
 // replaceShards closes each open shard of the table's latest stream for which
 // planChildren returns true, and opens children at the starts that it returns.
 func replaceShards(ctx context.Context, transaction *kv.Transaction, table *catalog.Table, planChildren func(ShardIdentity) ([]uint16, bool)) error {
 	descriptor, err := ReadDescriptor(ctx, transaction, table.Name, table.LatestStreamLabel)
+	if err == nil {
+		err = descriptor.closeAtIncarnation(ctx, transaction)
+	}
 	if err != nil {
 		return err
 	}
-	return descriptor.replaceShards(transaction, planChildren)
+	return descriptor.replaceShards(shardChange{Transaction: transaction}, planChildren)
 }
 
-func (d *Descriptor) replaceShards(transaction *kv.Transaction, planChildren func(ShardIdentity) ([]uint16, bool)) error {
+func (d *Descriptor) replaceShards(change shardChange, planChildren func(ShardIdentity) ([]uint16, bool)) error {
 	oldShards, isChanged := d.OpenShards, false
 	d.OpenShards = nil
 	for _, shard := range oldShards {
@@ -216,12 +204,12 @@ func (d *Descriptor) replaceShards(transaction *kv.Transaction, planChildren fun
 			continue
 		}
 		isChanged = true
-		if err := d.closeShard(transaction, shard, childStarts); err != nil {
+		if err := d.closeShard(change, shard, childStarts); err != nil {
 			return err
 		}
 	}
 	if !isChanged {
 		return nil
 	}
-	return metadata.WriteValue(transaction, d.buildKey(), d)
+	return metadata.WriteValue(change.Transaction, d.buildKey(), d)
 }

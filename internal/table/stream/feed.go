@@ -118,6 +118,11 @@ func (r *Reader) readFeedPage(
 		}
 		page.Streams = append(page.Streams, stream.Descriptor)
 	}
+	if request.Start.Cursor == nil && request.Start.Type == AfterSequenceNumber {
+		if err := logs.checkSequenceNumber(ctx, transaction, from.Position); err != nil {
+			return nil, err
+		}
+	}
 	if err := logs.checkPosition(from.Position, page.Latest); err != nil {
 		return nil, err
 	}

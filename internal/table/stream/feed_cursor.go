@@ -20,12 +20,20 @@ type FeedCursor struct {
 type feedScope struct {
 	// newestStreamID selects them: each table's newest stream whose id is at most this.
 	newestStreamID uint32
-	// tablesHash covers the tables' names, and streamsHash the streams' ids, labels and RestoredAt.
+	// tablesHash covers the tables' names, and streamsHash the streams' ids, labels and RestoredAt, and the incarnations.
 	tablesHash, streamsHash uint32
 }
 
 // The suffix of a cursor is iteratorFormatVersion<<4 | IsPartial, and the fields of feedScope.
 const feedCursorSuffixSize int = 1 + 3*4
+
+// getLastWholePosition returns the position up to which the reader has passed whole calls.
+func (c FeedCursor) getLastWholePosition() Position {
+	if c.IsPartial {
+		return c.Position.getCallStart().getPredecessor()
+	}
+	return c.Position
+}
 
 // AppendText appends the text of c to dst.
 func (c FeedCursor) AppendText(dst []byte) []byte {

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,9 +37,10 @@ type streamSet struct {
 	logs    []feedLog
 	scope   feedScope
 	// endedStream is the stream that was disabled first, or nil. end is then the last position of that commit.
-	endedStream *Descriptor
-	end         Position
-	loadedAt    kv.ReadVersion
+	endedStream    *Descriptor
+	end            Position
+	loadedAt       kv.ReadVersion
+	undoneVersions []VersionRange
 }
 
 // loadStreamSet takes the newest stream of each of tableNames, which are sorted, for which isEligible is true.
@@ -67,6 +69,16 @@ func loadStreamSet(
 			int64(selected.RestoredAt))
 		set.scope.newestStreamID = max(set.scope.newestStreamID, selected.ID)
 	}
+	incarnations, err := transaction.Store.ListIncarnations(ctx, transaction.At.Version)
+	if err != nil {
+		return nil, err
+	}
+	for _, incarnation := range incarnations {
+		if incarnation.ExpiresPositions {
+			identities = fmt.Appendf(identities, "%d,", incarnation.Version)
+		}
+	}
+	set.undoneVersions = listUndoneVersions(set.streams, incarnations)
 	set.scope.tablesHash, set.scope.streamsHash = hashTableNames(tableNames), uint32(xxh3.Hash(identities))
 	return set, nil
 }
@@ -142,7 +154,7 @@ func (s *streamSet) addStream(ctx context.Context, transaction *kv.Transaction, 
 
 const (
 	// Every change of a set's logs or end also changes the metadata version. streamSetLifetime bounds
-	// the age of the rest: the shard numbers, a restore's mark, and the deletion of a trimmed stream.
+	// the age of the rest: the shard numbers, a new history's mark, and the deletion of a trimmed stream.
 	streamSetLifetime time.Duration = time.Second
 	maxCachedSets     int           = 64
 )
@@ -166,7 +178,7 @@ func (c *streamSetCache) findSet(
 ) (*streamSet, error) {
 	if cursor.scope.tablesHash != hashTableNames(tableNames) {
 		return nil, apierror.Errorf(apierror.CodeValidation, "The cursor belongs to another set of tables. "+
-			"To continue with these tables, start from its sequence number, %s", cursor.Position)
+			"To continue with these tables, start from its sequence number, %s", cursor.getLastWholePosition())
 	}
 	key := streamSetKey{strings.Join(tableNames, ","), cursor.scope}
 	set, finishLoad := c.waitForSet(ctx, key, transaction.At)
@@ -185,13 +197,8 @@ func (c *streamSetCache) findSet(
 		return nil, err
 	}
 	if set.scope != cursor.scope {
-		return nil, apierror.Errorf(
-			apierror.CodeExpiredIterator,
-			"The cursor is from another cluster, or from before "+
-				"a restore, which may have undone transactions that were returned. Start from a new export, "+
-				"or accept that and start from the cursor's sequence number, %s",
-			cursor.Position,
-		)
+		continuation, err := set.skipUndoneVersions(ctx, transaction, cursor.getLastWholePosition())
+		return nil, cmp.Or(err, newOtherHistoryError(continuation))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -20,7 +20,7 @@ const IteratorLifetime = 15 * time.Minute
 var (
 	// ErrInvalidIterator means that no node issued the iterator.
 	ErrInvalidIterator = errors.New("stream: invalid shard iterator")
-	// ErrExpiredIterator means that the iterator is older than IteratorLifetime, or from before a restore of the cluster.
+	// ErrExpiredIterator means that the iterator is older than IteratorLifetime, or from before a restore or a recovery.
 	ErrExpiredIterator = errors.New("stream: expired shard iterator")
 	// ErrTrimmed means that a row at or after the requested position was trimmed.
 	ErrTrimmed = errors.New("stream: position is beyond the trim horizon")
@@ -63,7 +63,7 @@ type cursor struct {
 	ShardStart    uint16
 	// Next is the lowest position that has not been returned.
 	Next Position
-	// FollowsTrimHorizon is true until a TRIM_HORIZON iterator returns a record.
+	// FollowsTrimHorizon is true until a TRIM_HORIZON iterator returns a page.
 	// Trimming then moves the cursor instead of invalidating it.
 	FollowsTrimHorizon bool
 	// Backlog is 0 unless the next page is predicted to be full. It is then 1 plus the bit length of
@@ -72,13 +72,16 @@ type cursor struct {
 	IssuedAt time.Duration
 }
 
-// formatIteratorScope returns the table name, followed in a restored stream by "/" and RestoredAt.
+// formatIteratorScope returns the table name, followed by "/" and RestoredAt, and by "/" and Incarnation, if they are set.
 // Two restores of one backup have about equal store times, so IssuedAt does not separate their iterators.
 func (d *Descriptor) formatIteratorScope() string {
-	if d.RestoredAt == 0 {
-		return d.TableName
+	scope := d.TableName
+	for _, mark := range [...]int64{int64(d.RestoredAt), int64(d.Incarnation)} {
+		if mark != 0 {
+			scope += "/" + strconv.FormatInt(mark, 16)
+		}
 	}
-	return d.TableName + "/" + strconv.FormatInt(int64(d.RestoredAt), 16)
+	return scope
 }
 
 func getScopeTableName(scope string) string {
@@ -133,6 +136,9 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 			result.Next, err = log.seekRetainedRecord(ctx, getPositionAfter(start.IncludedVersion-1))
 		}
 	case AtSequenceNumber, AfterSequenceNumber:
+		if shard.isClosedAtIncarnation() {
+			start.Position = getEarlier(start.Position, shard.Last)
+		}
 		result.Next, err = log.seekPosition(ctx, start)
 	}
 	if err != nil {

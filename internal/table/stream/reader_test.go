@@ -35,7 +35,7 @@ func TestReaderServesNewIteratorsAfterAnotherNodeClosesRestoredShards(t *testing
 		_, err := reader.GetRecords(ctx, oldIterator, MaxPageRecords)
 		laminatest.RequireNoError(t, err)
 
-		runTransaction(func(transaction *kv.Transaction) error { return CloseRestoredShards(ctx, transaction, table, 1) })
+		runTransaction(func(transaction *kv.Transaction) error { return CloseRestoredShards(ctx, transaction, table, 1, nil) })
 		_, err = reader.GetRecords(ctx, createIterator(), MaxPageRecords)
 		laminatest.RequireNoError(t, err)
 		if _, err := reader.GetRecords(ctx, oldIterator, MaxPageRecords); !errors.Is(err, ErrExpiredIterator) {

@@ -78,37 +78,54 @@ const (
 	openingOrdinal = 1
 )
 
-func (d *Descriptor) openShards(transaction *kv.Transaction, starts []uint16, parentID string) error {
+// shardChange is a transaction that opens or closes shards.
+type shardChange struct {
+	*kv.Transaction
+	// pastPosition, unless it is zero, replaces the position of the transaction's commit.
+	pastPosition Position
+}
+
+// writeRow takes a key that ends in an unstamped position.
+func (c shardChange) writeRow(key, value []byte) {
+	if c.pastPosition == (Position{}) {
+		c.Write(setStampedKey(key, value))
+		return
+	}
+	copy(key[len(key)-len(Position{}):], c.pastPosition[:kv.VersionstampSize])
+	c.Write(kv.Set(key, value))
+}
+
+func (d *Descriptor) openShards(change shardChange, starts []uint16, parentID string) error {
 	for _, start := range starts {
 		d.NewestShard = ShardIdentity{
 			Number:          d.NewestShard.Number + 1,
-			CreatedAtMillis: max(d.NewestShard.CreatedAtMillis, getCurrentTime(transaction.At).UnixMilli()),
+			CreatedAtMillis: max(d.NewestShard.CreatedAtMillis, getCurrentTime(change.At).UnixMilli()),
 			Start:           start,
-			OpenedAt:        transaction.At.StoreTime,
+			OpenedAt:        change.At.StoreTime,
 		}
 		d.OpenShards = append(d.OpenShards, d.NewestShard)
-		if err := d.writeShardEvent(transaction, openingOrdinal, Shard{ShardIdentity: d.NewestShard, ParentID: parentID}); err != nil {
+		if err := d.writeShardEvent(change, openingOrdinal, Shard{ShardIdentity: d.NewestShard, ParentID: parentID}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *Descriptor) closeShard(transaction *kv.Transaction, shard ShardIdentity, childStarts []uint16) error {
+func (d *Descriptor) closeShard(change shardChange, shard ShardIdentity, childStarts []uint16) error {
 	markerKey := keys.AppendStreamLogKey(nil, d.ID, shard.Start, newUnstampedPosition(closingOrdinal))
-	transaction.Write(setStampedKey(markerKey, []byte{byte(rowEndMarker)}))
+	change.writeRow(markerKey, []byte{byte(rowEndMarker)})
 	firstChild := d.NewestShard.Number + 1
 	children := &ShardNumberRange{Begin: firstChild, End: firstChild + uint32(len(childStarts))}
-	if err := d.writeShardEvent(transaction, closingOrdinal, Shard{ShardIdentity: shard, Children: children}); err != nil {
+	if err := d.writeShardEvent(change, closingOrdinal, Shard{ShardIdentity: shard, Children: children}); err != nil {
 		return err
 	}
-	return d.openShards(transaction, childStarts, shard.FormatID())
+	return d.openShards(change, childStarts, shard.FormatID())
 }
 
-func (d *Descriptor) writeShardEvent(transaction *kv.Transaction, ordinal uint16, event Shard) error {
+func (d *Descriptor) writeShardEvent(change shardChange, ordinal uint16, event Shard) error {
 	value, err := metadata.EncodeValue(event)
 	if err == nil {
-		transaction.Write(setStampedKey(keys.ShardEvent(d.ID, event.Number, newUnstampedPosition(ordinal)), value))
+		change.writeRow(keys.ShardEvent(d.ID, event.Number, newUnstampedPosition(ordinal)), value)
 	}
 	return err
 }

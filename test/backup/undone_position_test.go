@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/restore"
+	"github.com/beacon-ledger/lamina/internal/table/backup"
+)
+
+// getContinuation requires that the feed of "accounts" refuses from, and returns the sequence number in the error.
+func (s *system) getContinuation(from string) string {
+	s.t.Helper()
+	response, _ := s.send("GetTransactions", `{"TableNames":["accounts"],"From":%q}`, from)
+	sequenceNumber := regexp.MustCompile(`1\d{30}`).Find(response.Body)
+	if response.ErrorCode != "ExpiredIteratorException" || sequenceNumber == nil {
+		s.t.Fatalf("From %s returned %s, expected ExpiredIteratorException with a sequence number", from, response.Body)
+	}
+	return string(sequenceNumber)
+}
+
+// followIDs returns the ids that the feed of "accounts" has after from, and its last cursor.
+func (s *system) followIDs(from string) (ids []string, cursor string) {
+	s.t.Helper()
+	lines, cursor, err := s.followFeed(from, "accounts")
+	requireNoError(s.t, err)
+	for _, line := range lines {
+		ids = append(ids, line.get("Records.0.dynamodb.Keys.id.S").String())
+	}
+	return ids, cursor
+}
+
+func (s *system) putID(id string) {
+	s.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":%q}}}`, id)
+}
+
+func (s *system) requireIDs(actual []string, expected ...string) {
+	s.t.Helper()
+	if !slices.Equal(actual, expected) {
+		s.t.Errorf("the ids are %v, expected %v", actual, expected)
+	}
+}
+
+func TestConsumersContinueAfterAForcedRecoveryThatUndoesARollover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{IsOnDemand: true})
+		s.createTable("accounts")
+		consumer := shardConsumer{s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn"), map[string]bool{}, nil}
+		_, earlyCursor := s.followIDs("oldest")
+		s.putID("kept")
+		machine := s.Machines[0]
+		s.killAPINode()
+		machine.Shutdown()
+		oldFiles := readFiles(t, blob.NewDirectory(machine.Disk, "/"), "")
+		machine.Start()
+		s.Admin = s.Connect("restarted-admin", "")
+		s.startAPINode()
+		time.Sleep(3 * time.Second)
+		s.putID("undone")
+		s.rollShardsOver()
+		consumer.consumeClosedShards(s)
+		_, lateCursor := s.followIDs("oldest")
+		s.killAPINode()
+		machine.Shutdown()
+		for name := range readFiles(t, blob.NewDirectory(machine.Disk, "/"), "") {
+			requireNoError(t, machine.Disk.Remove("/"+name))
+		}
+		oldFiles.writeTo(t, blob.NewDirectory(machine.Disk, "/"))
+		s.recoverStore(false)
+		time.Sleep(3 * time.Second)
+		s.putID("new")
+
+		undoneNumber, _, _ := strings.Cut(lateCursor, "-")
+		for from, expected := range map[string][]string{earlyCursor: {"kept", "new"}, lateCursor: {"new"}, undoneNumber: {"new"}} {
+			ids, _ := s.followIDs(s.getContinuation(from))
+			s.requireIDs(ids, expected...)
+		}
+		s.rollShardsOver()
+		consumer.consumeClosedShards(s)
+		if len(consumer.deliveries) != 3 || !slices.IsSorted(consumer.deliveries) {
+			t.Errorf("the shard consumer got %v, expected 3 rising sequence numbers", consumer.deliveries)
+		}
+	})
+}
+
+func TestTwoRestoresHaveRisingVersionsAndDifferentShardIDs(t *testing.T) {
+	for _, isSourceAhead := range []bool{true, false} {
+		t.Run(fmt.Sprint("isSourceAhead=", isSourceAhead), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := startSystem(t, backup.Options{})
+				source.createTable("accounts")
+				source.waitForHealth(noProblems)
+				streamARN := source.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn")
+				if isSourceAhead {
+					source.setClockOffset(10 * time.Minute)
+					source.setClockOffset(0)
+					source.rollShardsOver()
+				}
+				time.Sleep(5 * time.Second)
+				selection := restore.Selection{Source: source.getStatus().Source}
+				restoreAndWrite := func() (shardID, sequenceNumber string) {
+					target := source.startRestoredSystem(selection)
+					defer target.killAPINode()
+					target.putID("new")
+					records, _ := target.readStream(streamARN, "")
+					shards := target.call("DescribeStream", `{"StreamArn":%q}`, streamARN).get("StreamDescription.Shards").value.([]any)
+					return document{shards[len(shards)-1]}.get("ShardId").String(), getSequenceNumber(records[0]).String()
+				}
+				if !isSourceAhead { // The source is down during the first restore, and then returns.
+					source.killAPINode()
+					source.Machines[0].Shutdown()
+					time.Sleep(time.Minute)
+				}
+				firstID, firstNumber := restoreAndWrite()
+				if !isSourceAhead {
+					source.Machines[0].Start()
+					source.startAPINode()
+				}
+				time.Sleep(20 * time.Second)
+				if secondID, secondNumber := restoreAndWrite(); secondID <= firstID || secondNumber <= firstNumber {
+					t.Errorf("the second restore wrote %s in %s, after %s in %s on the first", secondNumber, secondID, firstNumber, firstID)
+				}
+			})
+		})
+	}
+}
