@@ -6,7 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/stream"
 )
 
 func TestTrimHorizonIteratorThatHasCaughtUpReportsTrimming(t *testing.T) {
@@ -49,6 +52,32 @@ func TestRecordsAfterAnIncarnationBelongToANewShard(t *testing.T) {
 		rest, next := node.drainShard(node.openFirstShard(arn, "AFTER_SEQUENCE_NUMBER", checkpoint))
 		if len(rest) != 0 || next != "" {
 			t.Errorf("the checkpoint gives %d records and the iterator %q, expected the shard's end", len(rest), next)
+		}
+	})
+}
+
+func TestClosedShardEndsAfterItsLogWasDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewModel()
+		node := newOrdersNode(t, Config{Store: store})
+		arn := node.createTable(bothImagesMember).LatestStreamArn
+		for _, change := range []func(*kv.Transaction) error{
+			func(transaction *kv.Transaction) error {
+				return stream.RollOver(t.Context(), transaction, node.readDescriptor(), 0)
+			},
+			func(transaction *kv.Transaction) error {
+				transaction.Write(kv.ClearRange(keys.StreamRange()))
+				return nil
+			},
+		} {
+			requireEqual(t, "error", kv.RunTransaction(t.Context(), store, kv.PriorityDefault, change), nil)
+		}
+		store.StartIncarnation()
+		node.putOrder("new")
+		defer node.start()()
+		time.Sleep(5 * time.Second)
+		if records, next := node.drainShard(node.openFirstShard(arn, "TRIM_HORIZON")); len(records) != 0 || next != "" {
+			t.Errorf("the closed shard gives %d records and the iterator %q, expected only its end", len(records), next)
 		}
 	})
 }

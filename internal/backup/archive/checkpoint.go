@@ -14,7 +14,7 @@ import (
 // So it is a path of three files, each a complete Checkpoint whose LatestTime names the next one. Only the last
 // is current. A file is rewritten when the name of its successor changes, which bounds its versions:
 //
-//	checkpoints/CHAIN            every 48 days
+//	checkpoints/CHAIN            every 48 days, and once for each coordinator
 //	checkpoints/CHAIN.1-PERIOD   every 34 minutes, at most 2,048 times
 //	checkpoints/CHAIN.2-PERIOD   every second, at most 2,048 times
 //
@@ -78,6 +78,12 @@ func AdvanceCheckpoint(ctx context.Context, location blob.Location, stored, next
 		}
 	}
 	return DeleteFiles(ctx, location, obsoleteNames)
+}
+
+// RefreshFirstCheckpoint rewrites the first file of the path that AdvanceCheckpoint has written for current.
+func RefreshFirstCheckpoint(ctx context.Context, location blob.Location, current Checkpoint) error {
+	current.IsInPath = true
+	return storeDocument(ctx, location.Replace, GetCheckpointName(current.ID), current)
 }
 
 // ReadCheckpoint is ReadDocument for the current checkpoint of a chain. Its

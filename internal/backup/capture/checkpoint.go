@@ -35,6 +35,8 @@ func (c *coordinator) compareCheckpoint(ctx context.Context, state *State, check
 		return fmt.Errorf("%w: %s", errChainMissing, c.config.Location)
 	case errors.Is(err, archive.ErrDamaged):
 		return nil // this round rewrites it
+	case err == nil && checkpoint.Version < state.Chain.Version && checkpoint.LatestTime >= state.Chain.LatestTime:
+		return errChainDiverged // A copy of this cluster has saved the same seconds with other commits.
 	case err == nil && checkpoint.Version < state.Chain.Version:
 		c.auditor.requestFullAudit() // the location may be an older copy
 		return nil
@@ -66,5 +68,15 @@ func (c *coordinator) writeCheckpoint(ctx context.Context, chain archive.Chain) 
 func (c *coordinator) advanceCheckpoint(ctx context.Context, stored archive.Checkpoint, chain archive.Chain) error {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	return archive.AdvanceCheckpoint(ctx, c.config.Location, stored, c.buildCheckpoint(chain))
+	if err := archive.AdvanceCheckpoint(ctx, c.config.Location, stored, c.buildCheckpoint(chain)); err != nil {
+		return err
+	}
+	if c.hasRefreshedCheckpoint || chain.Version <= c.startVersion {
+		return nil
+	}
+	// Releases up to 0.3.0 read only the first file. With a commit from after the upgrade, it
+	// keeps them from extending the chain if they start from older copies of the data directories.
+	err := archive.RefreshFirstCheckpoint(ctx, c.config.Location, c.buildCheckpoint(chain))
+	c.hasRefreshedCheckpoint = err == nil
+	return err
 }

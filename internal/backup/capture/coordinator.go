@@ -55,16 +55,24 @@ type coordinator struct {
 	checkedChainID string
 	// hasStartedExpiry limits a lease to one expireWhileFull, so that another node gets its turn.
 	hasStartedExpiry bool
+	// startVersion is a version from the start of the lease.
+	startVersion kv.Version
+	// hasRefreshedCheckpoint means that the first checkpoint file has a version above startVersion.
+	hasRefreshedCheckpoint bool
 }
 
 // runCoordinator returns when its rounds have failed for handoverDelay, since the cause
 // may be this node's, or when its own state cannot be saved.
 func (r *Runner) runCoordinator(ctx context.Context, lease *jobs.Lease[State]) error {
+	at, err := r.config.Store.GetReadVersion(ctx)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var auditing sync.WaitGroup
 	defer auditing.Wait()
 	defer cancel()
-	c := &coordinator{Runner: r, lease: lease, dispatcher: newDispatcher(r), auditor: newAuditor(r, lease)}
+	c := &coordinator{Runner: r, lease: lease, dispatcher: newDispatcher(r), auditor: newAuditor(r, lease), startVersion: at.Version}
 	if lease.State.Location == "" {
 		c.auditor.requestFullAudit() // A restored cluster may lack the files of the backups that it has inherited.
 	}

@@ -2,10 +2,10 @@ package stream
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/apierror"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
@@ -44,19 +44,27 @@ func (d *Descriptor) closeAtIncarnation(ctx context.Context, transaction *kv.Tra
 	if err != nil || index < 0 || !d.IsEnabled() {
 		return err
 	}
-	newest, err := d.readShard(ctx, transaction, d.NewestShard.Number)
-	if errors.Is(err, ErrShardNotFound) { // Its range was discarded.
-		return nil
-	} else if err != nil {
+	shards, err := d.ListShards(ctx, transaction, GetAllShardNumbers(), 0)
+	if err != nil || len(shards) == 0 { // The range of the shard events may have been discarded.
 		return err
 	}
 	for _, incarnation := range incarnations[index:] { // A shard's commit follows its OpenedAt.
-		if incarnation.Version >= newest.First.GetVersion() {
+		if incarnation.Version >= shards[len(shards)-1].First.GetVersion() {
+			d.rewriteEndMarkers(transaction, shards)
 			d.Incarnation, transaction.Request.ChangesMetadata = incarnation.Version, true
 			return d.closeAllShards(shardChange{transaction, GetLastPosition(incarnation.Version)})
 		}
 	}
 	return nil
+}
+
+// rewriteEndMarkers ends the closed shards whose logs were in an outdated or a discarded range.
+func (d *Descriptor) rewriteEndMarkers(transaction *kv.Transaction, shards []*Shard) {
+	for _, shard := range shards {
+		if shard.IsClosed() {
+			transaction.Write(kv.Set(keys.AppendStreamLogKey(nil, d.ID, shard.Start, shard.Last), []byte{byte(rowEndMarker)}))
+		}
+	}
 }
 
 // isClosedAtIncarnation reports whether s may have returned records that are now its child's.

@@ -109,7 +109,7 @@ func BenchmarkGetRecords(b *testing.B) {
 		b.Run("records="+strconv.Itoa(recordCount), func(b *testing.B) {
 			rows := slices.Repeat([]kv.Row{{Key: mutation.Key, Value: mutation.Value}}, recordCount)
 			reader := NewReader(fixedRowStore{kvtest.NewModel(), []kv.RangeResult{{Rows: rows}}}, nil)
-			reader.descriptors[1] = &Descriptor{ID: 1, TableName: table.Name, KeySchema: table.KeySchema}
+			reader.descriptors[1] = cachedDescriptor{Descriptor: &Descriptor{ID: 1, TableName: table.Name, KeySchema: table.KeySchema}}
 			iterator := (&cursor{FormatVersion: formatVersion, StreamID: 1}).formatIterator(table.Name)
 			b.ReportAllocs()
 			for b.Loop() {
