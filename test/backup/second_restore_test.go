@@ -21,6 +21,12 @@ func TestRestoresWithAClockBehindTheSourceStartAtDifferentVersions(t *testing.T)
 }
 
 func TestIteratorOfAStreamCreatedAfterOneRestoreReadsNoStreamOfAnother(t *testing.T) {
+	checkIteratorOfAnotherRestore(t, true, "ExpiredIteratorException")
+	checkIteratorOfAnotherRestore(t, false, "TrimmedDataAccessException")
+}
+
+// Without the first restore's record, both have about equal store times, so the iterator's age does not expire it.
+func checkIteratorOfAnotherRestore(t *testing.T, keepsRecord bool, expectedError string) {
 	synctest.Test(t, func(t *testing.T) {
 		source := startSystem(t, backup.Options{})
 		source.waitForHealth(noProblems)
@@ -34,8 +40,13 @@ func TestIteratorOfAStreamCreatedAfterOneRestoreReadsNoStreamOfAnother(t *testin
 		}
 		first, iterator := restoreAndReadNewStream()
 		first.killAPINode()
+		if !keepsRecord {
+			for name := range readFiles(t, source.location, "restores/") {
+				requireNoError(t, source.location.Delete(t.Context(), name))
+			}
+		}
 		time.Sleep(time.Minute)
 		second, _ := restoreAndReadNewStream()
-		second.requireRefusal("TrimmedDataAccessException", "GetRecords", `{"ShardIterator":%q}`, iterator)
+		second.requireRefusal(expectedError, "GetRecords", `{"ShardIterator":%q}`, iterator)
 	})
 }
