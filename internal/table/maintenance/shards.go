@@ -110,7 +110,8 @@ func (r *Runner) newIncarnationTask() func(context.Context, kv.ReadVersion, []*c
 	return func(ctx context.Context, at kv.ReadVersion, tables []*catalog.Table) error {
 		incarnations, err := r.Store.ListIncarnations(ctx, at.Version)
 		if number := kv.GetIncarnationNumber(incarnations); err == nil && number != handledNumber {
-			if err = r.rollOverShards(ctx, at, tables); err == nil {
+			err = r.rollOverShards(ctx, at, tables)
+			if err == nil {
 				handledNumber = number
 			}
 		}
