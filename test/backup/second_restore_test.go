@@ -13,14 +13,20 @@ func TestRestoresWithAClockBehindTheSourceStartAtDifferentVersions(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		source := startSystem(t, backup.Options{})
 		source.waitForHealth(noProblems)
-		point, now := source.planRestore(restore.Selection{}).Point, time.Now().Add(-time.Hour)
-		if first, second := restore.ChooseFirstVersion(point, now), restore.ChooseFirstVersion(point, now.Add(time.Minute)); first == second {
-			t.Errorf("both restores start at version %d, so each would accept the other's iterators", first)
+		plan, now := source.planRestore(restore.Selection{}), time.Now().Add(-time.Hour)
+		if first, second := plan.ChooseFirstVersion(now), plan.ChooseFirstVersion(now.Add(time.Minute)); first >= second {
+			t.Errorf("the restores start at versions %d and %d, expected rising ones", first, second)
 		}
 	})
 }
 
 func TestIteratorOfAStreamCreatedAfterOneRestoreReadsNoStreamOfAnother(t *testing.T) {
+	checkIteratorOfAnotherRestore(t, true, "ExpiredIteratorException")
+	checkIteratorOfAnotherRestore(t, false, "TrimmedDataAccessException")
+}
+
+// Without the first restore's record, both have about equal store times, so the iterator's age does not expire it.
+func checkIteratorOfAnotherRestore(t *testing.T, keepsRecord bool, expectedError string) {
 	synctest.Test(t, func(t *testing.T) {
 		source := startSystem(t, backup.Options{})
 		source.waitForHealth(noProblems)
@@ -34,8 +40,13 @@ func TestIteratorOfAStreamCreatedAfterOneRestoreReadsNoStreamOfAnother(t *testin
 		}
 		first, iterator := restoreAndReadNewStream()
 		first.killAPINode()
+		if !keepsRecord {
+			for name := range readFiles(t, source.location, "restores/") {
+				requireNoError(t, source.location.Delete(t.Context(), name))
+			}
+		}
 		time.Sleep(time.Minute)
 		second, _ := restoreAndReadNewStream()
-		second.requireRefusal("TrimmedDataAccessException", "GetRecords", `{"ShardIterator":%q}`, iterator)
+		second.requireRefusal(expectedError, "GetRecords", `{"ShardIterator":%q}`, iterator)
 	})
 }
