@@ -35,7 +35,7 @@ type ReadOrderResponse struct {
 }
 
 // MaxHoldAge bounds how far behind the trim version HoldLog keeps the log. Sequencers
-// have the held order records in memory, about 2 MB for each second at the design peak.
+// keep the held order records too, about 2 MB for each second at the design peak.
 const MaxHoldAge = 5 * time.Minute
 
 // ResolveMutation fills in the versionstamp and the correction of a mutation
