@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,7 +99,7 @@ func (o *backupReadOptions) usePlan(ctx context.Context, selection restore.Selec
 		if err != nil {
 			return fmt.Errorf("%s: %w", location, err)
 		}
-		return use(plan)
+		return plan.ExplainExpiry(ctx, use(plan))
 	})
 }
 
@@ -174,6 +175,12 @@ func verifyTableBackups(command *cobra.Command, location blob.Location) (mayLack
 	ids, err := backup.ListBackupIDs(command.Context(), location)
 	for _, id := range ids {
 		manifest, verifyError := restore.VerifyTableBackup(command.Context(), location, id)
+		if errors.Is(verifyError, archive.ErrDamaged) { // DeleteBackup removes the manifest first.
+			if remainingIDs, listError := backup.ListBackupIDs(command.Context(), location); listError == nil && !slices.Contains(remainingIDs, id) {
+				command.Printf("On-demand backup %s was deleted meanwhile.\n", id)
+				continue
+			}
+		}
 		err, mayLackChain = errors.Join(err, verifyError), !manifest.IsContinuous
 		if verifyError == nil {
 			printTableBackup(command, "Verified on-demand backup", restore.TableBackup{ID: id, Manifest: manifest})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/blob"
+	"github.com/beacon-ledger/lamina/internal/store"
 )
 
 func newBackupInitCommand() *cobra.Command {
@@ -23,6 +24,11 @@ func newBackupInitCommand() *cobra.Command {
 			location, err := options.openLocation(command.Context())
 			if err != nil {
 				return err
+			}
+			if directory := location.String(); !blob.IsS3(location) {
+				if err := store.CheckOwner(directory, directory); err != nil {
+					return err
+				}
 			}
 			if err := archive.InitializeLocation(command.Context(), location); err != nil {
 				return err

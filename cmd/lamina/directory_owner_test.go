@@ -33,6 +33,7 @@ func TestOfflineCommandsCreateNoFilesOfRootForAnotherUser(t *testing.T) {
 		laminatest.RequireNoError(t, os.Chown(lockPath, 0, -1))
 		// The owner of the directory itself does not count.
 		laminatest.RequireNoError(t, os.Chown(directory, otherUserID, -1))
+		requireContains(t, runCommand(t, 1, "backup", "init", "--backup-url="+directory), "uid 54321", "runs as root")
 	}
 	requireContains(t, runCommand(t, 0, "recover", target, "--dry-run"), "Last version:")
 	requireContains(t, runCommand(t, 0, "verify", target), "accounts: 1 items")

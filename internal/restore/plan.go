@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -55,15 +56,29 @@ func NewPlan(ctx context.Context, config Config, selection Selection) (*Plan, er
 		return nil, err
 	}
 	err = plan.findFiles(ctx)
-	if errors.Is(err, archive.ErrDamaged) && chosen.time < chosen.chain.Horizon {
-		err = appendWindows(ctx, config.Location, fmt.Errorf("%v cannot be restored: it is beyond the retention, and has expired", chosen.time))
-	} else if errors.Is(err, archive.ErrDamaged) {
+	err = plan.ExplainExpiry(ctx, err)
+	if errors.Is(err, archive.ErrDamaged) {
 		err = appendWindows(ctx, config.Location, fmt.Errorf("%v cannot be restored: %w", chosen.time, err))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return plan, nil
+}
+
+// ExplainExpiry returns cause, unless that reports as damage the files which the cluster has expired, possibly since NewPlan.
+func (p *Plan) ExplainExpiry(ctx context.Context, cause error) error {
+	if !errors.Is(cause, archive.ErrDamaged) {
+		return cause
+	}
+	chains, _ := archive.FindChains(ctx, p.config.Location) // Without them, cause stands.
+	// An expired chain is deleted with its checkpoint, and the Horizon of the cluster's later ones covers it.
+	if p.Point.Time < p.chosen.chain.Horizon || slices.ContainsFunc(chains, func(chain archive.FoundChain) bool {
+		return archive.GetOwnerID(chain.Source) == archive.GetOwnerID(p.Point.Chain.Source) && chain.ID >= p.Point.Chain.ID && p.Point.Time < chain.Horizon
+	}) {
+		return appendWindows(ctx, p.config.Location, fmt.Errorf("%v cannot be restored: it is beyond the retention, and has expired", p.Point.Time))
+	}
+	return cause
 }
 
 func (p *Plan) findFiles(ctx context.Context) (err error) {

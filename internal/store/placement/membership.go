@@ -187,6 +187,10 @@ func (p *planner) isDrained(node *nodeState) bool {
 	lastBatchVersion := node.drainVersion + wire.VersionsIn(kv.TransactionLifetime)
 	if log := node.report.Log; log != nil {
 		lastBatchVersion = max(lastBatchVersion, log.MaxExpiry)
+		// The backup reads only from the nodes of the topology.
+		if !node.IsDown && log.HeldVersion != 0 && log.HeldVersion < log.MaxExpiry && p.TrimVersion <= log.HeldVersion+wire.VersionsIn(wire.MaxHoldAge) {
+			return false
+		}
 	}
 	return !node.HasRole(wire.RoleLog) || p.TrimVersion >= lastBatchVersion
 }

@@ -57,6 +57,7 @@ type Operation struct {
 	// IsForeign means that Source.ID is from another cluster, and may be that of an unrelated table here.
 	IsForeign bool `json:",omitempty"`
 	// AdopterID is the archive.GetOwnerID of the cluster that has taken over the files of a KindBackup, if any.
+	// In a KindRestore it is that of the cluster which reads a chain from capture.Status.FindLostPoint.
 	AdopterID string `json:",omitempty"`
 	// ExpiryTime is set only for a system backup.
 	ExpiryTime time.Time `json:"-"`

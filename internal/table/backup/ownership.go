@@ -16,8 +16,11 @@ import (
 
 // isOwnedBy reports whether the cluster with status may change the files of o. An operation without a Point has none.
 func (o *Operation) isOwnedBy(status *capture.Status) bool {
-	isAdopted := o.AdopterID != "" && o.AdopterID == archive.GetOwnerID(status.Source)
-	return o.Point != nil && (isAdopted || status.IsOwnChain(o.Point.Chain))
+	return o.Point != nil && (o.isAdoptedBy(status) || status.IsOwnChain(o.Point.Chain))
+}
+
+func (o *Operation) isAdoptedBy(status *capture.Status) bool {
+	return o.AdopterID != "" && o.AdopterID == archive.GetOwnerID(status.Source)
 }
 
 // isInherited reports whether o is an intact backup whose files the cluster with status may not delete.
@@ -34,6 +37,9 @@ func IsInherited(ctx context.Context, transaction *kv.Transaction, saved *Operat
 
 // ListInherited returns the backups for which IsInherited holds, oldest first.
 func ListInherited(ctx context.Context, store kv.Store) ([]Operation, error) {
+	if err := capture.WaitForCoordinator(ctx, store); err != nil {
+		return nil, err
+	}
 	status, statusError := capture.GetStatus(ctx, store)
 	backups, listError := listCompleteBackups(ctx, store)
 	if err := errors.Join(statusError, listError); err != nil {
@@ -42,16 +48,13 @@ func ListInherited(ctx context.Context, store kv.Store) ([]Operation, error) {
 	return slices.DeleteFunc(backups, func(saved Operation) bool { return !saved.isInherited(status) }), nil
 }
 
-// TakeOwnership lets this cluster, but no later copy of it, delete the files of the backup with id.
+// TakeOwnership lets this cluster, but no later copy of it, delete the files of the backup with id, one of ListInherited.
 func TakeOwnership(ctx context.Context, store kv.Store, id string) error {
 	return jobs.RunIdempotentTransaction(ctx, store, kv.PriorityCleanup, func(transaction *kv.Transaction) error {
 		status, statusError := capture.ReadStatus(ctx, kv.NewTransaction(store, transaction.At))
 		saved, readError := ReadOperation(ctx, transaction, KindBackup, id)
 		if err := errors.Join(statusError, readError); err != nil || saved == nil {
 			return err
-		}
-		if !status.IsCoordinated {
-			return errors.New("no API node has a backup location; start them with --backup-url")
 		}
 		saved.AdopterID = archive.GetOwnerID(status.Source)
 		return saved.write(transaction)

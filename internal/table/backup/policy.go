@@ -86,7 +86,8 @@ func (s *Setting) limitWindow(window archive.Window, now time.Time) (limited arc
 	if s.DeletedAt != 0 {
 		window.LatestTime = min(window.LatestTime, s.DeletedAt)
 	}
-	return window, window.EarliestTime > window.LatestTime
+	// A chain that follows the deletion has earlier times if DeletedAt is from a clock that was ahead.
+	return window, window.EarliestTime > window.LatestTime || (s.DeletedVersion != 0 && window.Chain.StartsAfter(s.DeletedVersion+1))
 }
 
 // ListWindows returns the times to which the table can be restored, oldest first.

@@ -207,7 +207,7 @@ func (r *Runner) failOperation(ctx context.Context, lease *jobs.Lease[task], cau
 
 func (j *job) runPhase(ctx context.Context, status *capture.Status) error {
 	if point := j.operation.Point; point != nil && j.operation.Failure == "" && !j.operation.IsDeleted {
-		if !status.HasChain(point.Chain.ID) {
+		if !status.HasChain(point.Chain.ID) && !j.operation.isAdoptedBy(status) {
 			return errChainGone
 		}
 		// The prepare phase copies no rows, and runTask checks the location if a file is missing.

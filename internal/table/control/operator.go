@@ -51,6 +51,9 @@ func (r OperatorRestore) Start(ctx context.Context) (target *catalog.Table, err 
 	var source restoreSource
 	if r.BackupID == "" {
 		source, err = r.findTable(ctx)
+		if err == nil && !status.IsOwnChain(source.point.Chain) {
+			source.adopterID = archive.GetOwnerID(status.Source)
+		}
 	} else {
 		source, err = r.findBackup(ctx)
 	}
@@ -96,6 +99,9 @@ func (r OperatorRestore) waitForPoint(ctx context.Context) (*archive.Point, erro
 				if window.EarliestTime <= r.Time && r.Time <= window.LatestTime {
 					return &archive.Point{Chain: window.Chain, Time: r.Time}, nil
 				}
+			}
+			if point, err := status.FindLostPoint(ctx, r.Store, r.Location, r.Time); point != nil || err != nil {
+				return point, err
 			}
 			return nil, fmt.Errorf("the time is not among the cluster's restorable times, %v", windows)
 		}

@@ -68,6 +68,8 @@ type restoreSource struct {
 	isForeign bool
 	// isTimeRequested is Operation.IsTimeRequested.
 	isTimeRequested bool
+	// adopterID is Operation.AdopterID.
+	adopterID string
 }
 
 func getBackupSource(saved *backup.Operation) restoreSource {
@@ -123,7 +125,7 @@ func createRestoreTarget(ctx context.Context, transaction *kv.Transaction, targe
 		return nil, err
 	}
 	operation.TargetName, operation.TargetID, operation.Point = table.Name, table.ID, source.point
-	operation.IsTimeRequested = source.isTimeRequested
+	operation.IsTimeRequested, operation.AdopterID = source.isTimeRequested, source.adopterID
 	if source.point == nil {
 		operation.BackupID = source.backupID
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/beacon-ledger/lamina/internal/admission"
@@ -14,7 +13,7 @@ import (
 
 // newTextReader returns content as UTF-8 in which every line ends with a line feed.
 func newTextReader(ctx context.Context, content io.Reader, format Format) *bufio.Reader {
-	decoded := transform.NewReader(content, unicode.BOMOverride(transform.Nop))
+	decoded := transform.NewReader(content, &textDecoder{})
 	return bufio.NewReaderSize(&pacedReader{ctx: ctx, text: transform.NewReader(decoded, &lineEndingConverter{hasQuotes: format == FormatCSV})}, bufferBytes)
 }
 
