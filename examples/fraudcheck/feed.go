@@ -13,12 +13,11 @@ import (
 	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"github.com/beacon-ledger/lamina/examples/endpoint"
 )
 
-const (
-	pageLimit   int           = 100
-	callTimeout time.Duration = 10 * time.Second
-)
+const pageLimit int = 100
 
 var errPermanent = errors.New("the feed cannot continue")
 
@@ -45,7 +44,7 @@ func (p *feedPage) endsInsideTransaction() bool {
 
 // fetchPage calls GetTransactions. The SDK lacks that operation, but signs the request.
 func (c *consumer) fetchPage(ctx context.Context, from string, limit int) (*feedPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, endpoint.AttemptTimeout)
 	defer cancel()
 	body := fmt.Appendf(nil, `{"TableNames":["payments"],"From":%q,"Limit":%d}`, from, limit)
 	request, requestError := http.NewRequestWithContext(ctx, http.MethodPost, *c.config.BaseEndpoint,
