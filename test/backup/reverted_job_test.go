@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/item"
 	"github.com/beacon-ledger/lamina/internal/keys"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
@@ -205,5 +206,27 @@ func TestDeferredClearSparesATableThatHasReturned(t *testing.T) {
 			return catalog.RunDeferredClears(t.Context(), transaction, transaction.At.Version)
 		}))
 		s.requireItems("accounts", expected)
+	})
+}
+
+func TestIndexKeepsItsEntriesAfterItsBucketCountsAreReverted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRevertibleSystem(t)
+		s.saveFirstRange(keys.TableDescriptor("accounts"))
+		requireNoError(t, catalog.RaiseBucketCounts(t.Context(), s.Admin, "accounts", func(table *catalog.Table) bool {
+			table.Indexes[0].BucketCounts = map[uint64]int{}
+			for kind, count := range map[string]int{"b-0": 2, "b-1": 8, "b-2": 64} {
+				_, valueHash := keys.AppendIndexPartition(nil, 0, 0, []item.Value{item.String(kind)})
+				table.Indexes[0].BucketCounts[valueHash] = count
+			}
+			return true
+		}))
+		s.putItems("accounts", 60, "b")
+		s.revertFirstRange()
+		s.requireItems("accounts", s.scanItems("accounts", ""))
+		for _, kind := range []string{"b-0", "b-1", "b-2"} {
+			s.requireEqual(s.call("Query", `{"TableName":"accounts","IndexName":"by-kind","KeyConditionExpression":"kind = :kind",
+				"ExpressionAttributeValues":{":kind":{"S":%q}}}`, kind).get("Count"), "20")
+		}
 	})
 }

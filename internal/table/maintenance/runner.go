@@ -94,6 +94,7 @@ func (r *Runner) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { r.announceRetention(ctx) })
 	running.Go(func() { r.runPeriodicTasks(ctx) })
+	running.Go(func() { r.recountBucketsAfterReversions(ctx) })
 	r.pool.Run(ctx)
 }
 
