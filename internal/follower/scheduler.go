@@ -84,6 +84,7 @@ func newScheduler(nodes *Client, tasks *sync.WaitGroup, parallelism int, first *
 func (s *scheduler) sendPages(ctx context.Context, pages chan<- []*page) error {
 	for {
 		s.extendPlan()
+		s.correctCursors()
 		s.startCalls(ctx)
 		isPlanComplete := s.until != nil && hasReached(s.planned, *s.until)
 		if isPlanComplete && len(s.intervals) == 0 {
@@ -159,6 +160,25 @@ func (s *scheduler) extendPlan() {
 		s.intervals = append(s.intervals, &interval{from: s.planned, until: end})
 	}
 	s.planned = s.getCursorAt(end)
+}
+
+// correctCursors repeats each interval whose planned cursor differs from the one that the server
+// has issued for its position. That follows a restart of the store, and the server refuses the planned one.
+func (s *scheduler) correctCursors() {
+	cursor := s.sent
+	for index, next := range s.intervals {
+		if next.from != cursor && next.from.Position == cursor.Position && next.from.IsPartial == cursor.IsPartial {
+			if next.cancel != nil {
+				next.cancel()
+			}
+			s.intervals[index] = &interval{from: cursor, until: next.until}
+			return
+		}
+		if next.result == nil || next.result.err != nil {
+			return
+		}
+		cursor = next.result.page.cursor
+	}
 }
 
 // startCalls starts the earliest waiting intervals, after dividing those that are likely to exceed a page.

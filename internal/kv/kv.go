@@ -88,6 +88,9 @@ type Store interface {
 	// ListIncarnations returns the incarnations that started up to version, which is a read version, oldest first.
 	ListIncarnations(ctx context.Context, version Version) ([]Incarnation, error)
 
+	// ListRestarts returns the last restarts up to version, which is a read version, oldest first.
+	ListRestarts(ctx context.Context, version Version) ([]Restart, error)
+
 	// GetCapabilities returns the same value on every call, and does no I/O.
 	GetCapabilities() Capabilities
 }

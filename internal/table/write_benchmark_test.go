@@ -33,6 +33,10 @@ func (s *frozenStore) ListIncarnations(context.Context, kv.Version) ([]kv.Incarn
 	return nil, nil
 }
 
+func (s *frozenStore) ListRestarts(context.Context, kv.Version) ([]kv.Restart, error) {
+	return nil, nil
+}
+
 func (s *frozenStore) EstimateSize(context.Context, kv.Range) (int64, error) { return 0, nil }
 
 func (s *frozenStore) GetCapabilities() kv.Capabilities {

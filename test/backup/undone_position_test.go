@@ -47,6 +47,94 @@ func (s *system) requireIDs(actual []string, expected ...string) {
 	}
 }
 
+// startStoppedStore starts the machine after a pause, and then the API node.
+func (s *system) startStoppedStore() {
+	time.Sleep(5 * time.Second)
+	s.Machines[0].Start()
+	s.Admin = s.Connect(fmt.Sprint("admin-", s.callCount.Add(1)), "")
+	s.startAPINode()
+	time.Sleep(3 * time.Second)
+}
+
+// copyStoppedStore restarts the store. rollBack stops it, and puts back its files from that restart.
+func (s *system) copyStoppedStore() (rollBack func()) {
+	machine := s.Machines[0]
+	s.killAPINode()
+	machine.Shutdown()
+	oldFiles := readFiles(s.t, blob.NewDirectory(machine.Disk, "/"), "")
+	s.startStoppedStore()
+	return func() {
+		s.killAPINode()
+		machine.Shutdown()
+		for name := range readFiles(s.t, blob.NewDirectory(machine.Disk, "/"), "") {
+			requireNoError(s.t, machine.Disk.Remove("/"+name))
+		}
+		oldFiles.writeTo(s.t, blob.NewDirectory(machine.Disk, "/"))
+	}
+}
+
+func TestOnlyPositionsOfTheAbandonedHistoryAreRefusedAfterARollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{IsOnDemand: true})
+		s.createTable("accounts")
+		streamARN := s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn")
+		s.putID("kept")
+		_, keptCursor := s.followIDs("oldest")
+		_, keptIterator := s.readStream(streamARN, "")
+		keptIterator = s.call("GetRecords", `{"ShardIterator":%q}`, keptIterator).get("NextShardIterator")
+		rollBack := s.copyStoppedStore()
+		time.Sleep(10 * time.Second)
+		s.putID("abandoned")
+		ids, cursor := s.followIDs(keptCursor)
+		s.requireIDs(ids, "abandoned")
+		records, iterator := s.readStream(streamARN, "")
+		rollBack()
+		s.startStoppedStore()
+		s.putID("new")
+		time.Sleep(20 * time.Second)
+		s.copyStoppedStore() // A later restart does not change the position from which to continue.
+		s.putID("later")
+
+		for _, from := range []string{keptCursor, s.getContinuation(cursor)} {
+			ids, _ := s.followIDs(from)
+			s.requireIDs(ids, "new", "later")
+		}
+		s.requireRefusal("ExpiredIteratorException", "GetRecords", `{"ShardIterator":%q}`, iterator)
+		s.requireEqual(s.call("GetRecords", `{"ShardIterator":%q}`, keptIterator).get("Records.0.dynamodb.Keys.id.S"), "new")
+		startAfter := func(number any) func(document) string {
+			return func(document) string { return fmt.Sprintf(`"AFTER_SEQUENCE_NUMBER","SequenceNumber":"%v"`, number) }
+		}
+		for _, number := range []any{getSequenceNumber(records[0]), s.getContinuation(cursor)} {
+			s.requireIDs(s.listStreamedIDs(streamARN, startAfter(number)), "new", "later")
+		}
+		shardID := s.call("DescribeStream", `{"StreamArn":%q}`, streamARN).get("StreamDescription.Shards.0.ShardId")
+		s.requireRefusal("continue after sequence number "+s.getContinuation(cursor), "GetShardIterator",
+			`{"StreamArn":%q,"ShardId":%q,"ShardIteratorType":%s}`, streamARN, shardID, startAfter(getSequenceNumber(records[1]))(document{}))
+	})
+}
+
+// The follower plans its intervals with a cursor from before the restarts.
+func TestFollowerReadsABacklogAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{IsOnDemand: true})
+		s.createTable("accounts")
+		var expected []string
+		for round := range 3 {
+			for index := range 40 {
+				expected = append(expected, fmt.Sprint(round, "-", index))
+				s.call("PutItem", `{"TableName":"accounts","Item":{"id":{"S":%q},"payload":{"S":%q}}}`,
+					expected[len(expected)-1], strings.Repeat("x", 100_000))
+				time.Sleep(20 * time.Millisecond)
+			}
+			s.killAPINode()
+			s.Machines[0].Shutdown()
+			s.startStoppedStore()
+		}
+		ids, _ := s.followIDs("oldest")
+		s.requireIDs(ids, expected...)
+	})
+}
+
 func TestConsumersContinueAfterAForcedRecoveryThatUndoesARollover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSystem(t, backup.Options{IsOnDemand: true})
@@ -54,24 +142,12 @@ func TestConsumersContinueAfterAForcedRecoveryThatUndoesARollover(t *testing.T) 
 		consumer := shardConsumer{s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn"), map[string]bool{}, nil}
 		_, earlyCursor := s.followIDs("oldest")
 		s.putID("kept")
-		machine := s.Machines[0]
-		s.killAPINode()
-		machine.Shutdown()
-		oldFiles := readFiles(t, blob.NewDirectory(machine.Disk, "/"), "")
-		machine.Start()
-		s.Admin = s.Connect("restarted-admin", "")
-		s.startAPINode()
-		time.Sleep(3 * time.Second)
+		rollBack := s.copyStoppedStore()
 		s.putID("undone")
 		s.rollShardsOver()
 		consumer.consumeClosedShards(s)
 		_, lateCursor := s.followIDs("oldest")
-		s.killAPINode()
-		machine.Shutdown()
-		for name := range readFiles(t, blob.NewDirectory(machine.Disk, "/"), "") {
-			requireNoError(t, machine.Disk.Remove("/"+name))
-		}
-		oldFiles.writeTo(t, blob.NewDirectory(machine.Disk, "/"))
+		rollBack()
 		s.recoverStore(false)
 		time.Sleep(3 * time.Second)
 		s.putID("new")

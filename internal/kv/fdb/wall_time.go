@@ -113,6 +113,9 @@ func (s *Store) ListClockResets(context.Context, kv.Version) ([]kv.ClockReset, e
 	return nil, nil
 }
 
+// ListRestarts implements kv.Store. FoundationDB reports none.
+func (s *Store) ListRestarts(context.Context, kv.Version) ([]kv.Restart, error) { return nil, nil }
+
 // ListIncarnations implements kv.Store. The commands that start one exist only for the built-in store.
 func (s *Store) ListIncarnations(context.Context, kv.Version) ([]kv.Incarnation, error) {
 	return nil, nil

@@ -226,6 +226,11 @@ func (s *FaultStore) ListClockResets(ctx context.Context, version kv.Version) ([
 	return s.store.ListClockResets(ctx, version)
 }
 
+// ListRestarts implements kv.Store.
+func (s *FaultStore) ListRestarts(ctx context.Context, version kv.Version) ([]kv.Restart, error) {
+	return s.store.ListRestarts(ctx, version)
+}
+
 // ListIncarnations implements kv.Store.
 func (s *FaultStore) ListIncarnations(ctx context.Context, version kv.Version) ([]kv.Incarnation, error) {
 	return s.store.ListIncarnations(ctx, version)

@@ -92,6 +92,11 @@ func (m *Model) StartIncarnation() {
 	})
 }
 
+// ListRestarts implements kv.Store. A Model never pauses.
+func (m *Model) ListRestarts(ctx context.Context, _ kv.Version) ([]kv.Restart, error) {
+	return nil, checkContext(ctx)
+}
+
 // ListIncarnations implements kv.Store.
 func (m *Model) ListIncarnations(ctx context.Context, version kv.Version) ([]kv.Incarnation, error) {
 	m.mutex.Lock()

@@ -10,7 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// This file reads the sequencer's lists of the operators' commands.
+// This file reads the sequencer's lists of the operators' commands and of its restarts.
 
 // ListClockResets implements kv.Store.
 func (c *Client) ListClockResets(ctx context.Context, version kv.Version) ([]kv.ClockReset, error) {
@@ -20,8 +20,18 @@ func (c *Client) ListClockResets(ctx context.Context, version kv.Version) ([]kv.
 
 // ListIncarnations implements kv.Store.
 func (c *Client) ListIncarnations(ctx context.Context, version kv.Version) ([]kv.Incarnation, error) {
-	list, err := callLeaderAt(ctx, c, wire.ListIncarnations, version, func(list wire.IncarnationList) kv.Version { return list.Version })
+	list, err := c.fetchIncarnationList(ctx, version)
 	return slices.DeleteFunc(list.Incarnations, func(listed kv.Incarnation) bool { return listed.Version > version }), err
+}
+
+// ListRestarts implements kv.Store.
+func (c *Client) ListRestarts(ctx context.Context, version kv.Version) ([]kv.Restart, error) {
+	list, err := c.fetchIncarnationList(ctx, version)
+	return slices.DeleteFunc(list.Restarts, func(listed kv.Restart) bool { return listed.LastVersion >= version }), err
+}
+
+func (c *Client) fetchIncarnationList(ctx context.Context, minVersion kv.Version) (wire.IncarnationList, error) {
+	return callLeaderAt(ctx, c, wire.ListIncarnations, minVersion, func(list wire.IncarnationList) kv.Version { return list.Version })
 }
 
 // callLeaderAt returns a response of a leader that has applied minVersion, or the zero one with an error.

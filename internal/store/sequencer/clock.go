@@ -72,6 +72,8 @@ type medianClock struct {
 	hasStepped bool
 	// isResetDue means that the next reading sets the cluster time.
 	isResetDue bool
+	// hasReading means that takeReading has been called in this term.
+	hasReading bool
 }
 
 func (c *medianClock) isStepDue() bool { return c.hasStepped || c.isResetDue }
@@ -81,8 +83,10 @@ func (c *medianClock) takeReading() (reading clockReading, isStep bool) {
 	reading, isStep = clockReading{c.getTime().UnixMicro(), readingMonotonic}, c.isStepDue()
 	if c.isResetDue {
 		reading.kind = readingExact
+	} else if !c.hasReading {
+		reading.kind = readingFirstOfTerm
 	}
-	c.hasStepped, c.isResetDue = false, false
+	c.hasStepped, c.isResetDue, c.hasReading = false, false, true
 	return reading, isStep
 }
 

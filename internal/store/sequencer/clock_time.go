@@ -20,6 +20,9 @@ const (
 	readingMonotonic readingKind = 1
 	// readingRecovery is readingMonotonic for the record of a forced recovery, whose versions are not elapsed time.
 	readingRecovery readingKind = 2
+	// readingFirstOfTerm is readingMonotonic for a leader's first record. Only it can be a kv.Restart,
+	// so voters agree on them however many entries of an earlier release each has applied again.
+	readingFirstOfTerm readingKind = 3
 )
 
 // clockReading is the median of the voters' clocks at the proposal of an order record.
@@ -43,7 +46,7 @@ func (r clockReading) append(buffer []byte) []byte {
 func decodeClockReading(encoded []byte) (clockReading, error) {
 	value := binary.LittleEndian.Uint64(encoded)
 	reading := clockReading{int64(value & (1<<readingKindShift - 1)), readingKind(value >> readingKindShift)}
-	if reading.kind > readingRecovery {
+	if reading.kind > readingFirstOfTerm {
 		return reading, fmt.Errorf("the clock reading has the unknown kind %d", reading.kind)
 	}
 	return reading, nil
@@ -63,6 +66,8 @@ type clusterTime struct {
 	Resets []kv.ClockReset `json:"clock_jumps,omitempty"`
 	// ClockHistory is zero in a snapshot of an earlier release.
 	ClockHistory kv.ClockHistory `json:"clock_history,omitzero"`
+	// Restarts is oldest first, and copies of the state share it.
+	Restarts []kv.Restart `json:"restarts,omitempty"`
 }
 
 func (c *clusterTime) getWallTime() time.Time { return time.UnixMicro(c.WallTimeMicros) }
@@ -86,10 +91,14 @@ func (c *clusterTime) applyReading(reading clockReading, previousVersion, versio
 	c.ClockHistory.AddReading(time.Duration(version)*time.Microsecond, wallTime)
 	switch {
 	case previousVersion == 0:
-	case reading.kind == readingMonotonic:
+	case reading.kind == readingMonotonic || reading.kind == readingFirstOfTerm:
 		wallTime = kv.AdvanceWallTime(c.getWallTime(), time.Duration(version-previousVersion)*time.Microsecond, wallTime)
 	case reading.kind == readingRecovery:
 		wallTime = kv.AdvanceWallTime(c.getWallTime(), time.Microsecond, wallTime)
+	}
+	if reading.kind == readingFirstOfTerm && previousVersion != 0 && wallTime.Sub(c.getWallTime()) >= kv.MinRestartPause {
+		kept := c.Restarts[max(len(c.Restarts)+1-kv.MaxRestartCount, 0):]
+		c.Restarts = append(slices.Clip(kept), kv.Restart{LastVersion: previousVersion, TimeMicros: wallTime.UnixMicro()})
 	}
 	reset := kv.ClockReset{Version: version, TimeMicros: wallTime.UnixMicro(), PreviousTimeMicros: c.WallTimeMicros}
 	if reset.IsSignificant() {

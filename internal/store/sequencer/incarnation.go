@@ -47,5 +47,5 @@ func (s *Sequencer) handleListIncarnations(context.Context, struct{}) (wire.Inca
 	if !v.isLeader {
 		return wire.IncarnationList{}, errNotLeader
 	}
-	return wire.IncarnationList{Version: v.state.Version, Incarnations: v.state.listIncarnations()}, nil
+	return wire.IncarnationList{Version: v.state.Version, Incarnations: v.state.listIncarnations(), Restarts: v.state.Restarts}, nil
 }

@@ -8,10 +8,11 @@ import (
 // ListIncarnations is served by the leader.
 const ListIncarnations rpc.JSONMethod[struct{}, IncarnationList] = 29
 
-// IncarnationList has the incarnations up to the order record at Version, oldest first.
+// IncarnationList has the incarnations and the restarts up to the order record at Version, oldest first.
 type IncarnationList struct {
 	Version      kv.Version       `json:"version"`
 	Incarnations []kv.Incarnation `json:"incarnations,omitempty"`
+	Restarts     []kv.Restart     `json:"restarts,omitempty"`
 }
 
 // RevertsRows reports whether c alters rows without a commit, which starts a kv.Incarnation.

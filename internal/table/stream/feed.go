@@ -52,6 +52,7 @@ type FeedPage struct {
 	Latest Position
 	// Lag is the age of the first record, or 0 if there is none.
 	Lag time.Duration
+	set *streamSet
 	// decoder holds the memory of Records until Release puts it in pool. It is nil if no log was read.
 	decoder *pageDecoder
 	pool    *sync.Pool
@@ -68,7 +69,7 @@ func (p *FeedPage) Release() {
 
 // GetCursorAfter returns the cursor that follows the record at index.
 func (p *FeedPage) GetCursorAfter(index int) FeedCursor {
-	return FeedCursor{p.Records[index].Position, !p.Records[index].EndsCall, p.Cursor.scope}
+	return p.set.newCursor(p.Records[index].Position, !p.Records[index].EndsCall)
 }
 
 // Truncate keeps at most maxCount records, which is at least 1. It divides only the page's first call.
@@ -111,7 +112,7 @@ func (r *Reader) readFeedPage(
 	if err != nil {
 		return nil, err
 	}
-	page := &FeedPage{Cursor: from, Latest: GetLastPosition(transaction.At.Version), pool: &r.decoders}
+	page := &FeedPage{Cursor: from, Latest: GetLastPosition(transaction.At.Version), set: logs.streamSet, pool: &r.decoders}
 	for _, stream := range logs.streams {
 		if err := admission.UseTable(ctx, admission.TableUse{Table: stream.TableName}); err != nil {
 			return nil, err
@@ -152,7 +153,7 @@ func (r *Reader) readFeedPage(
 	if len(rows) > 0 {
 		last = getLater(last, rows[len(rows)-1].position)
 	}
-	page.Cursor = FeedCursor{Position: getLater(last, from.Position), scope: from.scope}
+	page.Cursor = logs.newCursor(getLater(last, from.Position), false)
 	page.HasMore = last.isBefore(target)
 	return page, page.decodeRows(ctx, transaction, rows, request.Limit)
 }

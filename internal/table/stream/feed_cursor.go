@@ -14,6 +14,8 @@ type FeedCursor struct {
 	// IsPartial means that the rest of the call at Position has yet to be returned. Otherwise that rest is skipped.
 	IsPartial bool
 	scope     feedScope
+	// restartMicros is the time of the last kv.Restart before Position, or 0.
+	restartMicros int64
 }
 
 // feedScope identifies the streams of a feed.
@@ -24,8 +26,11 @@ type feedScope struct {
 	tablesHash, streamsHash uint32
 }
 
-// The suffix of a cursor is iteratorFormatVersion<<4 | IsPartial, and the fields of feedScope.
-const feedCursorSuffixSize int = 1 + 3*4
+// The suffix of a cursor is iteratorFormatVersion<<4 | IsPartial, the fields of feedScope, and restartMicros unless it is 0.
+const (
+	feedCursorSuffixSize int = 1 + 3*4
+	restartTimeSize      int = 8
+)
 
 // getLastWholePosition returns the position up to which the reader has passed whole calls.
 func (c FeedCursor) getLastWholePosition() Position {
@@ -37,14 +42,18 @@ func (c FeedCursor) getLastWholePosition() Position {
 
 // AppendText appends the text of c to dst.
 func (c FeedCursor) AppendText(dst []byte) []byte {
-	suffix := [feedCursorSuffixSize]byte{iteratorFormatVersion << 4}
+	suffix := [feedCursorSuffixSize + restartTimeSize]byte{iteratorFormatVersion << 4}
 	if c.IsPartial {
 		suffix[0] |= 1
 	}
 	binary.BigEndian.PutUint32(suffix[1:], c.scope.newestStreamID)
 	binary.BigEndian.PutUint32(suffix[5:], c.scope.tablesHash)
 	binary.BigEndian.PutUint32(suffix[9:], c.scope.streamsHash)
-	return hex.AppendEncode(append(c.Position.AppendSequenceNumber(dst), '-'), suffix[:])
+	encoded := suffix[:feedCursorSuffixSize]
+	if c.restartMicros != 0 {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(c.restartMicros))
+	}
+	return hex.AppendEncode(append(c.Position.AppendSequenceNumber(dst), '-'), encoded)
 }
 
 // String returns the text of c.
@@ -54,6 +63,9 @@ func (c FeedCursor) String() string { return string(c.AppendText(nil)) }
 func ParseFeedCursor(text string) (parsed FeedCursor, isValid bool) {
 	sequenceNumber, encoded, _ := strings.Cut(text, "-")
 	suffix, err := hex.DecodeString(encoded)
+	if len(suffix) == feedCursorSuffixSize+restartTimeSize {
+		suffix, parsed.restartMicros = suffix[:feedCursorSuffixSize], int64(binary.BigEndian.Uint64(suffix[feedCursorSuffixSize:]))
+	}
 	if err != nil || len(suffix) != feedCursorSuffixSize || suffix[0]&^1 != iteratorFormatVersion<<4 {
 		return parsed, false
 	}

@@ -26,6 +26,9 @@ func (r *Reader) resolveStart(
 	logs.transaction = transaction
 	if start.Cursor != nil {
 		logs.streamSet, err = r.streamSets.findSet(ctx, transaction, tableNames, *start.Cursor)
+		if err == nil {
+			err = logs.checkRestart(*start.Cursor)
+		}
 		return logs, *start.Cursor, err
 	}
 	if start.Type == AtTimestamp && start.Timestamp.After(GetChangeTime(transaction.At).Add(time.Millisecond)) {
@@ -47,7 +50,7 @@ func (r *Reader) resolveStart(
 	if err != nil {
 		return logs, cursor, err
 	}
-	cursor = FeedCursor{Position: start.Position, scope: logs.scope}
+	cursor = FeedCursor{Position: start.Position}
 	switch start.Type {
 	case TrimHorizon:
 		cursor.Position, err = logs.findOldestPosition(ctx)
@@ -56,7 +59,7 @@ func (r *Reader) resolveStart(
 	case AtTimestamp:
 		cursor.Position, err = logs.findTimePosition(ctx, start)
 	}
-	return logs, cursor, err
+	return logs, logs.newCursor(cursor.Position, false), err
 }
 
 func newUncoveredError(tableName string) error {

@@ -41,6 +41,7 @@ type streamSet struct {
 	end            Position
 	loadedAt       kv.ReadVersion
 	undoneVersions []VersionRange
+	restarts       []kv.Restart
 }
 
 // loadStreamSet takes the newest stream of each of tableNames, which are sorted, for which isEligible is true.
@@ -77,6 +78,10 @@ func loadStreamSet(
 		if incarnation.ExpiresPositions {
 			identities = fmt.Appendf(identities, "%d,", incarnation.Version)
 		}
+	}
+	set.restarts, err = transaction.Store.ListRestarts(ctx, transaction.At.Version)
+	if err != nil {
+		return nil, err
 	}
 	set.undoneVersions = listUndoneVersions(set.streams, incarnations)
 	set.scope.tablesHash, set.scope.streamsHash = hashTableNames(tableNames), uint32(xxh3.Hash(identities))
@@ -216,7 +221,8 @@ func (c *streamSetCache) waitForSet(
 ) (set *streamSet, finishLoad func()) {
 	isValid := func(set *streamSet) bool {
 		return set != nil && set.loadedAt.MetadataVersion == at.MetadataVersion &&
-			(at.StoreTime-set.loadedAt.StoreTime).Abs() < streamSetLifetime
+			(at.StoreTime-set.loadedAt.StoreTime).Abs() < streamSetLifetime &&
+			at.WallTime.Sub(set.loadedAt.WallTime).Abs() < kv.MinRestartPause // So the set has every restart up to at.
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

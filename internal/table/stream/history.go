@@ -130,6 +130,6 @@ func (s *streamSet) checkSequenceNumber(ctx context.Context, transaction *kv.Tra
 // newOtherHistoryError takes the position from which the reader repeats and omits nothing.
 func newOtherHistoryError(continuation Position) error {
 	return apierror.Errorf(apierror.CodeExpiredIterator, "From is a position of another cluster, or from before "+
-		"a restore or a recovery, which may have undone transactions that were returned. Start from a new export, "+
+		"a restore, a recovery or a start from older data directories, which may have undone transactions that were returned. Start from a new export, "+
 		"or accept that and start from sequence number %s", continuation)
 }

@@ -54,7 +54,7 @@ type IteratorStart struct {
 // iteratorFormatVersion is also that of a FeedCursor.
 const iteratorFormatVersion = 2
 
-// cursor is the fixed-size part of a shard iterator. The result of formatIteratorScope follows it.
+// cursor is the fixed-size part of a shard iterator. The result of formatIteratorScope and appendIssueTime follows it.
 type cursor struct {
 	FormatVersion uint8
 	StreamID      uint32
@@ -144,7 +144,7 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return "", err
 	}
-	return result.formatIterator(d.formatIteratorScope()), nil
+	return result.formatIterator(appendIssueTime(d.formatIteratorScope(), transaction.At)), nil
 }
 
 // FindRetainedReset returns the version of the first of resets that follows the opening of the oldest
@@ -184,12 +184,18 @@ func (l *shardLog) seekPosition(ctx context.Context, start IteratorStart) (Posit
 	if position.isBefore(l.first) || l.end.isBefore(position) {
 		return position, ErrPositionOutsideShard
 	}
+	// A trim marker is the first row of its log, so no later row needs to be read.
+	result, err := l.readRows(ctx, position, 1, maxPageBytes)
+	isFound := len(result.Rows) > 0 && getKeyPosition(result.Rows[0].Key) == position
+	switch {
+	case err != nil:
+	case len(result.Rows) > 0 && getRowKind(result.Rows[0]) == rowTrimMarker && (!isFound || start.Type != AfterSequenceNumber):
+		err = ErrTrimmed
+	case !isFound:
+		err = l.checkMissingRecord(ctx, position)
+	}
 	if start.Type == AfterSequenceNumber && position != l.end {
 		position = position.getSuccessor()
-	}
-	result, err := l.readRows(ctx, position, 1, maxPageBytes)
-	if err == nil && len(result.Rows) > 0 && getRowKind(result.Rows[0]) == rowTrimMarker {
-		err = ErrTrimmed
 	}
 	return position, err
 }
