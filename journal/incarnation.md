@@ -13,6 +13,7 @@ The sequencer's state lists the first version of each *incarnation*, and `kv.Sto
 | Id counter | Its first allocation in an incarnation skips 1 to 2 million ids, in the allocating transaction | [A token names a later table](bugs/token-names-reused-table-id.md) |
 | Backup | A chain ends where an incarnation starts | |
 | Table restore, export | With a damaged descriptor, it trusts the recovery setting only within one incarnation | [Deleted items are restored](bugs/returned-setting-restores-deleted-state.md) |
+| Feed, shards | Cursors expire, and the open shards close | [A recovery keeps positions valid](bugs/recovery-keeps-stream-positions.md) |
 | Stream retention | The time that a recovery skipped does not count | [Records are trimmed early](bugs/forced-recovery-after-slow-clocks.md) |
 
 | Decision | Alternative | Why |

@@ -36,7 +36,7 @@ type format struct {
 }
 
 var formats = []format{
-	{"Data directory", 4, "store/directory.go"},
+	{"Data directory", 5, "store/directory.go"},
 	{"Sequencer log", 3, "store/sequencer/raftlog/frame.go"},
 	{"Commit log segment", 3, "store/commitlog/segment.go"},
 	{"Storage database", 6, "store/storage/engine/format.go"},

@@ -17,7 +17,7 @@ import (
 const (
 	// formatVersion covers every file in a data directory: it rises with each release
 	// that writes one which the previous release cannot read. Every earlier version opens.
-	formatVersion = 4
+	formatVersion = 5
 	identityFile  = "node.json"
 	lockFile      = "LOCK"
 )

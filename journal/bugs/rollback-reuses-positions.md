@@ -16,13 +16,13 @@
 
 **Alternative.** A jump of the versions by the pause would also expose plain sequence numbers. It was not built: versions are store time, so each long outage would look like a lag to the backup and to the log's trimming.
 
-**Cost.** After a restart a cursor has 16 more characters, which an earlier `lamina feed` cannot read. The feed repeats the calls that it had planned beyond a restart. The Raft log has a new kind of clock reading, and the sequencer's snapshot up to 256 restarts.
+**Cost.** After a restart a cursor has 16 more characters, which an earlier `lamina feed` cannot read. The feed repeats the calls that it had planned beyond a restart. The Raft log has a new kind of clock reading, which raises the data directory's version to 5, and the sequencer's snapshot up to 256 restarts.
 
 **Test.** `TestOnlyPositionsOfTheAbandonedHistoryAreRefusedAfterARollback` and `TestFollowerReadsABacklogAcrossRestarts`.
 
 **Still open.**
 
 - The feed accepts a plain sequence number of the abandoned history, and a shard accepts an export's.
-- A shard that a consumer finished in the abandoned history is open again, so that consumer misses its new records.
+- A shard that a consumer finished in the abandoned history is open again, so that consumer misses its new records. It gets only `ResourceNotFoundException` for the child.
 - A restart is not recorded while the cluster time is ahead of the clocks.
 - If a relocated copy restarts both before and after the original does, the error can name a later position than the copy's start.
