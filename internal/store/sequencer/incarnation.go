@@ -16,10 +16,12 @@ func newIncarnation(version kv.Version) kv.Incarnation {
 
 // recordIncarnation adds to s.Incarnations if record, whose clock reading has kind, starts one.
 func (s *state) recordIncarnation(record *wire.OrderRecord, kind readingKind) {
-	if kind != readingRecovery && !slices.ContainsFunc(record.Changes, wire.Change.RevertsRows) {
+	revertsRanges := slices.ContainsFunc(record.Changes, wire.Change.RevertsRows)
+	if kind != readingRecovery && !revertsRanges {
 		return
 	}
 	started := newIncarnation(record.Version)
+	started.RevertsRanges = revertsRanges
 	started.ExpiresPositions = true
 	if kind == readingRecovery {
 		started.SkippedTime = time.Duration(record.Version-record.PreviousVersion) * time.Microsecond
