@@ -58,8 +58,8 @@ func TestIncarnationStartsWhereAnOperatorHasGivenUpWrites(t *testing.T) {
 					t.Errorf("the incarnations before the command are %v with error %v, expected none", before, err)
 				}
 				after, listError := connection.ListIncarnations(t.Context(), getVersion(t, connection))
-				if err := errors.Join(err, listError); err != nil || len(after) != 1 || after[0].Version <= version {
-					t.Errorf("the incarnations are %v with error %v, expected one after version %d", after, err, version)
+				if err := errors.Join(err, listError); err != nil || len(after) != 1 || after[0].Version <= version || !after[0].RevertsRanges {
+					t.Errorf("the incarnations are %v with error %v, expected one that reverts ranges after version %d", after, err, version)
 				}
 			})
 		})
