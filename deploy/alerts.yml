@@ -14,6 +14,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The sequencer has no leader, so every call fails."
+      # A load balancer sends no calls to such nodes, so LaminaServerErrors stays inactive.
+      - alert: LaminaNoAPINode
+        expr: (max(lamina_api_ready) or vector(0)) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No API node is ready and answers scrapes; lamina status names the cause."
+      - alert: LaminaAPINodeNotReady
+        expr: lamina_api_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but cannot serve calls; lamina status names the cause."
       - alert: LaminaRangesUnavailable
         expr: max(lamina_cluster_unavailable_ranges) > 0
         for: 30s
@@ -109,12 +122,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A client sends writes that a retry can apply twice."
+      # The first term counts late pages, since a table's current consumers can keep any quantile low.
+      # The second covers a consumer that reads less often than the first one's window.
       - alert: LaminaConsumerLag
-        expr: histogram_quantile(0.99, sum by (le, table) (rate(lamina_stream_consumer_lag_seconds_bucket[5m]))) > 10
+        expr: |
+          sum by (table) (increase((
+            lamina_stream_consumer_lag_seconds_count - ignoring (le) lamina_stream_consumer_lag_seconds_bucket{le=~"5|5.0"}
+          )[2m:15s])) > 0
+          or histogram_quantile(0.99, sum by (le, table) (rate(lamina_stream_consumer_lag_seconds_bucket[5m]))) > 10
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A stream consumer of {{ $labels.table }} is {{ $value | humanizeDuration }} behind."
+          summary: "A stream consumer of {{ $labels.table }} stays over 5 s behind; lamina status shows its lag."
       # An empty page counts as a read, so an idle table does not fire this.
       - alert: LaminaConsumerStopped
         expr: |
@@ -154,6 +173,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate that clients see on {{ $labels.instance }} expires within 30 days."
+      - alert: LaminaAdminCertificateExpiring
+        expr: lamina_admin_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The admin certificate of {{ $labels.instance }} is invalid or expires within 30 days."
       - alert: LaminaBackfillStalled
         expr: delta(lamina_backfill_progress_ratio[15m]) == 0
         for: 15m

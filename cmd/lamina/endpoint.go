@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -113,6 +114,8 @@ func (o *endpointOptions) sendCall(
 	}
 	request.Header.Set("Content-Type", "application/x-amz-json-1.0")
 	request.Header.Set("X-Amz-Target", "DynamoDB_20120810."+operation)
+	// The feed repeats only conditional writes, so each attempt may be its own invocation.
+	request.Header.Set("Amz-Sdk-Invocation-Id", rand.Text())
 	digest := sha256.Sum256(body)
 	err = v4.NewSigner().
 		SignHTTP(ctx, o.credentials, request, hex.EncodeToString(digest[:]), "dynamodb", o.region, time.Now())

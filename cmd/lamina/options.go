@@ -179,6 +179,7 @@ func (o *processOptions) listLogProblems() []health.Problem {
 // runWithAdmin serves the admin endpoints while run executes. The caller sets config's callbacks.
 func (o *processOptions) runWithAdmin(config admin.Config, logger *slog.Logger, run func() error) error {
 	if o.admin.Address != "" {
+		o.reporter.AddCheck(o.admin.ListProblems)
 		config.Access = o.admin
 		config.NodeName = o.nodeName
 		config.Gatherer = prometheus.Gatherers{prometheus.DefaultGatherer, o.apiMetrics}

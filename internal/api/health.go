@@ -26,7 +26,7 @@ func (s *Server) getCertificateExpiry() time.Time {
 	if s.certificate == nil {
 		return time.Time{}
 	}
-	return s.certificate.current.Load().Leaf.NotAfter
+	return health.GetChainExpiry(s.certificate.current.Load())
 }
 
 // ListProblems returns what an operator must fix on this node.

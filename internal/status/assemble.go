@@ -22,6 +22,7 @@ const (
 	stateDown        = "down"
 	stateSilent      = "no answer"
 	stateUnreachable = "unreachable"
+	stateNotReady    = "not ready"
 	stateMismatch    = "other protocol"
 )
 
@@ -34,7 +35,9 @@ const (
 	actionStartAbsent = "Start a store node under each of these names, on its existing directory, or on an empty one if its disk is gone. A node with another name cannot vote in its place."
 	actionNoLeader    = "Read the store nodes' logs, and check the network between them. A new cluster needs `lamina init`. If this one has held data, check instead that its volumes are mounted."
 	actionReachable   = "Check that the store nodes run, and that --join and --certs-dir are those of this cluster."
-	actionReadFails   = "Fix the store's other problems first. On FoundationDB, run `fdbcli --exec status`."
+	actionReadFails   = "Fix the store's other problems first. If it has none, check the network from this machine to the storage nodes."
+	actionCheckFDB    = "Run `fdbcli --exec status`, and fix the problems that it lists."
+	actionNotReady    = "Fix the store's problems first. Then read these nodes' logs, and check their network to the store nodes and their credentials files."
 	actionUpgrade     = "Run one release on every node, and use it for this command; see docs/operate/upgrades.md."
 	actionStartAPI    = "Restart or replace it; it has no state. The audit entries of its last calls may be missing. A node that was removed leaves this list after some minutes."
 	actionOpenPort    = "They ran a moment ago. If this lasts, let this machine reach their --peer-listen ports."
@@ -59,11 +62,12 @@ func assembleReport(seen *observation) *Report {
 	}
 	report.addMismatches(seen)
 	report.addStoreNodes(seen)
+	report.addDownRegions(seen)
 	report.addStoreFailure(seen)
 	activities := report.addAPINodes(seen)
 	report.addAPIRegionWarnings()
 	report.addNodeProblems(seen)
-	report.addTables(seen.schema, seen.consumers, activities)
+	report.addTables(seen, activities)
 	report.HotItems = findHotItems(seen.lastSchema, report.ClusterStatus.HotRanges, activities)
 	report.HotRanges = nameRanges(seen.lastSchema, report.ClusterStatus.HotRanges)
 	report.UnavailableRanges = nameRanges(seen.lastSchema, report.ClusterStatus.UnavailableRanges)
@@ -165,6 +169,8 @@ func (r *Report) addStoreFailure(seen *observation) {
 	absentVoters := seen.listAbsentVoters()
 	hasMismatch := slices.ContainsFunc(r.Nodes, func(node StoreNode) bool { return node.State == stateMismatch })
 	switch {
+	case seen.storeError == nil && seen.readError != nil && seen.store == nil:
+		r.addProblem(actionCheckFDB, "reads from the store fail: %v", seen.readError)
 	case seen.storeError == nil && seen.readError != nil:
 		r.addProblem(actionReadFails, "reads from the store fail: %v", seen.readError)
 	case seen.storeError == nil:
@@ -218,8 +224,12 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 	for address, node := range seen.listReports() {
 		if node.Activity != nil {
 			activities = append(activities, node.Activity)
+			state := stateUp
+			if node.NotReadyReason != "" {
+				state = stateNotReady
+			}
 			r.APINodes = append(r.APINodes, APINode{
-				node.Name, node.Region, node.Zone, address, stateUp, node.Version, sumTraffic(node.Activity),
+				node.Name, node.Region, node.Zone, address, state, node.NotReadyReason, node.Version, sumTraffic(node.Activity),
 			})
 		}
 	}
@@ -254,6 +264,7 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 			r.addWarning(actionStartAPI, "%s", describeSilentNode(node, r.APINodes))
 		}
 	}
+	r.addUnreadyNodes()
 	if len(unreachable) > 0 {
 		r.addWarning(actionOpenPort, "the calls of %d API nodes are missing here, since they cannot be reached: %s", len(unreachable), joinNames(unreachable))
 	} else if len(activities) == 0 && (len(r.APINodes) > 0 || seen.needsAPINode()) {
@@ -262,34 +273,35 @@ func (r *Report) addAPINodes(seen *observation) (activities []*activity) {
 	return activities
 }
 
-// addAPIRegionWarnings checks the API nodes that answer against the regions of the store.
-func (r *Report) addAPIRegionWarnings() {
-	var outsideNames []string
-	regions := map[string]bool{}
+// addUnreadyNodes reports the API nodes that run but cannot serve, once for each reason.
+func (r *Report) addUnreadyNodes() {
+	namesByReason := map[string][]string{}
 	for _, node := range r.APINodes {
-		if node.State == stateSilent || len(r.Regions) == 0 {
-			continue
-		}
-		regions[node.Region] = true
-		hasLocalReplicas := func(region wire.RegionStatus) bool {
-			return region.Name == node.Region && (region.ReplicaCount == nil || *region.ReplicaCount > 0)
-		}
-		if !slices.ContainsFunc(r.Regions, hasLocalReplicas) {
-			outsideNames = append(outsideNames, cmp.Or(node.Name, node.Address))
+		if node.State == stateNotReady {
+			namesByReason[node.NotReadyReason] = append(namesByReason[node.NotReadyReason], node.Name)
 		}
 	}
-	if len(outsideNames) > 0 {
-		r.addWarning("Run each beside storage nodes, with their --region.",
-			"API nodes that are in no region with replicas, and so read across regions: %s", joinNames(outsideNames))
-	} else if len(regions) == 1 {
-		r.addWarning("Run API nodes in a second region.",
-			"every API node is in region %s, so its loss stops every call", slices.Collect(maps.Keys(regions))[0])
+	servingCount := len(listServingNodes(r.APINodes))
+	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
+		names := joinNames(namesByReason[reason])
+		if servingCount == 0 {
+			r.addProblem(actionNotReady, "no API node can serve calls; not ready: %s (%s)", names, reason)
+		} else {
+			r.addWarning(actionNotReady, "API nodes that are not ready: %s (%s); API nodes that still serve: %d of %d",
+				names, reason, servingCount, len(r.APINodes))
+		}
 	}
+}
+
+func (n APINode) isOutOfService() bool { return n.State == stateSilent || n.State == stateNotReady }
+
+func listServingNodes(nodes []APINode) []APINode {
+	return slices.DeleteFunc(slices.Clone(nodes), APINode.isOutOfService)
 }
 
 // describeSilentNode names an API node that does not answer, and says what is left of all nodes.
 func describeSilentNode(silent APINode, nodes []APINode) string {
-	serving := slices.DeleteFunc(slices.Clone(nodes), func(node APINode) bool { return node.State == stateSilent })
+	serving := listServingNodes(nodes)
 	text := "API node " + cmp.Or(silent.Name, silent.Address)
 	if silent.Zone != "" {
 		text += " in zone " + silent.Zone
@@ -356,15 +368,23 @@ func (r *Report) addNodeProblems(seen *observation) {
 	}
 }
 
-func (r *Report) addTables(current *schema, consumers map[uint32]*Consumer, activities []*activity) {
-	if current == nil {
+// addTables keeps the consumers' last warnings while the catalog or the consumers cannot be read.
+func (r *Report) addTables(seen *observation, activities []*activity) {
+	known := cmp.Or(seen.schema, seen.lastSchema)
+	if known == nil {
 		return
 	}
-	for _, table := range rankTables(current.tables, activities) {
-		table.Consumer = consumers[table.id]
-		r.Tables = append(r.Tables, table)
-		if table.Consumer != nil {
-			r.addConsumerWarnings(table.Name, table.Consumer)
+	for _, table := range rankTables(known.tables, activities) {
+		consumer := seen.consumers[table.id]
+		if consumer != nil {
+			r.addConsumerWarnings(table.Name, consumer)
+		}
+		table.IsConsumerUnknown = seen.consumerError != nil
+		if !table.IsConsumerUnknown {
+			table.Consumer = consumer
+		}
+		if seen.schema != nil {
+			r.Tables = append(r.Tables, table)
 		}
 	}
 }

@@ -50,6 +50,8 @@ type Collector struct {
 	Timeout time.Duration
 
 	schema atomic.Pointer[schema]
+	// lastConsumers is the result of the last successful readConsumers.
+	lastConsumers atomic.Pointer[map[uint32]*Consumer]
 }
 
 // observation is what the sources answered. assembleReport is a pure function of it.
@@ -64,6 +66,7 @@ type observation struct {
 	heartbeats     map[string]heartbeat.Heartbeat
 	heartbeatError error
 	// consumers is keyed by table id. Its keys are in another range than the catalog, which may be readable without it.
+	// With a consumerError, it is the result of an earlier read, or nil.
 	consumers     map[uint32]*Consumer
 	consumerError error
 	findings      []health.Findings
@@ -155,6 +158,11 @@ func (c *Collector) observeStore(ctx context.Context, seen *observation) {
 			return err
 		}
 		seen.consumerError = kv.RunTransaction(ctx, c.Store, kv.PriorityDefault, read)
+		if seen.consumerError == nil {
+			c.lastConsumers.Store(new(seen.consumers))
+		} else {
+			seen.consumers = *cmp.Or(c.lastConsumers.Load(), new(map[uint32]*Consumer))
+		}
 	})
 	seen.findings = make([]health.Findings, len(c.Checks))
 	for index, check := range c.Checks {

@@ -14,6 +14,8 @@ type Report struct {
 	// IsUnavailable means that the store answered neither for its status nor for a read.
 	IsUnavailable bool          `json:"unavailable"`
 	Facts         []health.Fact `json:"facts"`
+	// DownRegions names the regions of which no store node answers.
+	DownRegions []string `json:"down_regions,omitempty"`
 
 	// Traffic is the sum over the APINodes that answered, or nil if none did.
 	Traffic   *Traffic     `json:"traffic"`
@@ -79,13 +81,15 @@ func sumTraffic(activities ...*activity) *Traffic {
 
 // APINode describes one API node. If it did not answer, it has no Version or Traffic.
 type APINode struct {
-	Name    string   `json:"name"`
-	Region  string   `json:"region,omitempty"`
-	Zone    string   `json:"zone"`
-	Address string   `json:"address"`
-	State   string   `json:"state"`
-	Version string   `json:"version"`
-	Traffic *Traffic `json:"traffic"`
+	Name    string `json:"name"`
+	Region  string `json:"region,omitempty"`
+	Zone    string `json:"zone"`
+	Address string `json:"address"`
+	State   string `json:"state"`
+	// NotReadyReason is set if the node runs but cannot serve calls.
+	NotReadyReason string   `json:"not_ready_reason,omitempty"`
+	Version        string   `json:"version"`
+	Traffic        *Traffic `json:"traffic"`
 }
 
 // StoreNode describes one store node. Version is empty if it did not answer.
@@ -113,8 +117,10 @@ type Table struct {
 	Usage     *Usage  `json:"usage"`
 	Indexes   []Index `json:"indexes"`
 	HasStream bool    `json:"has_stream"`
-	// Consumer is nil if nobody has read the present stream in the last day.
+	// Consumer is nil if nobody has read the present stream in the last day, or if IsConsumerUnknown.
 	Consumer *Consumer `json:"consumer"`
+	// IsConsumerUnknown means that the read of the consumers failed.
+	IsConsumerUnknown bool `json:"consumer_unknown,omitempty"`
 }
 
 // Index describes one secondary index.

@@ -30,6 +30,8 @@ type nodeReport struct {
 	Problems  []health.Problem `json:"problems,omitempty"`
 	// Activity is nil unless the process serves the API.
 	Activity *activity `json:"activity,omitempty"`
+	// NotReadyReason is set if the process serves the API but fails its readiness check.
+	NotReadyReason string `json:"not_ready_reason,omitempty"`
 }
 
 // directory lists the nodes of a cluster. Nodes keep the last one that they read, so
@@ -56,6 +58,7 @@ type Reporter struct {
 	mutex     sync.Mutex
 	checks    []func() []health.Problem
 	monitor   *Monitor
+	readiness *Readiness
 	directory directory
 }
 
@@ -78,11 +81,11 @@ func (r *Reporter) AddCheck(check func() []health.Problem) {
 	r.checks = append(r.checks, check)
 }
 
-// SetMonitor makes the process an API node, whose calls monitor measures.
-func (r *Reporter) SetMonitor(monitor *Monitor) {
+// SetMonitor makes the process an API node, whose calls monitor measures and whose state readiness tracks.
+func (r *Reporter) SetMonitor(monitor *Monitor, readiness *Readiness) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.monitor = monitor
+	r.monitor, r.readiness = monitor, readiness
 }
 
 // Serve answers Collectors on server.
@@ -95,7 +98,7 @@ func (r *Reporter) Serve(server *rpc.Server) {
 
 func (r *Reporter) buildReport() nodeReport {
 	r.mutex.Lock()
-	checks, monitor := r.checks, r.monitor
+	checks, monitor, readiness := r.checks, r.monitor, r.readiness
 	r.mutex.Unlock()
 	report := r.identity
 	for _, check := range checks {
@@ -103,6 +106,9 @@ func (r *Reporter) buildReport() nodeReport {
 	}
 	if monitor != nil {
 		report.Activity = monitor.measureActivity()
+		if err := readiness.GetFailure(); err != nil {
+			report.NotReadyReason = err.Error()
+		}
 	}
 	return report
 }

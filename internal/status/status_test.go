@@ -84,13 +84,17 @@ func (c *testCluster) startAPINode(name string) *testAPINode {
 	}
 	node.collector = &Collector{Store: connection, Transport: connection.Transport, Seeds: c.Seeds, Local: node.reporter, Timeout: time.Second}
 	server, monitor := rpc.NewServer(node.host.Listen(address)), NewMonitor(registry, service)
-	node.reporter.SetMonitor(monitor)
+	readiness := NewReadiness(func(ctx context.Context) error {
+		_, err := connection.GetReadVersion(ctx)
+		return err
+	}, registry)
+	node.reporter.SetMonitor(monitor, readiness)
 	node.reporter.Serve(server)
 	hasAccessKey := func(id string) bool { return c.retiredAccessKey.Load() != id }
 	gate := admission.NewGate(admission.Config{HasAccessKey: hasAccessKey})
 	ctx, cancel := context.WithCancel(admission.WithGate(c.t.Context(), gate))
 	var running sync.WaitGroup
-	for _, run := range []func(context.Context){service.Run, monitor.Run, node.collector.Run} {
+	for _, run := range []func(context.Context){service.Run, monitor.Run, readiness.Run, node.collector.Run} {
 		running.Go(func() { run(ctx) })
 	}
 	node.stop = func() {

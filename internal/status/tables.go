@@ -59,8 +59,9 @@ func describeTable(descriptor *catalog.Table, statistics *catalog.Statistics, st
 	if statistics.MeasuredAt > 0 && statistics.MeasuredAt <= storeTime {
 		ageSeconds = new((storeTime - statistics.MeasuredAt).Seconds())
 	}
+	isEmpty := statistics.MeasuredAt > 0 && len(statistics.UsageByID) == 0 // A measurement omits the ids without rows.
 	getUsage := func(id uint32) *Usage {
-		if usage, isMeasured := statistics.UsageByID[id]; isMeasured {
+		if usage, isMeasured := statistics.UsageByID[id]; isMeasured || isEmpty {
 			return &Usage{usage.ItemCount, usage.SizeBytes, ageSeconds}
 		}
 		return nil

@@ -1,10 +1,14 @@
 package status
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
 	"github.com/beacon-ledger/lamina/internal/table/catalog"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 func TestRangeIsNamedByItsContent(t *testing.T) {
@@ -29,4 +33,17 @@ func TestRangeIsNamedByItsContent(t *testing.T) {
 			t.Errorf("range from %q to %q is %q, expected %q", test.begin, test.end, actual, test.expected)
 		}
 	}
+}
+
+func TestMeasuredEmptyTableHasACount(t *testing.T) {
+	descriptor := &catalog.Table{ID: 1, Name: "payments"}
+	laminatest.RequireEqual(t, "usage before a measurement", describeTable(descriptor, &catalog.Statistics{}, time.Minute).Usage, nil)
+	table := describeTable(descriptor, &catalog.Statistics{MeasuredAt: time.Second}, time.Minute)
+	requireText(t, &Report{Tables: []Table{table}}, "0 0 B 59 s ago")
+}
+
+func TestFailedReadNamesFdbcliOnlyOnFoundationDB(t *testing.T) {
+	requireText(t, assembleReport(&observation{readError: kv.ErrUnavailable}), "fdbcli")
+	builtIn := assembleReport(&observation{store: &wire.ClusterStatus{}, readError: kv.ErrUnavailable})
+	laminatest.RequireEqual(t, "fdbcli is advised on the built-in store", strings.Contains(builtIn.BuildView().String(), "fdbcli"), false)
 }

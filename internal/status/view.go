@@ -117,7 +117,7 @@ func (r *Report) listFacts() (facts []health.Fact) {
 	addFact("Throttling", "%s", cmp.Or(strings.Join(causes, "; "), "none"))
 	addFact("Sequencer", "leader %s, term %d, %d of %d voters active", r.Leader, r.Term, r.ActiveVoterCount, r.TargetVoterCount)
 	if len(r.Regions) > 0 {
-		addFact("Regions", "%s", formatRegions(r.Regions))
+		addFact("Regions", "%s", formatRegions(r.Regions, r.DownRegions))
 	}
 	addFact("Ranges", "%d with %d replicas; %d moving, %d under-replicated, %d unavailable",
 		r.RangeCount, r.ReplicationFactor, r.MovingRangeCount, r.UnderReplicatedRangeCount-r.UnknownRangeCount, r.UnavailableRangeCount)
@@ -127,10 +127,13 @@ func (r *Report) listFacts() (facts []health.Fact) {
 	return facts
 }
 
-func formatRegions(regions []wire.RegionStatus) string {
+func formatRegions(regions []wire.RegionStatus, downRegions []string) string {
 	var names, losses []string
 	for _, region := range regions {
 		switch count := region.ReplicaCount; {
+		case slices.Contains(downRegions, region.Name):
+			names = append(names, region.Name+" (down)")
+			continue
 		case count == nil:
 			names = append(names, region.Name+" (not listed)")
 		case *count == 0:
@@ -164,7 +167,7 @@ func (r *Report) formatAPINodes() Section {
 			section.addRow(true, cells...)
 			continue
 		}
-		section.addRow(getShare(max(traffic.Refused, traffic.Failed), traffic) > maxErrorShare, append(cells,
+		section.addRow(node.isOutOfService() || getShare(max(traffic.Refused, traffic.Failed), traffic) > maxErrorShare, append(cells,
 			formatRate(traffic.Reads), formatRate(traffic.Writes), formatRate(traffic.Refused), formatRate(traffic.Failed),
 			formatLatency(traffic.ReadP99), formatLatency(traffic.WriteP99))...)
 	}
@@ -232,6 +235,8 @@ func describeConsumers(table *Table) (text string, hasProblem bool) {
 	switch consumer := table.Consumer; {
 	case !table.HasStream:
 		return "no stream", false
+	case table.IsConsumerUnknown:
+		return unknown, false
 	case consumer == nil:
 		return "none seen", false
 	case consumer.isStopped():

@@ -5,7 +5,11 @@
 // data and no secret.
 package health
 
-import "time"
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"time"
+)
 
 // Problem is a condition that an operator should act on.
 type Problem struct {
@@ -31,6 +35,17 @@ type Findings struct {
 
 // expiryNotice equals the notice of the rules in deploy/alerts.yml.
 const expiryNotice = 30 * 24 * time.Hour
+
+// GetChainExpiry returns the earliest expiry among the leaf of certificate and the intermediates that are sent with it.
+func GetChainExpiry(certificate *tls.Certificate) time.Time {
+	expiry := certificate.Leaf.NotAfter
+	for _, encoded := range certificate.Certificate[1:] {
+		if issuer, err := x509.ParseCertificate(encoded); err == nil && issuer.NotAfter.Before(expiry) {
+			expiry = issuer.NotAfter
+		}
+	}
+	return expiry
+}
 
 // CheckExpiry returns a warning if the certificate that subject names expires soon,
 // and a problem if it has expired.

@@ -157,7 +157,7 @@ func (c *cluster) addProblems(status *wire.ClusterStatus) {
 			continue
 		}
 		addProblem(node.isLogFailing(), actionLogDisk, "node %s cannot write its commit log", node.Name)
-		addProblem(c.mayLackBatches(node), actionWait, "node %s has restarted, and not every replica has flushed its earlier batches", node.Name)
+		addProblem(c.mayLackBatches(node), actionWait, "node %s was down or has restarted, and not every replica has flushed its earlier batches", node.Name)
 		addProblem(c.getSpareBytes(node, evacuationReserveCount) < 0, actionDisk, "node %s has only %d MiB of free disk space", node.Name, node.report.DiskFreeBytes>>20)
 		if node.HasRole(wire.RoleStorage) && !c.isFollowing(node) {
 			addProblem(c.isLost(node), lostStorageAction, "node %s has damaged or outdated storage and waits to be rebuilt", node.Name)

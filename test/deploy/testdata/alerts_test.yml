@@ -78,3 +78,52 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The cluster keeps no backup; give every API node --backup-url."}
+
+  - name: one API node is not ready, then both, and after their recovery neither answers scrapes
+    interval: 1m
+    input_series:
+      - {series: 'lamina_api_ready{instance="a"}', values: "1x2 0x9 1x4 stale"}
+      - {series: 'lamina_api_ready{instance="b"}', values: "1x8 0x3 1x4 stale"}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: LaminaNoAPINode, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LaminaAPINodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a runs but cannot serve calls; lamina status names the cause."}
+      - eval_time: 10m
+        alertname: LaminaNoAPINode
+        exp_alerts: &no_api_node
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No API node is ready and answers scrapes; lamina status names the cause."}
+      - {eval_time: 15m, alertname: LaminaNoAPINode, exp_alerts: []}
+      - {eval_time: 19m, alertname: LaminaNoAPINode, exp_alerts: *no_api_node}
+
+  - name: the admin certificate expires
+    interval: 1m
+    input_series:
+      - {series: 'lamina_admin_certificate_expiry_timestamp_seconds{instance="soon"}', values: "864000x10"}
+      - {series: 'lamina_admin_certificate_expiry_timestamp_seconds{instance="later"}', values: "8640000x10"}
+      - {series: 'lamina_admin_certificate_expiry_timestamp_seconds{instance="without-tls"}', values: "Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf"}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: LaminaAdminCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: soon}
+            exp_annotations: {summary: "The admin certificate of soon is invalid or expires within 30 days."}
+
+  - name: one page in 1,000 is late on one table, and another table has a minute of late pages
+    interval: 1m
+    input_series:
+      - {series: 'lamina_stream_consumer_lag_seconds_count{table="stuck"}', values: "0+30030x15"}
+      - {series: 'lamina_stream_consumer_lag_seconds_bucket{table="stuck",le="5.0"}', values: "0+30000x15"}
+      - {series: 'lamina_stream_consumer_lag_seconds_bucket{table="stuck",le="+Inf"}', values: "0+30030x15"}
+      - {series: 'lamina_stream_consumer_lag_seconds_count{table="recovered"}', values: "0+30000x3 120030+30000x11"}
+      - {series: 'lamina_stream_consumer_lag_seconds_bucket{table="recovered",le="5.0"}', values: "0+30000x15"}
+      - {series: 'lamina_stream_consumer_lag_seconds_bucket{table="recovered",le="+Inf"}', values: "0+30000x3 120030+30000x11"}
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: LaminaConsumerLag
+        exp_alerts:
+          - exp_labels: {severity: warning, table: stuck}
+            exp_annotations: {summary: "A stream consumer of stuck stays over 5 s behind; lamina status shows its lag."}

@@ -1,0 +1,11 @@
+# The admin certificate expired without a warning
+
+Found by a model testing the deployment. HAProxy verifies that certificate in its health checks, so it then refused every call, while the status said HEALTHY.
+
+**Cause.** Only the node certificate and the one that clients see were checked, and of the latter only the leaf.
+
+**Fix.** The status, a metric and an alert cover the admin certificate, also one that cannot be loaded. For it and for the clients' certificate, the expiry is the earliest in the chain.
+
+**Cost.** The files are read once more for each scrape and each status.
+
+**Tests.** `TestAdminCertificateExpiryIsReported`, `TestAlertsFireWhenExpected`.
