@@ -35,18 +35,24 @@ func getEpochSeconds(timeToLive *catalog.TimeToLive, it item.Item) int64 {
 	return 0
 }
 
-// IsExpired reports whether it is due for deletion at now. timeToLive may be nil.
-func IsExpired(timeToLive *catalog.TimeToLive, it item.Item, now time.Time) bool {
-	epochSeconds := getEpochSeconds(timeToLive, it)
-	return epochSeconds != 0 && now.Add(-MaxAge).Unix() <= epochSeconds && epochSeconds < now.Unix()
+// getDueSeconds returns the expiry times from begin up to end, which are due at a version. Each bound
+// uses the time that deletes less: the confirmed time may be far behind, and the wall time far ahead.
+func getDueSeconds(at kv.ReadVersion) (begin, end int64) {
+	begin = max(0, at.WallTime.Add(-MaxAge).Unix())
+	return begin, max(begin, at.GetConfirmedTime().Unix())
 }
 
-// GetDueRange returns the entries of bucket whose items are expired at now.
-func GetDueRange(timeToLive *catalog.TimeToLive, bucket uint8, now time.Time) kv.Range {
-	return kv.Range{
-		Begin: keys.ExpiryEntry(timeToLive.IndexID, bucket, max(0, now.Add(-MaxAge).Unix()), nil),
-		End:   keys.ExpiryEntry(timeToLive.IndexID, bucket, max(0, now.Unix()), nil),
-	}
+// IsExpired reports whether it is due for deletion at a version. timeToLive may be nil.
+func IsExpired(timeToLive *catalog.TimeToLive, it item.Item, at kv.ReadVersion) bool {
+	epochSeconds := getEpochSeconds(timeToLive, it)
+	begin, end := getDueSeconds(at)
+	return epochSeconds != 0 && begin <= epochSeconds && epochSeconds < end
+}
+
+// GetDueRange returns the entries of bucket whose items are expired at a version.
+func GetDueRange(timeToLive *catalog.TimeToLive, bucket uint8, at kv.ReadVersion) kv.Range {
+	begin, end := getDueSeconds(at)
+	return kv.Range{Begin: keys.ExpiryEntry(timeToLive.IndexID, bucket, begin, nil), End: keys.ExpiryEntry(timeToLive.IndexID, bucket, end, nil)}
 }
 
 // BuildEntryKey returns the key of the entry of it, or nil if it has none.

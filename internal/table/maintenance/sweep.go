@@ -37,7 +37,7 @@ func (r *Runner) scheduleSweeps(ctx context.Context, at kv.ReadVersion, tables [
 		table := tables[r.sweepCheckCount.Add(1)%int64(len(tables))]
 		for bucket := range uint8(expiry.BucketCount) {
 			sweeps = append(sweeps, job{Kind: kindSweep, TableName: table.Name, IndexID: table.TimeToLive.IndexID, Segment: bucket})
-			dueRanges = append(dueRanges, expiry.GetDueRange(table.TimeToLive, bucket, at.GetConfirmedTime()))
+			dueRanges = append(dueRanges, expiry.GetDueRange(table.TimeToLive, bucket, at))
 		}
 	}
 	dueIndexes, err := r.findNonEmptyRanges(ctx, at, dueRanges)
@@ -72,7 +72,7 @@ func (r *Runner) runSweep(ctx context.Context, lease *jobs.Lease[job]) error {
 	if err != nil || table.TimeToLive == nil || table.TimeToLive.IndexID != lease.State.IndexID {
 		return err
 	}
-	isComplete, err := processRange(ctx, lease, expiry.GetDueRange(table.TimeToLive, lease.State.Segment, at.GetConfirmedTime()), func(remaining kv.Range) (kv.Range, error) {
+	isComplete, err := processRange(ctx, lease, expiry.GetDueRange(table.TimeToLive, lease.State.Segment, at), func(remaining kv.Range) (kv.Range, error) {
 		return r.VisitBatch(ctx, table, remaining, r.deleteBatchItems)
 	})
 	if !isComplete {
