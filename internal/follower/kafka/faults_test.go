@@ -103,13 +103,24 @@ func TestDelayedCommitRequestCannotCommitALaterTransaction(t *testing.T) {
 
 func TestCursorTopicGetsTheReplicationOfTheTopic(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.recreateTopic(topicName, 5, map[string]*string{minInSyncSetting: new("3")})
+		f.recreateTopic(topicName, 5, map[string]*string{minInSyncSetting: new("3"), uncleanElectionSetting: new("false")})
 		laminatest.RequireNoError(t, f.runFeed())
 		description, err := (&topicReader{admin: f.admin}).readDescription(t.Context(), cursorTopicName)
 		laminatest.RequireNoError(t, err)
 		laminatest.RequireEqual(t, "replicas", description.replicaCount, 5)
 		laminatest.RequireEqual(t, minInSyncSetting, description.getMinInSyncCount(), 3)
-	}, kfake.Ports(1, 2, 3, 4, 5))
+		laminatest.RequireEqual(t, uncleanElectionSetting, description.settings[uncleanElectionSetting], "false")
+	}, kfake.Ports(1, 2, 3, 4, 5), kfake.BrokerConfigs(map[string]string{uncleanElectionSetting: "true"}))
+}
+
+func TestRaisedTransactionTimeoutFallsToTheLimitOfTheBrokers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		sink := &Sink{cursorTopic: cursorTopicName, limits: newCommitLimits(), topic: topicDescription{maxMessageBytes: 1 << 20}}
+		defer sink.closeProducer()
+		sink.limits.recordTimeout([][]byte{nil}, true)
+		laminatest.RequireNoError(t, sink.openProducer(t.Context(), f.getOptions()))
+		laminatest.RequireEqual(t, "the producer's timeout", sink.producerTimeout, time.Minute)
+	}, kfake.BrokerConfigs(map[string]string{"transaction.max.timeout.ms": "60000"}))
 }
 
 func TestCursorTopicWithLessReplicationIsRefused(t *testing.T) {

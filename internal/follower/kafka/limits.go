@@ -50,13 +50,20 @@ func (l *commitLimits) recordCommit(transactions [][]byte, duration time.Duratio
 	}
 }
 
-// recordTimeout raises the timeout only for a transaction that cannot be divided, and not during an outage.
+// recordTimeout raises the timeout only for a transaction that cannot be divided, and of which a message was acknowledged.
 func (l *commitLimits) recordTimeout(transactions [][]byte, hasProgress bool) {
 	if len(transactions) > 1 {
 		l.maxBytes = countBytes(transactions) / 4
 	} else if hasProgress {
 		l.timeout = min(4*l.timeout, maxTransactionTimeout)
 	}
+}
+
+// lowerTimeout follows the brokers' refusal of timeout. It returns false unless recordTimeout had raised that.
+func (l *commitLimits) lowerTimeout() (isLowered bool) {
+	isLowered = l.timeout > transactionTimeout
+	l.timeout = max(l.timeout/2, transactionTimeout)
+	return isLowered
 }
 
 func countBytes(transactions [][]byte) (byteCount int) {

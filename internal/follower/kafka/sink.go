@@ -8,9 +8,11 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/beacon-ledger/lamina/internal/base/wait"
@@ -152,7 +154,10 @@ func (s *Sink) openProducer(ctx context.Context, clientOptions []kgo.Opt) (err e
 	if err != nil {
 		return &follower.RefusalError{Cause: err}
 	}
-	if _, _, err := s.producer.ProducerID(ctx); err != nil {
+	if _, _, err := s.producer.ProducerID(ctx); errors.Is(err, kerr.InvalidTransactionTimeout) && s.limits.lowerTimeout() {
+		s.closeProducer()
+		return s.openProducer(ctx, clientOptions)
+	} else if err != nil {
 		return fmt.Errorf("initialize the transactional id %s with a transaction timeout of %v: %w",
 			s.cursorTopic, s.producerTimeout, err)
 	}

@@ -98,6 +98,9 @@ func (r *topicReader) prepareCursorTopic(ctx context.Context, topic string, data
 		if count := data.getMinInSyncCount(); count > 0 {
 			settings[minInSyncSetting] = new(strconv.Itoa(count))
 		}
+		if value := data.settings[uncleanElectionSetting]; value != "" {
+			settings[uncleanElectionSetting] = &value
+		}
 		if _, err := r.admin.CreateTopic(ctx, 1, int16(data.replicaCount), settings, topic); err != nil {
 			return fmt.Errorf("create topic %s with cleanup.policy=compact and %d replicas: %w",
 				topic, data.replicaCount, err)
