@@ -95,9 +95,9 @@ func (l *Locator) fetchHint(ctx, roundContext context.Context, address string) b
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	description, err := wire.DescribeNode.Call(ctx, l.client, address, struct{}{})
-	if len(description.Sequencers) > 0 && description.Node.Address != address && !description.HasJoined {
+	if len(description.Sequencers) > 0 && description.Node.Address != address && !description.HasJoined && !l.isAtAdvertisedAddress(ctx, &description.Node) {
 		// A copy of a machine advertises the address of its original, and names the original's voters.
-		err = fmt.Errorf("the node at %s advertises %s, and no leader has accepted it; to run a copy of a cluster, see `lamina relocate --help`", address, description.Node.Address)
+		err = fmt.Errorf("the node at %s advertises %s, where it does not answer, and no leader has accepted it; to run a copy of a cluster, see `lamina relocate --help`", address, description.Node.Address)
 		description.Sequencers = nil
 	}
 	if err != nil && ctx.Err() == nil && roundContext.Err() == nil {
@@ -107,6 +107,12 @@ func (l *Locator) fetchHint(ctx, roundContext context.Context, address string) b
 	defer l.mu.Unlock()
 	l.hints = append(l.hints, description.Sequencers...)
 	return len(description.Sequencers) > 0
+}
+
+// isAtAdvertisedAddress tells a node that was dialed under another of its names from a copy.
+func (l *Locator) isAtAdvertisedAddress(ctx context.Context, node *wire.Node) bool {
+	description, err := wire.DescribeNode.Call(ctx, l.client, node.Address, struct{}{})
+	return err == nil && description.Node.ProcessID == node.ProcessID
 }
 
 // ReportStaleTopology makes the Locator ask the leader for a newer topology, and does not wait.

@@ -2,6 +2,7 @@ package locator
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,4 +80,30 @@ func TestLeaderChangeMovesTheFetchOfAStaleTopology(t *testing.T) {
 			t.Errorf("epoch %d after the change of the leader, expected its successor's 2", epoch)
 		}
 	})
+}
+
+// In a cold start, a node may need the topology before any node can join.
+func TestSeedThatHasNotJoinedCountsUnderAnotherNameButNotAsACopy(t *testing.T) {
+	const seedAddress, advertisedAddress = "alias:1", "advertised:1"
+	for advertisedProcessID, expectsTopology := range map[uint64]bool{1: true, 2: false} {
+		synctest.Test(t, func(t *testing.T) {
+			network := simnet.New(1)
+			startSequencer(t, network.NewHost("follower"), followerAddress, 1)
+			for address, processID := range map[string]uint64{seedAddress: 1, advertisedAddress: advertisedProcessID} {
+				server := rpc.NewServer(network.NewHost(strings.TrimSuffix(address, ":1")).Listen(address))
+				t.Cleanup(server.Close)
+				wire.DescribeNode.Handle(server, func(context.Context, struct{}) (wire.NodeDescription, error) {
+					return wire.NodeDescription{Node: wire.Node{Address: advertisedAddress, ProcessID: processID}, Sequencers: []string{followerAddress}}, nil
+				})
+			}
+			client := rpc.NewClient(network.NewHost("api").Dial)
+			defer client.Close()
+			l := New(client, []string{seedAddress})
+			defer l.Close()
+			time.Sleep(wire.WatchTimeout / 4)
+			if hasTopology := l.GetTopology().Epoch == 1; hasTopology != expectsTopology {
+				t.Errorf("with process %d at the advertised address, hasTopology is %v", advertisedProcessID, hasTopology)
+			}
+		})
+	}
 }
