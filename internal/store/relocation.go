@@ -34,7 +34,9 @@ import (
 // earlier seeds nor members serves nothing until one of them knows the cluster.
 
 const (
-	addressesFile       = "addresses.json"
+	addressesFile = "addresses.json"
+	// registrationFile has the epoch at which the last process on this directory joined the cluster, if that is known.
+	registrationFile    = "registration.json"
 	confirmationTimeout = 5 * time.Second
 	originalTimeout     = time.Second
 	topologyTimeout     = 2 * time.Second
@@ -49,8 +51,6 @@ type addressRecord struct {
 	PreviousAddress string `json:"previous_address,omitempty"`
 	// RelocatedClusterID is the cluster id under which the next start may have any address.
 	RelocatedClusterID string `json:"relocated_cluster_id,omitempty"`
-	// RegisteredEpoch is that of the last process that joined the cluster on this directory, or 0 if it is unknown.
-	RegisteredEpoch wire.Epoch `json:"registered_epoch,omitempty"`
 }
 
 func writeJSON(fs vfs.FS, path string, value any) error {
@@ -61,9 +61,9 @@ func writeJSON(fs vfs.FS, path string, value any) error {
 	return durable.WriteFile(fs, path, content)
 }
 
-// readAddressRecord returns the zero record if the file is missing, as in a directory of 0.1.0.
-func readAddressRecord(fs vfs.FS, path string) (addressRecord, error) {
-	var record addressRecord
+// readJSON returns the zero record if the file is missing, as in a directory of an earlier release.
+func readJSON[Record any](fs vfs.FS, path string) (Record, error) {
+	var record Record
 	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return record, nil
@@ -85,7 +85,7 @@ func readAddressRecord(fs vfs.FS, path string) (addressRecord, error) {
 // claimAddress records where the node runs, unless its directory may be a copy.
 func claimAddress(config *Config) error {
 	path := config.FS.PathJoin(config.Directory, addressesFile)
-	previous, err := readAddressRecord(config.FS, path)
+	previous, err := readJSON[addressRecord](config.FS, path)
 	if err != nil || (previous.Address == config.Self.Address && previous.PreviousAddress == "" && slices.Equal(previous.Seeds, config.Seeds)) {
 		return err
 	}
@@ -95,7 +95,7 @@ func claimAddress(config *Config) error {
 			return err
 		}
 	}
-	err = writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds, RegisteredEpoch: previous.RegisteredEpoch})
+	err = writeJSON(config.FS, path, addressRecord{Address: config.Self.Address, Seeds: config.Seeds})
 	if err != nil && !isRelocated {
 		// Only a running node frees space on a full disk, and the next start repeats the check.
 		config.Logger.Warn("recording the node's address and seeds failed", "path", path, "error", err)
@@ -106,8 +106,11 @@ func claimAddress(config *Config) error {
 
 // recordRegistration lets a start after SetAddress tell whether the node has run on another directory since.
 func (n *Node) recordRegistration(epoch wire.Epoch) error {
-	record := addressRecord{Address: n.config.Self.Address, Seeds: n.config.Seeds, RegisteredEpoch: epoch}
-	return writeJSON(n.fs, n.fs.PathJoin(n.config.Directory, addressesFile), record)
+	err := writeJSON(n.fs, n.fs.PathJoin(n.config.Directory, registrationFile), epoch)
+	if err != nil { // The earlier epoch would make the directory look outdated, and a full disk allows a removal.
+		return errors.Join(err, n.fs.RemoveAll(n.fs.PathJoin(n.config.Directory, registrationFile)))
+	}
+	return nil
 }
 
 // checkMember returns an error if the directory has joined a cluster, and may be a copy.
@@ -135,8 +138,12 @@ func checkMember(config *Config, previous addressRecord) error {
 			"To move that node, stop it first. To run a copy of a cluster, see `lamina relocate --help`", config.Directory, config.Self.Name, previous.PreviousAddress)
 	}
 	memberAddresses := slices.Sorted(maps.Values(addresses))
-	if previous.PreviousAddress != "" && previous.RegisteredEpoch != 0 &&
-		fetchRegisteredEpoch(config, groupID, slices.Concat(config.Seeds, memberAddresses)) > previous.RegisteredEpoch {
+	registeredEpoch, err := readJSON[wire.Epoch](config.FS, config.FS.PathJoin(config.Directory, registrationFile))
+	if err != nil {
+		return err
+	}
+	if previous.PreviousAddress != "" && registeredEpoch != 0 &&
+		fetchRegisteredEpoch(config, groupID, slices.Concat(config.Seeds, memberAddresses)) > registeredEpoch {
 		return fmt.Errorf("data directory %s is an outdated copy: node %q has run on another directory since. "+
 			"To run a copy of a cluster, see `lamina relocate --help`. To replace that node, repeat `lamina set-address` with --allow-outdated",
 			config.Directory, config.Self.Name)
@@ -225,7 +232,7 @@ func SetAddress(fs vfs.FS, directory, address string, allowsOutdated bool) (err 
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	path := fs.PathJoin(directory, addressesFile)
-	record, err := readAddressRecord(fs, path)
+	record, err := readJSON[addressRecord](fs, path)
 	if err != nil {
 		return err
 	}
@@ -234,7 +241,9 @@ func SetAddress(fs vfs.FS, directory, address string, allowsOutdated bool) (err 
 		record.PreviousAddress = ""
 	}
 	if allowsOutdated {
-		record.RegisteredEpoch = 0
+		if err := fs.RemoveAll(fs.PathJoin(directory, registrationFile)); err != nil {
+			return err
+		}
 	}
 	return writeJSON(fs, path, record)
 }

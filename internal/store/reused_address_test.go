@@ -87,6 +87,21 @@ func TestCopyWithTheOriginalConfigurationLeadsNoClientToTheOriginal(t *testing.T
 	})
 }
 
+func TestNodeThatHasRestartedOnAFullDiskCanMove(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+		machine := cluster.Machines[0]
+		machine.Shutdown()
+		machine.Disk.SetFreeBytes(0)
+		machine.Start()
+		waitForStatus(t, cluster, "the node has joined", func(wire.ClusterStatus) bool { return machine.IsReady() })
+		machine.Shutdown()
+		machine.Disk.SetFreeBytes(1 << 30)
+		machine.Address = machine.Name + ":7100"
+		laminatest.RequireNoError(t, store.SetAddress(machine.Disk, dataDirectory, machine.Address, false))
+		laminatest.RequireNoError(t, machine.TryStart())
+	})
+}
+
 func TestMovedDirectoryReplacesItsNodeUnlessThatHasRunSince(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
 		machine := cluster.Machines[0]
