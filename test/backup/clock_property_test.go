@@ -24,6 +24,8 @@ type clockRun struct {
 	disputed []archive.Window
 	// repeated has the seconds that the clock was about to reach meanwhile.
 	repeated []archive.Second
+	// hasOnlyDisputedSeconds allows checkSeconds to compare the state of no second.
+	hasOnlyDisputedSeconds bool
 }
 
 func (r *clockRun) readTime() time.Time {
@@ -73,6 +75,7 @@ func (r *clockRun) checkSeconds(chainCount int) {
 		seconds = append(seconds, archive.GetSecond(writeTime), archive.GetSecond(writeTime)+1)
 	}
 	slices.Sort(seconds)
+	checkedCount := 0
 	for _, second := range slices.Compact(seconds) {
 		plan, err := r.tryPlan(restore.Selection{Time: second})
 		switch {
@@ -90,6 +93,10 @@ func (r *clockRun) checkSeconds(chainCount int) {
 		if actual := r.countPlannedItems(plan); actual < minCount || actual > maxCount {
 			r.t.Fatalf("the backup of %v has %d items, expected %d to %d", second, actual, minCount, maxCount)
 		}
+		checkedCount++
+	}
+	if checkedCount == 0 && !r.hasOnlyDisputedSeconds {
+		r.t.Fatalf("the windows %v have no second of a write", reported)
 	}
 	if actual := r.countPlannedItems(r.planRestore(restore.Selection{Source: saved[chainCount-1].Chain.Source})); actual != len(r.startTimes) {
 		r.t.Fatalf("the latest state has %d items, expected %d", actual, len(r.startTimes))
@@ -121,6 +128,7 @@ func runClockTest(t *testing.T, name string, chainCount int, injectFaults func(*
 func TestRandomClockStepsAndDowntimesCostOnlyDisputedSeconds(t *testing.T) {
 	for seed := range uint64(4) {
 		runClockTest(t, fmt.Sprint(seed), 1, func(r *clockRun) {
+			r.hasOnlyDisputedSeconds = seed == 2
 			random := rand.New(rand.NewPCG(seed, 0))
 			for range 8 {
 				scale := []time.Duration{0, time.Second, 4 * time.Second, 90 * time.Second, time.Hour}[random.IntN(5)]
@@ -137,6 +145,7 @@ func TestRandomClockStepsAndDowntimesCostOnlyDisputedSeconds(t *testing.T) {
 // In release 0.3.0, each of these restored a wrong state, or refused seconds that no step was near.
 func TestBackwardClockStepsRepeatNoSecond(t *testing.T) {
 	runClockTest(t, "the cluster is lost before its clock has caught up", 1, func(r *clockRun) {
+		r.writeItems(time.Minute) // The step does not reach the first 20 s.
 		r.setClockOffset(-40 * time.Second)
 	})
 	runClockTest(t, "the clock steps back into an outage", 1, func(r *clockRun) {

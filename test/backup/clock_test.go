@@ -106,7 +106,11 @@ func TestRetryAfterTheClockSteppedBackIsNoSuccess(t *testing.T) {
 				} else {
 					s.call("RestoreTableToPointInTime", restoreToTime, "accounts", "accounts", second)
 				}
-				s.requireRefusal("has since been deleted and restored", "TransactWriteItems", ledgerPayment, "undone")
+				expected := "has since been deleted and restored" // OutcomeUnknown precedes the end of the restore's first job.
+				if testCase.usesBackup {
+					expected = "TableReplacedException"
+				}
+				s.requireRefusal(expected, "TransactWriteItems", ledgerPayment, "undone")
 				s.waitUntilActive("accounts")
 				s.requireBalance(100)
 				s.requireRefusal("TableReplacedException", "TransactWriteItems", ledgerPayment, "undone")
