@@ -35,8 +35,7 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 		return err
 	}
 	restoredAt := time.Duration(firstVersion) * time.Microsecond
-	undone := &stream.VersionRange{Min: p.view.GetVersion() + 1, Max: firstVersion - 1}
-	tables, err := closeRestoredShards(ctx, cluster, restoredAt, undone, change)
+	tables, err := closeRestoredShards(ctx, cluster, restoredAt, p.listUndoneRanges(firstVersion), change)
 	if err == nil {
 		err = p.renameCutShards(ctx, cluster, restoredAt, change)
 	}

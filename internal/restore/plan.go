@@ -34,8 +34,8 @@ type Plan struct {
 	// isLocationShared means that another cluster has a chain in the location.
 	isLocationShared bool
 	sourceProgress   sourceProgress
-	// versionOffsets has the archive.RestoreRecord.VersionOffset of each earlier restore of the source.
-	versionOffsets []int64
+	// otherRestores has the recorded restores of the source. In a resumed restore it may have that one too.
+	otherRestores []archive.RestoreVersions
 }
 
 // NewPlan finds the files of the selected state. It fails if one is missing, with the times that remain.
@@ -50,7 +50,7 @@ func NewPlan(ctx context.Context, config Config, selection Selection) (*Plan, er
 	}
 	plan := &Plan{Point: archive.Point{Chain: chosen.chain.Chain, Time: chosen.time}, config: config, chosen: chosen, isLocationShared: countOwners(chains) > 1}
 	plan.sourceProgress = findSourceProgress(chains, chosen.chain.Source)
-	plan.versionOffsets, err = archive.ListVersionOffsets(ctx, config.Location, getSource(plan.Point.Chain))
+	plan.otherRestores, err = archive.ListRestoreVersions(ctx, config.Location, getSource(plan.Point.Chain))
 	if err != nil && !errors.Is(err, fs.ErrPermission) { // recordRestore warns of that.
 		return nil, err
 	}

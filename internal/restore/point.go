@@ -123,8 +123,8 @@ func (p *Plan) ChooseFirstVersion(now time.Time) kv.Version {
 		elapsed = -elapsed
 	}
 	version := int64(p.Point.Chain.Version) + elapsed.Microseconds()
-	for _, offset := range p.versionOffsets {
-		version = max(version, offset+now.UnixMicro())
+	for _, other := range p.otherRestores {
+		version = max(version, other.ClockOffset+now.UnixMicro())
 	}
 	return kv.Version(version + versionMargin.Microseconds())
 }

@@ -1,9 +1,11 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
@@ -28,7 +30,7 @@ type changeFunction = func(body func(*kv.Transaction) error) error
 
 // closeRestoredShards calls stream.CloseRestoredShards for each table with a stream, and returns all tables.
 func closeRestoredShards(
-	ctx context.Context, store kv.Store, restoredAt time.Duration, undone *stream.VersionRange, change changeFunction,
+	ctx context.Context, store kv.Store, restoredAt time.Duration, undone []stream.UndoneRange, change changeFunction,
 ) ([]catalog.Table, error) {
 	tables, err := jobs.ListResults[catalog.Table](ctx, store, keys.TableDescriptor(""))
 	for i := 0; i < len(tables) && err == nil; i++ {
@@ -39,6 +41,24 @@ func closeRestoredShards(
 		}
 	}
 	return tables, err
+}
+
+// listUndoneRanges divides the versions between the restored state and firstVersion
+// by the cluster that may have issued them: the source, and then each earlier restore.
+func (p *Plan) listUndoneRanges(firstVersion kv.Version) []stream.UndoneRange {
+	keptVersion := p.view.GetVersion()
+	ranges := []stream.UndoneRange{{Min: keptVersion + 1, Max: firstVersion - 1}}
+	compareFirstVersions := func(a, b archive.RestoreVersions) int { return cmp.Compare(a.FirstVersion, b.FirstVersion) }
+	for _, other := range slices.SortedFunc(slices.Values(p.otherRestores), compareFirstVersions) {
+		if keptVersion < other.FirstVersion && other.FirstVersion < firstVersion {
+			undone := stream.UndoneRange{Min: other.FirstVersion, Max: firstVersion - 1}
+			if other.KeptVersion < keptVersion {
+				undone.SharedVersion = other.KeptVersion
+			}
+			ranges = append(ranges, undone)
+		}
+	}
+	return ranges
 }
 
 // sourceProgress is the latest time of the source's newest chain, as of readTime.
@@ -80,7 +100,7 @@ func (p *Plan) isSourceRunning(ctx context.Context) bool {
 // recordRestore stores this restore in the location, unless it is a rehearsal: the consumers of a
 // running source stay there. It returns the versions at which other restores have closed
 // shards that have more records in this one.
-func (p *Plan) recordRestore(ctx context.Context, store kv.Store) (cuts []stream.VersionRange, err error) {
+func (p *Plan) recordRestore(ctx context.Context, store kv.Store, firstVersion kv.Version) (cuts []stream.VersionRange, err error) {
 	const consequence = "; after a second restore to a later time, reopen the shards that consumers finished on the first"
 	source := getSource(p.Point.Chain)
 	own := archive.RestoreRecord{
@@ -90,10 +110,15 @@ func (p *Plan) recordRestore(ctx context.Context, store kv.Store) (cuts []stream
 	if err != nil {
 		return nil, err
 	}
-	own.VersionOffset = int64(at.Version) - time.Now().UnixMicro()
+	versions := archive.RestoreVersions{
+		KeptVersion: own.MinVersion, FirstVersion: firstVersion, ClockOffset: int64(at.Version) - time.Now().UnixMicro(),
+	}
 	if p.isSourceRunning(ctx) {
 		p.config.Logger.Warn("the source is still running, so this restore counts as a rehearsal, and is not recorded" + consequence)
-	} else if err := archive.WriteRestoreRecord(ctx, p.config.Location, source, own); err != nil {
+	} else if err := cmp.Or(
+		archive.WriteRestoreRecord(ctx, p.config.Location, source, own),
+		archive.WriteRestoreVersions(ctx, p.config.Location, source, versions),
+	); err != nil {
 		p.config.Logger.Warn("this restore cannot be recorded in the location"+consequence, "error", err)
 	}
 	records, err := archive.ListRestoreRecords(ctx, p.config.Location, source)
@@ -111,7 +136,7 @@ func (p *Plan) recordRestore(ctx context.Context, store kv.Store) (cuts []stream
 
 // renameCutShards calls recordRestore, and then stream.RenameShards for each stream, enabled or not.
 func (p *Plan) renameCutShards(ctx context.Context, store kv.Store, restoredAt time.Duration, change changeFunction) error {
-	cuts, err := p.recordRestore(ctx, store)
+	cuts, err := p.recordRestore(ctx, store, kv.Version(restoredAt/time.Microsecond))
 	if err != nil || len(cuts) == 0 {
 		return err
 	}

@@ -22,7 +22,7 @@
 
 **Still open.**
 
-- The feed accepts a plain sequence number of the abandoned history, and a shard accepts an export's.
+- The feed accepts a plain sequence number of the abandoned history, and a shard accepts an export's. `TestFeedRefusesASequenceNumberOfTheAbandonedHistory` is expected to fail.
 - A shard that a consumer finished in the abandoned history is open again, so that consumer misses its new records. It gets only `ResourceNotFoundException` for the child.
 - A restart is not recorded while the cluster time is ahead of the clocks.
 - If a relocated copy restarts both before and after the original does, the error can name a later position than the copy's start.

@@ -12,6 +12,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/restore"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // getContinuation requires that the feed of "accounts" refuses from, and returns the sequence number in the error.
@@ -110,6 +111,48 @@ func TestOnlyPositionsOfTheAbandonedHistoryAreRefusedAfterARollback(t *testing.T
 		shardID := s.call("DescribeStream", `{"StreamArn":%q}`, streamARN).get("StreamDescription.Shards.0.ShardId")
 		s.requireRefusal("continue after sequence number "+s.getContinuation(cursor), "GetShardIterator",
 			`{"StreamArn":%q,"ShardId":%q,"ShardIteratorType":%s}`, streamARN, shardID, startAfter(getSequenceNumber(records[1]))(document{}))
+	})
+}
+
+func TestFeedRefusesASequenceNumberOfTheAbandonedHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{IsOnDemand: true})
+		s.createTable("accounts")
+		rollBack := s.copyStoppedStore()
+		time.Sleep(10 * time.Second)
+		_, cursor := s.followIDs("oldest")
+		rollBack()
+		s.startStoppedStore()
+		s.putID("new")
+		time.Sleep(20 * time.Second)
+		sequenceNumber, _, _ := strings.Cut(cursor, "-")
+		lines, _, err := s.followFeed(sequenceNumber, "accounts")
+		laminatest.LogExpectedFailure(t, err == nil && len(lines) == 0, "the feed skips a record after a start from older data directories")
+	})
+}
+
+func TestCursorOfOneRestoreContinuesWithTheAddedRecordsOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startSystem(t, backup.Options{})
+		source.createTable("accounts")
+		source.waitForHealth(noProblems)
+		source.putID("shared")
+		firstTime := sleepToNextSecond()
+		source.putID("added")
+		_, sourceCursor := source.followIDs("oldest")
+		time.Sleep(3 * time.Second)
+		sourceID := source.getStatus().Source
+		first := source.startRestoredSystem(restore.Selection{Source: sourceID, Time: firstTime})
+		first.putID("first")
+		_, firstCursor := first.followIDs("oldest")
+		first.killAPINode()
+
+		second := source.startRestoredSystem(restore.Selection{Source: sourceID})
+		second.putID("second")
+		for cursor, expected := range map[string][]string{firstCursor: {"added", "second"}, sourceCursor: {"second"}} {
+			ids, _ := second.followIDs(second.getContinuation(cursor))
+			second.requireIDs(ids, expected...)
+		}
 	})
 }
 

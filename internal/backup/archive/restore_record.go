@@ -13,8 +13,8 @@ import (
 const (
 	restoreDirectory  string = "restores/"
 	restoreNameFormat string = "%d-%x-%x-%s"
-	// A second file has the VersionOffset, so that earlier releases can parse the first.
-	offsetNameFormat string = "version-offset_%d"
+	// A second file has the RestoreVersions, so that earlier releases can parse the first.
+	versionsNameFormat string = "versions_%x_%x_%d"
 )
 
 // RestoreRecord says that a cluster was restored to the second Time of a chain. It never expires.
@@ -23,8 +23,6 @@ type RestoreRecord struct {
 	Time    Second
 	// The version of that state is from MinVersion to MaxVersion.
 	MinVersion, MaxVersion kv.Version
-	// VersionOffset is a version of the restored cluster minus its time in Unix microseconds. ListRestoreRecords omits it.
-	VersionOffset int64
 }
 
 // getRestorePrefix is the same for all sources of one cluster, which share their early history.
@@ -33,23 +31,36 @@ func getRestorePrefix(source string) string { return restoreDirectory + GetOwner
 // WriteRestoreRecord stores record for the cluster that wrote source. It may be repeated.
 func WriteRestoreRecord(ctx context.Context, location blob.Location, source string, record RestoreRecord) error {
 	name := fmt.Sprintf(restoreNameFormat, int64(record.Time), record.MinVersion, record.MaxVersion, record.ChainID)
-	if err := location.Write(ctx, getRestorePrefix(source)+name, nil); err != nil {
-		return err
-	}
-	return location.Write(ctx, getRestorePrefix(source)+fmt.Sprintf(offsetNameFormat, record.VersionOffset), nil)
+	return location.Write(ctx, getRestorePrefix(source)+name, nil)
 }
 
-// ListVersionOffsets returns the VersionOffset of each restore of the cluster that wrote source.
-func ListVersionOffsets(ctx context.Context, location blob.Location, source string) (offsets []int64, err error) {
+// RestoreVersions describes the versions of a restored cluster.
+type RestoreVersions struct {
+	// KeptVersion is the MinVersion of its RestoreRecord, and FirstVersion the first of its own.
+	KeptVersion, FirstVersion kv.Version
+	// ClockOffset is one of its versions minus that version's time in Unix microseconds.
+	ClockOffset int64
+}
+
+// WriteRestoreVersions stores versions beside the RestoreRecord.
+func WriteRestoreVersions(ctx context.Context, location blob.Location, source string, versions RestoreVersions) error {
+	name := fmt.Sprintf(versionsNameFormat, versions.KeptVersion, versions.FirstVersion, versions.ClockOffset)
+	return location.Write(ctx, getRestorePrefix(source)+name, nil)
+}
+
+// ListRestoreVersions returns the versions of each restore of the cluster that wrote source.
+func ListRestoreVersions(ctx context.Context, location blob.Location, source string) (restores []RestoreVersions, err error) {
 	prefix := getRestorePrefix(source)
 	files, err := location.List(ctx, prefix)
 	for _, file := range files {
-		var offset int64
-		if _, parseError := fmt.Sscanf(strings.TrimPrefix(file.Name, prefix), offsetNameFormat, &offset); parseError == nil {
-			offsets = append(offsets, offset)
+		var versions RestoreVersions
+		name := strings.TrimPrefix(file.Name, prefix)
+		_, parseError := fmt.Sscanf(name, versionsNameFormat, &versions.KeptVersion, &versions.FirstVersion, &versions.ClockOffset)
+		if parseError == nil {
+			restores = append(restores, versions)
 		}
 	}
-	return offsets, err
+	return restores, err
 }
 
 // ListRestoreRecords returns the restores of the cluster that wrote source. It ignores the files that no restore wrote.

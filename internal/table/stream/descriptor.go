@@ -36,7 +36,7 @@ type Descriptor struct {
 	// serves, to its first store time or, on FoundationDB, to the restore's version.
 	RestoredAt time.Duration `json:",omitempty"`
 	// UndoneVersions has, for each restore, the versions between the last that it is known to have kept and its first.
-	UndoneVersions []VersionRange `json:",omitempty"`
+	UndoneVersions []UndoneRange `json:",omitempty"`
 	// Incarnation is the number of the last incarnation at which closeAtIncarnation closed the shards, or 0.
 	Incarnation kv.Version `json:",omitempty"`
 

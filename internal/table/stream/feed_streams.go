@@ -40,7 +40,7 @@ type streamSet struct {
 	endedStream    *Descriptor
 	end            Position
 	loadedAt       kv.ReadVersion
-	undoneVersions []VersionRange
+	undoneVersions []UndoneRange
 	restarts       []kv.Restart
 }
 

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,19 +19,24 @@ import (
 // restoredShardNumberGap exceeds the shards that a stream with MaxOpenShards opens in a year.
 const restoredShardNumberGap = 1 << 22
 
+// UndoneRange is versions that another history may have issued. Of those that contain a version, the highest Min applies.
+// Stored format: its JSON.
+type UndoneRange struct {
+	Min, Max kv.Version
+	// SharedVersion is 0 if that history has all of this one's commits before Min. Otherwise it has those up to SharedVersion.
+	SharedVersion kv.Version `json:",omitempty"`
+}
+
 // CloseRestoredShards replaces each shard that was open in a backup by one child. A repeated call with the same
 // restoredAt changes nothing. undone is nil if the restore's versions are unknown.
 func CloseRestoredShards(
-	ctx context.Context, transaction *kv.Transaction, table *catalog.Table, restoredAt time.Duration, undone *VersionRange,
+	ctx context.Context, transaction *kv.Transaction, table *catalog.Table, restoredAt time.Duration, undone []UndoneRange,
 ) error {
 	d, err := ReadDescriptor(ctx, transaction, table.Name, table.LatestStreamLabel)
 	if err != nil || d.RestoredAt == restoredAt {
 		return err
 	}
-	d.RestoredAt = restoredAt
-	if undone != nil {
-		d.UndoneVersions = append(d.UndoneVersions, *undone)
-	}
+	d.RestoredAt, d.UndoneVersions = restoredAt, append(d.UndoneVersions, undone...)
 	return d.closeAllShards(shardChange{Transaction: transaction})
 }
 
@@ -85,10 +91,10 @@ func (d *Descriptor) closeAllShards(change shardChange) error {
 }
 
 // listUndoneVersions returns the versions that restores and forced recoveries may have undone.
-func listUndoneVersions(streams []feedStream, incarnations []kv.Incarnation) (undone []VersionRange) {
+func listUndoneVersions(streams []feedStream, incarnations []kv.Incarnation) (undone []UndoneRange) {
 	for _, incarnation := range incarnations {
 		if skippedCount := kv.Version(incarnation.SkippedTime / time.Microsecond); skippedCount > 0 {
-			undone = append(undone, VersionRange{incarnation.Version - skippedCount + 1, incarnation.Version - 1})
+			undone = append(undone, UndoneRange{Min: incarnation.Version - skippedCount + 1, Max: incarnation.Version - 1})
 		}
 	}
 	for _, stream := range streams {
@@ -100,22 +106,26 @@ func listUndoneVersions(streams []feedStream, incarnations []kv.Incarnation) (un
 // skipUndoneVersions returns position if it is in this history, and otherwise the position at which this history resumes.
 func (s *streamSet) skipUndoneVersions(ctx context.Context, transaction *kv.Transaction, position Position) (Position, error) {
 	version := position.GetVersion()
-	index := slices.IndexFunc(s.undoneVersions, func(undone VersionRange) bool { return undone.Min <= version && version <= undone.Max })
-	if index < 0 {
+	var found UndoneRange
+	for _, undone := range s.undoneVersions {
+		if found.Min < undone.Min && undone.Min <= version && version <= undone.Max {
+			found = undone
+		}
+	}
+	if found.Min == 0 {
 		return position, nil
 	}
 	// A row from version on shows that it was kept: a backup's merged file or a diverged storage node had it.
-	lastVersion := s.undoneVersions[index].Max
 	var reads []kv.RangeRead
 	for _, log := range s.logs {
-		rows := s.streams[log.streamIndex].getLogRange(log.shardStart, getPositionAfter(version-1), getPositionAfter(lastVersion))
+		rows := s.streams[log.streamIndex].getLogRange(log.shardStart, getPositionAfter(version-1), getPositionAfter(found.Max))
 		reads = append(reads, kv.RangeRead{Range: rows, RowLimit: 1})
 	}
 	results, err := transaction.Store.GetRanges(ctx, transaction.At.Version, reads)
 	if err != nil || slices.ContainsFunc(results, func(result kv.RangeResult) bool { return len(result.Rows) > 0 }) {
 		return position, err
 	}
-	return GetLastPosition(lastVersion + 1), nil
+	return GetLastPosition(cmp.Or(found.SharedVersion, found.Max+1)), nil
 }
 
 // checkSequenceNumber returns an error if position is from a history that has ended.
