@@ -1,4 +1,6 @@
-# Payments among thousands of exclusive wallets collapse (open)
+# Payments among thousands of exclusive wallets collapse (partly fixed)
+
+[A later fix](overloaded-queue-collapses.md) ends the collapse on one machine, and says what remains. This file describes the code before it.
 
 **Found** at `eebcdd8c` on separate machines: 24 API nodes of 8 cores and 21 storage nodes, where a plain write took about 30 ms. Four generators ran `lamina bench --workload wallets-indexed --accounts 100000 --warmup 8s --max-in-flight 2048 --schedule 40000:10s,90000:10s` once. That has 3,333 wallets, and no update of one is an add. The benchmark found no violation.
 

@@ -23,4 +23,4 @@ Eight requests left 4,088 and 5,678 in the third row. Twelve hot merchants with 
 
 **What remains.** From a cold start at full rate, the queues take up to a second to merge. These runs had 3 API nodes. With 24, on separate machines, the workload [still collapses](exclusive-wallets-collapse.md).
 
-**Tests.** `TestBacklogOfSeveralGroupsKeepsItsReservations` in `internal/table`, and `TestReservedItemIsAssignedButLosesToABusyItemOfAnyQueue` in `internal/table/hotkey`.
+**Tests.** `TestBacklogOfSeveralGroupsKeepsItsReservations` in `internal/table`. [A later fix](overloaded-queue-collapses.md) removed the weak assignments and the sixteen requests.
