@@ -50,6 +50,8 @@ The noise of the last two rows would hide a loss of a third. `peak` ran no group
 
 So the early refusal gained nothing here, where the generator held most calls back. It is kept for many senders: a prototype at 27,000 offered had 950 and 1,415 without it, and 2,482 and 5,978 with it.
 
+**Checks.** The 68 queue and contention tests of `internal/table` passed 36 times each, and five of them 100 more times. A serial-model checker found no violation under kills, pauses and partitions with 12 hot items. With 400 it reported 40 reads, and 22 on `4d9320b5`, since it took a first page for a whole result. A run that left out the reads with a next page had none.
+
 ## What failed
 
 - Letting every call of the table's queue inherit the table's expiry gained nothing clear, and would keep unrelated hot items in one queue. A call with only busy items must not inherit it either: `TestUnrelatedHotItemsUseSeveralNodes` failed then.
