@@ -56,7 +56,7 @@ var formats = []format{
 	{"Backup files", 2, "backup/archive/doc.go"},
 	{"Backup documents", 1, "backup/archive/document.go"},
 	{"Protocol between nodes", 8, "rpc/preface.go"},
-	{"Forwarded write", 4, "table/write/forward.go"},
+	{"Forwarded write", 5, "table/write/forward.go"},
 	{"Credentials file", 1, "api/auth/credentials.go"},
 }
 

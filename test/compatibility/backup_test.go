@@ -13,7 +13,7 @@ import (
 )
 
 // releasesWithBackups have a backup under testdata. A backup outlives the cluster that wrote it.
-var releasesWithBackups = []string{"0.2.0", "0.3.0", "0.4.0"}
+var releasesWithBackups = []string{"0.2.0", "0.3.0", "b3752cb"}
 
 func startDevClient(t *testing.T, arguments ...string) client {
 	return newHTTPClient(t, strings.TrimPrefix(laminatest.StartDev(t, arguments...), "http://"))

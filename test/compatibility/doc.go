@@ -1,13 +1,13 @@
 // Package compatibility tests that this build opens the data of earlier releases.
 //
-// Each directory under testdata that is named for a release holds the data sets
+// Each directory under testdata that is named for a release, or for the commit of one without a number, holds the data sets
 // that its code wrote, which are never regenerated:
 //
 //	rows.txt.gz, rows.json        every row of a store that is one day old
 //	cluster.tar.gz, cluster.json  three store nodes' directories after SIGKILL
 //	backup.tar.gz, backup.json    a continuous backup, from 0.2.0 on
 //	statements.*                  rows that PartiQL statements wrote, from 0.2.0 on
-//	ledger.tar.gz, ledger.json    a killed cluster in three regions, with contended writes and feed cursors, from 0.4.0 on
+//	ledger.tar.gz, ledger.json    a killed cluster in three regions, with contended writes and feed cursors, from b3752cb on
 //
 // The JSON files are transcripts: the calls that produced the data, with the
 // release's responses. A test loads the data, repeats the reads, retries the writes,

@@ -31,7 +31,7 @@ import (
 )
 
 // releases have a directory under testdata.
-var releases = []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"}
+var releases = []string{"0.1.0", "0.2.0", "0.3.0", "b3752cb"}
 
 // upgradeDuration is the time between a recording and the start of this build.
 const upgradeDuration = time.Minute

@@ -37,8 +37,8 @@ type release struct {
 var (
 	firstRelease    = release{name: "0.1.0", commit: "345d2ec", protocol: 4, lacksPartiQL: true, lacksBackups: true}
 	handoffRelease  = release{name: "0.2.0", commit: "1574be4", protocol: 5}
-	previousRelease = release{name: "0.3.0", commit: "e059c36", protocol: 6}
-	releases        = []release{firstRelease, handoffRelease, previousRelease}
+	previousRelease = release{name: "b3752cb", commit: "b3752cb", protocol: 7}
+	releases        = []release{firstRelease, handoffRelease, {name: "0.3.0", commit: "e059c36", protocol: 6}, previousRelease}
 )
 
 // buildRelease builds old from the history. $LAMINA_TEST_OLD_BINARY replaces the build of previousRelease.
