@@ -1,4 +1,4 @@
-# The checks of docs/develop/contributing.md. .ci/run calls all but deploy, fdb, nightly and release.
+# The checks of docs/develop/contributing.md. .ci/run calls all but known-issues, deploy, fdb, nightly and release.
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
@@ -23,7 +23,7 @@ RACE_PARTS := race-simulation race-table race-store race-backup race-synctest ra
 CROSS_PARTS := no-cgo-store no-cgo-commands archives
 FAULT_PARTS := faults-timed faults-upgrade faults-restore faults-long faults-short
 
-.PHONY: test test-simulated compile compile-race compile-no-cgo build-real-time-tests lint race cross faults sdk browser kafka deploy fdb seeds nightly release
+.PHONY: test test-simulated compile compile-race compile-no-cgo build-real-time-tests lint race cross faults sdk browser kafka known-issues known-issues-quick deploy fdb seeds nightly release
 .PHONY: $(RACE_PARTS) $(CROSS_PARTS) $(FAULT_PARTS)
 .NOTPARALLEL: # real-time tests must not share the cores with CPU-bound ones
 
@@ -155,6 +155,13 @@ browser:
 # This needs Java and Maven, which downloads the broker.
 kafka:
 	go test -tags kafka -count 1 -run TestKafka ./test/faults
+
+# These need root. They report each script's result, and never fail.
+known-issues: KNOWN_ISSUES := '*/*.py'
+known-issues-quick: KNOWN_ISSUES := --timeout 60 'caveats/*.py' 'clients/feed_*.py' 'clients/schema_*.py'
+known-issues known-issues-quick:
+	go build -o bin/lamina ./cmd/lamina
+	test/known-issues/run bin/lamina $(KNOWN_ISSUES)
 
 # This needs promtool and helm.
 deploy:

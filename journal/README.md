@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are from the commit of its time; [Performance](../docs/performance.md) has the current ones, and [0.1.0/](0.1.0/) and [0.3.0/](0.3.0/) those releases' raw measurements. Some older entries cite development commits that the history lacks.
 
-Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its cause, its fix and its test. The manual lists the [open ones](../docs/known-issues.md).
+Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its cause, its fix and its test. The README lists the [open ones](../README.md#known-issues).
 
 ## Tables and keys
 

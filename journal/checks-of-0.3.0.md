@@ -11,4 +11,4 @@ All ran on one machine.
 
 Models that wrote none of the fixes ran the last two. Their checker detected 32 of 33 planted errors. It does not cover wrong clocks, token expiry, chunk collection, rights, upgrades, memory or FoundationDB. Two small changes followed ac9c3a9: a [bound in admission control](bugs/partly-cut-off-leader-throttles-writes.md), and the [backup's rule for a second fast clock](bugs/second-fast-clock-refuses-next-hour.md).
 
-Every review found more bugs, so the [known issues](../docs/known-issues.md) are probably not all of them. The latest ones needed a clock fault, or several faults together.
+Every review found more bugs, so the [known issues](../README.md#known-issues) are probably not all of them. The latest ones needed a clock fault, or several faults together.

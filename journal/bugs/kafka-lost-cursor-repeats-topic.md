@@ -11,3 +11,5 @@
 **Cost.** Appending to a used topic needs the ACL `Read` on it.
 
 **Test.** `TestStartWithoutACursorDoesNotRepeatTheMessagesOfTheTopic`.
+
+**Still open.** If the cursor's topic loses commits while no feed runs, the next start repeats them. It has no test.

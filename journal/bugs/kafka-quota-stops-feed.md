@@ -11,3 +11,5 @@
 **Cost.** A start takes up to six more commits to reach full batches. On three cores a backlog of 300 MB took 1.7 to 2.5 s in five runs, against 1.7 to 3.8 s before. After a longer timeout, a killed feed blocks consumers for that long, or until its restart.
 
 **Test.** `TestSlowBrokersReceiveABacklogAndALargeTransaction`.
+
+**Still open.** By reading, a message that needs over about 10 s on the link, or a transaction that needs over 15 minutes, still stalls the feed. Neither has a test.
