@@ -70,7 +70,9 @@ type observation struct {
 	consumers     map[uint32]*Consumer
 	consumerError error
 	findings      []health.Findings
-	directory     directory
+	// checkErrors has, for each check, the read failure that left its findings incomplete.
+	checkErrors []error
+	directory   directory
 	// reachesPeers means that the collector has a Transport.
 	reachesPeers bool
 	// answers is keyed by address, and local is this process's report.
@@ -90,6 +92,9 @@ func (c *Collector) Collect(ctx context.Context) *Report {
 	seen := observation{reachesPeers: c.Transport != nil}
 	c.observeStore(ctx, &seen)
 	seen.readError = cmp.Or(seen.readError, seen.heartbeatError, seen.consumerError)
+	if seen.storeError == nil { // A storeError is reported itself, and explains these.
+		seen.readError = cmp.Or(seen.readError, cmp.Or(seen.checkErrors...))
+	}
 	c.observeNodes(ctx, &seen)
 	return assembleReport(&seen)
 }
@@ -164,19 +169,20 @@ func (c *Collector) observeStore(ctx context.Context, seen *observation) {
 			seen.consumers = *cmp.Or(c.lastConsumers.Load(), new(map[uint32]*Consumer))
 		}
 	})
-	seen.findings = make([]health.Findings, len(c.Checks))
+	seen.findings, seen.checkErrors = make([]health.Findings, len(c.Checks)), make([]error, len(c.Checks))
 	for index, check := range c.Checks {
-		running.Go(func() { seen.findings[index] = runCheck(ctx, check, c.Store) })
+		running.Go(func() { seen.findings[index], seen.checkErrors[index] = runCheck(ctx, check, c.Store) })
 	}
 }
 
-func runCheck(ctx context.Context, check Check, store kv.Store) health.Findings {
+// runCheck returns an error only if the store cannot be read. It adds any other failure to the findings.
+func runCheck(ctx context.Context, check Check, store kv.Store) (health.Findings, error) {
 	findings, err := check(ctx, store)
-	// The report has its own problem for a store that cannot be read.
-	if err != nil && ctx.Err() == nil && !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrOverloaded) {
-		findings.Problems = append(findings.Problems, health.Problem{Message: "a check failed: " + err.Error(), Action: "Run `lamina verify`, and read the API nodes' logs."})
+	if err == nil || ctx.Err() != nil || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrOverloaded) {
+		return findings, err
 	}
-	return findings
+	findings.Problems = append(findings.Problems, health.Problem{Message: "a check failed: " + err.Error(), Action: "Run `lamina verify`, and read the API nodes' logs."})
+	return findings, nil
 }
 
 func (c *Collector) getSchema(ctx context.Context) (current *schema, err error) {

@@ -1,10 +1,25 @@
 package status
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/base/health"
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
+
+func TestCheckThatTimesOutIsAProblem(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		check := func(ctx context.Context, _ kv.Store) (health.Findings, error) {
+			<-ctx.Done()
+			return health.Findings{}, ctx.Err()
+		}
+		collector := &Collector{Store: c.Admin, Transport: c.Admin.Transport, Timeout: time.Second, Checks: []Check{check}}
+		requireText(c.t, collector.Collect(c.t.Context()), "NOT HEALTHY", "reads from the store fail")
+	})
+}
 
 func TestConsumerWarningsOutlastAFailedRead(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
