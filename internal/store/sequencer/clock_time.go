@@ -27,7 +27,7 @@ const (
 
 // clockReading is the median of the voters' clocks at the proposal of an order record.
 //
-//	encoding = Unix microseconds (7 bytes, little-endian), kind (1)
+//	encoding = Unix microseconds (7 bytes, little-endian), kind (1, with expiresPositionsFlag)
 type clockReading struct {
 	timeMicros int64
 	kind       readingKind
@@ -36,6 +36,9 @@ type clockReading struct {
 const (
 	clockReadingSize = 8
 	readingKindShift = 56
+	// expiresPositionsFlag is set in the kind's byte if the entry starts an incarnation. Entries up to release 0.4.0
+	// lack it, so an entry has the same effect on a voter that applies it again as in that release's snapshot.
+	expiresPositionsFlag = 0x80
 )
 
 func (r clockReading) append(buffer []byte) []byte {
@@ -45,7 +48,7 @@ func (r clockReading) append(buffer []byte) []byte {
 
 func decodeClockReading(encoded []byte) (clockReading, error) {
 	value := binary.LittleEndian.Uint64(encoded)
-	reading := clockReading{int64(value & (1<<readingKindShift - 1)), readingKind(value >> readingKindShift)}
+	reading := clockReading{int64(value & (1<<readingKindShift - 1)), readingKind(value>>readingKindShift) &^ expiresPositionsFlag}
 	if reading.kind > readingFirstOfTerm {
 		return reading, fmt.Errorf("the clock reading has the unknown kind %d", reading.kind)
 	}

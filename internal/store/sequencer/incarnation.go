@@ -14,15 +14,19 @@ func newIncarnation(version kv.Version) kv.Incarnation {
 	return kv.Incarnation{Version: version, StoreTime: time.Duration(version) * time.Microsecond}
 }
 
-// recordIncarnation adds to s.Incarnations if record, whose clock reading has kind, starts one.
-func (s *state) recordIncarnation(record *wire.OrderRecord, kind readingKind) {
-	revertsRanges := slices.ContainsFunc(record.Changes, wire.Change.RevertsRows)
-	if kind != readingRecovery && !revertsRanges {
+// startsIncarnation takes the kind of record's clock reading.
+func startsIncarnation(record *wire.OrderRecord, kind readingKind) bool {
+	return kind == readingRecovery || slices.ContainsFunc(record.Changes, wire.Change.RevertsRows)
+}
+
+// recordIncarnation adds to s.Incarnations if record starts one. expiresPositions is its entry's expiresPositionsFlag.
+func (s *state) recordIncarnation(record *wire.OrderRecord, kind readingKind, expiresPositions bool) {
+	if !startsIncarnation(record, kind) {
 		return
 	}
 	started := newIncarnation(record.Version)
-	started.RevertsRanges = revertsRanges
-	started.ExpiresPositions = true
+	started.RevertsRanges = expiresPositions && slices.ContainsFunc(record.Changes, wire.Change.RevertsRows)
+	started.ExpiresPositions = expiresPositions
 	if kind == readingRecovery {
 		started.SkippedTime = time.Duration(record.Version-record.PreviousVersion) * time.Microsecond
 	}

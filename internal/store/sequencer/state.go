@@ -67,7 +67,11 @@ type command struct {
 }
 
 func appendRecordEntry(buffer []byte, reading clockReading, record *wire.OrderRecord) []byte {
-	return record.Append(reading.append(buffer))
+	buffer = reading.append(buffer)
+	if startsIncarnation(record, reading.kind) {
+		buffer[len(buffer)-1] |= expiresPositionsFlag
+	}
+	return record.Append(buffer)
 }
 
 func decodeConfChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, result membership.Configuration, err error) {
@@ -102,7 +106,7 @@ func (s *state) applyEntry(entry *raftpb.Entry) (applied command, err error) {
 		return command{}, fmt.Errorf("entry %d: %w", s.Index, err)
 	}
 	s.applyReading(reading, s.Version, record.Version)
-	s.recordIncarnation(&record, reading.kind)
+	s.recordIncarnation(&record, reading.kind, entry.GetData()[clockReadingSize-1]&expiresPositionsFlag != 0)
 	s.Version, s.MetadataVersion, s.TrimVersion = record.Version, record.MetadataVersion, record.TrimVersion
 	s.Topology, s.Bootstrap = s.Topology.Apply(record.Changes), nil
 	return command{record: &record, encodedRecord: encoded, batchOffsets: batchOffsets}, nil
