@@ -11,7 +11,7 @@
 | Position | Check |
 |---|---|
 | Feed cursor | It has the time of the last restart before its position. The error names the last version that both histories have |
-| Iterator | It has its time of issue, and expires if a later restart began below its version |
+| Iterator | It has the time of the last restart before its issue ([why](iterator-compared-restart-times-by-order.md)) |
 | Shard checkpoint | After a restart, a record's number must name a row of the shard. The error names the shard's first restart, which omits nothing but can repeat records |
 
 **Alternative.** A jump of the versions by the pause would also expose plain sequence numbers. It was not built: versions are store time, so each long outage would look like a lag to the backup and to the log's trimming.

@@ -54,7 +54,7 @@ type IteratorStart struct {
 // iteratorFormatVersion is also that of a FeedCursor.
 const iteratorFormatVersion = 2
 
-// cursor is the fixed-size part of a shard iterator. The result of formatIteratorScope and appendIssueTime follows it.
+// cursor is the fixed-size part of a shard iterator. The result of formatIteratorScope and appendRestartTime follows it.
 type cursor struct {
 	FormatVersion uint8
 	StreamID      uint32
@@ -144,7 +144,11 @@ func (d *Descriptor) CreateIterator(ctx context.Context, transaction *kv.Transac
 	if err != nil {
 		return "", err
 	}
-	return result.formatIterator(appendIssueTime(d.formatIteratorScope(), transaction.At)), nil
+	restarts, err := transaction.Store.ListRestarts(ctx, transaction.At.Version)
+	if err != nil {
+		return "", err
+	}
+	return result.formatIterator(appendRestartTime(d.formatIteratorScope(), restarts, result.IssuedAt)), nil
 }
 
 // FindRetainedReset returns the version of the first of resets that follows the opening of the oldest

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -20,13 +19,17 @@ func listRestartsBefore(restarts []kv.Restart, position Position) []kv.Restart {
 	return restarts[:sort.Search(len(restarts), func(index int) bool { return restarts[index].LastVersion >= position.GetVersion() })]
 }
 
+// getLastRestartMicros returns the time of the last of restarts before position, or 0.
+func getLastRestartMicros(restarts []kv.Restart, position Position) int64 {
+	if earlier := listRestartsBefore(restarts, position); len(earlier) > 0 {
+		return earlier[len(earlier)-1].TimeMicros
+	}
+	return 0
+}
+
 // newCursor returns a cursor that depends only on its position, so a transaction always has the same one.
 func (s *streamSet) newCursor(position Position, isPartial bool) FeedCursor {
-	cursor := FeedCursor{Position: position, IsPartial: isPartial, scope: s.scope}
-	if earlier := listRestartsBefore(s.restarts, position); len(earlier) > 0 {
-		cursor.restartMicros = earlier[len(earlier)-1].TimeMicros
-	}
-	return cursor
+	return FeedCursor{Position: position, IsPartial: isPartial, scope: s.scope, restartMicros: getLastRestartMicros(s.restarts, position)}
 }
 
 // checkRestart returns an error unless this cluster has the restart that precedes cursor.
@@ -44,36 +47,49 @@ func (s *streamSet) checkRestart(cursor FeedCursor) error {
 	return newOtherHistoryError(GetLastPosition(earlier[max(index, 0)].LastVersion))
 }
 
-// issueTimeSeparator precedes the wall time of an iterator's IssuedAt. Iterators of earlier releases lack both.
-const issueTimeSeparator = "/@"
+// restartTimeSeparator precedes the time of the last restart before an iterator's IssuedAt. Iterators of earlier releases lack both.
+const restartTimeSeparator = "/@"
 
-func appendIssueTime(scope string, at kv.ReadVersion) string {
-	return scope + issueTimeSeparator + strconv.FormatInt(at.WallTime.UnixMicro(), 16)
+// formatRestartTime returns the time of the last of restarts before issuedAt, or "0".
+func formatRestartTime(restarts []kv.Restart, issuedAt time.Duration) string {
+	return strconv.FormatInt(getLastRestartMicros(restarts, GetLastPosition(kv.Version(issuedAt/time.Microsecond))), 16)
 }
 
-// cutIssueTime is the inverse of appendIssueTime. issueMicros is 0 if text has no time.
-func cutIssueTime(text string) (scope string, issueMicros int64) {
-	scope, digits, _ := strings.Cut(text, issueTimeSeparator)
-	if parsed, err := strconv.ParseInt(digits, 16, 64); err == nil {
-		issueMicros = parsed
-	}
-	return scope, issueMicros
+func appendRestartTime(scope string, restarts []kv.Restart, issuedAt time.Duration) string {
+	return scope + restartTimeSeparator + formatRestartTime(restarts, issuedAt)
 }
 
-// checkIssueTime returns ErrExpiredIterator if the store has restarted after issueMicros from a version before issuedAt.
-func checkIssueTime(ctx context.Context, transaction *kv.Transaction, issuedAt time.Duration, issueMicros int64) error {
-	at := transaction.At
-	pause := at.WallTime.Sub(time.UnixMicro(issueMicros)) - (at.StoreTime - issuedAt)
-	if issueMicros == 0 || pause < kv.MinRestartPause/2 {
+// checkRestartTime returns ErrExpiredIterator unless this cluster has the restart that precedes an iterator's issuedAt.
+func checkRestartTime(restarts []kv.Restart, issuedAt time.Duration, restartTime string) error {
+	ownTime := formatRestartTime(restarts, issuedAt)
+	isUnknown := restartTime == "" || (ownTime == "0" && len(restarts) == kv.MaxRestartCount)
+	if isUnknown || restartTime == ownTime {
 		return nil
 	}
-	restarts, err := transaction.Store.ListRestarts(ctx, at.Version)
-	if slices.ContainsFunc(restarts, func(restart kv.Restart) bool {
-		return restart.TimeMicros > issueMicros && time.Duration(restart.LastVersion)*time.Microsecond < issuedAt
-	}) {
-		return ErrExpiredIterator
+	return ErrExpiredIterator
+}
+
+// hasSameRestarts reports whether a and b are so near that no restart can separate them.
+func hasSameRestarts(a, b kv.ReadVersion) bool {
+	return max(a.WallTime.Sub(b.WallTime).Abs(), (a.StoreTime-b.StoreTime).Abs()) < kv.MinRestartPause
+}
+
+// restartList is the store's restarts up to loadedAt. It is immutable.
+type restartList struct {
+	restarts []kv.Restart
+	loadedAt kv.ReadVersion
+}
+
+// listRestarts returns the restarts up to at. It calls the store about once per kv.MinRestartPause.
+func (r *Reader) listRestarts(ctx context.Context, at kv.ReadVersion) ([]kv.Restart, error) {
+	if cached := r.restarts.Load(); cached != nil && hasSameRestarts(cached.loadedAt, at) {
+		return cached.restarts, nil
 	}
-	return err
+	restarts, err := r.store.ListRestarts(ctx, at.Version)
+	if err == nil {
+		r.restarts.Store(&restartList{restarts, at})
+	}
+	return restarts, err
 }
 
 // checkMissingRecord takes a position in the shard at which its log has no row. It returns an error
