@@ -34,10 +34,15 @@ func (p *Plan) completeRestore(ctx context.Context, cluster Cluster) error {
 	if err != nil {
 		return err
 	}
+	// A position before the first undone record is valid in both histories.
+	keptVersion, err := p.view.FindHighestBoundary(ctx, keys.StreamRange(), stream.GetKeyVersion)
+	if err != nil {
+		return err
+	}
 	restoredAt := time.Duration(firstVersion) * time.Microsecond
-	tables, err := closeRestoredShards(ctx, cluster, restoredAt, p.listUndoneRanges(firstVersion), change)
+	tables, err := closeRestoredShards(ctx, cluster, restoredAt, p.listUndoneRanges(keptVersion, firstVersion), change)
 	if err == nil {
-		err = p.renameCutShards(ctx, cluster, restoredAt, change)
+		err = p.renameCutShards(ctx, cluster, keptVersion, restoredAt, change)
 	}
 	if err == nil {
 		err = p.recordPossibleExports(ctx, cluster, change)

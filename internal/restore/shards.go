@@ -43,10 +43,9 @@ func closeRestoredShards(
 	return tables, err
 }
 
-// listUndoneRanges divides the versions between the restored state and firstVersion
+// listUndoneRanges divides the versions between keptVersion and firstVersion
 // by the cluster that may have issued them: the source, and then each earlier restore.
-func (p *Plan) listUndoneRanges(firstVersion kv.Version) []stream.UndoneRange {
-	keptVersion := p.view.GetVersion()
+func (p *Plan) listUndoneRanges(keptVersion, firstVersion kv.Version) []stream.UndoneRange {
 	ranges := []stream.UndoneRange{{Min: keptVersion + 1, Max: firstVersion - 1}}
 	compareFirstVersions := func(a, b archive.RestoreVersions) int { return cmp.Compare(a.FirstVersion, b.FirstVersion) }
 	for _, other := range slices.SortedFunc(slices.Values(p.otherRestores), compareFirstVersions) {
@@ -100,7 +99,9 @@ func (p *Plan) isSourceRunning(ctx context.Context) bool {
 // recordRestore stores this restore in the location, unless it is a rehearsal: the consumers of a
 // running source stay there. It returns the versions at which other restores have closed
 // shards that have more records in this one.
-func (p *Plan) recordRestore(ctx context.Context, store kv.Store, firstVersion kv.Version) (cuts []stream.VersionRange, err error) {
+func (p *Plan) recordRestore(
+	ctx context.Context, store kv.Store, keptVersion, firstVersion kv.Version,
+) (cuts []stream.VersionRange, err error) {
 	const consequence = "; after a second restore to a later time, reopen the shards that consumers finished on the first"
 	source := getSource(p.Point.Chain)
 	own := archive.RestoreRecord{
@@ -111,7 +112,7 @@ func (p *Plan) recordRestore(ctx context.Context, store kv.Store, firstVersion k
 		return nil, err
 	}
 	versions := archive.RestoreVersions{
-		KeptVersion: own.MinVersion, FirstVersion: firstVersion, ClockOffset: int64(at.Version) - time.Now().UnixMicro(),
+		KeptVersion: keptVersion, FirstVersion: firstVersion, ClockOffset: int64(at.Version) - time.Now().UnixMicro(),
 	}
 	if p.isSourceRunning(ctx) {
 		p.config.Logger.Warn("the source is still running, so this restore counts as a rehearsal, and is not recorded" + consequence)
@@ -135,8 +136,10 @@ func (p *Plan) recordRestore(ctx context.Context, store kv.Store, firstVersion k
 }
 
 // renameCutShards calls recordRestore, and then stream.RenameShards for each stream, enabled or not.
-func (p *Plan) renameCutShards(ctx context.Context, store kv.Store, restoredAt time.Duration, change changeFunction) error {
-	cuts, err := p.recordRestore(ctx, store, kv.Version(restoredAt/time.Microsecond))
+func (p *Plan) renameCutShards(
+	ctx context.Context, store kv.Store, keptVersion kv.Version, restoredAt time.Duration, change changeFunction,
+) error {
+	cuts, err := p.recordRestore(ctx, store, keptVersion, kv.Version(restoredAt/time.Microsecond))
 	if err != nil || len(cuts) == 0 {
 		return err
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Only a cursor named its history.
 
-**Fix.** A restore stores in each stream the versions between its state and its first version, and a forced recovery's are in its incarnation. The feed refuses a number among them, and names the one at which the new history starts. The bounds can be too wide, with a merged log file or diverged storage, so a number counts as kept if a row follows it within them. For a position of an earlier restore to an earlier time, the error names that restore's state, since the records after it are new to the reader.
+**Fix.** A restore stores in each stream the versions between its state and its first version, and a forced recovery's are in its incarnation. The feed refuses a number among them, and names the one at which the new history starts. The bounds can be too wide, with diverged storage, so a number counts as kept if a row follows it within them. For a position of an earlier restore to an earlier time, the error names that restore's state, since the records after it are new to the reader.
 
 **Cost.** Two numbers in a stream's descriptor for each restore. A script that took the number from its cursor must take it from the error.
 

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/blob"
 	"github.com/beacon-ledger/lamina/internal/restore"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
@@ -114,6 +115,44 @@ func TestOnlyPositionsOfTheAbandonedHistoryAreRefusedAfterARollback(t *testing.T
 	})
 }
 
+// getLatestIterator returns an iterator that follows the records of "accounts".
+func (s *system) getLatestIterator() document {
+	_, iterator := s.readStream(s.call("DescribeTable", `{"TableName":"accounts"}`).get("Table.LatestStreamArn"), "")
+	return s.call("GetRecords", `{"ShardIterator":%q}`, iterator).get("NextShardIterator")
+}
+
+func TestCopyRefusesAnIteratorThatTheOriginalIssuedAfterTheCopyStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{IsOnDemand: true})
+		s.createTable("accounts")
+		switchToOriginal := s.copyStoppedStore()
+		s.putID("copy")
+		time.Sleep(30 * time.Second) // So the copy's next restart follows the iterator's version.
+		switchToCopy := s.copyStoppedStore()
+		switchToOriginal()
+		s.startStoppedStore()
+		time.Sleep(10 * time.Second)
+		iterator := s.getLatestIterator()
+		switchToCopy()
+		s.startStoppedStore()
+		s.requireRefusal("ExpiredIteratorException", "GetRecords", `{"ShardIterator":%q}`, iterator)
+	})
+}
+
+func TestIteratorSurvivesARestartAfterAClockReset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{IsOnDemand: true})
+		s.createTable("accounts")
+		s.setClockOffset(10 * time.Minute)
+		s.copyStoppedStore()
+		s.stepClockBack(0)
+		iterator := s.getLatestIterator()
+		s.copyStoppedStore()
+		s.putID("new")
+		s.requireEqual(s.call("GetRecords", `{"ShardIterator":%q}`, iterator).get("Records.0.dynamodb.Keys.id.S"), "new")
+	})
+}
+
 func TestFeedRefusesASequenceNumberOfTheAbandonedHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSystem(t, backup.Options{IsOnDemand: true})
@@ -153,6 +192,47 @@ func TestCursorOfOneRestoreContinuesWithTheAddedRecordsOfAnother(t *testing.T) {
 			ids, _ := second.followIDs(second.getContinuation(cursor))
 			second.requireIDs(ids, expected...)
 		}
+	})
+}
+
+func TestRestoresInsideAMergedLogFileKeepExactlyTheirSequenceNumbers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startSystem(t, backup.Options{})
+		source.createTable("accounts")
+		source.waitForHealth(noProblems)
+		var seconds []archive.Second
+		var numbers []string
+		for index := range 40 {
+			source.putID(fmt.Sprint(index))
+			time.Sleep(200 * time.Millisecond) // The reader's number then follows the record.
+			_, cursor := source.followIDs("oldest")
+			number, _, _ := strings.Cut(cursor, "-")
+			numbers, seconds = append(numbers, number), append(seconds, sleepToNextSecond())
+		}
+		time.Sleep(time.Minute)
+		selection := restore.Selection{Source: source.getStatus().Source, Time: seconds[4]}
+		plan := source.planRestore(selection)
+		view, err := archive.OpenView(t.Context(), source.location, plan.Point)
+		requireNoError(t, err)
+		later, err := archive.OpenView(t.Context(), source.location, archive.Point{Chain: plan.Point.Chain, Time: seconds[6]})
+		requireNoError(t, err)
+		if view.GetVersion() != later.GetVersion() {
+			t.Fatalf("the two seconds are not in one merged file of %v", source.listFiles("logs/"))
+		}
+
+		first := source.startRestoredSystem(selection)
+		first.putID("first")
+		ids, firstCursor := first.followIDs(numbers[4])
+		first.requireIDs(ids, "first")
+		ids, _ = first.followIDs(first.getContinuation(numbers[5]))
+		first.requireIDs(ids, "first")
+		first.killAPINode()
+
+		selection.Time = seconds[6]
+		second := source.startRestoredSystem(selection)
+		second.putID("second")
+		ids, _ = second.followIDs(second.getContinuation(firstCursor))
+		second.requireIDs(ids, "5", "6", "second")
 	})
 }
 

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/beacon-ledger/lamina/internal/kv"
@@ -28,4 +29,30 @@ func (v *View) FindBoundary(
 		return err
 	})
 	return boundary, err
+}
+
+// FindHighestBoundary is FindBoundary, but returns the version before the first write to keyRange that the state
+// lacks. It reads at most to the end of the next log file. If that is damaged, it returns FindBoundary's result.
+func (v *View) FindHighestBoundary(
+	ctx context.Context, keyRange kv.Range, getVersion func(key []byte) kv.Version,
+) (kv.Version, error) {
+	lowest, err := v.FindBoundary(ctx, keyRange, getVersion)
+	if err != nil {
+		return 0, err
+	}
+	changes, err := v.OpenLaterChanges(ctx, min(v.GetMaxVersion()+1, v.point.Chain.Version))
+	highest := max(lowest, changes.GetMaxVersion())
+	if err == nil {
+		layers, selected := listLogLayers(v.Location, changes.plan.Load().logs), selection{keyRange: keyRange, startTime: v.endTime}
+		_, err = mergeLayers(ctx, layers, &changes.indexes, selected, func(next entry, _ int64, _ *clearSweep) error {
+			if version := getVersion(next.key); version > lowest { // A lower one is a later change to a row of the state.
+				highest = min(highest, version-1)
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, ErrDamaged) {
+		return lowest, nil
+	}
+	return highest, err
 }

@@ -39,6 +39,10 @@ func TestBoundarySeparatesTheWritesOfEverySecond(t *testing.T) {
 			if expected := firstVersion + kv.Version(filesPerSecond*i); actual != expected || err != nil {
 				t.Errorf("second %d %s the merges: boundary %d, error %v; expected %d", i, stage, actual, err, expected)
 			}
+			highest, err := view.FindHighestBoundary(t.Context(), stampedKeys, getVersion)
+			if highest != actual || err != nil { // Every later version has a stamped key.
+				t.Errorf("second %d %s the merges: highest boundary %d, error %v; expected %d", i, stage, highest, err, actual)
+			}
 		}
 		h.mergeInAnyOrder(t)
 	}

@@ -36,7 +36,7 @@ func WriteRestoreRecord(ctx context.Context, location blob.Location, source stri
 
 // RestoreVersions describes the versions of a restored cluster.
 type RestoreVersions struct {
-	// KeptVersion is the MinVersion of its RestoreRecord, and FirstVersion the first of its own.
+	// It has exactly the source's stream records up to KeptVersion. FirstVersion is the first of its own.
 	KeptVersion, FirstVersion kv.Version
 	// ClockOffset is one of its versions minus that version's time in Unix microseconds.
 	ClockOffset int64

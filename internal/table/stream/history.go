@@ -115,7 +115,7 @@ func (s *streamSet) skipUndoneVersions(ctx context.Context, transaction *kv.Tran
 	if found.Min == 0 {
 		return position, nil
 	}
-	// A row from version on shows that it was kept: a backup's merged file or a diverged storage node had it.
+	// A row from version on shows that it was kept: a diverged storage node had it.
 	var reads []kv.RangeRead
 	for _, log := range s.logs {
 		rows := s.streams[log.streamIndex].getLogRange(log.shardStart, getPositionAfter(version-1), getPositionAfter(found.Max))
