@@ -16,9 +16,14 @@ import (
 
 // recoverStore forces a recovery of the stopped machine from the sequencer log on its disk, and starts the API node again.
 func (s *system) recoverStore(acceptsDivergedStorage bool) {
+	s.recoverStoreWithOptions(sequencer.RecoveryOptions{AcceptsDivergedStorage: acceptsDivergedStorage})
+}
+
+// recoverStoreWithOptions sets the NodeName and Now of options.
+func (s *system) recoverStoreWithOptions(options sequencer.RecoveryOptions) {
 	machine := s.Machines[0]
-	_, err := sequencer.ForceRecovery(machine.Disk, storetest.GetRoleDirectory(wire.RoleSequencer),
-		sequencer.RecoveryOptions{NodeName: machine.Name, Now: time.Now(), AcceptsDivergedStorage: acceptsDivergedStorage})
+	options.NodeName, options.Now = machine.Name, time.Now()
+	_, err := sequencer.ForceRecovery(machine.Disk, storetest.GetRoleDirectory(wire.RoleSequencer), options)
 	requireNoError(s.t, err)
 	machine.Start()
 	s.Admin = s.Connect("recovered-admin", "")

@@ -45,15 +45,28 @@ func getBucketStart(number uint32) time.Duration {
 
 func (s bucketSample) getExpiry() time.Duration { return getBucketStart(s.number) + MaxLifetime }
 
-// isRetained reports whether the bucket has expired by store time, but not by wall time. It is
-// false if the latter would take more than maxRetention, unless a forced recovery has made store time jump.
-func (s bucketSample) isRetained(at kv.ReadVersion) bool {
+// getRemainingWallTime returns the time until the bucket expires by wall time.
+func (s bucketSample) getRemainingWallTime(at kv.ReadVersion) time.Duration {
 	remaining := s.endTime.Add(wallLifetime).Sub(getLatestWallTime(at))
 	if remaining <= 0 {
 		remaining += at.Lead.OverConfirmed // A wall time that is ahead expires nothing.
 	}
-	maxRemaining := max(s.getExpiry()+maxRetention-at.StoreTime, MaxLifetime)
-	return at.StoreTime >= s.getExpiry() && remaining > 0 && remaining < maxRemaining
+	return remaining
+}
+
+// isRetained reports whether the bucket has expired by store time, but not by wall time.
+func (s bucketSample) isRetained(at kv.ReadVersion) bool {
+	return at.StoreTime >= s.getExpiry() && s.getRemainingWallTime(at) > 0
+}
+
+// isObsolete reports whether the bucket has expired by both clocks, or would be retained for more than maxRetention.
+// The latter needs the store to have run for the bucket's lifetime: a forced recovery's jump of store time does not count.
+func (s bucketSample) isObsolete(at kv.ReadVersion, incarnations []kv.Incarnation) bool {
+	if remaining := s.getRemainingWallTime(at); remaining < max(s.getExpiry()+maxRetention-at.StoreTime, MaxLifetime) {
+		return at.StoreTime >= s.getExpiry() && remaining <= 0
+	}
+	// The last update before the expiry removes the sample, so that no lookup reads the bucket after it.
+	return getBucketStart(s.number) <= kv.SubtractRunningTime(at.StoreTime, MaxLifetime-RetentionUpdateInterval, incarnations)
 }
 
 // ReadRetention returns the Retention that is stored at version.
@@ -84,9 +97,11 @@ func UpdateRetention(ctx context.Context, transaction *kv.Transaction) error {
 	if err != nil {
 		return err
 	}
-	retention := slices.DeleteFunc(slices.Clone(stored), func(sample bucketSample) bool {
-		return at.StoreTime >= sample.getExpiry() && !sample.isRetained(at)
-	})
+	incarnations, err := transaction.Store.ListIncarnations(ctx, at.Version)
+	if err != nil {
+		return err
+	}
+	retention := slices.DeleteFunc(slices.Clone(stored), func(sample bucketSample) bool { return sample.isObsolete(at, incarnations) })
 	for _, storeTime := range [...]time.Duration{at.StoreTime, at.StoreTime + 2*RetentionUpdateInterval} {
 		number := getBucketNumber(storeTime)
 		endTime := getLatestWallTime(at).Add(getBucketStart(number) + BucketSpan - at.StoreTime)
