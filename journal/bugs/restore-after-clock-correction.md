@@ -10,6 +10,6 @@
 
 Resolving a second by the median lost: the log has states only at whole seconds of the cluster time, so the result would be off by up to a second, and it would be wrong whenever the clocks had stepped back in error.
 
-**Cost.** No restore or export can name those seconds. That lasts 100 times the offset, unless the operator runs `lamina clock reset`. The latest state, on-demand backups and earlier seconds are unaffected. A backward step in error costs the seconds that the clocks show meanwhile and up to five minutes after them. Chains of earlier releases have no record of their offsets.
+**Cost.** No restore or export can name those seconds. That lasts 100 times the offset, unless the operator runs `lamina clock reset`. The latest state, on-demand backups and earlier seconds are unaffected. A backward step in error [costs earlier seconds](backward-step-costs-earlier-seconds.md). A jump that lasts longer than its length [needs a further rule](restore-during-long-clock-jump.md). Chains of earlier releases have no record of their offsets.
 
 **Test.** `TestRestoreToARealSecondIsRefusedAfterAClockCorrection`, `TestUnsavedClockCorrectionRefusesARestore` and `TestLocationRefusesTheSecondsAfterASavedClockCorrection` in `test/backup`. The property tests there had required every second to be restorable by the cluster time, which was the bug. They now require a refusal of each second that the clock repeats, and allow one only between the clock and the cluster time.

@@ -10,4 +10,4 @@
 
 **Cost.** Two numbers in each reply of the leader. An outage looks like a step, so after one, items expire late by its length for up to two minutes. Five minutes was tried, and left an upgraded cluster's items too late. If most clocks are ahead for longer than a minute, items still expire by them until their correction.
 
-**Test.** `TestTimeToLiveIgnoresAShortJumpOfTheClocks` and the two `TestShortJumpOfTheClocks...` tests in `test/backup`; `TestConfirmedTimeFollowsOnlyAForwardStepThatLasts` in `internal/kv`.
+**Test.** `TestTimeToLiveIgnoresAShortJumpOfTheClocks` and the two `TestShortJumpOfTheClocks...` tests in `test/backup`; `TestConfirmedTimeFollowsOnlyAForwardStepThatLasts` in `internal/kv`. `TestTimeToLiveIgnoresALongJumpOfTheClocks` in `test/backup` is expected to fail.

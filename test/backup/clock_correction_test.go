@@ -10,6 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/backup/archive"
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/restore"
+	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/table/backup"
 	"github.com/beacon-ledger/lamina/internal/table/token"
 )
@@ -145,5 +146,70 @@ func TestShortJumpOfTheClocksExpiresNoRetainedToken(t *testing.T) {
 		s.resetClock()
 		s.call("TransactWriteItems", ledgerPayment, "first")
 		s.requireBalance(99)
+	})
+}
+
+func TestForcedRecoveryWithMaxDowntimeKeepsTokens(t *testing.T) {
+	for offset, maxDowntime := range map[time.Duration]time.Duration{24 * time.Hour: 2 * time.Hour, 2 * time.Hour: 24 * time.Hour} {
+		t.Run(fmt.Sprint(offset, maxDowntime), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startLedger(t)
+				s.call("TransactWriteItems", ledgerPayment, "first")
+				s.setClockOffset(offset)
+				time.Sleep(token.RetentionUpdateInterval + 5*time.Second)
+				s.killAPINode()
+				s.Machines[0].Shutdown()
+				s.Machines[0].SetClockOffset(0)
+				s.recoverStoreWithOptions(sequencer.RecoveryOptions{MaxDowntime: maxDowntime})
+				time.Sleep(5 * time.Second) // The periodic tasks run before the reset too.
+				s.resetClock()
+				for _, delay := range []time.Duration{time.Second, 2 * time.Minute} {
+					time.Sleep(delay)
+					s.call("TransactWriteItems", ledgerPayment, "first")
+					s.requireBalance(99)
+				}
+			})
+		})
+	}
+}
+
+// The clocks are ahead for longer than their offset.
+func TestRestoreToASecondOfALongJumpOfTheClocksIsRefused(t *testing.T) {
+	for _, isCorrectionSaved := range []bool{true, false} {
+		t.Run(fmt.Sprint(isCorrectionSaved), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startRecoverableSystem(t)
+				earlierSecond, earlierItems := s.saveItems(2, "a")
+				s.setClockOffset(10 * time.Second)
+				time.Sleep(12 * time.Second)
+				second, _ := s.saveItems(3, "b")
+				time.Sleep(15 * time.Second)
+				s.location.isDown.Store(!isCorrectionSaved)
+				s.setClockOffset(0)
+				time.Sleep(5 * time.Second)
+				s.requireRefusal("InvalidRestoreTimeException", "RestoreTableToPointInTime", restoreToTime, "accounts", "copy", second)
+				s.location.isDown.Store(false)
+				time.Sleep(15 * time.Second)
+				s.requireRestorableTimes(map[archive.Second]bool{earlierSecond: true, second: false})
+				s.requireItemCounts(map[archive.Second]int{earlierSecond: len(earlierItems)})
+			})
+		})
+	}
+}
+
+func TestBackwardStepByTheLengthOfAnOutageKeepsTheSecondsAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.restartStore(10 * time.Second)
+		second, items := s.saveItems(3, "a")
+		time.Sleep(30 * time.Second)
+		skips := s.getStatus().Chain.Skips
+		if len(skips) != 1 {
+			t.Fatalf("the skips are %v, expected that of the outage", skips)
+		}
+		s.setClockOffset(-time.Duration(skips[0].LatestTime-skips[0].EarliestTime+1) * time.Second)
+		time.Sleep(5 * time.Second)
+		s.requireRestorableTimes(map[archive.Second]bool{second: true})
+		s.requireItemCounts(map[archive.Second]int{second: len(items)})
 	})
 }

@@ -84,3 +84,48 @@ func TestLocationRefusesASecondAfterAResetThatItHasNotReceived(t *testing.T) {
 			fmt.Sprintf("%v restores the state from before the jump, expected a refusal", second))
 	})
 }
+
+func TestRestoreToASecondOfALongJumpAcrossARestartLacksNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		s.Machines[0].Shutdown()
+		s.Machines[0].SetClockOffset(10 * time.Second)
+		s.Machines[0].Start()
+		time.Sleep(12 * time.Second)
+		second, items := s.saveItems(3, "a")
+		time.Sleep(15 * time.Second)
+		s.setClockOffset(0)
+		time.Sleep(5 * time.Second)
+		plan, err := s.tryPlan(restore.Selection{Time: second})
+		laminatest.LogExpectedFailure(t, err == nil && s.countPlannedItems(plan) < len(items),
+			fmt.Sprintf("%v restores an earlier state, expected %d items or a refusal", second, len(items)))
+	})
+}
+
+func TestShortBackwardStepOfTheClocksLeavesEarlierSecondsRestorable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startRecoverableSystem(t)
+		second, _ := s.saveItems(3, "a")
+		time.Sleep(10 * time.Second)
+		s.requireRestorableTimes(map[archive.Second]bool{second: true})
+		s.setClockOffset(-20 * time.Second)
+		time.Sleep(3 * time.Second)
+		s.setClockOffset(0)
+		time.Sleep(12 * time.Second)
+		_, err := s.tryPlan(restore.Selection{Time: second})
+		laminatest.LogExpectedFailure(t, err != nil, fmt.Sprintf("the plan for %v, before the step, has the error %v", second, err))
+	})
+}
+
+func TestTimeToLiveIgnoresALongJumpOfTheClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSystem(t, backup.Options{})
+		s.createTable("holds")
+		s.call("UpdateTimeToLive", `{"TableName":"holds","TimeToLiveSpecification":{"Enabled":true,"AttributeName":"expires"}}`)
+		s.call("PutItem", `{"TableName":"holds","Item":{"id":{"S":"live"},"expires":{"N":"%d"}}}`, time.Now().Add(8*time.Minute).Unix())
+		s.setClockOffset(10 * time.Minute)
+		time.Sleep(2*kv.ClockConfirmationDelay + 15*time.Second)
+		s.setClockOffset(0)
+		laminatest.LogExpectedFailure(t, len(s.scanItems("holds", "")) == 0, "Time to Live deleted an item over 5 minutes before its expiry")
+	})
+}

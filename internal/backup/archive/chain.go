@@ -45,6 +45,8 @@ type Chain struct {
 	StartTime Second `json:",omitempty"`
 	// Skips has the seconds that the store's clock has passed between two steps. Either the store was down, or the clock jumped.
 	Skips []Interval `json:",omitempty"`
+	// LastJump is the last skip during which the store was running, until a backward step of the clock reverts it.
+	LastJump Interval `json:",omitzero"`
 	// Repeats has the seconds that no chain of Source may restore: those after a reset of the cluster time,
 	// those of ExcludeClockOffset, and those that the clock passed twice under release 0.3.0.
 	Repeats IntervalList `json:",omitempty"`

@@ -17,6 +17,8 @@ const (
 	maxRepeatCount = 256
 	// clockLookahead covers the seconds that the store's clock reaches after the last round of a cluster that is then lost.
 	clockLookahead = 5 * time.Minute
+	// jumpTolerance covers the rounding of a jump to seconds, and the drift of the clock until its correction.
+	jumpTolerance = 2 * time.Second
 	// maxSecond is above any time of the store, and exact as a JSON number.
 	maxSecond Second = 1 << 40
 )
@@ -124,6 +126,9 @@ func (c *Chain) ExcludeClockOffset(wallTime time.Time, offset, unsavedDuration t
 			passed = Interval{min(passed.EarliestTime, skip.EarliestTime), GetSecond(wallTime)}
 		}
 	}
+	if c.isJumpReverted(wallTime, offset, unsavedDuration) { // The clock has been wrong since then.
+		passed, c.LastJump = Interval{min(passed.EarliestTime, c.LastJump.EarliestTime), GetSecond(wallTime)}, Interval{}
+	}
 	// A reader of the location may find one more round than the checkpoint has.
 	for _, added := range [...]Interval{passed, {GetSecond(wallTime) + 1, GetSecond(wallTime) + MaxRoundSeconds}} {
 		if !slices.ContainsFunc(c.Repeats, added.isWithin) {
@@ -134,6 +139,19 @@ func (c *Chain) ExcludeClockOffset(wallTime time.Time, offset, unsavedDuration t
 		gaps := subtractIntervals(Interval{c.Repeats[0].EarliestTime, c.Repeats[len(c.Repeats)-1].LatestTime}, c.Repeats)
 		c.Repeats = addInterval(c.Repeats, slices.MinFunc(gaps, compareLengths))
 	}
+}
+
+// isJumpReverted reports whether offset is new, and has the length of c.LastJump. An offset
+// that c.Repeats already covers does not count, since it shrinks through every lower length.
+func (c Chain) isJumpReverted(wallTime time.Time, offset, unsavedDuration time.Duration) bool {
+	second := GetSecond(wallTime)
+	if c.LastJump == (Interval{}) || second < c.LastJump.LatestTime {
+		return false
+	}
+	savedSecond := GetSecond(wallTime.Add(-unsavedDuration))
+	length := time.Duration(c.LastJump.LatestTime-c.LastJump.EarliestTime+1) * time.Second
+	return !slices.ContainsFunc(c.Repeats, Interval{savedSecond, savedSecond}.isWithin) &&
+		length-jumpTolerance-unsavedDuration/kv.MaxWallTimeSlewDivisor <= offset && offset <= length+jumpTolerance
 }
 
 // GetExpiryTime returns the second with which c expires: its LatestTime, unless the cluster time was reset to an earlier one.

@@ -105,3 +105,15 @@ func TestClockOffsetsAddBoundedRepeats(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANewOffsetWithTheLengthOfTheLastJumpRevertsIt(t *testing.T) {
+	for firstOffset, isExpected := range map[time.Duration]bool{10 * time.Second: false, time.Minute: true, 70 * time.Second: false} {
+		chain := Chain{LastJump: Interval{101, 160}}
+		for elapsed := time.Duration(0); elapsed < firstOffset*kv.MaxWallTimeSlewDivisor; elapsed += time.Second {
+			chain.ExcludeClockOffset(Second(1000).Time().Add(elapsed), firstOffset-elapsed/kv.MaxWallTimeSlewDivisor, 0)
+		}
+		if actual := slices.ContainsFunc(chain.Repeats, Interval{101, 1000}.isWithin); actual != isExpected {
+			t.Errorf("after an offset of %v, the repeats %v start at the jump: %t, expected %t", firstOffset, chain.Repeats, actual, isExpected)
+		}
+	}
+}

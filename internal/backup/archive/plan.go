@@ -27,7 +27,7 @@ type Point struct {
 // MarshalJSON omits the chain's records of the clock, which can be large, and which only the choice of a point needs.
 func (p Point) MarshalJSON() ([]byte, error) {
 	type plainPoint Point
-	p.Chain.Skips, p.Chain.Repeats = nil, nil
+	p.Chain.Skips, p.Chain.LastJump, p.Chain.Repeats = nil, Interval{}, nil
 	return json.Marshal(plainPoint(p))
 }
 

@@ -244,7 +244,7 @@ func (c *coordinator) extendChain(ctx context.Context) error {
 	next := c.lease.State
 	next.Chain, next.MissingSince = new(*next.Chain), 0
 	next.Chain.StartTime = cmp.Or(next.Chain.StartTime, next.Chain.FirstTime, next.Chain.LatestTime) // Release 0.2.0 left it 0.
-	records, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Feed, &next)
+	records, endTime, err := c.timeline.takeWholeSeconds(ctx, c.config.Store, c.config.Feed, &next)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func convertVersions(count kv.Version) time.Duration { return time.Duration(coun
 
 // takeWholeSeconds waits until a second after the chain's latest time has ended. It returns
 // the records after the cursor that precede endTime, and adds the skipped and the ambiguous seconds to state.Chain.
-func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, state *State) (records []kv.OrderRecordHeader, endTime archive.Second, err error) {
+func (t *timeline) takeWholeSeconds(ctx context.Context, store kv.Store, feed kv.ChangeFeed, state *State) (records []kv.OrderRecordHeader, endTime archive.Second, err error) {
 	last := kv.OrderRecordHeader{Version: state.Cursor, WallTime: state.CursorTime}
 	for {
 		if len(t.records) > 0 {
@@ -50,7 +50,9 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 			// This changes only the records of a release up to 0.3.0.
 			record.WallTime = slices.MaxFunc([]time.Time{record.WallTime, last.WallTime, state.Chain.LatestTime.Time()}, time.Time.Compare)
 			if record.WallTime.Sub(last.WallTime) > minSkip {
-				state.Chain.AddSkip(archive.GetSecond(last.WallTime)+1, archive.GetSecond(record.WallTime))
+				if err := recordSkip(ctx, store, state.Chain, last, record); err != nil {
+					return nil, 0, err
+				}
 			}
 			t.records, last = append(t.records, record), record
 		}
@@ -71,6 +73,20 @@ func (t *timeline) takeWholeSeconds(ctx context.Context, feed kv.ChangeFeed, sta
 	}
 	records, t.records = t.records[:count], slices.Clone(t.records[count:])
 	return records, endTime, nil
+}
+
+// recordSkip adds the seconds between two adjacent records to chain. They are a jump of the clock unless the store has paused.
+func recordSkip(ctx context.Context, store kv.Store, chain *archive.Chain, previous, next kv.OrderRecordHeader) error {
+	skip := archive.Interval{EarliestTime: archive.GetSecond(previous.WallTime) + 1, LatestTime: archive.GetSecond(next.WallTime)}
+	chain.AddSkip(skip.EarliestTime, skip.LatestTime)
+	if next.WallTime.Sub(previous.WallTime)-convertVersions(next.Version-previous.Version) <= minSkip {
+		return nil
+	}
+	restarts, err := store.ListRestarts(ctx, next.Version)
+	if err == nil && !slices.ContainsFunc(restarts, func(restart kv.Restart) bool { return restart.LastVersion == previous.Version }) {
+		chain.LastJump = skip
+	}
+	return err
 }
 
 // checkIncarnation returns kv.ErrHistoryLost if an incarnation starts in (after, until].
