@@ -26,6 +26,7 @@ type Content struct {
 
 // Open returns the Log in directory and its content, whose Snapshot is nil if
 // the Log is empty. With ErrCorrupt, the content is only the newest intact Snapshot.
+// It deletes the segments at the end that hold only staged frames without their reset.
 func Open(fs vfs.FS, directory string) (*Log, Content, error) {
 	l := New(fs, directory)
 	numbers, err := l.listSegments()
@@ -38,6 +39,7 @@ func Open(fs vfs.FS, directory string) (*Log, Content, error) {
 	var consecutiveFrame, snapshotFrame, entryFrame uint64
 	var last frame
 	var damage error
+	var neededCount int // of segments, up to the last with a frame that is not staged
 	for _, number := range numbers {
 		frames, salt, err := l.readSegment(number)
 		if errors.Is(err, ErrCorrupt) {
@@ -59,7 +61,7 @@ func Open(fs vfs.FS, directory string) (*Log, Content, error) {
 			if update.IsStaged {
 				continue
 			}
-			content.HardState = update.HardState
+			content.HardState, neededCount = update.HardState, len(segments)
 			if update.Snapshot != nil {
 				content.Snapshot, snapshotFrame = update.Snapshot, frame.number
 			}
@@ -92,6 +94,12 @@ func Open(fs vfs.FS, directory string) (*Log, Content, error) {
 	if content.Snapshot == nil || snapshotFrame < l.firstFrame {
 		return nil, Content{}, fmt.Errorf("%w: %s: no frame has a snapshot", ErrCorrupt, directory)
 	}
+	if neededCount < len(l.segments) {
+		if err := l.removeLastSegments(numbers[neededCount:]); err != nil {
+			return nil, Content{}, err
+		}
+		return Open(fs, directory)
+	}
 	if index := content.Snapshot.GetMetadata().GetIndex(); entryFrame < l.firstFrame || content.LastIndex < index {
 		content.LastIndex = index
 	}
@@ -99,6 +107,19 @@ func Open(fs vfs.FS, directory string) (*Log, Content, error) {
 		return nil, Content{}, errors.Join(err, l.Close())
 	}
 	return l, content, nil
+}
+
+// removeLastSegments makes each removal durable before that of the preceding segment, since a gap in the frames is ErrCorrupt.
+func (l *Log) removeLastSegments(numbers []uint64) error {
+	for _, number := range slices.Backward(numbers) {
+		if err := l.fs.Remove(l.getPath(number)); err != nil {
+			return err
+		}
+		if err := l.syncDirectory(l.directory); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // resumeAfter makes last durable, and positions the next write after it.

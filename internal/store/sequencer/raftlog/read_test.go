@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -129,4 +130,38 @@ func TestLongLogIsDeletedOverSeveralWrites(t *testing.T) {
 	}
 	requireNoErrors(t, log.Write(&Update{}), log.Close())
 	expectMaxSegmentCount(t, log.fs, 2)
+}
+
+// Each Open fails at a later removal, and the power then fails, until one Open completes.
+func TestOpenDeletesStagedSegmentsWithoutTheirReset(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem()
+	log := New(disk, testDirectory)
+	first := Update{HardState: HardState{Term: 1}, Snapshot: buildSnapshot(1), IsReset: true, Entries: buildEntries(1, 2, 1)}
+	requireNoErrors(t, log.Write(&first))
+	for range 3 {
+		for _, entry := range buildEntries(2, 1001, 40) {
+			requireNoErrors(t, log.Write(&Update{IsStaged: true, Entries: []*raftpb.Entry{entry}}))
+		}
+		requireNoErrors(t, log.Close())
+		var content Update
+		err := error(errorfs.ErrInjected)
+		for allowedCount := 0; errors.Is(err, errorfs.ErrInjected); allowedCount++ {
+			disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+			removalCount := 0
+			log, content, err = OpenWithEntries(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpRemove {
+					removalCount++
+					if removalCount > allowedCount {
+						return errorfs.ErrInjected
+					}
+				}
+				return nil
+			})), testDirectory)
+		}
+		if err != nil || describeContent(content) != describeContent(first) {
+			t.Fatalf("content %s, error %v; expected %s", describeContent(content), err, describeContent(first))
+		}
+		expectMaxSegmentCount(t, disk, 1)
+	}
+	requireNoErrors(t, log.Close())
 }
