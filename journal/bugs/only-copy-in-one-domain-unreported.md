@@ -11,5 +11,3 @@ Found by a model testing the manual's caveats, on real processes.
 **Cost.** A cluster in one zone also has the alert while its ranges first spread to a second.
 
 **Tests.** `TestOnlyCopyInOneDomainIsAProblemUntilAnotherHasCaughtUp`, `TestAlertsFireWhenExpected`.
-
-**Still open.** Without regions, the removal of a surplus replica can leave a range with three replicas in one zone while the other zones' storage is down. The log is then trimmed before its budget, which the new problem reports. It has no test.

@@ -80,6 +80,15 @@ func (p *planner) isConfinedToRegion(replicas []wire.NodeID) bool {
 	return p.hasStorageInSeveralRegions && len(replicas) >= max(2, p.replicaCount) && p.isInOneDomain(replicas)
 }
 
+// removesLastCopyOutside reports whether kept is in one failure domain, and omits an absent replica of r
+// outside it that the commit log can still restore. The log is kept for that replica up to its budget.
+func (c *cluster) removesLastCopyOutside(r *rangeState, kept []wire.NodeID) bool {
+	return len(kept) > 1 && c.isInOneDomain(kept) && slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool {
+		node := c.findNode(id)
+		return c.getDomain(id) != c.getDomain(kept[0]) && c.acceptsReplicas(node) && !c.hasCurrentCopy(r, id) && !c.lacksTrimmedWrites(r, node)
+	})
+}
+
 // isCurrentInSeveralRegions reports whether the cluster spans regions, and two have a current copy of r among ids.
 func (c *cluster) isCurrentInSeveralRegions(r *rangeState, ids []wire.NodeID) bool {
 	current := selectMatches(ids, func(id wire.NodeID) bool { return c.hasCurrentCopy(r, id) })

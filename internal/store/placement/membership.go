@@ -95,6 +95,7 @@ func (c *cluster) planRegistration(node wire.Node) (wire.NodeID, []wire.Change, 
 			node.BatchLossVersion = c.getBatchLossVersion(known, node.DirectoryID)
 		}
 		node.ID, node.IsDown, node.IsDraining = known.ID, known.IsDown, known.IsDraining
+		node.MayLackWrites = known.MayLackWrites
 	}
 	c.recordEvent("a node registered", node.Name)
 	return node.ID, []wire.Change{{PutNode: &node}}, nil

@@ -96,18 +96,58 @@ func (c *cluster) mayTrimAfter(r *rangeState, ids []wire.NodeID) bool {
 	return !c.isInOneDomain(ids) || c.acceptsPairInOneDomain || c.isInOneDomain(r.Replicas)
 }
 
-// lacksTrimmedWrites reports whether the disk of node and the commit log together are known to lack writes to r.
+// lacksTrimmedWrites reports whether the disk of node and the commit log together may lack writes to r.
 func (c *cluster) lacksTrimmedWrites(r *rangeState, node *nodeState) bool {
 	switch storage := node.getStorage(); {
 	case c.isLost(node):
 		return true
 	case storage == nil:
-		return node.IsDown && node.DownVersion < c.TrimVersion
+		// The second condition covers a trim by a release without MayLackWrites.
+		return node.MayLackWrites || (node.IsDown && node.DownVersion < c.TrimVersion)
 	case node.IsDown:
 		return storage.DurableVersion < c.TrimVersion || r.isIncompleteOn(storage)
 	default:
 		return storage.AppliedVersion < c.TrimVersion || r.isIncompleteOn(storage)
 	}
+}
+
+// planMissingWriteFlags updates Node.MayLackWrites. It must follow every other PutNode of the plan.
+func (p *planner) planMissingWriteFlags() {
+	for _, state := range p.nodes {
+		mayLackWrites := p.mayLackWritesAfterTrim(state)
+		if mayLackWrites == state.MayLackWrites {
+			continue
+		}
+		node, isRemoved := *state.Node, false
+		for _, change := range p.changes {
+			if change.PutNode != nil && change.PutNode.ID == node.ID {
+				node = *change.PutNode
+			}
+			isRemoved = isRemoved || change.RemoveNode == node.ID
+		}
+		if !isRemoved {
+			node.MayLackWrites = mayLackWrites
+			p.changes = append(p.changes, wire.Change{PutNode: &node})
+		}
+	}
+}
+
+// mayLackWritesAfterTrim returns Node.MayLackWrites as of p.trimVersion. Any trim may pass an unknown flush.
+func (p *planner) mayLackWritesAfterTrim(node *nodeState) bool {
+	storage := node.getStorage()
+	if storage != nil && storage.DurableVersion >= p.trimVersion && len(storage.Incomplete) == 0 {
+		return false // This spares a scan of the ranges of every healthy node.
+	}
+	return slices.ContainsFunc(node.memberOf, func(r *rangeState) bool {
+		switch {
+		case !slices.Contains(r.Replicas, node.ID):
+			return false
+		case storage == nil:
+			return node.MayLackWrites || p.isLost(node) || p.trimVersion > p.TrimVersion
+		default:
+			return storage.DurableVersion < p.trimVersion || r.isIncompleteOn(storage)
+		}
+	})
 }
 
 // assertSafeTrim checks that a higher trim version is flushed by all replicas of each range, or by an independent pair.
